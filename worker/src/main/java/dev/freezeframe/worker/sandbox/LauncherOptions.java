@@ -1,0 +1,20 @@
+package dev.freezeframe.worker.sandbox;
+
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * The configuration of a {@link SandboxLauncher}.
+ *
+ * @param dataDirectory the worker's data directory; the launcher owns its {@code launcher} child
+ * @param hiddenPaths existing files and directories that appear empty to tasks in namespaces
+ * @param cgroupDirectory a delegated cgroup v2 directory, which selects the cgroup freezer
+ * @param mode whether sandboxes use namespaces
+ */
+public record LauncherOptions(
+    Path dataDirectory, List<Path> hiddenPaths, Optional<Path> cgroupDirectory, SandboxMode mode) {
+  public LauncherOptions {
+    hiddenPaths = List.copyOf(hiddenPaths);
+  }
+}

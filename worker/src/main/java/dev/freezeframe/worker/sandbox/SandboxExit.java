@@ -1,0 +1,16 @@
+package dev.freezeframe.worker.sandbox;
+
+/** How a sandbox ended. */
+public sealed interface SandboxExit {
+  /** The command's shell exited with {@code exitCode}. */
+  record Exited(int exitCode) implements SandboxExit {}
+
+  /** The command's shell was terminated by {@code signal}; {@link Sandbox#kill} gives 9. */
+  record Signaled(int signal) implements SandboxExit {}
+
+  /** The sandbox was killed, or never started, because the watchdog deadline had passed. */
+  record KilledByWatchdog() implements SandboxExit {}
+
+  /** The sandbox could not be set up, so the command never ran. */
+  record SetupFailed(String message) implements SandboxExit {}
+}

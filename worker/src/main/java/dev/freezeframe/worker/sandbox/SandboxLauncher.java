@@ -1,0 +1,36 @@
+package dev.freezeframe.worker.sandbox;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.function.Consumer;
+
+/** Starts the sandboxes of one worker. All methods are thread-safe. */
+public interface SandboxLauncher extends AutoCloseable {
+  /** Returns what this machine permits. */
+  SandboxCapabilities getCapabilities();
+
+  /** Returns the absolute path at which a task sees {@code directory}. */
+  Path getTaskPath(ExposedDirectory directory);
+
+  /**
+   * Starts a sandbox. This blocks on file I/O and process creation, so the control thread must not
+   * call it. If the watchdog deadline has passed, the command does not run and the exit is {@link
+   * SandboxExit.KilledByWatchdog}.
+   *
+   * @param exitListener called once, on the supervisor thread, when every process of the sandbox is
+   *     gone, which may be before this method returns; not called if this method throws
+   */
+  Sandbox launch(SandboxSpecification specification, Consumer<SandboxExit> exitListener)
+      throws IOException;
+
+  /**
+   * Permits sandboxes to execute until {@code deadlineNanos}, a value of {@link System#nanoTime}.
+   * After it, a process outside the JVM kills every sandbox that is not confirmed stopped. Nothing
+   * executes before the first call. Does not block.
+   */
+  void feedWatchdog(long deadlineNanos);
+
+  /** Kills every sandbox and waits until their processes are gone. */
+  @Override
+  void close();
+}

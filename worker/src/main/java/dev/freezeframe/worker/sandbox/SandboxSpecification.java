@@ -1,0 +1,33 @@
+package dev.freezeframe.worker.sandbox;
+
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+
+/**
+ * What to run in a sandbox.
+ *
+ * @param command a shell command of any length
+ * @param environment the complete environment; nothing is inherited from the worker
+ * @param hostWorkingDirectory the task's private directory, which must exist
+ * @param logFile the file to which standard output and standard error are appended
+ * @param exposedDirectories further host directories that the task can reach
+ * @param overlays overlay mounts, whose targets may be nested
+ * @param taskWorkingDirectory the directory in which the command starts, as the task sees it; by
+ *     default {@code hostWorkingDirectory}, which namespaces show at one path on every machine
+ */
+public record SandboxSpecification(
+    String command,
+    Map<String, String> environment,
+    Path hostWorkingDirectory,
+    Path logFile,
+    List<ExposedDirectory> exposedDirectories,
+    List<OverlayMount> overlays,
+    Optional<Path> taskWorkingDirectory) {
+  public SandboxSpecification {
+    environment = Map.copyOf(environment);
+    exposedDirectories = List.copyOf(exposedDirectories);
+    overlays = List.copyOf(overlays);
+  }
+}
