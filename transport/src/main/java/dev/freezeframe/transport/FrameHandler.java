@@ -1,0 +1,22 @@
+package dev.freezeframe.transport;
+
+import java.io.IOException;
+
+/** Receives a connection's events in order, on its event loop. No method may block. */
+public interface FrameHandler {
+  /** Called once both ends are authenticated, before any frame. The connection is writable. */
+  default void onOpen(FrameConnection connection) {}
+
+  /**
+   * Handles a frame, which the handler may keep.
+   *
+   * @throws IOException if the frame is malformed; any exception closes the connection
+   */
+  void onFrame(FrameConnection connection, byte[] frame) throws IOException;
+
+  /** Called when an open connection that was not writable has become writable. */
+  default void onWritable(FrameConnection connection) {}
+
+  /** The last event of a connection. Also called, without {@code onOpen}, if connecting fails. */
+  default void onClosed(FrameConnection connection, IOException cause) {}
+}

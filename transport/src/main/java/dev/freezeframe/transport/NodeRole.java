@@ -1,0 +1,7 @@
+package dev.freezeframe.transport;
+
+/** The role that a node's certificate grants. */
+public enum NodeRole {
+  COORDINATOR,
+  WORKER
+}

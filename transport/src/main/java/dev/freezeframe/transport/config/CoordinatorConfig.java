@@ -1,0 +1,26 @@
+package dev.freezeframe.transport.config;
+
+import java.net.InetSocketAddress;
+
+/**
+ * The configuration of one coordinator replica. Its advertised addresses are in {@code cluster}.
+ *
+ * @param adminTokenSha256 the SHA-256, in lowercase hex, of the token of the user {@code admin}
+ * @param joinSecretSha256 the SHA-256, in lowercase hex, of the secret in the workers' join token
+ */
+public record CoordinatorConfig(
+    ClusterConfig cluster,
+    String id,
+    String bindHost,
+    int bindNodePort,
+    int bindHttpsPort,
+    String adminTokenSha256,
+    String joinSecretSha256) {
+  public CoordinatorEndpoint getEndpoint() {
+    return cluster.getCoordinator(id);
+  }
+
+  public InetSocketAddress getBindAddress() {
+    return new InetSocketAddress(bindHost, bindNodePort);
+  }
+}

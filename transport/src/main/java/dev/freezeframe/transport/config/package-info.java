@@ -1,0 +1,2 @@
+/** A node's directory and its versioned configuration file. */
+package dev.freezeframe.transport.config;

@@ -1,0 +1,20 @@
+package dev.freezeframe.transport.rpc;
+
+import java.io.InputStream;
+import java.io.OutputStream;
+
+/**
+ * A bidirectional byte stream with flow control, for one reading and one writing thread. Reads and
+ * writes block, and fail with {@link RpcException}.
+ */
+public interface RpcStream extends AutoCloseable {
+  /** Returns the peer's bytes. It ends only if the peer ended its output without an error. */
+  InputStream getInputStream();
+
+  /** Returns the unbuffered output. Closing it signals end of stream and leaves the input open. */
+  OutputStream getOutputStream();
+
+  /** Releases the stream, from any thread. A direction that has not ended is cancelled. */
+  @Override
+  void close();
+}

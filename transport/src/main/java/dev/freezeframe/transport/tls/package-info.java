@@ -1,0 +1,2 @@
+/** The cluster's certificate authority and the credentials of its nodes. */
+package dev.freezeframe.transport.tls;
