@@ -1,0 +1,19 @@
+package dev.freezeframe.coordinator.control;
+
+import dev.freezeframe.protocol.RunHeader;
+import dev.freezeframe.protocol.WorkerState;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/**
+ * The workers and the run headers at one instant. Immutable.
+ *
+ * @param reachableWorkers workers that have a session and are renewing their lease
+ * @param runs in order of submission
+ */
+public record ClusterView(
+    Map<String, WorkerState> workers,
+    Set<String> reachableWorkers,
+    Set<String> drainedMachines,
+    List<RunHeader> runs) {}

@@ -1,0 +1,30 @@
+package dev.freezeframe.coordinator.control;
+
+import dev.freezeframe.protocol.CoordinatorFrame;
+import dev.freezeframe.protocol.RecordBatch;
+import java.util.function.Consumer;
+
+/**
+ * The effects of a {@link Coordinator}. All methods are called on the control thread and must not
+ * block.
+ */
+public interface CoordinatorPorts {
+  /**
+   * Appends to the Raft log if this replica still leads in {@code batch.getTerm()}. Batches commit
+   * in the order proposed. If one is dropped, leadership must end.
+   */
+  void propose(RecordBatch batch);
+
+  /**
+   * Confirms with a quorum, in an exchange that begins after this call, that this replica leads.
+   * Calls back once on the control thread: with true after every entry committed before the call
+   * has been applied, or with false if that could not be confirmed.
+   */
+  void confirmLeadership(Consumer<Boolean> onResult);
+
+  /** Sends over the worker's control connection, or drops the frame if there is none. */
+  void sendToWorker(String worker, CoordinatorFrame frame);
+
+  /** Returns the wall-clock time, which is only ever displayed. */
+  long getWallTimeMillis();
+}

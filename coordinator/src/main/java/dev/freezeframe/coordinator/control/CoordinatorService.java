@@ -1,0 +1,81 @@
+package dev.freezeframe.coordinator.control;
+
+import dev.freezeframe.coordinator.state.RunView;
+import dev.freezeframe.protocol.AttemptId;
+import dev.freezeframe.protocol.EpochCommand;
+import dev.freezeframe.protocol.LogRecord;
+import dev.freezeframe.protocol.RestartCommand;
+import dev.freezeframe.protocol.RunCreated;
+import dev.freezeframe.protocol.RunHeader;
+import dev.freezeframe.protocol.User;
+import dev.freezeframe.protocol.WorkerState;
+import dev.freezeframe.protocol.WorkflowPlan;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
+
+/**
+ * What the HTTP API and the background services ask of the coordinator. Thread-safe.
+ *
+ * <p>Futures complete on the control thread, so callers wait for them on a thread of their own
+ * instead of chaining work. They fail with a {@link
+ * dev.freezeframe.coordinator.state.RefusalException}, which on a follower has the code {@code
+ * NOT_LEADER}.
+ *
+ * <p>Reads return the state that this leader has applied. They are linearizable when they follow
+ * {@link #confirmLeadership} or a commit.
+ */
+public interface CoordinatorService {
+  /** Completes once a quorum has confirmed this leader and all earlier commits are applied. */
+  CompletableFuture<Void> confirmLeadership();
+
+  /**
+   * Commits a record. The result is the breakpoint's ID for {@code breakpoint_set}, and 0 for
+   * records that create nothing. Use {@link #submit} and {@link #execute} for their records.
+   */
+  CompletableFuture<Long> commit(LogRecord record);
+
+  /**
+   * Creates a run from a validated and prioritized plan, and returns its ID. The submission ID,
+   * task count and settings of {@code options} are filled in here.
+   */
+  CompletableFuture<String> submit(WorkflowPlan plan, RunCreated options);
+
+  /**
+   * Commits a command and waits up to {@code timeout} for its effect: a pause or step until the run
+   * is frozen, a resume until the reachable workers have confirmed it, a restart until it is
+   * acknowledged. A pause that a resume has overtaken is refused as stale.
+   */
+  CompletableFuture<CommandResult> execute(String run, EpochCommand command, Duration timeout);
+
+  /** Returns the attempts that the restart would supersede now. */
+  CompletableFuture<List<AttemptId>> previewRestart(String run, RestartCommand restart);
+
+  /**
+   * Returns the run's status once {@code condition} holds or {@code timeout} has passed. The
+   * condition is tested on the control thread.
+   */
+  CompletableFuture<RunReport> awaitRun(
+      String run, Predicate<RunHeader> condition, Duration timeout);
+
+  /**
+   * Returns the status once every worker has installed the breakpoints or {@code timeout} has
+   * passed.
+   */
+  CompletableFuture<RunReport> awaitInstallation(String run, Duration timeout);
+
+  CompletableFuture<RunReport> getReport(String run);
+
+  /** Returns the replicated state alone, which is cheaper than a report. */
+  CompletableFuture<RunView> getRun(String run);
+
+  CompletableFuture<ClusterView> getCluster();
+
+  /** Returns the registered workers by ID, which is cheaper than a cluster view. */
+  CompletableFuture<Map<String, WorkerState>> getWorkers();
+
+  /** Returns the users by name, as far as this replica has applied the log. Works on a follower. */
+  Map<String, User> getUsers();
+}

@@ -1,0 +1,41 @@
+package dev.freezeframe.coordinator.control;
+
+import dev.freezeframe.coordinator.epoch.FreezeTiming;
+import dev.freezeframe.coordinator.epoch.MissingTask;
+import dev.freezeframe.coordinator.scheduler.SchedulingView;
+import dev.freezeframe.coordinator.state.RunStates;
+import dev.freezeframe.coordinator.state.RunView;
+import dev.freezeframe.protocol.TaskState;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+
+/**
+ * A run's replicated state together with what only the leader knows about it. Immutable.
+ *
+ * @param taskCounts the number of tasks in each phase
+ * @param notableTasks tasks that have failed, or have an override, an extra retry or an unreaped
+ *     attempt
+ * @param missingTasks empty unless the run is partially frozen
+ * @param unconfirmedWorkers workers that have not confirmed the current epoch and breakpoints
+ * @param freezeTiming present if this leader completed the freeze of the current epoch
+ */
+public record RunReport(
+    RunView run,
+    Map<TaskState.Phase, Integer> taskCounts,
+    List<Integer> notableTasks,
+    List<MissingTask> missingTasks,
+    List<String> unconfirmedWorkers,
+    Optional<FreezeTiming> freezeTiming,
+    SchedulingView scheduling) {
+
+  /**
+   * Returns the tasks whose unreaped attempt keeps the restart of {@code epoch} pending. The
+   * restart is acknowledged when there are none.
+   */
+  public List<Integer> getUnreapedTasks(long epoch) {
+    return notableTasks.stream()
+        .filter(task -> RunStates.isUnreapedThrough(run.tasks().get(task), epoch))
+        .toList();
+  }
+}

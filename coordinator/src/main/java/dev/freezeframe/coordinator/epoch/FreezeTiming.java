@@ -1,0 +1,25 @@
+package dev.freezeframe.coordinator.epoch;
+
+import dev.freezeframe.protocol.AttemptTiming;
+import java.time.Duration;
+import java.util.List;
+
+/**
+ * Where the time of one completed freeze went, on the leader's clock.
+ *
+ * @param pauseCommit from proposing the epoch until it was applied
+ * @param collection from then until the last acknowledgement
+ * @param frozenCommit from then until {@code frozen} was applied
+ * @param slowestWorkers the last workers to acknowledge, slowest first
+ */
+public record FreezeTiming(
+    Duration pauseCommit,
+    Duration collection,
+    Duration frozenCommit,
+    List<WorkerTiming> slowestWorkers) {
+  /**
+   * One worker's share of the collection. What its slowest attempt does not account for was spent
+   * in the broadcast and the acknowledgement.
+   */
+  public record WorkerTiming(String worker, Duration roundTrip, AttemptTiming slowestAttempt) {}
+}

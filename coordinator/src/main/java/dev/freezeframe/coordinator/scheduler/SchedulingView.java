@@ -1,0 +1,24 @@
+package dev.freezeframe.coordinator.scheduler;
+
+import dev.freezeframe.protocol.ActivityReport;
+import dev.freezeframe.protocol.Requirements;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * What the unfinished tasks of one run are waiting for.
+ *
+ * @param activities by task index; meaningful for assigned tasks
+ * @param obstacles why ready tasks with those requirements are not being placed
+ */
+public record SchedulingView(
+    List<ActivityReport.Activity> activities, Map<Requirements, Obstacle> obstacles) {
+  /** Why a ready task has no worker. */
+  public enum Obstacle {
+    /** Every suitable worker is busy. */
+    FREE_CAPACITY,
+    /** No worker has the labels and the memory that the task requires. */
+    MATCHING_WORKER,
+    POOL
+  }
+}

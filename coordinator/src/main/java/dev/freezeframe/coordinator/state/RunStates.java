@@ -1,0 +1,48 @@
+package dev.freezeframe.coordinator.state;
+
+import dev.freezeframe.protocol.RunHeader;
+import dev.freezeframe.protocol.TaskState;
+import java.util.Locale;
+
+/** Questions about the state of a run and its tasks. */
+public final class RunStates {
+  private RunStates() {}
+
+  /** Returns whether the current epoch asks every task to be frozen. */
+  public static boolean isPaused(RunHeader header) {
+    return header.getState() == RunHeader.State.PARTIALLY_FROZEN
+        || header.getState() == RunHeader.State.FROZEN;
+  }
+
+  public static boolean isRunning(RunHeader header) {
+    return header.getState() == RunHeader.State.RUNNING;
+  }
+
+  public static boolean isFinished(RunHeader header) {
+    return switch (header.getState()) {
+      case SUCCEEDED, FAILED, CANCELLED -> true;
+      case RUNNING, PARTIALLY_FROZEN, FROZEN, STEPPING, UNRECOGNIZED -> false;
+    };
+  }
+
+  /** Returns whether the current epoch lets {@code task} start, finish or be retried. */
+  public static boolean mayAdvance(RunHeader header, int task) {
+    return isRunning(header) || (header.hasSteppingTask() && header.getSteppingTask() == task);
+  }
+
+  /** Returns how long the run has been running at the wall-clock time, paused time excluded. */
+  public static long getRunningTimeMillis(RunHeader header, long wallTimeMillis) {
+    long currentMillis =
+        isRunning(header) ? Math.max(0, wallTimeMillis - header.getTransitionTimeMs()) : 0;
+    return header.getRunningTimeMs() + currentMillis;
+  }
+
+  /** Returns whether an attempt superseded in or before {@code epoch} may still have processes. */
+  public static boolean isUnreapedThrough(TaskState task, long epoch) {
+    return task.hasUnreaped() && task.getUnreaped().getEpoch() <= epoch;
+  }
+
+  public static String formatState(RunHeader header) {
+    return header.getState().name().toLowerCase(Locale.ROOT);
+  }
+}

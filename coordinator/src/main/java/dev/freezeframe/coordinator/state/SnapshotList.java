@@ -1,0 +1,66 @@
+package dev.freezeframe.coordinator.state;
+
+import java.util.AbstractList;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Collections;
+import java.util.List;
+import java.util.RandomAccess;
+
+/**
+ * A list whose immutable snapshots share storage with it. Taking one copies a reference per chunk,
+ * and the next write to a chunk copies that chunk.
+ */
+final class SnapshotList<T> extends AbstractList<T> implements RandomAccess {
+  private static final int CHUNK_SIZE = 256;
+
+  private final List<List<T>> chunks;
+  private final BitSet sharedChunks = new BitSet();
+  private int size;
+
+  SnapshotList(List<T> elements) {
+    this(new ArrayList<>(), 0);
+    addAll(elements);
+  }
+
+  private SnapshotList(List<List<T>> chunks, int size) {
+    this.chunks = chunks;
+    this.size = size;
+  }
+
+  List<T> takeSnapshot() {
+    sharedChunks.set(0, chunks.size());
+    return Collections.unmodifiableList(new SnapshotList<>(List.copyOf(chunks), size));
+  }
+
+  @Override
+  public T get(int index) {
+    return chunks.get(index / CHUNK_SIZE).get(index % CHUNK_SIZE);
+  }
+
+  @Override
+  public T set(int index, T element) {
+    return getWritableChunk(index / CHUNK_SIZE).set(index % CHUNK_SIZE, element);
+  }
+
+  @Override
+  public boolean add(T element) {
+    if (size % CHUNK_SIZE == 0) {
+      chunks.add(new ArrayList<>());
+    }
+    return getWritableChunk(size++ / CHUNK_SIZE).add(element);
+  }
+
+  @Override
+  public int size() {
+    return size;
+  }
+
+  private List<T> getWritableChunk(int chunkIndex) {
+    if (sharedChunks.get(chunkIndex)) {
+      sharedChunks.clear(chunkIndex);
+      chunks.set(chunkIndex, new ArrayList<>(chunks.get(chunkIndex)));
+    }
+    return chunks.get(chunkIndex);
+  }
+}

@@ -1,0 +1,20 @@
+package dev.freezeframe.protocol;
+
+import java.time.Duration;
+import java.util.concurrent.Executor;
+
+/**
+ * The one thread that runs a node's protocol classes, and its clock. The simulator substitutes
+ * virtual time.
+ */
+public interface ControlThread extends Executor {
+  /** Returns the time on a monotonic clock. */
+  long getNanoTime();
+
+  /** Queues the action behind those already queued and never runs it inline. Thread-safe. */
+  @Override
+  void execute(Runnable action);
+
+  /** Runs the action on this thread once the delay has passed. */
+  void schedule(Duration delay, Runnable action);
+}

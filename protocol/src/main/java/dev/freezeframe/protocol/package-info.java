@@ -1,0 +1,2 @@
+/** Identifiers and the messages that nodes exchange and store. */
+package dev.freezeframe.protocol;

@@ -1,0 +1,26 @@
+package dev.freezeframe.worker.attempt;
+
+import dev.freezeframe.protocol.Breakpoint;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.OptionalInt;
+import java.util.function.Consumer;
+
+/** Evaluates breakpoint conditions away from the control thread. */
+public interface ConditionEvaluator {
+  /** The values that a condition can refer to. Variables are JSON texts. */
+  record Context(
+      String task,
+      int attempt,
+      OptionalInt exitCode,
+      Duration elapsed,
+      Map<String, String> variables) {}
+
+  /**
+   * Calls back, on any thread, with those of {@code breakpoints} that have no condition or a true
+   * one.
+   */
+  void selectMatching(
+      List<Breakpoint> breakpoints, Context context, Consumer<List<Breakpoint>> onSelected);
+}

@@ -1,0 +1,75 @@
+package dev.freezeframe.worker.attempt;
+
+import dev.freezeframe.protocol.ChannelSource;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Consumer;
+
+/**
+ * One attempt's side of the task API: its channels, safepoints and variables. See {@link
+ * AttemptPorts} for threading.
+ *
+ * <p>The endpoint answers the task only while its gate is open. The gate starts closed.
+ */
+public interface TaskEndpoint {
+  /**
+   * What an open gate lets through.
+   *
+   * @param epoch stamps sent messages; messages from a later epoch are withheld
+   * @param watchedLabels safepoints to report before answering them, including calls that were
+   *     already waiting, unless those have been reported before
+   * @param stepping also report every safepoint called from now on, and a receive that blocks
+   */
+  record Gate(long epoch, Set<String> watchedLabels, boolean stepping) {}
+
+  /**
+   * Sets where one channel is read. Nothing that was buffered from an earlier attempt of the sender
+   * is delivered after this returns.
+   */
+  void updateSource(ChannelSource source);
+
+  /** Opens the gate, or changes the settings of an open one. */
+  void openGate(Gate gate);
+
+  /**
+   * Closes the gate. After this returns no connect, receive or safepoint call is answered and no
+   * receive timeout advances. Sends and variables are still read.
+   */
+  void closeGate();
+
+  /**
+   * Calls back once every cooperative connection is waiting for an answer behind the closed gate,
+   * which is at once if there is none. Opening the gate may cancel the callback.
+   */
+  void awaitSafepoint(Runnable onSafepoint);
+
+  /**
+   * Drains the task's socket, records this attempt's part of the cut of {@code epoch}, and reads
+   * nothing more until the gate opens. The gate is closed and no process is executing. It may be
+   * called before the attempt is prepared and after it has terminated.
+   *
+   * @param onRecorded receives the senders from which the task has consumed a message or the end of
+   *     the stream
+   */
+  void recordCut(long epoch, Consumer<List<Integer>> onRecorded);
+
+  /** Returns the published variables as JSON texts. */
+  Map<String, String> getVariables();
+
+  /**
+   * Returns the total time spent waiting in receive behind an open gate, the current wait included.
+   */
+  long getReceiveWaitNanos();
+
+  /** Events that no call asked for. */
+  interface Listener {
+    /**
+     * Reports a safepoint call. It is answered once {@code release} has run and the gate is open.
+     */
+    void onSafepointCalled(String label, Runnable release);
+
+    /** Reports that a receive has nothing to deliver during the step of {@code epoch}. */
+    void onStepBlocked(long epoch);
+  }
+}

@@ -1,0 +1,58 @@
+package dev.freezeframe.worker.attempt;
+
+import dev.freezeframe.protocol.AttemptResult;
+import dev.freezeframe.protocol.Termination;
+import java.util.function.Consumer;
+
+/** The files and processes of one attempt. See {@link AttemptPorts} for threading. */
+public interface TaskExecution {
+  /**
+   * Fetches the specification and the inputs, retrying for as long as their holders are
+   * unreachable. A permanent failure is reported through {@link Listener#onTerminated}.
+   */
+  void prepare(Runnable onPrepared);
+
+  /** Starts the command. A failure is reported through {@link Listener#onTerminated}. */
+  void launch(Runnable onLaunched);
+
+  /**
+   * Stops every process and calls back once the kernel confirms it. On stopped processes it
+   * confirms again. A thaw or the command's end may cancel the callback.
+   */
+  void stop(Runnable onStopped);
+
+  /** Continues every process and cancels a pending stop. */
+  void thaw();
+
+  /** Kills every process, stopped or not, and keeps the files. */
+  void kill();
+
+  /**
+   * Stores the logs, and the outputs if {@code termination} is a success, on two machines. For a
+   * success it retries until that is done; for a failure one copy is enough. It is called again if
+   * the coordinator refuses the receipts. The result's termination is {@code termination}, unless
+   * saving failed permanently.
+   */
+  void save(Termination termination, Consumer<AttemptResult> onSaved);
+
+  /**
+   * Abandons whatever is in progress, kills every process, destroys the endpoint and deletes the
+   * sandbox. It calls back once no process exists and none can be started.
+   */
+  void destroy(Runnable onReaped);
+
+  /** Events that no call asked for. */
+  interface Listener {
+    /**
+     * Reports that every process is gone, the task's socket is drained, and a success has created
+     * all of its declared outputs. Called at most once.
+     */
+    void onTerminated(Termination termination);
+
+    /** Reports that a pending stop is waiting for a thread inside the kernel. */
+    void onStopBlockedByIo();
+
+    /** Reports that something other than the worker continued a stopped process. */
+    void onContinuedExternally();
+  }
+}

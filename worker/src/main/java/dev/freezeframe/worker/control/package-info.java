@@ -1,0 +1,2 @@
+/** The worker's side of the control protocol, free of I/O. */
+package dev.freezeframe.worker.control;
