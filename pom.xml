@@ -28,8 +28,9 @@
     <module>client</module>
     <module>cli</module>
     <module>testing/simulator</module>
-    <module>testing/integration</module>
     <module>benchmarks</module>
+    <module>testing/fixture</module>
+    <module>testing/integration</module>
   </modules>
 
   <properties>
@@ -91,6 +92,11 @@
       <dependency>
         <groupId>dev.freezeframe</groupId>
         <artifactId>freezeframe-cli</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>dev.freezeframe</groupId>
+        <artifactId>freezeframe-fixture</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>
