@@ -3,5 +3,7 @@ package dev.freezeframe.transport;
 /** The role that a node's certificate grants. */
 public enum NodeRole {
   COORDINATOR,
-  WORKER
+  WORKER,
+  /** The holder of a join token, which can only ask for a worker certificate. */
+  JOIN_TOKEN
 }

@@ -6,7 +6,7 @@ import java.net.InetSocketAddress;
  * The configuration of one coordinator replica. Its advertised addresses are in {@code cluster}.
  *
  * @param adminTokenSha256 the SHA-256, in lowercase hex, of the token of the user {@code admin}
- * @param joinSecretSha256 the SHA-256, in lowercase hex, of the secret in the workers' join token
+ * @param joinTokenId the ID of the join token that this replica accepts
  */
 public record CoordinatorConfig(
     ClusterConfig cluster,
@@ -15,7 +15,7 @@ public record CoordinatorConfig(
     int bindNodePort,
     int bindHttpsPort,
     String adminTokenSha256,
-    String joinSecretSha256) {
+    String joinTokenId) {
   public CoordinatorEndpoint getEndpoint() {
     return cluster.getCoordinator(id);
   }

@@ -21,5 +21,14 @@ public enum RpcErrorCode {
   /** Data failed verification. */
   DATA_LOSS,
   /** The handler threw something other than an {@link RpcException}. */
-  INTERNAL
+  INTERNAL;
+
+  /** Maps a code that only a newer peer knows to {@link #INTERNAL}. */
+  static RpcErrorCode parseName(String name) {
+    try {
+      return valueOf(name);
+    } catch (IllegalArgumentException _) {
+      return INTERNAL;
+    }
+  }
 }

@@ -6,12 +6,10 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
-import java.security.KeyFactory;
 import java.security.PrivateKey;
 import java.security.cert.CertificateException;
 import java.security.cert.CertificateFactory;
 import java.security.cert.X509Certificate;
-import java.security.spec.PKCS8EncodedKeySpec;
 import java.util.Base64;
 
 /** Reads and writes certificates and EC private keys as PEM files. */
@@ -44,8 +42,7 @@ public final class PemFiles {
   static PrivateKey readPrivateKey(Path file) throws IOException {
     String base64 = Files.readString(file).replaceAll("-----[A-Z ]+-----", "");
     try {
-      return KeyFactory.getInstance("EC")
-          .generatePrivate(new PKCS8EncodedKeySpec(Base64.getMimeDecoder().decode(base64)));
+      return KeyPairs.parsePrivateKey(Base64.getMimeDecoder().decode(base64));
     } catch (GeneralSecurityException | IllegalArgumentException e) {
       throw new IOException(file + " is not an EC private key in PKCS #8 format", e);
     }

@@ -1,0 +1,92 @@
+package dev.freezeframe.transport.netty;
+
+import static dev.freezeframe.transport.FrameConnection.WRITABLE_LIMIT_BYTES;
+
+import com.google.protobuf.MessageLite;
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
+
+/**
+ * The send queue of one channel. Frames that are queued together share a TLS record and a system
+ * call. Writing to the channel directly would also let a frame sent on the event loop overtake an
+ * earlier one from another thread.
+ */
+final class FrameWriter {
+  private static final int BATCH_BYTES = 32 << 10;
+
+  private final Channel channel;
+  private final Runnable writableListener;
+  private final Consumer<Throwable> failureListener;
+  private final Queue<byte[]> queue = new ConcurrentLinkedQueue<>();
+  private final AtomicLong unsentBytes = new AtomicLong();
+  private final AtomicBoolean flushScheduled = new AtomicBoolean();
+
+  FrameWriter(Channel channel, Runnable writableListener, Consumer<Throwable> failureListener) {
+    this.channel = channel;
+    this.writableListener = writableListener;
+    this.failureListener = failureListener;
+  }
+
+  /** Writes a handshake frame, before the channel has a queue. */
+  static ChannelFuture writeMessage(Channel channel, MessageLite message) {
+    byte[] frame = message.toByteArray();
+    return channel.writeAndFlush(channel.alloc().buffer().writeInt(frame.length).writeBytes(frame));
+  }
+
+  long getUnsentBytes() {
+    return unsentBytes.get();
+  }
+
+  void enqueueFrame(byte[] frame) {
+    unsentBytes.addAndGet((long) Integer.BYTES + frame.length);
+    queue.add(frame);
+    if (!flushScheduled.getAndSet(true)) {
+      EventLoops.executeUnlessShutDown(channel.eventLoop(), this::flushQueue);
+    }
+  }
+
+  private void flushQueue() {
+    flushScheduled.set(false);
+    while (!queue.isEmpty()) {
+      writeBatch();
+    }
+    channel.flush();
+  }
+
+  private void writeBatch() {
+    List<byte[]> frames = new ArrayList<>();
+    int byteCount = 0;
+    while (byteCount < BATCH_BYTES && !queue.isEmpty()) {
+      frames.add(queue.remove());
+      byteCount += Integer.BYTES + frames.getLast().length;
+    }
+    ByteBuf batch = channel.alloc().directBuffer(byteCount);
+    frames.forEach(frame -> batch.writeInt(frame.length).writeBytes(frame));
+    int batchBytes = byteCount;
+    channel
+        .write(batch)
+        .addListener(
+            result -> {
+              if (result.isSuccess()) {
+                recordSentBytes(batchBytes);
+              } else {
+                failureListener.accept(result.cause());
+              }
+            });
+  }
+
+  private void recordSentBytes(int byteCount) {
+    long previousBytes = unsentBytes.getAndAdd(-byteCount);
+    if (previousBytes > WRITABLE_LIMIT_BYTES && previousBytes - byteCount <= WRITABLE_LIMIT_BYTES) {
+      writableListener.run();
+    }
+  }
+}

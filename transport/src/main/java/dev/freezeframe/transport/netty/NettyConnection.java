@@ -1,0 +1,148 @@
+package dev.freezeframe.transport.netty;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.freezeframe.transport.FrameConnection;
+import dev.freezeframe.transport.FrameHandler;
+import dev.freezeframe.transport.NodeIdentity;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.EventLoop;
+import io.netty.handler.codec.DecoderException;
+import java.io.EOFException;
+import java.io.IOException;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The last handler of a channel's pipeline, which adapts it to a {@link FrameHandler}. */
+final class NettyConnection extends ChannelInboundHandlerAdapter implements FrameConnection {
+  private static final Logger LOGGER = LoggerFactory.getLogger(NettyConnection.class);
+
+  private final EventLoop eventLoop;
+  private final NodeIdentity peer;
+  private final FrameHandler handler;
+
+  /** Present from the end of the handshake. */
+  private volatile @Nullable FrameWriter writer;
+
+  /** Set by any thread, so that no frame is accepted or delivered after one was dropped. */
+  private volatile boolean closing;
+
+  // Confined to the event loop.
+  private @Nullable Channel channel;
+  private boolean closeReported;
+
+  NettyConnection(EventLoop eventLoop, NodeIdentity peer, FrameHandler handler) {
+    this.eventLoop = eventLoop;
+    this.peer = peer;
+    this.handler = handler;
+  }
+
+  @Override
+  public NodeIdentity getPeer() {
+    return peer;
+  }
+
+  @Override
+  public boolean send(byte[] frame) {
+    if (frame.length > MAX_FRAME_BYTES) {
+      throw new IllegalArgumentException(FrameDecoder.describeOversizedFrame(frame.length));
+    }
+    FrameWriter currentWriter = writer;
+    if (currentWriter == null || closing) {
+      return false;
+    }
+    if (currentWriter.getUnsentBytes() >= MAX_QUEUED_BYTES) {
+      scheduleClose("the send queue exceeds " + MAX_QUEUED_BYTES + " bytes");
+      return false;
+    }
+    currentWriter.enqueueFrame(frame);
+    return true;
+  }
+
+  @Override
+  public boolean isWritable() {
+    FrameWriter currentWriter = writer;
+    return currentWriter != null
+        && !closing
+        && currentWriter.getUnsentBytes() <= WRITABLE_LIMIT_BYTES;
+  }
+
+  @Override
+  public void close() {
+    scheduleClose("connection closed locally");
+  }
+
+  @Override
+  public void handlerAdded(ChannelHandlerContext context) {
+    channel = context.channel();
+    if (closing) {
+      var _ = context.close();
+    }
+  }
+
+  @Override
+  public void channelRead(ChannelHandlerContext context, Object frame) throws IOException {
+    if (!closing) {
+      handler.onFrame(this, (byte[]) frame);
+    }
+  }
+
+  @Override
+  public void channelInactive(ChannelHandlerContext context) {
+    fail(new EOFException("connection closed by " + peer.nodeId()));
+  }
+
+  @Override
+  public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+    fail(cause instanceof DecoderException && cause.getCause() != null ? cause.getCause() : cause);
+  }
+
+  /** Completes the handshake. Runs on the event loop. */
+  void open() {
+    if (!closing) {
+      writer =
+          new FrameWriter(
+              requireNonNull(channel),
+              () -> runCallback(() -> handler.onWritable(this)),
+              this::fail);
+      runCallback(() -> handler.onOpen(this));
+    }
+  }
+
+  /** Closes the channel and reports the first cause to the handler. Runs on the event loop. */
+  void fail(Throwable cause) {
+    if (closeReported) {
+      return;
+    }
+    closeReported = true;
+    closing = true;
+    if (channel != null) {
+      var _ = channel.close();
+    }
+    if (cause instanceof IOException ioException) {
+      handler.onClosed(this, ioException);
+    } else {
+      LOGGER.atError().addKeyValue("peer", peer.nodeId()).setCause(cause).log("connection failed");
+      handler.onClosed(this, new IOException(cause));
+    }
+  }
+
+  private void runCallback(Runnable callback) {
+    try {
+      if (!closing) {
+        callback.run();
+      }
+    } catch (RuntimeException e) {
+      fail(e);
+    }
+  }
+
+  /** Always defers, so that {@code onClosed} never runs inside a call from the handler. */
+  private void scheduleClose(String reason) {
+    closing = true;
+    EventLoops.executeUnlessShutDown(eventLoop, () -> fail(new IOException(reason)));
+  }
+}

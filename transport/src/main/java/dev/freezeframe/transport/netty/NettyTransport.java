@@ -1,0 +1,166 @@
+package dev.freezeframe.transport.netty;
+
+import dev.freezeframe.transport.FrameConnection;
+import dev.freezeframe.transport.FrameHandler;
+import dev.freezeframe.transport.FrameService;
+import dev.freezeframe.transport.NodeAddress;
+import dev.freezeframe.transport.NodeIdentity;
+import dev.freezeframe.transport.NodeRole;
+import dev.freezeframe.transport.TrafficClass;
+import dev.freezeframe.transport.Transport;
+import dev.freezeframe.transport.rpc.PooledRpcClient;
+import dev.freezeframe.transport.rpc.RpcClient;
+import dev.freezeframe.transport.rpc.RpcDispatcher;
+import dev.freezeframe.transport.rpc.RpcServer;
+import dev.freezeframe.transport.tls.NodeCredentials;
+import io.netty.bootstrap.ServerBootstrap;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelInitializer;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.EventLoop;
+import io.netty.channel.EventLoopGroup;
+import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.epoll.EpollIoHandler;
+import io.netty.channel.epoll.EpollServerSocketChannel;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
+
+/** The {@link Transport} of a node process. */
+public final class NettyTransport implements Transport {
+  private static final int MAX_THREADS_PER_TRAFFIC_CLASS = 4;
+  private static final int SHUTDOWN_TIMEOUT_SECONDS = 5;
+
+  private final NodeIdentity identity;
+  private final TlsContexts tls;
+  private final EventLoopGroup controlGroup;
+  private final EventLoopGroup dataGroup;
+  private final EventLoop controlExecutor;
+  private final Map<String, InboundHandshake.Registration> services = new ConcurrentHashMap<>();
+  private final RpcClient rpcClient = new PooledRpcClient(this);
+  private final RpcDispatcher rpcDispatcher = new RpcDispatcher();
+
+  private NettyTransport(NodeIdentity identity, TlsContexts tls, int threadCount) {
+    this.identity = identity;
+    this.tls = tls;
+    controlGroup = createGroup("control-io", threadCount);
+    dataGroup = createGroup("data-io", threadCount);
+    controlExecutor = controlGroup.next();
+    registerService(RpcDispatcher.SERVICE, rpcDispatcher::createSession);
+  }
+
+  /** Creates a transport with one thread per traffic class, or several on a coordinator. */
+  public static NettyTransport create(NodeCredentials credentials) throws IOException {
+    NodeIdentity identity = credentials.getIdentity();
+    int threadCount =
+        identity.role() == NodeRole.COORDINATOR
+            ? Math.min(Runtime.getRuntime().availableProcessors(), MAX_THREADS_PER_TRAFFIC_CLASS)
+            : 1;
+    return new NettyTransport(identity, new TlsContexts(credentials), threadCount);
+  }
+
+  @Override
+  public NodeIdentity getIdentity() {
+    return identity;
+  }
+
+  @Override
+  public void registerService(FrameService service, Supplier<FrameHandler> handlerFactory) {
+    var registration = new InboundHandshake.Registration(service, handlerFactory);
+    if (services.putIfAbsent(service.name(), registration) != null) {
+      throw new IllegalStateException("service '" + service.name() + "' is already registered");
+    }
+  }
+
+  @Override
+  public int listen(InetSocketAddress bindAddress) throws IOException {
+    ChannelFuture binding =
+        new ServerBootstrap()
+            .group(controlGroup)
+            .channelFactory(EpollServerSocketChannel::new)
+            .option(ChannelOption.SO_REUSEADDR, true)
+            .childOption(ChannelOption.AUTO_READ, false)
+            .childHandler(
+                new ChannelInitializer<>() {
+                  @Override
+                  protected void initChannel(Channel channel) {
+                    channel
+                        .pipeline()
+                        .addLast(
+                            new TrafficClassPreamble(
+                                dataGroup, NettyTransport.this::acceptChannel));
+                  }
+                })
+            .bind(bindAddress)
+            .awaitUninterruptibly();
+    if (!binding.isSuccess()) {
+      throw new IOException(
+          "cannot listen on %s:%d: %s"
+              .formatted(
+                  bindAddress.getHostString(), bindAddress.getPort(), binding.cause().getMessage()),
+          binding.cause());
+    }
+    return ((InetSocketAddress) binding.channel().localAddress()).getPort();
+  }
+
+  @Override
+  public FrameConnection connect(NodeAddress address, FrameService service, FrameHandler handler) {
+    return createDialer(address, service).connect(handler);
+  }
+
+  @Override
+  public FrameConnection connectPersistently(
+      NodeAddress address, FrameService service, FrameHandler handler) {
+    return PersistentConnection.start(createDialer(address, service), handler);
+  }
+
+  @Override
+  public RpcClient getRpcClient() {
+    return rpcClient;
+  }
+
+  @Override
+  public RpcServer getRpcServer() {
+    return rpcDispatcher;
+  }
+
+  @Override
+  public ScheduledExecutorService getControlExecutor() {
+    return controlExecutor;
+  }
+
+  @Override
+  public void close() {
+    for (EventLoopGroup group : List.of(controlGroup, dataGroup)) {
+      group
+          .shutdownGracefully(0, SHUTDOWN_TIMEOUT_SECONDS, TimeUnit.SECONDS)
+          .awaitUninterruptibly(SHUTDOWN_TIMEOUT_SECONDS, TimeUnit.SECONDS);
+    }
+  }
+
+  private void acceptChannel(Channel channel) {
+    SocketOptions.configureInbound(channel);
+    channel
+        .pipeline()
+        .addLast(
+            tls.createServerHandler(channel), new FrameDecoder(), new InboundHandshake(services));
+  }
+
+  private Dialer createDialer(NodeAddress address, FrameService service) {
+    EventLoopGroup group =
+        service.trafficClass() == TrafficClass.CONTROL ? controlGroup : dataGroup;
+    return new Dialer(group.next(), tls, address, service);
+  }
+
+  private static EventLoopGroup createGroup(String name, int threadCount) {
+    return new MultiThreadIoEventLoopGroup(
+        threadCount, new DefaultThreadFactory(name, true), EpollIoHandler.newFactory());
+  }
+}

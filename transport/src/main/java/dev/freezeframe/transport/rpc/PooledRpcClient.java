@@ -1,0 +1,90 @@
+package dev.freezeframe.transport.rpc;
+
+import com.google.protobuf.MessageLite;
+import dev.freezeframe.protocol.RpcOpen;
+import dev.freezeframe.transport.NodeAddress;
+import dev.freezeframe.transport.Transport;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
+
+/** An {@link RpcClient} with one connection per peer, opened on demand and closed when idle. */
+public final class PooledRpcClient implements RpcClient {
+  private static final Duration IDLE_CHECK_INTERVAL = Duration.ofMinutes(1);
+
+  private final Transport transport;
+  private final Executor idleCheckExecutor;
+  private final Map<NodeAddress, ClientSession> sessions = new ConcurrentHashMap<>();
+
+  public PooledRpcClient(Transport transport) {
+    this(transport, IDLE_CHECK_INTERVAL);
+  }
+
+  PooledRpcClient(Transport transport, Duration idleCheckInterval) {
+    this.transport = transport;
+    idleCheckExecutor =
+        CompletableFuture.delayedExecutor(
+            idleCheckInterval.toMillis(), TimeUnit.MILLISECONDS, Thread::startVirtualThread);
+  }
+
+  @Override
+  public <Q extends MessageLite, R extends MessageLite> R call(
+      NodeAddress address, RpcMethod<Q, R> method, Q request, Duration timeout)
+      throws RpcException {
+    try (RpcStream stream =
+        startStream(address, request, WaitTimeout.forWholeCall(method.name(), timeout))) {
+      return method.responseParser().parseFrom(stream.getInputStream().readAllBytes());
+    } catch (RpcException e) {
+      throw e;
+    } catch (IOException e) {
+      throw new RpcException(
+          RpcErrorCode.INTERNAL, "malformed response to " + method.name() + " from " + address, e);
+    }
+  }
+
+  @Override
+  public <Q extends MessageLite> RpcStream openStream(
+      NodeAddress address, StreamMethod<Q> method, Q request, Duration idleTimeout)
+      throws RpcException {
+    return startStream(address, request, WaitTimeout.forEachWait(method.name(), idleTimeout));
+  }
+
+  void scheduleIdleCheck(Runnable check) {
+    idleCheckExecutor.execute(check);
+  }
+
+  void removeSession(NodeAddress address, ClientSession session) {
+    sessions.remove(address, session);
+  }
+
+  private RpcStream startStream(NodeAddress address, MessageLite request, WaitTimeout timeout)
+      throws RpcException {
+    RpcOpen open =
+        RpcOpen.newBuilder()
+            .setMethod(timeout.methodName())
+            .setIdleTimeoutMillis(TimeUnit.MILLISECONDS.convert(timeout.duration()))
+            .setRequest(request.toByteString())
+            .build();
+    while (true) {
+      Optional<RpcStream> stream = getSession(address).openStream(open, timeout);
+      if (stream.isPresent()) {
+        return stream.get();
+      }
+    }
+  }
+
+  private ClientSession getSession(NodeAddress address) {
+    ClientSession created = new ClientSession(this, address);
+    ClientSession existing = sessions.putIfAbsent(address, created);
+    if (existing != null) {
+      return existing;
+    }
+    transport.connect(address, RpcDispatcher.SERVICE, created);
+    return created;
+  }
+}

@@ -1,0 +1,41 @@
+package dev.freezeframe.transport.rpc;
+
+import java.net.ProtocolException;
+import java.nio.ByteBuffer;
+
+/** One frame of the RPC service: a type byte, an eight-byte stream ID and a payload. */
+record RpcFrame(byte type, long streamId, ByteBuffer payload) {
+  /** Starts a stream; the payload is an {@code RpcOpen}. */
+  static final byte OPEN = 1;
+
+  static final byte DATA = 2;
+
+  /** Ends the sender's output. */
+  static final byte END = 3;
+
+  /** Lets the receiver of this frame send {@link MultiplexedStream#CREDIT_BYTES} more bytes. */
+  static final byte CREDIT = 4;
+
+  /** The sender's last frame of the stream; the payload is an {@code RpcClose}. */
+  static final byte CLOSE = 5;
+
+  static final int HEADER_BYTES = 1 + Long.BYTES;
+
+  static RpcFrame decode(byte[] frame) throws ProtocolException {
+    if (frame.length < HEADER_BYTES) {
+      throw new ProtocolException("RPC frame of " + frame.length + " bytes has no header");
+    }
+    ByteBuffer buffer = ByteBuffer.wrap(frame);
+    return new RpcFrame(buffer.get(), buffer.getLong(), buffer);
+  }
+
+  static byte[] encode(byte type, long streamId, byte... payload) {
+    return encode(type, streamId, ByteBuffer.wrap(payload));
+  }
+
+  static byte[] encode(byte type, long streamId, ByteBuffer payload) {
+    byte[] frame = new byte[HEADER_BYTES + payload.remaining()];
+    ByteBuffer.wrap(frame).put(type).putLong(streamId).put(payload);
+    return frame;
+  }
+}

@@ -1,0 +1,41 @@
+package dev.freezeframe.transport.rpc;
+
+import java.time.Duration;
+import java.util.OptionalLong;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.Condition;
+import java.util.function.BooleanSupplier;
+
+/**
+ * Limits the blocking of a call or stream.
+ *
+ * @param startNanos the start of a timeout that all waits share; empty if each wait starts anew
+ */
+record WaitTimeout(String methodName, Duration duration, OptionalLong startNanos) {
+  static WaitTimeout forWholeCall(String methodName, Duration duration) {
+    return new WaitTimeout(methodName, duration, OptionalLong.of(System.nanoTime()));
+  }
+
+  static WaitTimeout forEachWait(String methodName, Duration duration) {
+    return new WaitTimeout(methodName, duration, OptionalLong.empty());
+  }
+
+  /** Waits on {@code condition}, whose lock the caller holds, until {@code predicate} is true. */
+  void waitUntil(Condition condition, BooleanSupplier predicate) throws RpcException {
+    long waitStartNanos = startNanos.orElseGet(System::nanoTime);
+    try {
+      while (!predicate.getAsBoolean()) {
+        long remainingNanos =
+            TimeUnit.NANOSECONDS.convert(duration) - (System.nanoTime() - waitStartNanos);
+        if (remainingNanos <= 0) {
+          throw new RpcException(
+              RpcErrorCode.TIMEOUT, methodName + " timed out after " + duration.toMillis() + " ms");
+        }
+        condition.awaitNanos(remainingNanos);
+      }
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+      throw new RpcException(RpcErrorCode.CANCELLED, methodName + " was interrupted", e);
+    }
+  }
+}
