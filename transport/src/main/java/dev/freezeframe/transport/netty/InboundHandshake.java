@@ -39,7 +39,8 @@ final class InboundHandshake extends SimpleChannelInboundHandler<byte[]> {
       registration = selectService(ConnectionRequest.parseFrom(frame), peer);
     } catch (ProtocolException e) {
       FrameWriter.writeMessage(
-              channel, ConnectionResponse.newBuilder().setRefusal(e.getMessage()).build())
+              channel,
+              ConnectionResponse.newBuilder().setRefusal(String.valueOf(e.getMessage())).build())
           .addListener(ChannelFutureListener.CLOSE);
       return;
     }
