@@ -1,0 +1,172 @@
+package dev.freezeframe.workflow;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.freezeframe.protocol.ArtifactInput;
+import dev.freezeframe.protocol.FileEntry;
+import dev.freezeframe.protocol.Requirements;
+import dev.freezeframe.protocol.TaskPlan;
+import dev.freezeframe.protocol.WorkflowPlan;
+import dev.freezeframe.protocol.WorkflowSettings;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Consumer;
+
+/** Checks everything that the coordinator's state machine and the workers assume about a plan. */
+public final class PlanVerifier {
+  private final WorkflowPlan plan;
+
+  private PlanVerifier(WorkflowPlan plan) {
+    this.plan = plan;
+  }
+
+  /** Returns the graph of a valid plan, or throws {@link InvalidWorkflowException}. */
+  static PlanGraph verify(WorkflowPlan plan) {
+    PlanVerifier verifier = new PlanVerifier(plan);
+    verifier.checkSettings();
+    verifier.checkTasks();
+    PlanGraph graph = new PlanGraph(plan.getTasksList());
+    AncestorChannelCheck.checkChannels(graph);
+    return graph;
+  }
+
+  /** Throws {@link IllegalArgumentException} if a task cannot have this command. */
+  public static void checkCommand(String command) {
+    require(!command.isBlank(), "the command is empty");
+    WorkflowLimits.checkText("the command", command, WorkflowLimits.MAX_COMMAND_BYTES);
+  }
+
+  /** Throws {@link IllegalArgumentException} if a task cannot have this environment variable. */
+  public static void checkVariable(String name, String value) {
+    String subject = "environment variable " + Diagnostics.quote(name);
+    require(!name.isEmpty() && !name.contains("="), subject + " has an empty name or \"=\" in it");
+    WorkflowLimits.checkText(subject, name + "=" + value, WorkflowLimits.MAX_VARIABLE_BYTES);
+  }
+
+  private void checkSettings() {
+    try {
+      WorkflowSettings settings = plan.getSettings();
+      WorkflowLimits.checkText("the name", settings.getName(), WorkflowLimits.MAX_NAME_BYTES);
+      checkRange("the number of tasks", plan.getTasksCount(), 1, WorkflowLimits.MAX_TASKS);
+      settings
+          .getPoolDepthsMap()
+          .forEach(
+              (pool, depth) ->
+                  checkRange(
+                      "the depth of pool " + Diagnostics.quote(pool), depth, 1, Integer.MAX_VALUE));
+    } catch (IllegalArgumentException e) {
+      throw new InvalidWorkflowException(requireNonNull(e.getMessage()));
+    }
+  }
+
+  private void checkTasks() {
+    Set<String> names = HashSet.newHashSet(plan.getTasksCount());
+    checkEachTask("name", task -> checkName(task.getName(), names));
+    checkEachTask("run", task -> checkCommand(task.getCommand()));
+    checkEachTask("env", task -> task.getEnvironmentMap().forEach(PlanVerifier::checkVariable));
+    checkEachTask("timeout", PlanVerifier::checkDurations);
+    checkEachTask(
+        "retries", task -> checkRange("retries", task.getRetries(), 0, WorkflowLimits.MAX_RETRIES));
+    checkEachTask("resources", task -> checkRequirements(task.getRequirements()));
+    checkEachTask("needs", task -> checkIndexes("a dependency index", task.getDependenciesList()));
+    checkEachTask("sends_to", task -> checkIndexes("a receiver index", task.getReceiversList()));
+    checkEachTask("outputs", task -> task.getOutputsList().forEach(PlanVerifier::checkPath));
+    checkEachTask("inputs", PlanVerifier::checkSources);
+    OutputIndex outputs = new OutputIndex(plan.getTasksList());
+    checkEachTask("inputs", task -> checkArtifactInputs(task, outputs));
+  }
+
+  private void checkEachTask(String key, Consumer<TaskPlan> check) {
+    for (int index = 0; index < plan.getTasksCount(); index++) {
+      TaskPlan task = plan.getTasks(index);
+      try {
+        check.accept(task);
+      } catch (IllegalArgumentException e) {
+        throw new InvalidTaskException(index, task.getName(), key, requireNonNull(e.getMessage()));
+      }
+    }
+  }
+
+  private static void checkName(String name, Set<String> earlierNames) {
+    require(!name.isEmpty(), "the task ID is empty");
+    WorkflowLimits.checkText("the task ID", name, WorkflowLimits.MAX_NAME_BYTES);
+    require(earlierNames.add(name), "duplicate task");
+  }
+
+  private static void checkDurations(TaskPlan task) {
+    long maxMillis = Quantities.MAX_DURATION.toMillis();
+    if (task.hasTimeoutMs()) {
+      checkRange("the timeout in milliseconds", task.getTimeoutMs(), 1, maxMillis);
+    }
+    checkRange(
+        "the estimated duration in milliseconds", task.getEstimatedDurationMs(), 0, maxMillis);
+  }
+
+  private void checkRequirements(Requirements requirements) {
+    checkRange("milli_cpus", requirements.getMilliCpus(), 0, WorkflowLimits.MAX_MILLI_CPUS);
+    checkRange("memory_bytes", requirements.getMemoryBytes(), 0, 1L << 50);
+    if (requirements.hasPool() && !plan.getSettings().containsPoolDepths(requirements.getPool())) {
+      throw new IllegalArgumentException(
+          "unknown pool " + Diagnostics.quote(requirements.getPool()));
+    }
+  }
+
+  private void checkIndexes(String subject, List<Integer> indexes) {
+    for (int index : indexes) {
+      checkRange(subject, index, 0, plan.getTasksCount() - 1);
+    }
+    if (indexes.size() > 1 && new HashSet<>(indexes).size() < indexes.size()) {
+      throw new IllegalArgumentException(subject + " is listed twice");
+    }
+  }
+
+  private static void checkSources(TaskPlan task) {
+    Set<String> paths = new HashSet<>();
+    for (FileEntry source : task.getSourcesList()) {
+      checkPath(source.getPath());
+      require(paths.add(source.getPath()), "a source is listed twice");
+      require(
+          source.getContentCase() != FileEntry.ContentCase.CONTENT_NOT_SET,
+          "a source has no content");
+    }
+    // A source below a symbolic link would be written outside the task's directory.
+    require(
+        WorkflowPaths.removeNested(paths).size() == paths.size(),
+        "a source is inside another source");
+  }
+
+  private static void checkArtifactInputs(TaskPlan task, OutputIndex outputs) {
+    Set<Integer> dependencies = new HashSet<>(task.getDependenciesList());
+    for (ArtifactInput input : task.getArtifactInputsList()) {
+      checkPath(input.getPath());
+      if (!dependencies.contains(input.getProducer())
+          || !outputs.findProducer(input.getPath()).equals(Optional.of(input.getProducer()))) {
+        throw new IllegalArgumentException(
+            "input %s is not an output of a dependency with index %d"
+                .formatted(Diagnostics.quote(input.getPath()), input.getProducer()));
+      }
+    }
+  }
+
+  private static void checkPath(String path) {
+    if (path.equals(WorkflowPaths.ROOT) || !WorkflowPaths.normalize(path).equals(path)) {
+      throw new IllegalArgumentException(
+          "path " + Diagnostics.quote(path) + " is not a normalized path inside the directory");
+    }
+  }
+
+  private static void checkRange(String subject, long value, long minimum, long maximum) {
+    if (value < minimum || value > maximum) {
+      throw new IllegalArgumentException(
+          "%s is %d, outside the limits of %d to %d".formatted(subject, value, minimum, maximum));
+    }
+  }
+
+  private static void require(boolean condition, String cause) {
+    if (!condition) {
+      throw new IllegalArgumentException(cause);
+    }
+  }
+}

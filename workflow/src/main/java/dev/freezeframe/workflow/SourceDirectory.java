@@ -1,0 +1,62 @@
+package dev.freezeframe.workflow;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.LinkOption;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** The directory of a workflow file. It caches lookups, since many tasks share their sources. */
+final class SourceDirectory {
+  private final Path directory;
+  private final Map<String, List<String>> outputsByAncestor = new HashMap<>();
+  private final Map<String, List<String>> existingOutputsByAncestor = new HashMap<>();
+  private final Map<String, Boolean> existenceByPath = new HashMap<>();
+  private @Nullable List<String> children;
+
+  SourceDirectory(Path directory, Set<String> outputs) {
+    this.directory = directory;
+    for (String output : outputs) {
+      String ancestor = output;
+      while (!ancestor.equals(WorkflowPaths.ROOT)) {
+        ancestor = WorkflowPaths.getParent(ancestor);
+        outputsByAncestor.computeIfAbsent(ancestor, _ -> new ArrayList<>()).add(output);
+      }
+    }
+  }
+
+  /** A symbolic link exists even if its target does not. */
+  boolean exists(String path) {
+    return existenceByPath.computeIfAbsent(
+        path, _ -> Files.exists(directory.resolve(path), LinkOption.NOFOLLOW_LINKS));
+  }
+
+  /** Returns the declared outputs inside {@code path}. */
+  List<String> listOutputs(String path) {
+    return outputsByAncestor.getOrDefault(path, List.of());
+  }
+
+  /** Returns the declared outputs inside {@code path} that also exist on disk. */
+  List<String> listExistingOutputs(String path) {
+    List<String> outputs = listOutputs(path);
+    return outputs.isEmpty()
+        ? outputs
+        : existingOutputsByAncestor.computeIfAbsent(
+            path, _ -> outputs.stream().filter(this::exists).toList());
+  }
+
+  List<String> listChildren() throws IOException {
+    if (children == null) {
+      try (Stream<Path> entries = Files.list(directory)) {
+        children = entries.map(entry -> entry.getFileName().toString()).sorted().toList();
+      }
+    }
+    return children;
+  }
+}

@@ -1,0 +1,100 @@
+package dev.freezeframe.workflow;
+
+import dev.freezeframe.protocol.Requirements;
+import dev.freezeframe.protocol.TaskPlan;
+import dev.freezeframe.workflow.Node.Field;
+import java.time.Duration;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** Reads the keys of one task. */
+final class TaskReader {
+  private static final String TASK_KEYS =
+      "run, inputs, outputs, needs, sends_to, env, timeout, retries, resources or estimated_duration";
+
+  private final FieldReader reader;
+
+  TaskReader(FieldReader reader) {
+    this.reader = reader;
+  }
+
+  TaskDefinition readTask(Field task) {
+    Map<String, Field> fields = reader.readMapping(task, "key");
+    TaskPlan.Builder plan = TaskPlan.newBuilder().setName(task.key());
+    for (Field field : fields.values()) {
+      switch (field.key()) {
+        case "run" ->
+            plan.setCommand(FieldReader.isNull(field.value()) ? "" : reader.readText(field));
+        case "outputs" -> plan.addAllOutputs(readOutputs(field));
+        case "env" -> plan.putAllEnvironment(reader.readTextMapping(field));
+        case "timeout" -> readMillis(field).ifPresent(plan::setTimeoutMs);
+        case "estimated_duration" -> readMillis(field).ifPresent(plan::setEstimatedDurationMs);
+        case "retries" -> readOptional(field, Quantities::parseCount).ifPresent(plan::setRetries);
+        case "resources" -> plan.setRequirements(readRequirements(field));
+        case "inputs", "needs", "sends_to" -> {}
+        default -> throw reader.createUnknownKeyError(field, TASK_KEYS);
+      }
+    }
+    if (!fields.containsKey("run")) {
+      throw reader.createError(
+          task.line(), "task " + Diagnostics.quote(task.key()) + ": missing required key \"run\"");
+    }
+    return new TaskDefinition(
+        plan.build(),
+        readList(fields.get("inputs")),
+        readList(fields.get("needs")),
+        readList(fields.get("sends_to")));
+  }
+
+  private List<String> readOutputs(Field field) {
+    Set<String> outputs = new LinkedHashSet<>();
+    for (Node.Scalar item : reader.readList(field)) {
+      outputs.add(reader.readPath(item));
+    }
+    return WorkflowPaths.removeNested(outputs);
+  }
+
+  private Requirements readRequirements(Field resources) {
+    Requirements.Builder requirements = Requirements.newBuilder();
+    for (Field field : reader.readMapping(resources, "key").values()) {
+      switch (field.key()) {
+        case "cpus" ->
+            readOptional(field, TaskReader::parseCpus).ifPresent(requirements::setMilliCpus);
+        case "memory" ->
+            readOptional(field, Quantities::parseBytes).ifPresent(requirements::setMemoryBytes);
+        case "labels" -> requirements.putAllLabels(reader.readTextMapping(field));
+        case "pool" -> readOptional(field, Function.identity()).ifPresent(requirements::setPool);
+        default -> throw reader.createUnknownKeyError(field, "cpus, memory, labels or pool");
+      }
+    }
+    return requirements.build();
+  }
+
+  private static int parseCpus(String text) {
+    long milliCpus = Quantities.parseMilliCpus(text);
+    if (milliCpus < 1 || milliCpus > WorkflowLimits.MAX_MILLI_CPUS) {
+      throw new IllegalArgumentException(
+          text + " is outside the limits of 0.001 to " + WorkflowLimits.MAX_MILLI_CPUS / 1000);
+    }
+    return (int) milliCpus;
+  }
+
+  private Optional<Long> readMillis(Field field) {
+    return readOptional(field, Quantities::parseDuration).map(Duration::toMillis);
+  }
+
+  private <T> Optional<T> readOptional(Field field, Function<String, T> parser) {
+    return FieldReader.isNull(field.value())
+        ? Optional.empty()
+        : Optional.of(reader.readValue(field, parser));
+  }
+
+  private List<Node.Scalar> readList(@Nullable Field field) {
+    return field == null ? List.of() : reader.readList(field);
+  }
+}

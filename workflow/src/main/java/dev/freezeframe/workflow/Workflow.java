@@ -1,0 +1,68 @@
+package dev.freezeframe.workflow;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.freezeframe.protocol.FileEntry;
+import dev.freezeframe.protocol.TaskPlan;
+import dev.freezeframe.protocol.WorkflowPlan;
+import dev.freezeframe.protocol.WorkflowSettings;
+import dev.freezeframe.workflow.TaskLinker.LinkedTask;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/** A valid workflow file whose source inputs have not been read yet. */
+public final class Workflow {
+  private final Path directory;
+  private final WorkflowSettings settings;
+  private final List<LinkedTask> tasks;
+
+  Workflow(Path directory, WorkflowSettings settings, List<LinkedTask> tasks) {
+    this.directory = directory;
+    this.settings = settings;
+    this.tasks = tasks;
+  }
+
+  public String getName() {
+    return settings.getName();
+  }
+
+  public int getTaskCount() {
+    return tasks.size();
+  }
+
+  /** Returns the distinct files and directories that tasks read from beside the workflow file. */
+  public List<String> getSourcePaths() {
+    Set<String> paths = new LinkedHashSet<>();
+    tasks.forEach(task -> paths.addAll(task.sourcePaths()));
+    return List.copyOf(paths);
+  }
+
+  /** Returns the plan to submit. It calls {@code scanner} once. */
+  public WorkflowPlan toPlan(SourceScanner scanner) throws IOException {
+    Map<String, FileEntry> entriesByPath = new HashMap<>();
+    for (FileEntry entry : scanner.scanSources(directory, getSourcePaths())) {
+      entriesByPath.put(entry.getPath(), entry);
+    }
+    WorkflowPlan.Builder plan = WorkflowPlan.newBuilder().setSettings(settings);
+    for (LinkedTask task : tasks) {
+      TaskPlan.Builder taskPlan = task.plan().toBuilder();
+      for (String path : task.sourcePaths()) {
+        taskPlan.addSources(requireNonNull(entriesByPath.get(path), path));
+      }
+      plan.addTasks(taskPlan);
+    }
+    return plan.build();
+  }
+
+  /** Applies the coordinator's checks to everything but the sources. */
+  void verify() {
+    WorkflowPlan.Builder plan = WorkflowPlan.newBuilder().setSettings(settings);
+    tasks.forEach(task -> plan.addTasks(task.plan()));
+    PlanVerifier.verify(plan.build());
+  }
+}
