@@ -1,0 +1,102 @@
+package dev.freezeframe.cli.command;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.freezeframe.cli.output.Output;
+import dev.freezeframe.workflow.Quantities;
+import java.io.IOException;
+import java.io.PrintStream;
+import java.io.PrintWriter;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.Optional;
+import picocli.CommandLine;
+import picocli.CommandLine.ParameterException;
+import picocli.CommandLine.ParseResult;
+import picocli.CommandLine.TypeConversionException;
+import picocli.CommandLine.UnmatchedArgumentException;
+
+/** Parses a command line, runs the selected {@link CliCommand} and reports its failure. */
+public final class CommandDispatcher {
+  private static final String CONFIG_VARIABLE = "FREEZEFRAME_CONFIG";
+  private static final int HELP_WIDTH_COLUMNS = 100;
+
+  private final PrintStream standardOutput;
+  private final PrintStream standardError;
+
+  public CommandDispatcher(PrintStream standardOutput, PrintStream standardError) {
+    this.standardOutput = standardOutput;
+    this.standardError = standardError;
+  }
+
+  /** Returns the exit code. */
+  public int dispatch(CommandLine commandLine, String... arguments) {
+    configure(commandLine);
+    // A usage error is reported as JSON too, so the flag is read before parsing.
+    boolean json =
+        Arrays.stream(arguments)
+            .takeWhile(argument -> !argument.equals("--"))
+            .anyMatch(CommonOptions.JSON::equals);
+    Output output = new Output(standardOutput, standardError, json);
+    try {
+      ParseResult parsed = commandLine.parseArgs(arguments);
+      Integer helpExitCode = CommandLine.executeHelpRequest(parsed);
+      return helpExitCode != null ? helpExitCode : execute(parsed, output).value();
+    } catch (IOException | InterruptedException | RuntimeException e) {
+      Failure failure = Failure.fromException(e);
+      output.printFailure(failure.message(), failure.document());
+      if (e instanceof ParameterException usageError) {
+        printUsageHint(usageError);
+      }
+      return failure.exitCode().value();
+    } finally {
+      standardOutput.flush();
+      standardError.flush();
+    }
+  }
+
+  private void configure(CommandLine commandLine) {
+    commandLine
+        .setOut(new PrintWriter(standardOutput, true, UTF_8))
+        .setErr(new PrintWriter(standardError, true, UTF_8))
+        // A task ID or a linker argument may begin with "@".
+        .setExpandAtFiles(false)
+        .setCaseInsensitiveEnumValuesAllowed(true)
+        .setUsageHelpWidth(HELP_WIDTH_COLUMNS)
+        .registerConverter(Duration.class, CommandDispatcher::convertDuration);
+  }
+
+  private static Duration convertDuration(String text) {
+    try {
+      return Quantities.parseDuration(text);
+    } catch (IllegalArgumentException e) {
+      throw new TypeConversionException(e.getMessage());
+    }
+  }
+
+  private static ExitCode execute(ParseResult parsed, Output output)
+      throws IOException, InterruptedException {
+    CommandLine selected = parsed.asCommandLineList().getLast();
+    if (!(selected.getCommand() instanceof CliCommand command)) {
+      selected.usage(selected.getErr());
+      throw CommandException.forInvalidInput("a command is required");
+    }
+    return command.execute(new CommandContext(output, findConfigFile(parsed)));
+  }
+
+  private static Optional<Path> findConfigFile(ParseResult parsed) {
+    String variable = System.getenv(CONFIG_VARIABLE);
+    Path file = variable == null || variable.isEmpty() ? null : Path.of(variable);
+    for (ParseResult level = parsed; level != null; level = level.subcommand()) {
+      file = level.matchedOptionValue(CommonOptions.CONFIG, file);
+    }
+    return Optional.ofNullable(file);
+  }
+
+  private void printUsageHint(ParameterException usageError) {
+    UnmatchedArgumentException.printSuggestions(usageError, standardError);
+    String command = usageError.getCommandLine().getCommandSpec().qualifiedName();
+    standardError.println("Run '" + command + " --help' for usage.");
+  }
+}

@@ -1,0 +1,53 @@
+package dev.freezeframe.cli.command;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
+
+import dev.freezeframe.workflow.InvalidWorkflowException;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.StringWriter;
+import java.io.UncheckedIOException;
+import java.nio.file.AccessDeniedException;
+import java.nio.file.FileAlreadyExistsException;
+import java.nio.file.NoSuchFileException;
+import java.util.Map;
+import java.util.TreeMap;
+import picocli.CommandLine;
+
+/** How an exception is shown to the user: an exit code, a message and a JSON document. */
+public record Failure(ExitCode exitCode, String message, Object document) {
+  public static Failure fromException(Exception exception) {
+    String message = requireNonNullElse(exception.getMessage(), exception.toString());
+    return switch (exception) {
+      case CommandException e -> create(e.getExitCode(), e.getErrorCode(), message);
+      case CommandLine.ParameterException _ ->
+          create(ExitCode.INVALID_INPUT, "invalid_usage", message);
+      case InvalidWorkflowException _ ->
+          create(ExitCode.INVALID_INPUT, "invalid_workflow", message);
+      case UncheckedIOException e -> fromException(requireNonNull(e.getCause()));
+      case NoSuchFileException _ -> forInvalidPath(message + ": no such file or directory");
+      case AccessDeniedException _ -> forInvalidPath(message + ": permission denied");
+      case FileAlreadyExistsException _ -> forInvalidPath(message + ": file exists");
+      case IOException _ -> create(ExitCode.FAILED, "io_error", message);
+      case InterruptedException _ ->
+          create(ExitCode.UNREACHABLE, "interrupted", "the command was interrupted");
+      default -> create(ExitCode.UNREACHABLE, "internal", formatStackTrace(exception));
+    };
+  }
+
+  private static Failure forInvalidPath(String message) {
+    return create(ExitCode.INVALID_INPUT, "invalid_input", message);
+  }
+
+  private static Failure create(ExitCode exitCode, String errorCode, String message) {
+    return new Failure(
+        exitCode, message, new TreeMap<>(Map.of("error", errorCode, "message", message)));
+  }
+
+  private static String formatStackTrace(Exception exception) {
+    StringWriter text = new StringWriter();
+    exception.printStackTrace(new PrintWriter(text));
+    return text.toString().stripTrailing();
+  }
+}

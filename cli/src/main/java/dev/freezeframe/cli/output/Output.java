@@ -1,0 +1,77 @@
+package dev.freezeframe.cli.output;
+
+import java.io.PrintStream;
+import java.util.List;
+import java.util.function.Supplier;
+
+/**
+ * The two output streams of a command. Results go to standard output, as text or as one JSON
+ * document, and progress goes to standard error. Control characters in text are escaped.
+ */
+public final class Output {
+  private final PrintStream standardOutput;
+  private final PrintStream standardError;
+  private final boolean json;
+  private boolean documentPrinted;
+
+  public Output(PrintStream standardOutput, PrintStream standardError, boolean json) {
+    this.standardOutput = standardOutput;
+    this.standardError = standardError;
+    this.json = json;
+  }
+
+  public boolean isJson() {
+    return json;
+  }
+
+  /**
+   * Prints the command's result.
+   *
+   * @param document a record or map, printed with {@code --json}
+   * @param lines the text, printed otherwise
+   */
+  public void printResult(Object document, Supplier<List<String>> lines) {
+    if (json) {
+      printDocument(document);
+    } else {
+      printLines(standardOutput, lines.get());
+    }
+  }
+
+  /** Prints one line to standard error. */
+  public void printProgress(String line) {
+    printLines(standardError, List.of(line));
+  }
+
+  /** Prints an error, and with {@code --json} its document unless a result was already printed. */
+  public void printFailure(String message, Object document) {
+    printLines(standardError, ("error: " + message).lines().toList());
+    if (json && !documentPrinted) {
+      printDocument(document);
+    }
+  }
+
+  /** Returns standard output, for bytes that must pass through unchanged. */
+  public PrintStream getStandardOutput() {
+    return standardOutput;
+  }
+
+  /** Returns standard error, for bytes that must pass through unchanged. */
+  public PrintStream getStandardError() {
+    return standardError;
+  }
+
+  private void printDocument(Object document) {
+    documentPrinted = true;
+    standardOutput.println(
+        new com.fasterxml.jackson.databind.ObjectMapper().valueToTree(document).toString());
+    standardOutput.flush();
+  }
+
+  private static void printLines(PrintStream stream, List<String> lines) {
+    for (String line : lines) {
+      stream.println(TerminalText.escape(line));
+    }
+    stream.flush();
+  }
+}

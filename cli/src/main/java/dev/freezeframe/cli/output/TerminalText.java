@@ -1,0 +1,31 @@
+package dev.freezeframe.cli.output;
+
+import java.util.HexFormat;
+
+/** Keeps task IDs, logs and payloads from being interpreted by a terminal. */
+public final class TerminalText {
+  private TerminalText() {}
+
+  /** Replaces control characters other than tab, and bidirectional overrides, with escapes. */
+  public static String escape(String text) {
+    StringBuilder escaped = new StringBuilder(text.length());
+    for (int index = 0; index < text.length(); index++) {
+      char character = text.charAt(index);
+      if (character == '\n') {
+        escaped.append("\\n");
+      } else if (character != '\t' && Character.isISOControl(character)) {
+        escaped.append("\\x").append(HexFormat.of().toHexDigits((byte) character));
+      } else if (isBidirectionalControl(character)) {
+        escaped.append("\\u").append(HexFormat.of().toHexDigits(character));
+      } else {
+        escaped.append(character);
+      }
+    }
+    return escaped.toString();
+  }
+
+  private static boolean isBidirectionalControl(char character) {
+    return (character >= 0x202a && character <= 0x202e)
+        || (character >= 0x2066 && character <= 0x2069);
+  }
+}
