@@ -11,14 +11,14 @@ import java.util.RandomAccess;
  * A list whose immutable snapshots share storage with it. Taking one copies a reference per chunk,
  * and the next write to a chunk copies that chunk.
  */
-final class SnapshotList<T> extends AbstractList<T> implements RandomAccess {
+public final class SnapshotList<T> extends AbstractList<T> implements RandomAccess {
   private static final int CHUNK_SIZE = 256;
 
   private final List<List<T>> chunks;
   private final BitSet sharedChunks = new BitSet();
   private int size;
 
-  SnapshotList(List<T> elements) {
+  public SnapshotList(List<T> elements) {
     this(new ArrayList<>(), 0);
     addAll(elements);
   }
@@ -28,7 +28,7 @@ final class SnapshotList<T> extends AbstractList<T> implements RandomAccess {
     this.size = size;
   }
 
-  List<T> takeSnapshot() {
+  public List<T> takeSnapshot() {
     sharedChunks.set(0, chunks.size());
     return Collections.unmodifiableList(new SnapshotList<>(List.copyOf(chunks), size));
   }

@@ -33,6 +33,10 @@ public final class TaskGraph {
     return plan.getTasksCount();
   }
 
+  public boolean hasTask(int task) {
+    return task >= 0 && task < getTaskCount();
+  }
+
   public TaskPlan getTask(int task) {
     return plan.getTasks(task);
   }

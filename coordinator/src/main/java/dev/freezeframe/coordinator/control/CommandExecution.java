@@ -1,0 +1,89 @@
+package dev.freezeframe.coordinator.control;
+
+import dev.freezeframe.coordinator.state.RefusalException;
+import dev.freezeframe.coordinator.state.Run;
+import dev.freezeframe.coordinator.state.RunStates;
+import dev.freezeframe.protocol.EpochCommand;
+import dev.freezeframe.protocol.LogRecord;
+import dev.freezeframe.protocol.RunHeader;
+import java.time.Duration;
+import java.util.Collections;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
+
+/** Commits one epoch command and waits for its effect. */
+final class CommandExecution {
+  /** Waiting for a side effect is a courtesy, which an unreachable worker must not drag out. */
+  private static final Duration MAX_SIDE_EFFECT_WAIT = Duration.ofSeconds(1);
+
+  private final Leader leader;
+  private final Run run;
+  private final EpochCommand command;
+  private final Duration timeout;
+
+  CommandExecution(Leader leader, Run run, EpochCommand command, Duration timeout) {
+    this.leader = leader;
+    this.run = run;
+    this.command = command;
+    this.timeout = timeout;
+  }
+
+  CompletableFuture<CommandResult> start() {
+    EpochCommand.Builder proposed = command.toBuilder();
+    if (command.hasRestart()) {
+      proposed
+          .getRestartBuilder()
+          .setCut(leader.freezes.collectEvidence(run, command.getRestart()));
+    }
+    return leader
+        .proposals
+        .commit(LogRecord.newBuilder().setRun(run.getId()).setEpochCommand(proposed).build())
+        .thenCompose(epoch -> waitForEffect(epoch).thenApply(_ -> createResult(epoch)));
+  }
+
+  private CompletableFuture<Run> waitForEffect(long epoch) {
+    Duration sideEffectTimeout = Collections.min(List.of(timeout, MAX_SIDE_EFFECT_WAIT));
+    return switch (command.getKindCase()) {
+      case PAUSE -> waitUntil(() -> isOvertaken(epoch) || !isFreezing(), timeout);
+      case RESUME ->
+          waitUntil(
+              () ->
+                  isOvertaken(epoch)
+                      || leader.directives.getUnconfirmedWorkers(run).stream()
+                          .noneMatch(leader.leases::isReachable),
+              sideEffectTimeout);
+      case STEP -> waitUntil(() -> isOvertaken(epoch) && !isFreezing(), timeout);
+      case RESTART ->
+          waitUntil(
+                  () ->
+                      run.getNotableTasks()
+                          .noneMatch(task -> RunStates.isUnreapedThrough(run.getTask(task), epoch)),
+                  timeout)
+              .thenCompose(
+                  _ -> waitUntil(() -> isOvertaken(epoch) || !isFreezing(), sideEffectTimeout));
+      case KIND_NOT_SET -> throw new IllegalArgumentException("command without a kind");
+    };
+  }
+
+  private CompletableFuture<Run> waitUntil(BooleanSupplier condition, Duration maxWait) {
+    return leader.waiters.waitUntil(run, _ -> condition.getAsBoolean(), maxWait);
+  }
+
+  private CommandResult createResult(long epoch) {
+    // The current epoch may be frozen too, but it is not the freeze that this command asked for.
+    if (command.hasPause() && isOvertaken(epoch)) {
+      throw RefusalException.createStaleEpoch(
+          "the pause of epoch " + epoch + " has been overtaken", run.getCurrentEvent());
+    }
+    return new CommandResult(epoch, leader.createReport(run));
+  }
+
+  private boolean isOvertaken(long epoch) {
+    return run.getHeader().getEpoch() != epoch;
+  }
+
+  private boolean isFreezing() {
+    return run.getHeader().getState() == RunHeader.State.PARTIALLY_FROZEN;
+  }
+}

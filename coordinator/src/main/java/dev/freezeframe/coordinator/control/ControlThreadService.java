@@ -1,0 +1,206 @@
+package dev.freezeframe.coordinator.control;
+
+import dev.freezeframe.coordinator.restart.RestartManager;
+import dev.freezeframe.coordinator.scheduler.RunManager;
+import dev.freezeframe.coordinator.state.ClusterState;
+import dev.freezeframe.coordinator.state.Proposals;
+import dev.freezeframe.coordinator.state.RefusalException;
+import dev.freezeframe.coordinator.state.Run;
+import dev.freezeframe.coordinator.state.RunView;
+import dev.freezeframe.protocol.AttemptId;
+import dev.freezeframe.protocol.ControlThread;
+import dev.freezeframe.protocol.EpochCommand;
+import dev.freezeframe.protocol.LogRecord;
+import dev.freezeframe.protocol.RestartCommand;
+import dev.freezeframe.protocol.RunCreated;
+import dev.freezeframe.protocol.RunHeader;
+import dev.freezeframe.protocol.TaskPlan;
+import dev.freezeframe.protocol.TasksStaged;
+import dev.freezeframe.protocol.User;
+import dev.freezeframe.protocol.WorkerState;
+import dev.freezeframe.protocol.WorkflowPlan;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
+
+/** Carries each request to the control thread and hands it to the current leader. */
+final class ControlThreadService implements CoordinatorService {
+  private final ClusterState cluster;
+  private final ControlThread thread;
+  private final CoordinatorPorts ports;
+  private final Supplier<Optional<Leader>> currentLeader;
+  private long lastSubmissionId;
+
+  ControlThreadService(
+      ClusterState cluster,
+      ControlThread thread,
+      CoordinatorPorts ports,
+      Supplier<Optional<Leader>> currentLeader) {
+    this.cluster = cluster;
+    this.thread = thread;
+    this.ports = ports;
+    this.currentLeader = currentLeader;
+  }
+
+  private <T> CompletableFuture<T> callLeader(Function<Leader, T> request) {
+    return CompletableFuture.supplyAsync(
+        () -> request.apply(currentLeader.get().orElseThrow(RefusalException::createNotLeader)),
+        thread);
+  }
+
+  private <T> CompletableFuture<T> awaitLeader(Function<Leader, CompletableFuture<T>> request) {
+    return callLeader(request).thenCompose(result -> result);
+  }
+
+  @Override
+  public CompletableFuture<Void> confirmLeadership() {
+    return this.<Boolean>awaitLeader(
+            _ -> {
+              CompletableFuture<Boolean> confirmation = new CompletableFuture<>();
+              ports.confirmLeadership(confirmation::complete);
+              return confirmation;
+            })
+        .thenAccept(
+            confirmed -> {
+              if (!confirmed) {
+                throw RefusalException.createNotLeader();
+              }
+            });
+  }
+
+  @Override
+  public CompletableFuture<Long> commit(LogRecord record) {
+    return awaitLeader(leader -> leader.proposals.commit(record));
+  }
+
+  @Override
+  public CompletableFuture<String> submit(WorkflowPlan plan, RunCreated options) {
+    List<List<TaskPlan>> chunks = splitTasks(plan);
+    return awaitLeader(
+        leader -> {
+          // Unique among the staged plans, since each term begins by discarding those of earlier
+          // ones.
+          String submissionId = Long.toString(++lastSubmissionId);
+          CompletableFuture<Long> staged = CompletableFuture.completedFuture(0L);
+          for (List<TaskPlan> chunk : chunks) {
+            // One chunk at a time, so that other records are committed in between.
+            staged =
+                staged.thenCompose(
+                    _ ->
+                        leader.proposals.commit(
+                            LogRecord.newBuilder()
+                                .setTasksStaged(
+                                    TasksStaged.newBuilder()
+                                        .setSubmissionId(submissionId)
+                                        .addAllTasks(chunk))
+                                .build()));
+          }
+          RunCreated.Builder created =
+              options.toBuilder()
+                  .setSubmissionId(submissionId)
+                  .setTaskCount(plan.getTasksCount())
+                  .setSettings(plan.getSettings());
+          return staged
+              .thenCompose(
+                  _ ->
+                      leader.proposals.commit(
+                          LogRecord.newBuilder().setRunCreated(created).build()))
+              .thenApply(RunManager::formatRunId);
+        });
+  }
+
+  private static List<List<TaskPlan>> splitTasks(WorkflowPlan plan) {
+    List<List<TaskPlan>> chunks = new ArrayList<>();
+    int chunkBytes = 0;
+    for (TaskPlan task : plan.getTasksList()) {
+      if (chunks.isEmpty() || chunkBytes >= Proposals.TARGET_BATCH_BYTES) {
+        chunks.add(new ArrayList<>());
+        chunkBytes = 0;
+      }
+      chunks.getLast().add(task);
+      chunkBytes += task.getSerializedSize();
+    }
+    return chunks;
+  }
+
+  @Override
+  public CompletableFuture<CommandResult> execute(
+      String run, EpochCommand command, Duration timeout) {
+    return awaitLeader(
+        leader -> new CommandExecution(leader, cluster.getRun(run), command, timeout).start());
+  }
+
+  @Override
+  public CompletableFuture<List<AttemptId>> previewRestart(String runId, RestartCommand restart) {
+    return callLeader(
+        leader -> {
+          Run run = cluster.getRun(runId);
+          RestartCommand proposed =
+              restart.toBuilder().setCut(leader.freezes.collectEvidence(run, restart)).build();
+          return RestartManager.planRestart(run, proposed).stream()
+              .mapToObj(run::getCurrentAttempt)
+              .toList();
+        });
+  }
+
+  @Override
+  public CompletableFuture<RunReport> awaitRun(
+      String runId, Predicate<RunHeader> condition, Duration timeout) {
+    return awaitLeader(
+        leader ->
+            leader
+                .waiters
+                .waitUntil(cluster.getRun(runId), run -> condition.test(run.getHeader()), timeout)
+                .thenApply(leader::createReport));
+  }
+
+  @Override
+  public CompletableFuture<RunReport> awaitInstallation(String runId, Duration timeout) {
+    return awaitLeader(
+        leader ->
+            leader
+                .waiters
+                .waitUntil(
+                    cluster.getRun(runId),
+                    run -> leader.directives.getUnconfirmedWorkers(run).isEmpty(),
+                    timeout)
+                .thenApply(leader::createReport));
+  }
+
+  @Override
+  public CompletableFuture<RunReport> getReport(String run) {
+    return callLeader(leader -> leader.createReport(cluster.getRun(run)));
+  }
+
+  @Override
+  public CompletableFuture<RunView> getRun(String run) {
+    return callLeader(_ -> cluster.getRun(run).createView());
+  }
+
+  @Override
+  public CompletableFuture<ClusterView> getCluster() {
+    return callLeader(
+        leader ->
+            new ClusterView(
+                cluster.getWorkers(),
+                leader.leases.getReachableWorkers(),
+                cluster.getDrainedMachines(),
+                cluster.getRuns().stream().map(Run::getHeader).toList()));
+  }
+
+  @Override
+  public CompletableFuture<Map<String, WorkerState>> getWorkers() {
+    return callLeader(_ -> cluster.getWorkers());
+  }
+
+  @Override
+  public Map<String, User> getUsers() {
+    return cluster.getUsers();
+  }
+}

@@ -1,0 +1,109 @@
+package dev.freezeframe.coordinator.control;
+
+import dev.freezeframe.coordinator.state.ClusterState;
+import dev.freezeframe.coordinator.state.RefusalException;
+import dev.freezeframe.coordinator.state.StateSnapshot;
+import dev.freezeframe.protocol.ControlThread;
+import dev.freezeframe.protocol.LogRecord;
+import dev.freezeframe.protocol.RecordBatch;
+import dev.freezeframe.protocol.WorkerFrame;
+import java.util.Iterator;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * One coordinator replica's protocol logic: events in, effects out through {@link
+ * CoordinatorPorts}. Every method except {@link #getService} must be called on the control thread.
+ * An exception from one means a broken invariant, and the node must stop.
+ */
+public final class Coordinator {
+  private static final Logger logger = LoggerFactory.getLogger(Coordinator.class);
+
+  private final CoordinatorSettings settings;
+  private final ControlThread thread;
+  private final CoordinatorPorts ports;
+  private final ClusterState cluster = new ClusterState();
+  private final StateMachine stateMachine = new StateMachine(cluster);
+  private final CoordinatorService service;
+
+  /** Workers stay connected to followers too, so a new leader needs no TLS handshakes. */
+  private final Set<String> connectedWorkers = new LinkedHashSet<>();
+
+  private Optional<Leader> leader = Optional.empty();
+
+  public Coordinator(CoordinatorSettings settings, ControlThread thread, CoordinatorPorts ports) {
+    this.settings = settings;
+    this.thread = thread;
+    this.ports = ports;
+    this.service = new ControlThreadService(cluster, thread, ports, () -> leader);
+  }
+
+  public CoordinatorService getService() {
+    return service;
+  }
+
+  /** Applies the next committed log entry. */
+  public void onCommitted(RecordBatch batch) {
+    StateSnapshot.checkFormatVersion(batch.getFormatVersion());
+    if (leader.isPresent() && batch.getTerm() > leader.get().term) {
+      onLeadershipStopped();
+    }
+    Iterator<CompletableFuture<Long>> results =
+        leader.map(current -> current.proposals.takeResults(batch)).orElse(List.of()).iterator();
+    for (LogRecord record : batch.getRecordsList()) {
+      CompletableFuture<Long> result =
+          results.hasNext() ? results.next() : new CompletableFuture<>();
+      try {
+        result.complete(stateMachine.applyRecord(record, batch.getTimeMs()));
+      } catch (RefusalException refusal) {
+        result.completeExceptionally(refusal);
+      }
+    }
+  }
+
+  /** Starts leading. Every entry of an earlier term must have been applied. */
+  public void onLeadershipStarted(long term) {
+    onLeadershipStopped();
+    logger.atInfo().addKeyValue("term", term).log("leadership started");
+    Leader started = new Leader(term, cluster, settings, thread, ports);
+    leader = Optional.of(started);
+    connectedWorkers.forEach(started.sessions::offerSession);
+  }
+
+  /** Stops leading, if this replica leads. */
+  public void onLeadershipStopped() {
+    Optional<Leader> stopped = leader;
+    leader = Optional.empty();
+    stopped.ifPresent(Leader::stepDown);
+  }
+
+  /** Reports a new control connection, which replaces any earlier one of that worker. */
+  public void onWorkerConnected(String worker) {
+    connectedWorkers.add(worker);
+    leader.ifPresent(current -> current.sessions.offerSession(worker));
+  }
+
+  /** Reports that the worker's newest control connection has closed. */
+  public void onWorkerDisconnected(String worker) {
+    connectedWorkers.remove(worker);
+    leader.ifPresent(current -> current.sessions.endSession(worker));
+  }
+
+  public void onWorkerFrame(String worker, WorkerFrame frame) {
+    leader.ifPresent(current -> current.sessions.onFrame(worker, frame));
+  }
+
+  public StateSnapshot takeSnapshot() {
+    return cluster.takeSnapshot();
+  }
+
+  public void restoreSnapshot(StateSnapshot snapshot) {
+    onLeadershipStopped();
+    cluster.restore(snapshot);
+  }
+}

@@ -1,0 +1,130 @@
+package dev.freezeframe.coordinator.control;
+
+import dev.freezeframe.coordinator.membership.SessionListener;
+import dev.freezeframe.coordinator.membership.Sessions;
+import dev.freezeframe.coordinator.membership.WorkerSession;
+import dev.freezeframe.coordinator.state.ClusterState;
+import dev.freezeframe.coordinator.state.Placement;
+import dev.freezeframe.coordinator.state.Run;
+import dev.freezeframe.coordinator.state.StateListener;
+import dev.freezeframe.protocol.CoalescedAction;
+import dev.freezeframe.protocol.ControlThread;
+import dev.freezeframe.protocol.DesiredState;
+import dev.freezeframe.protocol.LeaseRequest;
+import dev.freezeframe.protocol.TaskState;
+import dev.freezeframe.protocol.Topology;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+
+/**
+ * Tells each worker what has changed for it, in one frame for all the records applied together.
+ * Only committed state is ever sent.
+ */
+final class DesiredStatePublisher implements StateListener, SessionListener {
+  private static final class PendingFrame {
+    final DesiredState.Builder desired = DesiredState.newBuilder();
+    final Map<Run, RunChanges> runs = new LinkedHashMap<>();
+  }
+
+  private final ClusterState cluster;
+  private final Sessions sessions;
+  private final CoalescedAction flush;
+  private final Map<WorkerSession, PendingFrame> pendingFrames = new LinkedHashMap<>();
+
+  DesiredStatePublisher(ClusterState cluster, Sessions sessions, ControlThread thread) {
+    this.cluster = cluster;
+    this.sessions = sessions;
+    this.flush = new CoalescedAction(thread, this::sendPendingFrames);
+  }
+
+  @Override
+  public void onSessionEstablished(WorkerSession session) {
+    // The first frame states everything, so it is sent even if that is nothing.
+    getPendingFrame(session);
+    for (Run run : cluster.getRuns()) {
+      run.getPlacements(session.getWorker())
+          .forEach(
+              (task, placement) -> {
+                RunChanges changes = getChanges(session, run);
+                changes.addAttempt(task, placement);
+                changes.addInboundChannels(task);
+              });
+    }
+  }
+
+  @Override
+  public void onTaskChanged(Run run, int task, TaskState previous) {
+    TaskState state = run.getTask(task);
+    for (TaskState version : List.of(previous, state)) {
+      Placement.find(version)
+          .ifPresent(
+              placement ->
+                  changeWorker(
+                      placement.worker(), run, changes -> changes.addAttempt(task, placement)));
+    }
+    if (previous.getPhase() != state.getPhase()) {
+      changeAssignedWorker(run, task, changes -> changes.addInboundChannels(task));
+      for (int receiver : run.getGraph().getTask(task).getReceiversList()) {
+        changeAssignedWorker(run, receiver, changes -> changes.addChannel(task, receiver));
+      }
+    }
+  }
+
+  private void changeAssignedWorker(Run run, int task, Consumer<RunChanges> change) {
+    TaskState state = run.getTask(task);
+    if (state.getPhase() == TaskState.Phase.ASSIGNED) {
+      changeWorker(state.getCurrent().getWorker().getWorker(), run, change);
+    }
+  }
+
+  private void changeWorker(String worker, Run run, Consumer<RunChanges> change) {
+    sessions.findEstablished(worker).ifPresent(session -> change.accept(getChanges(session, run)));
+  }
+
+  void sendDirective(WorkerSession session, Run run) {
+    getChanges(session, run);
+  }
+
+  /** Returns whether changes to the run have yet to be sent. They will carry its directive. */
+  boolean hasPendingChanges(WorkerSession session, Run run) {
+    PendingFrame frame = pendingFrames.get(session);
+    return frame != null && frame.runs.containsKey(run);
+  }
+
+  /** The grant shares the session's sequence, so a worker that holds it has reconciled. */
+  void sendLease(WorkerSession session, LeaseRequest request) {
+    getPendingFrame(session).desired.setLeaseStartNanos(request.getSentNanos());
+  }
+
+  void sendTopology(WorkerSession session, Topology topology) {
+    getPendingFrame(session).desired.setTopology(topology);
+  }
+
+  private RunChanges getChanges(WorkerSession session, Run run) {
+    return getPendingFrame(session).runs.computeIfAbsent(run, RunChanges::new);
+  }
+
+  private PendingFrame getPendingFrame(WorkerSession session) {
+    flush.request();
+    return pendingFrames.computeIfAbsent(session, _ -> new PendingFrame());
+  }
+
+  private void sendPendingFrames() {
+    pendingFrames.forEach(
+        (session, frame) -> {
+          if (session.isEstablished()) {
+            frame
+                .runs
+                .values()
+                .forEach(
+                    changes ->
+                        frame.desired.addRuns(
+                            changes.createUpdate(session.getIncarnation(), cluster)));
+            sessions.sendDesiredState(session, frame.desired);
+          }
+        });
+    pendingFrames.clear();
+  }
+}

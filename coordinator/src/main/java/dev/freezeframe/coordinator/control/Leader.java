@@ -1,0 +1,125 @@
+package dev.freezeframe.coordinator.control;
+
+import dev.freezeframe.coordinator.epoch.DirectiveTracker;
+import dev.freezeframe.coordinator.epoch.FreezeTracker;
+import dev.freezeframe.coordinator.epoch.PauseExpiry;
+import dev.freezeframe.coordinator.membership.Leases;
+import dev.freezeframe.coordinator.membership.Sessions;
+import dev.freezeframe.coordinator.membership.TopologyPlanner;
+import dev.freezeframe.coordinator.scheduler.Scheduler;
+import dev.freezeframe.coordinator.state.ClusterState;
+import dev.freezeframe.coordinator.state.Proposals;
+import dev.freezeframe.coordinator.state.Run;
+import dev.freezeframe.protocol.ControlThread;
+import dev.freezeframe.protocol.EpochReport;
+import dev.freezeframe.protocol.LeaderStarted;
+import dev.freezeframe.protocol.LogRecord;
+import java.util.List;
+
+/**
+ * Everything that a replica keeps only while it leads. None of it is replicated: the next leader
+ * rebuilds it from replicated state and from what the workers report again.
+ */
+final class Leader {
+  final long term;
+  final Proposals proposals;
+  final Sessions sessions;
+  final Leases leases;
+  final DirectiveTracker directives = new DirectiveTracker();
+  final FreezeTracker freezes;
+  final RunWaiters waiters;
+
+  private final ClusterState cluster;
+  private final TermThread thread;
+  private final Scheduler scheduler;
+
+  Leader(
+      long term,
+      ClusterState cluster,
+      CoordinatorSettings settings,
+      ControlThread controlThread,
+      CoordinatorPorts ports) {
+    this.term = term;
+    this.cluster = cluster;
+    thread = new TermThread(controlThread);
+    proposals =
+        new Proposals(
+            term,
+            thread,
+            batch -> ports.propose(batch.setTimeMs(ports.getWallTimeMillis()).build()));
+    sessions = new Sessions(term, cluster, proposals, ports::sendToWorker);
+    freezes = new FreezeTracker(cluster, proposals, thread);
+    waiters = new RunWaiters(cluster, thread);
+    scheduler = new Scheduler(cluster, proposals, sessions, thread);
+    var publisher = new DesiredStatePublisher(cluster, sessions, thread);
+    leases =
+        new Leases(
+            cluster,
+            proposals,
+            sessions,
+            thread,
+            settings.fenceTimeout(),
+            ports::confirmLeadership,
+            publisher::sendLease);
+    var topology =
+        new TopologyPlanner(
+            cluster,
+            thread,
+            settings.relayGroupSize(),
+            settings.minRelayedWorkerCount(),
+            publisher::sendTopology);
+    var broadcaster =
+        new DirectiveBroadcaster(
+            sessions,
+            publisher,
+            topology,
+            thread,
+            settings.minRelayedWorkerCount(),
+            this::isAnswerMissing);
+    var reports = new ReportHandler(cluster, proposals, scheduler, this::onEpochReport);
+
+    // Listeners queue their work in this order, so an epoch is sent before anything else is done.
+    List.of(
+            broadcaster,
+            publisher,
+            directives,
+            freezes,
+            waiters,
+            scheduler,
+            leases,
+            topology,
+            new PauseExpiry(proposals, thread))
+        .forEach(cluster::addListener);
+    List.of(publisher, leases, topology, scheduler, reports).forEach(sessions::addListener);
+    proposals.propose(LogRecord.newBuilder().setLeaderStarted(LeaderStarted.getDefaultInstance()));
+  }
+
+  private boolean isAnswerMissing(Run run, String worker) {
+    return directives.getUnconfirmedWorkers(run).contains(worker)
+        || freezes.isWaitingFor(run, worker);
+  }
+
+  private void onEpochReport(Run run, EpochReport report) {
+    directives.onReport(run, report);
+    freezes.onReport(run, report);
+    waiters.onRunChanged(run);
+  }
+
+  RunReport createReport(Run run) {
+    return new RunReport(
+        run.createView(),
+        run.getTaskCounts(),
+        run.getNotableTasks().boxed().toList(),
+        freezes.findMissingTasks(run),
+        List.copyOf(directives.getUnconfirmedWorkers(run)),
+        freezes.getTiming(run),
+        scheduler.createView(run));
+  }
+
+  void stepDown() {
+    thread.endTerm();
+    cluster.removeListeners();
+    proposals.abandonAll();
+    waiters.abandonAll();
+  }
+}

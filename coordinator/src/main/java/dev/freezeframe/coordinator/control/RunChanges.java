@@ -1,0 +1,127 @@
+package dev.freezeframe.coordinator.control;
+
+import dev.freezeframe.coordinator.epoch.DirectiveTracker;
+import dev.freezeframe.coordinator.state.ClusterState;
+import dev.freezeframe.coordinator.state.Placement;
+import dev.freezeframe.coordinator.state.Run;
+import dev.freezeframe.protocol.Assignment;
+import dev.freezeframe.protocol.AttemptId;
+import dev.freezeframe.protocol.AttemptResult;
+import dev.freezeframe.protocol.AttemptState;
+import dev.freezeframe.protocol.ChannelEnds;
+import dev.freezeframe.protocol.ChannelSource;
+import dev.freezeframe.protocol.Identifiers;
+import dev.freezeframe.protocol.Incarnation;
+import dev.freezeframe.protocol.OutboundState;
+import dev.freezeframe.protocol.RunUpdate;
+import dev.freezeframe.protocol.SavedChannel;
+import dev.freezeframe.protocol.TaskPlan;
+import dev.freezeframe.protocol.TaskState;
+import java.util.LinkedHashSet;
+import java.util.Optional;
+import java.util.Set;
+
+/**
+ * The parts of one run that one worker has to be told about. Their values are read when sending.
+ */
+final class RunChanges {
+  private final Run run;
+  private final Set<AttemptId> attempts = new LinkedHashSet<>();
+  private final Set<ChannelEnds> channels = new LinkedHashSet<>();
+
+  RunChanges(Run run) {
+    this.run = run;
+  }
+
+  void addAttempt(int task, Placement placement) {
+    attempts.add(Identifiers.createAttemptId(run.getId(), task, placement.attemptNumber()));
+  }
+
+  void addChannel(int sender, int receiver) {
+    channels.add(Identifiers.createChannelEnds(sender, receiver));
+  }
+
+  /** Adds the channels of every sender that has ever been assigned. */
+  void addInboundChannels(int receiver) {
+    for (int sender : run.getGraph().getSenders(receiver)) {
+      TaskState state = run.getTask(sender);
+      if (state.getPhase() != TaskState.Phase.PENDING || state.getEarlierCount() > 0) {
+        addChannel(sender, receiver);
+      }
+    }
+  }
+
+  RunUpdate createUpdate(Incarnation worker, ClusterState cluster) {
+    RunUpdate.Builder update =
+        RunUpdate.newBuilder().setDirective(DirectiveTracker.createDirective(run.getHeader()));
+    for (AttemptId attempt : attempts) {
+      findPlacement(attempt.getTask(), worker)
+          .filter(placement -> placement.attemptNumber() == attempt.getNumber())
+          .ifPresentOrElse(
+              placement -> update.addAssignments(createAssignment(attempt, placement)),
+              () -> update.addRemoved(attempt));
+    }
+    for (ChannelEnds channel : channels) {
+      if (findPlacement(channel.getReceiver(), worker)
+          .filter(placement -> placement.disposition() == Assignment.Disposition.EXECUTE)
+          .isPresent()) {
+        update.addSources(createSource(channel, cluster));
+      }
+    }
+    return update.build();
+  }
+
+  /** A later incarnation is never told about its predecessor's attempts. */
+  private Optional<Placement> findPlacement(int task, Incarnation worker) {
+    return Placement.find(run.getTask(task))
+        .filter(placement -> placement.incarnation().equals(worker));
+  }
+
+  private Assignment createAssignment(AttemptId attempt, Placement placement) {
+    AttemptState state = run.getTask(attempt.getTask()).getCurrent();
+    TaskPlan plan = run.getGraph().getTask(attempt.getTask());
+    Assignment.Builder assignment =
+        Assignment.newBuilder()
+            .setAttempt(attempt)
+            .setDisposition(placement.disposition())
+            .setReleasedHitOrdinal(state.getReleasedHitOrdinal())
+            .setSaveRound(state.getSaveRound())
+            .setTaskName(plan.getName());
+    if (plan.hasTimeoutMs()) {
+      assignment.setTimeoutMs(plan.getTimeoutMs());
+    }
+    return assignment.build();
+  }
+
+  private ChannelSource createSource(ChannelEnds channel, ClusterState cluster) {
+    TaskState sender = run.getTask(channel.getSender());
+    ChannelSource.Builder source =
+        ChannelSource.newBuilder()
+            .setSender(run.getCurrentAttempt(channel.getSender()))
+            .setReceiver(run.getCurrentAttempt(channel.getReceiver()));
+    if (sender.getPhase() == TaskState.Phase.ASSIGNED) {
+      source.setLive(
+          cluster.getRegistration(sender.getCurrent().getWorker().getWorker()).getAddress());
+    } else if (sender.getPhase() != TaskState.Phase.PENDING) {
+      AttemptResult result = sender.getCurrent().getResult();
+      SavedChannel.Builder saved =
+          source
+              .getSavedBuilder()
+              .setSenderSucceeded(sender.getPhase() == TaskState.Phase.SUCCEEDED);
+      saved.setState(
+          result.getEndpoint().getOutboundList().stream()
+              .filter(outbound -> outbound.getReceiver() == channel.getReceiver())
+              .findFirst()
+              .orElse(OutboundState.newBuilder().setReceiver(channel.getReceiver()).build()));
+      result
+          .getSaved()
+          .getHoldersList()
+          .forEach(
+              holder ->
+                  cluster
+                      .findWorker(holder.getWorker())
+                      .ifPresent(state -> saved.addHolders(state.getRegistration().getAddress())));
+    }
+    return source.build();
+  }
+}

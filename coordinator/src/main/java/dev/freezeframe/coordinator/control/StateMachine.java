@@ -1,0 +1,87 @@
+package dev.freezeframe.coordinator.control;
+
+import dev.freezeframe.coordinator.epoch.BreakpointManager;
+import dev.freezeframe.coordinator.epoch.EpochManager;
+import dev.freezeframe.coordinator.membership.MembershipManager;
+import dev.freezeframe.coordinator.restart.RestartManager;
+import dev.freezeframe.coordinator.scheduler.AttemptManager;
+import dev.freezeframe.coordinator.scheduler.RunManager;
+import dev.freezeframe.coordinator.state.ClusterState;
+import dev.freezeframe.coordinator.state.Run;
+import dev.freezeframe.protocol.LogRecord;
+
+/** Routes each committed record to the manager of its subject. Every replica runs it. */
+final class StateMachine {
+  private final ClusterState cluster;
+  private final MembershipManager membership;
+  private final RunManager runs;
+  private final AttemptManager attempts;
+  private final RestartManager restarts;
+  private final EpochManager epochs;
+  private final BreakpointManager breakpoints = new BreakpointManager();
+
+  StateMachine(ClusterState cluster) {
+    this.cluster = cluster;
+    this.membership = new MembershipManager(cluster);
+    this.runs = new RunManager(cluster);
+    this.attempts = new AttemptManager(cluster, runs);
+    this.restarts = new RestartManager(cluster);
+    this.epochs = new EpochManager(cluster, restarts, runs);
+  }
+
+  /**
+   * Returns the run number, epoch or breakpoint ID that the record was given, or 0.
+   *
+   * @throws RefusalException if the record does not apply to the current state
+   */
+  long applyRecord(LogRecord record, long timeMillis) {
+    return switch (record.getKindCase()) {
+      case RUN_CREATED -> runs.applyCreated(record.getRunCreated(), timeMillis);
+      case EPOCH_COMMAND ->
+          epochs.applyCommand(getRun(record), record.getEpochCommand(), timeMillis);
+      case BREAKPOINT_SET -> breakpoints.applySet(getRun(record), record.getBreakpointSet());
+      case BREAKPOINT_DELETED ->
+          breakpoints.applyDeleted(getRun(record), record.getBreakpointDeleted());
+      default -> {
+        applyRecordWithoutResult(record, timeMillis);
+        yield 0;
+      }
+    };
+  }
+
+  private void applyRecordWithoutResult(LogRecord record, long timeMillis) {
+    switch (record.getKindCase()) {
+      case LEADER_STARTED -> cluster.discardStagedPlans();
+      case WORKER_JOINED -> membership.applyJoined(record.getWorkerJoined());
+      case WORKER_FENCED -> membership.applyFenced(record.getWorkerFenced());
+      case MACHINE_DRAINED -> cluster.setDrained(record.getMachineDrained());
+      case USER_SAVED -> cluster.putUser(record.getUserSaved());
+      case TASKS_STAGED -> cluster.stageTasks(record.getTasksStaged());
+      case RUN_CANCELLED ->
+          runs.applyCancelled(getRun(record), record.getRunCancelled(), timeMillis);
+      case RUN_DELETED -> runs.applyDeleted(getRun(record));
+      case HOLDERS_CHANGED -> runs.applyHoldersChanged(getRun(record), record.getHoldersChanged());
+      case FREEZE_COMPLETED_EPOCH ->
+          epochs.applyFreezeCompleted(getRun(record), record.getFreezeCompletedEpoch(), timeMillis);
+      case FREEZE_REVOKED_EPOCH ->
+          epochs.applyFreezeRevoked(getRun(record), record.getFreezeRevokedEpoch(), timeMillis);
+      case STEP_ENDED_EPOCH ->
+          epochs.applyStepEnded(getRun(record), record.getStepEndedEpoch(), timeMillis);
+      case BREAKPOINT_HIT ->
+          breakpoints.applyHit(getRun(record), record.getBreakpointHit(), timeMillis);
+      case ATTEMPT_ASSIGNED ->
+          attempts.applyAssigned(getRun(record), record.getAttemptAssigned(), timeMillis);
+      case ATTEMPT_FINISHED -> {
+        attempts.applyFinished(getRun(record), record.getAttemptFinished(), timeMillis);
+        epochs.applyStepEnded(getRun(record), record.getAttemptFinished().getEpoch(), timeMillis);
+      }
+      case ATTEMPT_REAPED -> restarts.applyReaped(getRun(record), record.getAttemptReaped());
+      case ARTIFACTS_LOST -> restarts.applyArtifactsLost(getRun(record), record.getArtifactsLost());
+      default -> throw new IllegalStateException("record of unknown kind: " + record);
+    }
+  }
+
+  private Run getRun(LogRecord record) {
+    return cluster.getRun(record.getRun());
+  }
+}

@@ -1,0 +1,175 @@
+package dev.freezeframe.coordinator.epoch;
+
+import dev.freezeframe.coordinator.state.ClusterState;
+import dev.freezeframe.coordinator.state.Placement;
+import dev.freezeframe.coordinator.state.Run;
+import dev.freezeframe.protocol.Acknowledgement;
+import dev.freezeframe.protocol.Assignment;
+import dev.freezeframe.protocol.EpochReport;
+import dev.freezeframe.protocol.Identifiers;
+import dev.freezeframe.protocol.MissingAttempt;
+import dev.freezeframe.protocol.TaskState;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.SequencedMap;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** The acknowledgements of one paused epoch of one run. */
+final class FreezeRound {
+  private static final int REPORTED_SLOWEST_WORKER_COUNT = 5;
+
+  private record Received(
+      EpochReport report, Map<Integer, Acknowledgement> acknowledgements, long arrivalNanos) {}
+
+  private final Run run;
+  private final ClusterState cluster;
+  private final long epoch;
+  private final long startNanos;
+  private final Duration pauseCommit;
+
+  /** Each worker's newest report, in order of arrival. */
+  private final SequencedMap<String, Received> reports;
+
+  /** Every worker that has a missing attempt, and those not yet checked since a change. */
+  private final Set<String> incompleteWorkers;
+
+  FreezeRound(Run run, ClusterState cluster, long startNanos, Duration pauseCommit) {
+    this.run = run;
+    this.cluster = cluster;
+    this.epoch = run.getHeader().getEpoch();
+    this.startNanos = startNanos;
+    this.pauseCommit = pauseCommit;
+    this.incompleteWorkers = new LinkedHashSet<>(run.getWorkers());
+    this.reports = LinkedHashMap.newLinkedHashMap(incompleteWorkers.size());
+  }
+
+  /** Returns false for a report of another epoch or incarnation, or one that has been overtaken. */
+  boolean acceptReport(EpochReport report, long nowNanos) {
+    if (report.getEpoch() != epoch || !cluster.isCurrent(report.getWorker())) {
+      return false;
+    }
+    String worker = report.getWorker().getWorker();
+    Received previous = reports.get(worker);
+    if (previous != null
+        && previous.report().getWorker().equals(report.getWorker())
+        && previous.report().getRevision() >= report.getRevision()) {
+      return false;
+    }
+    Map<Integer, Acknowledgement> acknowledgements =
+        HashMap.newHashMap(report.getAcknowledgementsCount());
+    report
+        .getAcknowledgementsList()
+        .forEach(
+            acknowledgement -> acknowledgements.put(acknowledgement.getTask(), acknowledgement));
+    if (previous != null && !incompleteWorkers.contains(worker)) {
+      // The answer to a retransmission does not make the worker any slower.
+      reports.put(worker, new Received(report, acknowledgements, previous.arrivalNanos()));
+    } else {
+      reports.putLast(worker, new Received(report, acknowledgements, nowNanos));
+    }
+    checkWorker(worker);
+    return true;
+  }
+
+  void checkWorker(String worker) {
+    if (findMissingTasks(worker).isEmpty()) {
+      incompleteWorkers.remove(worker);
+    } else {
+      incompleteWorkers.add(worker);
+    }
+  }
+
+  boolean isComplete() {
+    return incompleteWorkers.isEmpty();
+  }
+
+  boolean isWaitingFor(String worker) {
+    return incompleteWorkers.contains(worker);
+  }
+
+  List<MissingTask> findMissingTasks() {
+    return incompleteWorkers.stream().flatMap(worker -> findMissingTasks(worker).stream()).toList();
+  }
+
+  private List<MissingTask> findMissingTasks(String worker) {
+    Received received = reports.get(worker);
+    List<MissingTask> missing = new ArrayList<>();
+    run.getPlacements(worker)
+        .forEach(
+            (task, placement) -> {
+              MissingAttempt.Reason reason = findMissingReason(task, placement, received);
+              if (reason != null) {
+                missing.add(
+                    new MissingTask(
+                        Identifiers.createAttemptId(run.getId(), task, placement.attemptNumber()),
+                        worker,
+                        reason));
+              }
+            });
+    return missing;
+  }
+
+  private MissingAttempt.@Nullable Reason findMissingReason(
+      int task, Placement placement, @Nullable Received received) {
+    if (placement.disposition() == Assignment.Disposition.RETAIN) {
+      return null;
+    }
+    if (!cluster.isCurrent(placement.incarnation())) {
+      return MissingAttempt.Reason.WORKER_RESTARTED;
+    }
+    if (received == null) {
+      return MissingAttempt.Reason.WORKER_UNREACHABLE;
+    }
+    if (placement.disposition() == Assignment.Disposition.REAP) {
+      return MissingAttempt.Reason.NOT_REAPED;
+    }
+    Acknowledgement acknowledgement = received.acknowledgements().get(task);
+    if (acknowledgement != null && acknowledgement.getAttempt() == placement.attemptNumber()) {
+      return null;
+    }
+    return received.report().getMissingList().stream()
+        .filter(missing -> missing.getTask() == task)
+        .map(MissingAttempt::getReason)
+        .findFirst()
+        .orElse(MissingAttempt.Reason.WORKER_UNREACHABLE);
+  }
+
+  /**
+   * Returns whether the receiver is live and has acknowledged consuming nothing from the sender.
+   */
+  boolean hasConsumedNothing(int sender, int receiver) {
+    Received received = reports.get(run.getTask(receiver).getCurrent().getWorker().getWorker());
+    Acknowledgement acknowledgement =
+        received == null ? null : received.acknowledgements().get(receiver);
+    return acknowledgement != null
+        && run.isCurrent(
+            Identifiers.createAttemptId(run.getId(), receiver, acknowledgement.getAttempt()),
+            TaskState.Phase.ASSIGNED)
+        && !acknowledgement.getExited()
+        && !acknowledgement.getConsumedSendersList().contains(sender);
+  }
+
+  FreezeTiming computeTiming(long nowNanos, Duration frozenCommit) {
+    List<FreezeTiming.WorkerTiming> slowest =
+        reports.reversed().entrySet().stream()
+            .limit(REPORTED_SLOWEST_WORKER_COUNT)
+            .map(
+                entry ->
+                    new FreezeTiming.WorkerTiming(
+                        entry.getKey(),
+                        Duration.ofNanos(entry.getValue().arrivalNanos() - startNanos),
+                        entry.getValue().report().getSlowest()))
+            .toList();
+    return new FreezeTiming(
+        pauseCommit,
+        Duration.ofNanos(nowNanos - startNanos).minus(frozenCommit),
+        frozenCommit,
+        slowest);
+  }
+}

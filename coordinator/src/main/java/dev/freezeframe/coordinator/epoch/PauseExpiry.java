@@ -1,0 +1,53 @@
+package dev.freezeframe.coordinator.epoch;
+
+import dev.freezeframe.coordinator.state.Proposals;
+import dev.freezeframe.coordinator.state.Run;
+import dev.freezeframe.coordinator.state.StateListener;
+import dev.freezeframe.protocol.ControlThread;
+import dev.freezeframe.protocol.EpochCommand;
+import dev.freezeframe.protocol.LogRecord;
+import dev.freezeframe.protocol.PauseDetails;
+import dev.freezeframe.protocol.ResumeCommand;
+import dev.freezeframe.protocol.RunHeader;
+import java.time.Duration;
+
+/** Resumes a run whose pause has outlived its time to live. Each leader counts that time afresh. */
+public final class PauseExpiry implements StateListener {
+  private final Proposals proposals;
+  private final ControlThread thread;
+
+  public PauseExpiry(Proposals proposals, ControlThread thread) {
+    this.proposals = proposals;
+    this.thread = thread;
+  }
+
+  @Override
+  public void onRunAdded(Run run) {
+    PauseDetails pause = run.getHeader().getPause();
+    if (pause.hasTtlMs()) {
+      thread.schedule(Duration.ofMillis(pause.getTtlMs()), () -> resumeRun(run, pause));
+    }
+  }
+
+  @Override
+  public void onHeaderChanged(Run run, RunHeader previous) {
+    if (!previous.getPause().equals(run.getHeader().getPause())) {
+      onRunAdded(run);
+    }
+  }
+
+  private void resumeRun(Run run, PauseDetails pause) {
+    if (run.getHeader().getPause().equals(pause)) {
+      EpochCommand.Builder command =
+          EpochCommand.newBuilder()
+              .setExpectedEpoch(run.getHeader().getEpoch())
+              .setUser(pause.getUser())
+              .setReason("the pause's time to live has passed")
+              .setResume(ResumeCommand.getDefaultInstance());
+      // Repeats if a step or restart takes the expected epoch first.
+      proposals.propose(
+          LogRecord.newBuilder().setRun(run.getId()).setEpochCommand(command),
+          () -> resumeRun(run, pause));
+    }
+  }
+}

@@ -1,0 +1,146 @@
+package dev.freezeframe.coordinator.membership;
+
+import dev.freezeframe.coordinator.state.ClusterState;
+import dev.freezeframe.coordinator.state.Proposals;
+import dev.freezeframe.coordinator.state.StateListener;
+import dev.freezeframe.protocol.CoalescedAction;
+import dev.freezeframe.protocol.ControlThread;
+import dev.freezeframe.protocol.LeaseRequest;
+import dev.freezeframe.protocol.LogRecord;
+import java.time.Duration;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.Map;
+import java.util.SequencedMap;
+import java.util.Set;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import java.util.stream.Collectors;
+
+/**
+ * Renews workers' leases and fences those that stop renewing.
+ *
+ * <p>A worker counts its lease from when it sent the request. The leader counts from when it
+ * received it, and grants it only after confirming its quorum, so any later leader, which counts
+ * from its own start, also began after the request was sent.
+ */
+public final class Leases implements SessionListener, StateListener {
+  private static final Duration CONFIRMATION_BATCH_DELAY = Duration.ofMillis(20);
+  private static final Duration CHECK_INTERVAL = Duration.ofMillis(250);
+
+  private final ClusterState cluster;
+  private final Proposals proposals;
+  private final Sessions sessions;
+  private final ControlThread thread;
+  private final Consumer<Consumer<Boolean>> quorum;
+  private final BiConsumer<WorkerSession, LeaseRequest> grants;
+  private final long fenceTimeoutNanos;
+  private final long silenceTimeoutNanos;
+  private final CoalescedAction confirmation;
+
+  /** When each live worker's lease was last extended, oldest first. */
+  private final SequencedMap<String, Long> renewalNanos = new LinkedHashMap<>();
+
+  /** When each worker that has a session last asked, oldest first. */
+  private final SequencedMap<String, Long> requestNanos = new LinkedHashMap<>();
+
+  private Map<WorkerSession, LeaseRequest> unconfirmedRequests = new LinkedHashMap<>();
+
+  /**
+   * Starts counting every live worker's lease from now.
+   *
+   * @param fenceTimeout the lease duration plus the watchdog's grace period and the drift margin
+   */
+  public Leases(
+      ClusterState cluster,
+      Proposals proposals,
+      Sessions sessions,
+      ControlThread thread,
+      Duration fenceTimeout,
+      Consumer<Consumer<Boolean>> quorum,
+      BiConsumer<WorkerSession, LeaseRequest> grants) {
+    this.cluster = cluster;
+    this.proposals = proposals;
+    this.sessions = sessions;
+    this.thread = thread;
+    this.quorum = quorum;
+    this.grants = grants;
+    this.fenceTimeoutNanos = fenceTimeout.toNanos();
+    this.silenceTimeoutNanos = fenceTimeoutNanos / 3;
+    this.confirmation =
+        new CoalescedAction(thread, CONFIRMATION_BATCH_DELAY, this::confirmRequests);
+    cluster.getWorkers().keySet().forEach(this::onWorkerChanged);
+    thread.schedule(CHECK_INTERVAL, this::fenceExpiredWorkers);
+  }
+
+  @Override
+  public void onWorkerChanged(String worker) {
+    if (cluster.isLive(cluster.getRegistration(worker).getIncarnation())) {
+      renewalNanos.putLast(worker, thread.getNanoTime());
+    } else {
+      renewalNanos.remove(worker);
+    }
+  }
+
+  @Override
+  public void onLeaseRequested(WorkerSession session, LeaseRequest request) {
+    restartCountdownsIfIsolated();
+    renewalNanos.putLast(session.getWorker(), thread.getNanoTime());
+    requestNanos.putLast(session.getWorker(), thread.getNanoTime());
+    unconfirmedRequests.put(session, request);
+    confirmation.request();
+  }
+
+  @Override
+  public void onSessionEnded(WorkerSession session) {
+    requestNanos.remove(session.getWorker());
+  }
+
+  /** Returns whether the worker has a session and has asked for a renewal recently. */
+  public boolean isReachable(String worker) {
+    Long lastRequestNanos = requestNanos.get(worker);
+    return lastRequestNanos != null
+        && thread.getNanoTime() - lastRequestNanos < silenceTimeoutNanos;
+  }
+
+  public Set<String> getReachableWorkers() {
+    return requestNanos.keySet().stream()
+        .filter(this::isReachable)
+        .collect(Collectors.toCollection(LinkedHashSet::new));
+  }
+
+  private void confirmRequests() {
+    Map<WorkerSession, LeaseRequest> requests = unconfirmedRequests;
+    unconfirmedRequests = new LinkedHashMap<>();
+    quorum.accept(
+        confirmed -> {
+          if (confirmed) {
+            thread.execute(() -> requests.forEach(grants));
+          }
+        });
+  }
+
+  private void fenceExpiredWorkers() {
+    restartCountdownsIfIsolated();
+    while (!renewalNanos.isEmpty()
+        && thread.getNanoTime() - renewalNanos.firstEntry().getValue() > fenceTimeoutNanos) {
+      String worker = renewalNanos.pollFirstEntry().getKey();
+      // Ending the session first withdraws any grant that is still being confirmed.
+      sessions.offerSession(worker);
+      proposals.propose(
+          LogRecord.newBuilder().setWorkerFenced(cluster.getRegistration(worker).getIncarnation()));
+    }
+    thread.schedule(CHECK_INTERVAL, this::fenceExpiredWorkers);
+  }
+
+  /**
+   * When no worker at all is heard, the outage is the leader's own: it was stalled or is cut off.
+   * Fencing would discard all running work with nowhere to rerun it.
+   */
+  private void restartCountdownsIfIsolated() {
+    if (requestNanos.isEmpty() || !isReachable(requestNanos.lastEntry().getKey())) {
+      long nowNanos = thread.getNanoTime();
+      renewalNanos.replaceAll((_, _) -> nowNanos);
+    }
+  }
+}

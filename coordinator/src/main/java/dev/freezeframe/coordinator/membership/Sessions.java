@@ -1,0 +1,200 @@
+package dev.freezeframe.coordinator.membership;
+
+import dev.freezeframe.coordinator.state.ClusterState;
+import dev.freezeframe.coordinator.state.Proposals;
+import dev.freezeframe.protocol.CoordinatorFrame;
+import dev.freezeframe.protocol.DesiredState;
+import dev.freezeframe.protocol.EpochReport;
+import dev.freezeframe.protocol.LeaseRequest;
+import dev.freezeframe.protocol.LogRecord;
+import dev.freezeframe.protocol.RelayedDirective;
+import dev.freezeframe.protocol.SessionRequest;
+import dev.freezeframe.protocol.WorkerDescriptor;
+import dev.freezeframe.protocol.WorkerFrame;
+import dev.freezeframe.protocol.WorkerHello;
+import dev.freezeframe.protocol.WorkerReport;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.BiConsumer;
+
+/**
+ * The leader's sessions with workers. It turns frames that may be lost, repeated or late into
+ * gapless sequences, and answers any gap with a new session, which starts with a full exchange.
+ *
+ * <p>The leader chooses session IDs, and only the newest offer can be accepted. A delayed hello
+ * from a dead incarnation therefore cannot displace its successor.
+ */
+public final class Sessions {
+  private final long term;
+  private final ClusterState cluster;
+  private final Proposals proposals;
+  private final BiConsumer<String, CoordinatorFrame> network;
+  private final List<SessionListener> listeners = new ArrayList<>();
+  private final Map<String, WorkerSession> sessions = new HashMap<>();
+  private long lastSessionId;
+
+  public Sessions(
+      long term,
+      ClusterState cluster,
+      Proposals proposals,
+      BiConsumer<String, CoordinatorFrame> network) {
+    this.term = term;
+    this.cluster = cluster;
+    this.proposals = proposals;
+    this.network = network;
+  }
+
+  public void addListener(SessionListener listener) {
+    listeners.add(listener);
+  }
+
+  public Optional<WorkerSession> findEstablished(String worker) {
+    return Optional.ofNullable(sessions.get(worker)).filter(WorkerSession::isEstablished);
+  }
+
+  /** Ends the worker's session, if any, and offers a new one. */
+  public void offerSession(String worker) {
+    endSession(worker);
+    WorkerSession session = new WorkerSession(worker, ++lastSessionId);
+    sessions.put(worker, session);
+    sendOffer(session);
+  }
+
+  public void endSession(String worker) {
+    WorkerSession session = sessions.remove(worker);
+    if (session != null) {
+      boolean wasEstablished = session.isEstablished();
+      session.state = WorkerSession.State.ENDED;
+      if (wasEstablished) {
+        listeners.forEach(listener -> listener.onSessionEnded(session));
+      }
+    }
+  }
+
+  public void sendDesiredState(WorkerSession session, DesiredState.Builder desired) {
+    desired
+        .setSession(session.getId())
+        .setIncarnationNonce(session.incarnation.getNonce())
+        .setSequence(++session.sentSequence);
+    network.accept(
+        session.getWorker(),
+        CoordinatorFrame.newBuilder().setTerm(term).setDesired(desired).build());
+  }
+
+  public void sendToRelay(String relay, RelayedDirective.Builder relayed) {
+    network.accept(relay, CoordinatorFrame.newBuilder().setTerm(term).setRelayed(relayed).build());
+  }
+
+  private void sendOffer(WorkerSession session) {
+    if (session.state == WorkerSession.State.OFFERED) {
+      network.accept(
+          session.getWorker(),
+          CoordinatorFrame.newBuilder().setTerm(term).setOfferedSession(session.getId()).build());
+    }
+  }
+
+  /** Handles a frame from the connection that {@code worker} has authenticated. */
+  public void onFrame(String worker, WorkerFrame frame) {
+    WorkerSession session = sessions.get(worker);
+    if (session == null) {
+      offerSession(worker);
+      return;
+    }
+    switch (frame.getKindCase()) {
+      case SESSION_REQUEST -> onSessionRequest(session, frame.getSessionRequest());
+      case HELLO -> onHello(session, frame.getHello());
+      case REPORT -> onReport(session, frame.getReport());
+      case RELAYED -> frame.getRelayed().getReportsList().forEach(this::publishEpochReport);
+      case KIND_NOT_SET -> offerSession(worker);
+    }
+  }
+
+  private void onSessionRequest(WorkerSession session, SessionRequest request) {
+    boolean abandoned = isCurrent(session, request.getLastTerm(), request.getLastSession());
+    if (abandoned || isFromOtherIncarnation(session, request.getIncarnationNonce())) {
+      offerSession(session.getWorker());
+    } else {
+      sendOffer(session);
+    }
+  }
+
+  private void onHello(WorkerSession session, WorkerHello hello) {
+    WorkerDescriptor registration = hello.getRegistration();
+    if (!isCurrent(session, hello.getTerm(), hello.getSession())) {
+      sendOffer(session);
+    } else if (isFromOtherIncarnation(session, registration.getIncarnation().getNonce())) {
+      offerSession(session.getWorker());
+    } else if (session.isEstablished()) {
+      // If the first frame was lost, this one shows the worker the gap.
+      sendDesiredState(session, DesiredState.newBuilder());
+    } else if (session.state == WorkerSession.State.OFFERED
+        && mayJoin(session.getWorker(), registration)) {
+      session.state = WorkerSession.State.JOINING;
+      session.incarnation = registration.getIncarnation();
+      // Committed even if nothing changes, which orders the session after a fence in flight.
+      proposals.propose(
+          LogRecord.newBuilder().setWorkerJoined(registration),
+          () -> establishSession(session, hello.getLeaseRequest()));
+    }
+  }
+
+  /**
+   * A new incarnation vouches that its predecessor's tasks are gone, which it can only do on the
+   * same machine. From any other it waits until the predecessor is fenced.
+   */
+  private boolean mayJoin(String worker, WorkerDescriptor registration) {
+    return registration.getIncarnation().getWorker().equals(worker)
+        && registration.getAddress().getWorker().equals(worker)
+        && cluster
+            .findWorker(worker)
+            .map(
+                known ->
+                    known.getFenced()
+                        || known
+                            .getRegistration()
+                            .getAddress()
+                            .getMachine()
+                            .equals(registration.getAddress().getMachine()))
+            .orElse(true);
+  }
+
+  private void establishSession(WorkerSession session, LeaseRequest leaseRequest) {
+    if (session.state == WorkerSession.State.JOINING) {
+      session.state = WorkerSession.State.ESTABLISHED;
+      listeners.forEach(listener -> listener.onSessionEstablished(session));
+      listeners.forEach(listener -> listener.onLeaseRequested(session, leaseRequest));
+    }
+  }
+
+  private void onReport(WorkerSession session, WorkerReport report) {
+    if (!isCurrent(session, report.getTerm(), report.getSession()) || !session.isEstablished()) {
+      sendOffer(session);
+    } else if (report.getSequence() > session.receivedSequence + 1) {
+      offerSession(session.getWorker());
+    } else if (report.getSequence() == session.receivedSequence + 1) {
+      session.receivedSequence++;
+      if (report.hasLeaseRequest()) {
+        listeners.forEach(listener -> listener.onLeaseRequested(session, report.getLeaseRequest()));
+      }
+      // Hits are proposed first, so a frozen report lists those that came with the
+      // acknowledgements.
+      listeners.forEach(listener -> listener.onReport(session, report));
+      report.getEpochsList().forEach(this::publishEpochReport);
+    }
+  }
+
+  private void publishEpochReport(EpochReport report) {
+    listeners.forEach(listener -> listener.onEpochReport(report));
+  }
+
+  private boolean isCurrent(WorkerSession session, long frameTerm, long frameSession) {
+    return frameTerm == term && frameSession == session.getId();
+  }
+
+  private static boolean isFromOtherIncarnation(WorkerSession session, long nonce) {
+    return session.state != WorkerSession.State.OFFERED && session.incarnation.getNonce() != nonce;
+  }
+}

@@ -1,0 +1,115 @@
+package dev.freezeframe.coordinator.membership;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.freezeframe.coordinator.state.ClusterState;
+import dev.freezeframe.coordinator.state.StateListener;
+import dev.freezeframe.protocol.CoalescedAction;
+import dev.freezeframe.protocol.ControlThread;
+import dev.freezeframe.protocol.LeaseRequest;
+import dev.freezeframe.protocol.Topology;
+import dev.freezeframe.protocol.WorkerAddress;
+import java.time.Duration;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.BiConsumer;
+import org.jspecify.annotations.Nullable;
+
+/** Chooses each worker's replica peers and relay, and announces them when they change. */
+public final class TopologyPlanner implements SessionListener, StateListener {
+  private static final int PEER_COUNT = 4;
+
+  /** Planning visits every worker, so changes are gathered while many of them join. */
+  private static final Duration PLANNING_DELAY = Duration.ofMillis(100);
+
+  private static final class Member {
+    final WorkerSession session;
+    @Nullable Topology announced;
+    String connectedRelay = "";
+
+    Member(WorkerSession session) {
+      this.session = session;
+    }
+  }
+
+  private final ClusterState cluster;
+  private final int minRelayedWorkerCount;
+  private final RelayGroups relayGroups;
+  private final BiConsumer<WorkerSession, Topology> announcements;
+  private final CoalescedAction planning;
+  private final Map<String, Member> members = new LinkedHashMap<>();
+
+  public TopologyPlanner(
+      ClusterState cluster,
+      ControlThread thread,
+      int relayGroupSize,
+      int minRelayedWorkerCount,
+      BiConsumer<WorkerSession, Topology> announcements) {
+    this.cluster = cluster;
+    this.minRelayedWorkerCount = minRelayedWorkerCount;
+    this.relayGroups = new RelayGroups(relayGroupSize);
+    this.announcements = announcements;
+    this.planning = new CoalescedAction(thread, PLANNING_DELAY, this::announceChanges);
+  }
+
+  @Override
+  public void onSessionEstablished(WorkerSession session) {
+    members.put(session.getWorker(), new Member(session));
+    relayGroups.addWorker(session.getWorker());
+    planning.request();
+  }
+
+  @Override
+  public void onSessionEnded(WorkerSession session) {
+    members.remove(session.getWorker());
+    relayGroups.removeWorker(session.getWorker());
+    planning.request();
+  }
+
+  @Override
+  public void onWorkerChanged(String worker) {
+    planning.request();
+  }
+
+  @Override
+  public void onLeaseRequested(WorkerSession session, LeaseRequest request) {
+    requireNonNull(members.get(session.getWorker())).connectedRelay = request.getConnectedRelay();
+  }
+
+  /** Returns the relay that can reach the session's worker now, which may be that worker itself. */
+  public Optional<String> findRelay(WorkerSession session) {
+    String worker = session.getWorker();
+    String relay = relayGroups.getRelay(worker);
+    boolean connected =
+        relay.equals(worker) || relay.equals(requireNonNull(members.get(worker)).connectedRelay);
+    return connected ? Optional.of(relay) : Optional.empty();
+  }
+
+  private void announceChanges() {
+    PeerRing ring =
+        new PeerRing(
+            members.keySet().stream()
+                .filter(worker -> !cluster.isDrained(worker))
+                .map(this::getAddress)
+                .toList());
+    members.forEach(
+        (worker, member) -> {
+          Topology.Builder builder =
+              Topology.newBuilder().addAllPeers(ring.findPeers(getAddress(worker), PEER_COUNT));
+          String relay = relayGroups.getRelay(worker);
+          if (members.size() >= minRelayedWorkerCount && !relay.equals(worker)) {
+            builder.setRelay(getAddress(relay));
+          }
+          Topology topology = builder.build();
+          if (!topology.equals(member.announced)) {
+            member.announced = topology;
+            announcements.accept(member.session, topology);
+          }
+        });
+  }
+
+  private WorkerAddress getAddress(String worker) {
+    return cluster.getRegistration(worker).getAddress();
+  }
+}

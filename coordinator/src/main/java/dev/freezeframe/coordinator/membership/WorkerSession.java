@@ -1,0 +1,56 @@
+package dev.freezeframe.coordinator.membership;
+
+import dev.freezeframe.protocol.Incarnation;
+import dev.freezeframe.protocol.RelayTarget;
+
+/**
+ * A gapless exchange of frames between one leader and one worker incarnation.
+ *
+ * <p>It goes from OFFERED to JOINING with the worker's hello, and to ESTABLISHED when the
+ * registration has committed. It ends by being replaced with a new offer.
+ */
+public final class WorkerSession {
+  enum State {
+    OFFERED,
+    JOINING,
+    ESTABLISHED,
+    ENDED
+  }
+
+  private final String worker;
+  private final long id;
+  State state = State.OFFERED;
+  Incarnation incarnation = Incarnation.getDefaultInstance();
+  long sentSequence;
+  long receivedSequence;
+
+  WorkerSession(String worker, long id) {
+    this.worker = worker;
+    this.id = id;
+  }
+
+  public String getWorker() {
+    return worker;
+  }
+
+  long getId() {
+    return id;
+  }
+
+  public Incarnation getIncarnation() {
+    return incarnation;
+  }
+
+  public boolean isEstablished() {
+    return state == State.ESTABLISHED;
+  }
+
+  /** Addresses a relayed directive, which must not overtake the frames sent so far. */
+  public RelayTarget createRelayTarget() {
+    return RelayTarget.newBuilder()
+        .setWorker(worker)
+        .setSession(id)
+        .setAfterSequence(sentSequence)
+        .build();
+  }
+}

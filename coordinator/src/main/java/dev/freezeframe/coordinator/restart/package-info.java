@@ -1,0 +1,2 @@
+/** Undoes attempts together with everything that consumed their artifacts or messages. */
+package dev.freezeframe.coordinator.restart;

@@ -1,0 +1,125 @@
+package dev.freezeframe.coordinator.scheduler;
+
+import dev.freezeframe.coordinator.restart.Supersession;
+import dev.freezeframe.coordinator.state.ClusterState;
+import dev.freezeframe.coordinator.state.RefusalException;
+import dev.freezeframe.coordinator.state.Run;
+import dev.freezeframe.coordinator.state.RunStates;
+import dev.freezeframe.protocol.AttemptAssigned;
+import dev.freezeframe.protocol.AttemptFinished;
+import dev.freezeframe.protocol.AttemptResult;
+import dev.freezeframe.protocol.FailurePolicy;
+import dev.freezeframe.protocol.SavedBundle;
+import dev.freezeframe.protocol.TaskState;
+import dev.freezeframe.protocol.Termination;
+import java.util.List;
+
+/** Applies the records that start and finish attempts. A paused run refuses both. */
+public final class AttemptManager {
+  private static final int REQUIRED_MACHINE_COUNT = 2;
+
+  private final ClusterState cluster;
+  private final RunManager runs;
+
+  public AttemptManager(ClusterState cluster, RunManager runs) {
+    this.cluster = cluster;
+    this.runs = runs;
+  }
+
+  public void applyAssigned(Run run, AttemptAssigned assigned, long timeMillis) {
+    int task = assigned.getAttempt().getTask();
+    run.checkCurrent(assigned.getAttempt(), TaskState.Phase.PENDING);
+    if (!RunStates.mayAdvance(run.getHeader(), task)) {
+      throw run.createStateRefusal("start a task");
+    }
+    if (!run.isReady(task) || !cluster.isLive(assigned.getWorker())) {
+      throw new RefusalException(
+          RefusalException.Code.CONFLICT, "a dependency was superseded or the worker was lost");
+    }
+    TaskState.Builder next = run.getTask(task).toBuilder().setPhase(TaskState.Phase.ASSIGNED);
+    next.getCurrentBuilder()
+        .setWorker(cluster.getRegistration(assigned.getWorker().getWorker()).getIncarnation())
+        .setAssignedAtRunningTimeMs(RunStates.getRunningTimeMillis(run.getHeader(), timeMillis));
+    run.setTask(task, next);
+  }
+
+  public void applyFinished(Run run, AttemptFinished finished, long timeMillis) {
+    int task = finished.getAttempt().getTask();
+    run.checkCurrent(finished.getAttempt(), TaskState.Phase.ASSIGNED);
+    if (finished.getEpoch() != run.getHeader().getEpoch()
+        || !RunStates.mayAdvance(run.getHeader(), task)) {
+      throw new RefusalException(
+          RefusalException.Code.STALE_EPOCH,
+          "the result was reported in epoch " + finished.getEpoch());
+    }
+    AttemptResult result = finished.getResult();
+    if (result.getTermination().getCause() != Termination.Cause.SUCCESS) {
+      storeResult(run, task, TaskState.Phase.FAILED, result);
+      retryOrFail(run, task, result, timeMillis);
+    } else if (isDurable(result.getSaved())) {
+      storeResult(run, task, TaskState.Phase.SUCCEEDED, result);
+    } else {
+      run.updateAttempt(
+          task,
+          attempt ->
+              attempt.setSaveRound(Math.max(attempt.getSaveRound(), finished.getSaveRound() + 1)));
+    }
+    runs.finishIfDone(run, timeMillis);
+  }
+
+  /** A receipt from an incarnation that has since been replaced may be for a disk that is gone. */
+  private boolean isDurable(SavedBundle saved) {
+    boolean empty =
+        saved.getBundle().getEntriesCount() == 0 && saved.getBundle().getBlobsCount() == 0;
+    return empty
+        || saved.getHoldersList().stream()
+                .filter(cluster::isLive)
+                .map(
+                    holder -> cluster.getRegistration(holder.getWorker()).getAddress().getMachine())
+                .distinct()
+                .count()
+            >= REQUIRED_MACHINE_COUNT;
+  }
+
+  private static void storeResult(Run run, int task, TaskState.Phase phase, AttemptResult result) {
+    TaskState.Builder next = run.getTask(task).toBuilder().setPhase(phase);
+    next.getCurrentBuilder()
+        .setResult(result)
+        .setSandboxRetained(
+            phase == TaskState.Phase.FAILED
+                && run.getHeader().getFailurePolicy() == FailurePolicy.FAILURE_POLICY_HOLD);
+    run.setTask(task, next);
+  }
+
+  private void retryOrFail(Run run, int task, AttemptResult result, long timeMillis) {
+    if (takeRetry(run, task, result)) {
+      Supersession.supersedeWithConsumers(run, List.of(task), cluster);
+      return;
+    }
+    FailurePolicy policy = run.getHeader().getFailurePolicy();
+    boolean stopsRun =
+        policy == FailurePolicy.FAILURE_POLICY_STOP
+            || policy == FailurePolicy.FAILURE_POLICY_FREEZE;
+    // A failure under a step leaves the frozen tasks to the engineer.
+    if (stopsRun && RunStates.isRunning(run.getHeader())) {
+      runs.finishRun(run, timeMillis, "task " + task + " failed");
+    }
+  }
+
+  private static boolean takeRetry(Run run, int task, AttemptResult result) {
+    TaskState state = run.getTask(task);
+    if (result.getTermination().getCause() == Termination.Cause.LOST) {
+      return true;
+    }
+    // The task's own clocks ran on during the freeze, which may be what failed it.
+    if (result.getFrozenInMidExecution()) {
+      run.setTask(task, state.toBuilder().setExtraRetries(state.getExtraRetries() + 1));
+      return true;
+    }
+    if (state.getRetriesUsed() < run.getGraph().getTask(task).getRetries()) {
+      run.setTask(task, state.toBuilder().setRetriesUsed(state.getRetriesUsed() + 1));
+      return true;
+    }
+    return false;
+  }
+}

@@ -1,0 +1,183 @@
+package dev.freezeframe.coordinator.scheduler;
+
+import dev.freezeframe.coordinator.restart.Supersession;
+import dev.freezeframe.coordinator.state.ClusterState;
+import dev.freezeframe.coordinator.state.RefusalException;
+import dev.freezeframe.coordinator.state.Run;
+import dev.freezeframe.coordinator.state.RunStates;
+import dev.freezeframe.protocol.AttemptState;
+import dev.freezeframe.protocol.Breakpoint;
+import dev.freezeframe.protocol.EpochEvent;
+import dev.freezeframe.protocol.FailurePolicy;
+import dev.freezeframe.protocol.HoldersChanged;
+import dev.freezeframe.protocol.Incarnation;
+import dev.freezeframe.protocol.Location;
+import dev.freezeframe.protocol.PauseDetails;
+import dev.freezeframe.protocol.RunCancelled;
+import dev.freezeframe.protocol.RunCreated;
+import dev.freezeframe.protocol.RunHeader;
+import dev.freezeframe.protocol.RunSnapshot;
+import dev.freezeframe.protocol.SavedBundle;
+import dev.freezeframe.protocol.TaskState;
+import dev.freezeframe.protocol.WorkflowPlan;
+import java.util.Collections;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.stream.Stream;
+
+/** Applies the records that create, end and delete runs, and those that move their bundles. */
+public final class RunManager {
+  private static final long FIRST_EPOCH = 1;
+  private static final TaskState NEW_TASK =
+      TaskState.newBuilder().setCurrent(AttemptState.newBuilder().setNumber(1)).build();
+
+  private final ClusterState cluster;
+
+  public RunManager(ClusterState cluster) {
+    this.cluster = cluster;
+  }
+
+  public static String formatRunId(long runNumber) {
+    return "r-" + runNumber;
+  }
+
+  /** Returns the number of the new run, or of the one that the idempotency key has created. */
+  public long applyCreated(RunCreated created, long timeMillis) {
+    WorkflowPlan.Builder plan = cluster.removeStagedPlan(created.getSubmissionId());
+    if (!created.getIdempotencyKey().isEmpty()) {
+      for (Run run : cluster.getRuns()) {
+        RunHeader header = run.getHeader();
+        if (header.getIdempotencyKey().equals(created.getIdempotencyKey())
+            && header.getSubmittedBy().equals(created.getUser())) {
+          return header.getNumber();
+        }
+      }
+    }
+    if (plan.getTasksCount() != created.getTaskCount()) {
+      throw new RefusalException(
+          RefusalException.Code.CONFLICT,
+          "only %d of %d tasks were staged"
+              .formatted(plan.getTasksCount(), created.getTaskCount()));
+    }
+    RunHeader header = createHeader(created, cluster.allocateRunNumber(), timeMillis);
+    Run run =
+        cluster.addRun(
+            RunSnapshot.newBuilder()
+                .setHeader(header)
+                .setPlan(plan.setSettings(created.getSettings()))
+                .addAllTasks(Collections.nCopies(created.getTaskCount(), NEW_TASK))
+                .addHistory(
+                    EpochEvent.newBuilder()
+                        .setEpoch(FIRST_EPOCH)
+                        .setKind(EpochEvent.Kind.SUBMIT)
+                        .setUser(created.getUser())
+                        .setTimeMs(timeMillis))
+                .build());
+    finishIfDone(run, timeMillis);
+    return header.getNumber();
+  }
+
+  private static RunHeader createHeader(RunCreated created, long runNumber, long timeMillis) {
+    RunHeader.Builder header =
+        RunHeader.newBuilder()
+            .setId(formatRunId(runNumber))
+            .setNumber(runNumber)
+            .setEpoch(FIRST_EPOCH)
+            .setDirectiveVersion(1)
+            .setSubmittedBy(created.getUser())
+            .setIdempotencyKey(created.getIdempotencyKey())
+            .setFailurePolicy(created.getFailurePolicy())
+            .setSubmitTimeMs(timeMillis)
+            .setTransitionTimeMs(timeMillis);
+    if (created.getPaused()) {
+      // No attempt exists that could acknowledge.
+      header
+          .setState(RunHeader.State.FROZEN)
+          .setPause(
+              PauseDetails.newBuilder()
+                  .setUser(created.getUser())
+                  .setReason("submitted paused")
+                  .setFirstEpoch(FIRST_EPOCH));
+    }
+    if (created.getFailurePolicy() == FailurePolicy.FAILURE_POLICY_FREEZE) {
+      header
+          .setLastBreakpointId(1)
+          .addBreakpoints(
+              Breakpoint.newBuilder()
+                  .setId(1)
+                  .setGlob("*")
+                  .setLocation(Location.newBuilder().setKind(Location.Kind.FAILURE))
+                  .setUser(created.getUser()));
+    }
+    return header.build();
+  }
+
+  /** Ends a running run in which every task has finished or waits for a failed one. */
+  public void finishIfDone(Run run, long timeMillis) {
+    if (RunStates.isRunning(run.getHeader()) && !run.hasUnblockedTasks()) {
+      finishRun(run, timeMillis, "no task can make progress");
+    }
+  }
+
+  void finishRun(Run run, long timeMillis, String reason) {
+    run.changeState(
+        run.hasFailures() ? RunHeader.State.FAILED : RunHeader.State.SUCCEEDED, timeMillis, reason);
+    Supersession.supersedeLiveAttempts(run, cluster);
+  }
+
+  public void applyCancelled(Run run, RunCancelled cancelled, long timeMillis) {
+    if (!RunStates.isFinished(run.getHeader())) {
+      run.beginEpoch(
+          run.getHeader().toBuilder()
+              .setState(RunHeader.State.CANCELLED)
+              .clearPause()
+              .clearSteppingTask(),
+          EpochEvent.newBuilder()
+              .setKind(EpochEvent.Kind.CANCEL)
+              .setUser(cancelled.getUser())
+              .setTimeMs(timeMillis));
+      Supersession.supersedeLiveAttempts(run, cluster);
+    }
+  }
+
+  public void applyDeleted(Run run) {
+    if (!RunStates.isFinished(run.getHeader())) {
+      throw run.createStateRefusal("delete");
+    }
+    for (int task : run.getPlacedTasks()) {
+      run.setTask(task, NEW_TASK.toBuilder());
+    }
+    cluster.removeRun(run);
+  }
+
+  public void applyHoldersChanged(Run run, HoldersChanged change) {
+    if (!change.getAddedList().stream().allMatch(cluster::isLive)) {
+      throw new RefusalException(
+          RefusalException.Code.CONFLICT, "a new holder has been fenced or restarted");
+    }
+    if (change.hasAttempt()) {
+      int task = change.getAttempt().getTask();
+      TaskState.Builder state = run.getTask(task).toBuilder();
+      Stream.concat(Stream.of(state.getCurrentBuilder()), state.getEarlierBuilderList().stream())
+          .filter(
+              attempt ->
+                  attempt.getNumber() == change.getAttempt().getNumber() && attempt.hasResult())
+          .forEach(attempt -> changeHolders(attempt.getResultBuilder().getSavedBuilder(), change));
+      run.setTask(task, state);
+    } else {
+      RunHeader.Builder header = run.getHeader().toBuilder();
+      header.getSourceBundlesBuilderList().stream()
+          .filter(saved -> saved.getBundle().getId().equals(change.getSourceBundleId()))
+          .forEach(saved -> changeHolders(saved, change));
+      run.setHeader(header);
+    }
+  }
+
+  private static void changeHolders(SavedBundle.Builder saved, HoldersChanged change) {
+    Map<String, Incarnation> holders = new LinkedHashMap<>();
+    saved.getHoldersList().forEach(holder -> holders.put(holder.getWorker(), holder));
+    holders.values().removeAll(change.getRemovedList());
+    change.getAddedList().forEach(holder -> holders.put(holder.getWorker(), holder));
+    saved.clearHolders().addAllHolders(holders.values());
+  }
+}

@@ -1,0 +1,222 @@
+package dev.freezeframe.coordinator.scheduler;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.freezeframe.coordinator.state.Run;
+import dev.freezeframe.coordinator.state.RunStates;
+import dev.freezeframe.coordinator.state.SnapshotList;
+import dev.freezeframe.coordinator.state.TaskGraph;
+import dev.freezeframe.protocol.ActivityReport;
+import dev.freezeframe.protocol.Requirements;
+import dev.freezeframe.protocol.TaskPlan;
+import dev.freezeframe.protocol.TaskState;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * One unfinished run's ready tasks, and the capacity that its assigned and proposed attempts take.
+ */
+final class RunSchedule {
+  private record Reservation(String worker, WorkerPool.Usage usage) {}
+
+  private final Run run;
+  private final WorkerPool workers;
+  private final Comparator<Integer> priorityOrder;
+  private final Map<Requirements, ReadyQueue> queues = new LinkedHashMap<>();
+  private final Map<Integer, List<Integer>> channelCycles = new HashMap<>();
+  private final Map<Integer, Reservation> reservations = new LinkedHashMap<>();
+  private final Map<String, Integer> poolOccupancy = new HashMap<>();
+  private final SnapshotList<ActivityReport.Activity> activities;
+  private final BitSet proposedTasks = new BitSet();
+  private boolean holdsCpus;
+  private long usedMilliCpus;
+
+  RunSchedule(Run run, WorkerPool workers) {
+    this.run = run;
+    this.workers = workers;
+    TaskGraph graph = run.getGraph();
+    this.priorityOrder =
+        Comparator.<Integer>comparingLong(task -> -graph.getTask(task).getPriority())
+            .thenComparing(Comparator.naturalOrder());
+    this.activities =
+        new SnapshotList<>(
+            Collections.nCopies(graph.getTaskCount(), ActivityReport.Activity.FETCHING_INPUTS));
+    this.holdsCpus = RunStates.isRunning(run.getHeader());
+    for (int task = 0; task < graph.getTaskCount(); task++) {
+      if (graph.getTask(task).hasChannelCycle()) {
+        channelCycles
+            .computeIfAbsent(graph.getTask(task).getChannelCycle(), _ -> new ArrayList<>())
+            .add(task);
+      }
+      synchronizeTask(task);
+    }
+  }
+
+  Run getRun() {
+    return run;
+  }
+
+  long getUsedMilliCpus() {
+    return usedMilliCpus;
+  }
+
+  Requirements getRequirements(int task) {
+    return run.getGraph().getTask(task).getRequirements();
+  }
+
+  /** Brings the task's queue entry and reservation in line with replicated state. */
+  void synchronizeTask(int task) {
+    if (proposedTasks.get(task)) {
+      return;
+    }
+    TaskState state = run.getTask(task);
+    if (state.getPhase() == TaskState.Phase.ASSIGNED) {
+      reserveCapacity(task, state.getCurrent().getWorker().getWorker());
+    } else {
+      releaseCapacity(task);
+    }
+    if (run.isReady(task)) {
+      queues
+          .computeIfAbsent(
+              getRequirements(task), requirements -> new ReadyQueue(requirements, priorityOrder))
+          .tasks
+          .add(task);
+    } else {
+      dequeueTask(task);
+    }
+  }
+
+  private void dequeueTask(int task) {
+    ReadyQueue queue = queues.get(getRequirements(task));
+    if (queue != null && queue.tasks.remove(task) && queue.tasks.isEmpty()) {
+      queues.remove(queue.requirements);
+    }
+  }
+
+  /** Keeps the task's reservation, and the task out of its queue, until {@link #endProposal}. */
+  void beginProposal(int task) {
+    proposedTasks.set(task);
+    dequeueTask(task);
+  }
+
+  void endProposal(int task) {
+    proposedTasks.clear(task);
+    synchronizeTask(task);
+  }
+
+  /** Creates the task's reservation, or adjusts it to what the task needs now. */
+  void reserveCapacity(int task, String worker) {
+    Reservation previous = reservations.get(task);
+    if (previous == null || !previous.worker().equals(worker)) {
+      releaseCapacity(task);
+      previous = new Reservation(worker, WorkerPool.Usage.NONE);
+      poolOccupancy.merge(getRequirements(task).getPool(), 1, Integer::sum);
+    }
+    WorkerPool.Usage usage = computeUsage(task);
+    reservations.put(task, new Reservation(worker, usage));
+    changeUsage(previous, usage);
+  }
+
+  void releaseCapacity(int task) {
+    Reservation reservation = reservations.remove(task);
+    if (reservation != null) {
+      changeUsage(reservation, WorkerPool.Usage.NONE);
+      poolOccupancy.merge(getRequirements(task).getPool(), -1, Integer::sum);
+      activities.set(task, ActivityReport.Activity.FETCHING_INPUTS);
+    }
+  }
+
+  void releaseAllCapacity() {
+    List.copyOf(reservations.keySet()).forEach(this::releaseCapacity);
+  }
+
+  private void changeUsage(Reservation reservation, WorkerPool.Usage usage) {
+    usedMilliCpus += usage.milliCpus() - reservation.usage().milliCpus();
+    workers.changeUsage(reservation.worker(), reservation.usage(), usage);
+  }
+
+  private WorkerPool.Usage computeUsage(int task) {
+    Requirements requirements = getRequirements(task);
+    ActivityReport.Activity activity = activities.get(task);
+    boolean saving = activity == ActivityReport.Activity.SAVING_OUTPUTS;
+    boolean computing = !saving && activity != ActivityReport.Activity.RECEIVING;
+    return new WorkerPool.Usage(
+        holdsCpus && computing ? requirements.getMilliCpus() : 0,
+        requirements.getMemoryBytes(),
+        holdsCpus && saving ? 1 : 0);
+  }
+
+  void setActivity(int task, ActivityReport.Activity activity) {
+    activities.set(task, activity);
+    synchronizeTask(task);
+  }
+
+  /**
+   * Gives back, or takes again, the CPU slots of all of the run's attempts. They keep their memory.
+   */
+  void setHoldsCpus(boolean holdsCpus) {
+    if (this.holdsCpus != holdsCpus) {
+      this.holdsCpus = holdsCpus;
+      reservations.forEach((task, reservation) -> reserveCapacity(task, reservation.worker()));
+    }
+  }
+
+  /** A paused run takes no part in passes, so it has missed which workers gained capacity. */
+  void forgetFailedSearches() {
+    queues.values().forEach(queue -> queue.waitingForCapacity = false);
+  }
+
+  boolean hasReadyTasks() {
+    return !queues.isEmpty();
+  }
+
+  /** Returns the queues, ordered by the priority of their first tasks. */
+  List<ReadyQueue> getQueues() {
+    return queues.values().stream()
+        .sorted(Comparator.comparing(queue -> queue.tasks.first(), priorityOrder))
+        .toList();
+  }
+
+  boolean isPoolFull(Requirements requirements) {
+    return requirements.hasPool()
+        && poolOccupancy.getOrDefault(requirements.getPool(), 0)
+            >= run.getGraph().getPlan().getSettings().getPoolDepthsOrThrow(requirements.getPool());
+  }
+
+  /** Returns the other ready tasks on a cycle of channels with {@code task}. */
+  List<Integer> getReadyCyclePeers(int task) {
+    TaskPlan plan = run.getGraph().getTask(task);
+    return plan.hasChannelCycle()
+        ? requireNonNull(channelCycles.get(plan.getChannelCycle())).stream()
+            .filter(peer -> peer != task && isPlaceable(peer))
+            .toList()
+        : List.of();
+  }
+
+  boolean isPlaceable(int task) {
+    return run.isReady(task) && !proposedTasks.get(task);
+  }
+
+  SchedulingView createView() {
+    Map<Requirements, SchedulingView.Obstacle> obstacles = new HashMap<>();
+    queues
+        .keySet()
+        .forEach(requirements -> obstacles.put(requirements, findObstacle(requirements)));
+    return new SchedulingView(activities.takeSnapshot(), Collections.unmodifiableMap(obstacles));
+  }
+
+  private SchedulingView.Obstacle findObstacle(Requirements requirements) {
+    if (!workers.hasMatchingWorker(requirements)) {
+      return SchedulingView.Obstacle.MATCHING_WORKER;
+    }
+    return isPoolFull(requirements)
+        ? SchedulingView.Obstacle.POOL
+        : SchedulingView.Obstacle.FREE_CAPACITY;
+  }
+}

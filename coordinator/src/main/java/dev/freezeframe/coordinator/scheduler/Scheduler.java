@@ -1,0 +1,234 @@
+package dev.freezeframe.coordinator.scheduler;
+
+import dev.freezeframe.coordinator.membership.SessionListener;
+import dev.freezeframe.coordinator.membership.Sessions;
+import dev.freezeframe.coordinator.membership.WorkerSession;
+import dev.freezeframe.coordinator.state.ClusterState;
+import dev.freezeframe.coordinator.state.Proposals;
+import dev.freezeframe.coordinator.state.Run;
+import dev.freezeframe.coordinator.state.RunStates;
+import dev.freezeframe.coordinator.state.StateListener;
+import dev.freezeframe.protocol.ActivityReport;
+import dev.freezeframe.protocol.AttemptAssigned;
+import dev.freezeframe.protocol.CoalescedAction;
+import dev.freezeframe.protocol.ControlThread;
+import dev.freezeframe.protocol.LogRecord;
+import dev.freezeframe.protocol.PauseDetails;
+import dev.freezeframe.protocol.Requirements;
+import dev.freezeframe.protocol.RunHeader;
+import dev.freezeframe.protocol.TaskState;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Comparator;
+import java.util.Deque;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.PriorityQueue;
+import java.util.Queue;
+import java.util.function.Consumer;
+
+/**
+ * Proposes assignments. The run that uses the fewest CPUs goes first, and within it the task with
+ * the longest remaining path, on a worker that holds its inputs if one is free.
+ */
+public final class Scheduler implements StateListener, SessionListener {
+  /** Bounds how long one pass keeps other events, such as a pause, off the control thread. */
+  private static final int MAX_PLACEMENTS_PER_PASS = 256;
+
+  /** Giving back slots visits every attempt, which should not delay the freeze itself. */
+  private static final Duration SLOT_RELEASE_DELAY = Duration.ofSeconds(1);
+
+  /** A run's queues that may still yield a placement in this pass. */
+  private record Candidate(RunSchedule schedule, Deque<ReadyQueue> queues) {}
+
+  private final ClusterState cluster;
+  private final Proposals proposals;
+  private final Sessions sessions;
+  private final ControlThread thread;
+  private final CoalescedAction pass;
+  private final WorkerPool workers = new WorkerPool();
+  private final Map<Run, RunSchedule> schedules = new LinkedHashMap<>();
+
+  public Scheduler(
+      ClusterState cluster, Proposals proposals, Sessions sessions, ControlThread thread) {
+    this.cluster = cluster;
+    this.proposals = proposals;
+    this.sessions = sessions;
+    this.thread = thread;
+    this.pass = new CoalescedAction(thread, this::placeReadyTasks);
+  }
+
+  @Override
+  public void onRunAdded(Run run) {
+    if (!RunStates.isFinished(run.getHeader())) {
+      schedules.computeIfAbsent(run, _ -> new RunSchedule(run, workers));
+      pass.request();
+    }
+  }
+
+  @Override
+  public void onHeaderChanged(Run run, RunHeader previous) {
+    RunHeader header = run.getHeader();
+    onRunAdded(run);
+    if (RunStates.isFinished(header)) {
+      updateSchedule(run, RunSchedule::releaseAllCapacity);
+      schedules.remove(run);
+    } else if (RunStates.isRunning(header) && !RunStates.isRunning(previous)) {
+      updateSchedule(run, RunSchedule::forgetFailedSearches);
+    } else if (!RunStates.isRunning(header) && RunStates.isRunning(previous)) {
+      thread.schedule(SLOT_RELEASE_DELAY, () -> releaseSlots(run, header.getPause()));
+    }
+  }
+
+  private void releaseSlots(Run run, PauseDetails pause) {
+    if (run.getHeader().getPause().getFirstEpoch() == pause.getFirstEpoch()) {
+      updateSchedule(run, schedule -> schedule.setHoldsCpus(false));
+    }
+  }
+
+  @Override
+  public void onTaskChanged(Run run, int task, TaskState previous) {
+    onReadinessChanged(run, task);
+  }
+
+  @Override
+  public void onReadinessChanged(Run run, int task) {
+    updateSchedule(run, schedule -> schedule.synchronizeTask(task));
+  }
+
+  public void onActivity(Run run, ActivityReport report) {
+    updateSchedule(
+        run, schedule -> schedule.setActivity(report.getAttempt().getTask(), report.getActivity()));
+  }
+
+  private void updateSchedule(Run run, Consumer<RunSchedule> update) {
+    RunSchedule schedule = schedules.get(run);
+    if (schedule != null) {
+      update.accept(schedule);
+      pass.request();
+    }
+  }
+
+  @Override
+  public void onWorkerChanged(String worker) {
+    workers.updateWorker(
+        cluster.getRegistration(worker),
+        sessions.findEstablished(worker).isPresent() && !cluster.isDrained(worker));
+    pass.request();
+  }
+
+  @Override
+  public void onSessionEstablished(WorkerSession session) {
+    onWorkerChanged(session.getWorker());
+  }
+
+  @Override
+  public void onSessionEnded(WorkerSession session) {
+    onWorkerChanged(session.getWorker());
+  }
+
+  public SchedulingView createView(Run run) {
+    RunSchedule schedule = schedules.get(run);
+    return schedule != null ? schedule.createView() : new SchedulingView(List.of(), Map.of());
+  }
+
+  private void placeReadyTasks() {
+    Queue<Candidate> candidates =
+        new PriorityQueue<>(
+            Comparator.comparingLong(candidate -> candidate.schedule().getUsedMilliCpus()));
+    for (RunSchedule schedule : schedules.values()) {
+      RunHeader header = schedule.getRun().getHeader();
+      if (RunStates.isRunning(header)) {
+        schedule.setHoldsCpus(true);
+      }
+      if (header.hasSteppingTask()) {
+        placeSteppingTask(schedule, header.getSteppingTask());
+      } else if (RunStates.isRunning(header)
+          && schedule.hasReadyTasks()
+          && workers.hasFreeCapacity()) {
+        candidates.add(new Candidate(schedule, new ArrayDeque<>(schedule.getQueues())));
+      }
+    }
+    int placementCount = 0;
+    while (!candidates.isEmpty() && workers.hasFreeCapacity()) {
+      Candidate candidate = candidates.remove();
+      if (!placeFirstTask(candidate.schedule(), candidate.queues().getFirst())) {
+        candidate.queues().removeFirst();
+      } else if (++placementCount == MAX_PLACEMENTS_PER_PASS) {
+        pass.request();
+        return;
+      }
+      if (!candidate.queues().isEmpty()) {
+        candidates.add(candidate);
+      }
+    }
+    workers.forgetGrowth();
+  }
+
+  /** Like a resume, a step never waits for a CPU slot. */
+  private void placeSteppingTask(RunSchedule schedule, int task) {
+    if (schedule.isPlaceable(task)) {
+      findAnyWorker(schedule.getRequirements(task))
+          .ifPresent(
+              worker -> {
+                schedule.reserveCapacity(task, worker);
+                proposeAssignment(schedule, task, worker);
+              });
+    }
+  }
+
+  private boolean placeFirstTask(RunSchedule schedule, ReadyQueue queue) {
+    WorkerPool.Scope scope =
+        queue.waitingForCapacity ? WorkerPool.Scope.GROWN : WorkerPool.Scope.AVAILABLE;
+    queue.waitingForCapacity = false;
+    if (queue.tasks.isEmpty() || schedule.isPoolFull(queue.requirements)) {
+      return false;
+    }
+    int task = queue.tasks.first();
+    Optional<String> worker =
+        InputLocality.rankWorkers(schedule.getRun(), task).stream()
+            .filter(holder -> workers.canTake(holder, queue.requirements))
+            .findFirst()
+            .or(() -> workers.findWorker(queue.requirements, scope));
+    queue.waitingForCapacity = worker.isEmpty();
+    return worker.isPresent() && placeWithCyclePeers(schedule, task, worker.get());
+  }
+
+  /** Tasks on a cycle of channels wait for each other, so all of them are placed or none. */
+  private boolean placeWithCyclePeers(RunSchedule schedule, int task, String worker) {
+    Map<Integer, String> placements = new LinkedHashMap<>(Map.of(task, worker));
+    schedule.reserveCapacity(task, worker);
+    for (int peer : schedule.getReadyCyclePeers(task)) {
+      Optional<String> peerWorker = findAnyWorker(schedule.getRequirements(peer));
+      if (peerWorker.isEmpty()) {
+        placements.keySet().forEach(schedule::releaseCapacity);
+        return false;
+      }
+      schedule.reserveCapacity(peer, peerWorker.get());
+      placements.put(peer, peerWorker.get());
+    }
+    placements.forEach(
+        (placedTask, placedWorker) -> proposeAssignment(schedule, placedTask, placedWorker));
+    return true;
+  }
+
+  private Optional<String> findAnyWorker(Requirements requirements) {
+    return workers
+        .findWorker(requirements, WorkerPool.Scope.AVAILABLE)
+        .or(() -> workers.findWorker(requirements, WorkerPool.Scope.OVERCOMMITTED));
+  }
+
+  private void proposeAssignment(RunSchedule schedule, int task, String worker) {
+    Run run = schedule.getRun();
+    schedule.beginProposal(task);
+    AttemptAssigned.Builder assigned =
+        AttemptAssigned.newBuilder()
+            .setAttempt(run.getCurrentAttempt(task))
+            .setWorker(cluster.getRegistration(worker).getIncarnation());
+    proposals.propose(
+        LogRecord.newBuilder().setRun(run.getId()).setAttemptAssigned(assigned),
+        () -> updateSchedule(run, current -> current.endProposal(task)));
+  }
+}

@@ -1,0 +1,142 @@
+package dev.freezeframe.coordinator.scheduler;
+
+import dev.freezeframe.protocol.Requirements;
+import dev.freezeframe.protocol.WorkerDescriptor;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.Map;
+import java.util.Optional;
+import java.util.SequencedSet;
+
+/** The free capacity of every worker. Candidates are tried in rotation, which spreads the load. */
+final class WorkerPool {
+  private static final int MILLI_CPUS_PER_SLOT = 1000;
+
+  /** Saving needs no CPU slot, but a worker whose disk or network is behind takes no more work. */
+  private static final int MAX_SAVING_ATTEMPTS_PER_SLOT = 1;
+
+  /** What one attempt takes from its worker. */
+  record Usage(long milliCpus, long memoryBytes, int savingCount) {
+    static final Usage NONE = new Usage(0, 0, 0);
+  }
+
+  /** Which workers a search considers. */
+  enum Scope {
+    /** Workers whose free capacity has grown since {@link #forgetGrowth}. */
+    GROWN,
+    AVAILABLE,
+    /** Every worker that takes work, whether or not it has a free CPU slot. */
+    OVERCOMMITTED
+  }
+
+  private static final class Load {
+    WorkerDescriptor registration = WorkerDescriptor.getDefaultInstance();
+    long milliCpus;
+    long memoryBytes;
+    int savingCount;
+
+    long getFreeMilliCpus() {
+      return (long) registration.getSlots() * MILLI_CPUS_PER_SLOT - milliCpus;
+    }
+
+    boolean matches(Requirements requirements) {
+      return requirements.getMemoryBytes() <= registration.getMemoryBytes()
+          && (requirements.getLabelsCount() == 0
+              || registration
+                  .getLabelsMap()
+                  .entrySet()
+                  .containsAll(requirements.getLabelsMap().entrySet()));
+    }
+
+    boolean fits(Requirements requirements, Scope scope) {
+      // A task that asks for more CPUs than the worker has gets the whole worker.
+      boolean hasCpus =
+          scope == Scope.OVERCOMMITTED
+              || milliCpus == 0
+              || requirements.getMilliCpus() <= getFreeMilliCpus();
+      return hasCpus
+          && memoryBytes + requirements.getMemoryBytes() <= registration.getMemoryBytes()
+          && matches(requirements);
+    }
+  }
+
+  private final Map<String, Load> loads = new HashMap<>();
+  private final SequencedSet<Load> accepting = new LinkedHashSet<>();
+  private final SequencedSet<Load> available = new LinkedHashSet<>();
+  private final SequencedSet<Load> grown = new LinkedHashSet<>();
+
+  void updateWorker(WorkerDescriptor registration, boolean acceptsWork) {
+    Load load = getLoad(registration.getIncarnation().getWorker());
+    load.registration = registration;
+    if (acceptsWork) {
+      accepting.add(load);
+    } else {
+      accepting.remove(load);
+    }
+    updateAvailability(load, true);
+  }
+
+  void changeUsage(String worker, Usage from, Usage to) {
+    Load load = getLoad(worker);
+    load.milliCpus += to.milliCpus() - from.milliCpus();
+    load.memoryBytes += to.memoryBytes() - from.memoryBytes();
+    load.savingCount += to.savingCount() - from.savingCount();
+    updateAvailability(
+        load,
+        to.milliCpus() < from.milliCpus()
+            || to.memoryBytes() < from.memoryBytes()
+            || to.savingCount() < from.savingCount());
+  }
+
+  private void updateAvailability(Load load, boolean hasGrown) {
+    if (accepting.contains(load)
+        && load.getFreeMilliCpus() > 0
+        && load.savingCount <= MAX_SAVING_ATTEMPTS_PER_SLOT * load.registration.getSlots()) {
+      available.add(load);
+      if (hasGrown) {
+        grown.add(load);
+      }
+    } else {
+      available.remove(load);
+      grown.remove(load);
+    }
+  }
+
+  private Load getLoad(String worker) {
+    return loads.computeIfAbsent(worker, _ -> new Load());
+  }
+
+  boolean hasFreeCapacity() {
+    return !available.isEmpty();
+  }
+
+  boolean hasMatchingWorker(Requirements requirements) {
+    return accepting.stream().anyMatch(load -> load.matches(requirements));
+  }
+
+  boolean canTake(String worker, Requirements requirements) {
+    Load load = getLoad(worker);
+    return available.contains(load) && load.fits(requirements, Scope.AVAILABLE);
+  }
+
+  Optional<String> findWorker(Requirements requirements, Scope scope) {
+    SequencedSet<Load> candidates =
+        switch (scope) {
+          case GROWN -> grown;
+          case AVAILABLE -> available;
+          case OVERCOMMITTED -> accepting;
+        };
+    for (int remaining = candidates.size(); remaining > 0; remaining--) {
+      Load load = candidates.getFirst();
+      candidates.addLast(load);
+      if (load.fits(requirements, scope)) {
+        return Optional.of(load.registration.getIncarnation().getWorker());
+      }
+    }
+    return Optional.empty();
+  }
+
+  void forgetGrowth() {
+    grown.clear();
+  }
+}

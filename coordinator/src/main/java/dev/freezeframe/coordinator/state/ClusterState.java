@@ -1,0 +1,197 @@
+package dev.freezeframe.coordinator.state;
+
+import dev.freezeframe.protocol.ClusterSnapshot;
+import dev.freezeframe.protocol.Incarnation;
+import dev.freezeframe.protocol.MachineDrained;
+import dev.freezeframe.protocol.RunSnapshot;
+import dev.freezeframe.protocol.TasksStaged;
+import dev.freezeframe.protocol.User;
+import dev.freezeframe.protocol.WorkerDescriptor;
+import dev.freezeframe.protocol.WorkerState;
+import dev.freezeframe.protocol.WorkflowPlan;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/** The root of the replicated state. Only applying a record changes it. */
+public final class ClusterState {
+  private final List<StateListener> listeners = new ArrayList<>();
+  private final Map<String, Run> runs = new LinkedHashMap<>();
+  private final Map<String, WorkerState> workers = new LinkedHashMap<>();
+  private final Set<String> drainedMachines = new TreeSet<>();
+  private final Map<String, WorkflowPlan.Builder> stagedPlans = new TreeMap<>();
+  private long lastRunNumber;
+  private @Nullable Map<String, WorkerState> cachedWorkersView;
+
+  /** Volatile because every HTTP request is authenticated on its own thread. */
+  private volatile Map<String, User> users = Map.of();
+
+  /** Replaces all state. Only a follower installs a snapshot, so there are no listeners. */
+  public void restore(StateSnapshot snapshot) {
+    ClusterSnapshot cluster = snapshot.cluster();
+    StateSnapshot.checkFormatVersion(cluster.getFormatVersion());
+    lastRunNumber = cluster.getLastRunNumber();
+    workers.clear();
+    cachedWorkersView = null;
+    cluster.getWorkersList().forEach(this::putWorker);
+    drainedMachines.clear();
+    drainedMachines.addAll(cluster.getDrainedMachinesList());
+    users =
+        cluster.getUsersList().stream()
+            .collect(Collectors.toUnmodifiableMap(User::getName, user -> user));
+    stagedPlans.clear();
+    cluster.getStagedMap().forEach((id, plan) -> stagedPlans.put(id, plan.toBuilder()));
+    runs.clear();
+    snapshot.runs().forEach(run -> addRun(run.get()));
+  }
+
+  public StateSnapshot takeSnapshot() {
+    ClusterSnapshot.Builder cluster =
+        ClusterSnapshot.newBuilder()
+            .setFormatVersion(StateSnapshot.FORMAT_VERSION)
+            .setLastRunNumber(lastRunNumber)
+            .addAllWorkers(workers.values())
+            .addAllDrainedMachines(drainedMachines)
+            .addAllUsers(new TreeMap<>(users).values());
+    stagedPlans.forEach((id, plan) -> cluster.putStaged(id, plan.build()));
+    return new StateSnapshot(
+        cluster.build(), runs.values().stream().map(Run::takeSnapshot).toList());
+  }
+
+  public void addListener(StateListener listener) {
+    listeners.add(listener);
+    runs.values().forEach(listener::onRunAdded);
+  }
+
+  public void removeListeners() {
+    listeners.clear();
+  }
+
+  public Collection<Run> getRuns() {
+    return Collections.unmodifiableCollection(runs.values());
+  }
+
+  public Optional<Run> findRun(String id) {
+    return Optional.ofNullable(runs.get(id));
+  }
+
+  /** Returns the run, or refuses if there is none. */
+  public Run getRun(String id) {
+    return findRun(id)
+        .orElseThrow(
+            () ->
+                new RefusalException(
+                    RefusalException.Code.NOT_FOUND, "there is no run \"" + id + "\""));
+  }
+
+  public long allocateRunNumber() {
+    return ++lastRunNumber;
+  }
+
+  public Run addRun(RunSnapshot snapshot) {
+    Run run = new Run(snapshot, listeners);
+    runs.put(run.getId(), run);
+    listeners.forEach(listener -> listener.onRunAdded(run));
+    return run;
+  }
+
+  public void removeRun(Run run) {
+    runs.remove(run.getId());
+    listeners.forEach(listener -> listener.onRunRemoved(run));
+  }
+
+  public void stageTasks(TasksStaged staged) {
+    stagedPlans
+        .computeIfAbsent(staged.getSubmissionId(), _ -> WorkflowPlan.newBuilder())
+        .addAllTasks(staged.getTasksList());
+  }
+
+  public WorkflowPlan.Builder removeStagedPlan(String submissionId) {
+    WorkflowPlan.Builder plan = stagedPlans.remove(submissionId);
+    return plan != null ? plan : WorkflowPlan.newBuilder();
+  }
+
+  public void discardStagedPlans() {
+    stagedPlans.clear();
+  }
+
+  /** Returns an immutable copy, which is shared until a worker changes. */
+  public Map<String, WorkerState> getWorkers() {
+    if (cachedWorkersView == null) {
+      cachedWorkersView = Collections.unmodifiableMap(new LinkedHashMap<>(workers));
+    }
+    return cachedWorkersView;
+  }
+
+  public Optional<WorkerState> findWorker(String worker) {
+    return Optional.ofNullable(workers.get(worker));
+  }
+
+  /** Returns the latest registration of a worker that has joined. */
+  public WorkerDescriptor getRegistration(String worker) {
+    return findWorker(worker).orElseThrow().getRegistration();
+  }
+
+  /** Returns whether no later incarnation of the worker has joined. */
+  public boolean isCurrent(Incarnation incarnation) {
+    WorkerState worker = workers.get(incarnation.getWorker());
+    return worker != null
+        && worker.getRegistration().getIncarnation().getNonce() == incarnation.getNonce();
+  }
+
+  /** Returns whether the incarnation is current and not fenced. */
+  public boolean isLive(Incarnation incarnation) {
+    return isCurrent(incarnation) && !findWorker(incarnation.getWorker()).orElseThrow().getFenced();
+  }
+
+  public void putWorker(WorkerState worker) {
+    String id = worker.getRegistration().getIncarnation().getWorker();
+    if (!worker.equals(workers.put(id, worker))) {
+      cachedWorkersView = null;
+      listeners.forEach(listener -> listener.onWorkerChanged(id));
+    }
+  }
+
+  public Set<String> getDrainedMachines() {
+    return Set.copyOf(drainedMachines);
+  }
+
+  public boolean isDrained(String worker) {
+    return drainedMachines.contains(getRegistration(worker).getAddress().getMachine());
+  }
+
+  public void setDrained(MachineDrained change) {
+    if (change.getDrained()) {
+      drainedMachines.add(change.getMachine());
+    } else {
+      drainedMachines.remove(change.getMachine());
+    }
+    workers.forEach(
+        (id, worker) -> {
+          if (worker.getRegistration().getAddress().getMachine().equals(change.getMachine())) {
+            listeners.forEach(listener -> listener.onWorkerChanged(id));
+          }
+        });
+  }
+
+  /** Thread-safe. */
+  public Map<String, User> getUsers() {
+    return users;
+  }
+
+  public void putUser(User user) {
+    Map<String, User> updated = new HashMap<>(users);
+    updated.put(user.getName(), user);
+    users = Map.copyOf(updated);
+  }
+}

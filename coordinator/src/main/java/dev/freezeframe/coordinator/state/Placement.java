@@ -1,0 +1,34 @@
+package dev.freezeframe.coordinator.state;
+
+import dev.freezeframe.protocol.Assignment;
+import dev.freezeframe.protocol.AttemptState;
+import dev.freezeframe.protocol.Incarnation;
+import dev.freezeframe.protocol.TaskState;
+import dev.freezeframe.protocol.UnreapedAttempt;
+import java.util.Optional;
+
+/** The one attempt of a task that a worker has to hold or reap. */
+public record Placement(
+    Incarnation incarnation, int attemptNumber, Assignment.Disposition disposition) {
+  public static Optional<Placement> find(TaskState task) {
+    AttemptState current = task.getCurrent();
+    if (task.hasUnreaped()) {
+      UnreapedAttempt unreaped = task.getUnreaped();
+      return Optional.of(
+          new Placement(unreaped.getWorker(), unreaped.getNumber(), Assignment.Disposition.REAP));
+    }
+    if (task.getPhase() == TaskState.Phase.ASSIGNED) {
+      return Optional.of(
+          new Placement(current.getWorker(), current.getNumber(), Assignment.Disposition.EXECUTE));
+    }
+    if (current.getSandboxRetained()) {
+      return Optional.of(
+          new Placement(current.getWorker(), current.getNumber(), Assignment.Disposition.RETAIN));
+    }
+    return Optional.empty();
+  }
+
+  public String worker() {
+    return incarnation.getWorker();
+  }
+}

@@ -1,0 +1,110 @@
+package dev.freezeframe.coordinator.state;
+
+import dev.freezeframe.protocol.CoalescedAction;
+import dev.freezeframe.protocol.ControlThread;
+import dev.freezeframe.protocol.LogRecord;
+import dev.freezeframe.protocol.RecordBatch;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+
+/** Gathers one term's records into log entries, and tells each proposer the outcome. */
+public final class Proposals {
+  /** Bounds how long a pause can wait behind one entry. */
+  public static final int TARGET_BATCH_BYTES = 256 * 1024;
+
+  private record Batch(long proposedNanos, List<CompletableFuture<Long>> results) {}
+
+  private final long term;
+  private final ControlThread thread;
+  private final Consumer<RecordBatch.Builder> log;
+  private final CoalescedAction flush;
+  private final Deque<Batch> inFlight = new ArrayDeque<>();
+  private final List<LogRecord> records = new ArrayList<>();
+  private final List<CompletableFuture<Long>> results = new ArrayList<>();
+  private int batchBytes;
+  private long proposedSequence;
+  private Duration commitLatency = Duration.ZERO;
+
+  public Proposals(long term, ControlThread thread, Consumer<RecordBatch.Builder> log) {
+    this.term = term;
+    this.thread = thread;
+    this.log = log;
+    this.flush = new CoalescedAction(thread, this::proposeBatch);
+  }
+
+  /** Proposes a record whose refusal needs no handling. */
+  public void propose(LogRecord.Builder record) {
+    addRecord(record.build(), new CompletableFuture<>());
+  }
+
+  /** Proposes a record and runs {@code onApplied} once it has been applied or refused. */
+  public void propose(LogRecord.Builder record, Runnable onApplied) {
+    // Going through the thread keeps an exception in onApplied from vanishing into the future.
+    var _ = commit(record.build()).whenComplete((_, _) -> thread.execute(onApplied));
+  }
+
+  /** Proposes a record and returns the result of applying it. */
+  public CompletableFuture<Long> commit(LogRecord record) {
+    CompletableFuture<Long> result = new CompletableFuture<>();
+    addRecord(record, result);
+    return result;
+  }
+
+  private void addRecord(LogRecord record, CompletableFuture<Long> result) {
+    records.add(record);
+    results.add(result);
+    batchBytes += record.getSerializedSize();
+    if (batchBytes >= TARGET_BATCH_BYTES) {
+      proposeBatch();
+    } else {
+      flush.request();
+    }
+  }
+
+  private void proposeBatch() {
+    if (records.isEmpty()) {
+      return;
+    }
+    inFlight.add(new Batch(thread.getNanoTime(), List.copyOf(results)));
+    RecordBatch.Builder batch =
+        RecordBatch.newBuilder()
+            .setFormatVersion(StateSnapshot.FORMAT_VERSION)
+            .setTerm(term)
+            .setSequence(++proposedSequence)
+            .addAllRecords(records);
+    records.clear();
+    results.clear();
+    batchBytes = 0;
+    log.accept(batch);
+  }
+
+  /** Returns the futures of a committed batch of this term, one for each record. */
+  public List<CompletableFuture<Long>> takeResults(RecordBatch committed) {
+    long expectedSequence = proposedSequence - inFlight.size() + 1;
+    if (committed.getTerm() != term || committed.getSequence() != expectedSequence) {
+      throw new IllegalStateException(
+          "batch %d of term %d was committed instead of batch %d of term %d"
+              .formatted(committed.getSequence(), committed.getTerm(), expectedSequence, term));
+    }
+    Batch batch = inFlight.remove();
+    commitLatency = Duration.ofNanos(thread.getNanoTime() - batch.proposedNanos());
+    return batch.results();
+  }
+
+  /** Returns how long the batch that is being applied took to commit. */
+  public Duration getCommitLatency() {
+    return commitLatency;
+  }
+
+  /** Fails every proposal whose outcome this term will not see. */
+  public void abandonAll() {
+    inFlight.forEach(batch -> results.addAll(batch.results()));
+    List.copyOf(results)
+        .forEach(result -> result.completeExceptionally(RefusalException.createNotLeader()));
+  }
+}

@@ -1,0 +1,261 @@
+package dev.freezeframe.coordinator.state;
+
+import dev.freezeframe.protocol.AttemptId;
+import dev.freezeframe.protocol.AttemptState;
+import dev.freezeframe.protocol.EpochEvent;
+import dev.freezeframe.protocol.Identifiers;
+import dev.freezeframe.protocol.RunHeader;
+import dev.freezeframe.protocol.RunSnapshot;
+import dev.freezeframe.protocol.TaskState;
+import java.util.BitSet;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.IntConsumer;
+import java.util.function.LongSupplier;
+import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The replicated state of one run. Only applying a record changes it.
+ *
+ * <p>Transitions of its state, of which those marked with an asterisk keep the epoch:
+ *
+ * <ul>
+ *   <li>RUNNING to PARTIALLY_FROZEN (pause, hit), RUNNING (restart), SUCCEEDED* or FAILED*
+ *   <li>PARTIALLY_FROZEN to FROZEN*, RUNNING (resume) or PARTIALLY_FROZEN (restart)
+ *   <li>FROZEN to RUNNING (resume), STEPPING (step) or PARTIALLY_FROZEN (restart, revocation*)
+ *   <li>STEPPING to PARTIALLY_FROZEN (end of step, pause, hit, restart) or RUNNING (resume)
+ *   <li>SUCCEEDED and FAILED to RUNNING (restart)
+ *   <li>every unfinished state to CANCELLED
+ * </ul>
+ */
+public final class Run {
+  private static final Logger logger = LoggerFactory.getLogger(Run.class);
+
+  private final TaskGraph graph;
+  private final SnapshotList<TaskState> tasks;
+  private final SnapshotList<EpochEvent> history;
+  private final Map<String, Long> commandResults;
+  private final List<StateListener> listeners;
+  private RunHeader header;
+
+  private final RunProgress progress;
+  private final Map<String, Set<Integer>> tasksByWorker = new LinkedHashMap<>();
+  private final BitSet notableTasks = new BitSet();
+
+  Run(RunSnapshot snapshot, List<StateListener> listeners) {
+    this.graph = new TaskGraph(snapshot.getPlan());
+    this.tasks = new SnapshotList<>(snapshot.getTasksList());
+    this.history = new SnapshotList<>(snapshot.getHistoryList());
+    this.commandResults = new HashMap<>(snapshot.getCommandResultsMap());
+    this.listeners = listeners;
+    this.header = snapshot.getHeader();
+    this.progress = new RunProgress(graph, tasks);
+    for (int task = 0; task < tasks.size(); task++) {
+      indexTask(task, TaskState.getDefaultInstance(), _ -> {});
+    }
+  }
+
+  public String getId() {
+    return header.getId();
+  }
+
+  public TaskGraph getGraph() {
+    return graph;
+  }
+
+  public RunHeader getHeader() {
+    return header;
+  }
+
+  public void setHeader(RunHeader.Builder next) {
+    RunHeader previous = header;
+    header = next.build();
+    listeners.forEach(listener -> listener.onHeaderChanged(this, previous));
+  }
+
+  /** Enters the state of {@code next} in a new epoch, which {@code event} explains. */
+  public void beginEpoch(RunHeader.Builder next, EpochEvent.Builder event) {
+    long epoch = header.getEpoch() + 1;
+    history.add(event.setEpoch(epoch).build());
+    transition(
+        next.setEpoch(epoch).setDirectiveVersion(header.getDirectiveVersion() + 1),
+        event.getTimeMs(),
+        event.getKind() + " by " + event.getUser());
+  }
+
+  /** Enters {@code state} within the current epoch. */
+  public void changeState(RunHeader.State state, long timeMillis, String reason) {
+    transition(header.toBuilder().setState(state), timeMillis, reason);
+  }
+
+  private void transition(RunHeader.Builder next, long timeMillis, String reason) {
+    logger
+        .atInfo()
+        .addKeyValue("run", getId())
+        .addKeyValue("epoch", next.getEpoch())
+        .log("{} -> {}: {}", header.getState(), next.getState(), reason);
+    setHeader(
+        next.setRunningTimeMs(RunStates.getRunningTimeMillis(header, timeMillis))
+            .setTransitionTimeMs(timeMillis));
+  }
+
+  public EpochEvent getCurrentEvent() {
+    return history.getLast();
+  }
+
+  public TaskState getTask(int task) {
+    return tasks.get(task);
+  }
+
+  public void setTask(int task, TaskState.Builder next) {
+    TaskState previous = tasks.set(task, next.build());
+    indexTask(
+        task,
+        previous,
+        dependent -> listeners.forEach(listener -> listener.onReadinessChanged(this, dependent)));
+    listeners.forEach(listener -> listener.onTaskChanged(this, task, previous));
+  }
+
+  public void updateAttempt(int task, UnaryOperator<AttemptState.Builder> update) {
+    TaskState state = getTask(task);
+    setTask(task, state.toBuilder().setCurrent(update.apply(state.getCurrent().toBuilder())));
+  }
+
+  private void indexTask(int task, TaskState previous, IntConsumer onReadinessChanged) {
+    TaskState state = tasks.get(task);
+    Placement.find(previous)
+        .ifPresent(
+            placement ->
+                tasksByWorker.computeIfPresent(
+                    placement.worker(),
+                    (_, placed) -> {
+                      placed.remove(task);
+                      return placed.isEmpty() ? null : placed;
+                    }));
+    Placement.find(state)
+        .ifPresent(
+            placement ->
+                tasksByWorker
+                    .computeIfAbsent(placement.worker(), _ -> new LinkedHashSet<>())
+                    .add(task));
+    notableTasks.set(
+        task,
+        state.getPhase() == TaskState.Phase.FAILED
+            || state.hasOverride()
+            || state.getExtraRetries() > 0
+            || state.hasUnreaped());
+    progress.changePhase(task, previous.getPhase(), state.getPhase(), onReadinessChanged);
+  }
+
+  public AttemptId getCurrentAttempt(int task) {
+    return Identifiers.createAttemptId(getId(), task, getTask(task).getCurrent().getNumber());
+  }
+
+  /** Returns whether {@code attempt} is its task's current one and is in {@code phase}. */
+  public boolean isCurrent(AttemptId attempt, TaskState.Phase phase) {
+    int task = attempt.getTask();
+    return graph.hasTask(task)
+        && getTask(task).getPhase() == phase
+        && getTask(task).getCurrent().getNumber() == attempt.getNumber();
+  }
+
+  /** Refuses unless {@link #isCurrent} holds. */
+  public void checkCurrent(AttemptId attempt, TaskState.Phase phase) {
+    if (!isCurrent(attempt, phase)) {
+      throw new RefusalException(
+          RefusalException.Code.CONFLICT,
+          "attempt " + Identifiers.toBundleId(attempt) + " is superseded or not " + phase);
+    }
+  }
+
+  /** Returns a refusal of {@code action} that names the run's state. */
+  public RefusalException createStateRefusal(String action) {
+    return new RefusalException(
+        RefusalException.Code.INVALID_STATE,
+        "cannot " + action + ": run " + getId() + " is in state " + RunStates.formatState(header));
+  }
+
+  /** Returns whether the task could be assigned if the run were running. */
+  public boolean isReady(int task) {
+    TaskState state = getTask(task);
+    return state.getPhase() == TaskState.Phase.PENDING
+        && !state.hasUnreaped()
+        && progress.haveDependenciesSucceeded(task);
+  }
+
+  /** Returns whether some task can still finish without a failed one being restarted. */
+  public boolean hasUnblockedTasks() {
+    return progress.hasUnblockedTasks();
+  }
+
+  public boolean hasFailures() {
+    return progress.hasFailures();
+  }
+
+  /** Returns the workers that have a {@link Placement} in this run, as a live view. */
+  public Set<String> getWorkers() {
+    return Collections.unmodifiableSet(tasksByWorker.keySet());
+  }
+
+  /** Returns a copy of the worker's placements, by task. */
+  public Map<Integer, Placement> getPlacements(String worker) {
+    Set<Integer> placed = tasksByWorker.getOrDefault(worker, Set.of());
+    Map<Integer, Placement> placements = LinkedHashMap.newLinkedHashMap(placed.size());
+    placed.forEach(task -> placements.put(task, Placement.find(getTask(task)).orElseThrow()));
+    return placements;
+  }
+
+  public List<Integer> getPlacedTasks() {
+    return tasksByWorker.values().stream().flatMap(Set::stream).sorted().toList();
+  }
+
+  public Map<TaskState.Phase, Integer> getTaskCounts() {
+    return progress.getCounts();
+  }
+
+  /**
+   * Returns the tasks that have failed, or have an override, an extra retry or an unreaped attempt.
+   */
+  public IntStream getNotableTasks() {
+    return notableTasks.stream();
+  }
+
+  /** Runs {@code command} unless its non-empty ID has been seen, and returns its first result. */
+  public long applyOnce(String commandId, LongSupplier command) {
+    Long firstResult = commandResults.get(commandId);
+    if (firstResult != null) {
+      return firstResult;
+    }
+    long result = command.getAsLong();
+    if (!commandId.isEmpty()) {
+      commandResults.put(commandId, result);
+    }
+    return result;
+  }
+
+  public RunView createView() {
+    return new RunView(header, graph, tasks.takeSnapshot(), history.takeSnapshot());
+  }
+
+  Supplier<RunSnapshot> takeSnapshot() {
+    RunView view = createView();
+    Map<String, Long> results = Map.copyOf(commandResults);
+    return () ->
+        RunSnapshot.newBuilder()
+            .setHeader(view.header())
+            .setPlan(view.graph().getPlan())
+            .addAllTasks(view.tasks())
+            .addAllHistory(view.history())
+            .putAllCommandResults(results)
+            .build();
+  }
+}

@@ -1,0 +1,112 @@
+package dev.freezeframe.coordinator.state;
+
+import dev.freezeframe.protocol.OutboundState;
+import dev.freezeframe.protocol.TaskState;
+import java.util.ArrayDeque;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.Deque;
+import java.util.EnumMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.IntConsumer;
+import java.util.stream.IntStream;
+
+/** Indexes of a run's tasks by phase, from which readiness and the end of the run follow. */
+final class RunProgress {
+  private final TaskGraph graph;
+  private final List<TaskState> tasks;
+  private final Map<TaskState.Phase, Integer> counts = new EnumMap<>(TaskState.Phase.class);
+  private final int[] succeededDependencyCounts;
+  private final BitSet unfinished = new BitSet();
+  private final BitSet failed = new BitSet();
+
+  /** Failed tasks, and the unfinished ones that wait for their outputs or messages. */
+  private final BitSet blocked = new BitSet();
+
+  RunProgress(TaskGraph graph, List<TaskState> tasks) {
+    this.graph = graph;
+    this.tasks = tasks;
+    this.succeededDependencyCounts = new int[tasks.size()];
+    for (TaskState.Phase phase :
+        List.of(TaskState.Phase.ASSIGNED, TaskState.Phase.SUCCEEDED, TaskState.Phase.FAILED)) {
+      counts.put(phase, 0);
+    }
+    counts.put(TaskState.Phase.PENDING, tasks.size());
+    unfinished.set(0, tasks.size());
+  }
+
+  void changePhase(
+      int task, TaskState.Phase from, TaskState.Phase to, IntConsumer onReadinessChanged) {
+    if (from == to) {
+      return;
+    }
+    counts.merge(from, -1, Integer::sum);
+    counts.merge(to, 1, Integer::sum);
+    if (!unfinished.get(task)) {
+      blocked.clear();
+    }
+    unfinished.set(task, to == TaskState.Phase.PENDING || to == TaskState.Phase.ASSIGNED);
+    failed.set(task, to == TaskState.Phase.FAILED);
+    if (from == TaskState.Phase.SUCCEEDED || to == TaskState.Phase.SUCCEEDED) {
+      for (int dependent : graph.getDependents(task)) {
+        boolean hadAllInputs = haveDependenciesSucceeded(dependent);
+        succeededDependencyCounts[dependent] += to == TaskState.Phase.SUCCEEDED ? 1 : -1;
+        if (hadAllInputs != haveDependenciesSucceeded(dependent)) {
+          onReadinessChanged.accept(dependent);
+        }
+      }
+    }
+  }
+
+  boolean haveDependenciesSucceeded(int task) {
+    return succeededDependencyCounts[task] == graph.getTask(task).getDependenciesCount();
+  }
+
+  Map<TaskState.Phase, Integer> getCounts() {
+    return Map.copyOf(counts);
+  }
+
+  boolean hasFailures() {
+    return !failed.isEmpty();
+  }
+
+  boolean hasUnblockedTasks() {
+    if (failed.isEmpty()) {
+      return !unfinished.isEmpty();
+    }
+    failed.stream().filter(task -> !blocked.get(task)).forEach(this::blockDownstream);
+    BitSet unblocked = (BitSet) unfinished.clone();
+    unblocked.andNot(blocked);
+    return !unblocked.isEmpty();
+  }
+
+  private void blockDownstream(int failedTask) {
+    Deque<Integer> frontier = new ArrayDeque<>(List.of(failedTask));
+    blocked.set(failedTask);
+    while (!frontier.isEmpty()) {
+      int task = frontier.pop();
+      for (int successor :
+          IntStream.concat(Arrays.stream(graph.getDependents(task)), getOpenReceivers(task))
+              .toArray()) {
+        if (unfinished.get(successor) && !blocked.get(successor)) {
+          blocked.set(successor);
+          frontier.push(successor);
+        }
+      }
+    }
+  }
+
+  private IntStream getOpenReceivers(int sender) {
+    Set<Integer> receivers = new LinkedHashSet<>(graph.getTask(sender).getReceiversList());
+    for (OutboundState channel :
+        tasks.get(sender).getCurrent().getResult().getEndpoint().getOutboundList()) {
+      if (channel.getClosed()) {
+        receivers.remove(channel.getReceiver());
+      }
+    }
+    return receivers.stream().mapToInt(Integer::intValue);
+  }
+}

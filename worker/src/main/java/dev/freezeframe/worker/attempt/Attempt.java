@@ -1,0 +1,371 @@
+package dev.freezeframe.worker.attempt;
+
+import dev.freezeframe.protocol.ActivityReport;
+import java.util.ArrayDeque;
+import dev.freezeframe.protocol.Assignment;
+import dev.freezeframe.protocol.AttemptFinished;
+import dev.freezeframe.protocol.AttemptId;
+import dev.freezeframe.protocol.AttemptResult;
+import dev.freezeframe.protocol.ChannelSource;
+import dev.freezeframe.protocol.ControlThread;
+import java.util.Deque;
+import java.time.Duration;
+import dev.freezeframe.protocol.EpochReport;
+import java.util.HashSet;
+import dev.freezeframe.protocol.Location;
+import java.util.Optional;
+import java.util.OptionalInt;
+import java.util.OptionalLong;
+import dev.freezeframe.protocol.RunDirective;
+import java.util.Set;
+import dev.freezeframe.protocol.StepEnd;
+import dev.freezeframe.protocol.Termination;
+/**
+ * One attempt on a worker. Every event changes some state and then calls {@link #reconcile}, which
+ * does whatever that state, the run's directive and the lease now call for.
+ *
+ * <p>The stages follow their order of declaration, except that a termination skips to TERMINATED, a
+ * refused receipt goes from SAVED back to TERMINATED, and DESTROYING can follow any stage.
+ */
+public final class Attempt {
+  private enum Stage {
+    PREPARING,
+    PREPARED,
+    LAUNCHING,
+    EXECUTING,
+    TIMING_OUT,
+    TERMINATED,
+    SAVING,
+    SAVED,
+    RETAINED,
+    DESTROYING,
+    REAPED
+  }
+
+  private record SafepointCall(String label, Runnable release, Set<Integer> evaluatedIds) {}
+
+  private final AttemptId id;
+  private final AttemptContext context;
+  private final ControlThread thread;
+  private final AttemptPorts ports;
+  private final FreezeControl freeze;
+  private final BreakpointHold breakpoints;
+  private final ExecutionClock clock;
+  private final Deque<SafepointCall> safepointCalls = new ArrayDeque<>();
+
+  /** An attempt passes every location other than a safepoint once. */
+  private final Set<Integer> evaluatedBreakpointIds = new HashSet<>();
+
+  private Assignment assignment;
+  private Stage stage = Stage.PREPARING;
+  private ActivityReport.Activity activity = ActivityReport.Activity.FETCHING_INPUTS;
+  private Optional<Termination> termination = Optional.empty();
+  private AttemptResult result = AttemptResult.getDefaultInstance();
+  private int saveRound;
+  private OptionalLong reportedResultEpoch = OptionalLong.empty();
+  private OptionalLong endedStepEpoch = OptionalLong.empty();
+
+  /** Creates the attempt and starts fetching its inputs. */
+  public Attempt(Assignment assignment, AttemptContext context, ControlThread thread, AttemptPorts.Factory portFactory, ConditionEvaluator conditions) {
+    this.id = assignment.getAttempt();
+    this.assignment = assignment;
+    this.context = context;
+    this.thread = thread;
+    PortListener listener = new PortListener();
+    this.ports = portFactory.createPorts(id, listener, listener);
+    this.freeze = new FreezeControl(id, ports, thread, context::onFreezeProgress);
+    this.breakpoints = new BreakpointHold(assignment, context, conditions, this::getConditionValues, this::postEvent);
+    this.clock = new ExecutionClock(thread);
+    ports.execution().prepare(() -> postTransition(Stage.PREPARING, Stage.PREPARED));
+  }
+
+  /** Takes the assignment's changes. They have their effect at the next {@link #reconcile}. */
+  public void updateAssignment(Assignment next) {
+    assignment = next;
+    breakpoints.releaseThrough(next.getReleasedHitOrdinal());
+    if (next.getDisposition() == Assignment.Disposition.REAP) {
+      destroy();
+    } else if (stage == Stage.SAVED && next.getDisposition() == Assignment.Disposition.RETAIN) {
+      stage = Stage.RETAINED;
+    } else if (stage == Stage.SAVED && next.getSaveRound() > saveRound) {
+      stage = Stage.TERMINATED;
+    }
+  }
+
+  public void updateSource(ChannelSource source) {
+    ports.endpoint().updateSource(source);
+  }
+
+  public void destroy() {
+    if (stage.compareTo(Stage.DESTROYING) < 0) {
+      stage = Stage.DESTROYING;
+      freeze.abandonGoal();
+      ports.endpoint().closeGate();
+      ports.execution().destroy(() -> thread.execute(() -> {
+        stage = Stage.REAPED;
+        reportReaped();
+      }));
+    }
+  }
+
+  /** Returns whether the attempt takes part in freezes. */
+  public boolean isLive() {
+    return stage.compareTo(Stage.RETAINED) < 0;
+  }
+
+  public boolean hasAcknowledged() {
+    return freeze.isAcknowledged();
+  }
+
+  public void addToReport(EpochReport.Builder report) {
+    freeze.addToReport(report);
+  }
+
+  /** Repeats everything that a new session has to learn. */
+  public void repeatReports() {
+    reportReaped();
+    if (isLive()) {
+      reportActivity();
+      breakpoints.reportHit();
+      reportStepEnd();
+      reportedResultEpoch = OptionalLong.empty();
+    }
+  }
+
+  /** Must be called about once per {@code interval}. */
+  public void onTick(Duration interval) {
+    if (stage == Stage.EXECUTING && mayAdvance()) {
+      clock.sampleActivity(ports.endpoint().getReceiveWaitNanos()).ifPresent(this::setActivity);
+      // A timer for the whole timeout would keep the attempt in memory long after it has finished.
+      findRemainingTime().filter(remaining -> remaining.compareTo(interval) < 0).ifPresent(remaining -> thread.schedule(remaining, this::reconcile));
+    }
+  }
+
+  public void reconcile() {
+    if (!isLive()) {
+      return;
+    }
+    if (mayAdvance()) {
+      advanceStage();
+    }
+    FreezeControl.Goal goal = chooseGoal();
+    clock.setRunning(stage == Stage.EXECUTING && goal instanceof FreezeControl.Execute);
+    freeze.pursueGoal(goal, getProcesses());
+  }
+
+  private boolean mayAdvance() {
+    return isSelected() && context.hasLease() && !breakpoints.isHeld() && !isCurrentEpoch(endedStepEpoch);
+  }
+
+  /** Returns whether the run is running, or is stepping this task. */
+  private boolean isSelected() {
+    RunDirective directive = context.getDirective();
+    return directive.getMode() == RunDirective.Mode.RUNNING || (isStepping() && directive.getSteppingTask() == id.getTask());
+  }
+
+  private boolean isStepping() {
+    return context.getDirective().getMode() == RunDirective.Mode.STEPPING;
+  }
+
+  private boolean isCurrentEpoch(OptionalLong epoch) {
+    return epoch.isPresent() && epoch.getAsLong() == context.getDirective().getEpoch();
+  }
+
+  private FreezeControl.Goal chooseGoal() {
+    RunDirective directive = context.getDirective();
+    if (directive.getMode() == RunDirective.Mode.PAUSED) {
+      return new FreezeControl.Freeze(directive.getEpoch(), context.hasLease());
+    }
+    if (mayAdvance()) {
+      return new FreezeControl.Execute(new TaskEndpoint.Gate(directive.getEpoch(), breakpoints.getWatchedLabels(), isStepping()));
+    }
+    return new FreezeControl.Hold(isSelected() && context.hasLease());
+  }
+
+  private FreezeControl.Processes getProcesses() {
+    return switch (stage) {
+      case PREPARING, PREPARED -> FreezeControl.Processes.NOT_STARTED;
+      case LAUNCHING -> FreezeControl.Processes.LAUNCHING;
+      case EXECUTING, TIMING_OUT -> FreezeControl.Processes.PRESENT;
+      case TERMINATED, SAVING, SAVED, RETAINED, DESTROYING, REAPED -> FreezeControl.Processes.GONE;
+    };
+  }
+
+  private void advanceStage() {
+    switch (stage) {
+      case PREPARED -> launchCommand();
+      case EXECUTING -> {
+        answerSafepointCalls();
+        enforceTimeout();
+      }
+      case TERMINATED -> saveResult();
+      case SAVED -> reportResult();
+      case PREPARING, LAUNCHING, TIMING_OUT, SAVING, RETAINED, DESTROYING, REAPED -> {}
+    }
+  }
+
+  private boolean mayPass(Location.Kind kind) {
+    return breakpoints.mayPass(location -> location.getKind() == kind, evaluatedBreakpointIds);
+  }
+
+  private boolean mayPassEnd() {
+    Termination.Cause cause = termination.orElseThrow().getCause();
+    return cause == Termination.Cause.LOST
+        || breakpoints.mayPass(location -> location.getKind() == Location.Kind.AFTER || (location.getKind() == Location.Kind.FAILURE && cause != Termination.Cause.SUCCESS), evaluatedBreakpointIds);
+  }
+
+  private void launchCommand() {
+    if (mayPass(Location.Kind.BEFORE)) {
+      stage = Stage.LAUNCHING;
+      ports.execution().launch(() -> postTransition(Stage.LAUNCHING, Stage.EXECUTING));
+      setActivity(ActivityReport.Activity.EXECUTING);
+    }
+  }
+
+  private void answerSafepointCalls() {
+    while (!safepointCalls.isEmpty() && mayAdvance()) {
+      SafepointCall call = safepointCalls.getFirst();
+      if (!breakpoints.mayPass(location -> location.getKind() == Location.Kind.SAFEPOINT && location.getLabel().equals(call.label()), call.evaluatedIds())) {
+        return;
+      }
+      safepointCalls.removeFirst().release().run();
+    }
+  }
+
+  private void enforceTimeout() {
+    if (findRemainingTime().filter(remaining -> !remaining.isPositive()).isPresent() && mayPass(Location.Kind.TIMEOUT)) {
+      stage = Stage.TIMING_OUT;
+      ports.execution().kill();
+    }
+  }
+
+  private Optional<Duration> findRemainingTime() {
+    return assignment.hasTimeoutMs() ? Optional.of(Duration.ofMillis(assignment.getTimeoutMs()).minus(clock.getElapsed())) : Optional.empty();
+  }
+
+  private void saveResult() {
+    if (mayPassEnd()) {
+      stage = Stage.SAVING;
+      saveRound = assignment.getSaveRound();
+      setActivity(ActivityReport.Activity.SAVING_OUTPUTS);
+      ports.execution().save(termination.orElseThrow(), saved -> postEvent(() -> onSaved(saved)));
+    }
+  }
+
+  private void onSaved(AttemptResult saved) {
+    stage = Stage.SAVED;
+    setTermination(saved.getTermination());
+    reportedResultEpoch = OptionalLong.empty();
+    result = saved.toBuilder().setElapsedMs(clock.getElapsed().toMillis()).setFrozenInMidExecution(freeze.wasEverStopped()).build();
+  }
+
+  /** A result counts only in the epoch that reports it, so a breakpoint set in a pause still holds it. */
+  private void reportResult() {
+    if (!isCurrentEpoch(reportedResultEpoch) && mayPassEnd()) {
+      long epoch = context.getDirective().getEpoch();
+      reportedResultEpoch = OptionalLong.of(epoch);
+      context.getNextReport().addFinished(AttemptFinished.newBuilder().setAttempt(id).setEpoch(epoch).setSaveRound(saveRound).setResult(result));
+    }
+  }
+
+  private void setTermination(Termination next) {
+    termination = Optional.of(next);
+    breakpoints.setTermination(next);
+  }
+
+  private void endStep() {
+    if (isStepping() && isSelected()) {
+      endedStepEpoch = OptionalLong.of(context.getDirective().getEpoch());
+      reportStepEnd();
+    }
+  }
+
+  private void reportStepEnd() {
+    if (isCurrentEpoch(endedStepEpoch)) {
+      context.getNextReport().addStepEnds(StepEnd.newBuilder().setRun(id.getRun()).setEpoch(endedStepEpoch.orElseThrow()));
+    }
+  }
+
+  private void setActivity(ActivityReport.Activity next) {
+    if (activity != next) {
+      activity = next;
+      reportActivity();
+    }
+  }
+
+  private void reportActivity() {
+    context.getNextReport().addActivities(ActivityReport.newBuilder().setAttempt(id).setActivity(activity));
+  }
+
+  private void reportReaped() {
+    if (stage == Stage.REAPED && assignment.getDisposition() == Assignment.Disposition.REAP) {
+      context.getNextReport().addReaped(id);
+    }
+  }
+
+  private ConditionEvaluator.Context getConditionValues() {
+    OptionalInt exitCode = termination.filter(Termination::hasExitCode).stream().mapToInt(Termination::getExitCode).findFirst();
+    return new ConditionEvaluator.Context(assignment.getTaskName(), id.getNumber(), exitCode, clock.getElapsed(), ports.endpoint().getVariables());
+  }
+
+  private void postTransition(Stage from, Stage to) {
+    postEvent(() -> {
+      if (stage == from) {
+        stage = to;
+      }
+    });
+  }
+
+  /** Handles an event from any thread on the control thread, unless the attempt has ended by then. */
+  private void postEvent(Runnable event) {
+    thread.execute(() -> {
+      if (isLive()) {
+        event.run();
+        reconcile();
+      }
+    });
+  }
+
+  private final class PortListener implements TaskExecution.Listener, TaskEndpoint.Listener {
+    @Override
+    public void onTerminated(Termination reported) {
+      postEvent(() -> {
+        boolean timedOut = stage == Stage.TIMING_OUT && reported.getCause() != Termination.Cause.SUCCESS;
+        setTermination(timedOut ? reported.toBuilder().setCause(Termination.Cause.TIMEOUT).setMessage("exceeded its timeout of " + assignment.getTimeoutMs() + " ms").build() : reported);
+        stage = Stage.TERMINATED;
+      });
+    }
+
+    @Override
+    public void onStopBlockedByIo() {
+      postEvent(() -> freeze.onStopBlockedByIo());
+    }
+
+    @Override
+    public void onContinuedExternally() {
+      postEvent(() -> freeze.onContinuedExternally());
+    }
+
+    @Override
+    public void onSafepointCalled(String label, Runnable release) {
+      postEvent(() -> {
+        // A step that ends here stands in for a hit, so the task does not stop here a second time.
+        Set<Integer> evaluatedIds = new HashSet<>();
+        if (isStepping() && isSelected()) {
+          context.getDirective().getBreakpointsList().forEach(breakpoint -> evaluatedIds.add(breakpoint.getId()));
+        }
+        safepointCalls.add(new SafepointCall(label, release, evaluatedIds));
+        endStep();
+      });
+    }
+
+    @Override
+    public void onStepBlocked(long epoch) {
+      postEvent(() -> {
+        if (epoch == context.getDirective().getEpoch()) {
+          endStep();
+        }
+      });
+    }
+  }
+}

@@ -1,0 +1,17 @@
+package dev.freezeframe.worker.attempt;
+
+import dev.freezeframe.protocol.RunDirective;
+import dev.freezeframe.protocol.WorkerReport;
+/** What an attempt needs from its run. */
+public interface AttemptContext {
+  RunDirective getDirective();
+
+  /** Returns whether the worker's lease holds at this instant. */
+  boolean hasLease();
+
+  /** Returns the next report to the leader, which is discarded if there is no session. */
+  WorkerReport.Builder getNextReport();
+
+  /** Reports that an attempt has acknowledged the pause, or is missing for another reason. */
+  void onFreezeProgress();
+}

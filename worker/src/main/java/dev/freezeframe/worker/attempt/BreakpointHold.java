@@ -1,0 +1,103 @@
+package dev.freezeframe.worker.attempt;
+
+import java.util.ArrayList;
+import dev.freezeframe.protocol.Assignment;
+import dev.freezeframe.protocol.AttemptId;
+import dev.freezeframe.protocol.Breakpoint;
+import dev.freezeframe.protocol.BreakpointHit;
+import java.util.stream.Collectors;
+import java.util.Comparator;
+import java.util.concurrent.Executor;
+import java.util.List;
+import dev.freezeframe.protocol.Location;
+import java.util.Optional;
+import java.util.function.Predicate;
+import java.util.Set;
+import java.util.function.Supplier;
+import dev.freezeframe.protocol.TaskGlob;
+import dev.freezeframe.protocol.Termination;
+/** Matches one attempt against its run's breakpoints, and holds it at a hit until that is released. */
+final class BreakpointHold {
+  private final AttemptId attempt;
+  private final String taskName;
+  private final AttemptContext context;
+  private final ConditionEvaluator conditions;
+  private final Supplier<ConditionEvaluator.Context> conditionValues;
+  private final Executor events;
+
+  private Optional<Termination> termination = Optional.empty();
+  private Optional<BreakpointHit> hit = Optional.empty();
+  private boolean evaluating;
+  private int hitCount;
+
+  /** Creates a hold that runs the result of each condition through {@code events}. */
+  BreakpointHold(Assignment assignment, AttemptContext context, ConditionEvaluator conditions, Supplier<ConditionEvaluator.Context> conditionValues, Executor events) {
+    this.attempt = assignment.getAttempt();
+    this.taskName = assignment.getTaskName();
+    this.context = context;
+    this.conditions = conditions;
+    this.conditionValues = conditionValues;
+    this.events = events;
+  }
+
+  boolean isHeld() {
+    return hit.isPresent();
+  }
+
+  void setTermination(Termination termination) {
+    this.termination = Optional.of(termination);
+  }
+
+  /** Returns the labels of the safepoints that have a breakpoint for this task. */
+  Set<String> getWatchedLabels() {
+    return findBreakpoints(location -> location.getKind() == Location.Kind.SAFEPOINT).stream().map(breakpoint -> breakpoint.getLocation().getLabel()).collect(Collectors.toUnmodifiableSet());
+  }
+
+  /**
+   * Returns whether the attempt may pass a location, after starting a hit if one is due.
+   *
+   * @param evaluatedIds the breakpoints already considered at this visit to the location
+   */
+  boolean mayPass(Predicate<Location> location, Set<Integer> evaluatedIds) {
+    if (isHeld() || evaluating) {
+      return false;
+    }
+    List<Breakpoint> candidates = findBreakpoints(location);
+    candidates.removeIf(breakpoint -> !evaluatedIds.add(breakpoint.getId()));
+    if (candidates.stream().anyMatch(Breakpoint::hasCondition)) {
+      evaluating = true;
+      conditions.selectMatching(candidates, conditionValues.get(), matching -> events.execute(() -> beginHit(matching)));
+    } else if (!candidates.isEmpty()) {
+      beginHit(candidates);
+    }
+    return candidates.isEmpty();
+  }
+
+  private List<Breakpoint> findBreakpoints(Predicate<Location> location) {
+    List<Breakpoint> found = new ArrayList<>(context.getDirective().getBreakpointsList());
+    found.removeIf(breakpoint -> !location.test(breakpoint.getLocation()) || !TaskGlob.matches(breakpoint.getGlob(), taskName));
+    return found;
+  }
+
+  private void beginHit(List<Breakpoint> matching) {
+    evaluating = false;
+    if (matching.isEmpty()) {
+      return;
+    }
+    // A failure matches AFTER as well. It is one hit, named by the more specific location.
+    Location location = matching.stream().map(Breakpoint::getLocation).max(Comparator.comparing(Location::getKind)).orElseThrow();
+    BreakpointHit.Builder builder = BreakpointHit.newBuilder().setAttempt(attempt).setOrdinal(++hitCount).setLocation(location);
+    matching.forEach(breakpoint -> builder.addBreakpointIds(breakpoint.getId()));
+    termination.ifPresent(builder::setTermination);
+    hit = Optional.of(builder.build());
+    reportHit();
+  }
+
+  void reportHit() {
+    hit.ifPresent(held -> context.getNextReport().addHits(held));
+  }
+
+  void releaseThrough(int ordinal) {
+    hit = hit.filter(held -> held.getOrdinal() > ordinal);
+  }
+}

@@ -1,0 +1,48 @@
+package dev.freezeframe.worker.attempt;
+
+import dev.freezeframe.protocol.ActivityReport;
+import dev.freezeframe.protocol.ControlThread;
+import java.time.Duration;
+import java.util.Optional;
+/** Measures how long an attempt has been allowed to execute, and how much of that it spent receiving. */
+final class ExecutionClock {
+  /** The two thresholds differ so that a task near one of them does not flood the leader. */
+  private static final double RECEIVING_SHARE = 0.9;
+
+  private static final double EXECUTING_SHARE = 0.5;
+
+  private final ControlThread thread;
+  private boolean running;
+  private long startNanos;
+  private long earlierNanos;
+  private long sampledElapsedNanos;
+  private long sampledWaitNanos;
+
+  ExecutionClock(ControlThread thread) {
+    this.thread = thread;
+  }
+
+  void setRunning(boolean running) {
+    if (this.running != running) {
+      earlierNanos = getElapsed().toNanos();
+      startNanos = thread.getNanoTime();
+      this.running = running;
+    }
+  }
+
+  Duration getElapsed() {
+    return Duration.ofNanos(earlierNanos + (running ? thread.getNanoTime() - startNanos : 0));
+  }
+
+  /** Returns what the task has mostly done since the last sample, if that is clear. */
+  Optional<ActivityReport.Activity> sampleActivity(long totalWaitNanos) {
+    long elapsedNanos = getElapsed().toNanos() - sampledElapsedNanos;
+    long waitNanos = totalWaitNanos - sampledWaitNanos;
+    sampledElapsedNanos += elapsedNanos;
+    sampledWaitNanos = totalWaitNanos;
+    if (waitNanos > elapsedNanos * RECEIVING_SHARE) {
+      return Optional.of(ActivityReport.Activity.RECEIVING);
+    }
+    return waitNanos < elapsedNanos * EXECUTING_SHARE ? Optional.of(ActivityReport.Activity.EXECUTING) : Optional.empty();
+  }
+}

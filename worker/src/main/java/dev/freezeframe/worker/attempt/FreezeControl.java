@@ -1,0 +1,239 @@
+package dev.freezeframe.worker.attempt;
+
+import dev.freezeframe.protocol.Acknowledgement;
+import dev.freezeframe.protocol.AttemptId;
+import dev.freezeframe.protocol.AttemptTiming;
+import dev.freezeframe.protocol.ControlThread;
+import dev.freezeframe.protocol.EpochReport;
+import java.util.concurrent.Executor;
+import java.util.List;
+import dev.freezeframe.protocol.MissingAttempt;
+import java.util.concurrent.TimeUnit;
+/**
+ * Drives one attempt's gate and processes toward a goal.
+ *
+ * <p>A freeze goes through the stages AWAITING_SAFEPOINT, STOPPING, RECORDING and ACKNOWLEDGED. An
+ * attempt without processes starts at RECORDING. A new goal abandons the stages of the old one.
+ */
+final class FreezeControl {
+  /** What the attempt should be doing. */
+  sealed interface Goal {}
+
+  record Execute(TaskEndpoint.Gate gate) implements Goal {}
+
+  /** Close the gate and wait for the next directive. Unless {@code mayExecute}, stop at once. */
+  record Hold(boolean mayExecute) implements Goal {}
+
+  /** Acknowledge the epoch. Only if {@code mayExecute} may the task run on to its safepoint. */
+  record Freeze(long epoch, boolean mayExecute) implements Goal {}
+
+  enum Processes {
+    NOT_STARTED,
+    LAUNCHING,
+    PRESENT,
+    GONE
+  }
+
+  private enum Stage {
+    IDLE,
+    AWAITING_SAFEPOINT,
+    STOPPING,
+    BLOCKED_BY_IO,
+    RECORDING,
+    ACKNOWLEDGED,
+    CONTINUED_EXTERNALLY
+  }
+
+  private final AttemptId attempt;
+  private final AttemptPorts ports;
+  private final ControlThread thread;
+  private final Runnable onProgress;
+
+  private Goal goal = new Hold(true);
+  private Processes processes = Processes.NOT_STARTED;
+  private Stage stage = Stage.IDLE;
+
+  /** Identifies the callbacks of the current goal. */
+  private long generation;
+
+  private boolean stopRequested;
+  private boolean atSafepoint;
+  private boolean everStopped;
+  private long freezeStartNanos;
+  private long safepointNanos;
+  private long stoppedNanos;
+  private long acknowledgedNanos;
+  private Acknowledgement acknowledgement = Acknowledgement.getDefaultInstance();
+
+  FreezeControl(AttemptId attempt, AttemptPorts ports, ControlThread thread, Runnable onProgress) {
+    this.attempt = attempt;
+    this.ports = ports;
+    this.thread = thread;
+    this.onProgress = onProgress;
+  }
+
+  void pursueGoal(Goal nextGoal, Processes nextProcesses) {
+    if (nextGoal.equals(goal) && nextProcesses == processes) {
+      return;
+    }
+    boolean sameFreeze = goal instanceof Freeze previous && nextGoal instanceof Freeze next && previous.epoch() == next.epoch();
+    goal = nextGoal;
+    processes = nextProcesses;
+    if (sameFreeze && stage.compareTo(Stage.RECORDING) >= 0) {
+      // The cut of one epoch is immutable.
+      return;
+    }
+    generation++;
+    stage = Stage.IDLE;
+    if (!sameFreeze) {
+      freezeStartNanos = thread.getNanoTime();
+    }
+    switch (nextGoal) {
+      case Execute execute -> {
+        atSafepoint = false;
+        ports.endpoint().openGate(execute.gate());
+        thawProcesses();
+      }
+      case Hold hold -> closeGate(hold.mayExecute());
+      case Freeze freeze -> {
+        closeGate(freeze.mayExecute());
+        beginFreeze(freeze);
+      }
+    }
+  }
+
+  /** Ignores every callback that is still outstanding. */
+  void abandonGoal() {
+    generation++;
+  }
+
+  private void closeGate(boolean mayExecute) {
+    ports.endpoint().closeGate();
+    if (!mayExecute && processes == Processes.PRESENT && !stopRequested) {
+      stopProcesses(() -> {});
+    }
+  }
+
+  private void beginFreeze(Freeze freeze) {
+    safepointNanos = thread.getNanoTime();
+    switch (processes) {
+      case NOT_STARTED, GONE -> recordCut(freeze.epoch());
+      case LAUNCHING -> stage = Stage.STOPPING;
+      case PRESENT -> awaitSafepoint(freeze);
+    }
+  }
+
+  private void awaitSafepoint(Freeze freeze) {
+    if (atSafepoint) {
+      stopAtSafepoint(freeze.epoch());
+      return;
+    }
+    stage = Stage.AWAITING_SAFEPOINT;
+    Executor callbacks = createGoalExecutor();
+    ports.endpoint().awaitSafepoint(() -> callbacks.execute(() -> stopAtSafepoint(freeze.epoch())));
+    if (stopRequested && freeze.mayExecute()) {
+      // A lapsed lease stops a cooperative task wherever it is, so it has to run on to a safepoint.
+      callbacks.execute(() -> {
+        if (!atSafepoint) {
+          thawProcesses();
+        }
+      });
+    }
+  }
+
+  private void stopAtSafepoint(long epoch) {
+    atSafepoint = true;
+    safepointNanos = thread.getNanoTime();
+    stage = Stage.STOPPING;
+    Executor callbacks = createGoalExecutor();
+    stopProcesses(() -> callbacks.execute(() -> recordCut(epoch)));
+    onProgress.run();
+  }
+
+  private void recordCut(long epoch) {
+    stoppedNanos = thread.getNanoTime();
+    stage = Stage.RECORDING;
+    Executor callbacks = createGoalExecutor();
+    ports.endpoint().recordCut(epoch, consumedSenders -> callbacks.execute(() -> acknowledgeFreeze(consumedSenders)));
+  }
+
+  private void acknowledgeFreeze(List<Integer> consumedSenders) {
+    acknowledgedNanos = thread.getNanoTime();
+    stage = Stage.ACKNOWLEDGED;
+    acknowledgement = Acknowledgement.newBuilder().setTask(attempt.getTask()).setAttempt(attempt.getNumber()).setExited(processes == Processes.GONE).addAllConsumedSenders(consumedSenders).build();
+    onProgress.run();
+  }
+
+  private void stopProcesses(Runnable onStopped) {
+    stopRequested = true;
+    everStopped = true;
+    ports.execution().stop(onStopped);
+  }
+
+  private void thawProcesses() {
+    if (stopRequested && processes == Processes.PRESENT) {
+      stopRequested = false;
+      ports.execution().thaw();
+    }
+  }
+
+  /** Returns an executor that moves callbacks to the control thread while the goal stays the same. */
+  private Executor createGoalExecutor() {
+    long expectedGeneration = generation;
+    return callback -> thread.execute(() -> {
+      if (generation == expectedGeneration) {
+        callback.run();
+      }
+    });
+  }
+
+  void onStopBlockedByIo() {
+    if (stage == Stage.STOPPING) {
+      stage = Stage.BLOCKED_BY_IO;
+      onProgress.run();
+    }
+  }
+
+  /** The task has moved past its cut, so it stays missing for the rest of the epoch. */
+  void onContinuedExternally() {
+    if (stage == Stage.RECORDING || stage == Stage.ACKNOWLEDGED) {
+      abandonGoal();
+      stage = Stage.CONTINUED_EXTERNALLY;
+      onProgress.run();
+    }
+  }
+
+  boolean wasEverStopped() {
+    return everStopped;
+  }
+
+  boolean isAcknowledged() {
+    return stage == Stage.ACKNOWLEDGED;
+  }
+
+  void addToReport(EpochReport.Builder report) {
+    switch (stage) {
+      case ACKNOWLEDGED -> addAcknowledgement(report);
+      case AWAITING_SAFEPOINT -> addMissing(report, MissingAttempt.Reason.NOT_AT_SAFEPOINT);
+      case BLOCKED_BY_IO -> addMissing(report, MissingAttempt.Reason.UNINTERRUPTIBLE_IO);
+      case CONTINUED_EXTERNALLY -> addMissing(report, MissingAttempt.Reason.CONTINUED_EXTERNALLY);
+      case IDLE, STOPPING, RECORDING -> addMissing(report, MissingAttempt.Reason.STOP_UNCONFIRMED);
+    }
+  }
+
+  private void addMissing(EpochReport.Builder report, MissingAttempt.Reason reason) {
+    report.addMissing(MissingAttempt.newBuilder().setTask(attempt.getTask()).setAttempt(attempt.getNumber()).setReason(reason));
+  }
+
+  private void addAcknowledgement(EpochReport.Builder report) {
+    report.addAcknowledgements(acknowledgement);
+    AttemptTiming slowest = report.getSlowest();
+    if (toMicros(acknowledgedNanos - freezeStartNanos) >= slowest.getSafepointMicros() + slowest.getConfirmationMicros() + slowest.getRecordingMicros()) {
+      report.setSlowest(AttemptTiming.newBuilder().setTask(attempt.getTask()).setSafepointMicros(toMicros(safepointNanos - freezeStartNanos)).setConfirmationMicros(toMicros(stoppedNanos - safepointNanos)).setRecordingMicros(toMicros(acknowledgedNanos - stoppedNanos)));
+    }
+  }
+
+  private static long toMicros(long nanos) {
+    return TimeUnit.NANOSECONDS.toMicros(nanos);
+  }
+}

@@ -1,0 +1,152 @@
+package dev.freezeframe.worker.control;
+
+import dev.freezeframe.protocol.CoalescedAction;
+import dev.freezeframe.protocol.ControlThread;
+import dev.freezeframe.protocol.DesiredState;
+import dev.freezeframe.protocol.LeaseRequest;
+import java.util.LinkedHashSet;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import dev.freezeframe.protocol.SessionRequest;
+import java.util.Set;
+import dev.freezeframe.protocol.WorkerDescriptor;
+import dev.freezeframe.protocol.WorkerFrame;
+import dev.freezeframe.protocol.WorkerHello;
+import dev.freezeframe.protocol.WorkerReport;
+/**
+ * The worker's session with the leader: a gapless sequence of frames in each direction.
+ *
+ * <p>It goes from NONE to GREETED by answering an offer, and to ESTABLISHED with the first desired
+ * state. A gap or a closed connection returns it to NONE, and a newer offer to GREETED.
+ */
+final class LeaderSession {
+  private static final Logger logger = LoggerFactory.getLogger(LeaderSession.class);
+
+  /** After this many heartbeats without an answer, another replica may be leading. */
+  private static final int MAX_UNANSWERED_HEARTBEATS = 2;
+
+  private enum State {
+    NONE,
+    GREETED,
+    ESTABLISHED
+  }
+
+  private final WorkerDescriptor registration;
+  private final ControlThread thread;
+  private final WorkerPorts ports;
+  private final CoalescedAction flush;
+  private final Set<String> connectedCoordinators = new LinkedHashSet<>();
+  private final WorkerReport.Builder nextReport = WorkerReport.newBuilder();
+
+  private State state = State.NONE;
+  private String leader = "";
+  private String connectedRelay = "";
+  private long term;
+  private long id;
+  private long sentSequence;
+  private long receivedSequence;
+  private int unansweredHeartbeatCount;
+
+  LeaderSession(WorkerDescriptor registration, ControlThread thread, WorkerPorts ports) {
+    this.registration = registration;
+    this.thread = thread;
+    this.ports = ports;
+    this.flush = new CoalescedAction(thread, this::sendReport);
+  }
+
+  void onConnected(String coordinator) {
+    connectedCoordinators.add(coordinator);
+  }
+
+  void onDisconnected(String coordinator) {
+    connectedCoordinators.remove(coordinator);
+    if (coordinator.equals(leader)) {
+      state = State.NONE;
+    }
+  }
+
+  void onOffer(String coordinator, long offeredTerm, long offeredId) {
+    if (offeredTerm < term || (offeredTerm == term && offeredId <= id)) {
+      return;
+    }
+    logger.atInfo().addKeyValue("leader", coordinator).addKeyValue("term", offeredTerm).log("accepting session {}", offeredId);
+    state = State.GREETED;
+    leader = coordinator;
+    term = offeredTerm;
+    id = offeredId;
+    sentSequence = 0;
+    receivedSequence = 0;
+    unansweredHeartbeatCount = 0;
+    ports.setLeader(coordinator);
+    sendHello();
+  }
+
+  /** Returns whether {@code desired} is the session's next frame. */
+  boolean acceptFrame(long frameTerm, DesiredState desired) {
+    if (!isCurrent(frameTerm, desired.getSession()) || desired.getSequence() <= receivedSequence) {
+      return false;
+    }
+    if (desired.getSequence() > receivedSequence + 1 || desired.getIncarnationNonce() != registration.getIncarnation().getNonce()) {
+      state = State.NONE;
+      requestSession(leader);
+      return false;
+    }
+    state = State.ESTABLISHED;
+    receivedSequence++;
+    unansweredHeartbeatCount = 0;
+    return true;
+  }
+
+  boolean isCurrent(long frameTerm, long frameSession) {
+    return state != State.NONE && frameTerm == term && frameSession == id;
+  }
+
+  boolean hasReceived(long sequence) {
+    return state == State.ESTABLISHED && receivedSequence >= sequence;
+  }
+
+  /** Returns the report that is sent after the events already queued. */
+  WorkerReport.Builder getNextReport() {
+    flush.request();
+    return nextReport;
+  }
+
+  void sendFrame(WorkerFrame frame) {
+    ports.sendToCoordinator(leader, frame);
+  }
+
+  void setConnectedRelay(String relay) {
+    connectedRelay = relay;
+    getNextReport().setLeaseRequest(createLeaseRequest());
+  }
+
+  void sendHeartbeat() {
+    switch (state) {
+      case NONE -> {}
+      case GREETED -> sendHello();
+      case ESTABLISHED -> getNextReport().setLeaseRequest(createLeaseRequest());
+    }
+    if (state == State.NONE || ++unansweredHeartbeatCount > MAX_UNANSWERED_HEARTBEATS) {
+      connectedCoordinators.stream().filter(coordinator -> state == State.NONE || !coordinator.equals(leader)).forEach(this::requestSession);
+    }
+  }
+
+  private void requestSession(String coordinator) {
+    ports.sendToCoordinator(coordinator, WorkerFrame.newBuilder().setSessionRequest(SessionRequest.newBuilder().setLastTerm(term).setLastSession(id).setIncarnationNonce(registration.getIncarnation().getNonce())).build());
+  }
+
+  private void sendHello() {
+    sendFrame(WorkerFrame.newBuilder().setHello(WorkerHello.newBuilder().setTerm(term).setSession(id).setRegistration(registration).setLeaseRequest(createLeaseRequest())).build());
+  }
+
+  private LeaseRequest createLeaseRequest() {
+    return LeaseRequest.newBuilder().setSentNanos(thread.getNanoTime()).setConnectedRelay(connectedRelay).build();
+  }
+
+  private void sendReport() {
+    if (state == State.ESTABLISHED) {
+      sendFrame(WorkerFrame.newBuilder().setReport(nextReport.setTerm(term).setSession(id).setSequence(++sentSequence)).build());
+    }
+    nextReport.clear();
+  }
+}

@@ -1,0 +1,161 @@
+package dev.freezeframe.worker.control;
+
+import dev.freezeframe.protocol.Assignment;
+import dev.freezeframe.worker.attempt.Attempt;
+import dev.freezeframe.worker.attempt.AttemptContext;
+import dev.freezeframe.protocol.AttemptId;
+import java.util.function.BiConsumer;
+import dev.freezeframe.protocol.CoalescedAction;
+import dev.freezeframe.protocol.ControlThread;
+import java.time.Duration;
+import dev.freezeframe.protocol.EpochReport;
+import java.util.function.Function;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import dev.freezeframe.protocol.RunDirective;
+import dev.freezeframe.protocol.RunUpdate;
+import java.util.Set;
+import dev.freezeframe.protocol.WorkerReport;
+import static java.util.Objects.requireNonNull;
+/** One run's attempts on this worker, its newest directive, and the answer to that directive. */
+final class WorkerRun implements AttemptContext {
+  /** How long one slow attempt may hold back the acknowledgements of the others. */
+  private static final Duration PARTIAL_REPORT_DELAY = Duration.ofMillis(50);
+
+  /** The way a directive came, which its answer takes back. */
+  enum Route {
+    DIRECT,
+    THROUGH_RELAY,
+    /** This worker is the relay. */
+    WITH_CHILDREN
+  }
+
+  private final LeaderSession session;
+  private final Lease lease;
+  private final BiConsumer<Route, EpochReport.Builder> epochReports;
+  private final CoalescedAction progressCheck;
+  private final CoalescedAction partialReport;
+  private final Map<AttemptId, Attempt> attempts = new LinkedHashMap<>();
+  private RunDirective directive = RunDirective.getDefaultInstance();
+  private Route route = Route.DIRECT;
+  private boolean reportDue;
+
+  WorkerRun(ControlThread thread, LeaderSession session, Lease lease, BiConsumer<Route, EpochReport.Builder> epochReports) {
+    this.session = session;
+    this.lease = lease;
+    this.epochReports = epochReports;
+    this.progressCheck = new CoalescedAction(thread, this::checkProgress);
+    this.partialReport = new CoalescedAction(thread, PARTIAL_REPORT_DELAY, this::sendEpochReport);
+  }
+
+  /** Applies the update as a whole, so superseded attempts and their messages go before any thaw. */
+  void applyUpdate(RunUpdate update, Function<Assignment, Attempt> createAttempt) {
+    adoptDirective(update.getDirective(), Route.DIRECT);
+    update.getRemovedList().forEach(this::removeAttempt);
+    for (Assignment assignment : update.getAssignmentsList()) {
+      Attempt attempt = attempts.get(assignment.getAttempt());
+      if (attempt != null) {
+        attempt.updateAssignment(assignment);
+      } else if (assignment.getDisposition() == Assignment.Disposition.EXECUTE) {
+        attempts.put(assignment.getAttempt(), createAttempt.apply(assignment));
+      } else if (assignment.getDisposition() == Assignment.Disposition.REAP) {
+        getNextReport().addReaped(assignment.getAttempt());
+      }
+    }
+    update.getSourcesList().forEach(source -> requireNonNull(attempts.get(source.getReceiver())).updateSource(source));
+    reconcileAttempts();
+  }
+
+  void applyRelayed(RunDirective relayed, Route relayedRoute) {
+    adoptDirective(relayed, relayedRoute);
+    reconcileAttempts();
+  }
+
+  private void adoptDirective(RunDirective next, Route nextRoute) {
+    // A directive that comes again directly means that the answer through the relay may be lost.
+    boolean retransmitted = next.getVersion() == directive.getVersion() && nextRoute == Route.DIRECT && route != Route.DIRECT;
+    if (next.getVersion() > directive.getVersion() || retransmitted) {
+      directive = next;
+      route = nextRoute;
+      onFreezeProgress();
+    }
+  }
+
+  /** Drops the attempts that a new session does not assign, and reports on the others again. */
+  void beginSession(Set<AttemptId> assigned) {
+    attempts.keySet().stream().filter(id -> !assigned.contains(id)).toList().forEach(this::removeAttempt);
+    attempts.values().forEach(Attempt::repeatReports);
+    route = Route.DIRECT;
+    onFreezeProgress();
+  }
+
+  private void removeAttempt(AttemptId id) {
+    Attempt attempt = attempts.remove(id);
+    if (attempt != null) {
+      attempt.destroy();
+    }
+  }
+
+  void reconcileAttempts() {
+    attempts.values().forEach(Attempt::reconcile);
+  }
+
+  void onTick(Duration interval) {
+    attempts.values().forEach(attempt -> attempt.onTick(interval));
+  }
+
+  boolean isEmpty() {
+    return attempts.isEmpty();
+  }
+
+  @Override
+  public RunDirective getDirective() {
+    return directive;
+  }
+
+  @Override
+  public boolean hasLease() {
+    return lease.isValid();
+  }
+
+  @Override
+  public WorkerReport.Builder getNextReport() {
+    return session.getNextReport();
+  }
+
+  @Override
+  public void onFreezeProgress() {
+    reportDue = true;
+    progressCheck.request();
+  }
+
+  private void checkProgress() {
+    for (Attempt attempt : attempts.values()) {
+      if (isPaused() && attempt.isLive() && !attempt.hasAcknowledged()) {
+        partialReport.request();
+        return;
+      }
+    }
+    sendEpochReport();
+  }
+
+  private void sendEpochReport() {
+    if (!reportDue || isEmpty()) {
+      return;
+    }
+    reportDue = false;
+    EpochReport.Builder report = EpochReport.newBuilder().setRun(directive.getRun()).setDirectiveVersion(directive.getVersion()).setEpoch(directive.getEpoch());
+    for (Attempt attempt : attempts.values()) {
+      if (isPaused() && attempt.isLive()) {
+        attempt.addToReport(report);
+      }
+    }
+    // The leader retransmits only until it has a complete answer, so a relay could lose a retraction.
+boolean retracts = report.getMissingList().stream().anyMatch(missing -> missing.getReason() == MissingAttempt.Reason.CONTINUED_EXTERNALLY);
+epochReports.accept(retracts ? Route.DIRECT : route, report);
+  }
+
+  private boolean isPaused() {
+    return directive.getMode() == RunDirective.Mode.PAUSED;
+  }
+}

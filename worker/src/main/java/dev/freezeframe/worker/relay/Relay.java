@@ -1,0 +1,67 @@
+package dev.freezeframe.worker.relay;
+
+import java.util.ArrayList;
+import java.util.function.BiConsumer;
+import dev.freezeframe.protocol.CoalescedAction;
+import java.util.function.Consumer;
+import dev.freezeframe.protocol.ControlThread;
+import dev.freezeframe.protocol.CoordinatorFrame;
+import java.time.Duration;
+import dev.freezeframe.protocol.EpochReport;
+import java.util.HashSet;
+import java.util.List;
+import dev.freezeframe.protocol.RelayTarget;
+import dev.freezeframe.protocol.RelayedDirective;
+import dev.freezeframe.protocol.RelayedReports;
+import dev.freezeframe.protocol.RunDirective;
+import java.util.Set;
+import dev.freezeframe.protocol.WorkerFrame;
+/**
+ * Forwards a directive to the workers that the leader has named, and their reports back. It keeps no
+ * state that matters: the leader asks a late worker directly.
+ */
+public final class Relay {
+  /** How long a report waits for its siblings, to save the leader a frame for each. */
+  private static final Duration MAX_GATHERING_DELAY = Duration.ofMillis(5);
+
+  private record Child(String run, String worker) {}
+
+  private final BiConsumer<String, CoordinatorFrame> children;
+  private final Consumer<WorkerFrame> leader;
+  private final CoalescedAction delayedForwarding;
+  private final Set<Child> awaitedChildren = new HashSet<>();
+  private final List<EpochReport> reports = new ArrayList<>();
+
+  public Relay(ControlThread thread, BiConsumer<String, CoordinatorFrame> children, Consumer<WorkerFrame> leader) {
+    this.children = children;
+    this.leader = leader;
+    this.delayedForwarding = new CoalescedAction(thread, MAX_GATHERING_DELAY, this::forwardReports);
+  }
+
+  public void forwardDirective(CoordinatorFrame frame) {
+    RunDirective directive = frame.getRelayed().getDirective();
+    // A child that never answered an earlier directive must not delay this one's reports.
+    awaitedChildren.clear();
+    for (RelayTarget target : frame.getRelayed().getTargetsList()) {
+      awaitedChildren.add(new Child(directive.getRun(), target.getWorker()));
+      children.accept(target.getWorker(), frame.toBuilder().setRelayed(RelayedDirective.newBuilder().setDirective(directive).addTargets(target)).build());
+    }
+  }
+
+  public void onReport(EpochReport report) {
+    reports.add(report);
+    awaitedChildren.remove(new Child(report.getRun(), report.getWorker().getWorker()));
+    if (awaitedChildren.isEmpty()) {
+      forwardReports();
+    } else {
+      delayedForwarding.request();
+    }
+  }
+
+  private void forwardReports() {
+    if (!reports.isEmpty()) {
+      leader.accept(WorkerFrame.newBuilder().setRelayed(RelayedReports.newBuilder().addAllReports(reports)).build());
+      reports.clear();
+    }
+  }
+}
