@@ -49,13 +49,14 @@ final class ControlThreadService implements CoordinatorService {
   }
 
   private <T> CompletableFuture<T> callLeader(Function<Leader, T> request) {
-    return CompletableFuture.supplyAsync(
-        () -> request.apply(currentLeader.get().orElseThrow(RefusalException::createNotLeader)),
-        thread);
+    return awaitLeader(leader -> CompletableFuture.completedFuture(request.apply(leader)));
   }
 
   private <T> CompletableFuture<T> awaitLeader(Function<Leader, CompletableFuture<T>> request) {
-    return callLeader(request).thenCompose(result -> result);
+    return CompletableFuture.completedFuture(currentLeader)
+        .thenComposeAsync(
+            leader -> request.apply(leader.get().orElseThrow(RefusalException::createNotLeader)),
+            thread);
   }
 
   @Override

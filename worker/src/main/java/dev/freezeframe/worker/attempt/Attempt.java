@@ -1,25 +1,26 @@
 package dev.freezeframe.worker.attempt;
 
 import dev.freezeframe.protocol.ActivityReport;
-import java.util.ArrayDeque;
 import dev.freezeframe.protocol.Assignment;
 import dev.freezeframe.protocol.AttemptFinished;
 import dev.freezeframe.protocol.AttemptId;
 import dev.freezeframe.protocol.AttemptResult;
 import dev.freezeframe.protocol.ChannelSource;
 import dev.freezeframe.protocol.ControlThread;
-import java.util.Deque;
-import java.time.Duration;
 import dev.freezeframe.protocol.EpochReport;
-import java.util.HashSet;
 import dev.freezeframe.protocol.Location;
+import dev.freezeframe.protocol.RunDirective;
+import dev.freezeframe.protocol.StepEnd;
+import dev.freezeframe.protocol.Termination;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.HashSet;
 import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.OptionalLong;
-import dev.freezeframe.protocol.RunDirective;
 import java.util.Set;
-import dev.freezeframe.protocol.StepEnd;
-import dev.freezeframe.protocol.Termination;
+
 /**
  * One attempt on a worker. Every event changes some state and then calls {@link #reconcile}, which
  * does whatever that state, the run's directive and the lease now call for.
@@ -66,7 +67,12 @@ public final class Attempt {
   private OptionalLong endedStepEpoch = OptionalLong.empty();
 
   /** Creates the attempt and starts fetching its inputs. */
-  public Attempt(Assignment assignment, AttemptContext context, ControlThread thread, AttemptPorts.Factory portFactory, ConditionEvaluator conditions) {
+  public Attempt(
+      Assignment assignment,
+      AttemptContext context,
+      ControlThread thread,
+      AttemptPorts.Factory portFactory,
+      ConditionEvaluator conditions) {
     this.id = assignment.getAttempt();
     this.assignment = assignment;
     this.context = context;
@@ -74,7 +80,9 @@ public final class Attempt {
     PortListener listener = new PortListener();
     this.ports = portFactory.createPorts(id, listener, listener);
     this.freeze = new FreezeControl(id, ports, thread, context::onFreezeProgress);
-    this.breakpoints = new BreakpointHold(assignment, context, conditions, this::getConditionValues, this::postEvent);
+    this.breakpoints =
+        new BreakpointHold(
+            assignment, context, conditions, this::getConditionValues, this::postEvent);
     this.clock = new ExecutionClock(thread);
     ports.execution().prepare(() -> postTransition(Stage.PREPARING, Stage.PREPARED));
   }
@@ -101,10 +109,15 @@ public final class Attempt {
       stage = Stage.DESTROYING;
       freeze.abandonGoal();
       ports.endpoint().closeGate();
-      ports.execution().destroy(() -> thread.execute(() -> {
-        stage = Stage.REAPED;
-        reportReaped();
-      }));
+      ports
+          .execution()
+          .destroy(
+              () ->
+                  thread.execute(
+                      () -> {
+                        stage = Stage.REAPED;
+                        reportReaped();
+                      }));
     }
   }
 
@@ -137,7 +150,9 @@ public final class Attempt {
     if (stage == Stage.EXECUTING && mayAdvance()) {
       clock.sampleActivity(ports.endpoint().getReceiveWaitNanos()).ifPresent(this::setActivity);
       // A timer for the whole timeout would keep the attempt in memory long after it has finished.
-      findRemainingTime().filter(remaining -> remaining.compareTo(interval) < 0).ifPresent(remaining -> thread.schedule(remaining, this::reconcile));
+      findRemainingTime()
+          .filter(remaining -> remaining.compareTo(interval) < 0)
+          .ifPresent(remaining -> thread.schedule(remaining, this::reconcile));
     }
   }
 
@@ -154,13 +169,17 @@ public final class Attempt {
   }
 
   private boolean mayAdvance() {
-    return isSelected() && context.hasLease() && !breakpoints.isHeld() && !isCurrentEpoch(endedStepEpoch);
+    return isSelected()
+        && context.hasLease()
+        && !breakpoints.isHeld()
+        && !isCurrentEpoch(endedStepEpoch);
   }
 
   /** Returns whether the run is running, or is stepping this task. */
   private boolean isSelected() {
     RunDirective directive = context.getDirective();
-    return directive.getMode() == RunDirective.Mode.RUNNING || (isStepping() && directive.getSteppingTask() == id.getTask());
+    return directive.getMode() == RunDirective.Mode.RUNNING
+        || (isStepping() && directive.getSteppingTask() == id.getTask());
   }
 
   private boolean isStepping() {
@@ -177,7 +196,9 @@ public final class Attempt {
       return new FreezeControl.Freeze(directive.getEpoch(), context.hasLease());
     }
     if (mayAdvance()) {
-      return new FreezeControl.Execute(new TaskEndpoint.Gate(directive.getEpoch(), breakpoints.getWatchedLabels(), isStepping()));
+      return new FreezeControl.Execute(
+          new TaskEndpoint.Gate(
+              directive.getEpoch(), breakpoints.getWatchedLabels(), isStepping()));
     }
     return new FreezeControl.Hold(isSelected() && context.hasLease());
   }
@@ -211,7 +232,12 @@ public final class Attempt {
   private boolean mayPassEnd() {
     Termination.Cause cause = termination.orElseThrow().getCause();
     return cause == Termination.Cause.LOST
-        || breakpoints.mayPass(location -> location.getKind() == Location.Kind.AFTER || (location.getKind() == Location.Kind.FAILURE && cause != Termination.Cause.SUCCESS), evaluatedBreakpointIds);
+        || breakpoints.mayPass(
+            location ->
+                location.getKind() == Location.Kind.AFTER
+                    || (location.getKind() == Location.Kind.FAILURE
+                        && cause != Termination.Cause.SUCCESS),
+            evaluatedBreakpointIds);
   }
 
   private void launchCommand() {
@@ -225,7 +251,11 @@ public final class Attempt {
   private void answerSafepointCalls() {
     while (!safepointCalls.isEmpty() && mayAdvance()) {
       SafepointCall call = safepointCalls.getFirst();
-      if (!breakpoints.mayPass(location -> location.getKind() == Location.Kind.SAFEPOINT && location.getLabel().equals(call.label()), call.evaluatedIds())) {
+      if (!breakpoints.mayPass(
+          location ->
+              location.getKind() == Location.Kind.SAFEPOINT
+                  && location.getLabel().equals(call.label()),
+          call.evaluatedIds())) {
         return;
       }
       safepointCalls.removeFirst().release().run();
@@ -233,14 +263,17 @@ public final class Attempt {
   }
 
   private void enforceTimeout() {
-    if (findRemainingTime().filter(remaining -> !remaining.isPositive()).isPresent() && mayPass(Location.Kind.TIMEOUT)) {
+    if (findRemainingTime().filter(remaining -> !remaining.isPositive()).isPresent()
+        && mayPass(Location.Kind.TIMEOUT)) {
       stage = Stage.TIMING_OUT;
       ports.execution().kill();
     }
   }
 
   private Optional<Duration> findRemainingTime() {
-    return assignment.hasTimeoutMs() ? Optional.of(Duration.ofMillis(assignment.getTimeoutMs()).minus(clock.getElapsed())) : Optional.empty();
+    return assignment.hasTimeoutMs()
+        ? Optional.of(Duration.ofMillis(assignment.getTimeoutMs()).minus(clock.getElapsed()))
+        : Optional.empty();
   }
 
   private void saveResult() {
@@ -256,15 +289,29 @@ public final class Attempt {
     stage = Stage.SAVED;
     setTermination(saved.getTermination());
     reportedResultEpoch = OptionalLong.empty();
-    result = saved.toBuilder().setElapsedMs(clock.getElapsed().toMillis()).setFrozenInMidExecution(freeze.wasEverStopped()).build();
+    result =
+        saved.toBuilder()
+            .setElapsedMs(clock.getElapsed().toMillis())
+            .setFrozenInMidExecution(freeze.wasEverStopped())
+            .build();
   }
 
-  /** A result counts only in the epoch that reports it, so a breakpoint set in a pause still holds it. */
+  /**
+   * A result counts only in the epoch that reports it, so a breakpoint set in a pause still holds
+   * it.
+   */
   private void reportResult() {
     if (!isCurrentEpoch(reportedResultEpoch) && mayPassEnd()) {
       long epoch = context.getDirective().getEpoch();
       reportedResultEpoch = OptionalLong.of(epoch);
-      context.getNextReport().addFinished(AttemptFinished.newBuilder().setAttempt(id).setEpoch(epoch).setSaveRound(saveRound).setResult(result));
+      context
+          .getNextReport()
+          .addFinished(
+              AttemptFinished.newBuilder()
+                  .setAttempt(id)
+                  .setEpoch(epoch)
+                  .setSaveRound(saveRound)
+                  .setResult(result));
     }
   }
 
@@ -282,7 +329,10 @@ public final class Attempt {
 
   private void reportStepEnd() {
     if (isCurrentEpoch(endedStepEpoch)) {
-      context.getNextReport().addStepEnds(StepEnd.newBuilder().setRun(id.getRun()).setEpoch(endedStepEpoch.orElseThrow()));
+      context
+          .getNextReport()
+          .addStepEnds(
+              StepEnd.newBuilder().setRun(id.getRun()).setEpoch(endedStepEpoch.orElseThrow()));
     }
   }
 
@@ -294,7 +344,9 @@ public final class Attempt {
   }
 
   private void reportActivity() {
-    context.getNextReport().addActivities(ActivityReport.newBuilder().setAttempt(id).setActivity(activity));
+    context
+        .getNextReport()
+        .addActivities(ActivityReport.newBuilder().setAttempt(id).setActivity(activity));
   }
 
   private void reportReaped() {
@@ -304,36 +356,56 @@ public final class Attempt {
   }
 
   private ConditionEvaluator.Context getConditionValues() {
-    OptionalInt exitCode = termination.filter(Termination::hasExitCode).stream().mapToInt(Termination::getExitCode).findFirst();
-    return new ConditionEvaluator.Context(assignment.getTaskName(), id.getNumber(), exitCode, clock.getElapsed(), ports.endpoint().getVariables());
+    OptionalInt exitCode =
+        termination.filter(Termination::hasExitCode).stream()
+            .mapToInt(Termination::getExitCode)
+            .findFirst();
+    return new ConditionEvaluator.Context(
+        assignment.getTaskName(),
+        id.getNumber(),
+        exitCode,
+        clock.getElapsed(),
+        ports.endpoint().getVariables());
   }
 
   private void postTransition(Stage from, Stage to) {
-    postEvent(() -> {
-      if (stage == from) {
-        stage = to;
-      }
-    });
+    postEvent(
+        () -> {
+          if (stage == from) {
+            stage = to;
+          }
+        });
   }
 
-  /** Handles an event from any thread on the control thread, unless the attempt has ended by then. */
+  /**
+   * Handles an event from any thread on the control thread, unless the attempt has ended by then.
+   */
   private void postEvent(Runnable event) {
-    thread.execute(() -> {
-      if (isLive()) {
-        event.run();
-        reconcile();
-      }
-    });
+    thread.execute(
+        () -> {
+          if (isLive()) {
+            event.run();
+            reconcile();
+          }
+        });
   }
 
   private final class PortListener implements TaskExecution.Listener, TaskEndpoint.Listener {
     @Override
     public void onTerminated(Termination reported) {
-      postEvent(() -> {
-        boolean timedOut = stage == Stage.TIMING_OUT && reported.getCause() != Termination.Cause.SUCCESS;
-        setTermination(timedOut ? reported.toBuilder().setCause(Termination.Cause.TIMEOUT).setMessage("exceeded its timeout of " + assignment.getTimeoutMs() + " ms").build() : reported);
-        stage = Stage.TERMINATED;
-      });
+      postEvent(
+          () -> {
+            boolean timedOut =
+                stage == Stage.TIMING_OUT && reported.getCause() != Termination.Cause.SUCCESS;
+            setTermination(
+                timedOut
+                    ? reported.toBuilder()
+                        .setCause(Termination.Cause.TIMEOUT)
+                        .setMessage("exceeded its timeout of " + assignment.getTimeoutMs() + " ms")
+                        .build()
+                    : reported);
+            stage = Stage.TERMINATED;
+          });
     }
 
     @Override
@@ -348,24 +420,30 @@ public final class Attempt {
 
     @Override
     public void onSafepointCalled(String label, Runnable release) {
-      postEvent(() -> {
-        // A step that ends here stands in for a hit, so the task does not stop here a second time.
-        Set<Integer> evaluatedIds = new HashSet<>();
-        if (isStepping() && isSelected()) {
-          context.getDirective().getBreakpointsList().forEach(breakpoint -> evaluatedIds.add(breakpoint.getId()));
-        }
-        safepointCalls.add(new SafepointCall(label, release, evaluatedIds));
-        endStep();
-      });
+      postEvent(
+          () -> {
+            // A step that ends here stands in for a hit, so the task does not stop here a second
+            // time.
+            Set<Integer> evaluatedIds = new HashSet<>();
+            if (isStepping() && isSelected()) {
+              context
+                  .getDirective()
+                  .getBreakpointsList()
+                  .forEach(breakpoint -> evaluatedIds.add(breakpoint.getId()));
+            }
+            safepointCalls.add(new SafepointCall(label, release, evaluatedIds));
+            endStep();
+          });
     }
 
     @Override
     public void onStepBlocked(long epoch) {
-      postEvent(() -> {
-        if (epoch == context.getDirective().getEpoch()) {
-          endStep();
-        }
-      });
+      postEvent(
+          () -> {
+            if (epoch == context.getDirective().getEpoch()) {
+              endStep();
+            }
+          });
     }
   }
 }

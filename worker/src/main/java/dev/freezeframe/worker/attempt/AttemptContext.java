@@ -2,6 +2,7 @@ package dev.freezeframe.worker.attempt;
 
 import dev.freezeframe.protocol.RunDirective;
 import dev.freezeframe.protocol.WorkerReport;
+
 /** What an attempt needs from its run. */
 public interface AttemptContext {
   RunDirective getDirective();

@@ -1,22 +1,25 @@
 package dev.freezeframe.worker.attempt;
 
-import java.util.ArrayList;
 import dev.freezeframe.protocol.Assignment;
 import dev.freezeframe.protocol.AttemptId;
 import dev.freezeframe.protocol.Breakpoint;
 import dev.freezeframe.protocol.BreakpointHit;
-import java.util.stream.Collectors;
-import java.util.Comparator;
-import java.util.concurrent.Executor;
-import java.util.List;
 import dev.freezeframe.protocol.Location;
-import java.util.Optional;
-import java.util.function.Predicate;
-import java.util.Set;
-import java.util.function.Supplier;
 import dev.freezeframe.protocol.TaskGlob;
 import dev.freezeframe.protocol.Termination;
-/** Matches one attempt against its run's breakpoints, and holds it at a hit until that is released. */
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.Executor;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
+
+/**
+ * Matches one attempt against its run's breakpoints, and holds it at a hit until that is released.
+ */
 final class BreakpointHold {
   private final AttemptId attempt;
   private final String taskName;
@@ -31,7 +34,12 @@ final class BreakpointHold {
   private int hitCount;
 
   /** Creates a hold that runs the result of each condition through {@code events}. */
-  BreakpointHold(Assignment assignment, AttemptContext context, ConditionEvaluator conditions, Supplier<ConditionEvaluator.Context> conditionValues, Executor events) {
+  BreakpointHold(
+      Assignment assignment,
+      AttemptContext context,
+      ConditionEvaluator conditions,
+      Supplier<ConditionEvaluator.Context> conditionValues,
+      Executor events) {
     this.attempt = assignment.getAttempt();
     this.taskName = assignment.getTaskName();
     this.context = context;
@@ -50,7 +58,9 @@ final class BreakpointHold {
 
   /** Returns the labels of the safepoints that have a breakpoint for this task. */
   Set<String> getWatchedLabels() {
-    return findBreakpoints(location -> location.getKind() == Location.Kind.SAFEPOINT).stream().map(breakpoint -> breakpoint.getLocation().getLabel()).collect(Collectors.toUnmodifiableSet());
+    return findBreakpoints(location -> location.getKind() == Location.Kind.SAFEPOINT).stream()
+        .map(breakpoint -> breakpoint.getLocation().getLabel())
+        .collect(Collectors.toUnmodifiableSet());
   }
 
   /**
@@ -66,7 +76,8 @@ final class BreakpointHold {
     candidates.removeIf(breakpoint -> !evaluatedIds.add(breakpoint.getId()));
     if (candidates.stream().anyMatch(Breakpoint::hasCondition)) {
       evaluating = true;
-      conditions.selectMatching(candidates, conditionValues.get(), matching -> events.execute(() -> beginHit(matching)));
+      conditions.selectMatching(
+          candidates, conditionValues.get(), matching -> events.execute(() -> beginHit(matching)));
     } else if (!candidates.isEmpty()) {
       beginHit(candidates);
     }
@@ -75,7 +86,10 @@ final class BreakpointHold {
 
   private List<Breakpoint> findBreakpoints(Predicate<Location> location) {
     List<Breakpoint> found = new ArrayList<>(context.getDirective().getBreakpointsList());
-    found.removeIf(breakpoint -> !location.test(breakpoint.getLocation()) || !TaskGlob.matches(breakpoint.getGlob(), taskName));
+    found.removeIf(
+        breakpoint ->
+            !location.test(breakpoint.getLocation())
+                || !TaskGlob.matches(breakpoint.getGlob(), taskName));
     return found;
   }
 
@@ -85,8 +99,13 @@ final class BreakpointHold {
       return;
     }
     // A failure matches AFTER as well. It is one hit, named by the more specific location.
-    Location location = matching.stream().map(Breakpoint::getLocation).max(Comparator.comparing(Location::getKind)).orElseThrow();
-    BreakpointHit.Builder builder = BreakpointHit.newBuilder().setAttempt(attempt).setOrdinal(++hitCount).setLocation(location);
+    Location location =
+        matching.stream()
+            .map(Breakpoint::getLocation)
+            .max(Comparator.comparing(Location::getKind))
+            .orElseThrow();
+    BreakpointHit.Builder builder =
+        BreakpointHit.newBuilder().setAttempt(attempt).setOrdinal(++hitCount).setLocation(location);
     matching.forEach(breakpoint -> builder.addBreakpointIds(breakpoint.getId()));
     termination.ifPresent(builder::setTermination);
     hit = Optional.of(builder.build());

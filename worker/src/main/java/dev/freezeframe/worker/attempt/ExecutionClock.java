@@ -4,7 +4,11 @@ import dev.freezeframe.protocol.ActivityReport;
 import dev.freezeframe.protocol.ControlThread;
 import java.time.Duration;
 import java.util.Optional;
-/** Measures how long an attempt has been allowed to execute, and how much of that it spent receiving. */
+
+/**
+ * Measures how long an attempt has been allowed to execute, and how much of that it spent
+ * receiving.
+ */
 final class ExecutionClock {
   /** The two thresholds differ so that a task near one of them does not flood the leader. */
   private static final double RECEIVING_SHARE = 0.9;
@@ -43,6 +47,8 @@ final class ExecutionClock {
     if (waitNanos > elapsedNanos * RECEIVING_SHARE) {
       return Optional.of(ActivityReport.Activity.RECEIVING);
     }
-    return waitNanos < elapsedNanos * EXECUTING_SHARE ? Optional.of(ActivityReport.Activity.EXECUTING) : Optional.empty();
+    return waitNanos < elapsedNanos * EXECUTING_SHARE
+        ? Optional.of(ActivityReport.Activity.EXECUTING)
+        : Optional.empty();
   }
 }

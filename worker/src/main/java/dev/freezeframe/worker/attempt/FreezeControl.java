@@ -5,10 +5,11 @@ import dev.freezeframe.protocol.AttemptId;
 import dev.freezeframe.protocol.AttemptTiming;
 import dev.freezeframe.protocol.ControlThread;
 import dev.freezeframe.protocol.EpochReport;
-import java.util.concurrent.Executor;
-import java.util.List;
 import dev.freezeframe.protocol.MissingAttempt;
+import java.util.List;
+import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
+
 /**
  * Drives one attempt's gate and processes toward a goal.
  *
@@ -76,7 +77,10 @@ final class FreezeControl {
     if (nextGoal.equals(goal) && nextProcesses == processes) {
       return;
     }
-    boolean sameFreeze = goal instanceof Freeze previous && nextGoal instanceof Freeze next && previous.epoch() == next.epoch();
+    boolean sameFreeze =
+        goal instanceof Freeze previous
+            && nextGoal instanceof Freeze next
+            && previous.epoch() == next.epoch();
     goal = nextGoal;
     processes = nextProcesses;
     if (sameFreeze && stage.compareTo(Stage.RECORDING) >= 0) {
@@ -133,11 +137,12 @@ final class FreezeControl {
     ports.endpoint().awaitSafepoint(() -> callbacks.execute(() -> stopAtSafepoint(freeze.epoch())));
     if (stopRequested && freeze.mayExecute()) {
       // A lapsed lease stops a cooperative task wherever it is, so it has to run on to a safepoint.
-      callbacks.execute(() -> {
-        if (!atSafepoint) {
-          thawProcesses();
-        }
-      });
+      callbacks.execute(
+          () -> {
+            if (!atSafepoint) {
+              thawProcesses();
+            }
+          });
     }
   }
 
@@ -154,13 +159,22 @@ final class FreezeControl {
     stoppedNanos = thread.getNanoTime();
     stage = Stage.RECORDING;
     Executor callbacks = createGoalExecutor();
-    ports.endpoint().recordCut(epoch, consumedSenders -> callbacks.execute(() -> acknowledgeFreeze(consumedSenders)));
+    ports
+        .endpoint()
+        .recordCut(
+            epoch, consumedSenders -> callbacks.execute(() -> acknowledgeFreeze(consumedSenders)));
   }
 
   private void acknowledgeFreeze(List<Integer> consumedSenders) {
     acknowledgedNanos = thread.getNanoTime();
     stage = Stage.ACKNOWLEDGED;
-    acknowledgement = Acknowledgement.newBuilder().setTask(attempt.getTask()).setAttempt(attempt.getNumber()).setExited(processes == Processes.GONE).addAllConsumedSenders(consumedSenders).build();
+    acknowledgement =
+        Acknowledgement.newBuilder()
+            .setTask(attempt.getTask())
+            .setAttempt(attempt.getNumber())
+            .setExited(processes == Processes.GONE)
+            .addAllConsumedSenders(consumedSenders)
+            .build();
     onProgress.run();
   }
 
@@ -177,14 +191,18 @@ final class FreezeControl {
     }
   }
 
-  /** Returns an executor that moves callbacks to the control thread while the goal stays the same. */
+  /**
+   * Returns an executor that moves callbacks to the control thread while the goal stays the same.
+   */
   private Executor createGoalExecutor() {
     long expectedGeneration = generation;
-    return callback -> thread.execute(() -> {
-      if (generation == expectedGeneration) {
-        callback.run();
-      }
-    });
+    return callback ->
+        thread.execute(
+            () -> {
+              if (generation == expectedGeneration) {
+                callback.run();
+              }
+            });
   }
 
   void onStopBlockedByIo() {
@@ -222,14 +240,26 @@ final class FreezeControl {
   }
 
   private void addMissing(EpochReport.Builder report, MissingAttempt.Reason reason) {
-    report.addMissing(MissingAttempt.newBuilder().setTask(attempt.getTask()).setAttempt(attempt.getNumber()).setReason(reason));
+    report.addMissing(
+        MissingAttempt.newBuilder()
+            .setTask(attempt.getTask())
+            .setAttempt(attempt.getNumber())
+            .setReason(reason));
   }
 
   private void addAcknowledgement(EpochReport.Builder report) {
     report.addAcknowledgements(acknowledgement);
     AttemptTiming slowest = report.getSlowest();
-    if (toMicros(acknowledgedNanos - freezeStartNanos) >= slowest.getSafepointMicros() + slowest.getConfirmationMicros() + slowest.getRecordingMicros()) {
-      report.setSlowest(AttemptTiming.newBuilder().setTask(attempt.getTask()).setSafepointMicros(toMicros(safepointNanos - freezeStartNanos)).setConfirmationMicros(toMicros(stoppedNanos - safepointNanos)).setRecordingMicros(toMicros(acknowledgedNanos - stoppedNanos)));
+    if (toMicros(acknowledgedNanos - freezeStartNanos)
+        >= slowest.getSafepointMicros()
+            + slowest.getConfirmationMicros()
+            + slowest.getRecordingMicros()) {
+      report.setSlowest(
+          AttemptTiming.newBuilder()
+              .setTask(attempt.getTask())
+              .setSafepointMicros(toMicros(safepointNanos - freezeStartNanos))
+              .setConfirmationMicros(toMicros(stoppedNanos - safepointNanos))
+              .setRecordingMicros(toMicros(acknowledgedNanos - stoppedNanos)));
     }
   }
 

@@ -4,15 +4,16 @@ import dev.freezeframe.protocol.CoalescedAction;
 import dev.freezeframe.protocol.ControlThread;
 import dev.freezeframe.protocol.DesiredState;
 import dev.freezeframe.protocol.LeaseRequest;
-import java.util.LinkedHashSet;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 import dev.freezeframe.protocol.SessionRequest;
-import java.util.Set;
 import dev.freezeframe.protocol.WorkerDescriptor;
 import dev.freezeframe.protocol.WorkerFrame;
 import dev.freezeframe.protocol.WorkerHello;
 import dev.freezeframe.protocol.WorkerReport;
+import java.util.LinkedHashSet;
+import java.util.Set;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
 /**
  * The worker's session with the leader: a gapless sequence of frames in each direction.
  *
@@ -69,7 +70,11 @@ final class LeaderSession {
     if (offeredTerm < term || (offeredTerm == term && offeredId <= id)) {
       return;
     }
-    logger.atInfo().addKeyValue("leader", coordinator).addKeyValue("term", offeredTerm).log("accepting session {}", offeredId);
+    logger
+        .atInfo()
+        .addKeyValue("leader", coordinator)
+        .addKeyValue("term", offeredTerm)
+        .log("accepting session {}", offeredId);
     state = State.GREETED;
     leader = coordinator;
     term = offeredTerm;
@@ -86,7 +91,8 @@ final class LeaderSession {
     if (!isCurrent(frameTerm, desired.getSession()) || desired.getSequence() <= receivedSequence) {
       return false;
     }
-    if (desired.getSequence() > receivedSequence + 1 || desired.getIncarnationNonce() != registration.getIncarnation().getNonce()) {
+    if (desired.getSequence() > receivedSequence + 1
+        || desired.getIncarnationNonce() != registration.getIncarnation().getNonce()) {
       state = State.NONE;
       requestSession(leader);
       return false;
@@ -127,25 +133,49 @@ final class LeaderSession {
       case ESTABLISHED -> getNextReport().setLeaseRequest(createLeaseRequest());
     }
     if (state == State.NONE || ++unansweredHeartbeatCount > MAX_UNANSWERED_HEARTBEATS) {
-      connectedCoordinators.stream().filter(coordinator -> state == State.NONE || !coordinator.equals(leader)).forEach(this::requestSession);
+      connectedCoordinators.stream()
+          .filter(coordinator -> state == State.NONE || !coordinator.equals(leader))
+          .forEach(this::requestSession);
     }
   }
 
   private void requestSession(String coordinator) {
-    ports.sendToCoordinator(coordinator, WorkerFrame.newBuilder().setSessionRequest(SessionRequest.newBuilder().setLastTerm(term).setLastSession(id).setIncarnationNonce(registration.getIncarnation().getNonce())).build());
+    ports.sendToCoordinator(
+        coordinator,
+        WorkerFrame.newBuilder()
+            .setSessionRequest(
+                SessionRequest.newBuilder()
+                    .setLastTerm(term)
+                    .setLastSession(id)
+                    .setIncarnationNonce(registration.getIncarnation().getNonce()))
+            .build());
   }
 
   private void sendHello() {
-    sendFrame(WorkerFrame.newBuilder().setHello(WorkerHello.newBuilder().setTerm(term).setSession(id).setRegistration(registration).setLeaseRequest(createLeaseRequest())).build());
+    sendFrame(
+        WorkerFrame.newBuilder()
+            .setHello(
+                WorkerHello.newBuilder()
+                    .setTerm(term)
+                    .setSession(id)
+                    .setRegistration(registration)
+                    .setLeaseRequest(createLeaseRequest()))
+            .build());
   }
 
   private LeaseRequest createLeaseRequest() {
-    return LeaseRequest.newBuilder().setSentNanos(thread.getNanoTime()).setConnectedRelay(connectedRelay).build();
+    return LeaseRequest.newBuilder()
+        .setSentNanos(thread.getNanoTime())
+        .setConnectedRelay(connectedRelay)
+        .build();
   }
 
   private void sendReport() {
     if (state == State.ESTABLISHED) {
-      sendFrame(WorkerFrame.newBuilder().setReport(nextReport.setTerm(term).setSession(id).setSequence(++sentSequence)).build());
+      sendFrame(
+          WorkerFrame.newBuilder()
+              .setReport(nextReport.setTerm(term).setSession(id).setSequence(++sentSequence))
+              .build());
     }
     nextReport.clear();
   }

@@ -4,6 +4,7 @@ import dev.freezeframe.protocol.ControlThread;
 import java.time.Duration;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+
 /** The time for which the worker may let tasks execute, on its own clock. */
 final class Lease {
   private static final Logger logger = LoggerFactory.getLogger(Lease.class);

@@ -1,29 +1,30 @@
 package dev.freezeframe.worker.control;
 
 import dev.freezeframe.protocol.Assignment;
-import dev.freezeframe.worker.attempt.Attempt;
 import dev.freezeframe.protocol.AttemptId;
-import dev.freezeframe.worker.attempt.AttemptPorts;
-import java.util.stream.Collectors;
-import dev.freezeframe.worker.attempt.ConditionEvaluator;
 import dev.freezeframe.protocol.ControlThread;
 import dev.freezeframe.protocol.CoordinatorFrame;
 import dev.freezeframe.protocol.DesiredState;
-import java.time.Duration;
 import dev.freezeframe.protocol.EpochReport;
 import dev.freezeframe.protocol.Incarnation;
-import java.util.LinkedHashMap;
-import java.util.Map;
-import dev.freezeframe.worker.relay.Relay;
 import dev.freezeframe.protocol.RelayTarget;
 import dev.freezeframe.protocol.RelayedDirective;
 import dev.freezeframe.protocol.RunUpdate;
-import java.util.Set;
 import dev.freezeframe.protocol.WorkerDescriptor;
+import dev.freezeframe.worker.attempt.Attempt;
+import dev.freezeframe.worker.attempt.AttemptPorts;
+import dev.freezeframe.worker.attempt.ConditionEvaluator;
+import dev.freezeframe.worker.relay.Relay;
+import java.time.Duration;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
+
 /**
  * One worker incarnation's protocol logic: events in, effects out through {@link WorkerPorts} and
- * {@link AttemptPorts}. Every method must be called on the control thread. An exception from one means
- * a broken invariant, and the node must stop.
+ * {@link AttemptPorts}. Every method must be called on the control thread. An exception from one
+ * means a broken invariant, and the node must stop.
  */
 public final class WorkerController {
   private static final int HEARTBEATS_PER_LEASE = 10;
@@ -46,7 +47,13 @@ public final class WorkerController {
 
   private long lastReportRevision;
 
-  public WorkerController(WorkerDescriptor registration, Duration leaseDuration, ControlThread thread, WorkerPorts ports, AttemptPorts.Factory attemptPorts, ConditionEvaluator conditions) {
+  public WorkerController(
+      WorkerDescriptor registration,
+      Duration leaseDuration,
+      ControlThread thread,
+      WorkerPorts ports,
+      AttemptPorts.Factory attemptPorts,
+      ConditionEvaluator conditions) {
     this.incarnation = registration.getIncarnation();
     this.heartbeatInterval = leaseDuration.dividedBy(HEARTBEATS_PER_LEASE);
     this.thread = thread;
@@ -54,17 +61,24 @@ public final class WorkerController {
     this.attemptPorts = attemptPorts;
     this.conditions = conditions;
     this.session = new LeaderSession(registration, thread, ports);
-    this.lease = new Lease(leaseDuration, thread, ports, () -> runs.values().forEach(WorkerRun::reconcileAttempts));
+    this.lease =
+        new Lease(
+            leaseDuration,
+            thread,
+            ports,
+            () -> runs.values().forEach(WorkerRun::reconcileAttempts));
     this.relay = new Relay(thread, this::sendToChild, session::sendFrame);
   }
 
   /** Starts the heartbeat. */
   public void start() {
-    thread.schedule(heartbeatInterval, () -> {
-      session.sendHeartbeat();
-      runs.values().forEach(run -> run.onTick(heartbeatInterval));
-      start();
-    });
+    thread.schedule(
+        heartbeatInterval,
+        () -> {
+          session.sendHeartbeat();
+          runs.values().forEach(run -> run.onTick(heartbeatInterval));
+          start();
+        });
   }
 
   public void onCoordinatorConnected(String coordinator) {
@@ -77,7 +91,8 @@ public final class WorkerController {
 
   public void onCoordinatorFrame(String coordinator, CoordinatorFrame frame) {
     switch (frame.getKindCase()) {
-      case OFFERED_SESSION -> session.onOffer(coordinator, frame.getTerm(), frame.getOfferedSession());
+      case OFFERED_SESSION ->
+          session.onOffer(coordinator, frame.getTerm(), frame.getOfferedSession());
       case DESIRED -> {
         if (session.acceptFrame(frame.getTerm(), frame.getDesired())) {
           applyDesiredState(frame.getDesired());
@@ -107,12 +122,20 @@ public final class WorkerController {
 
   private void applyDesiredState(DesiredState desired) {
     if (desired.getSequence() == 1) {
-      Set<AttemptId> assigned = desired.getRunsList().stream().flatMap(update -> update.getAssignmentsList().stream()).map(Assignment::getAttempt).collect(Collectors.toSet());
+      Set<AttemptId> assigned =
+          desired.getRunsList().stream()
+              .flatMap(update -> update.getAssignmentsList().stream())
+              .map(Assignment::getAttempt)
+              .collect(Collectors.toSet());
       runs.values().forEach(run -> run.beginSession(assigned));
     }
     for (RunUpdate update : desired.getRunsList()) {
-      WorkerRun run = runs.computeIfAbsent(update.getDirective().getRun(), _ -> new WorkerRun(thread, session, lease, this::sendEpochReport));
-      run.applyUpdate(update, assignment -> new Attempt(assignment, run, thread, attemptPorts, conditions));
+      WorkerRun run =
+          runs.computeIfAbsent(
+              update.getDirective().getRun(),
+              _ -> new WorkerRun(thread, session, lease, this::sendEpochReport));
+      run.applyUpdate(
+          update, assignment -> new Attempt(assignment, run, thread, attemptPorts, conditions));
     }
     runs.values().removeIf(WorkerRun::isEmpty);
     earlyDirectives.values().removeIf(this::consumeRelayed);

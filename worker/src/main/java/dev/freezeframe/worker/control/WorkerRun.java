@@ -1,22 +1,25 @@
 package dev.freezeframe.worker.control;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.freezeframe.protocol.Assignment;
-import dev.freezeframe.worker.attempt.Attempt;
-import dev.freezeframe.worker.attempt.AttemptContext;
 import dev.freezeframe.protocol.AttemptId;
-import java.util.function.BiConsumer;
 import dev.freezeframe.protocol.CoalescedAction;
 import dev.freezeframe.protocol.ControlThread;
-import java.time.Duration;
 import dev.freezeframe.protocol.EpochReport;
-import java.util.function.Function;
-import java.util.LinkedHashMap;
-import java.util.Map;
+import dev.freezeframe.protocol.MissingAttempt;
 import dev.freezeframe.protocol.RunDirective;
 import dev.freezeframe.protocol.RunUpdate;
-import java.util.Set;
 import dev.freezeframe.protocol.WorkerReport;
-import static java.util.Objects.requireNonNull;
+import dev.freezeframe.worker.attempt.Attempt;
+import dev.freezeframe.worker.attempt.AttemptContext;
+import java.time.Duration;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.BiConsumer;
+import java.util.function.Function;
+
 /** One run's attempts on this worker, its newest directive, and the answer to that directive. */
 final class WorkerRun implements AttemptContext {
   /** How long one slow attempt may hold back the acknowledgements of the others. */
@@ -40,7 +43,11 @@ final class WorkerRun implements AttemptContext {
   private Route route = Route.DIRECT;
   private boolean reportDue;
 
-  WorkerRun(ControlThread thread, LeaderSession session, Lease lease, BiConsumer<Route, EpochReport.Builder> epochReports) {
+  WorkerRun(
+      ControlThread thread,
+      LeaderSession session,
+      Lease lease,
+      BiConsumer<Route, EpochReport.Builder> epochReports) {
     this.session = session;
     this.lease = lease;
     this.epochReports = epochReports;
@@ -48,7 +55,9 @@ final class WorkerRun implements AttemptContext {
     this.partialReport = new CoalescedAction(thread, PARTIAL_REPORT_DELAY, this::sendEpochReport);
   }
 
-  /** Applies the update as a whole, so superseded attempts and their messages go before any thaw. */
+  /**
+   * Applies the update as a whole, so superseded attempts and their messages go before any thaw.
+   */
   void applyUpdate(RunUpdate update, Function<Assignment, Attempt> createAttempt) {
     adoptDirective(update.getDirective(), Route.DIRECT);
     update.getRemovedList().forEach(this::removeAttempt);
@@ -62,7 +71,9 @@ final class WorkerRun implements AttemptContext {
         getNextReport().addReaped(assignment.getAttempt());
       }
     }
-    update.getSourcesList().forEach(source -> requireNonNull(attempts.get(source.getReceiver())).updateSource(source));
+    update
+        .getSourcesList()
+        .forEach(source -> requireNonNull(attempts.get(source.getReceiver())).updateSource(source));
     reconcileAttempts();
   }
 
@@ -73,7 +84,10 @@ final class WorkerRun implements AttemptContext {
 
   private void adoptDirective(RunDirective next, Route nextRoute) {
     // A directive that comes again directly means that the answer through the relay may be lost.
-    boolean retransmitted = next.getVersion() == directive.getVersion() && nextRoute == Route.DIRECT && route != Route.DIRECT;
+    boolean retransmitted =
+        next.getVersion() == directive.getVersion()
+            && nextRoute == Route.DIRECT
+            && route != Route.DIRECT;
     if (next.getVersion() > directive.getVersion() || retransmitted) {
       directive = next;
       route = nextRoute;
@@ -83,7 +97,10 @@ final class WorkerRun implements AttemptContext {
 
   /** Drops the attempts that a new session does not assign, and reports on the others again. */
   void beginSession(Set<AttemptId> assigned) {
-    attempts.keySet().stream().filter(id -> !assigned.contains(id)).toList().forEach(this::removeAttempt);
+    attempts.keySet().stream()
+        .filter(id -> !assigned.contains(id))
+        .toList()
+        .forEach(this::removeAttempt);
     attempts.values().forEach(Attempt::repeatReports);
     route = Route.DIRECT;
     onFreezeProgress();
@@ -144,15 +161,22 @@ final class WorkerRun implements AttemptContext {
       return;
     }
     reportDue = false;
-    EpochReport.Builder report = EpochReport.newBuilder().setRun(directive.getRun()).setDirectiveVersion(directive.getVersion()).setEpoch(directive.getEpoch());
+    EpochReport.Builder report =
+        EpochReport.newBuilder()
+            .setRun(directive.getRun())
+            .setDirectiveVersion(directive.getVersion())
+            .setEpoch(directive.getEpoch());
     for (Attempt attempt : attempts.values()) {
       if (isPaused() && attempt.isLive()) {
         attempt.addToReport(report);
       }
     }
-    // The leader retransmits only until it has a complete answer, so a relay could lose a retraction.
-boolean retracts = report.getMissingList().stream().anyMatch(missing -> missing.getReason() == MissingAttempt.Reason.CONTINUED_EXTERNALLY);
-epochReports.accept(retracts ? Route.DIRECT : route, report);
+    // The leader retransmits only until it has a complete answer, so a relay could lose a
+    // retraction.
+    boolean retracts =
+        report.getMissingList().stream()
+            .anyMatch(missing -> missing.getReason() == MissingAttempt.Reason.CONTINUED_EXTERNALLY);
+    epochReports.accept(retracts ? Route.DIRECT : route, report);
   }
 
   private boolean isPaused() {

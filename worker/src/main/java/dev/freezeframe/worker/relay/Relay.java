@@ -1,24 +1,25 @@
 package dev.freezeframe.worker.relay;
 
-import java.util.ArrayList;
-import java.util.function.BiConsumer;
 import dev.freezeframe.protocol.CoalescedAction;
-import java.util.function.Consumer;
 import dev.freezeframe.protocol.ControlThread;
 import dev.freezeframe.protocol.CoordinatorFrame;
-import java.time.Duration;
 import dev.freezeframe.protocol.EpochReport;
-import java.util.HashSet;
-import java.util.List;
 import dev.freezeframe.protocol.RelayTarget;
 import dev.freezeframe.protocol.RelayedDirective;
 import dev.freezeframe.protocol.RelayedReports;
 import dev.freezeframe.protocol.RunDirective;
-import java.util.Set;
 import dev.freezeframe.protocol.WorkerFrame;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+
 /**
- * Forwards a directive to the workers that the leader has named, and their reports back. It keeps no
- * state that matters: the leader asks a late worker directly.
+ * Forwards a directive to the workers that the leader has named, and their reports back. It keeps
+ * no state that matters: the leader asks a late worker directly.
  */
 public final class Relay {
   /** How long a report waits for its siblings, to save the leader a frame for each. */
@@ -32,7 +33,10 @@ public final class Relay {
   private final Set<Child> awaitedChildren = new HashSet<>();
   private final List<EpochReport> reports = new ArrayList<>();
 
-  public Relay(ControlThread thread, BiConsumer<String, CoordinatorFrame> children, Consumer<WorkerFrame> leader) {
+  public Relay(
+      ControlThread thread,
+      BiConsumer<String, CoordinatorFrame> children,
+      Consumer<WorkerFrame> leader) {
     this.children = children;
     this.leader = leader;
     this.delayedForwarding = new CoalescedAction(thread, MAX_GATHERING_DELAY, this::forwardReports);
@@ -44,7 +48,11 @@ public final class Relay {
     awaitedChildren.clear();
     for (RelayTarget target : frame.getRelayed().getTargetsList()) {
       awaitedChildren.add(new Child(directive.getRun(), target.getWorker()));
-      children.accept(target.getWorker(), frame.toBuilder().setRelayed(RelayedDirective.newBuilder().setDirective(directive).addTargets(target)).build());
+      children.accept(
+          target.getWorker(),
+          frame.toBuilder()
+              .setRelayed(RelayedDirective.newBuilder().setDirective(directive).addTargets(target))
+              .build());
     }
   }
 
@@ -60,7 +68,10 @@ public final class Relay {
 
   private void forwardReports() {
     if (!reports.isEmpty()) {
-      leader.accept(WorkerFrame.newBuilder().setRelayed(RelayedReports.newBuilder().addAllReports(reports)).build());
+      leader.accept(
+          WorkerFrame.newBuilder()
+              .setRelayed(RelayedReports.newBuilder().addAllReports(reports))
+              .build());
       reports.clear();
     }
   }
