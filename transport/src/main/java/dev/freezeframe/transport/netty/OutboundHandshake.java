@@ -41,7 +41,7 @@ final class OutboundHandshake extends SimpleChannelInboundHandler<byte[]> {
   protected void channelRead0(ChannelHandlerContext context, byte[] frame) throws IOException {
     NodeIdentity expected = connection.getPeer();
     NodeIdentity actual = TlsContexts.getPeerIdentity(context.channel());
-    if (!actual.equals(expected)) {
+    if (!actual.matches(expected)) {
       throw new SSLPeerUnverifiedException(
           "expected %s %s but reached %s %s"
               .formatted(expected.role(), expected.nodeId(), actual.role(), actual.nodeId()));

@@ -9,7 +9,7 @@ import javax.security.auth.x500.X500Principal;
 
 /** Maps node identities to certificate subjects of the form {@code CN=node ID,OU=role}. */
 public final class CertificateSubjects {
-  private static final Pattern SUBJECT = Pattern.compile("CN=([^,]+),OU=(COORDINATOR|WORKER)");
+  private static final Pattern SUBJECT = Pattern.compile("CN=([^,]+),OU=([A-Z_]+)");
 
   private CertificateSubjects() {}
 
