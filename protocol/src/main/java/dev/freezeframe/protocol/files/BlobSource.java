@@ -1,0 +1,23 @@
+package dev.freezeframe.protocol.files;
+
+import com.google.protobuf.ByteString;
+import dev.freezeframe.protocol.Digest;
+import dev.freezeframe.protocol.Directory;
+import java.io.IOException;
+import java.io.OutputStream;
+
+/** Provides the content of blobs. */
+@FunctionalInterface
+public interface BlobSource {
+  /**
+   * Writes the verified content to {@code output}. After an exception, the written bytes are
+   * invalid.
+   */
+  void copyBlob(Digest digest, OutputStream output) throws IOException;
+
+  default Directory readDirectory(Digest digest) throws IOException {
+    ByteString.Output content = ByteString.newOutput();
+    copyBlob(digest, content);
+    return Directory.parseFrom(content.toByteString());
+  }
+}

@@ -1,0 +1,91 @@
+package dev.freezeframe.protocol.files;
+
+import com.google.protobuf.ByteString;
+import dev.freezeframe.protocol.Digest;
+import java.io.EOFException;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.InterruptedIOException;
+import java.io.OutputStream;
+import java.security.MessageDigest;
+import java.security.NoSuchAlgorithmException;
+import java.util.HexFormat;
+
+/** Computes, verifies and formats SHA-256 digests. */
+public final class Digests {
+  /** The buffer size of streaming copies. */
+  public static final int CHUNK_BYTES = 128 * 1024;
+
+  private Digests() {}
+
+  public static Digest computeDigest(ByteString content) {
+    MessageDigest hash = createHash();
+    hash.update(content.asReadOnlyByteBuffer());
+    return createDigest(hash.digest(), content.size());
+  }
+
+  /**
+   * Copies exactly {@code sizeBytes} and returns their digest.
+   *
+   * @throws EOFException if {@code input} is shorter
+   */
+  public static Digest copyAndHash(InputStream input, long sizeBytes, OutputStream output)
+      throws IOException {
+    MessageDigest hash = createHash();
+    copyBytes(input, sizeBytes, new java.security.DigestOutputStream(output, hash));
+    return createDigest(hash.digest(), sizeBytes);
+  }
+
+  /**
+   * Copies one blob, and then throws {@link CorruptBlobException} if it is not {@code expected}.
+   */
+  public static void copyAndVerify(InputStream input, Digest expected, OutputStream output)
+      throws IOException {
+    if (!copyAndHash(input, expected.getSizeBytes(), output).equals(expected)) {
+      throw new CorruptBlobException(expected);
+    }
+  }
+
+  /** Copies exactly {@code sizeBytes}, or throws {@link EOFException}. */
+  // Virtual threads are not preempted, so without yielding a large copy would starve the others.
+  @SuppressWarnings("ThreadPriorityCheck")
+  public static void copyBytes(InputStream input, long sizeBytes, OutputStream output)
+      throws IOException {
+    byte[] buffer = new byte[Math.clamp(sizeBytes, 0, CHUNK_BYTES)];
+    for (long remainingBytes = sizeBytes; remainingBytes > 0; ) {
+      int count = input.readNBytes(buffer, 0, (int) Math.min(buffer.length, remainingBytes));
+      if (count == 0) {
+        throw new EOFException(
+            "the input ended after %d of %d bytes"
+                .formatted(sizeBytes - remainingBytes, sizeBytes));
+      }
+      output.write(buffer, 0, count);
+      remainingBytes -= count;
+      if (Thread.currentThread().isInterrupted()) {
+        throw new InterruptedIOException("the copy was interrupted");
+      }
+      if (Thread.currentThread().isVirtual()) {
+        Thread.yield();
+      }
+    }
+  }
+
+  public static String toHex(Digest digest) {
+    return HexFormat.of().formatHex(digest.getSha256().toByteArray());
+  }
+
+  public static Digest createDigest(byte[] sha256, long sizeBytes) {
+    return Digest.newBuilder()
+        .setSha256(ByteString.copyFrom(sha256))
+        .setSizeBytes(sizeBytes)
+        .build();
+  }
+
+  private static MessageDigest createHash() {
+    try {
+      return MessageDigest.getInstance("SHA-256");
+    } catch (NoSuchAlgorithmException e) {
+      throw new IllegalStateException("every Java platform provides SHA-256", e);
+    }
+  }
+}

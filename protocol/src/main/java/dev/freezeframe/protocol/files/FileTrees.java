@@ -1,0 +1,74 @@
+package dev.freezeframe.protocol.files;
+
+import dev.freezeframe.protocol.Bundle;
+import dev.freezeframe.protocol.Digest;
+import dev.freezeframe.protocol.FileEntry;
+import java.io.IOException;
+import java.util.ArrayDeque;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Queue;
+import java.util.Set;
+
+/** Traverses Merkle trees. Paths are relative and normalized, with "/" separators. */
+public final class FileTrees {
+  private FileTrees() {}
+
+  /** Returns whether {@code path} is {@code ancestor} or lies below it. */
+  public static boolean isWithin(String path, String ancestor) {
+    return path.startsWith(ancestor)
+        && (path.length() == ancestor.length() || path.charAt(ancestor.length()) == '/');
+  }
+
+  /** Returns the blob that {@code entry} refers to. A symbolic link has none. */
+  public static Optional<Digest> findBlob(FileEntry entry) {
+    return switch (entry.getContentCase()) {
+      case FILE -> Optional.of(entry.getFile());
+      case DIRECTORY -> Optional.of(entry.getDirectory());
+      case SYMLINK_TARGET, CONTENT_NOT_SET -> Optional.empty();
+    };
+  }
+
+  /** Returns the entries of a directory with their full paths. Other entries have no children. */
+  public static List<FileEntry> listChildren(FileEntry parent, BlobSource blobs)
+      throws IOException {
+    if (!parent.hasDirectory()) {
+      return List.of();
+    }
+    return blobs.readDirectory(parent.getDirectory()).getEntriesList().stream()
+        .map(child -> child.toBuilder().setPath(parent.getPath() + "/" + child.getPath()).build())
+        .toList();
+  }
+
+  /** Returns the entry at {@code path}, which may be {@code root} itself. */
+  public static Optional<FileEntry> findEntry(FileEntry root, String path, BlobSource blobs)
+      throws IOException {
+    if (root.getPath().equals(path)) {
+      return Optional.of(root);
+    }
+    for (FileEntry child : listChildren(root, blobs)) {
+      if (isWithin(path, child.getPath())) {
+        return findEntry(child, path, blobs);
+      }
+    }
+    return Optional.empty();
+  }
+
+  /** Returns every blob of {@code bundle}. */
+  public static Set<Digest> listBlobs(Bundle bundle, BlobSource blobs) throws IOException {
+    Set<Digest> digests = new LinkedHashSet<>(bundle.getBlobsList());
+    // Separate from digests, because a file may have the same content as a serialized directory.
+    Set<Digest> visitedDirectories = new HashSet<>();
+    Queue<FileEntry> pending = new ArrayDeque<>(bundle.getEntriesList());
+    while (!pending.isEmpty()) {
+      FileEntry entry = pending.remove();
+      findBlob(entry).ifPresent(digests::add);
+      if (entry.hasDirectory() && visitedDirectories.add(entry.getDirectory())) {
+        pending.addAll(blobs.readDirectory(entry.getDirectory()).getEntriesList());
+      }
+    }
+    return digests;
+  }
+}
