@@ -14,7 +14,7 @@ public final class Quantities {
   private static final Pattern TERM = Pattern.compile(NUMBER + " *([a-zA-Z]*) *");
 
   /** Ten years, so that a deadline in nanoseconds cannot overflow. */
-  static final Duration MAX_DURATION = Duration.ofDays(3650);
+  public static final Duration MAX_DURATION = Duration.ofDays(3650);
 
   private static final Map<String, Long> MILLISECONDS_BY_UNIT =
       Map.of("ms", 1L, "s", 1000L, "m", 60_000L, "h", 3_600_000L, "d", 86_400_000L);

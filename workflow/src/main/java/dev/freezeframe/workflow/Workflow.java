@@ -7,7 +7,6 @@ import dev.freezeframe.protocol.TaskPlan;
 import dev.freezeframe.protocol.WorkflowPlan;
 import dev.freezeframe.protocol.WorkflowSettings;
 import dev.freezeframe.workflow.TaskLinker.LinkedTask;
-import java.io.IOException;
 import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
@@ -27,6 +26,11 @@ public final class Workflow {
     this.tasks = tasks;
   }
 
+  /** Returns the directory that source paths are relative to. */
+  public Path getDirectory() {
+    return directory;
+  }
+
   public String getName() {
     return settings.getName();
   }
@@ -42,10 +46,10 @@ public final class Workflow {
     return List.copyOf(paths);
   }
 
-  /** Returns the plan to submit. It calls {@code scanner} once. */
-  public WorkflowPlan toPlan(SourceScanner scanner) throws IOException {
+  /** Returns the plan to submit, given one entry for each of {@link #getSourcePaths}. */
+  public WorkflowPlan toPlan(List<FileEntry> sources) {
     Map<String, FileEntry> entriesByPath = new HashMap<>();
-    for (FileEntry entry : scanner.scanSources(directory, getSourcePaths())) {
+    for (FileEntry entry : sources) {
       entriesByPath.put(entry.getPath(), entry);
     }
     WorkflowPlan.Builder plan = WorkflowPlan.newBuilder().setSettings(settings);
