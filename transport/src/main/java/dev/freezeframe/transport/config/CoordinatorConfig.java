@@ -1,12 +1,15 @@
 package dev.freezeframe.transport.config;
 
 import java.net.InetSocketAddress;
+import java.util.OptionalInt;
 
 /**
  * The configuration of one coordinator replica. Its advertised addresses are in {@code cluster}.
  *
  * @param adminTokenSha256 the SHA-256, in lowercase hex, of the token of the user {@code admin}
  * @param joinTokenId the ID of the join token that this replica accepts
+ * @param relayGroupSize overrides how many workers share one relay
+ * @param minRelayedWorkerCount overrides the number of workers from which a run uses relays
  */
 public record CoordinatorConfig(
     ClusterConfig cluster,
@@ -15,7 +18,9 @@ public record CoordinatorConfig(
     int bindNodePort,
     int bindHttpsPort,
     String adminTokenSha256,
-    String joinTokenId) {
+    String joinTokenId,
+    OptionalInt relayGroupSize,
+    OptionalInt minRelayedWorkerCount) {
   public CoordinatorEndpoint getEndpoint() {
     return cluster.getCoordinator(id);
   }

@@ -133,7 +133,9 @@ public record NodeProperties(Map<String, String> entries) {
         reader.takePort(BIND_PORT, endpoint.nodePort()),
         reader.takePort("bind-https-port", endpoint.httpsPort()),
         reader.takeString(ADMIN_TOKEN_SHA256),
-        reader.takeString(JOIN_TOKEN_ID));
+        reader.takeString(JOIN_TOKEN_ID),
+        reader.takeOptionalCount("relay-group-size"),
+        reader.takeOptionalCount("min-relayed-worker-count"));
   }
 
   private static WorkerConfig parseWorker(PropertyReader reader) {

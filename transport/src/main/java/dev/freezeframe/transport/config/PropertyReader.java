@@ -2,6 +2,7 @@ package dev.freezeframe.transport.config;
 
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalInt;
 import java.util.SortedMap;
 import java.util.TreeMap;
 
@@ -40,6 +41,12 @@ final class PropertyReader {
 
   long takeNumber(String key, long minimum, long maximum, long defaultValue) {
     return remaining.containsKey(key) ? takeNumber(key, minimum, maximum) : defaultValue;
+  }
+
+  OptionalInt takeOptionalCount(String key) {
+    return remaining.containsKey(key)
+        ? OptionalInt.of((int) takeNumber(key, 1, Integer.MAX_VALUE))
+        : OptionalInt.empty();
   }
 
   int takePort(String key) {

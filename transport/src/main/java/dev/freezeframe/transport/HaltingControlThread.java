@@ -1,0 +1,73 @@
+package dev.freezeframe.transport;
+
+import dev.freezeframe.protocol.ControlThread;
+import java.time.Duration;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * A control thread on a single-threaded executor. An action that throws has broken an invariant, so
+ * the process halts, which the rest of the cluster handles like any crash.
+ */
+public final class HaltingControlThread implements ControlThread {
+  /** EX_SOFTWARE of sysexits.h. */
+  private static final int EXIT_CODE = 70;
+
+  private static final Logger LOGGER = LoggerFactory.getLogger(HaltingControlThread.class);
+
+  private final ScheduledExecutorService executor;
+  private volatile boolean stopped;
+
+  public HaltingControlThread(ScheduledExecutorService executor) {
+    this.executor = executor;
+  }
+
+  @Override
+  public long getNanoTime() {
+    return System.nanoTime();
+  }
+
+  @Override
+  public void execute(Runnable action) {
+    try {
+      executor.execute(() -> runInline(action));
+    } catch (RejectedExecutionException e) {
+      LOGGER.debug("action dropped during shutdown", e);
+    }
+  }
+
+  @Override
+  public void schedule(Duration delay, Runnable action) {
+    try {
+      var _ =
+          executor.schedule(
+              () -> runInline(action), TimeUnit.NANOSECONDS.convert(delay), TimeUnit.NANOSECONDS);
+    } catch (RejectedExecutionException e) {
+      LOGGER.debug("timer dropped during shutdown", e);
+    }
+  }
+
+  /** Runs {@code action} at once. The caller must be on the executor's thread. */
+  public void runInline(Runnable action) {
+    if (stopped) {
+      return;
+    }
+    try {
+      action.run();
+    } catch (RuntimeException | Error e) {
+      try {
+        LOGGER.error("control thread failed, halting the node", e);
+      } finally {
+        Runtime.getRuntime().halt(EXIT_CODE);
+      }
+    }
+  }
+
+  /** Drops every action that has not started. */
+  public void stop() {
+    stopped = true;
+  }
+}
