@@ -16,8 +16,13 @@ public interface BlobSource {
   void copyBlob(Digest digest, OutputStream output) throws IOException;
 
   default Directory readDirectory(Digest digest) throws IOException {
+    return Directory.parseFrom(readContent(digest));
+  }
+
+  /** Reads a blob that is small enough to hold in memory. */
+  default ByteString readContent(Digest digest) throws IOException {
     ByteString.Output content = ByteString.newOutput();
     copyBlob(digest, content);
-    return Directory.parseFrom(content.toByteString());
+    return content.toByteString();
   }
 }

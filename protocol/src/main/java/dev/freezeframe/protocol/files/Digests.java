@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.InterruptedIOException;
 import java.io.OutputStream;
+import java.security.DigestOutputStream;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
 import java.util.HexFormat;
@@ -32,7 +33,7 @@ public final class Digests {
   public static Digest copyAndHash(InputStream input, long sizeBytes, OutputStream output)
       throws IOException {
     MessageDigest hash = createHash();
-    copyBytes(input, sizeBytes, new java.security.DigestOutputStream(output, hash));
+    copyBytes(input, sizeBytes, new DigestOutputStream(output, hash));
     return createDigest(hash.digest(), sizeBytes);
   }
 
@@ -47,11 +48,17 @@ public final class Digests {
   }
 
   /** Copies exactly {@code sizeBytes}, or throws {@link EOFException}. */
-  // Virtual threads are not preempted, so without yielding a large copy would starve the others.
-  @SuppressWarnings("ThreadPriorityCheck")
   public static void copyBytes(InputStream input, long sizeBytes, OutputStream output)
       throws IOException {
-    byte[] buffer = new byte[Math.clamp(sizeBytes, 0, CHUNK_BYTES)];
+    copyBytes(input, sizeBytes, output, CHUNK_BYTES);
+  }
+
+  /** Copies exactly {@code sizeBytes} through a buffer of at most {@code bufferBytes}. */
+  // Virtual threads are not preempted, so without yielding a large copy would starve the others.
+  @SuppressWarnings("ThreadPriorityCheck")
+  public static void copyBytes(
+      InputStream input, long sizeBytes, OutputStream output, int bufferBytes) throws IOException {
+    byte[] buffer = new byte[Math.clamp(sizeBytes, 0, bufferBytes)];
     for (long remainingBytes = sizeBytes; remainingBytes > 0; ) {
       int count = input.readNBytes(buffer, 0, (int) Math.min(buffer.length, remainingBytes));
       if (count == 0) {

@@ -1,0 +1,219 @@
+package dev.freezeframe.artifact.store;
+
+import com.google.protobuf.ByteString;
+import dev.freezeframe.protocol.Digest;
+import dev.freezeframe.protocol.files.BlobSource;
+import dev.freezeframe.protocol.files.CorruptBlobException;
+import dev.freezeframe.protocol.files.Digests;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.nio.channels.Channels;
+import java.nio.channels.FileChannel;
+import java.nio.file.FileStore;
+import java.nio.file.FileSystemException;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.util.Optional;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Content-addressed files. Every read is verified, and a corrupt blob is discarded. A blob is only
+ * a cache entry, neither durable nor safe from eviction, until {@link PinnedBundles} pins it.
+ * Thread-safe.
+ */
+public final class BlobStore implements BlobSource {
+  private static final Logger LOGGER = LoggerFactory.getLogger(BlobStore.class);
+
+  /** Bounds the memory of the index, which a quota in bytes does not. */
+  private static final int MAX_CACHED_BLOB_COUNT = 30_000;
+
+  private static final long MAX_HEADROOM_BYTES = 4L << 30;
+
+  private final StoreLayout layout;
+  private final FileStore fileSystem;
+  private final long quotaBytes;
+
+  /** The free space that the cache leaves for the files of running tasks. */
+  private final long headroomBytes;
+
+  private final BlobIndex index = new BlobIndex();
+  private final AtomicLong temporaryFileCount = new AtomicLong();
+  private volatile Consumer<Digest> corruptionListener = _ -> {};
+
+  private BlobStore(StoreLayout layout, long quotaBytes) throws IOException {
+    this.layout = layout;
+    this.fileSystem = Files.getFileStore(layout.root());
+    this.quotaBytes = quotaBytes;
+    this.headroomBytes = Math.min(fileSystem.getTotalSpace() / 10, MAX_HEADROOM_BYTES);
+    layout.scanBlobs().forEach(index::addBlob);
+  }
+
+  /** Opens or creates a store that evicts cached blobs when it exceeds {@code quotaBytes}. */
+  public static BlobStore open(Path directory, long quotaBytes) throws IOException {
+    return new BlobStore(StoreLayout.open(directory), quotaBytes);
+  }
+
+  public Reservation createReservation() {
+    return new Reservation(this);
+  }
+
+  public TemporaryFile createTemporaryFile() {
+    return new TemporaryFile(
+        layout
+            .getTemporaryDirectory()
+            .resolve(Long.toString(temporaryFileCount.incrementAndGet())));
+  }
+
+  /** Returns whether the blob is stored, without verifying it. */
+  public boolean containsBlob(Digest digest) {
+    return findGeneration(digest).isPresent();
+  }
+
+  /** Returns the blob's file, for a reader that verifies the content by other means. */
+  public Path getBlobFile(Digest digest) {
+    return layout.getBlobFile(digest);
+  }
+
+  /** Moves {@code file}, whose content the caller has hashed, into the store. */
+  public void installBlob(TemporaryFile file, Digest digest) throws IOException {
+    // An intact file is never replaced, since it may be durable and the new one is not.
+    if (verifyBlob(digest)) {
+      return;
+    }
+    synchronized (this) {
+      if (!containsBlob(digest)) {
+        Files.move(file.path(), getBlobFile(digest), StandardCopyOption.ATOMIC_MOVE);
+        index.addBlob(digest);
+      }
+    }
+    evictBlobs(0);
+  }
+
+  public Digest addContent(ByteString content, Reservation reservation) throws IOException {
+    Digest digest = Digests.computeDigest(content);
+    reservation.addBlob(digest);
+    if (!verifyBlob(digest)) {
+      try (TemporaryFile file = createTemporaryFile()) {
+        Files.write(file.path(), content.toByteArray());
+        installBlob(file, digest);
+      }
+    }
+    return digest;
+  }
+
+  /** Throws {@link MissingBlobException} if the blob is absent or turns out to be corrupt. */
+  @Override
+  public void copyBlob(Digest digest, OutputStream output) throws IOException {
+    long generation = findGeneration(digest).orElseThrow(() -> new MissingBlobException(digest));
+    try (FileChannel file = FileChannel.open(getBlobFile(digest))) {
+      if (file.size() != digest.getSizeBytes()) {
+        throw new CorruptBlobException(digest);
+      }
+      Digests.copyAndVerify(Channels.newInputStream(file), digest, output);
+    } catch (CorruptBlobException | NoSuchFileException _) {
+      if (deleteBlobIf(digest, () -> findGeneration(digest).equals(Optional.of(generation)))) {
+        LOGGER.atWarn().addKeyValue("blob", Digests.toHex(digest)).log("discarded a corrupt blob");
+        corruptionListener.accept(digest);
+      }
+      throw new MissingBlobException(digest);
+    }
+  }
+
+  /** Reads the blob and returns whether it is stored and intact. */
+  public boolean verifyBlob(Digest digest) throws IOException {
+    if (!containsBlob(digest)) {
+      return false;
+    }
+    try {
+      copyBlob(digest, OutputStream.nullOutputStream());
+      return true;
+    } catch (MissingBlobException _) {
+      return false;
+    }
+  }
+
+  /** Evicts cached blobs until {@code incomingBytes} more fit, or none is left. */
+  public void evictBlobs(long incomingBytes) throws IOException {
+    while (true) {
+      boolean lacksSpace = getFreeBytes() - incomingBytes < headroomBytes;
+      Digest victim;
+      synchronized (this) {
+        boolean exceedsLimit =
+            index.getTotalBytes() + incomingBytes > quotaBytes
+                || index.getEvictableCount() > MAX_CACHED_BLOB_COUNT;
+        if (index.getEvictableCount() == 0 || !(lacksSpace || exceedsLimit)) {
+          return;
+        }
+        victim = index.getLeastRecentlyUsed();
+      }
+      evictBlob(victim);
+    }
+  }
+
+  public long getFreeBytes() throws IOException {
+    return fileSystem.getUsableSpace();
+  }
+
+  /** Returns the free space below which the store evicts cached blobs. */
+  public long getHeadroomBytes() {
+    return headroomBytes;
+  }
+
+  /** Deletes the blob unless it is reserved or pinned. */
+  void evictBlob(Digest digest) throws IOException {
+    deleteBlobIf(digest, () -> index.isEvictable(digest));
+  }
+
+  synchronized Reservation reserveAllBlobs() {
+    Reservation reservation = createReservation();
+    while (index.getEvictableCount() > 0) {
+      reservation.addBlob(index.getLeastRecentlyUsed());
+    }
+    return reservation;
+  }
+
+  synchronized void addReference(Digest digest) {
+    index.addReference(digest);
+  }
+
+  synchronized void removeReference(Digest digest) {
+    index.removeReference(digest);
+  }
+
+  void setCorruptionListener(Consumer<Digest> listener) {
+    corruptionListener = listener;
+  }
+
+  StoreLayout getLayout() {
+    return layout;
+  }
+
+  private synchronized Optional<Long> findGeneration(Digest digest) {
+    return index.findGeneration(digest);
+  }
+
+  /** Only renames while holding the lock, because unlinking a large file is slow. */
+  private boolean deleteBlobIf(Digest digest, BooleanSupplier condition) throws IOException {
+    try (TemporaryFile deleted = createTemporaryFile()) {
+      synchronized (this) {
+        if (!condition.getAsBoolean()) {
+          return false;
+        }
+        index.removeBlob(digest);
+        try {
+          Files.move(getBlobFile(digest), deleted.path(), StandardCopyOption.ATOMIC_MOVE);
+        } catch (FileSystemException _) {
+          // The file is already gone, or the disk is too full for a new directory entry.
+          Files.deleteIfExists(getBlobFile(digest));
+        }
+        return true;
+      }
+    }
+  }
+}

@@ -1,0 +1,169 @@
+package dev.freezeframe.artifact.store;
+
+import dev.freezeframe.protocol.PinRecord;
+import dev.freezeframe.protocol.files.Digests;
+import java.io.BufferedInputStream;
+import java.io.Closeable;
+import java.io.DataInputStream;
+import java.io.IOException;
+import java.io.RandomAccessFile;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.zip.CRC32C;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * An append-only file of {@link PinRecord}s, each preceded by its length and CRC-32C. Callers
+ * serialize everything except {@link #sync}.
+ *
+ * <p>It uses {@link RandomAccessFile}, which unlike a channel survives the interruption of a
+ * caller.
+ */
+final class PinLog implements Closeable {
+  private static final Logger LOGGER = LoggerFactory.getLogger(PinLog.class);
+  private static final int HEADER_BYTES = 2 * Integer.BYTES;
+
+  /** Receives records in order. */
+  interface RecordConsumer {
+    void acceptRecord(PinRecord record) throws IOException;
+  }
+
+  /** Generates records one at a time, so that they are never all in memory. */
+  interface RecordProducer {
+    void produceRecords(RecordConsumer consumer) throws IOException;
+  }
+
+  private final Path path;
+  private final Object syncLock = new Object();
+  private final AtomicLong appendCount = new AtomicLong();
+  private RandomAccessFile file;
+  private long sizeBytes;
+  private long syncedAppendCount;
+  private volatile boolean syncFailed;
+
+  /** Replays the log up to its first incomplete or corrupt record, and drops the rest. */
+  PinLog(Path path, RecordConsumer replay) throws IOException {
+    this.path = path;
+    this.file = new RandomAccessFile(path.toFile(), "rw");
+    this.sizeBytes = replayRecords(path, replay);
+    if (sizeBytes < file.length()) {
+      LOGGER
+          .atWarn()
+          .addKeyValue("bytes", file.length() - sizeBytes)
+          .log("dropped the torn tail of the pin log");
+      file.setLength(sizeBytes);
+    }
+    file.getFD().sync();
+    StoreLayout.syncFile(path.resolveSibling("."));
+  }
+
+  long getSizeBytes() {
+    return sizeBytes;
+  }
+
+  /**
+   * After a failed fsync the kernel may have dropped pages, so only a rewrite makes the log usable.
+   */
+  boolean needsRewrite() {
+    return syncFailed;
+  }
+
+  /** Appends all of the records or none. */
+  void append(RecordProducer records) throws IOException {
+    file.seek(sizeBytes);
+    try {
+      records.produceRecords(record -> writeRecord(file, record));
+      sizeBytes = file.getFilePointer();
+      appendCount.incrementAndGet();
+    } catch (IOException e) {
+      file.setLength(sizeBytes);
+      throw e;
+    }
+  }
+
+  /** Makes all earlier appends durable. Concurrent callers share one fsync. */
+  void sync() throws IOException {
+    long requiredCount = appendCount.get();
+    synchronized (syncLock) {
+      if (syncFailed) {
+        throw new IOException("an earlier fsync of " + path + " failed");
+      }
+      if (syncedAppendCount < requiredCount) {
+        long coveredCount = appendCount.get();
+        try {
+          file.getFD().sync();
+        } catch (IOException e) {
+          syncFailed = true;
+          throw e;
+        }
+        syncedAppendCount = coveredCount;
+      }
+    }
+  }
+
+  /** Atomically and durably replaces the whole log. */
+  void rewrite(RecordProducer records, TemporaryFile replacement) throws IOException {
+    try (RandomAccessFile output = new RandomAccessFile(replacement.path().toFile(), "rw")) {
+      records.produceRecords(record -> writeRecord(output, record));
+      output.getFD().sync();
+    }
+    synchronized (syncLock) {
+      syncFailed = true;
+      file.close();
+      Files.move(replacement.path(), path, StandardCopyOption.ATOMIC_MOVE);
+      file = new RandomAccessFile(path.toFile(), "rw");
+      sizeBytes = file.length();
+      StoreLayout.syncFile(path.resolveSibling("."));
+      syncFailed = false;
+    }
+  }
+
+  @Override
+  public void close() throws IOException {
+    file.close();
+  }
+
+  /** Returns the length of the valid prefix. */
+  private static long replayRecords(Path path, RecordConsumer replay) throws IOException {
+    long fileBytes = Files.size(path);
+    long validBytes = 0;
+    try (DataInputStream input =
+        new DataInputStream(
+            new BufferedInputStream(Files.newInputStream(path), Digests.CHUNK_BYTES))) {
+      while (fileBytes - validBytes > HEADER_BYTES) {
+        int length = input.readInt();
+        int checksum = input.readInt();
+        if (length <= 0 || length > fileBytes - validBytes - HEADER_BYTES) {
+          break;
+        }
+        byte[] payload = input.readNBytes(length);
+        if (computeChecksum(payload) != checksum) {
+          break;
+        }
+        replay.acceptRecord(PinRecord.parseFrom(payload));
+        validBytes += HEADER_BYTES + length;
+      }
+    }
+    return validBytes;
+  }
+
+  private static void writeRecord(RandomAccessFile output, PinRecord record) throws IOException {
+    byte[] payload = record.toByteArray();
+    output.write(
+        ByteBuffer.allocate(HEADER_BYTES + payload.length)
+            .putInt(payload.length)
+            .putInt(computeChecksum(payload))
+            .put(payload)
+            .array());
+  }
+
+  private static int computeChecksum(byte[] payload) {
+    CRC32C checksum = new CRC32C();
+    checksum.update(payload);
+    return (int) checksum.getValue();
+  }
+}

@@ -1,0 +1,283 @@
+package dev.freezeframe.artifact.store;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.freezeframe.protocol.Bundle;
+import dev.freezeframe.protocol.Digest;
+import dev.freezeframe.protocol.Incarnation;
+import dev.freezeframe.protocol.PinInventory;
+import dev.freezeframe.protocol.PinRecord;
+import dev.freezeframe.protocol.PinStatus;
+import dev.freezeframe.protocol.files.FileTrees;
+import java.io.Closeable;
+import java.io.IOException;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The bundles that this worker keeps durably. Thread-safe.
+ *
+ * <p>A large blob is synced in place. A small one is copied into the pin log, from which a restart
+ * restores it, so any number of small files cost one fsync.
+ */
+public final class PinnedBundles implements Closeable {
+  private static final Logger LOGGER = LoggerFactory.getLogger(PinnedBundles.class);
+  static final int MAX_LOGGED_BLOB_BYTES = 64 * 1024;
+  private static final long MIN_COMPACTION_BYTES = 4 << 20;
+
+  /** An upper bound on what the log spends on one reference to a blob. */
+  private static final int REFERENCE_BYTES = 64;
+
+  private record Pin(List<Digest> blobs, long revision, long pinnedNanos) {}
+
+  private static final class PinnedBlob {
+    /** Shared by all pins of the blob, since successive uploads have most blobs in common. */
+    final Digest digest;
+
+    int pinCount;
+    boolean logged;
+
+    PinnedBlob(Digest digest) {
+      this.digest = digest;
+    }
+  }
+
+  private final BlobStore store;
+  private final Incarnation incarnation;
+  private final Map<String, Pin> pins = new HashMap<>();
+  private final Map<Digest, PinnedBlob> pinnedBlobs = new ConcurrentHashMap<>();
+  private final PinLog log;
+  private long lastRevision;
+
+  /** An estimate of the size of the log after compaction. */
+  private long liveLogBytes;
+
+  /**
+   * Restores the pins of {@code store}.
+   *
+   * @param damageListener called when a pinned blob is found corrupt; must not block
+   */
+  public PinnedBundles(BlobStore store, Incarnation incarnation, Runnable damageListener)
+      throws IOException {
+    this.store = store;
+    this.incarnation = incarnation;
+    Set<Digest> loggedBlobs = new HashSet<>();
+    // Until the replay ends, any blob may turn out to be pinned.
+    try (Reservation reservation = store.reserveAllBlobs()) {
+      this.log =
+          new PinLog(
+              store.getLayout().getPinLog(),
+              record -> {
+                switch (record.getKindCase()) {
+                  case BLOB -> loggedBlobs.add(store.addContent(record.getBlob(), reservation));
+                  case PIN -> addPin(record.getPin().getBundleId(), record.getPin().getBlobsList());
+                  case UNPINNED_BUNDLE_ID -> releasePin(pins.remove(record.getUnpinnedBundleId()));
+                  case KIND_NOT_SET ->
+                      throw new IOException("the pin log has a record of an unknown kind");
+                }
+              });
+    }
+    pinnedBlobs.values().forEach(blob -> blob.logged = loggedBlobs.contains(blob.digest));
+    store.setCorruptionListener(
+        digest -> {
+          if (pinnedBlobs.containsKey(digest)) {
+            damageListener.run();
+          }
+        });
+  }
+
+  /**
+   * Makes every blob of {@code bundle} durable, and returns the receipt.
+   *
+   * @throws MissingBlobException if the store lacks one of them
+   */
+  public Incarnation pinBundle(Bundle bundle) throws IOException {
+    Set<Digest> blobs = FileTrees.listBlobs(bundle, store);
+    try (Reservation reservation = store.createReservation()) {
+      blobs.forEach(reservation::addBlob);
+      syncLargeBlobs(blobs);
+      appendPin(bundle.getId(), blobs);
+    }
+    log.sync();
+    return incarnation;
+  }
+
+  /** Returns the blobs of a bundle, or nothing if it is not pinned. */
+  public synchronized List<Digest> listBlobs(String bundleId) {
+    Pin pin = pins.get(bundleId);
+    return pin == null ? List.of() : pin.blobs();
+  }
+
+  public synchronized PinInventory getInventory() {
+    PinInventory.Builder inventory = PinInventory.newBuilder().setIncarnation(incarnation);
+    long nowNanos = System.nanoTime();
+    pins.forEach(
+        (bundleId, pin) ->
+            inventory.addPins(
+                PinStatus.newBuilder()
+                    .setBundleId(bundleId)
+                    .setRevision(pin.revision())
+                    .setAgeMs(TimeUnit.NANOSECONDS.toMillis(nowNanos - pin.pinnedNanos()))
+                    .setDamaged(!pin.blobs().stream().allMatch(store::containsBlob))));
+    return inventory.build();
+  }
+
+  /**
+   * Removes the pins in {@code garbage}, a part of an earlier inventory, and deletes the blobs that
+   * nothing else uses. A bundle that was pinned again since that inventory stays.
+   */
+  public void unpinBundles(PinInventory garbage) throws IOException {
+    if (!garbage.getIncarnation().equals(incarnation)) {
+      return;
+    }
+    for (PinStatus status : garbage.getPinsList()) {
+      for (Digest digest : removePin(status)) {
+        store.evictBlob(digest);
+      }
+    }
+    compactLogIfDue();
+  }
+
+  @Override
+  public synchronized void close() throws IOException {
+    log.close();
+  }
+
+  private void syncLargeBlobs(Set<Digest> blobs) throws IOException {
+    checkStored(blobs);
+    List<Digest> largeBlobs = blobs.stream().filter(digest -> !isSmall(digest)).toList();
+    for (Digest digest : largeBlobs) {
+      StoreLayout.syncFile(store.getBlobFile(digest));
+    }
+    if (!largeBlobs.isEmpty()) {
+      StoreLayout.syncFile(store.getLayout().getBlobDirectory());
+    }
+  }
+
+  private void checkStored(Set<Digest> blobs) throws MissingBlobException {
+    for (Digest digest : blobs) {
+      if (!store.containsBlob(digest)) {
+        throw new MissingBlobException(digest);
+      }
+    }
+  }
+
+  private synchronized void appendPin(String bundleId, Set<Digest> blobs) throws IOException {
+    compactLogIfDue();
+    log.append(
+        records -> {
+          for (Digest digest : blobs) {
+            PinnedBlob pinned = pinnedBlobs.get(digest);
+            if (isSmall(digest) && (pinned == null || !pinned.logged)) {
+              records.acceptRecord(createBlobRecord(digest));
+            }
+          }
+          records.acceptRecord(createPinRecord(bundleId, blobs));
+        });
+    addPin(bundleId, blobs).forEach(blob -> blob.logged = isSmall(blob.digest));
+    // A blob that was discarded before it counted as pinned is reported to nobody else.
+    checkStored(blobs);
+  }
+
+  private synchronized List<Digest> removePin(PinStatus status) {
+    Pin pin = pins.get(status.getBundleId());
+    if (pin == null || pin.revision() != status.getRevision()) {
+      return List.of();
+    }
+    releasePin(pins.remove(status.getBundleId()));
+    try {
+      log.append(
+          records ->
+              records.acceptRecord(
+                  PinRecord.newBuilder().setUnpinnedBundleId(status.getBundleId()).build()));
+    } catch (IOException e) {
+      // Collection must work on a full disk. A pin that a restart brings back is collected again.
+      LOGGER.atDebug().setCause(e).log("cannot log the removal of a pin");
+    }
+    return pin.blobs();
+  }
+
+  private List<PinnedBlob> addPin(String bundleId, Collection<Digest> digests) {
+    List<PinnedBlob> blobs =
+        digests.stream()
+            .map(digest -> pinnedBlobs.computeIfAbsent(digest, PinnedBlob::new))
+            .toList();
+    for (PinnedBlob blob : blobs) {
+      if (blob.pinCount++ == 0) {
+        store.addReference(blob.digest);
+        liveLogBytes += getLoggedBytes(blob.digest);
+      }
+    }
+    liveLogBytes += (blobs.size() + 1L) * REFERENCE_BYTES;
+    Pin pin =
+        new Pin(
+            blobs.stream().map(blob -> blob.digest).toList(), ++lastRevision, System.nanoTime());
+    releasePin(pins.put(bundleId, pin));
+    return blobs;
+  }
+
+  private void releasePin(@Nullable Pin pin) {
+    if (pin == null) {
+      return;
+    }
+    liveLogBytes -= (pin.blobs().size() + 1L) * REFERENCE_BYTES;
+    for (Digest digest : pin.blobs()) {
+      if (--requireNonNull(pinnedBlobs.get(digest)).pinCount == 0) {
+        pinnedBlobs.remove(digest);
+        store.removeReference(digest);
+        liveLogBytes -= getLoggedBytes(digest);
+      }
+    }
+  }
+
+  private synchronized void compactLogIfDue() throws IOException {
+    if (!log.needsRewrite() && log.getSizeBytes() < MIN_COMPACTION_BYTES + 2 * liveLogBytes) {
+      return;
+    }
+    try (TemporaryFile replacement = store.createTemporaryFile()) {
+      log.rewrite(this::produceLiveRecords, replacement);
+    }
+  }
+
+  private void produceLiveRecords(PinLog.RecordConsumer records) throws IOException {
+    for (PinnedBlob blob : pinnedBlobs.values()) {
+      try {
+        if (blob.logged) {
+          records.acceptRecord(createBlobRecord(blob.digest));
+        }
+      } catch (MissingBlobException _) {
+        blob.logged = false;
+      }
+    }
+    for (Map.Entry<String, Pin> pin : pins.entrySet()) {
+      records.acceptRecord(createPinRecord(pin.getKey(), pin.getValue().blobs()));
+    }
+  }
+
+  private PinRecord createBlobRecord(Digest digest) throws IOException {
+    return PinRecord.newBuilder().setBlob(store.readContent(digest)).build();
+  }
+
+  private static PinRecord createPinRecord(String bundleId, Collection<Digest> blobs) {
+    return PinRecord.newBuilder()
+        .setPin(PinRecord.Pin.newBuilder().setBundleId(bundleId).addAllBlobs(blobs))
+        .build();
+  }
+
+  private static long getLoggedBytes(Digest digest) {
+    return isSmall(digest) ? digest.getSizeBytes() : 0;
+  }
+
+  private static boolean isSmall(Digest digest) {
+    return digest.getSizeBytes() <= MAX_LOGGED_BLOB_BYTES;
+  }
+}

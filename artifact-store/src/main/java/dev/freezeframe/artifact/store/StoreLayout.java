@@ -1,0 +1,84 @@
+package dev.freezeframe.artifact.store;
+
+import dev.freezeframe.protocol.Digest;
+import dev.freezeframe.protocol.files.Digests;
+import dev.freezeframe.protocol.files.LocalFiles;
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.DirectoryStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/** The files of a blob store. */
+record StoreLayout(Path root) {
+  private static final String FORMAT_VERSION = "1";
+  private static final Pattern BLOB_NAME = Pattern.compile("([0-9a-f]{64})-([0-9]{1,18})");
+
+  /** Creates the directories or checks their version, and deletes temporary files. */
+  static StoreLayout open(Path root) throws IOException {
+    StoreLayout layout = new StoreLayout(root);
+    Path versionFile = root.resolve("VERSION");
+    String version = Files.exists(versionFile) ? Files.readString(versionFile).strip() : "";
+    if (version.isEmpty()) {
+      Files.createDirectories(root);
+      syncFile(Files.writeString(versionFile, FORMAT_VERSION + "\n"));
+    } else if (!version.equals(FORMAT_VERSION)) {
+      throw new IOException(
+          "blob store %s has format version %s, but this build reads version %s"
+              .formatted(root, version, FORMAT_VERSION));
+    }
+    Files.createDirectories(layout.getBlobDirectory());
+    LocalFiles.deleteRecursively(layout.getTemporaryDirectory());
+    Files.createDirectory(layout.getTemporaryDirectory());
+    // The store and the data directory around it may both be new.
+    for (String directory : List.of(".", "..", "../..")) {
+      syncFile(root.resolve(directory));
+    }
+    return layout;
+  }
+
+  /** Makes the content of a file, or the entries of a directory, durable. */
+  static void syncFile(Path path) throws IOException {
+    try (FileChannel channel = FileChannel.open(path)) {
+      channel.force(true);
+    }
+  }
+
+  Path getBlobDirectory() {
+    return root.resolve("objects");
+  }
+
+  Path getTemporaryDirectory() {
+    return root.resolve("tmp");
+  }
+
+  Path getPinLog() {
+    return root.resolve("pins.log");
+  }
+
+  Path getBlobFile(Digest digest) {
+    return getBlobDirectory().resolve(Digests.toHex(digest) + "-" + digest.getSizeBytes());
+  }
+
+  /** Lists the blobs, and deletes files that are not a blob of the right size. */
+  List<Digest> scanBlobs() throws IOException {
+    List<Digest> digests = new ArrayList<>();
+    try (DirectoryStream<Path> files = Files.newDirectoryStream(getBlobDirectory())) {
+      for (Path file : files) {
+        Matcher name = BLOB_NAME.matcher(file.getFileName().toString());
+        long sizeBytes = Files.size(file);
+        if (name.matches() && Long.parseLong(name.group(2)) == sizeBytes) {
+          digests.add(Digests.createDigest(HexFormat.of().parseHex(name.group(1)), sizeBytes));
+        } else {
+          LocalFiles.deleteRecursively(file);
+        }
+      }
+    }
+    return digests;
+  }
+}

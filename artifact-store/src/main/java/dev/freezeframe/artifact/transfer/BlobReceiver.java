@@ -1,0 +1,157 @@
+package dev.freezeframe.artifact.transfer;
+
+import dev.freezeframe.artifact.store.BlobStore;
+import dev.freezeframe.artifact.store.MissingBlobException;
+import dev.freezeframe.artifact.store.TemporaryFile;
+import dev.freezeframe.protocol.BlobReply;
+import dev.freezeframe.protocol.BlobRequest;
+import dev.freezeframe.protocol.Digest;
+import dev.freezeframe.protocol.WorkerAddress;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Semaphore;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Executes fetch batches, with a bounded number of streams and at most one transfer of each blob.
+ */
+final class BlobReceiver {
+  static final int MAX_SMALL_BATCH_STREAMS = 8;
+  private static final int MAX_LARGE_BLOB_STREAMS = 4;
+  private static final int MAX_REDIRECTS = 3;
+  private static final Logger LOGGER = LoggerFactory.getLogger(BlobReceiver.class);
+
+  private final BlobStore store;
+  private final StorageClient client;
+  private final WorkerAddress self;
+  private final Map<Digest, IncomingBlob> incomingBlobs = new ConcurrentHashMap<>();
+
+  // Separate limits, so that a task with small inputs does not wait behind large transfers.
+  private final Semaphore smallBatchPermits = new Semaphore(MAX_SMALL_BATCH_STREAMS, true);
+  private final Semaphore largeBlobPermits = new Semaphore(MAX_LARGE_BLOB_STREAMS, true);
+
+  BlobReceiver(BlobStore store, StorageClient client, WorkerAddress self) {
+    this.store = store;
+    this.client = client;
+    this.self = self;
+  }
+
+  Optional<IncomingBlob> findIncoming(Digest digest) {
+    return Optional.ofNullable(incomingBlobs.get(digest));
+  }
+
+  /** Stores every blob of the batch that its holder can provide, and throws if that is not all. */
+  void receiveBatch(FetchBatch batch) throws IOException, InterruptedException {
+    List<Digest> remaining = batch.digests();
+    while (!remaining.isEmpty()) {
+      for (Digest digest : remaining) {
+        IncomingBlob concurrent = incomingBlobs.get(digest);
+        if (concurrent != null) {
+          concurrent.awaitEnd();
+        }
+      }
+      remaining = remaining.stream().filter(digest -> !store.containsBlob(digest)).toList();
+      if (!remaining.isEmpty()) {
+        remaining = receiveUnclaimed(new FetchBatch(batch.holder(), remaining));
+      }
+    }
+  }
+
+  /** Returns the blobs that another thread had started to fetch. */
+  private List<Digest> receiveUnclaimed(FetchBatch batch) throws IOException, InterruptedException {
+    Semaphore permits = batch.hasLargeBlob() ? largeBlobPermits : smallBatchPermits;
+    Map<Digest, IncomingBlob> claimed = new LinkedHashMap<>();
+    permits.acquire();
+    try {
+      for (Digest digest : batch.digests()) {
+        IncomingBlob incoming = new IncomingBlob();
+        if (!store.containsBlob(digest) && incomingBlobs.putIfAbsent(digest, incoming) == null) {
+          claimed.put(digest, incoming);
+        }
+      }
+      if (claimed.isEmpty()) {
+        return batch.digests();
+      }
+      if (batch.hasLargeBlob()) {
+        receiveThroughTree(batch.holder(), claimed);
+      } else {
+        receiveBlobs(batch.holder(), claimed, false);
+      }
+      return batch.digests().stream().filter(digest -> !claimed.containsKey(digest)).toList();
+    } finally {
+      claimed.keySet().forEach(incomingBlobs::remove);
+      claimed.values().forEach(IncomingBlob::markEnded);
+      permits.release();
+    }
+  }
+
+  private void receiveThroughTree(WorkerAddress holder, Map<Digest, IncomingBlob> claimed)
+      throws IOException {
+    for (int redirectCount = 0; ; redirectCount++) {
+      Optional<WorkerAddress> parent = receiveBlobs(holder, claimed, redirectCount < MAX_REDIRECTS);
+      try {
+        if (parent.isPresent()) {
+          receiveBlobs(parent.get(), claimed, false);
+        }
+        return;
+      } catch (IOException e) {
+        LOGGER.atDebug().setCause(e).log("a parent in a distribution tree failed");
+        claimed.replaceAll(this::restartTransfer);
+      }
+    }
+  }
+
+  /** Fails the readers of a partial file, and keeps the claim on the blob. */
+  private IncomingBlob restartTransfer(Digest digest, IncomingBlob failed) {
+    IncomingBlob replacement = new IncomingBlob();
+    incomingBlobs.put(digest, replacement);
+    failed.markEnded();
+    return replacement;
+  }
+
+  /** Returns the worker that {@code source} redirects to, if it does. */
+  private Optional<WorkerAddress> receiveBlobs(
+      WorkerAddress source, Map<Digest, IncomingBlob> claimed, boolean acceptsRedirect)
+      throws IOException {
+    BlobRequest.Builder request = BlobRequest.newBuilder().addAllDigests(claimed.keySet());
+    if (acceptsRedirect) {
+      request.setRequester(self);
+    }
+    List<Digest> missing = new ArrayList<>();
+    try (PeerStream stream = client.requestBlobs(source, request.build())) {
+      for (Map.Entry<Digest, IncomingBlob> blob : claimed.entrySet()) {
+        BlobReply reply = stream.readMessage(BlobReply.parser());
+        switch (reply.getAnswerCase()) {
+          case CONTENT_FOLLOWS -> storeContent(source, stream, blob.getKey(), blob.getValue());
+          case ANSWER_NOT_SET -> missing.add(blob.getKey());
+          case REDIRECT -> {
+            return Optional.of(reply.getRedirect());
+          }
+        }
+      }
+    }
+    if (!missing.isEmpty()) {
+      throw new MissingBlobException(missing.getFirst());
+    }
+    return Optional.empty();
+  }
+
+  private void storeContent(
+      WorkerAddress source, PeerStream stream, Digest digest, IncomingBlob incoming)
+      throws IOException {
+    store.evictBlobs(digest.getSizeBytes());
+    try (TemporaryFile file = store.createTemporaryFile()) {
+      try (OutputStream output = incoming.startWriting(file.path())) {
+        client.receiveBlob(source, stream, digest, output);
+      }
+      store.installBlob(file, digest);
+    }
+  }
+}

@@ -1,0 +1,117 @@
+package dev.freezeframe.artifact.transfer;
+
+import dev.freezeframe.artifact.store.BlobStore;
+import dev.freezeframe.artifact.store.Reservation;
+import dev.freezeframe.protocol.BlobReply;
+import dev.freezeframe.protocol.BlobRequest;
+import dev.freezeframe.protocol.Digest;
+import dev.freezeframe.protocol.WorkerAddress;
+import dev.freezeframe.protocol.files.Digests;
+import dev.freezeframe.transport.rpc.RpcStream;
+import java.io.BufferedOutputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Optional;
+import java.util.concurrent.Semaphore;
+
+/**
+ * Answers requests for blobs, from the store or from a transfer that is still arriving. It needs no
+ * lease: the receiver verifies content against a digest that it got from the leader.
+ */
+final class BlobSender {
+  private static final BlobReply CONTENT_FOLLOWS =
+      BlobReply.newBuilder().setContentFollows(true).build();
+
+  private static final int SMALL_BUFFER_BYTES = 4096;
+
+  private final BlobStore store;
+  private final BlobFetcher fetcher;
+  private final DistributionTrees trees = new DistributionTrees();
+
+  /** Thousands of workers may ask at once, and the heap has no room for a large buffer for each. */
+  private final Semaphore largeBufferPermits = new Semaphore(32);
+
+  BlobSender(BlobStore store, BlobFetcher fetcher) {
+    this.store = store;
+    this.fetcher = fetcher;
+  }
+
+  void sendBlobs(BlobRequest request, RpcStream stream) throws IOException, InterruptedException {
+    OutputStream output = new BufferedOutputStream(stream.getOutputStream());
+    try (Reservation reservation = store.createReservation()) {
+      for (Digest digest : request.getDigestsList()) {
+        reservation.addBlob(digest);
+        if (request.hasRequester()) {
+          sendOrRedirect(digest, request.getRequester(), output);
+        } else {
+          sendBlob(digest, output);
+        }
+      }
+    }
+    output.flush();
+  }
+
+  private void sendOrRedirect(Digest digest, WorkerAddress requester, OutputStream output)
+      throws IOException, InterruptedException {
+    Optional<WorkerAddress> parent = trees.assignParent(digest, requester);
+    if (parent.isPresent()) {
+      BlobReply.newBuilder().setRedirect(parent.get()).build().writeDelimitedTo(output);
+      return;
+    }
+    try {
+      sendBlob(digest, output);
+    } finally {
+      trees.endDirectTransfer(digest);
+    }
+  }
+
+  private void sendBlob(Digest digest, OutputStream output)
+      throws IOException, InterruptedException {
+    if (!sendIncoming(digest, output) && !sendStored(digest, output)) {
+      BlobReply.getDefaultInstance().writeDelimitedTo(output);
+    }
+  }
+
+  private boolean sendIncoming(Digest digest, OutputStream output)
+      throws IOException, InterruptedException {
+    Optional<IncomingBlob> incoming =
+        fetcher.findIncoming(digest).filter(_ -> !store.containsBlob(digest));
+    Optional<InputStream> partialFile =
+        incoming.isPresent() ? incoming.get().openPartialFile() : Optional.empty();
+    if (partialFile.isEmpty()) {
+      return false;
+    }
+    try (InputStream input = partialFile.get()) {
+      CONTENT_FOLLOWS.writeDelimitedTo(output);
+      incoming.orElseThrow().copyAsReceived(input, digest.getSizeBytes(), output);
+      return true;
+    }
+  }
+
+  private boolean sendStored(Digest digest, OutputStream output) throws IOException {
+    Path file = store.getBlobFile(digest);
+    // Verification discards a blob whose file has been truncated or deleted.
+    if (!store.containsBlob(digest)
+        || ((!Files.exists(file) || Files.size(file) != digest.getSizeBytes())
+            && !store.verifyBlob(digest))) {
+      return false;
+    }
+    CONTENT_FOLLOWS.writeDelimitedTo(output);
+    boolean usesLargeBuffer = largeBufferPermits.tryAcquire();
+    try (InputStream input = Files.newInputStream(file)) {
+      Digests.copyBytes(
+          input,
+          digest.getSizeBytes(),
+          output,
+          usesLargeBuffer ? Digests.CHUNK_BYTES : SMALL_BUFFER_BYTES);
+      return true;
+    } finally {
+      if (usesLargeBuffer) {
+        largeBufferPermits.release();
+      }
+    }
+  }
+}

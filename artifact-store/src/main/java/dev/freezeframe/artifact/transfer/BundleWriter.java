@@ -1,0 +1,106 @@
+package dev.freezeframe.artifact.transfer;
+
+import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
+
+import com.google.protobuf.ByteString;
+import dev.freezeframe.artifact.store.BlobStore;
+import dev.freezeframe.artifact.store.PinnedBundles;
+import dev.freezeframe.artifact.store.Reservation;
+import dev.freezeframe.artifact.store.TemporaryFile;
+import dev.freezeframe.protocol.Bundle;
+import dev.freezeframe.protocol.Digest;
+import dev.freezeframe.protocol.SavedBundle;
+import dev.freezeframe.protocol.files.BlobFrames;
+import dev.freezeframe.protocol.files.BlobSink;
+import dev.freezeframe.protocol.files.Digests;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.nio.file.FileSystemException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Optional;
+
+/**
+ * Saves one bundle locally and on a peer. Each file is read once, which hashes it and streams it to
+ * the peer, and enters the local store as a hard link. A failure of the peer is an {@link
+ * RpcException}.
+ */
+public final class BundleWriter implements BlobSink, AutoCloseable {
+  private final BlobStore store;
+  private final PinnedBundles pins;
+  private final Optional<BundleUpload> replica;
+  private final OutputStream replicaOutput;
+  private final Reservation reservation;
+
+  /** Takes ownership of {@code replica}. Without one, the bundle is saved only locally. */
+  public BundleWriter(BlobStore store, PinnedBundles pins, Optional<BundleUpload> replica) {
+    this.store = store;
+    this.pins = pins;
+    this.replica = replica;
+    this.replicaOutput =
+        replica.map(BundleUpload::getOutput).orElseGet(OutputStream::nullOutputStream);
+    this.reservation = store.createReservation();
+  }
+
+  /** Adds a file that no process writes any more. */
+  @Override
+  public Digest addFile(Path file, long sizeBytes) throws IOException {
+    try (InputStream input = Files.newInputStream(file, NOFOLLOW_LINKS);
+        TemporaryFile stored = store.createTemporaryFile()) {
+      BlobFrames.writeHeader(sizeBytes, replicaOutput);
+      Digest digest;
+      try (OutputStream copy =
+          tryLink(file, stored)
+              ? OutputStream.nullOutputStream()
+              : Files.newOutputStream(stored.path())) {
+        digest =
+            Digests.copyAndHash(
+                input, sizeBytes, new ObservedOutputStream(replicaOutput, copy::write));
+      }
+      digest.writeDelimitedTo(replicaOutput);
+      reservation.addBlob(digest);
+      store.installBlob(stored, digest);
+      return digest;
+    }
+  }
+
+  @Override
+  public Digest addContent(ByteString content) throws IOException {
+    Digest digest = store.addContent(content, reservation);
+    BlobFrames.writeBlob(digest, (_, output) -> content.writeTo(output), replicaOutput);
+    return digest;
+  }
+
+  /** Pins {@code bundle}, all of whose blobs have been added, on both workers at once. */
+  public SavedBundle pinBundle(Bundle bundle) throws IOException {
+    if (replica.isPresent()) {
+      replica.get().requestPin(bundle);
+    }
+    SavedBundle.Builder saved =
+        SavedBundle.newBuilder().setBundle(bundle).addHolders(pins.pinBundle(bundle));
+    if (replica.isPresent()) {
+      saved.addHolders(replica.get().awaitReceipt());
+    }
+    return saved.build();
+  }
+
+  @Override
+  public void close() {
+    replica.ifPresent(BundleUpload::close);
+    reservation.close();
+  }
+
+  /** A file that has another link is not shared, because it could be modified through that link. */
+  private static boolean tryLink(Path file, TemporaryFile link) throws IOException {
+    if (!Files.getAttribute(file, "unix:nlink", NOFOLLOW_LINKS).equals(1)) {
+      return false;
+    }
+    try {
+      Files.createLink(link.path(), file);
+      return true;
+    } catch (FileSystemException _) {
+      return false;
+    }
+  }
+}

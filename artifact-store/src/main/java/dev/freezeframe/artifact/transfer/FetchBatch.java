@@ -1,0 +1,32 @@
+package dev.freezeframe.artifact.transfer;
+
+import dev.freezeframe.protocol.Digest;
+import dev.freezeframe.protocol.WorkerAddress;
+import java.util.List;
+import java.util.stream.Gatherers;
+import java.util.stream.Stream;
+
+/** The blobs that one request asks of one holder: one large blob, or many small ones. */
+record FetchBatch(WorkerAddress holder, List<Digest> digests) {
+  /** From this size on, a transfer takes longer than the handshake that a redirect costs. */
+  private static final long MIN_LARGE_BLOB_BYTES = 512 * 1024;
+
+  private static final int MAX_BLOB_COUNT = 256;
+
+  static List<FetchBatch> createBatches(WorkerAddress holder, List<Digest> digests) {
+    Stream<List<Digest>> large = digests.stream().filter(FetchBatch::isLarge).map(List::of);
+    Stream<List<Digest>> small =
+        digests.stream()
+            .filter(digest -> !isLarge(digest))
+            .gather(Gatherers.windowFixed(MAX_BLOB_COUNT));
+    return Stream.concat(large, small).map(batch -> new FetchBatch(holder, batch)).toList();
+  }
+
+  boolean hasLargeBlob() {
+    return isLarge(digests.getFirst());
+  }
+
+  private static boolean isLarge(Digest digest) {
+    return digest.getSizeBytes() >= MIN_LARGE_BLOB_BYTES;
+  }
+}

@@ -1,0 +1,94 @@
+package dev.freezeframe.artifact.transfer;
+
+import dev.freezeframe.protocol.files.Digests;
+import dev.freezeframe.transport.rpc.RpcErrorCode;
+import dev.freezeframe.transport.rpc.RpcException;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Optional;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * A blob that is being fetched. Other fetches wait for it, and other workers can read it as it
+ * grows.
+ */
+final class IncomingBlob {
+  /** Also breaks a cycle of workers that were redirected to each other. */
+  private static final Duration START_TIMEOUT = Duration.ofSeconds(3);
+
+  private Optional<Path> partialFile = Optional.empty();
+  private long receivedBytes;
+  private boolean ended;
+
+  /** Creates {@code file}. Readers can open it from now on. */
+  synchronized OutputStream startWriting(Path file) throws IOException {
+    OutputStream output =
+        new ObservedOutputStream(Files.newOutputStream(file), (_, _, length) -> addBytes(length));
+    partialFile = Optional.of(file);
+    notifyAll();
+    return output;
+  }
+
+  /** Ends the fetch, after the blob has been installed or the transfer has failed. */
+  synchronized void markEnded() {
+    ended = true;
+    notifyAll();
+  }
+
+  synchronized void awaitEnd() throws InterruptedException {
+    while (!ended) {
+      wait();
+    }
+  }
+
+  /**
+   * Waits for the transfer to start and opens its file. Empty if it has ended or does not start.
+   */
+  synchronized Optional<InputStream> openPartialFile() throws IOException, InterruptedException {
+    long deadlineNanos = System.nanoTime() + START_TIMEOUT.toNanos();
+    while (partialFile.isEmpty() && !ended && deadlineNanos - System.nanoTime() > 0) {
+      TimeUnit.NANOSECONDS.timedWait(this, deadlineNanos - System.nanoTime());
+    }
+    try {
+      return partialFile.isEmpty()
+          ? Optional.empty()
+          : Optional.of(Files.newInputStream(partialFile.get()));
+    } catch (NoSuchFileException _) {
+      awaitEnd();
+      return Optional.empty();
+    }
+  }
+
+  /** Copies {@code sizeBytes} from the result of {@link #openPartialFile} as they arrive. */
+  void copyAsReceived(InputStream file, long sizeBytes, OutputStream output)
+      throws IOException, InterruptedException {
+    for (long copiedBytes = 0; copiedBytes < sizeBytes; ) {
+      output.flush();
+      long availableBytes = awaitMoreThan(copiedBytes);
+      Digests.copyBytes(file, availableBytes - copiedBytes, output);
+      copiedBytes = availableBytes;
+    }
+  }
+
+  private synchronized long awaitMoreThan(long sizeBytes)
+      throws RpcException, InterruptedException {
+    while (receivedBytes <= sizeBytes) {
+      if (ended) {
+        throw new RpcException(
+            RpcErrorCode.UNAVAILABLE, "the upstream transfer of the blob failed");
+      }
+      wait();
+    }
+    return receivedBytes;
+  }
+
+  private synchronized void addBytes(int count) {
+    receivedBytes += count;
+    notifyAll();
+  }
+}

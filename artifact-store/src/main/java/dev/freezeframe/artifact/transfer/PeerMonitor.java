@@ -1,0 +1,78 @@
+package dev.freezeframe.artifact.transfer;
+
+import com.google.protobuf.Empty;
+import com.google.protobuf.MessageLite;
+import dev.freezeframe.protocol.WorkerAddress;
+import dev.freezeframe.transport.NodeAddress;
+import dev.freezeframe.transport.rpc.RpcClient;
+import dev.freezeframe.transport.rpc.RpcErrorCode;
+import dev.freezeframe.transport.rpc.RpcException;
+import dev.freezeframe.transport.rpc.StreamMethod;
+import java.time.Duration;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+
+/**
+ * Tells a dead worker from a busy one. A transfer may legitimately stall for a long time behind a
+ * disk, so streams have long timeouts, and a stalled stream pings its peer instead. Thread-safe.
+ */
+final class PeerMonitor {
+  private static final Duration FIRST_PING_TIMEOUT = Duration.ofSeconds(1);
+  private static final int MAX_TIMEOUT_DOUBLINGS = 3;
+
+  /** For this long after an answer, the pooled connection is presumed to be open. */
+  private static final Duration CONNECTED_DURATION = Duration.ofSeconds(5);
+
+  private static final Duration SUSPECT_DURATION = Duration.ofSeconds(20);
+
+  private record Contact(long timeNanos, int consecutiveFailures) {
+    boolean isWithin(Duration duration) {
+      return System.nanoTime() - timeNanos < duration.toNanos();
+    }
+  }
+
+  private final RpcClient rpc;
+  private final Map<String, Contact> lastContacts = new ConcurrentHashMap<>();
+
+  PeerMonitor(RpcClient rpc) {
+    this.rpc = rpc;
+  }
+
+  <Q extends MessageLite> PeerStream openStream(
+      WorkerAddress peer, StreamMethod<Q> method, Q request, Duration idleTimeout)
+      throws RpcException {
+    // Connecting through a ping keeps it from taking as long as the stream's timeout.
+    if (!isConnected(peer)) {
+      pingPeer(peer);
+    }
+    return PeerStream.start(
+        rpc.openStream(NodeAddress.of(peer), method, request, idleTimeout), peer, this);
+  }
+
+  /** The timeout doubles with each failure, so that a peer that is merely slow is reached. */
+  void pingPeer(WorkerAddress peer) throws RpcException {
+    Contact last = lastContacts.get(peer.getWorker());
+    int failureCount = last == null ? 0 : last.consecutiveFailures();
+    Duration timeout =
+        FIRST_PING_TIMEOUT.multipliedBy(1L << Math.min(failureCount, MAX_TIMEOUT_DOUBLINGS));
+    try {
+      rpc.call(NodeAddress.of(peer), StorageMethods.PING, Empty.getDefaultInstance(), timeout);
+      lastContacts.put(peer.getWorker(), new Contact(System.nanoTime(), 0));
+    } catch (RpcException e) {
+      if (e.getCode() != RpcErrorCode.CANCELLED) {
+        lastContacts.put(peer.getWorker(), new Contact(System.nanoTime(), failureCount + 1));
+      }
+      throw e;
+    }
+  }
+
+  boolean isSuspect(WorkerAddress peer) {
+    Contact last = lastContacts.get(peer.getWorker());
+    return last != null && last.consecutiveFailures() > 0 && last.isWithin(SUSPECT_DURATION);
+  }
+
+  private boolean isConnected(WorkerAddress peer) {
+    Contact last = lastContacts.get(peer.getWorker());
+    return last != null && last.consecutiveFailures() == 0 && last.isWithin(CONNECTED_DURATION);
+  }
+}

@@ -1,0 +1,135 @@
+package dev.freezeframe.artifact.transfer;
+
+import com.google.protobuf.Empty;
+import com.google.protobuf.MessageLite;
+import com.google.protobuf.Parser;
+import dev.freezeframe.artifact.store.MissingBlobException;
+import dev.freezeframe.protocol.BlobReply;
+import dev.freezeframe.protocol.BlobRequest;
+import dev.freezeframe.protocol.Bundle;
+import dev.freezeframe.protocol.Digest;
+import dev.freezeframe.protocol.DigestList;
+import dev.freezeframe.protocol.Incarnation;
+import dev.freezeframe.protocol.PinInventory;
+import dev.freezeframe.protocol.ReplicationRequest;
+import dev.freezeframe.protocol.TaskLogPage;
+import dev.freezeframe.protocol.TaskLogRequest;
+import dev.freezeframe.protocol.WorkerAddress;
+import dev.freezeframe.protocol.files.CorruptBlobException;
+import dev.freezeframe.protocol.files.Digests;
+import dev.freezeframe.transport.rpc.RpcClient;
+import dev.freezeframe.transport.rpc.RpcException;
+import dev.freezeframe.transport.rpc.StreamMethod;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+
+/**
+ * Calls the storage of workers. A dead or cut-off worker fails a call in about a second.
+ * Thread-safe.
+ */
+public final class StorageClient {
+  static final Duration READ_TIMEOUT = Duration.ofMinutes(1);
+
+  /** Covers hashing or syncing a large bundle on a busy disk. */
+  private static final Duration DISK_TIMEOUT = Duration.ofMinutes(10);
+
+  private static final Duration REPLICATION_TIMEOUT = Duration.ofHours(1);
+
+  private final PeerMonitor monitor;
+
+  public StorageClient(RpcClient rpc) {
+    this.monitor = new PeerMonitor(rpc);
+  }
+
+  /** Returns {@code workers} in their order, except that those that recently failed come last. */
+  public List<WorkerAddress> sortByHealth(Collection<WorkerAddress> workers) {
+    List<WorkerAddress> sorted = new ArrayList<>(workers.size());
+    List<WorkerAddress> suspects = new ArrayList<>();
+    workers.forEach(worker -> (monitor.isSuspect(worker) ? suspects : sorted).add(worker));
+    sorted.addAll(suspects);
+    return sorted;
+  }
+
+  /** Streams one blob to {@code output}, and throws afterwards if it was corrupt. */
+  public void copyBlob(WorkerAddress holder, Digest digest, OutputStream output)
+      throws IOException {
+    try (PeerStream stream =
+        requestBlobs(holder, BlobRequest.newBuilder().addDigests(digest).build())) {
+      if (!stream.readMessage(BlobReply.parser()).hasContentFollows()) {
+        throw new MissingBlobException(digest);
+      }
+      receiveBlob(holder, stream, digest, output);
+    }
+  }
+
+  /** Returns those of {@code digests} of which {@code worker} has no intact copy. */
+  public List<Digest> findMissing(WorkerAddress worker, Collection<Digest> digests)
+      throws IOException {
+    DigestList request = DigestList.newBuilder().addAllDigests(digests).build();
+    return call(worker, StorageMethods.FIND_MISSING, request, DigestList.parser(), DISK_TIMEOUT)
+        .getDigestsList();
+  }
+
+  public BundleUpload startUpload(WorkerAddress worker) throws RpcException {
+    return new BundleUpload(
+        monitor.openStream(
+            worker, StorageMethods.PUT_BLOBS, Empty.getDefaultInstance(), DISK_TIMEOUT));
+  }
+
+  /** Makes {@code target} pin the bundle, fetching what it lacks from {@code sources}. */
+  public Incarnation replicateBundle(
+      WorkerAddress target, Bundle bundle, List<WorkerAddress> sources) throws IOException {
+    ReplicationRequest request =
+        ReplicationRequest.newBuilder().setBundle(bundle).addAllSources(sources).build();
+    return call(
+        target, StorageMethods.REPLICATE, request, Incarnation.parser(), REPLICATION_TIMEOUT);
+  }
+
+  public PinInventory listPins(WorkerAddress worker) throws IOException {
+    return call(
+        worker,
+        StorageMethods.LIST_PINS,
+        Empty.getDefaultInstance(),
+        PinInventory.parser(),
+        READ_TIMEOUT);
+  }
+
+  public void unpinBundles(WorkerAddress worker, PinInventory garbage) throws IOException {
+    call(worker, StorageMethods.UNPIN, garbage, Empty.parser(), DISK_TIMEOUT);
+  }
+
+  public TaskLogPage readLog(WorkerAddress worker, TaskLogRequest request) throws IOException {
+    return call(worker, StorageMethods.READ_LOG, request, TaskLogPage.parser(), READ_TIMEOUT);
+  }
+
+  PeerStream requestBlobs(WorkerAddress holder, BlobRequest request) throws RpcException {
+    return monitor.openStream(holder, StorageMethods.GET_BLOBS, request, READ_TIMEOUT);
+  }
+
+  void receiveBlob(WorkerAddress holder, PeerStream stream, Digest digest, OutputStream output)
+      throws IOException {
+    try {
+      Digests.copyAndVerify(stream.getInput(), digest, output);
+    } catch (CorruptBlobException e) {
+      // Holders do not hash what they send. This makes the holder verify and discard its copy.
+      findMissing(holder, List.of(digest));
+      throw e;
+    }
+  }
+
+  private <Q extends MessageLite, R> R call(
+      WorkerAddress worker,
+      StreamMethod<Q> method,
+      Q request,
+      Parser<R> replyParser,
+      Duration timeout)
+      throws IOException {
+    try (PeerStream stream = monitor.openStream(worker, method, request, timeout)) {
+      return stream.readMessage(replyParser);
+    }
+  }
+}

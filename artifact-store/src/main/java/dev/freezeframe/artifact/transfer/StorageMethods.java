@@ -1,0 +1,64 @@
+package dev.freezeframe.artifact.transfer;
+
+import static dev.freezeframe.transport.NodeRole.COORDINATOR;
+import static dev.freezeframe.transport.NodeRole.WORKER;
+
+import com.google.protobuf.Empty;
+import dev.freezeframe.protocol.AttemptId;
+import dev.freezeframe.protocol.AttemptSpecification;
+import dev.freezeframe.protocol.BlobRequest;
+import dev.freezeframe.protocol.DigestList;
+import dev.freezeframe.protocol.PinInventory;
+import dev.freezeframe.protocol.ReplicationRequest;
+import dev.freezeframe.protocol.TaskLogRequest;
+import dev.freezeframe.protocol.WorkerAddressList;
+import dev.freezeframe.transport.rpc.RpcMethod;
+import dev.freezeframe.transport.rpc.StreamMethod;
+
+/** The remote methods of storage and execution. Replies on streams are length-delimited. */
+public final class StorageMethods {
+  /** Shows that a worker is alive. */
+  static final RpcMethod<Empty, Empty> PING =
+      RpcMethod.of("storage.ping", Empty.parser(), Empty.parser(), COORDINATOR, WORKER);
+
+  static final StreamMethod<BlobRequest> GET_BLOBS =
+      StreamMethod.of("storage.getBlobs", BlobRequest.parser(), COORDINATOR, WORKER);
+
+  /** Carries {@link PutFrame}s. */
+  static final StreamMethod<Empty> PUT_BLOBS =
+      StreamMethod.of("storage.putBlobs", Empty.parser(), COORDINATOR, WORKER);
+
+  /** Verifies blobs, and replies with a {@link DigestList} of those that are absent or corrupt. */
+  static final StreamMethod<DigestList> FIND_MISSING =
+      StreamMethod.of("storage.findMissing", DigestList.parser(), COORDINATOR, WORKER);
+
+  /** Replies with the {@link Incarnation} that has pinned the bundle. */
+  static final StreamMethod<ReplicationRequest> REPLICATE =
+      StreamMethod.of("storage.replicate", ReplicationRequest.parser(), COORDINATOR);
+
+  /** Replies with a {@link PinInventory}. */
+  static final StreamMethod<Empty> LIST_PINS =
+      StreamMethod.of("storage.listPins", Empty.parser(), COORDINATOR);
+
+  static final StreamMethod<PinInventory> UNPIN =
+      StreamMethod.of("storage.unpin", PinInventory.parser(), COORDINATOR);
+
+  /** Replies with a {@link TaskLogPage}. */
+  public static final StreamMethod<TaskLogRequest> READ_LOG =
+      StreamMethod.of("storage.readLog", TaskLogRequest.parser(), COORDINATOR);
+
+  /** Served by the leader, which refuses an attempt that is not current. */
+  public static final RpcMethod<AttemptId, AttemptSpecification> GET_SPECIFICATION =
+      RpcMethod.of(
+          "storage.getSpecification", AttemptId.parser(), AttemptSpecification.parser(), WORKER);
+
+  /** Asks the leader for the holders of a current attempt's bundle. */
+  public static final RpcMethod<AttemptId, WorkerAddressList> LOCATE_BUNDLE =
+      RpcMethod.of("storage.locateBundle", AttemptId.parser(), WorkerAddressList.parser(), WORKER);
+
+  /** Asks the leader to audit the caller's pins, because one is damaged. */
+  public static final RpcMethod<Empty, Empty> REPORT_DAMAGE =
+      RpcMethod.of("storage.reportDamage", Empty.parser(), Empty.parser(), WORKER);
+
+  private StorageMethods() {}
+}
