@@ -1,5 +1,7 @@
 package dev.freezeframe.worker.sandbox;
 
+import java.io.Closeable;
+import java.io.IOException;
 import java.util.List;
 
 /**
@@ -25,4 +27,18 @@ public interface Sandbox {
 
   /** Returns the task's processes, parents first. Reads procfs on the calling thread. */
   List<SandboxProcess> listProcesses();
+
+  /**
+   * Starts a shell command with the task's mounts, working directory and environment. Stops do not
+   * affect it. After the sandbox has exited, its mounts are set up again. This blocks.
+   */
+  AttachedCommand attachCommand(String command, StandardStreams streams) throws IOException;
+
+  /**
+   * Lets a debugger attach to the process {@code pid} without it advancing. A thaw takes effect
+   * only after the result is closed. This blocks.
+   *
+   * @throws IOException if the sandbox is not confirmed stopped, or is being traced already
+   */
+  Closeable permitTracing(int pid) throws IOException;
 }

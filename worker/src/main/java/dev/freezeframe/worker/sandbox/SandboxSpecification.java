@@ -30,4 +30,15 @@ public record SandboxSpecification(
     exposedDirectories = List.copyOf(exposedDirectories);
     overlays = List.copyOf(overlays);
   }
+
+  SandboxSpecification withCommand(String newCommand) {
+    return new SandboxSpecification(
+        newCommand,
+        environment,
+        hostWorkingDirectory,
+        logFile,
+        exposedDirectories,
+        overlays,
+        taskWorkingDirectory);
+  }
 }

@@ -1,0 +1,84 @@
+package dev.freezeframe.worker.freezer;
+
+import dev.freezeframe.worker.linux.Descriptor;
+import dev.freezeframe.worker.linux.ProcessTable;
+import dev.freezeframe.worker.linux.ReadBuffer;
+import dev.freezeframe.worker.linux.Signal;
+import java.io.Closeable;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+
+/** Stops a sandbox with {@code cgroup.freeze}, which its processes cannot observe or undo. */
+public final class CgroupFreezer implements Freezer {
+  private static final String PROCESS_LIST = "cgroup.procs";
+
+  private final Path directory;
+  private final Path thawedDirectory;
+  private final ReadBuffer buffer;
+  private final Descriptor freezeFile;
+  private final Descriptor eventsFile;
+
+  CgroupFreezer(Path directory, Path thawedDirectory, ReadBuffer buffer) throws IOException {
+    this.directory = directory;
+    this.thawedDirectory = thawedDirectory;
+    this.buffer = buffer;
+    freezeFile = Descriptor.openFile(directory.resolve("cgroup.freeze"), Descriptor.Access.WRITE);
+    eventsFile = Descriptor.openFile(directory.resolve("cgroup.events"), Descriptor.Access.READ);
+  }
+
+  /** Returns the file to which a PID is written to move that process into the cgroup. */
+  public Path getProcessListFile() {
+    return directory.resolve(PROCESS_LIST);
+  }
+
+  @Override
+  public void beginStop() throws IOException {
+    freezeFile.writeAt(0, new byte[] {'1'});
+  }
+
+  @Override
+  public boolean pollStop() throws IOException {
+    if (verifyStop()) {
+      return true;
+    }
+    beginStop();
+    return false;
+  }
+
+  @Override
+  public boolean verifyStop() throws IOException {
+    return buffer.readText(eventsFile, 0).contains("frozen 1");
+  }
+
+  @Override
+  public void thaw() throws IOException {
+    freezeFile.writeAt(0, new byte[] {'0'});
+  }
+
+  /** A debugger waits forever for a frozen process, so a signal stop holds it in the meantime. */
+  @Override
+  public Closeable permitTracing(int pid) throws IOException {
+    // With one signal for the process, the other threads would run until a thread handled it.
+    for (int threadId : ProcessTable.listThreadIds(pid)) {
+      Signal.STOP.sendToThread(pid, threadId);
+    }
+    try {
+      Files.writeString(thawedDirectory.resolve(PROCESS_LIST), Integer.toString(pid));
+    } catch (IOException e) {
+      Signal.CONTINUE.sendToPid(pid);
+      throw e;
+    }
+    return () -> {
+      Files.writeString(getProcessListFile(), Integer.toString(pid));
+      Signal.CONTINUE.sendToPid(pid);
+    };
+  }
+
+  @Override
+  public void close() throws IOException {
+    freezeFile.close();
+    eventsFile.close();
+    CgroupTree.deleteCgroup(directory);
+  }
+}

@@ -1,0 +1,22 @@
+package dev.freezeframe.worker.freezer;
+
+import java.io.Closeable;
+import java.io.IOException;
+
+/** Stops the processes of one sandbox. Only {@link #permitTracing} is thread-safe or blocks. */
+public interface Freezer extends Closeable {
+  /** Asks every process to stop, without confirming it. */
+  void beginStop() throws IOException;
+
+  /** Returns whether every thread is stopped, and asks those that are not to stop. */
+  boolean pollStop() throws IOException;
+
+  /** Checks cheaply whether a confirmed stop still holds. */
+  boolean verifyStop() throws IOException;
+
+  /** Continues the processes that this freezer has stopped or asked to stop. */
+  void thaw() throws IOException;
+
+  /** Lets a debugger attach to the stopped process {@code pid} until the result is closed. */
+  Closeable permitTracing(int pid) throws IOException;
+}

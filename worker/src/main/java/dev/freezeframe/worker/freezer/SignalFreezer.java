@@ -1,0 +1,149 @@
+package dev.freezeframe.worker.freezer;
+
+import dev.freezeframe.worker.linux.ErrnoException;
+import dev.freezeframe.worker.linux.ProcessTable;
+import dev.freezeframe.worker.linux.ReadBuffer;
+import dev.freezeframe.worker.linux.Signal;
+import java.io.Closeable;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.SequencedMap;
+import java.util.SequencedSet;
+import java.util.Set;
+
+/**
+ * Stops process trees with SIGSTOP and confirms it in procfs.
+ *
+ * <p>A parent must not see its child stop, or a job-control shell would go on to its next command.
+ * So a child is signaled only once its parent has stopped or is known to wait for exits alone, and
+ * it is continued before its parent.
+ *
+ * <p>One walk is not atomic: a process that it has yet to reach can continue one that it has
+ * passed, or exit and leave orphans. Two identical walks that find everything stopped confirm a
+ * stop.
+ */
+public final class SignalFreezer implements Freezer {
+  /** Lists the processes to stop, along with their descendants. */
+  public interface RootSource {
+    List<Integer> listRootPids() throws IOException;
+  }
+
+  /**
+   * A stop that still finds new processes after this many walks is chasing a chain of forks. It
+   * then signals their process groups, which is atomic with respect to fork.
+   */
+  private static final int WALKS_BEFORE_GROUP_STOP = 6;
+
+  private final RootSource rootSource;
+  private final ReadBuffer buffer;
+
+  /** In order of discovery, which puts parents before their children. */
+  private final SequencedMap<Integer, TrackedProcess> processes = new LinkedHashMap<>();
+
+  private final SequencedSet<Integer> signaledGroupIds = new LinkedHashSet<>();
+  private List<Integer> confirmedPids = List.of();
+  private int failedWalkCount;
+
+  public SignalFreezer(RootSource rootSource, ReadBuffer buffer) {
+    this.rootSource = rootSource;
+    this.buffer = buffer;
+  }
+
+  @Override
+  public void beginStop() throws IOException {
+    failedWalkCount = 0;
+    walkTrees(new ArrayList<>());
+  }
+
+  @Override
+  public boolean pollStop() throws IOException {
+    List<Integer> pids = new ArrayList<>();
+    if (!walkTrees(pids)) {
+      return false;
+    }
+    confirmedPids = pids;
+    if (!verifyStop()) {
+      return false;
+    }
+    if (processes.size() > pids.size()) {
+      Set<Integer> exitedPids = new HashSet<>(processes.keySet());
+      pids.forEach(exitedPids::remove);
+      exitedPids.forEach(this::forgetProcess);
+    }
+    return true;
+  }
+
+  @Override
+  public boolean verifyStop() throws IOException {
+    List<Integer> pids = new ArrayList<>();
+    return walkTrees(pids) && pids.equals(confirmedPids);
+  }
+
+  /** Adds each process that it visits to {@code pids}, and returns whether all were stopped. */
+  private boolean walkTrees(List<Integer> pids) throws IOException {
+    pids.addAll(rootSource.listRootPids());
+    boolean allStopped = true;
+    for (int index = 0; index < pids.size(); index++) {
+      int pid = pids.get(index);
+      try {
+        TrackedProcess.Observation observation = trackProcess(pid).advanceStop();
+        allStopped &= observation.stopped();
+        pids.addAll(observation.stoppableChildren());
+      } catch (ErrnoException e) {
+        if (!e.isProcessGone()) {
+          throw e;
+        }
+        forgetProcess(pid);
+        allStopped = false;
+      }
+    }
+    failedWalkCount += allStopped ? 0 : 1;
+    return allStopped;
+  }
+
+  private TrackedProcess trackProcess(int pid) throws ErrnoException {
+    TrackedProcess process = processes.get(pid);
+    if (process == null) {
+      if (failedWalkCount >= WALKS_BEFORE_GROUP_STOP) {
+        int groupId = ProcessTable.readGroupId(pid);
+        signaledGroupIds.add(groupId);
+        Signal.STOP.sendToGroup(groupId);
+      }
+      process = new TrackedProcess(pid, buffer);
+      processes.put(pid, process);
+    }
+    return process;
+  }
+
+  private void forgetProcess(int pid) {
+    TrackedProcess process = processes.remove(pid);
+    if (process != null) {
+      // A live process looks gone for an instant when one of its other threads calls exec.
+      process.thaw();
+      process.close();
+    }
+  }
+
+  @Override
+  public void thaw() {
+    signaledGroupIds.reversed().forEach(Signal.CONTINUE::sendToGroup);
+    signaledGroupIds.clear();
+    processes.sequencedValues().reversed().forEach(TrackedProcess::thaw);
+  }
+
+  /** A process in a signal stop can be traced as it is, and stays stopped after the detach. */
+  @Override
+  public Closeable permitTracing(int pid) {
+    return () -> {};
+  }
+
+  @Override
+  public void close() {
+    processes.values().forEach(TrackedProcess::close);
+    processes.clear();
+  }
+}

@@ -1,0 +1,116 @@
+package dev.freezeframe.worker.freezer;
+
+import dev.freezeframe.worker.linux.Descriptor;
+import dev.freezeframe.worker.linux.ErrnoException;
+import dev.freezeframe.worker.linux.ProcessStatus;
+import dev.freezeframe.worker.linux.ProcessTable;
+import dev.freezeframe.worker.linux.ReadBuffer;
+import dev.freezeframe.worker.linux.Signal;
+import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/** One process under the signal freezer. Its open procfs directory makes it safe from PID reuse. */
+final class TrackedProcess implements AutoCloseable {
+  /**
+   * The result of {@link #advanceStop}.
+   *
+   * @param stopped whether no thread can run while the children are stopped
+   * @param stoppableChildren the children that can be stopped now without this process noticing
+   */
+  record Observation(boolean stopped, List<Integer> stoppableChildren) {}
+
+  private final int pid;
+  private final ReadBuffer buffer;
+  private final Descriptor directory;
+  private final TrackedThread mainThread;
+  private final Map<Integer, TrackedThread> otherThreads = new HashMap<>();
+  private boolean signaled;
+  private boolean ignoresChildStops;
+
+  TrackedProcess(int pid, ReadBuffer buffer) throws ErrnoException {
+    this.pid = pid;
+    this.buffer = buffer;
+    directory = Descriptor.openFile(Path.of("/proc/" + pid), Descriptor.Access.READ);
+    mainThread = new TrackedThread(directory, pid, buffer);
+  }
+
+  /** Observes every thread and sends SIGSTOP if one can still run. */
+  Observation advanceStop() throws ErrnoException {
+    ProcessStatus status = mainThread.readStatus();
+    boolean mainThreadStopped = isThreadStopped(mainThread, status);
+    // Children are read after the state, because only a stopped thread's list is final.
+    List<Integer> children = mainThread.readChildren();
+    boolean singleThreaded = status.threadCount() <= 1;
+    if (!mainThreadStopped) {
+      if (!signaled) {
+        ignoresChildStops =
+            singleThreaded && !children.isEmpty() && mainThread.isWaitingForChildExit();
+      }
+      signaled = true;
+      Signal.STOP.sendToProcess(directory);
+      return new Observation(false, ignoresChildStops ? children : List.of());
+    }
+    boolean stopped = singleThreaded || advanceOtherThreads(status.threadCount(), children);
+    return new Observation(stopped, stopped ? children : List.of());
+  }
+
+  private boolean advanceOtherThreads(int threadCount, List<Integer> children)
+      throws ErrnoException {
+    if (otherThreads.size() != threadCount - 1) {
+      reloadOtherThreads();
+    }
+    try {
+      for (Map.Entry<Integer, TrackedThread> entry : otherThreads.entrySet()) {
+        TrackedThread thread = entry.getValue();
+        if (!isThreadStopped(thread, thread.readStatus())) {
+          // The kernel may have left the process's signal to a thread that waits in vfork.
+          signaled = true;
+          Signal.STOP.sendToThread(pid, entry.getKey());
+          return false;
+        }
+        children.addAll(thread.readChildren());
+      }
+      return otherThreads.size() == threadCount - 1;
+    } catch (ErrnoException e) {
+      if (!e.isProcessGone()) {
+        throw e;
+      }
+      reloadOtherThreads();
+      return false;
+    }
+  }
+
+  private void reloadOtherThreads() {
+    otherThreads.values().forEach(TrackedThread::close);
+    otherThreads.clear();
+    for (int threadId : ProcessTable.listThreadIds(pid)) {
+      if (threadId != pid) {
+        otherThreads.put(threadId, new TrackedThread(directory, threadId, buffer));
+      }
+    }
+  }
+
+  /** A vfork parent needs a pending SIGSTOP, in case its child calls exec before it stops. */
+  private boolean isThreadStopped(TrackedThread thread, ProcessStatus status)
+      throws ErrnoException {
+    return status.isStoppedOrDead()
+        || (signaled && status.isUninterruptible() && thread.isWaitingForVforkChild());
+  }
+
+  /** Sends SIGCONT, unless the task itself had stopped this process. */
+  void thaw() {
+    if (signaled) {
+      signaled = false;
+      Signal.CONTINUE.sendToProcess(directory);
+    }
+  }
+
+  @Override
+  public void close() {
+    otherThreads.values().forEach(TrackedThread::close);
+    mainThread.close();
+    directory.close();
+  }
+}

@@ -1,0 +1,61 @@
+package dev.freezeframe.worker.freezer;
+
+import dev.freezeframe.worker.linux.Descriptor;
+import dev.freezeframe.worker.linux.ErrnoException;
+import dev.freezeframe.worker.linux.ProcessStatus;
+import dev.freezeframe.worker.linux.ReadBuffer;
+import java.util.List;
+
+/** The procfs files of one thread. */
+final class TrackedThread implements AutoCloseable {
+  /** The kernel function in which a vfork parent waits, depending on inlining. */
+  private static final List<String> VFORK_WAIT_FUNCTIONS =
+      List.of("kernel_clone", "wait_for_vfork_done");
+
+  private final ReadBuffer buffer;
+  private final CachedFile statusFile;
+  private final CachedFile childrenFile;
+  private final CachedFile systemCallFile;
+  private final CachedFile waitChannelFile;
+
+  TrackedThread(Descriptor processDirectory, int threadId, ReadBuffer buffer) {
+    this.buffer = buffer;
+    String directory = "task/" + threadId;
+    statusFile = new CachedFile(processDirectory, directory + "/stat");
+    childrenFile = new CachedFile(processDirectory, directory + "/children");
+    systemCallFile = new CachedFile(processDirectory, directory + "/syscall");
+    waitChannelFile = new CachedFile(processDirectory, directory + "/wchan");
+  }
+
+  ProcessStatus readStatus() throws ErrnoException {
+    return statusFile.readContent(buffer::readStatus);
+  }
+
+  List<Integer> readChildren() throws ErrnoException {
+    return childrenFile.readContent(buffer::readPids);
+  }
+
+  /** Returns whether the thread cannot run until its vfork child calls exec or exits. */
+  boolean isWaitingForVforkChild() throws ErrnoException {
+    return VFORK_WAIT_FUNCTIONS.contains(
+        waitChannelFile.readContent(file -> buffer.readText(file, 0)));
+  }
+
+  /** Returns whether the thread is known to be in a wait that a child's stop does not end. */
+  boolean isWaitingForChildExit() {
+    try {
+      return systemCallFile.readContent(buffer::readIsWaitingForChildExit);
+    } catch (ErrnoException e) {
+      // The file needs ptrace access, which a setuid program or a security module can deny.
+      return false;
+    }
+  }
+
+  @Override
+  public void close() {
+    statusFile.close();
+    childrenFile.close();
+    systemCallFile.close();
+    waitChannelFile.close();
+  }
+}

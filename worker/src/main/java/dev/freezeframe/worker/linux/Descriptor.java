@@ -1,0 +1,175 @@
+package dev.freezeframe.worker.linux;
+
+import static java.lang.foreign.ValueLayout.JAVA_BYTE;
+import static java.lang.foreign.ValueLayout.JAVA_INT;
+import static java.lang.foreign.ValueLayout.JAVA_LONG;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.lang.foreign.Arena;
+import java.lang.foreign.MemorySegment;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.concurrent.atomic.AtomicInteger;
+
+/** An owned file descriptor, which is closed on exec. Blocking calls pin a virtual thread. */
+public final class Descriptor implements AutoCloseable {
+  static final int O_CLOEXEC = 0x80000;
+
+  private static final int AT_FDCWD = -100;
+  private static final int CREATION_MODE = 0666;
+  private static final int MFD_CLOEXEC = 1;
+  private static final int F_DUPFD_CLOEXEC = 1030;
+  private static final int LOCK_SH = 1;
+  private static final int LOCK_EX = 2;
+  private static final int LOCK_NB = 4;
+  private static final int POLLIN = 1;
+
+  /** How a file is opened. */
+  public enum Access {
+    /** {@code O_RDONLY}. */
+    READ(0),
+    /** {@code O_WRONLY}. */
+    WRITE(0x1),
+    /** {@code O_RDWR | O_NOCTTY}. */
+    READ_WRITE(0x102),
+    /** {@code O_WRONLY | O_CREAT | O_APPEND}. */
+    APPEND(0x441);
+
+    final int flags;
+
+    Access(int flags) {
+      this.flags = flags | O_CLOEXEC;
+    }
+  }
+
+  /** The two ends of a pipe. */
+  public record Pipe(Descriptor readEnd, Descriptor writeEnd) implements AutoCloseable {
+    @Override
+    public void close() {
+      readEnd.close();
+      writeEnd.close();
+    }
+  }
+
+  /** Becomes -1 on close, so that a late call fails instead of reaching a reused number. */
+  private final AtomicInteger number;
+
+  Descriptor(long number) {
+    this.number = new AtomicInteger((int) number);
+  }
+
+  public static Descriptor openFile(Path path, Access access) throws ErrnoException {
+    return openAt(AT_FDCWD, path.toString(), access);
+  }
+
+  public static Descriptor openNullDevice() throws ErrnoException {
+    return openAt(AT_FDCWD, "/dev/null", Access.READ_WRITE);
+  }
+
+  /** Creates an anonymous file in memory, whose I/O never waits for a disk. */
+  public static Descriptor createMemoryFile(String name, String content) throws ErrnoException {
+    try (Arena arena = Arena.ofConfined()) {
+      var file =
+          new Descriptor(
+              SystemCall.MEMFD_CREATE.invoke(arena.allocateFrom(name).address(), MFD_CLOEXEC));
+      file.writeFully(content.getBytes(UTF_8));
+      return file;
+    }
+  }
+
+  public static Pipe createPipe() throws ErrnoException {
+    try (Arena arena = Arena.ofConfined()) {
+      MemorySegment ends = arena.allocate(JAVA_INT, 2);
+      SystemCall.PIPE2.invoke(ends.address(), O_CLOEXEC);
+      return new Pipe(
+          new Descriptor(ends.getAtIndex(JAVA_INT, 0)),
+          new Descriptor(ends.getAtIndex(JAVA_INT, 1)));
+    }
+  }
+
+  private static Descriptor openAt(int directory, String path, Access access)
+      throws ErrnoException {
+    try (Arena arena = Arena.ofConfined()) {
+      long result =
+          SystemCall.OPENAT.tryInvoke(
+              directory, arena.allocateFrom(path).address(), access.flags, CREATION_MODE);
+      if (result < 0) {
+        throw new ErrnoException("Cannot open " + path, (int) -result);
+      }
+      return new Descriptor(result);
+    }
+  }
+
+  /** Opens a file below this directory for reading. */
+  public Descriptor openChild(String relativePath) throws ErrnoException {
+    return openAt(getNumber(), relativePath, Access.READ);
+  }
+
+  /** Blocks until there are bytes to return, and returns none at the end of the stream. */
+  public byte[] readBytes(int maximumBytes) throws ErrnoException {
+    try (Arena arena = Arena.ofConfined()) {
+      MemorySegment buffer = arena.allocate(maximumBytes);
+      long result = SystemCall.READ.tryInvoke(getNumber(), buffer.address(), maximumBytes);
+      // A pseudo-terminal reports the end of its stream as EIO.
+      long byteCount = result == -ErrnoException.EIO ? 0 : SystemCall.READ.checkResult(result);
+      return buffer.asSlice(0, byteCount).toArray(JAVA_BYTE);
+    }
+  }
+
+  public void writeFully(byte[] bytes) throws ErrnoException {
+    try (Arena arena = Arena.ofConfined()) {
+      long address = arena.allocateFrom(JAVA_BYTE, bytes).address();
+      long offset = 0;
+      while (offset < bytes.length) {
+        offset += SystemCall.WRITE.invoke(getNumber(), address + offset, bytes.length - offset);
+      }
+    }
+  }
+
+  /** Writes a short record at {@code offset} with one system call. */
+  public void writeAt(long offset, byte[] bytes) throws ErrnoException {
+    try (Arena arena = Arena.ofConfined()) {
+      SystemCall.PWRITE64.invoke(
+          getNumber(), arena.allocateFrom(JAVA_BYTE, bytes).address(), bytes.length, offset);
+    }
+  }
+
+  /** Returns whether this descriptor became readable within {@code timeout}. */
+  public boolean waitUntilReadable(Duration timeout) throws ErrnoException {
+    try (Arena arena = Arena.ofConfined()) {
+      MemorySegment request = arena.allocateFrom(JAVA_INT, getNumber(), POLLIN);
+      MemorySegment timespec =
+          arena.allocateFrom(JAVA_LONG, timeout.toSeconds(), timeout.toNanosPart());
+      return SystemCall.PPOLL.invoke(request.address(), 1, timespec.address()) > 0;
+    }
+  }
+
+  /** Takes a {@code flock} lock until this descriptor is closed; returns false on a conflict. */
+  public boolean tryLock(boolean exclusive) throws ErrnoException {
+    long result =
+        SystemCall.FLOCK.tryInvoke(getNumber(), (exclusive ? LOCK_EX : LOCK_SH) | LOCK_NB);
+    return result != -ErrnoException.EAGAIN && SystemCall.FLOCK.checkResult(result) == 0;
+  }
+
+  /** Returns a duplicate whose number is at least {@code minimumNumber}. */
+  public Descriptor duplicate(int minimumNumber) throws ErrnoException {
+    return new Descriptor(SystemCall.FCNTL.invoke(getNumber(), F_DUPFD_CLOEXEC, minimumNumber));
+  }
+
+  /** Returns a path by which other processes of this user reach the file while it is open. */
+  public Path getProcPath() {
+    return Path.of("/proc/" + ProcessHandle.current().pid() + "/fd/" + getNumber());
+  }
+
+  int getNumber() {
+    return number.get();
+  }
+
+  @Override
+  public void close() {
+    int closedNumber = number.getAndSet(-1);
+    if (closedNumber >= 0) {
+      SystemCall.CLOSE.tryInvoke(closedNumber);
+    }
+  }
+}

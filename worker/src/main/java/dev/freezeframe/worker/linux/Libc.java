@@ -1,0 +1,78 @@
+package dev.freezeframe.worker.linux;
+
+import static java.lang.foreign.ValueLayout.JAVA_INT;
+import static java.lang.foreign.ValueLayout.JAVA_LONG;
+
+import java.lang.foreign.Arena;
+import java.lang.foreign.FunctionDescriptor;
+import java.lang.foreign.Linker;
+import java.lang.foreign.MemoryLayout;
+import java.lang.foreign.MemorySegment;
+import java.lang.invoke.MethodHandle;
+import java.util.Arrays;
+import java.util.Collections;
+
+/**
+ * Calls C library functions whose parameters are all integers or pointers.
+ *
+ * <p>On x86-64 and AArch64 such a function ignores surplus arguments, so one method handle serves
+ * them all. Each further handle shape would generate classes at start-up and warm up separately.
+ */
+final class Libc {
+  private static final int ARGUMENT_COUNT = 7;
+  private static final Linker LINKER = Linker.nativeLinker();
+  private static final MethodHandle DOWNCALL =
+      LINKER.downcallHandle(
+          FunctionDescriptor.of(
+              JAVA_LONG,
+              Collections.nCopies(ARGUMENT_COUNT, JAVA_LONG).toArray(MemoryLayout[]::new)),
+          Linker.Option.captureCallState("errno"),
+          Linker.Option.firstVariadicArg(1));
+  private static final ThreadLocal<MemorySegment> CALL_STATE =
+      ThreadLocal.withInitial(() -> Arena.ofAuto().allocate(Linker.Option.captureStateLayout()));
+
+  private Libc() {}
+
+  static MemorySegment findFunction(String name) {
+    return LINKER
+        .defaultLookup()
+        .find(name)
+        .orElseThrow(
+            () ->
+                new UnsupportedOperationException(
+                    "The C library lacks "
+                        + name
+                        + "; a worker needs Linux with glibc 2.34 or later"));
+  }
+
+  static long callFunction(MemorySegment function, long... arguments) {
+    long[] padded = Arrays.copyOf(arguments, ARGUMENT_COUNT);
+    try {
+      return (long)
+          DOWNCALL.invokeExact(
+              function,
+              CALL_STATE.get(),
+              padded[0],
+              padded[1],
+              padded[2],
+              padded[3],
+              padded[4],
+              padded[5],
+              padded[6]);
+    } catch (RuntimeException | Error e) {
+      throw e;
+    } catch (Throwable e) {
+      throw new IllegalStateException("A downcall threw a checked exception", e);
+    }
+  }
+
+  /** Returns the {@code errno} that this thread's last call left. */
+  static int getErrno() {
+    return CALL_STATE.get().get(JAVA_INT, 0);
+  }
+
+  static String describeErrno(int errno) {
+    long address = callFunction(findFunction("strerror"), errno);
+    return MemorySegment.ofAddress(address).reinterpret(Integer.MAX_VALUE).getString(0);
+  }
+}

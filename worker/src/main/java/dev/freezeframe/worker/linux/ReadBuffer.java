@@ -1,0 +1,100 @@
+package dev.freezeframe.worker.linux;
+
+import static java.lang.foreign.ValueLayout.JAVA_BYTE;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.lang.foreign.Arena;
+import java.lang.foreign.MemorySegment;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+
+/** A reusable buffer that reads and parses small kernel files. Not thread-safe. */
+public final class ReadBuffer {
+  private static final int CHUNK_BYTES = 4096;
+
+  /** procfs ends a read early only if the next record does not fit, and records are short. */
+  private static final int FULL_CHUNK_BYTES = CHUNK_BYTES - 64;
+
+  private static final int FIELDS_BETWEEN_PARENT_AND_THREAD_COUNT = 15;
+
+  private byte[] content = new byte[CHUNK_BYTES];
+  private int length;
+  private int position;
+
+  /** Reads the text from {@code offset} to the end of {@code file}. */
+  public String readText(Descriptor file, long offset) throws ErrnoException {
+    loadContent(file, offset);
+    return new String(content, 0, length, UTF_8);
+  }
+
+  /** Reads a {@code children} file. */
+  public List<Integer> readPids(Descriptor file) throws ErrnoException {
+    loadContent(file, 0);
+    List<Integer> pids = new ArrayList<>();
+    while (position < length) {
+      pids.add(parseField());
+    }
+    return pids;
+  }
+
+  /** Reads a {@code stat} file. */
+  public ProcessStatus readStatus(Descriptor file) throws ErrnoException {
+    loadContent(file, 0);
+    // The command name may contain spaces and parentheses, so fields count from its end.
+    position = length - 1;
+    while (content[position] != ')') {
+      position--;
+    }
+    char state = (char) content[position + 2];
+    position += 4;
+    int parentPid = parseField();
+    skipFields(FIELDS_BETWEEN_PARENT_AND_THREAD_COUNT);
+    return new ProcessStatus(state, parentPid, parseField());
+  }
+
+  /** Reads a {@code syscall} file, and returns whether it shows {@code wait4} with no options. */
+  public boolean readIsWaitingForChildExit(Descriptor file) throws ErrnoException {
+    loadContent(file, 0);
+    if (parseField() != SystemCall.WAIT4.getNumber()) {
+      return false;
+    }
+    skipFields(2);
+    return new String(content, position, length - position, UTF_8).startsWith("0x0 ");
+  }
+
+  private void skipFields(int fieldCount) {
+    for (int index = 0; index < fieldCount; index++) {
+      parseField();
+    }
+  }
+
+  private int parseField() {
+    int value = 0;
+    while (position < length && content[position] != ' ') {
+      value = value * 10 + content[position++] - '0';
+    }
+    position++;
+    return value;
+  }
+
+  private void loadContent(Descriptor file, long offset) throws ErrnoException {
+    length = 0;
+    position = 0;
+    try (Arena arena = Arena.ofConfined()) {
+      MemorySegment chunk = arena.allocate(CHUNK_BYTES);
+      int byteCount;
+      do {
+        byteCount =
+            (int)
+                SystemCall.PREAD64.invoke(
+                    file.getNumber(), chunk.address(), CHUNK_BYTES, offset + length);
+        if (length + byteCount > content.length) {
+          content = Arrays.copyOf(content, content.length * 2);
+        }
+        MemorySegment.copy(chunk, JAVA_BYTE, 0, content, length, byteCount);
+        length += byteCount;
+      } while (byteCount >= FULL_CHUNK_BYTES);
+    }
+  }
+}

@@ -1,0 +1,40 @@
+package dev.freezeframe.worker.linux;
+
+/**
+ * The signals that the worker sends. Sending reports no error: the target may exit at any moment,
+ * so callers confirm the effect instead.
+ */
+public enum Signal {
+  KILL(9),
+  CONTINUE(18),
+  STOP(19);
+
+  private final int number;
+
+  Signal(int number) {
+    this.number = number;
+  }
+
+  /** Signals the process behind a pidfd or a procfs directory, which is safe from PID reuse. */
+  public void sendToProcess(Descriptor process) {
+    SystemCall.PIDFD_SEND_SIGNAL.tryInvoke(process.getNumber(), number);
+  }
+
+  public void sendToPid(int pid) {
+    if (pid <= 0) {
+      throw new IllegalArgumentException("pid must be positive, but is " + pid);
+    }
+    SystemCall.KILL.tryInvoke(pid, number);
+  }
+
+  /** Signals a process group, unless it is the worker's own or {@code groupId} is not valid. */
+  public void sendToGroup(int groupId) {
+    if (groupId > 1 && groupId != ProcessTable.readGroupId(0)) {
+      SystemCall.KILL.tryInvoke(-groupId, number);
+    }
+  }
+
+  public void sendToThread(int pid, int threadId) {
+    SystemCall.TGKILL.tryInvoke(pid, threadId, number);
+  }
+}

@@ -1,0 +1,86 @@
+package dev.freezeframe.worker.linux;
+
+import java.lang.foreign.MemorySegment;
+
+/** The system calls in use, with their numbers on x86-64 and AArch64. */
+enum SystemCall {
+  CLOSE(3, 57),
+  EPOLL_CREATE1(291, 20),
+  EPOLL_CTL(233, 21),
+  EPOLL_PWAIT2(441, 441),
+  EVENTFD2(290, 19),
+  FCNTL(72, 25),
+  FLOCK(73, 32),
+  GETPGID(121, 155),
+  GETTID(186, 178),
+  IOCTL(16, 29),
+  KILL(62, 129),
+  MEMFD_CREATE(319, 279),
+  OPENAT(257, 56),
+  PIDFD_OPEN(434, 434),
+  PIDFD_SEND_SIGNAL(424, 424),
+  PIPE2(293, 59),
+  PPOLL(271, 73),
+  PRCTL(157, 167),
+  PREAD64(17, 67),
+  PRLIMIT64(302, 261),
+  PWRITE64(18, 68),
+  READ(0, 63),
+  SCHED_SETSCHEDULER(144, 119),
+  TGKILL(234, 131),
+  TIMERFD_CREATE(283, 85),
+  TIMERFD_SETTIME(286, 86),
+  WAIT4(61, 260),
+  WRITE(1, 64);
+
+  private static final MemorySegment SYSCALL = Libc.findFunction("syscall");
+
+  private final int number;
+
+  SystemCall(int x86Number, int aarch64Number) {
+    number = isX86() ? x86Number : aarch64Number;
+  }
+
+  static boolean isX86() {
+    String architecture = System.getProperty("os.arch");
+    return switch (architecture) {
+      case "amd64" -> true;
+      case "aarch64" -> false;
+      default ->
+          throw new UnsupportedOperationException(
+              "A worker needs x86-64 or AArch64, but os.arch is " + architecture);
+    };
+  }
+
+  int getNumber() {
+    return number;
+  }
+
+  /** Returns the result or the negated {@code errno}. Repeats a call that a signal interrupted. */
+  long tryInvoke(long... arguments) {
+    long[] numberAndArguments = new long[arguments.length + 1];
+    numberAndArguments[0] = number;
+    System.arraycopy(arguments, 0, numberAndArguments, 1, arguments.length);
+    while (true) {
+      long result = Libc.callFunction(SYSCALL, numberAndArguments);
+      if (result != -1) {
+        return result;
+      }
+      int errno = Libc.getErrno();
+      if (errno != ErrnoException.EINTR || this == CLOSE) {
+        return -errno;
+      }
+    }
+  }
+
+  long invoke(long... arguments) throws ErrnoException {
+    return checkResult(tryInvoke(arguments));
+  }
+
+  long checkResult(long result) throws ErrnoException {
+    if (result < 0) {
+      throw new ErrnoException(name(), (int) -result);
+    }
+    return result;
+  }
+}

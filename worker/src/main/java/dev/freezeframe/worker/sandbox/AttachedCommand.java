@@ -1,0 +1,56 @@
+package dev.freezeframe.worker.sandbox;
+
+import dev.freezeframe.worker.linux.ChildProcess;
+import dev.freezeframe.worker.linux.ProcessTags;
+import dev.freezeframe.worker.linux.WaitStatus;
+import java.io.Closeable;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * A command that runs in a task's sandbox without being part of the task. Its methods block in
+ * system calls, so long waits belong on a platform thread.
+ */
+public final class AttachedCommand implements Closeable {
+  private final SandboxSetup.Result processes;
+  private final ProcessTags tags;
+  private final long tag;
+  private final List<WaitStatus> statuses = new ArrayList<>();
+  private boolean closed;
+
+  AttachedCommand(SandboxSetup.Result processes, ProcessTags tags, long tag) {
+    this.processes = processes;
+    this.tags = tags;
+    this.tag = tag;
+  }
+
+  /** Waits for the command, kills it after {@code timeout}, and kills whatever it left behind. */
+  public WaitStatus waitForExit(Duration timeout) throws IOException {
+    processes.main().orElseThrow().getDescriptor().waitUntilReadable(timeout);
+    close();
+    return statuses.getFirst();
+  }
+
+  /** Makes {@link #waitForExit} return. This is the only method that other threads may call. */
+  public void kill() {
+    processes.listProcesses().forEach(ChildProcess::kill);
+  }
+
+  @Override
+  public void close() throws IOException {
+    if (closed) {
+      return;
+    }
+    closed = true;
+    kill();
+    for (ChildProcess process : processes.listProcesses()) {
+      statuses.add(process.reap());
+    }
+    if (processes.init().isEmpty()) {
+      ProcessTags.killProcesses(otherTag -> otherTag == tag);
+    }
+    tags.releaseTag(tag);
+  }
+}

@@ -1,0 +1,318 @@
+package dev.freezeframe.worker.sandbox;
+
+import dev.freezeframe.worker.freezer.CgroupFreezer;
+import dev.freezeframe.worker.freezer.Freezer;
+import dev.freezeframe.worker.freezer.SignalFreezer;
+import dev.freezeframe.worker.linux.ChildProcess;
+import dev.freezeframe.worker.linux.ProcessTable;
+import dev.freezeframe.worker.linux.ReadBuffer;
+import dev.freezeframe.worker.linux.WaitStatus;
+import java.io.Closeable;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The life cycle of one sandbox. Public methods hand their work to the event loop. */
+final class LinuxSandbox implements Sandbox {
+  private static final Logger LOGGER = LoggerFactory.getLogger(LinuxSandbox.class);
+
+  /** Phases follow each other in this order, and {@code STARTED} can be skipped. */
+  private enum Phase {
+    /** The setup script runs. */
+    SETTING_UP,
+    /** The main process waits at the gate. */
+    GATED,
+    /** The command has started. */
+    STARTED,
+    /** The main process has exited or been killed. */
+    EXITING,
+    /** All processes are gone. */
+    EXITED
+  }
+
+  private record Processes(ChildProcess main, Optional<ChildProcess> init, ProcessScope scope) {}
+
+  private final Supervisor supervisor;
+  private final CommandAttacher attacher;
+  private final long tag;
+  private final SandboxSetup setup;
+  private final Freezer freezer;
+  private final Consumer<SandboxExit> exitListener;
+  private Phase phase = Phase.SETTING_UP;
+
+  /** Present from the end of the setup until the main process is reaped. */
+  private volatile Optional<Processes> processes = Optional.empty();
+
+  private Optional<StopRequest> stopRequest = Optional.empty();
+
+  /** Replaces the main process's wait status if the worker ended the sandbox before it started. */
+  private Optional<SandboxExit> forcedExit = Optional.empty();
+
+  private boolean killRequested;
+  private boolean needsThaw;
+  private boolean traced;
+
+  LinuxSandbox(
+      Supervisor supervisor,
+      CommandAttacher attacher,
+      long tag,
+      SandboxSetup setup,
+      Optional<CgroupFreezer> cgroupFreezer,
+      Consumer<SandboxExit> exitListener) {
+    this.supervisor = supervisor;
+    this.attacher = attacher;
+    this.tag = tag;
+    this.setup = setup;
+    this.exitListener = exitListener;
+    ReadBuffer buffer = supervisor.getBuffer();
+    freezer =
+        cgroupFreezer.isPresent()
+            ? cgroupFreezer.get()
+            : supervisor.coverUntaggedOrphans(
+                new SignalFreezer(() -> listRootPids(buffer), buffer));
+  }
+
+  @Override
+  public void requestStop(StopListener listener) {
+    supervisor.getLoop().submitAction(() -> beginStop(listener));
+  }
+
+  @Override
+  public void thaw() {
+    supervisor
+        .getLoop()
+        .submitAction(
+            () -> {
+              cancelStop();
+              executeIfPermitted();
+            });
+  }
+
+  @Override
+  public void kill() {
+    supervisor.getLoop().submitAction(this::killProcesses);
+  }
+
+  @Override
+  public List<SandboxProcess> listProcesses() {
+    var table = new ProcessTable();
+    return listPids(table).stream()
+        .flatMap(
+            pid ->
+                table
+                    .readStatus(pid)
+                    .map(
+                        status ->
+                            new SandboxProcess(
+                                pid,
+                                status.parentPid(),
+                                status.state(),
+                                table.readCommandLine(pid)))
+                    .stream())
+        .toList();
+  }
+
+  @Override
+  public AttachedCommand attachCommand(String command, StandardStreams streams) throws IOException {
+    return attacher.startCommand(processes.flatMap(Processes::init), command, streams);
+  }
+
+  @Override
+  public Closeable permitTracing(int pid) throws IOException {
+    var granted = new CompletableFuture<Boolean>();
+    supervisor.getLoop().submitAction(() -> granted.complete(tryBeginTracing()));
+    if (!granted.join()) {
+      throw new IOException("The task is not frozen, or another backtrace of it is in progress");
+    }
+    Closeable hold = () -> supervisor.getLoop().submitAction(this::endTracing);
+    try {
+      Closeable permission = freezer.permitTracing(pid);
+      return () -> {
+        try (hold) {
+          permission.close();
+        }
+      };
+    } catch (IOException e) {
+      hold.close();
+      throw e;
+    }
+  }
+
+  void watchSetup() throws IOException {
+    supervisor.getLoop().watchExit(setup.getScript(), this::finishSetup);
+  }
+
+  /** Starts or thaws the command, unless a stop, a debugger or the watchdog forbids it. */
+  void executeIfPermitted() throws IOException {
+    boolean waiting = phase == Phase.GATED || (phase == Phase.STARTED && needsThaw);
+    if (!waiting || stopRequest.isPresent() || traced) {
+      return;
+    }
+    if (!supervisor.getWatchdog().tryArm(tag)) {
+      if (needsThaw) {
+        supervisor.retryAfterFeed(this);
+      } else {
+        abortStart(new SandboxExit.KilledByWatchdog());
+      }
+      return;
+    }
+    needsThaw = false;
+    if (phase == Phase.GATED) {
+      phase = Phase.STARTED;
+      setup.openGate();
+    } else {
+      freezer.thaw();
+    }
+  }
+
+  boolean pollStop() throws IOException {
+    if (isControlledByFreezer() && !freezer.pollStop()) {
+      return false;
+    }
+    supervisor.getWatchdog().disarm(tag);
+    return true;
+  }
+
+  boolean verifyStop() throws IOException {
+    if (!isControlledByFreezer() || freezer.verifyStop()) {
+      return true;
+    }
+    supervisor.getWatchdog().tryArm(tag);
+    return false;
+  }
+
+  List<Integer> listPids(ProcessTable table) {
+    try {
+      return table.listTrees(listRootPids(new ReadBuffer()));
+    } catch (IOException e) {
+      if (processes.isEmpty()) {
+        return List.of();
+      }
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  /** A closed gate or a debugger holds the command by itself, whatever procfs shows. */
+  private boolean isControlledByFreezer() {
+    return phase == Phase.STARTED && !traced;
+  }
+
+  private List<Integer> listRootPids(ReadBuffer buffer) throws IOException {
+    Optional<Processes> current = processes;
+    List<Integer> pids = new ArrayList<>();
+    if (current.isPresent()) {
+      pids.add(current.get().main().getPid());
+      pids.addAll(current.get().scope().listOrphans(buffer));
+    }
+    return pids;
+  }
+
+  private void finishSetup() throws IOException {
+    SandboxSetup.Result result = setup.collectResult(tag, supervisor.getBuffer());
+    ProcessScope scope =
+        result.init().isPresent()
+            ? new NamespaceScope(supervisor, result.init().get(), tag)
+            : new SubreaperScope(supervisor, orphanTag -> orphanTag == tag);
+    forcedExit = result.failure().map(SandboxExit.SetupFailed::new);
+    if (result.main().isEmpty()) {
+      beginExit();
+      scope.killRemainingProcesses(() -> finishExit(scope, forcedExit.orElseThrow()));
+      return;
+    }
+    ChildProcess main = result.main().get();
+    processes = Optional.of(new Processes(main, result.init(), scope));
+    phase = Phase.GATED;
+    supervisor.getLoop().watchExit(main, () -> handleMainExit(main, scope));
+    if (killRequested || forcedExit.isPresent()) {
+      killProcesses();
+    } else {
+      main.trySetIdlePriority();
+      executeIfPermitted();
+    }
+  }
+
+  private void beginStop(StopListener listener) throws IOException {
+    if (killRequested || phase == Phase.EXITING || phase == Phase.EXITED) {
+      return;
+    }
+    cancelStop();
+    var request = new StopRequest(this, listener);
+    stopRequest = Optional.of(request);
+    needsThaw = true;
+    supervisor.getStopPoller().addRequest(request);
+    if (isControlledByFreezer()) {
+      freezer.beginStop();
+    }
+  }
+
+  private void cancelStop() {
+    stopRequest.ifPresent(supervisor.getStopPoller()::removeRequest);
+    stopRequest = Optional.empty();
+  }
+
+  private boolean tryBeginTracing() {
+    boolean granted = !traced && stopRequest.filter(StopRequest::isConfirmed).isPresent();
+    traced |= granted;
+    return granted;
+  }
+
+  private void endTracing() throws IOException {
+    traced = false;
+    executeIfPermitted();
+  }
+
+  private void abortStart(SandboxExit exit) {
+    forcedExit = Optional.of(exit);
+    killProcesses();
+  }
+
+  private void killProcesses() {
+    killRequested = true;
+    cancelStop();
+    processes.ifPresent(
+        current -> {
+          beginExit();
+          current.main().kill();
+          current.init().ifPresent(ChildProcess::kill);
+        });
+  }
+
+  private void beginExit() {
+    phase = Phase.EXITING;
+    cancelStop();
+  }
+
+  private void handleMainExit(ChildProcess main, ProcessScope scope) throws IOException {
+    beginExit();
+    processes = Optional.empty();
+    WaitStatus status = main.reap();
+    SandboxExit exit =
+        forcedExit.orElse(
+            status.isSignaled()
+                ? new SandboxExit.Signaled(status.getSignal())
+                : new SandboxExit.Exited(status.getExitCode()));
+    scope.killRemainingProcesses(() -> finishExit(scope, exit));
+  }
+
+  private void finishExit(ProcessScope scope, SandboxExit exit) throws IOException {
+    phase = Phase.EXITED;
+    try (setup;
+        scope;
+        freezer) {
+      supervisor.getWatchdog().disarm(tag);
+    } catch (IOException e) {
+      LOGGER.warn("Cannot release the resources of a sandbox", e);
+    }
+    // The wait status proves nothing: a shell can outlive a killed child and exit with any code.
+    boolean killedByWatchdog = supervisor.getWatchdog().takeKillRecord(tag);
+    supervisor.getTags().releaseTag(tag);
+    supervisor.removeSandbox(this);
+    exitListener.accept(killedByWatchdog ? new SandboxExit.KilledByWatchdog() : exit);
+  }
+}

@@ -1,0 +1,195 @@
+package dev.freezeframe.worker.sandbox;
+
+import dev.freezeframe.worker.freezer.CgroupFreezer;
+import dev.freezeframe.worker.freezer.CgroupTree;
+import dev.freezeframe.worker.linux.Descriptor;
+import dev.freezeframe.worker.linux.ProcessSpawner;
+import dev.freezeframe.worker.linux.ProcessTags;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.Optional;
+import java.util.function.Consumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Assembles the parts of this package into a {@link SandboxLauncher}. */
+public final class LinuxSandboxLauncher implements SandboxLauncher {
+  private static final Logger LOGGER = LoggerFactory.getLogger(LinuxSandboxLauncher.class);
+
+  /** In order of closing, which is the reverse of creation. */
+  private final Deque<AutoCloseable> resources;
+
+  private final Path dataDirectory;
+
+  /** Short enough for socket addresses, however long the path of the data directory is. */
+  private final Path dataDirectoryAlias;
+
+  private final ProcessTags tags;
+  private final Optional<CgroupTree> cgroups;
+  private final SandboxProbe probe;
+  private final SetupSpawner setupSpawner;
+  private final SandboxCapabilities capabilities;
+  private final Supervisor supervisor;
+
+  private LinuxSandboxLauncher(LauncherOptions options, Deque<AutoCloseable> resources)
+      throws IOException {
+    this.resources = resources;
+    Path stateDirectory =
+        Files.createDirectories(options.dataDirectory().resolve("launcher")).toRealPath();
+    if (!addResource(Descriptor.openFile(stateDirectory, Descriptor.Access.READ))
+        .tryLock(/* exclusive= */ true)) {
+      throw new IOException(
+          "Another worker is using the data directory " + options.dataDirectory());
+    }
+    dataDirectory = options.dataDirectory().toAbsolutePath();
+    dataDirectoryAlias =
+        addResource(Descriptor.openFile(dataDirectory, Descriptor.Access.READ)).getProcPath();
+    tags = new ProcessTags(options.dataDirectory());
+    ProcessTags.killProcesses(tags::isWorkerTag);
+    cgroups =
+        options.cgroupDirectory().isPresent()
+            ? Optional.of(
+                addResource(
+                    new CgroupTree(
+                        options.cgroupDirectory().get(), "freezeframe-" + tags.getWatchdogTag())))
+            : Optional.empty();
+    ProcessSpawner spawner = ProcessSpawner.getInstance();
+    probe = new SandboxProbe(stateDirectory, tags);
+    setupSpawner = selectSetupSpawner(spawner, options, stateDirectory);
+    boolean namespaces = setupSpawner.usesNamespaces();
+    capabilities =
+        new SandboxCapabilities(
+            cgroups.isPresent() ? "cgroup" : "signal",
+            namespaces,
+            namespaces && supportsOverlays());
+    supervisor = addResource(new Supervisor(spawner, tags, namespaces));
+  }
+
+  /** Kills every process that an earlier launcher of the data directory left, and starts anew. */
+  public static SandboxLauncher create(LauncherOptions options) throws IOException {
+    Deque<AutoCloseable> resources = new ArrayDeque<>();
+    try {
+      var launcher = new LinuxSandboxLauncher(options, resources);
+      launcher.probe.warmUp(launcher);
+      return launcher;
+    } catch (IOException | RuntimeException e) {
+      closeResources(resources);
+      throw e;
+    }
+  }
+
+  @Override
+  public SandboxCapabilities getCapabilities() {
+    return capabilities;
+  }
+
+  @Override
+  public Path getTaskPath(ExposedDirectory directory) {
+    if (capabilities.namespaces()) {
+      return MountPlanner.SANDBOX_ROOT.resolve(directory.name());
+    }
+    Path hostPath = directory.hostDirectory().toAbsolutePath();
+    return hostPath.startsWith(dataDirectory)
+        ? dataDirectoryAlias.resolve(dataDirectory.relativize(hostPath))
+        : hostPath;
+  }
+
+  @Override
+  public Sandbox launch(SandboxSpecification specification, Consumer<SandboxExit> exitListener)
+      throws IOException {
+    if (!specification.overlays().isEmpty() && !capabilities.overlays()) {
+      throw new IOException(
+          "The task needs overlay mounts, which this worker's machine does not permit");
+    }
+    long tag = tags.allocateTag();
+    Optional<CgroupFreezer> cgroup = Optional.empty();
+    try (var input = Descriptor.openNullDevice();
+        var log = Descriptor.openFile(specification.logFile(), Descriptor.Access.APPEND)) {
+      if (cgroups.isPresent()) {
+        cgroup =
+            Optional.of(cgroups.get().createFreezer(Long.toString(tag), supervisor.getBuffer()));
+      }
+      SandboxSetup setup =
+          setupSpawner.createSandbox(
+              specification,
+              new StandardStreams(input, log, log),
+              cgroup.map(CgroupFreezer::getProcessListFile));
+      var attacher = new CommandAttacher(setupSpawner, tags, specification);
+      var sandbox = new LinuxSandbox(supervisor, attacher, tag, setup, cgroup, exitListener);
+      supervisor.getLoop().submitAction(() -> supervisor.addSandbox(sandbox));
+      return sandbox;
+    } catch (IOException e) {
+      tags.releaseTag(tag);
+      if (cgroup.isPresent()) {
+        cgroup.get().close();
+      }
+      throw e;
+    }
+  }
+
+  @Override
+  public void feedWatchdog(long deadlineNanos) {
+    try {
+      supervisor.feedWatchdog(deadlineNanos);
+    } catch (IOException e) {
+      throw new UncheckedIOException("Cannot set the watchdog's timer", e);
+    }
+  }
+
+  @Override
+  public synchronized void close() {
+    closeResources(resources);
+  }
+
+  private SetupSpawner selectSetupSpawner(
+      ProcessSpawner spawner, LauncherOptions options, Path stateDirectory) throws IOException {
+    if (options.mode() != SandboxMode.NONE) {
+      try {
+        SetupSpawner candidate =
+            addResource(new SetupSpawner(spawner, options, stateDirectory, /* namespaces= */ true));
+        probe.checkSandbox(candidate);
+        return candidate;
+      } catch (IOException e) {
+        if (options.mode() == SandboxMode.NAMESPACES) {
+          throw new IOException("This machine does not permit namespaces. " + e.getMessage(), e);
+        }
+        LOGGER.warn(
+            "Tasks run without namespaces, so they can read the worker's files. {}",
+            e.getMessage());
+      }
+    }
+    SetupSpawner fallback =
+        addResource(new SetupSpawner(spawner, options, stateDirectory, /* namespaces= */ false));
+    probe.checkSandbox(fallback);
+    return fallback;
+  }
+
+  private boolean supportsOverlays() {
+    try {
+      probe.checkOverlay(setupSpawner);
+      return true;
+    } catch (IOException e) {
+      LOGGER.warn("This worker cannot mount overlays, which Ninja builds need. {}", e.getMessage());
+      return false;
+    }
+  }
+
+  private <T extends AutoCloseable> T addResource(T resource) {
+    resources.push(resource);
+    return resource;
+  }
+
+  private static void closeResources(Deque<AutoCloseable> resources) {
+    while (!resources.isEmpty()) {
+      try {
+        resources.pop().close();
+      } catch (Exception e) {
+        LOGGER.warn("Cannot close a resource of the sandbox launcher", e);
+      }
+    }
+  }
+}

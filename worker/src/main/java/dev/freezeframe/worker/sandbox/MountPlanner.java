@@ -1,0 +1,193 @@
+package dev.freezeframe.worker.sandbox;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.freezeframe.worker.linux.Descriptor;
+import java.io.IOException;
+import java.nio.file.FileAlreadyExistsException;
+import java.nio.file.Files;
+import java.nio.file.LinkOption;
+import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.UUID;
+import java.util.regex.Pattern;
+
+/**
+ * Decides the mounts of a sandbox's namespace.
+ *
+ * <p>Everything that comes from the host is first mounted below {@link #SANDBOX_ROOT}. Only then
+ * are paths hidden and overlays moved to their targets, since either can cover the data directory.
+ */
+final class MountPlanner implements AutoCloseable {
+  /** A mount point that any user can create, so that sandboxes need no root file system. */
+  static final Path SANDBOX_ROOT = Path.of("/tmp/.freezeframe");
+
+  static final Path WORKING_DIRECTORY = SANDBOX_ROOT.resolve("work");
+
+  private static final Path FILE_SYSTEM_ROOT = Path.of("/");
+  private static final Pattern OVERLAY_SEPARATORS = Pattern.compile("[,:\"\\\\]");
+  private static final int MAXIMUM_OPTION_BYTES = 4095;
+
+  /** The mounts in fstab format, and the directory that then becomes the root, if any. */
+  record MountPlan(String mountTable, Optional<Path> newRoot) {}
+
+  private final Path dataDirectory;
+  private final List<Path> hiddenPaths = new ArrayList<>();
+  private final MountPoints mountPoints;
+  private final boolean usesUserNamespace;
+  private final Descriptor sandboxRootLock;
+
+  MountPlanner(LauncherOptions options, Path stateDirectory, boolean usesUserNamespace)
+      throws IOException {
+    this.dataDirectory = options.dataDirectory().toRealPath();
+    this.mountPoints = new MountPoints(stateDirectory);
+    this.usesUserNamespace = usesUserNamespace;
+    for (Path path : options.hiddenPaths()) {
+      hiddenPaths.add(path.toRealPath());
+    }
+    // Children first, because a hidden directory has no mount points.
+    hiddenPaths.sort(Comparator.reverseOrder());
+    createSandboxRoot();
+    // Deleting the directory would detach every sandbox's mounts; systemd-tmpfiles honors the lock.
+    sandboxRootLock = Descriptor.openFile(SANDBOX_ROOT, Descriptor.Access.READ);
+    sandboxRootLock.tryLock(/* exclusive= */ false);
+  }
+
+  /** Returns the directory against which a plan's relative paths resolve. */
+  Path getBaseDirectory() {
+    return dataDirectory;
+  }
+
+  MountPlan planMounts(SandboxSpecification specification) throws IOException {
+    createSandboxRoot();
+    var table = new MountTable();
+    table.addFileSystem("tmpfs", SANDBOX_ROOT, "mode=755,size=64k");
+    table.addBindMount(specification.hostWorkingDirectory(), WORKING_DIRECTORY);
+    for (ExposedDirectory directory : specification.exposedDirectories()) {
+      table.addBindMount(directory.hostDirectory(), SANDBOX_ROOT.resolve(directory.name()));
+    }
+    // Sorted, so that a target comes before the targets nested in it.
+    Map<Path, Path> overlayByTarget = new TreeMap<>();
+    for (OverlayMount overlay : specification.overlays()) {
+      Path stagedOverlay = SANDBOX_ROOT.resolve(".overlay-" + overlayByTarget.size());
+      discardVolatileMarker(overlay);
+      table.addFileSystem("overlay", stagedOverlay, formatOverlayOptions(overlay));
+      overlayByTarget.put(overlay.target().normalize(), stagedOverlay);
+    }
+    Map<Path, Path> skeletonByDirectory = stageSkeletons(table, overlayByTarget.keySet());
+    hidePaths(table);
+    table.addFileSystem("proc", Path.of("/proc"), "nosuid,nodev,noexec");
+    attachOverlays(table, overlayByTarget, skeletonByDirectory);
+    return new MountPlan(
+        table.getText(), Optional.ofNullable(skeletonByDirectory.get(FILE_SYSTEM_ROOT)));
+  }
+
+  private Map<Path, Path> stageSkeletons(MountTable table, Set<Path> targets) throws IOException {
+    Map<Path, Path> skeletonByDirectory = new TreeMap<>();
+    for (MountPoints.Skeleton skeleton : mountPoints.prepareTargets(targets)) {
+      Path stagedSkeleton = SANDBOX_ROOT.resolve(".skeleton-" + skeletonByDirectory.size());
+      table.addBindMount(skeleton.hostDirectory(), stagedSkeleton);
+      skeletonByDirectory.put(skeleton.replacedDirectory(), stagedSkeleton);
+    }
+    return skeletonByDirectory;
+  }
+
+  private void hidePaths(MountTable table) {
+    for (Path path : hiddenPaths) {
+      if (Files.isDirectory(path)) {
+        table.addFileSystem("tmpfs", path, "mode=755,size=64k");
+      } else if (Files.exists(path)) {
+        table.addBindMount(Path.of("/dev/null"), path);
+      }
+    }
+  }
+
+  private static void attachOverlays(
+      MountTable table, Map<Path, Path> overlayByTarget, Map<Path, Path> skeletonByDirectory)
+      throws IOException {
+    Path root = skeletonByDirectory.getOrDefault(FILE_SYSTEM_ROOT, FILE_SYSTEM_ROOT);
+    for (Map.Entry<Path, Path> entry : skeletonByDirectory.entrySet()) {
+      Path directory = entry.getKey();
+      Path skeleton = entry.getValue();
+      for (Path child : MountPoints.listChildren(directory)) {
+        if (!Files.isSymbolicLink(child)) {
+          table.addBindMount(child, skeleton.resolve(child.getFileName()));
+        }
+      }
+      if (!directory.equals(FILE_SYSTEM_ROOT)) {
+        table.addBindMount(skeleton, root.resolve(FILE_SYSTEM_ROOT.relativize(directory)));
+      }
+    }
+    overlayByTarget.forEach(
+        (target, overlay) ->
+            table.addBindMount(overlay, root.resolve(FILE_SYSTEM_ROOT.relativize(target))));
+  }
+
+  private String formatOverlayOptions(OverlayMount overlay) throws IOException {
+    List<String> lowerDirectories = new ArrayList<>();
+    for (Path directory : overlay.lowerDirectories()) {
+      lowerDirectories.add(formatLayer(directory));
+    }
+    // Without "volatile", every unmount would sync the whole file system of the upper directory.
+    String options =
+        "volatile,lowerdir="
+            + String.join(":", lowerDirectories)
+            + ",upperdir="
+            + formatLayer(overlay.upperDirectory())
+            + ",workdir="
+            + formatLayer(overlay.workDirectory())
+            + (usesUserNamespace ? ",userxattr" : "");
+    if (options.getBytes(UTF_8).length > MAXIMUM_OPTION_BYTES) {
+      throw new IOException(
+          "The paths of the %d layers of overlay %s exceed %d bytes"
+              .formatted(lowerDirectories.size(), overlay.target(), MAXIMUM_OPTION_BYTES));
+    }
+    return options;
+  }
+
+  /** A volatile mount leaves a marker that forbids mounting the same directories again. */
+  private static void discardVolatileMarker(OverlayMount overlay) throws IOException {
+    Path kernelDirectory = overlay.workDirectory().resolve("work");
+    if (Files.exists(kernelDirectory)) {
+      // Its directories have mode 0, so moving it aside is simpler than deleting it.
+      Files.move(kernelDirectory, kernelDirectory.resolveSibling("used-" + UUID.randomUUID()));
+    }
+  }
+
+  /** A relative path keeps the length and punctuation of the data directory out of the options. */
+  private String formatLayer(Path directory) throws IOException {
+    String relativePath = dataDirectory.relativize(directory.toRealPath()).toString();
+    if (OVERLAY_SEPARATORS.matcher(relativePath).find()) {
+      throw new IOException(
+          "The overlay layer " + directory + " contains a comma, colon, quote or backslash");
+    }
+    return relativePath;
+  }
+
+  private static void createSandboxRoot() throws IOException {
+    if (Files.isDirectory(SANDBOX_ROOT, LinkOption.NOFOLLOW_LINKS)) {
+      return;
+    }
+    try {
+      Files.createDirectory(SANDBOX_ROOT);
+      Files.setPosixFilePermissions(SANDBOX_ROOT, PosixFilePermissions.fromString("rwxr-xr-x"));
+    } catch (FileAlreadyExistsException e) {
+      if (!Files.isDirectory(SANDBOX_ROOT, LinkOption.NOFOLLOW_LINKS)) {
+        throw new IOException(
+            "The mount point " + SANDBOX_ROOT + " exists but is not a directory", e);
+      }
+    }
+  }
+
+  @Override
+  public void close() {
+    sandboxRootLock.close();
+  }
+}

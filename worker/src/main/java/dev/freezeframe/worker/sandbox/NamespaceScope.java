@@ -1,0 +1,58 @@
+package dev.freezeframe.worker.sandbox;
+
+import dev.freezeframe.worker.linux.ChildProcess;
+import dev.freezeframe.worker.linux.Descriptor;
+import dev.freezeframe.worker.linux.EventLoop;
+import dev.freezeframe.worker.linux.ProcessTags;
+import dev.freezeframe.worker.linux.ReadBuffer;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+
+/** A PID namespace, whose init process inherits all orphans and takes them along when it dies. */
+final class NamespaceScope implements ProcessScope {
+  private final Supervisor supervisor;
+  private final ChildProcess init;
+  private final long tag;
+  private final Descriptor childrenFile;
+
+  NamespaceScope(Supervisor supervisor, ChildProcess init, long tag) throws IOException {
+    this.supervisor = supervisor;
+    this.init = init;
+    this.tag = tag;
+    childrenFile =
+        Descriptor.openFile(
+            Path.of("/proc/" + init.getPid() + "/task/" + init.getPid() + "/children"),
+            Descriptor.Access.READ);
+  }
+
+  @Override
+  public List<Integer> listOrphans(ReadBuffer buffer) throws IOException {
+    List<Integer> pids = buffer.readPids(childrenFile);
+    pids.removeIf(this::belongsToAttachedCommand);
+    return pids;
+  }
+
+  private boolean belongsToAttachedCommand(int pid) {
+    long orphanTag = ProcessTags.readTag(pid);
+    return orphanTag != tag && supervisor.getTags().isWorkerTag(orphanTag);
+  }
+
+  @Override
+  public void killRemainingProcesses(EventLoop.Action listener) throws IOException {
+    init.kill();
+    supervisor
+        .getLoop()
+        .watchExit(
+            init,
+            () -> {
+              init.reap();
+              listener.run();
+            });
+  }
+
+  @Override
+  public void close() {
+    childrenFile.close();
+  }
+}

@@ -1,0 +1,94 @@
+package dev.freezeframe.worker.sandbox;
+
+import dev.freezeframe.worker.linux.EventLoop;
+import java.time.Duration;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+
+/**
+ * Decides when stops are checked. Runs on the event loop.
+ *
+ * <p>A task needs the CPU to act on its stop, and on a busy core it gets it only while the worker
+ * sleeps. So all pending stops are polled in one round, and the delay between rounds grows.
+ */
+final class StopPoller {
+  private static final long MINIMUM_POLL_DELAY_NANOS = 500_000;
+  private static final long MAXIMUM_POLL_DELAY_NANOS = 20_000_000;
+
+  /** The delay as a fraction of the newest stop's age, which bounds the latency that it adds. */
+  private static final int AGE_TO_DELAY_RATIO = 4;
+
+  private static final Duration VERIFICATION_INTERVAL = Duration.ofMillis(250);
+
+  private final EventLoop loop;
+  private final Set<StopRequest> pendingRequests = new LinkedHashSet<>();
+  private final Set<StopRequest> confirmedRequests = new LinkedHashSet<>();
+  private long newestRequestNanos;
+  private long nextPollNanos = Long.MAX_VALUE;
+  private boolean verificationScheduled;
+
+  StopPoller(EventLoop loop) {
+    this.loop = loop;
+  }
+
+  void addRequest(StopRequest request) {
+    pendingRequests.add(request);
+    newestRequestNanos = System.nanoTime();
+    schedulePoll();
+  }
+
+  void removeRequest(StopRequest request) {
+    pendingRequests.remove(request);
+    confirmedRequests.remove(request);
+  }
+
+  private void schedulePoll() {
+    long nowNanos = System.nanoTime();
+    long delayNanos =
+        Math.clamp(
+            (nowNanos - newestRequestNanos) / AGE_TO_DELAY_RATIO,
+            MINIMUM_POLL_DELAY_NANOS,
+            MAXIMUM_POLL_DELAY_NANOS);
+    long dueNanos = nowNanos + delayNanos;
+    if (dueNanos < nextPollNanos) {
+      nextPollNanos = dueNanos;
+      loop.scheduleAction(delayNanos, () -> pollRequests(dueNanos));
+    }
+  }
+
+  private void pollRequests(long dueNanos) {
+    if (dueNanos != nextPollNanos) {
+      return;
+    }
+    nextPollNanos = Long.MAX_VALUE;
+    for (StopRequest request : List.copyOf(pendingRequests)) {
+      if (request.pollStop()) {
+        pendingRequests.remove(request);
+        confirmedRequests.add(request);
+      }
+    }
+    if (!pendingRequests.isEmpty()) {
+      schedulePoll();
+    }
+    scheduleVerification();
+  }
+
+  private void scheduleVerification() {
+    if (!verificationScheduled && !confirmedRequests.isEmpty()) {
+      verificationScheduled = true;
+      loop.scheduleAction(VERIFICATION_INTERVAL.toNanos(), this::verifyRequests);
+    }
+  }
+
+  private void verifyRequests() {
+    verificationScheduled = false;
+    scheduleVerification();
+    for (StopRequest request : List.copyOf(confirmedRequests)) {
+      if (!request.verifyStop()) {
+        confirmedRequests.remove(request);
+        addRequest(request);
+      }
+    }
+  }
+}

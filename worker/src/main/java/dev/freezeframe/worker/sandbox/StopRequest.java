@@ -1,0 +1,78 @@
+package dev.freezeframe.worker.sandbox;
+
+import dev.freezeframe.worker.linux.ProcessStatus;
+import dev.freezeframe.worker.linux.ProcessTable;
+import java.io.IOException;
+import java.time.Duration;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Reports the progress of one {@link Sandbox#requestStop} to its listener. */
+final class StopRequest {
+  private static final Logger LOGGER = LoggerFactory.getLogger(StopRequest.class);
+  private static final Duration DIAGNOSIS_INTERVAL = Duration.ofMillis(200);
+
+  private final LinuxSandbox sandbox;
+  private final StopListener listener;
+  private long nextDiagnosisNanos = System.nanoTime() + DIAGNOSIS_INTERVAL.toNanos();
+  private StopListener.@Nullable DelayReason reportedReason;
+  private boolean confirmed;
+
+  StopRequest(LinuxSandbox sandbox, StopListener listener) {
+    this.sandbox = sandbox;
+    this.listener = listener;
+  }
+
+  boolean isConfirmed() {
+    return confirmed;
+  }
+
+  /** Returns whether the stop is now confirmed. */
+  boolean pollStop() {
+    try {
+      confirmed = sandbox.pollStop();
+      if (confirmed) {
+        listener.onStopped();
+      } else if (System.nanoTime() >= nextDiagnosisNanos) {
+        reportDelay();
+      }
+    } catch (IOException | RuntimeException e) {
+      LOGGER.warn("Cannot confirm the stop of a sandbox", e);
+    }
+    return confirmed;
+  }
+
+  /** Returns whether the confirmed stop still holds. */
+  boolean verifyStop() {
+    try {
+      confirmed = sandbox.verifyStop();
+      if (!confirmed) {
+        reportedReason = null;
+        nextDiagnosisNanos = System.nanoTime() + DIAGNOSIS_INTERVAL.toNanos();
+        listener.onContinued();
+      }
+    } catch (IOException | RuntimeException e) {
+      LOGGER.warn("Cannot verify the stop of a sandbox", e);
+    }
+    return confirmed;
+  }
+
+  private void reportDelay() {
+    nextDiagnosisNanos = System.nanoTime() + DIAGNOSIS_INTERVAL.toNanos();
+    var table = new ProcessTable();
+    boolean uninterruptible =
+        sandbox.listPids(table).stream()
+            .flatMap(pid -> ProcessTable.listThreadIds(pid).stream())
+            .flatMap(threadId -> table.readStatus(threadId).stream())
+            .anyMatch(ProcessStatus::isUninterruptible);
+    var reason =
+        uninterruptible
+            ? StopListener.DelayReason.UNINTERRUPTIBLE_IO
+            : StopListener.DelayReason.STILL_RUNNING;
+    if (reason != reportedReason) {
+      reportedReason = reason;
+      listener.onStopDelayed(reason);
+    }
+  }
+}

@@ -1,0 +1,150 @@
+package dev.freezeframe.worker.sandbox;
+
+import dev.freezeframe.worker.freezer.Freezer;
+import dev.freezeframe.worker.freezer.SharedFreezer;
+import dev.freezeframe.worker.freezer.SignalFreezer;
+import dev.freezeframe.worker.linux.EventLoop;
+import dev.freezeframe.worker.linux.ProcessSpawner;
+import dev.freezeframe.worker.linux.ProcessTags;
+import dev.freezeframe.worker.linux.ReadBuffer;
+import dev.freezeframe.worker.watchdog.Watchdog;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.HashSet;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The event loop on which all sandboxes of a worker are managed, and what they share on it. */
+final class Supervisor implements AutoCloseable {
+  private static final Logger LOGGER = LoggerFactory.getLogger(Supervisor.class);
+  private static final Duration ORPHAN_REAP_INTERVAL = Duration.ofMillis(200);
+  private static final Duration SHUTDOWN_TIMEOUT = Duration.ofSeconds(30);
+
+  private final ProcessSpawner spawner;
+  private final ProcessTags tags;
+  private final boolean namespaces;
+  private final EventLoop loop = new EventLoop("sandbox-supervisor");
+  private final StopPoller stopPoller = new StopPoller(loop);
+  private final ReadBuffer buffer = new ReadBuffer();
+  private final Watchdog watchdog;
+  private final Set<LinuxSandbox> sandboxes = new HashSet<>();
+  private final Set<LinuxSandbox> sandboxesAwaitingFeed = new HashSet<>();
+  private final SharedFreezer untaggedOrphanFreezer;
+  private final CompletableFuture<Boolean> shutdown = new CompletableFuture<>();
+  private boolean reapScheduled;
+  private boolean closing;
+
+  Supervisor(ProcessSpawner spawner, ProcessTags tags, boolean namespaces) throws IOException {
+    this.spawner = spawner;
+    this.tags = tags;
+    this.namespaces = namespaces;
+    watchdog = new Watchdog(spawner, tags, loop);
+    var untaggedOrphans = new SubreaperScope(this, tag -> !ProcessTags.isWellFormed(tag));
+    untaggedOrphanFreezer =
+        new SharedFreezer(new SignalFreezer(() -> untaggedOrphans.listOrphans(buffer), buffer));
+  }
+
+  EventLoop getLoop() {
+    return loop;
+  }
+
+  ProcessSpawner getSpawner() {
+    return spawner;
+  }
+
+  ProcessTags getTags() {
+    return tags;
+  }
+
+  Watchdog getWatchdog() {
+    return watchdog;
+  }
+
+  StopPoller getStopPoller() {
+    return stopPoller;
+  }
+
+  ReadBuffer getBuffer() {
+    return buffer;
+  }
+
+  /** Without namespaces, an orphan that has overwritten its tag could belong to any sandbox. */
+  Freezer coverUntaggedOrphans(Freezer freezer) {
+    return namespaces ? freezer : untaggedOrphanFreezer.addMember(freezer);
+  }
+
+  /** Moves the watchdog's deadline. Thread-safe. */
+  void feedWatchdog(long deadlineNanos) throws IOException {
+    watchdog.feed(deadlineNanos);
+    loop.submitAction(
+        () -> {
+          sandboxesAwaitingFeed.forEach(sandbox -> loop.submitAction(sandbox::executeIfPermitted));
+          sandboxesAwaitingFeed.clear();
+        });
+  }
+
+  void retryAfterFeed(LinuxSandbox sandbox) {
+    sandboxesAwaitingFeed.add(sandbox);
+  }
+
+  void addSandbox(LinuxSandbox sandbox) throws IOException {
+    sandboxes.add(sandbox);
+    sandbox.watchSetup();
+    scheduleOrphanReaping();
+    if (closing) {
+      sandbox.kill();
+    }
+  }
+
+  void removeSandbox(LinuxSandbox sandbox) throws IOException {
+    sandboxes.remove(sandbox);
+    sandboxesAwaitingFeed.remove(sandbox);
+    if (!namespaces && sandboxes.isEmpty()) {
+      // Whichever sandbox owned an untagged orphan has now exited.
+      new SubreaperScope(this, tag -> sandboxes.isEmpty() && !ProcessTags.isWellFormed(tag))
+          .killRemainingProcesses(this::finishShutdownIfIdle);
+    } else {
+      finishShutdownIfIdle();
+    }
+  }
+
+  /** The worker gets no event when it inherits an orphan, so it polls while that can happen. */
+  private void scheduleOrphanReaping() {
+    if (namespaces || reapScheduled || sandboxes.isEmpty()) {
+      return;
+    }
+    reapScheduled = true;
+    loop.scheduleAction(
+        ORPHAN_REAP_INTERVAL.toNanos(),
+        () -> {
+          reapScheduled = false;
+          scheduleOrphanReaping();
+          spawner.listOrphans(buffer);
+        });
+  }
+
+  private void finishShutdownIfIdle() throws IOException {
+    if (closing && sandboxes.isEmpty()) {
+      untaggedOrphanFreezer.close();
+      shutdown.complete(true);
+    }
+  }
+
+  @Override
+  public void close() {
+    loop.submitAction(
+        () -> {
+          closing = true;
+          sandboxes.forEach(LinuxSandbox::kill);
+          finishShutdownIfIdle();
+        });
+    if (!shutdown.completeOnTimeout(false, SHUTDOWN_TIMEOUT.toSeconds(), TimeUnit.SECONDS).join()) {
+      LOGGER.warn("Task processes still exist {} s after SIGKILL", SHUTDOWN_TIMEOUT.toSeconds());
+    }
+    watchdog.close();
+    loop.close();
+  }
+}

@@ -1,0 +1,40 @@
+# Kills a worker's executing sandboxes at its deadline, and all of them when it dies.
+#
+# $1            a regular expression that matches the tag of any sandbox of the worker
+# descriptor 0  a pipe that delivers one line at start-up and is closed when the worker dies
+# descriptor 3  a timerfd that expires at the deadline
+# descriptor 4  the tags of the sandboxes that may be executing, one per line
+# descriptor 5  the log of killed tags
+
+# Takes the state, parent and process group of a process. A group is killed atomically with respect
+# to fork, and never spans sandboxes.
+kill_group() {
+  [ "$3" -gt 1 ] && kill -KILL "-$3"
+}
+
+# Kills the processes whose tag matches a line of $1. Zombies keep their tags, so this ends when a
+# scan finds nothing new. A killed process cannot fork.
+kill_tagged() {
+  previous=
+  while files=$(echo [0-9]*/limits | xargs grep -l -e "$1"); [ "$files" != "$previous" ]; do
+    for file in $files; do
+      read -r status <"${file%limits}stat" && kill_group ${status##*) }
+    done
+    previous=$files
+  done
+}
+
+cd /proc && read -r line || exit
+
+while :; do
+  # The worker restarts this script when it exits.
+  dd bs=8 count=1 <&3 || kill -KILL 0
+  if tags=$(grep -a -x '[0-9]\{18\}' self/fd/4); then
+    echo "$tags" >>self/fd/5
+    kill_tagged "$tags"
+  fi
+done &
+
+while read -r line; do :; done
+kill_tagged "$1"
+kill -KILL 0

@@ -1,0 +1,178 @@
+package dev.freezeframe.worker.sandbox;
+
+import static dev.freezeframe.worker.sandbox.LauncherFixture.HEARTBEAT_LOOP;
+import static dev.freezeframe.worker.sandbox.LauncherFixture.waitUntil;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.Parameter;
+import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/** Stops hold, and are harmless, for every way in which a task can create processes. */
+@ParameterizedClass
+@EnumSource(LauncherKind.class)
+class FreezerTest {
+  @Parameter LauncherKind kind;
+  @AutoClose private LauncherFixture fixture;
+
+  @BeforeEach
+  void createLauncher(@TempDir Path directory) throws IOException {
+    fixture = new LauncherFixture(directory, kind);
+  }
+
+  @Test
+  void stopsDaemonizedChild() throws Exception {
+    assertStopsHold("(env -i setsid sh -c '" + HEARTBEAT_LOOP + "' &); sleep 600");
+  }
+
+  @Test
+  void stopsOrphanThatOverwroteItsTag() throws Exception {
+    assertStopsHold("(prlimit --locks=5 setsid sh -c '" + HEARTBEAT_LOOP + "' &); sleep 600");
+  }
+
+  @Test
+  void stopsForkStorm() throws Exception {
+    assertStopsHold("for i in 1 2 3; do while :; do (echo >>heartbeat &); done & done; wait");
+  }
+
+  @Test
+  void stopsProcessThatKeepsForkingAndExiting() throws Exception {
+    assertStopsHold(
+        """
+        python3 -c 'import os
+        file = open("heartbeat", "ab", 0)
+        for _ in range(3000):  # Bounds the PIDs that a freezer which is outrun would use up.
+          if os.fork(): os._exit(0)
+          file.write(b".")
+        while True: os.system("echo >>heartbeat")'; sleep 600
+        """);
+  }
+
+  @Test
+  void stopsThreadsAndTheirChildrenAfterMainThreadExits() throws Exception {
+    assertStopsHold(
+        """
+        python3 -c 'import ctypes, os, threading
+        def write_heartbeats():
+          while True: os.system("echo >>heartbeat")
+        for _ in range(3): threading.Thread(target=write_heartbeats).start()
+        ctypes.CDLL(None).pthread_exit(0)'
+        """);
+  }
+
+  @Test
+  void stopsCommandUnderTimeout() throws Exception {
+    assertStopsHold("timeout 600 sh -c '" + HEARTBEAT_LOOP + "'; true");
+  }
+
+  @Test
+  void stopsCommandUnderNinja() throws Exception {
+    assumeTrue(Files.exists(Path.of("/usr/bin/ninja")), "ninja is not installed");
+    assertStopsHold(
+        "printf 'rule r\\n command = " + HEARTBEAT_LOOP + "\\nbuild a: r\\n' >build.ninja; ninja");
+  }
+
+  @Test
+  void hidesStopFromJobControlShell() throws Exception {
+    assertStopsHold("bash -c 'set -m; sh -c \"" + HEARTBEAT_LOOP + "\"; exit 1'");
+  }
+
+  @Test
+  void stopsThreadedVforkParentWhoseChildIsBlocked() throws Exception {
+    TestTask task =
+        fixture.launchTask(
+            """
+        mkfifo fifo; python3 -c 'import os, threading, time
+        threading.Thread(target=time.sleep, args=[600], daemon=True).start()
+        open("heartbeat", "wb", 0).write(b".")
+        os.posix_spawn("/bin/cat", ["cat"], {}, file_actions=[(os.POSIX_SPAWN_OPEN, 0, "fifo", 0, 0)])
+        os.wait()'; true
+        """);
+    waitUntil(() -> task.getHeartbeatCount() > 0 && task.listPids().size() == 3);
+    task.stopSandbox();
+    assertThat(task.sandbox().listProcesses()).extracting(SandboxProcess::state).contains('D');
+    task.sandbox().thaw();
+    Files.writeString(task.directory().resolve("fifo"), "done");
+    assertThat(task.waitForOutput()).isEqualTo("done");
+  }
+
+  @Test
+  void leavesStoppedWhatTheTaskStopped() throws Exception {
+    TestTask task = fixture.launchTask("sh -c 'kill -STOP $$; echo >>heartbeat'; true");
+    waitUntil(
+        () -> task.sandbox().listProcesses().stream().anyMatch(process -> process.state() == 'T'));
+    task.stopSandbox();
+    task.sandbox().thaw();
+    task.assertNoHeartbeat();
+    assertThat(task.getHeartbeatCount()).isZero();
+  }
+
+  @Test
+  void appliesRequestsInCallOrder() throws Exception {
+    TestTask task = fixture.launchTask(HEARTBEAT_LOOP);
+    task.stopSandbox();
+    task.assertNoHeartbeat();
+    task.stopSandbox();
+    for (int index = 0; index < 100; index++) {
+      task.sandbox().requestStop(new RecordingListener());
+      task.sandbox().thaw();
+    }
+    task.waitForHeartbeat();
+    task.stopSandbox();
+    task.assertNoHeartbeat();
+  }
+
+  @Test
+  void reportsAndStopsProcessThatWasContinuedExternally() throws Exception {
+    assumeTrue(!kind.cgroup, "SIGCONT does not affect a frozen cgroup");
+    TestTask task = fixture.launchTask(HEARTBEAT_LOOP);
+    task.waitForHeartbeat();
+    var listener = new RecordingListener();
+    task.stopSandbox(listener);
+    LauncherFixture.sendSignal("CONT", task.listPids().getFirst());
+    assertThat(listener.takeEvent()).isEqualTo("continued");
+    assertThat(listener.takeEvent()).isEqualTo("stopped");
+    task.assertNoHeartbeat();
+  }
+
+  @Test
+  void leavesOrphansOfOtherSandboxesRunning() throws Exception {
+    String command = "(env -i setsid sh -c '" + HEARTBEAT_LOOP + "' &); sleep 600";
+    TestTask stoppedTask = fixture.launchTask(command);
+    TestTask runningTask = fixture.launchTask(command);
+    stoppedTask.waitForHeartbeat();
+    runningTask.waitForHeartbeat();
+    stoppedTask.stopSandbox();
+    runningTask.waitForHeartbeat();
+    stoppedTask.sandbox().kill();
+    assertThat(stoppedTask.waitForExit()).isEqualTo(new SandboxExit.Signaled(9));
+    runningTask.waitForHeartbeat();
+  }
+
+  private void assertStopsHold(String command) throws Exception {
+    TestTask task = fixture.launchTask(command);
+    for (int cycle = 0; cycle < 30; cycle++) {
+      task.waitForHeartbeat();
+      task.stopSandbox();
+      assertThat(task.listPids().size()).isLessThan(1000);
+      if (cycle % 10 == 0) {
+        task.assertNoHeartbeat();
+      }
+      task.sandbox().thaw();
+    }
+    task.stopSandbox();
+    List<Integer> pids = task.listPids();
+    task.sandbox().kill();
+    assertThat(task.waitForExit()).isEqualTo(new SandboxExit.Signaled(9));
+    waitUntil(() -> pids.stream().noneMatch(LauncherFixture::isAlive));
+  }
+}

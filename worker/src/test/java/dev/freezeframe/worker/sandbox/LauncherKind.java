@@ -1,0 +1,17 @@
+package dev.freezeframe.worker.sandbox;
+
+/** The combinations of isolation and freezer, all of which pass the same tests. */
+public enum LauncherKind {
+  NAMESPACES_SIGNAL(true, false),
+  NAMESPACES_CGROUP(true, true),
+  SUBREAPER_SIGNAL(false, false),
+  SUBREAPER_CGROUP(false, true);
+
+  final boolean namespaces;
+  final boolean cgroup;
+
+  LauncherKind(boolean namespaces, boolean cgroup) {
+    this.namespaces = namespaces;
+    this.cgroup = cgroup;
+  }
+}

@@ -1,0 +1,28 @@
+package dev.freezeframe.worker.sandbox;
+
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.TimeUnit;
+
+/** Queues the events of a stop request. */
+final class RecordingListener implements StopListener {
+  final BlockingQueue<String> events = new LinkedBlockingQueue<>();
+
+  String takeEvent() throws InterruptedException {
+    return events.poll(LauncherFixture.TIMEOUT.toSeconds(), TimeUnit.SECONDS);
+  }
+
+  @Override
+  public void onStopped() {
+    events.add("stopped");
+  }
+
+  /** Any stop can be delayed on a loaded machine. */
+  @Override
+  public void onStopDelayed(DelayReason reason) {}
+
+  @Override
+  public void onContinued() {
+    events.add("continued");
+  }
+}

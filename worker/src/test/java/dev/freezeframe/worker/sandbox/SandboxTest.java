@@ -1,0 +1,163 @@
+package dev.freezeframe.worker.sandbox;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.Parameter;
+import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/**
+ * A command behaves as it does under plain {@code sh -c}, in the file system that was specified.
+ */
+@ParameterizedClass
+@EnumSource(
+    value = LauncherKind.class,
+    names = {"NAMESPACES_SIGNAL", "SUBREAPER_SIGNAL"})
+class SandboxTest {
+  @Parameter LauncherKind kind;
+  @TempDir private Path directory;
+  @AutoClose private LauncherFixture fixture;
+
+  @BeforeEach
+  void createLauncher() throws IOException {
+    fixture = new LauncherFixture(directory, kind);
+  }
+
+  @Test
+  void distinguishesExitCodesFromSignals() throws Exception {
+    assertThat(fixture.launchTask("exit 137").waitForExit()).isEqualTo(new SandboxExit.Exited(137));
+    assertThat(fixture.launchTask("no-such-program").waitForExit())
+        .isEqualTo(new SandboxExit.Exited(127));
+    for (int signal : new int[] {2, 9, 13, 15}) {
+      assertThat(fixture.launchTask("kill -" + signal + " $$").waitForExit())
+          .isEqualTo(new SandboxExit.Signaled(signal));
+    }
+    assertThat(fixture.launchTask("kill 0").waitForExit()).isEqualTo(new SandboxExit.Signaled(15));
+  }
+
+  @Test
+  void distinguishesSetupFailure() throws Exception {
+    TestTask task =
+        fixture.launchTask(
+            "true", List.of(), List.of(), Optional.of(Path.of("/no/such/directory")));
+    assertThat(task.waitForExit())
+        .isInstanceOf(SandboxExit.SetupFailed.class)
+        .asString()
+        .contains("/no/such/directory");
+  }
+
+  @Test
+  void inheritsNothingFromTheWorker() throws Exception {
+    String command =
+        "env | grep -o '^[A-Z_]*=' | sort; echo \"$GREETING\" >&2; cat; ls /proc/$$/fd; true";
+    assertThat(fixture.launchTask(command).waitForOutput())
+        .isEqualTo("GREETING=\nPATH=\nPWD=\na b\n'c'\n0\n1\n2\n");
+  }
+
+  @Test
+  void runsAsTheWorkersUserAtIdlePriority() throws Exception {
+    assertThat(fixture.launchTask("id -u; chrt -p $$").waitForOutput())
+        .startsWith(Files.getAttribute(directory, "unix:uid") + "\n")
+        .contains("SCHED_IDLE");
+  }
+
+  @Test
+  void runsCommandThatExceedsTheArgumentLimit() throws Exception {
+    assertThat(fixture.launchTask("printf " + "é".repeat(500_000) + " | wc -c").waitForOutput())
+        .isEqualTo("1000000\n");
+  }
+
+  @Test
+  void rejectsNulCharacter() {
+    assertThatThrownBy(() -> fixture.launchTask("echo a\0b")).hasMessageContaining("NUL");
+  }
+
+  @Test
+  void killsDaemonsBeforeReportingExit() throws Exception {
+    TestTask task =
+        fixture.launchTask(
+            "(setsid sleep 600 &); until [ -e finish ]; do echo >>heartbeat; sleep 0.01; done");
+    task.waitForHeartbeat();
+    assertThat(task.sandbox().listProcesses())
+        .filteredOn(process -> process.commandLine().contains("sleep 600"))
+        .hasSizeGreaterThan(1);
+    List<Integer> pids = task.listPids();
+    Files.createFile(task.directory().resolve("finish"));
+    assertThat(task.waitForOutput()).isEmpty();
+    assertThat(pids).noneMatch(LauncherFixture::isAlive);
+  }
+
+  @Test
+  void reapsOrphans() throws Exception {
+    String command =
+        "pid=$(sleep 0.1 >/dev/null & echo $!); while kill -0 $pid; do sleep 0.01; done 2>/dev/null";
+    assertThat(fixture.launchTask(command).waitForOutput()).isEmpty();
+  }
+
+  @Test
+  void exposesDirectoryAtShortPath() throws Exception {
+    var exposed = new ExposedDirectory("socket", fixture.createDirectory());
+    Path taskPath = fixture.launcher.getTaskPath(exposed);
+    fixture
+        .launchTask(
+            "echo written >" + taskPath + "/file", List.of(exposed), List.of(), Optional.empty())
+        .waitForOutput();
+    assertThat(exposed.hostDirectory().resolve("file")).hasContent("written");
+    assertThat(taskPath.toString()).hasSizeLessThan(60);
+  }
+
+  @Test
+  void hidesDataDirectoryAndSharesTheRest() throws Exception {
+    assumeTrue(kind.namespaces, "hiding needs namespaces");
+    Files.writeString(fixture.dataDirectory.resolve("key"), "secret");
+    String command =
+        "pwd; ls -A '" + fixture.dataDirectory + "'; echo shared >" + directory + "/file";
+    assertThat(fixture.launchTask(command).waitForOutput()).isEqualTo("/tmp/.freezeframe/work\n");
+    assertThat(directory.resolve("file")).hasContent("shared");
+  }
+
+  @Test
+  void mountsOverlaysAtExistingAndMissingTargets() throws Exception {
+    assumeTrue(fixture.launcher.getCapabilities().overlays(), "overlays are not permitted");
+    List<Path> targets =
+        new ArrayList<>(List.of(directory, directory.resolve("missing/source tree")));
+    // Root would create these targets on the host.
+    Stream.of("/", "/usr")
+        .map(Path::of)
+        .filter(path -> !Files.isWritable(path))
+        .forEach(path -> targets.add(path.resolve("freezeframe-missing/source")));
+    for (Path target : targets) {
+      OverlayMount source = createOverlay(target);
+      OverlayMount build = createOverlay(target.resolve("build"));
+      TestTask task =
+          fixture.launchTask(
+              "pwd -P; ls ..; cat ../file; echo changed >file",
+              List.of(),
+              List.of(build, source),
+              Optional.of(build.target()));
+      assertThat(task.waitForOutput()).isEqualTo(build.target() + "\nbuild\nfile\ntop");
+      assertThat(build.upperDirectory().resolve("file")).hasContent("changed");
+      assertThat(build.lowerDirectories().getFirst().resolve("file")).hasContent("top");
+    }
+  }
+
+  private OverlayMount createOverlay(Path target) throws IOException {
+    List<Path> layers = List.of(fixture.createDirectory(), fixture.createDirectory());
+    Files.writeString(layers.get(0).resolve("file"), "top");
+    Files.writeString(layers.get(1).resolve("file"), "bottom");
+    return new OverlayMount(layers, fixture.createDirectory(), fixture.createDirectory(), target);
+  }
+}

@@ -1,0 +1,56 @@
+package dev.freezeframe.worker.sandbox;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+
+/** A launched sandbox with blocking helpers. */
+public record TestTask(Sandbox sandbox, Path directory, CompletableFuture<SandboxExit> exit) {
+  private static final Duration OBSERVATION_TIME = Duration.ofMillis(20);
+
+  public SandboxExit waitForExit() throws Exception {
+    return exit.get(LauncherFixture.TIMEOUT.toSeconds(), TimeUnit.SECONDS);
+  }
+
+  String waitForOutput() throws Exception {
+    SandboxExit actualExit = waitForExit();
+    String output = Files.readString(directory.resolve("log"));
+    assertThat(actualExit).as(output).isEqualTo(new SandboxExit.Exited(0));
+    return output;
+  }
+
+  public void stopSandbox() throws InterruptedException {
+    stopSandbox(new RecordingListener());
+  }
+
+  void stopSandbox(RecordingListener listener) throws InterruptedException {
+    sandbox.requestStop(listener);
+    assertThat(listener.takeEvent())
+        .as(() -> sandbox.listProcesses().toString())
+        .isEqualTo("stopped");
+  }
+
+  public long getHeartbeatCount() {
+    return directory.resolve("heartbeat").toFile().length();
+  }
+
+  public void waitForHeartbeat() {
+    long initialCount = getHeartbeatCount();
+    LauncherFixture.waitUntil(() -> getHeartbeatCount() > initialCount);
+  }
+
+  void assertNoHeartbeat() throws InterruptedException {
+    long initialCount = getHeartbeatCount();
+    Thread.sleep(OBSERVATION_TIME);
+    assertThat(getHeartbeatCount()).isEqualTo(initialCount);
+  }
+
+  List<Integer> listPids() {
+    return sandbox.listProcesses().stream().map(SandboxProcess::pid).toList();
+  }
+}

@@ -1,0 +1,152 @@
+package dev.freezeframe.worker.sandbox;
+
+import static dev.freezeframe.worker.sandbox.LauncherFixture.HEARTBEAT_LOOP;
+import static dev.freezeframe.worker.sandbox.LauncherFixture.isAlive;
+import static dev.freezeframe.worker.sandbox.LauncherFixture.sendSignal;
+import static dev.freezeframe.worker.sandbox.LauncherFixture.waitUntil;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.freezeframe.worker.linux.ProcessTable;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.Parameter;
+import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/** No task executes after the deadline or outlives its worker. */
+@ParameterizedClass
+@EnumSource(
+    value = LauncherKind.class,
+    names = {"NAMESPACES_SIGNAL", "SUBREAPER_SIGNAL"})
+class WatchdogTest {
+  @Parameter LauncherKind kind;
+  @TempDir private Path directory;
+
+  /**
+   * A worker process that prints the PIDs of one running task and one stopped task. At the end of
+   * its input, it sets a short deadline and stops its own process group.
+   */
+  static final class WorkerMain {
+    public static void main(String[] arguments) throws Exception {
+      try (var fixture =
+          new LauncherFixture(Path.of(arguments[0]), LauncherKind.valueOf(arguments[1]))) {
+        TestTask runningTask = fixture.launchTask(HEARTBEAT_LOOP);
+        TestTask stoppedTask = fixture.launchTask("trap '' HUP; " + HEARTBEAT_LOOP);
+        runningTask.waitForHeartbeat();
+        stoppedTask.waitForHeartbeat();
+        stoppedTask.stopSandbox();
+        System.out.println(
+            runningTask.listPids().getFirst() + " " + stoppedTask.listPids().getFirst());
+        System.in.readAllBytes();
+        fixture.feedWatchdog(Duration.ofMillis(500));
+        sendSignal("STOP", -ProcessHandle.current().pid());
+      }
+    }
+  }
+
+  private record Worker(Process process, int runningPid, int stoppedPid) implements AutoCloseable {
+    @Override
+    public void close() {
+      process.destroyForcibly().onExit().join();
+    }
+  }
+
+  @Test
+  void killsOnlyExecutingSandboxesAndDefersThaw() throws Exception {
+    try (var fixture = new LauncherFixture(directory, kind)) {
+      TestTask runningTask = fixture.launchTask(HEARTBEAT_LOOP);
+      TestTask stoppedTask = fixture.launchTask(HEARTBEAT_LOOP);
+      runningTask.waitForHeartbeat();
+      stoppedTask.waitForHeartbeat();
+      stoppedTask.stopSandbox();
+      fixture.feedWatchdog(Duration.ofMillis(10));
+      assertThat(runningTask.waitForExit()).isEqualTo(new SandboxExit.KilledByWatchdog());
+
+      stoppedTask.sandbox().thaw();
+      TestTask lateTask = fixture.launchTask(HEARTBEAT_LOOP);
+      assertThat(lateTask.waitForExit()).isEqualTo(new SandboxExit.KilledByWatchdog());
+      assertThat(lateTask.getHeartbeatCount()).isZero();
+      stoppedTask.assertNoHeartbeat();
+
+      fixture.feedWatchdog(Duration.ofHours(1));
+      stoppedTask.waitForHeartbeat();
+      fixture.feedWatchdog(Duration.ofSeconds(-1));
+      assertThat(stoppedTask.waitForExit()).isEqualTo(new SandboxExit.KilledByWatchdog());
+    }
+  }
+
+  @Test
+  void replacesKilledWatchdog() throws Exception {
+    try (var fixture = new LauncherFixture(directory, kind)) {
+      TestTask task = fixture.launchTask(HEARTBEAT_LOOP);
+      task.waitForHeartbeat();
+      sendSignal("KILL", findWatchdogPid(ProcessHandle.current()));
+      fixture.feedWatchdog(Duration.ZERO);
+      assertThat(task.waitForExit()).isEqualTo(new SandboxExit.KilledByWatchdog());
+    }
+  }
+
+  @Test
+  void killsExecutingSandboxWhileWorkerGroupIsStopped() throws Exception {
+    try (Worker worker = startWorker()) {
+      worker.process().getOutputStream().close();
+      waitUntil(() -> !isAlive(worker.runningPid()));
+      assertThat(isAlive(worker.stoppedPid())).isTrue();
+    }
+  }
+
+  @Test
+  void killsEverySandboxWhenWorkerDies() throws Exception {
+    Worker worker = startWorker();
+    worker.close();
+    waitUntil(() -> !isAlive(worker.runningPid()) && !isAlive(worker.stoppedPid()));
+  }
+
+  @Test
+  void nextIncarnationKillsWhatTheWatchdogLeft() throws Exception {
+    try (Worker worker = startWorker()) {
+      assertThatThrownBy(() -> new LauncherFixture(directory, kind))
+          .hasMessageContaining("Another worker");
+      assertThat(isAlive(worker.runningPid())).isTrue();
+      sendSignal("STOP", -findWatchdogPid(worker.process().toHandle()));
+      worker.close();
+      try (var _ = new LauncherFixture(directory, kind)) {
+        assertThat(List.of(worker.runningPid(), worker.stoppedPid()))
+            .noneMatch(LauncherFixture::isAlive);
+      }
+    }
+  }
+
+  private Worker startWorker() throws IOException {
+    // Skips the test if the machine does not support this kind of launcher.
+    new LauncherFixture(directory, kind).close();
+    Process process =
+        new ProcessBuilder(
+                "setsid",
+                System.getProperty("java.home") + "/bin/java",
+                "--enable-native-access=ALL-UNNAMED",
+                "-cp",
+                System.getProperty("java.class.path"),
+                WorkerMain.class.getName(),
+                directory.toString(),
+                kind.name())
+            .redirectError(directory.resolve("worker.log").toFile())
+            .start();
+    String[] pids = process.inputReader(UTF_8).readLine().split(" ", 2);
+    return new Worker(process, Integer.parseInt(pids[0]), Integer.parseInt(pids[1]));
+  }
+
+  private static int findWatchdogPid(ProcessHandle worker) {
+    var table = new ProcessTable();
+    return table.listChildren((int) worker.pid()).stream()
+        .filter(pid -> table.readCommandLine(pid).contains("freezeframe-watchdog"))
+        .findFirst()
+        .orElseThrow();
+  }
+}
