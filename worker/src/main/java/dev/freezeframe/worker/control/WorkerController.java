@@ -99,7 +99,7 @@ public final class WorkerController {
         }
       }
       case RELAYED -> relay.forwardDirective(frame);
-      case KIND_NOT_SET -> {}
+      case COORDINATORS, KIND_NOT_SET -> {}
     }
   }
 

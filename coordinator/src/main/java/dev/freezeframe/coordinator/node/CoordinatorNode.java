@@ -1,0 +1,80 @@
+package dev.freezeframe.coordinator.node;
+
+import dev.freezeframe.coordinator.control.CoordinatorSettings;
+import dev.freezeframe.coordinator.raft.RaftReplica;
+import dev.freezeframe.coordinator.raft.ReplicaOptions;
+import dev.freezeframe.transport.Transport;
+import dev.freezeframe.transport.config.ClusterTimeouts;
+import dev.freezeframe.transport.config.CoordinatorConfig;
+import dev.freezeframe.transport.config.NodeDirectory;
+import dev.freezeframe.transport.tls.NodeCredentials;
+import java.io.IOException;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.concurrent.CompletableFuture;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** A running coordinator replica with all of its services. */
+public final class CoordinatorNode implements AutoCloseable {
+  private static final Logger LOGGER = LoggerFactory.getLogger(CoordinatorNode.class);
+
+  private final ReplicatedCoordinator coordinator;
+
+  /** In the order in which they are closed. */
+  private final Deque<AutoCloseable> services = new ArrayDeque<>();
+
+  private CoordinatorNode(ReplicatedCoordinator coordinator) {
+    this.coordinator = coordinator;
+    services.push(coordinator);
+  }
+
+  /** Makes {@code directory} one of the initial replicas of a new cluster. */
+  public static void initialize(NodeDirectory directory, CoordinatorConfig config)
+      throws IOException {
+    RaftReplica.initialize(createReplicaOptions(directory, config));
+  }
+
+  /** Starts the node on {@code transport}, which the caller closes after the node. */
+  public static CoordinatorNode start(
+      NodeDirectory directory,
+      CoordinatorConfig config,
+      NodeCredentials credentials,
+      Transport transport)
+      throws IOException {
+    return new CoordinatorNode(
+        new ReplicatedCoordinator(
+            createReplicaOptions(directory, config), createSettings(config), transport));
+  }
+
+  /**
+   * Completes with the cause if an invariant breaks or the disk fails. The process must then end at
+   * once, so that another replica takes over.
+   */
+  public CompletableFuture<Throwable> getFailure() {
+    return coordinator.getFailure().copy();
+  }
+
+  @Override
+  public synchronized void close() {
+    while (!services.isEmpty()) {
+      try {
+        services.pop().close();
+      } catch (Exception e) {
+        LOGGER.warn("a service did not stop cleanly", e);
+      }
+    }
+  }
+
+  private static ReplicaOptions createReplicaOptions(
+      NodeDirectory directory, CoordinatorConfig config) {
+    return new ReplicaOptions(
+        config.id(), config.cluster(), directory.getDataDirectory().resolve("raft"));
+  }
+
+  private static CoordinatorSettings createSettings(CoordinatorConfig config) {
+    ClusterTimeouts timeouts = config.cluster().timeouts();
+    return new CoordinatorSettings(
+        timeouts.leaseDuration().plus(timeouts.watchdogGrace()).plus(timeouts.driftMargin()));
+  }
+}

@@ -1,0 +1,99 @@
+package dev.freezeframe.coordinator.node;
+
+import dev.freezeframe.coordinator.control.Coordinator;
+import dev.freezeframe.coordinator.control.CoordinatorPorts;
+import dev.freezeframe.coordinator.control.CoordinatorService;
+import dev.freezeframe.coordinator.control.CoordinatorSettings;
+import dev.freezeframe.coordinator.raft.RaftReplica;
+import dev.freezeframe.coordinator.raft.ReplicaOptions;
+import dev.freezeframe.protocol.ControlThread;
+import dev.freezeframe.protocol.CoordinatorFrame;
+import dev.freezeframe.protocol.RecordBatch;
+import dev.freezeframe.transport.ControlService;
+import dev.freezeframe.transport.ExecutorControlThread;
+import dev.freezeframe.transport.Transport;
+import java.io.Closeable;
+import java.io.IOException;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.function.Consumer;
+
+/**
+ * Runs a {@link Coordinator} between Raft and the workers' connections. Its control thread is not
+ * an event loop, so a long action delays neither Raft's heartbeats nor TLS.
+ */
+final class ReplicatedCoordinator implements Closeable {
+  private final CompletableFuture<Throwable> failure = new CompletableFuture<>();
+  private final ScheduledExecutorService executor =
+      Executors.newSingleThreadScheduledExecutor(
+          Thread.ofPlatform().name("coordinator-control").daemon().factory());
+  private final ControlThread thread = new ExecutorControlThread(executor, failure::complete);
+  private final WorkerConnections workers = new WorkerConnections(thread);
+  private final Coordinator coordinator;
+  private final CoordinatorStateMachine stateMachine;
+  private final RaftReplica replica;
+
+  ReplicatedCoordinator(ReplicaOptions options, CoordinatorSettings settings, Transport transport)
+      throws IOException {
+    coordinator = new Coordinator(settings, thread, new Ports());
+    stateMachine = new CoordinatorStateMachine(coordinator, thread, this::announceMembers, failure);
+    replica = RaftReplica.open(options, transport, stateMachine);
+    announceMembers();
+    transport.registerService(
+        ControlService.WORKER_CONTROL, () -> workers.createHandler(coordinator));
+    replica.start();
+  }
+
+  CoordinatorService getService() {
+    return coordinator.getService();
+  }
+
+  RaftReplica getReplica() {
+    return replica;
+  }
+
+  CompletableFuture<Throwable> getFailure() {
+    return failure;
+  }
+
+  @Override
+  public void close() throws IOException {
+    replica.close();
+    // Queued behind the end of leadership, which fails the requests that are still waiting.
+    executor.execute(executor::shutdownNow);
+  }
+
+  private void announceMembers() {
+    try {
+      workers.announceCoordinators(replica.getMembers());
+    } catch (IOException e) {
+      failure.complete(e);
+    }
+  }
+
+  private final class Ports implements CoordinatorPorts {
+    @Override
+    public void propose(RecordBatch batch) {
+      replica.proposeEntry(batch.getTerm(), batch.toByteArray());
+    }
+
+    @Override
+    public void confirmLeadership(Consumer<Boolean> onResult) {
+      var _ =
+          replica
+              .confirmLeadership(stateMachine.getLastLeadingTerm())
+              .thenAccept(confirmed -> thread.execute(() -> onResult.accept(confirmed)));
+    }
+
+    @Override
+    public void sendToWorker(String worker, CoordinatorFrame frame) {
+      workers.sendFrame(worker, frame);
+    }
+
+    @Override
+    public long getWallTimeMillis() {
+      return System.currentTimeMillis();
+    }
+  }
+}

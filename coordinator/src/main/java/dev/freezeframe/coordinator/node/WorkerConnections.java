@@ -1,0 +1,113 @@
+package dev.freezeframe.coordinator.node;
+
+import dev.freezeframe.coordinator.control.Coordinator;
+import dev.freezeframe.protocol.ControlThread;
+import dev.freezeframe.protocol.CoordinatorFrame;
+import dev.freezeframe.protocol.CoordinatorList;
+import dev.freezeframe.protocol.WorkerFrame;
+import dev.freezeframe.transport.FrameConnection;
+import dev.freezeframe.transport.FrameHandler;
+import dev.freezeframe.transport.config.CoordinatorEndpoint;
+import java.io.IOException;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.Semaphore;
+
+/** The newest control connection of each worker, which is named by its certificate. */
+final class WorkerConnections {
+  /**
+   * A worker that gets this far ahead of the control thread is disconnected, and resynchronizes.
+   */
+  private static final int MAX_QUEUED_FRAMES_PER_WORKER = 4096;
+
+  private final ControlThread thread;
+
+  /** Confined to the control thread. */
+  private final Map<String, FrameConnection> connections = new HashMap<>();
+
+  private Optional<CoordinatorFrame> announcement = Optional.empty();
+
+  WorkerConnections(ControlThread thread) {
+    this.thread = thread;
+  }
+
+  FrameHandler createHandler(Coordinator coordinator) {
+    return new Handler(coordinator);
+  }
+
+  /** Must be called on the control thread. Drops the frame if the worker is not connected. */
+  void sendFrame(String worker, CoordinatorFrame frame) {
+    FrameConnection connection = connections.get(worker);
+    if (connection != null) {
+      connection.send(frame);
+    }
+  }
+
+  /** Tells every worker, now and when it connects, which replicas exist. Thread-safe. */
+  void announceCoordinators(List<CoordinatorEndpoint> members) {
+    CoordinatorList.Builder list = CoordinatorList.newBuilder();
+    members.forEach(member -> list.addCoordinators(member.toMessage()));
+    CoordinatorFrame frame = CoordinatorFrame.newBuilder().setCoordinators(list).build();
+    thread.execute(
+        () -> {
+          if (!members.isEmpty() && !announcement.equals(Optional.of(frame))) {
+            announcement = Optional.of(frame);
+            connections.values().forEach(connection -> connection.send(frame));
+          }
+        });
+  }
+
+  private final class Handler implements FrameHandler {
+    private final Coordinator coordinator;
+    private final Semaphore queueCapacity = new Semaphore(MAX_QUEUED_FRAMES_PER_WORKER);
+
+    Handler(Coordinator coordinator) {
+      this.coordinator = coordinator;
+    }
+
+    @Override
+    public void onOpen(FrameConnection connection) {
+      String worker = connection.getPeer().nodeId();
+      thread.execute(
+          () -> {
+            FrameConnection replaced = connections.put(worker, connection);
+            if (replaced != null) {
+              replaced.close();
+            }
+            announcement.ifPresent(connection::send);
+            coordinator.onWorkerConnected(worker);
+          });
+    }
+
+    @Override
+    public void onFrame(FrameConnection connection, byte[] bytes) throws IOException {
+      String worker = connection.getPeer().nodeId();
+      if (!queueCapacity.tryAcquire()) {
+        throw new IOException(
+            "worker %s has more than %d unprocessed frames"
+                .formatted(worker, MAX_QUEUED_FRAMES_PER_WORKER));
+      }
+      WorkerFrame frame = WorkerFrame.parseFrom(bytes);
+      thread.execute(
+          () -> {
+            queueCapacity.release();
+            if (connection.equals(connections.get(worker))) {
+              coordinator.onWorkerFrame(worker, frame);
+            }
+          });
+    }
+
+    @Override
+    public void onClosed(FrameConnection connection, IOException cause) {
+      String worker = connection.getPeer().nodeId();
+      thread.execute(
+          () -> {
+            if (connections.remove(worker, connection)) {
+              coordinator.onWorkerDisconnected(worker);
+            }
+          });
+    }
+  }
+}

@@ -1,0 +1,206 @@
+package dev.freezeframe.coordinator.raft;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import com.alipay.sofa.jraft.Closure;
+import com.alipay.sofa.jraft.Status;
+import com.alipay.sofa.jraft.closure.ReadIndexClosure;
+import com.alipay.sofa.jraft.conf.Configuration;
+import com.alipay.sofa.jraft.core.NodeImpl;
+import com.alipay.sofa.jraft.entity.PeerId;
+import com.alipay.sofa.jraft.entity.Task;
+import com.alipay.sofa.jraft.rpc.RpcRequests.TimeoutNowRequest;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.concurrent.ArrayBlockingQueue;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicReference;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * What a replica does as the leader of one term. Thread-safe.
+ *
+ * <p>The entries committed in a term are a prefix of those proposed in it. SOFAJRaft alone does not
+ * ensure that: it drops proposals while a queue is full or a transfer is pending, and then accepts
+ * later ones. In both cases this class ends the term instead.
+ */
+final class Leadership {
+  private static final Logger LOGGER = LoggerFactory.getLogger(Leadership.class);
+  private static final int MAX_BACKLOG_ENTRIES = RaftNodeOptions.QUEUE_CAPACITY / 2;
+  private static final long CONFIRMATION_TIMEOUT_MS = 2000;
+  private static final long CATCH_UP_CHECK_INTERVAL_MS = 100;
+
+  private final NodeImpl node;
+  private final ReplicaContext context;
+  private final AtomicReference<@Nullable Term> activeTerm = new AtomicReference<>();
+
+  /** Incremented before and after a membership change, so it is odd during one. */
+  private final AtomicLong membershipChangeSequence = new AtomicLong();
+
+  private volatile long lastStartedTerm;
+  private volatile long appliedIndex;
+
+  private record Term(long number, AtomicInteger pendingCount, AtomicBoolean abandoned) {}
+
+  Leadership(NodeImpl node, ReplicaContext context) {
+    this.node = node;
+    this.context = context;
+  }
+
+  /** Returns false if this replica has led in {@code term} before, and steps down. */
+  boolean startTerm(long term) {
+    if (term == lastStartedTerm) {
+      stepDown(term, "the leadership transfer timed out");
+      return false;
+    }
+    lastStartedTerm = term;
+    activeTerm.set(new Term(term, new AtomicInteger(), new AtomicBoolean()));
+
+    return true;
+  }
+
+  /** Returns false if no term had started. */
+  boolean stopTerm(String reason) {
+    Term term = activeTerm.getAndSet(null);
+    if (term != null) {
+      LOGGER
+          .atInfo()
+          .addKeyValue("term", term.number())
+          .addKeyValue("reason", reason)
+          .log("leadership stopped");
+    }
+    return term != null;
+  }
+
+  boolean isActive() {
+    return activeTerm.get() != null;
+  }
+
+  void recordAppliedIndex(long index) {
+    appliedIndex = index;
+  }
+
+  /** Returns whether the entry was applied. After false, a later leader may still commit it. */
+  CompletableFuture<Boolean> proposeEntry(long expectedTerm, byte[] entry) {
+    Term term = activeTerm.get();
+    if (term == null || term.number() != expectedTerm) {
+      return CompletableFuture.completedFuture(false);
+    }
+    // The followers can commit entries that are still queued for this replica's disk.
+    long unsyncedCount = Math.max(0, appliedIndex - context.storage().getLastDurableIndex());
+    if (term.pendingCount().incrementAndGet() + unsyncedCount > MAX_BACKLOG_ENTRIES) {
+      abandonTerm(term, "more than " + MAX_BACKLOG_ENTRIES + " entries are queued");
+    }
+    if (term.abandoned().get()) {
+      return CompletableFuture.completedFuture(false);
+    }
+    var applied = new CompletableFuture<Boolean>();
+    Closure done =
+        status -> {
+          term.pendingCount().decrementAndGet();
+          if (!status.isOk()) {
+            abandonTerm(term, status.toString());
+          }
+          applied.complete(status.isOk());
+        };
+    submitUnlessShutDown(() -> node.apply(new Task(ByteBuffer.wrap(entry), done, expectedTerm)));
+    return applied;
+  }
+
+  CompletableFuture<Boolean> confirmTerm(long expectedTerm) {
+    long sequence = membershipChangeSequence.get();
+    return requestReadIndex()
+        .thenCompose(
+            confirmed -> {
+              // SOFAJRaft's read index ignores the outgoing half of a joint configuration.
+              boolean membershipChanged =
+                  sequence % 2 == 1 || sequence != membershipChangeSequence.get();
+              return membershipChanged
+                  ? proposeEntry(expectedTerm, new byte[0])
+                  : CompletableFuture.completedFuture(
+                      confirmed && isActive() && lastStartedTerm == expectedTerm);
+            });
+  }
+
+  /** Returns once {@code members} is the committed configuration. */
+  synchronized void changeMembers(List<PeerId> members) throws IOException, InterruptedException {
+    BlockingQueue<Status> result = new ArrayBlockingQueue<>(1);
+    if (membershipChangeSequence.get() % 2 == 1) {
+      throw new IOException("another membership change is in progress");
+    }
+    membershipChangeSequence.incrementAndGet();
+    node.changePeers(
+        new Configuration(members),
+        outcome -> {
+          membershipChangeSequence.incrementAndGet();
+          result.add(outcome);
+        });
+    Status status;
+    while ((status = result.poll(CATCH_UP_CHECK_INTERVAL_MS, MILLISECONDS)) == null) {
+      // An idle leader can miss that a new member has caught up (sofa-jraft pull request 1283).
+      var _ = proposeEntry(lastStartedTerm, new byte[0]);
+    }
+    if (!status.isOk()) {
+      throw new IOException("the membership change did not complete: " + status.getErrorMsg());
+    }
+  }
+
+  /**
+   * Delivers a TimeoutNow request to the own node. A follower in {@code term} starts an election
+   * without a pre-vote, and a node in an earlier term becomes a follower.
+   */
+  void deliverTimeoutNow(long term) {
+    String ownPeerId = node.getServerId().toString();
+    node.handleTimeoutNowRequest(
+        TimeoutNowRequest.newBuilder()
+            .setGroupId(node.getGroupId())
+            .setServerId(ownPeerId)
+            .setPeerId(ownPeerId)
+            .setTerm(term)
+            .build(),
+        ReplicaServer.createResponder(_ -> {}));
+  }
+
+  private CompletableFuture<Boolean> requestReadIndex() {
+    var confirmed = new CompletableFuture<Boolean>();
+    // The closure's own timeout is disabled because it is never cancelled.
+    var closure =
+        new ReadIndexClosure(-1) {
+          @Override
+          public void run(Status status, long index, byte[] requestContext) {
+            confirmed.complete(status.isOk());
+          }
+        };
+    submitUnlessShutDown(() -> node.readIndex(new byte[0], closure));
+    return confirmed.completeOnTimeout(false, CONFIRMATION_TIMEOUT_MS, MILLISECONDS);
+  }
+
+  /** A node that is shutting down fails the request's closure and also throws. */
+  private void submitUnlessShutDown(Runnable submission) {
+    try {
+      submission.run();
+    } catch (RuntimeException e) {
+      if (node.getNodeState().isActive()) {
+        throw e;
+      }
+    }
+  }
+
+  private void abandonTerm(Term term, String reason) {
+    if (!term.abandoned().getAndSet(true) && node.isLeader(false)) {
+      stepDown(term.number(), reason);
+    }
+  }
+
+  private void stepDown(long term, String reason) {
+    LOGGER.atWarn().addKeyValue("term", term).addKeyValue("reason", reason).log("stepping down");
+    context.backgroundExecutor().execute(() -> deliverTimeoutNow(term + 1));
+  }
+}

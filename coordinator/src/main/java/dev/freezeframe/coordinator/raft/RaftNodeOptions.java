@@ -1,0 +1,74 @@
+package dev.freezeframe.coordinator.raft;
+
+import com.alipay.sofa.jraft.option.NodeOptions;
+import com.alipay.sofa.jraft.option.RaftOptions;
+import com.alipay.sofa.jraft.option.ReadOnlyOption;
+
+/** SOFAJRaft's settings. They also carry the replica's client to {@link TransportRpcFactory}. */
+final class RaftNodeOptions extends NodeOptions {
+  /** Applies to a silent leader only: {@link FastFailover} replaces one whose process has ended. */
+  static final int ELECTION_TIMEOUT_MS = 400;
+
+  static final int QUEUE_CAPACITY = 8192;
+
+  private static final int MAX_ELECTION_DELAY_MS = 200;
+  private static final int HEARTBEAT_INTERVAL_MS = 50;
+  private static final int STEP_DOWN_TIMEOUT_MS = 1500;
+
+  /** At 512 KiB each, these stay below a connection's limit on unsent bytes. */
+  private static final int MAX_IN_FLIGHT_REQUESTS = 64;
+
+  static {
+    // SOFAJRaft sizes its process-wide pools for hundreds of groups per core. There is one group.
+    System.setProperty("jraft.available_processors", "2");
+  }
+
+  private final ReplicaClient client;
+  private final VoteFilter voteFilter;
+
+  RaftNodeOptions(ReplicaStorage storage, ReplicaClient client, VoteFilter voteFilter) {
+    this.client = client;
+    this.voteFilter = voteFilter;
+    setServiceFactory(storage);
+    setRaftOptions(createRaftOptions());
+    setElectionTimeoutMs(ELECTION_TIMEOUT_MS);
+    setSnapshotUri(storage.getSnapshotDirectory().toString());
+    // StateMachineDriver requests snapshots by log size instead.
+    setSnapshotIntervalSecs(0);
+    // A third of these are core threads, and the pool grows only when its queue is full.
+    setRpcProcessorThreadPoolSize(6);
+  }
+
+  static RaftOptions createRaftOptions() {
+    var options = new RaftOptions();
+    options.setSync(true);
+    options.setSyncMeta(true);
+    options.setEnableLogEntryChecksum(true);
+    options.setReadOnlyOptions(ReadOnlyOption.ReadOnlySafe);
+    options.setMaxElectionDelayMs(MAX_ELECTION_DELAY_MS);
+    options.setElectionHeartbeatFactor(ELECTION_TIMEOUT_MS / HEARTBEAT_INTERVAL_MS);
+    options.setDisruptorBufferSize(QUEUE_CAPACITY);
+    options.setMaxReplicatorInflightMsgs(MAX_IN_FLIGHT_REQUESTS);
+    // Stepping down at a vote timeout can leak the node's write lock (sofa-jraft pull request
+    // 1281).
+    options.setStepDownWhenVoteTimedout(false);
+    return options;
+  }
+
+  ReplicaClient getClient() {
+    return client;
+  }
+
+  VoteFilter getVoteFilter() {
+    return voteFilter;
+  }
+
+  /**
+   * Returns how long a leader continues without hearing from a quorum. No read relies on this
+   * lease, so it may exceed the election timeout, and stalled followers do not cause an election.
+   */
+  @Override
+  public int getLeaderLeaseTimeoutMs() {
+    return STEP_DOWN_TIMEOUT_MS;
+  }
+}

@@ -1,0 +1,195 @@
+package dev.freezeframe.coordinator.raft;
+
+import com.alipay.sofa.jraft.NodeManager;
+import com.alipay.sofa.jraft.Status;
+import com.alipay.sofa.jraft.conf.Configuration;
+import com.alipay.sofa.jraft.core.NodeImpl;
+import com.alipay.sofa.jraft.core.State;
+import com.alipay.sofa.jraft.entity.PeerId;
+import com.alipay.sofa.jraft.rpc.RpcRequestClosure;
+import com.alipay.sofa.jraft.rpc.RpcRequests.AppendEntriesRequest;
+import com.alipay.sofa.jraft.rpc.RpcRequests.GetFileRequest;
+import com.alipay.sofa.jraft.rpc.RpcRequests.InstallSnapshotRequest;
+import com.alipay.sofa.jraft.rpc.RpcRequests.RequestVoteRequest;
+import com.alipay.sofa.jraft.rpc.RpcRequests.RequestVoteResponse;
+import com.alipay.sofa.jraft.rpc.RpcRequests.TimeoutNowRequest;
+import com.alipay.sofa.jraft.storage.FileService;
+import com.alipay.sofa.jraft.util.concurrent.DefaultFixedThreadsExecutorGroupFactory;
+import com.google.protobuf.Message;
+import dev.freezeframe.protocol.ReplicaStatus;
+import dev.freezeframe.transport.config.CoordinatorEndpoint;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The SOFAJRaft node of a replica that its {@link StartupGuard} has admitted. */
+final class RaftParticipant {
+  private static final Logger LOGGER = LoggerFactory.getLogger(RaftParticipant.class);
+  private static final String GROUP_ID = "freezeframe";
+  private static final int FAILOVER_QUERY_COUNT = 10;
+  private static final long FAILOVER_QUERY_TIMEOUT_MS = 100;
+  private static final Duration FAILOVER_QUERY_INTERVAL = Duration.ofMillis(10);
+
+  private final ReplicaContext context;
+  private final VoteFilter voteFilter;
+  private final NodeImpl node;
+  private final Leadership leadership;
+  private final ExecutorService responseExecutor =
+      Executors.newSingleThreadExecutor(
+          Thread.ofPlatform().name("raft-response").daemon().factory());
+
+  private volatile boolean started;
+
+  RaftParticipant(ReplicaContext context, StartupSurvey survey) {
+    this.context = context;
+    voteFilter = new VoteFilter(LogPosition.of(survey.getMostAdvancedStatus()));
+    node = new NodeImpl(GROUP_ID, findOwnPeerId(context.options(), survey));
+    leadership = new Leadership(node, context);
+  }
+
+  /** Adopts the survey's highest term, restores the last snapshot and starts the node. */
+  void startNode(StartupSurvey survey) throws IOException {
+    ReplicaStatus mostAdvanced = survey.getMostAdvancedStatus();
+    context.storage().getVotes().abstainInTerm(survey.getHighestTerm());
+    context.client().setMembers(survey.getMembers());
+    var options = new RaftNodeOptions(context.storage(), context.client(), voteFilter);
+    options.setFsm(new StateMachineDriver(node, leadership, context, this::connectToMembers));
+    // Used only with an empty log, so that such a replica can vote for an up-to-date candidate.
+    options.setInitialConf(
+        new Configuration(mostAdvanced.getMembersList().stream().map(PeerId::parsePeer).toList()));
+    options.setAppendEntriesExecutors(
+        DefaultFixedThreadsExecutorGroupFactory.INSTANCE.newExecutorGroup(
+            new ExecutorService[] {responseExecutor}));
+    NodeManager.getInstance().addAddress(node.getServerId().getEndpoint());
+    if (!node.init(options)) {
+      throw new IOException("cannot start Raft from " + context.options().directory());
+    }
+    started = true;
+    LOGGER
+        .atInfo()
+        .addKeyValue("term", survey.getHighestTerm())
+        .addKeyValue("last_index", survey.ownStatus().getLastLogIndex())
+        .addKeyValue("highest_index", mostAdvanced.getLastLogIndex())
+        .log("taking part in Raft");
+  }
+
+  boolean isStarted() {
+    return started;
+  }
+
+  Leadership getLeadership() {
+    return leadership;
+  }
+
+  /** Returns the filter after telling it how far this replica has caught up. */
+  VoteFilter refreshVoteFilter() throws IOException {
+    if (voteFilter.isRestricting()) {
+      voteFilter.recordOwnPosition(LogPosition.of(context.storage().readStatus()));
+    }
+    return voteFilter;
+  }
+
+  /** Returns the leader. This replica counts only once its leadership has started. */
+  Optional<CoordinatorEndpoint> getLeader() {
+    return Optional.ofNullable(node.getLeaderId())
+        .filter(leader -> !leader.equals(node.getServerId()) || leadership.isActive())
+        .map(leader -> PeerIds.decodeEndpoint(leader.toString()));
+  }
+
+  /** Adds a leader's unsynced entries, for which it may already have counted acknowledgements. */
+  ReplicaStatus includeUnsyncedEntries(ReplicaStatus stored) {
+    State state = node.getNodeState();
+    if (state != State.STATE_LEADER && state != State.STATE_TRANSFERRING) {
+      return stored;
+    }
+    long lastIndex = node.getLastLogIndex();
+    return context.storage().getVotes().getTerm() == stored.getTerm()
+        ? stored.toBuilder().setLastLogTerm(stored.getTerm()).setLastLogIndex(lastIndex).build()
+        : stored;
+  }
+
+  void handleRequest(Message request, RpcRequestClosure responder) throws IOException {
+    Message response =
+        switch (request) {
+          case AppendEntriesRequest append -> node.handleAppendEntriesRequest(append, responder);
+          case RequestVoteRequest vote -> handleVoteRequest(vote);
+          case TimeoutNowRequest timeout -> node.handleTimeoutNowRequest(timeout, responder);
+          case InstallSnapshotRequest install -> node.handleInstallSnapshot(install, responder);
+          case GetFileRequest read -> FileService.getInstance().handleGetFile(read, responder);
+          default -> throw new IOException("unexpected request " + request.getClass().getName());
+        };
+    if (response != null) {
+      responder.sendResponse(response);
+    }
+  }
+
+  /** Starts an election if {@code replicaId} is the leader and {@link FastFailover} agrees. */
+  void handleDisconnect(String replicaId) throws IOException, InterruptedException {
+    // The other followers may notice the closed connection slightly later.
+    for (int i = 0; i < FAILOVER_QUERY_COUNT && isDisconnectedLeader(replicaId); i++) {
+      ReplicaStatus ownStatus = context.storage().readStatus();
+      Map<String, ReplicaStatus> answers =
+          context
+              .client()
+              .queryStatuses(PeerIds.decodeAllMembers(ownStatus), FAILOVER_QUERY_TIMEOUT_MS);
+      if (!refreshVoteFilter().isRestricting()
+          && FastFailover.shouldCampaign(context.options().id(), ownStatus, replicaId, answers)) {
+        leadership.deliverTimeoutNow(ownStatus.getTerm());
+        return;
+      }
+      Thread.sleep(FAILOVER_QUERY_INTERVAL);
+    }
+  }
+
+  void transferLeadership(CoordinatorEndpoint member) throws IOException {
+    Status status = node.transferLeadershipTo(PeerIds.encodeEndpoint(member));
+    if (!status.isOk()) {
+      throw new IOException(
+          "cannot transfer leadership to %s: %s".formatted(member.id(), status.getErrorMsg()));
+    }
+  }
+
+  void shutDown() throws InterruptedException {
+    node.shutdown();
+    node.join();
+    NodeManager.getInstance().removeAddress(node.getServerId().getEndpoint());
+    responseExecutor.shutdown();
+  }
+
+  private Message handleVoteRequest(RequestVoteRequest request) throws IOException {
+    if (!refreshVoteFilter().allowsCandidate(request)) {
+      return RequestVoteResponse.newBuilder()
+          .setTerm(context.storage().getVotes().getTerm())
+          .setGranted(false)
+          .build();
+    }
+    return request.getPreVote()
+        ? node.handlePreVoteRequest(request)
+        : node.handleRequestVoteRequest(request);
+  }
+
+  private boolean isDisconnectedLeader(String replicaId) {
+    return getLeader().filter(leader -> leader.id().equals(replicaId)).isPresent()
+        && !context.client().getConnectedReplicas().contains(replicaId);
+  }
+
+  private void connectToMembers() {
+    try {
+      context.client().setMembers(PeerIds.decodeMembers(context.storage().readStatus()));
+    } catch (IOException e) {
+      context.stateMachine().onFailure(e);
+    }
+  }
+
+  /** A member keeps the peer ID that it joined with, even if its configured addresses change. */
+  private static PeerId findOwnPeerId(ReplicaOptions options, StartupSurvey survey) {
+    return PeerIds.encodeEndpoint(
+        PeerIds.findEndpoint(survey.getMembers(), options.id())
+            .orElseGet(() -> options.cluster().getCoordinator(options.id())));
+  }
+}

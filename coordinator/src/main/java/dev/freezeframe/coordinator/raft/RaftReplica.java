@@ -1,0 +1,264 @@
+package dev.freezeframe.coordinator.raft;
+
+import com.alipay.sofa.jraft.Status;
+import com.alipay.sofa.jraft.error.RaftError;
+import com.alipay.sofa.jraft.rpc.RpcRequestClosure;
+import com.google.protobuf.Message;
+import dev.freezeframe.protocol.ReplicaStatus;
+import dev.freezeframe.protocol.ReplicaStatusRequest;
+import dev.freezeframe.transport.Transport;
+import dev.freezeframe.transport.config.CoordinatorEndpoint;
+import java.io.Closeable;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executors;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** One replica of a replicated log of opaque entries. Thread-safe. */
+public final class RaftReplica implements Closeable {
+  private static final Logger LOGGER = LoggerFactory.getLogger(RaftReplica.class);
+  private static final Duration REPLACEMENT_CONNECT_TIMEOUT = Duration.ofSeconds(10);
+  private static final Duration REPLACEMENT_RETRY_INTERVAL = Duration.ofMillis(50);
+
+  private final ReplicaContext context;
+  private final ReplicaServer server;
+  private final StartupGuard guard;
+  private final Thread startupThread;
+
+  /** Empty until the guard admits this replica, and after it is closed. */
+  private volatile Optional<RaftParticipant> participant = Optional.empty();
+
+  private RaftReplica(
+      ReplicaOptions options, Transport transport, ReplicatedStateMachine stateMachine)
+      throws IOException {
+    context =
+        new ReplicaContext(
+            options,
+            new ReplicaStorage(options, stateMachine::onFailure),
+            new ReplicaClient(options, transport, this::handleDisconnect),
+            stateMachine,
+            Executors.newCachedThreadPool(
+                Thread.ofPlatform().name("raft-background-", 0).daemon().factory()));
+    server = new ReplicaServer(this::handleRequest, context.backgroundExecutor());
+    guard = new StartupGuard(options, context.client(), context.storage().readStatus());
+    startupThread = Thread.ofPlatform().name("raft-startup").daemon().unstarted(this::joinCluster);
+  }
+
+  /** Makes an empty directory one of the initial replicas of a new cluster. Nothing else does. */
+  public static void initialize(ReplicaOptions options) throws IOException {
+    try (var storage = new ReplicaStorage(options, _ -> {})) {
+      storage.writeInitialConfiguration(options.cluster().coordinators());
+    }
+  }
+
+  /** Opens the replica's directory. {@code stateMachine} is not called before {@link #start}. */
+  public static RaftReplica open(
+      ReplicaOptions options, Transport transport, ReplicatedStateMachine stateMachine)
+      throws IOException {
+    var replica = new RaftReplica(options, transport, stateMachine);
+    transport.registerService(ReplicaServer.SERVICE, () -> replica.server);
+    return replica;
+  }
+
+  /** Returns at once. The replica takes part in Raft once enough other replicas have answered. */
+  public void start() {
+    startupThread.start();
+  }
+
+  /**
+   * Appends a non-empty entry if this replica leads in {@code expectedTerm}, without blocking. One
+   * thread's entries commit in order. If one is dropped, so are all later ones, and leadership
+   * ends.
+   */
+  public void proposeEntry(long expectedTerm, byte[] entry) {
+    var _ = participant.map(active -> active.getLeadership().proposeEntry(expectedTerm, entry));
+  }
+
+  /**
+   * Asks a quorum, without blocking, whether this replica still leads in {@code expectedTerm}. The
+   * result is true only after every entry committed before the call has been applied.
+   */
+  public CompletableFuture<Boolean> confirmLeadership(long expectedTerm) {
+    return participant
+        .map(active -> active.getLeadership().confirmTerm(expectedTerm))
+        .orElseGet(() -> CompletableFuture.completedFuture(false));
+  }
+
+  /** Returns the replica that this one believes to lead. */
+  public Optional<CoordinatorEndpoint> getLeader() {
+    return participant.flatMap(RaftParticipant::getLeader).map(context.options()::resolveEndpoint);
+  }
+
+  /** Reads the newest configuration on this replica's disk, which is empty on an empty disk. */
+  public List<CoordinatorEndpoint> getMembers() throws IOException {
+    return readMembers().stream().map(context.options()::resolveEndpoint).toList();
+  }
+
+  /** Returns the node IDs of the members that answer within {@code timeout}, and this one's. */
+  public Set<String> findReachableMembers(Duration timeout) throws IOException {
+    Set<String> ids =
+        new TreeSet<>(context.client().queryStatuses(readMembers(), timeout.toMillis()).keySet());
+    ids.add(context.options().id());
+    return ids;
+  }
+
+  /** Explains to an operator why this replica does not vote freely yet, if it does not. */
+  public Optional<String> describeStartupWait() throws IOException {
+    Optional<RaftParticipant> current = participant;
+    if (current.isEmpty()) {
+      return Optional.of(guard.describeWait());
+    }
+    return current.get().refreshVoteFilter().isRestricting()
+        ? Optional.of(context.options().id() + " has not caught up with a leader since it started")
+        : Optional.empty();
+  }
+
+  /**
+   * Ends the start-up wait and its restriction on votes, for this process only. Committed entries
+   * can be lost if this replica's disk is empty or restored.
+   */
+  public void overrideStartupWait() throws IOException {
+    LOGGER.warn("an operator has overridden the start-up wait");
+    guard.overrideWait();
+    Optional<RaftParticipant> current = participant;
+    if (current.isPresent()) {
+      current.get().refreshVoteFilter().removeRestriction();
+    }
+  }
+
+  /**
+   * Ends this replica's leadership in favor of {@code memberId}, whose election follows shortly.
+   */
+  public void transferLeadership(String memberId) throws IOException {
+    getLeadingParticipant().transferLeadership(getMember(readMembers(), memberId));
+  }
+
+  /**
+   * Copies the log to {@code replacement}, which must be running, and then swaps it for {@code
+   * removedId} in one membership change. Repeating a completed replacement has no effect.
+   *
+   * @throws IllegalArgumentException if either ID does not fit the current members
+   */
+  public void replaceMember(String removedId, CoordinatorEndpoint replacement)
+      throws IOException, InterruptedException {
+    Leadership leadership = getLeadingParticipant().getLeadership();
+    List<CoordinatorEndpoint> members = new ArrayList<>(readMembers());
+    boolean repeated =
+        members.contains(replacement) && PeerIds.findEndpoint(members, removedId).isEmpty();
+    if (!repeated) {
+      if (PeerIds.findEndpoint(members, replacement.id()).isPresent()) {
+        throw new IllegalArgumentException(
+            "coordinator '" + replacement.id() + "' is already a member");
+      }
+      members.set(members.indexOf(getMember(members, removedId)), replacement);
+      awaitReplica(replacement);
+    }
+    leadership.changeMembers(members.stream().map(PeerIds::encodeEndpoint).toList());
+  }
+
+  @Override
+  public void close() throws IOException {
+    guard.cancelWait();
+    try {
+      startupThread.join();
+      Optional<RaftParticipant> last = participant;
+      participant = Optional.empty();
+      if (last.isPresent()) {
+        last.get().shutDown();
+      }
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+    }
+    context.client().close();
+    server.close();
+    context.backgroundExecutor().close();
+    context.storage().close();
+  }
+
+  private void joinCluster() {
+    try {
+      Optional<StartupSurvey> survey = guard.awaitAdmission();
+      if (survey.isPresent()) {
+        var admitted = new RaftParticipant(context, survey.get());
+        // A single replica leads, and proposes, before its node's initialization has returned.
+        participant = Optional.of(admitted);
+        admitted.startNode(survey.get());
+      }
+    } catch (IOException | InterruptedException | RuntimeException | LinkageError e) {
+      context.stateMachine().onFailure(e);
+    }
+  }
+
+  private void handleRequest(Message request, RpcRequestClosure responder) throws IOException {
+    Optional<RaftParticipant> current = participant.filter(RaftParticipant::isStarted);
+    if (request instanceof ReplicaStatusRequest) {
+      ReplicaStatus stored =
+          context.storage().readStatus().toBuilder()
+              .setParticipating(current.isPresent())
+              .addAllConnectedReplicas(context.client().getConnectedReplicas())
+              .build();
+      responder.sendResponse(
+          current.map(active -> active.includeUnsyncedEntries(stored)).orElse(stored));
+    } else if (current.isPresent()) {
+      current.get().handleRequest(request, responder);
+    } else {
+      responder.run(new Status(RaftError.EHOSTDOWN, "the replica does not take part in Raft"));
+    }
+  }
+
+  private void handleDisconnect(String replicaId) {
+    participant.ifPresent(
+        active ->
+            context
+                .backgroundExecutor()
+                .execute(
+                    () -> {
+                      try {
+                        active.handleDisconnect(replicaId);
+                      } catch (IOException | InterruptedException e) {
+                        context.stateMachine().onFailure(e);
+                      }
+                    }));
+  }
+
+  private void awaitReplica(CoordinatorEndpoint replica) throws IOException, InterruptedException {
+    long startNanos = System.nanoTime();
+    while (context
+        .client()
+        .queryStatuses(List.of(replica), REPLACEMENT_CONNECT_TIMEOUT.toMillis())
+        .values()
+        .stream()
+        .noneMatch(ReplicaStatus::getParticipating)) {
+      if (System.nanoTime() - startNanos > REPLACEMENT_CONNECT_TIMEOUT.toNanos()) {
+        // Forgets the address, so that the operator can retry with another one.
+        context.client().setMembers(readMembers());
+        throw new IOException(
+            "coordinator " + replica.getNodeAddress() + " is not ready; start it first");
+      }
+      Thread.sleep(REPLACEMENT_RETRY_INTERVAL);
+    }
+  }
+
+  private List<CoordinatorEndpoint> readMembers() throws IOException {
+    return PeerIds.decodeMembers(context.storage().readStatus());
+  }
+
+  private RaftParticipant getLeadingParticipant() throws IOException {
+    return participant
+        .filter(active -> active.getLeadership().isActive())
+        .orElseThrow(() -> new IOException(context.options().id() + " is not the leader"));
+  }
+
+  private static CoordinatorEndpoint getMember(List<CoordinatorEndpoint> members, String id) {
+    return PeerIds.findEndpoint(members, id)
+        .orElseThrow(
+            () -> new IllegalArgumentException("coordinator '" + id + "' is not a member"));
+  }
+}

@@ -1,0 +1,11 @@
+package dev.freezeframe.coordinator.raft;
+
+import java.util.concurrent.ExecutorService;
+
+/** The parts of a replica that exist before its Raft node does. */
+record ReplicaContext(
+    ReplicaOptions options,
+    ReplicaStorage storage,
+    ReplicaClient client,
+    ReplicatedStateMachine stateMachine,
+    ExecutorService backgroundExecutor) {}

@@ -1,0 +1,124 @@
+package dev.freezeframe.coordinator.raft;
+
+import com.alipay.sofa.jraft.Closure;
+import com.alipay.sofa.jraft.Iterator;
+import com.alipay.sofa.jraft.Node;
+import com.alipay.sofa.jraft.Status;
+import com.alipay.sofa.jraft.conf.Configuration;
+import com.alipay.sofa.jraft.core.StateMachineAdapter;
+import com.alipay.sofa.jraft.error.RaftError;
+import com.alipay.sofa.jraft.error.RaftException;
+import com.alipay.sofa.jraft.storage.snapshot.SnapshotReader;
+import com.alipay.sofa.jraft.storage.snapshot.SnapshotWriter;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+
+/** Passes SOFAJRaft's callbacks to a {@link ReplicatedStateMachine}, and requests snapshots. */
+final class StateMachineDriver extends StateMachineAdapter {
+  /** Added to each entry's size, so that many small entries also lead to a snapshot. */
+  private static final int ENTRY_OVERHEAD_BYTES = 128;
+
+  private final Node node;
+  private final Leadership leadership;
+  private final ReplicatedStateMachine stateMachine;
+  private final Executor backgroundExecutor;
+  private final Runnable membershipListener;
+  private final int snapshotIntervalBytes;
+  private long bytesSinceSnapshot;
+  private volatile long lastSnapshotBytes;
+
+  StateMachineDriver(
+      Node node, Leadership leadership, ReplicaContext context, Runnable membershipListener) {
+    this.node = node;
+    this.leadership = leadership;
+    this.membershipListener = membershipListener;
+    stateMachine = context.stateMachine();
+    backgroundExecutor = context.backgroundExecutor();
+    snapshotIntervalBytes = context.options().snapshotIntervalBytes();
+  }
+
+  @Override
+  public void onApply(Iterator entries) {
+    for (; entries.hasNext(); entries.next()) {
+      ByteBuffer entry = entries.getData();
+      bytesSinceSnapshot += ENTRY_OVERHEAD_BYTES + entry.remaining();
+      if (entry.hasRemaining()) {
+        applyEntry(entries.getIndex(), entry.slice());
+      }
+      leadership.recordAppliedIndex(entries.getIndex());
+      if (entries.done() != null) {
+        entries.done().run(Status.OK());
+      }
+    }
+    // Waiting for as much log as the last snapshot's size bounds the write amplification.
+    if (bytesSinceSnapshot >= Math.max(snapshotIntervalBytes, lastSnapshotBytes)) {
+      bytesSinceSnapshot = 0;
+      backgroundExecutor.execute(() -> node.snapshot(null));
+    }
+  }
+
+  @Override
+  public void onSnapshotSave(SnapshotWriter writer, Closure done) {
+    CompletableFuture<ReplicatedStateMachine.SnapshotContent> content =
+        stateMachine.captureSnapshot();
+    backgroundExecutor.execute(
+        () -> {
+          Status status = Status.OK();
+          try {
+            lastSnapshotBytes = SnapshotFiles.writeSnapshot(writer, content.join());
+          } catch (IOException | RuntimeException e) {
+            stateMachine.onFailure(e);
+            status = new Status(RaftError.EIO, "cannot write the snapshot: %s", e);
+          }
+          done.run(status);
+        });
+  }
+
+  @Override
+  public boolean onSnapshotLoad(SnapshotReader reader) {
+    try {
+      lastSnapshotBytes = SnapshotFiles.restoreSnapshot(reader, stateMachine);
+      bytesSinceSnapshot = 0;
+      return true;
+    } catch (IOException | RuntimeException e) {
+      stateMachine.onFailure(e);
+      return false;
+    }
+  }
+
+  @Override
+  public void onLeaderStart(long term) {
+    if (leadership.startTerm(term)) {
+      stateMachine.onLeadershipStarted(term);
+    }
+  }
+
+  @Override
+  public void onLeaderStop(Status status) {
+    if (leadership.stopTerm(status.toString())) {
+      stateMachine.onLeadershipStopped();
+    }
+  }
+
+  @Override
+  public void onConfigurationCommitted(Configuration configuration) {
+    membershipListener.run();
+    stateMachine.onMembersChanged();
+  }
+
+  @Override
+  public void onError(RaftException error) {
+    stateMachine.onFailure(new IOException("Raft failed: " + error.getStatus(), error));
+  }
+
+  private void applyEntry(long index, ByteBuffer entry) {
+    try {
+      stateMachine.applyEntry(index, entry);
+    } catch (IOException e) {
+      throw new UncheckedIOException("cannot apply log entry " + index, e);
+    }
+  }
+}

@@ -1,0 +1,164 @@
+package dev.freezeframe.coordinator.raft;
+
+import static dev.freezeframe.coordinator.raft.ReplicaGroup.waitUntil;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.freezeframe.coordinator.raft.ReplicaGroup.Member;
+import dev.freezeframe.transport.config.CoordinatorEndpoint;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+final class RaftReplicaTest {
+  @TempDir Path directory;
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 3, 5})
+  void keepsEntriesAndSnapshotsAcrossRestartOfAllReplicas(int size) throws IOException {
+    try (var group = ReplicaGroup.startInitialized(directory, size)) {
+      group.commitEntries(1000);
+      group.commitEntries(10);
+      for (Member member : group.getMembers()) {
+        member.crash();
+      }
+      for (Member member : group.getMembers()) {
+        member.start();
+      }
+      group.commitEntries(1);
+      group.awaitConvergence();
+      assertThat(group.awaitLeader().state.getEntries()).hasSize(1021);
+    }
+  }
+
+  @Test
+  void electsNewLeaderAfterCrash() throws IOException {
+    try (var group = ReplicaGroup.startInitialized(directory, 3)) {
+      Member oldLeader = group.awaitLeader();
+      oldLeader.crash();
+      group.commitEntries(1);
+      oldLeader.start();
+      group.awaitConvergence();
+      waitUntil(
+          () -> oldLeader.replica.getLeader().equals(Optional.of(group.awaitLeader().endpoint)));
+    }
+  }
+
+  @Test
+  void isolatedLeaderConfirmsAndCommitsNothing() throws IOException {
+    try (var group = ReplicaGroup.startInitialized(directory, 3)) {
+      Member oldLeader = group.awaitLeader();
+      long oldTerm = oldLeader.state.leadingTerm.orElseThrow();
+      oldLeader.transport.requestFilter = (_, _) -> false;
+      oldLeader.replica.proposeEntry(oldTerm, "uncommitted".getBytes(UTF_8));
+      assertThat(oldLeader.replica.confirmLeadership(oldTerm).join()).isFalse();
+
+      group.commitEntries(1);
+      oldLeader.transport.requestFilter = (_, _) -> true;
+      for (Member member : group.getMembers()) {
+        member.replica.proposeEntry(oldTerm, "stale".getBytes(UTF_8));
+        assertThat(member.replica.confirmLeadership(oldTerm).join()).isFalse();
+      }
+      group.commitEntries(1);
+      group.awaitConvergence();
+    }
+  }
+
+  @Test
+  void overloadedLeaderCommitsPrefixAndEndsTerm() throws IOException {
+    try (var group = ReplicaGroup.startInitialized(directory, 1)) {
+      Member leader = group.awaitLeader();
+      long term = leader.state.leadingTerm.orElseThrow();
+      List<String> proposed = IntStream.range(0, 20_000).mapToObj(i -> "entry-" + i).toList();
+      // Holding the state machine's monitor stalls the apply thread.
+      synchronized (leader.state) {
+        proposed.stream()
+            .skip(10)
+            .forEach(entry -> leader.replica.proposeEntry(term, entry.getBytes(UTF_8)));
+      }
+      waitUntil(() -> leader.state.leadingTerm.orElse(0) > term);
+      List<String> applied = leader.state.getEntries();
+      assertThat(applied).isEqualTo(proposed.subList(0, applied.size()));
+    }
+  }
+
+  @Test
+  void transfersLeadership() throws IOException {
+    try (var group = ReplicaGroup.startInitialized(directory, 3)) {
+      Member leader = group.awaitLeader();
+      Member successor = group.getOthers(leader).getFirst();
+      leader.replica.transferLeadership(successor.id);
+      waitUntil(successor::isConfirmedLeader);
+      assertThat(leader.isConfirmedLeader()).isFalse();
+    }
+  }
+
+  @Test
+  void failedTransferNeverStartsSameTermTwice() throws IOException {
+    try (var group = ReplicaGroup.startInitialized(directory, 3)) {
+      Member leader = group.awaitLeader();
+      Member successor = group.getOthers(leader).getFirst();
+      successor.crash();
+      leader.replica.transferLeadership(successor.id);
+      group.commitEntries(1);
+      assertThat(leader.state.startedTerms).doesNotHaveDuplicates();
+    }
+  }
+
+  @Test
+  void replacesDeadReplicaFromSnapshot() throws Exception {
+    try (var group = ReplicaGroup.startInitialized(directory, 3)) {
+      Member dead = group.awaitLeader();
+      dead.crash();
+      // A leader sends a snapshot only once it has deleted the start of its log.
+      waitUntil(
+          () -> {
+            group.commitEntries(600);
+            return group.getOthers(dead).stream()
+                .noneMatch(
+                    member ->
+                        Files.exists(
+                            member
+                                .getOptions()
+                                .directory()
+                                .resolve("log/00000000000000000001.log")));
+          });
+      Member replacement = group.addMember();
+      replacement.start();
+      Member leader = group.awaitLeader();
+      leader.replica.replaceMember(dead.id, replacement.endpoint);
+      leader.replica.replaceMember(dead.id, replacement.endpoint);
+      group.awaitConvergence();
+
+      leader.crash();
+      group.commitEntries(1);
+      leader.start();
+      group.awaitConvergence();
+      assertThat(replacement.state.restoreCount).hasPositiveValue();
+      assertThat(leader.replica.getMembers())
+          .hasSize(3)
+          .contains(replacement.endpoint)
+          .doesNotContain(dead.endpoint);
+    }
+  }
+
+  @Test
+  void refusesInvalidReplacement() throws IOException {
+    try (var group = ReplicaGroup.startInitialized(directory, 1)) {
+      Member leader = group.awaitLeader();
+      CoordinatorEndpoint other = group.addMember().endpoint;
+      assertThatThrownBy(() -> leader.replica.replaceMember("unknown", other))
+          .hasMessageContaining("'unknown' is not a member");
+      assertThatThrownBy(() -> leader.replica.replaceMember(leader.id, leader.endpoint))
+          .hasMessageContaining("already a member");
+    }
+  }
+}

@@ -1,0 +1,106 @@
+package dev.freezeframe.coordinator.raft;
+
+import static dev.freezeframe.coordinator.raft.ReplicaGroup.waitUntil;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import dev.freezeframe.coordinator.raft.ReplicaGroup.Member;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+final class StartupGuardTest {
+  /** Long enough for an unguarded replica to reach its election timeout and win. */
+  private static final Duration OBSERVATION_PERIOD = Duration.ofMillis(1300);
+
+  @TempDir Path directory;
+
+  enum DiskFault {
+    WIPED,
+    RESTORED
+  }
+
+  /** Only {@code holder} still has 100 entries that it committed together with {@code faulty}. */
+  private record Roles(Member holder, Member faulty, Member lagging) {}
+
+  @ParameterizedTest
+  @EnumSource
+  void keepsCommittedEntriesByWaitingForOnlyHolder(DiskFault fault) throws IOException {
+    try (var group = ReplicaGroup.startInitialized(directory, 3)) {
+      Roles roles = loseAcknowledgedEntries(group, fault);
+      await().during(OBSERVATION_PERIOD).until(() -> group.findLeader().isEmpty());
+      waitUntil(
+          () ->
+              roles
+                  .faulty()
+                  .replica
+                  .describeStartupWait()
+                  .orElseThrow()
+                  .contains("waits for " + roles.holder().id + " to"));
+
+      roles.holder().start();
+      group.awaitConvergence();
+      assertThat(roles.faulty().state.getEntries()).hasSize(110);
+      waitUntil(() -> roles.faulty().replica.describeStartupWait().isEmpty());
+    }
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void losesCommittedEntriesWithoutGuard(DiskFault fault) throws IOException {
+    try (var group = ReplicaGroup.startInitialized(directory, 3)) {
+      loseAcknowledgedEntries(group, fault).faulty().replica.overrideStartupWait();
+      assertThat(group.awaitLeader().state.getEntries()).hasSize(10);
+    }
+  }
+
+  @Test
+  void refusesLaggingCandidateAfterHolderHasAnswered() throws IOException {
+    try (var group = ReplicaGroup.startInitialized(directory, 3)) {
+      Roles roles = loseAcknowledgedEntries(group, DiskFault.RESTORED);
+      roles.holder().start();
+      roles.holder().transport.requestFilter = (_, _) -> false;
+      waitUntil(
+          () ->
+              roles.faulty().replica.describeStartupWait().orElseThrow().contains("not caught up"));
+      await().during(OBSERVATION_PERIOD).until(() -> group.findLeader().isEmpty());
+
+      roles.holder().transport.requestFilter = (_, _) -> true;
+      assertThat(group.awaitLeader().state.getEntries()).hasSize(110);
+    }
+  }
+
+  @Test
+  void emptyReplicaNeverCreatesCluster() throws IOException {
+    try (var group = new ReplicaGroup(directory, 1)) {
+      Member member = group.getMembers().getFirst();
+      member.start();
+      member.replica.overrideStartupWait();
+      await().during(OBSERVATION_PERIOD).until(() -> group.findLeader().isEmpty());
+      assertThat(member.replica.describeStartupWait().orElseThrow()).contains("has no log");
+    }
+  }
+
+  private static Roles loseAcknowledgedEntries(ReplicaGroup group, DiskFault fault)
+      throws IOException {
+    Member holder = group.awaitLeader();
+    Member faulty = group.getOthers(holder).getFirst();
+    Member lagging = group.getOthers(holder).getLast();
+    faulty.backUpDisk();
+    holder.transport.requestFilter = (receiver, _) -> !receiver.equals(lagging.id);
+    faulty.transport.requestFilter = holder.transport.requestFilter;
+    group.commitEntries(100);
+    faulty.crash();
+    holder.crash();
+    switch (fault) {
+      case WIPED -> faulty.wipeDisk();
+      case RESTORED -> faulty.restoreDisk();
+    }
+    faulty.start();
+    return new Roles(holder, faulty, lagging);
+  }
+}
