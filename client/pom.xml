@@ -22,5 +22,10 @@
       <groupId>dev.freezeframe</groupId>
       <artifactId>freezeframe-workflow</artifactId>
     </dependency>
+    <dependency>
+      <groupId>org.apache.httpcomponents.core5</groupId>
+      <artifactId>httpcore5</artifactId>
+      <version>5.4.4</version>
+    </dependency>
   </dependencies>
 </project>

@@ -1,0 +1,2 @@
+/** Breakpoints. */
+package dev.freezeframe.api.breakpoint;

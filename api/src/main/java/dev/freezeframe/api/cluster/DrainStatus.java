@@ -1,0 +1,23 @@
+package dev.freezeframe.api.cluster;
+
+import java.util.List;
+
+/**
+ * How far the drain of a machine has come.
+ *
+ * @param tasks the attempts on the machine that the drain waits for
+ * @param bundleCount the bundles on the machine that do not yet have two copies elsewhere
+ * @param leader whether the machine still hosts the leader
+ */
+public record DrainStatus(
+    String machine, State state, List<LiveTask> tasks, int bundleCount, boolean leader) {
+  /** Whether the machine is in use. */
+  public enum State {
+    ACTIVE,
+    DRAINING,
+    DRAINED
+  }
+
+  /** An attempt that is assigned to a worker of the machine. */
+  public record LiveTask(String run, String task, int attempt, String worker) {}
+}

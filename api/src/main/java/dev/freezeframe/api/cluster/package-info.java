@@ -1,0 +1,2 @@
+/** The nodes and users of a cluster. */
+package dev.freezeframe.api.cluster;

@@ -1,0 +1,113 @@
+package dev.freezeframe.api.command;
+
+import com.fasterxml.jackson.annotation.JsonInclude;
+import java.time.Duration;
+import java.util.Map;
+import java.util.UUID;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The body of a pause, resume, restart or step.
+ *
+ * @param expectedEpoch without it the command uses the current epoch, unless another user has
+ *     paused the run
+ * @param commandId a repeated ID takes effect once
+ * @param timeoutMs how long the reply waits for the command's effect
+ * @param ttlMs pause only: the run is resumed after this long
+ * @param task restart and step only
+ * @param command restart only: replaces the task's command
+ * @param env restart only: added to the task's environment
+ * @param sources restart only: the ID of an upload of replacement source files
+ * @param dryRun restart only: reports what would be superseded and changes nothing
+ */
+@JsonInclude(JsonInclude.Include.NON_NULL)
+public record CommandRequest(
+    @Nullable Long expectedEpoch,
+    @Nullable String commandId,
+    @Nullable Long timeoutMs,
+    @Nullable String reason,
+    @Nullable Long ttlMs,
+    @Nullable String task,
+    @Nullable String command,
+    @Nullable Map<String, String> env,
+    @Nullable String sources,
+    @Nullable Boolean dryRun) {
+  public static final Duration DEFAULT_PAUSE_TIMEOUT = Duration.ofSeconds(1);
+  public static final Duration DEFAULT_RESTART_TIMEOUT = Duration.ofMinutes(1);
+
+  /** Returns a builder with a random command ID, which makes the request safe to retry. */
+  public static Builder newBuilder() {
+    return new Builder();
+  }
+
+  /** Builds a request. A null argument leaves the field unset. */
+  public static final class Builder {
+    private @Nullable Long expectedEpoch;
+    private String commandId = UUID.randomUUID().toString();
+    private @Nullable Long timeoutMs;
+    private @Nullable String reason;
+    private @Nullable Long ttlMs;
+    private @Nullable String task;
+    private @Nullable String command;
+    private @Nullable Map<String, String> env;
+    private @Nullable String sources;
+    private @Nullable Boolean dryRun;
+
+    private Builder() {}
+
+    public Builder setExpectedEpoch(@Nullable Long expectedEpoch) {
+      this.expectedEpoch = expectedEpoch;
+      return this;
+    }
+
+    public Builder setCommandId(String commandId) {
+      this.commandId = commandId;
+      return this;
+    }
+
+    public Builder setTimeout(@Nullable Duration timeout) {
+      this.timeoutMs = timeout == null ? null : timeout.toMillis();
+      return this;
+    }
+
+    public Builder setReason(@Nullable String reason) {
+      this.reason = reason;
+      return this;
+    }
+
+    public Builder setTtl(@Nullable Duration ttl) {
+      this.ttlMs = ttl == null ? null : ttl.toMillis();
+      return this;
+    }
+
+    public Builder setTask(String task) {
+      this.task = task;
+      return this;
+    }
+
+    public Builder setCommand(@Nullable String command) {
+      this.command = command;
+      return this;
+    }
+
+    public Builder setEnv(Map<String, String> env) {
+      this.env = Map.copyOf(env);
+      return this;
+    }
+
+    public Builder setSources(@Nullable String uploadId) {
+      this.sources = uploadId;
+      return this;
+    }
+
+    public Builder setDryRun(boolean dryRun) {
+      this.dryRun = dryRun;
+      return this;
+    }
+
+    public CommandRequest build() {
+      return new CommandRequest(
+          expectedEpoch, commandId, timeoutMs, reason, ttlMs, task, command, env, sources, dryRun);
+    }
+  }
+}

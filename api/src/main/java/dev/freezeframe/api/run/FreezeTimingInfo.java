@@ -1,0 +1,35 @@
+package dev.freezeframe.api.run;
+
+import java.util.List;
+
+/**
+ * Where the time of a completed freeze went, on the leader's clock.
+ *
+ * @param pauseCommitMs committing the pause
+ * @param acknowledgementMs from that commit until the last acknowledgement
+ * @param frozenCommitMs committing {@code frozen}
+ * @param slowestTasks the slowest task of each of the last workers to acknowledge
+ */
+public record FreezeTimingInfo(
+    double totalMs,
+    double pauseCommitMs,
+    double acknowledgementMs,
+    double frozenCommitMs,
+    List<SlowTask> slowestTasks) {
+  /**
+   * One task's share of {@code acknowledgementMs}.
+   *
+   * @param networkMs the broadcast and the acknowledgement, queueing included
+   * @param safepointMs reaching a safepoint
+   * @param confirmationMs stopping the processes and confirming that with the kernel
+   * @param recordingMs recording the channel counters and variables
+   */
+  public record SlowTask(
+      String task,
+      String worker,
+      double totalMs,
+      double networkMs,
+      double safepointMs,
+      double confirmationMs,
+      double recordingMs) {}
+}

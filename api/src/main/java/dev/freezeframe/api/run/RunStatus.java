@@ -1,0 +1,94 @@
+package dev.freezeframe.api.run;
+
+import com.fasterxml.jackson.annotation.JsonInclude;
+import dev.freezeframe.api.breakpoint.BreakpointInfo;
+import dev.freezeframe.api.command.RestartResult;
+import dev.freezeframe.api.task.TaskStatus;
+import java.time.Instant;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The status of a run, which is also the reply to every command.
+ *
+ * @param taskCounts has an entry for every state
+ * @param elapsedMs the time that the run has been running, paused time excluded
+ * @param lastEvent what began the current epoch
+ * @param freezeTiming present if the current leader completed the freeze of the current epoch
+ * @param commandEpoch in the reply to a command, the epoch that the command was given
+ * @param restart in the reply to a restart
+ */
+public record RunStatus(
+    String run,
+    String name,
+    long epoch,
+    RunState state,
+    List<MissingTask> missingTasks,
+    List<Hit> breakpointHits,
+    @Nullable String pausedBy,
+    @Nullable String pauseReason,
+    @Nullable Long pauseTtlMs,
+    @Nullable String steppingTask,
+    List<Failure> failures,
+    List<AppliedOverride> overrides,
+    List<ExtraRetries> extraRetries,
+    Map<TaskStatus, Integer> taskCounts,
+    List<BreakpointInfo> breakpoints,
+    String submittedBy,
+    Instant submitTime,
+    OnFailure onFailure,
+    long elapsedMs,
+    HistoryEntry lastEvent,
+    @Nullable FreezeTimingInfo freezeTiming,
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Long commandEpoch,
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable RestartResult restart) {
+
+  /** A live attempt that has not acknowledged the current epoch. */
+  public record MissingTask(String task, int attempt, String worker, String reason) {}
+
+  /**
+   * A task that is held at a breakpoint. The components from {@code cause} on are present once its
+   * command has ended.
+   *
+   * @param breakpoints the IDs of the breakpoints that matched
+   */
+  public record Hit(
+      String task,
+      int attempt,
+      String at,
+      List<Integer> breakpoints,
+      @Nullable String cause,
+      @Nullable Integer exitCode,
+      @Nullable String message,
+      @Nullable String logTail) {}
+
+  /** A task that has failed and has no retries left. */
+  public record Failure(
+      String task,
+      int attempt,
+      String cause,
+      @Nullable Integer exitCode,
+      String message,
+      String logTail) {}
+
+  /** What restarts have changed: the command or environment of a task, or one source file. */
+  @JsonInclude(JsonInclude.Include.NON_NULL)
+  public record AppliedOverride(
+      @Nullable String task,
+      @Nullable String command,
+      @Nullable Map<String, String> env,
+      @Nullable String source,
+      @Nullable String sha256) {}
+
+  /** Retries that a task was granted because an attempt failed after being frozen. */
+  public record ExtraRetries(String task, int count) {}
+
+  public int countTasks(TaskStatus taskStatus) {
+    return taskCounts.getOrDefault(taskStatus, 0);
+  }
+
+  public int countAllTasks() {
+    return taskCounts.values().stream().mapToInt(Integer::intValue).sum();
+  }
+}

@@ -1,0 +1,2 @@
+/** Runs: submission, status, history and artifacts. */
+package dev.freezeframe.api.run;

@@ -1,0 +1,237 @@
+package dev.freezeframe.client;
+
+import dev.freezeframe.api.ErrorCode;
+import dev.freezeframe.api.breakpoint.BreakpointList;
+import dev.freezeframe.api.breakpoint.BreakpointRequest;
+import dev.freezeframe.api.breakpoint.BreakpointResult;
+import dev.freezeframe.api.cluster.DrainStatus;
+import dev.freezeframe.api.cluster.NodeList;
+import dev.freezeframe.api.command.CommandRequest;
+import dev.freezeframe.api.run.ArtifactList;
+import dev.freezeframe.api.run.RunHistory;
+import dev.freezeframe.api.run.RunList;
+import dev.freezeframe.api.run.RunStatus;
+import dev.freezeframe.api.run.SubmitOptions;
+import dev.freezeframe.api.run.WaitCondition;
+import dev.freezeframe.api.task.TaskList;
+import dev.freezeframe.api.task.TaskNeighbors;
+import dev.freezeframe.api.task.TaskQuery;
+import dev.freezeframe.protocol.WorkflowPlan;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.Collections;
+import java.util.List;
+import java.util.Optional;
+import java.util.UUID;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Submits, observes and debugs runs. Thread-safe.
+ *
+ * <p>Methods block, continue across a coordinator failover, and throw {@link ClientException}. A
+ * timeout that passes on the server is no failure: the status then says how far the run has come.
+ */
+public final class FreezeframeClient implements AutoCloseable {
+  public static final Duration DEFAULT_FAILOVER_TIMEOUT = Duration.ofSeconds(15);
+
+  private static final Duration MAX_POLL_DURATION = Duration.ofSeconds(30);
+  private static final Duration SUBMIT_WAIT = Duration.ofMinutes(2);
+
+  private final ClusterConnection connection;
+
+  private FreezeframeClient(ClusterConnection connection) {
+    this.connection = connection;
+  }
+
+  /** Creates a client. Connections are opened on demand. */
+  public static FreezeframeClient connect(ClientConfig config) throws IOException {
+    return connect(config, DEFAULT_FAILOVER_TIMEOUT);
+  }
+
+  /**
+   * Creates a client whose requests fail once no leader has answered for {@code failoverTimeout}.
+   */
+  public static FreezeframeClient connect(ClientConfig config, Duration failoverTimeout)
+      throws IOException {
+    return new FreezeframeClient(new ClusterConnection(config, failoverTimeout));
+  }
+
+  /** Returns the connection on which the clients of the other route groups are built. */
+  public ClusterConnection getConnection() {
+    return connection;
+  }
+
+  /**
+   * Starts a run. Without an idempotency key a random one is used, so a failover never starts two.
+   *
+   * @param sources the ID of the upload that holds the plan's sources, if it has any
+   */
+  public RunStatus submitPlan(WorkflowPlan plan, @Nullable String sources, SubmitOptions options) {
+    return requestStatus(
+        ApiCall.post("/v1/runs")
+            .withQuery("paused", options.paused())
+            .withQuery("on_failure", options.onFailure())
+            .withQuery(
+                "idempotency_key",
+                Optional.ofNullable(options.idempotencyKey())
+                    .filter(key -> !key.isEmpty())
+                    .orElseGet(() -> UUID.randomUUID().toString()))
+            .withQuery("sources", sources)
+            .withBody("application/x-protobuf", plan.toByteArray())
+            .withServerWait(SUBMIT_WAIT));
+  }
+
+  public RunList listRuns() {
+    return connection.send(ApiCall.get("/v1/runs"), RunList.class);
+  }
+
+  public RunStatus getStatus(String run) {
+    return requestStatus(ApiCall.get("/v1/runs/{run}", run));
+  }
+
+  /**
+   * Returns the status once {@code condition} holds, the run has finished or {@code timeout} has
+   * passed.
+   */
+  public RunStatus waitForRun(String run, WaitCondition condition, Duration timeout) {
+    long startNanos = System.nanoTime();
+    Duration remaining = timeout;
+    while (true) {
+      Duration pollDuration = Collections.min(List.of(remaining, MAX_POLL_DURATION));
+      RunStatus status =
+          requestStatus(
+              ApiCall.get("/v1/runs/{run}/wait", run)
+                  .withQuery("for", condition)
+                  .withQuery("timeout_ms", pollDuration.toMillis())
+                  .withServerWait(pollDuration));
+      remaining = timeout.minusNanos(System.nanoTime() - startNanos);
+      if (condition.endsWait(status.state()) || !remaining.isPositive()) {
+        return status;
+      }
+    }
+  }
+
+  public RunEventStream openEvents(String run) {
+    return new RunEventStream(connection, run);
+  }
+
+  public RunHistory getHistory(String run) {
+    return connection.send(ApiCall.get("/v1/runs/{run}/history", run), RunHistory.class);
+  }
+
+  public TaskList listTasks(String run, TaskQuery query) {
+    return connection.send(
+        ApiCall.get("/v1/runs/{run}/tasks", run)
+            .withQuery("state", query.state())
+            .withQuery("glob", query.glob())
+            .withQuery("waiting_on", query.waitingOn())
+            .withQuery("sort", query.sort())
+            .withQuery("offset", query.offset())
+            .withQuery("limit", query.limit()),
+        TaskList.class);
+  }
+
+  public TaskNeighbors getNeighbors(String run, String task) {
+    return connection.send(
+        ApiCall.get("/v1/runs/{run}/neighbors", run).withQuery("task", task), TaskNeighbors.class);
+  }
+
+  public ArtifactList listArtifacts(String run) {
+    return connection.send(ApiCall.get("/v1/runs/{run}/artifacts", run), ArtifactList.class);
+  }
+
+  public RunStatus pauseRun(String run, CommandRequest request) {
+    return sendCommand(run, "pause", request, CommandRequest.DEFAULT_PAUSE_TIMEOUT);
+  }
+
+  public RunStatus resumeRun(String run, CommandRequest request) {
+    return sendCommand(run, "resume", request, CommandRequest.DEFAULT_PAUSE_TIMEOUT);
+  }
+
+  public RunStatus restartTask(String run, CommandRequest request) {
+    return sendCommand(run, "restart", request, CommandRequest.DEFAULT_RESTART_TIMEOUT);
+  }
+
+  public RunStatus stepTask(String run, CommandRequest request) {
+    return sendCommand(run, "step", request, CommandRequest.DEFAULT_RESTART_TIMEOUT);
+  }
+
+  public RunStatus cancelRun(String run) {
+    return requestStatus(ApiCall.post("/v1/runs/{run}/cancel", run));
+  }
+
+  /** Deletes a finished run and returns its last status. */
+  public RunStatus deleteRun(String run) {
+    RunStatus lastStatus = getStatus(run);
+    try {
+      connection.send(ApiCall.delete("/v1/runs/{run}", run));
+    } catch (ClientException e) {
+      // The run existed a moment ago, so an attempt whose reply was lost has deleted it.
+      if (!e.getError().hasCode(ErrorCode.NOT_FOUND)) {
+        throw e;
+      }
+    }
+    return lastStatus;
+  }
+
+  public BreakpointResult setBreakpoint(String run, BreakpointRequest request) {
+    ApiCall call = ApiCall.post("/v1/runs/{run}/breakpoints", run).withJson(request);
+    return connection.send(
+        configureCommand(
+            call, request.commandId(), request.timeoutMs(), BreakpointRequest.DEFAULT_TIMEOUT),
+        BreakpointResult.class);
+  }
+
+  public BreakpointList listBreakpoints(String run) {
+    return connection.send(ApiCall.get("/v1/runs/{run}/breakpoints", run), BreakpointList.class);
+  }
+
+  /** Deletes a breakpoint and returns the remaining ones. */
+  public BreakpointList deleteBreakpoint(String run, int id) {
+    return connection.send(
+        ApiCall.delete("/v1/runs/{run}/breakpoints/{id}", run, Integer.toString(id))
+            .withQuery("command_id", UUID.randomUUID()),
+        BreakpointList.class);
+  }
+
+  public NodeList listNodes() {
+    return connection.send(ApiCall.get("/v1/nodes"), NodeList.class);
+  }
+
+  /** Starts draining {@code machine}, without waiting for the drain to complete. */
+  public DrainStatus startDrain(String machine) {
+    return connection.send(ApiCall.put("/v1/machines/{machine}/drain", machine), DrainStatus.class);
+  }
+
+  public DrainStatus getDrainStatus(String machine) {
+    return connection.send(ApiCall.get("/v1/machines/{machine}/drain", machine), DrainStatus.class);
+  }
+
+  public DrainStatus undoDrain(String machine) {
+    return connection.send(
+        ApiCall.delete("/v1/machines/{machine}/drain", machine), DrainStatus.class);
+  }
+
+  private RunStatus sendCommand(
+      String run, String command, CommandRequest request, Duration defaultTimeout) {
+    ApiCall call = ApiCall.post("/v1/runs/{run}/{command}", run, command).withJson(request);
+    return requestStatus(
+        configureCommand(call, request.commandId(), request.timeoutMs(), defaultTimeout));
+  }
+
+  private static ApiCall configureCommand(
+      ApiCall call, @Nullable String commandId, @Nullable Long timeoutMs, Duration defaultTimeout) {
+    call.withServerWait(
+        timeoutMs == null ? defaultTimeout : Duration.ofMillis(Math.max(0, timeoutMs)));
+    return commandId == null || commandId.isEmpty() ? call.withoutRetry() : call;
+  }
+
+  private RunStatus requestStatus(ApiCall call) {
+    return connection.send(call, RunStatus.class);
+  }
+
+  @Override
+  public void close() {
+    connection.close();
+  }
+}
