@@ -12,6 +12,7 @@ import dev.freezeframe.protocol.WorkerAddress;
 import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
@@ -102,7 +103,7 @@ public final class TopologyPlanner implements SessionListener, StateListener {
             builder.setRelay(getAddress(relay));
           }
           Topology topology = builder.build();
-          if (!topology.equals(member.announced)) {
+          if (!Objects.equals(topology, member.announced)) {
             member.announced = topology;
             announcements.accept(member.session, topology);
           }
