@@ -1,6 +1,9 @@
 package dev.freezeframe.cli.command;
 
 import dev.freezeframe.cli.output.Output;
+import dev.freezeframe.client.ClientConfig;
+import dev.freezeframe.client.FreezeframeClient;
+import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Optional;
 
@@ -9,4 +12,19 @@ import java.util.Optional;
  *
  * @param configFile the value of {@code --config} or else of {@code FREEZEFRAME_CONFIG}
  */
-public record CommandContext(Output output, Optional<Path> configFile) {}
+public record CommandContext(Output output, Optional<Path> configFile) {
+  /** Returns a client for the configured cluster. The caller closes it. */
+  public FreezeframeClient connectClient() {
+    if (configFile.isEmpty()) {
+      throw CommandException.forInvalidInput(
+          "no cluster is configured: pass --config FILE or set FREEZEFRAME_CONFIG."
+              + " 'freezeframe local start --directory D' starts a cluster and writes D/client.json");
+    }
+    try {
+      return FreezeframeClient.connect(ClientConfig.load(configFile.get()));
+    } catch (IOException e) {
+      throw CommandException.forInvalidInput(
+          "cannot load the client configuration: " + Failure.fromException(e).message());
+    }
+  }
+}

@@ -1,5 +1,7 @@
 package dev.freezeframe.cli.command;
 
+import dev.freezeframe.api.run.RunState;
+
 /** A process exit code. Only {@code exec} returns values other than these constants. */
 public record ExitCode(int value) {
   public static final ExitCode SUCCESS = new ExitCode(0);
@@ -18,4 +20,12 @@ public record ExitCode(int value) {
   public static final ExitCode UNREACHABLE = new ExitCode(5);
 
   public static final ExitCode NOT_AUTHORIZED = new ExitCode(6);
+
+  /** Returns the exit code of a command that waited for a run to reach {@code expected}. */
+  public static ExitCode forState(RunState actual, RunState expected) {
+    if (actual == expected) {
+      return SUCCESS;
+    }
+    return actual == RunState.FAILED || actual == RunState.CANCELLED ? FAILED : TIMED_OUT;
+  }
 }

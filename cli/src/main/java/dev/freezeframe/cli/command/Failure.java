@@ -3,6 +3,7 @@ package dev.freezeframe.cli.command;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
+import dev.freezeframe.client.ClientException;
 import dev.freezeframe.workflow.InvalidWorkflowException;
 import java.io.IOException;
 import java.io.PrintWriter;
@@ -21,6 +22,7 @@ public record Failure(ExitCode exitCode, String message, Object document) {
     String message = requireNonNullElse(exception.getMessage(), exception.toString());
     return switch (exception) {
       case CommandException e -> create(e.getExitCode(), e.getErrorCode(), message);
+      case ClientException e -> new Failure(toExitCode(e.getKind()), message, e.getError());
       case CommandLine.ParameterException _ ->
           create(ExitCode.INVALID_INPUT, "invalid_usage", message);
       case InvalidWorkflowException _ ->
@@ -33,6 +35,15 @@ public record Failure(ExitCode exitCode, String message, Object document) {
       case InterruptedException _ ->
           create(ExitCode.UNREACHABLE, "interrupted", "the command was interrupted");
       default -> create(ExitCode.UNREACHABLE, "internal", formatStackTrace(exception));
+    };
+  }
+
+  private static ExitCode toExitCode(ClientException.Kind kind) {
+    return switch (kind) {
+      case REFUSED -> ExitCode.INVALID_INPUT;
+      case STALE_EPOCH -> ExitCode.STALE_EPOCH;
+      case UNAUTHORIZED -> ExitCode.NOT_AUTHORIZED;
+      case UNREACHABLE, OUTCOME_UNKNOWN -> ExitCode.UNREACHABLE;
     };
   }
 

@@ -1,5 +1,7 @@
 package dev.freezeframe.cli.output;
 
+import dev.freezeframe.api.Json;
+import dev.freezeframe.client.text.TerminalText;
 import java.io.PrintStream;
 import java.util.List;
 import java.util.function.Supplier;
@@ -63,8 +65,7 @@ public final class Output {
 
   private void printDocument(Object document) {
     documentPrinted = true;
-    standardOutput.println(
-        new com.fasterxml.jackson.databind.ObjectMapper().valueToTree(document).toString());
+    standardOutput.println(Json.toText(document));
     standardOutput.flush();
   }
 

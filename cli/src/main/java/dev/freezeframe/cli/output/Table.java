@@ -1,8 +1,9 @@
 package dev.freezeframe.cli.output;
 
+import dev.freezeframe.client.text.StatusText;
+import dev.freezeframe.client.text.TerminalText;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** Aligns rows of text under a header. */
@@ -21,7 +22,7 @@ public final class Table {
   public void addRow(@Nullable Object... cells) {
     List<String> row = new ArrayList<>(cells.length);
     for (int column = 0; column < cells.length; column++) {
-      String text = TerminalText.escape(Objects.toString(cells[column], "-"));
+      String text = formatCell(cells[column]);
       widths[column] = Math.max(widths[column], text.length());
       row.add(text);
     }
@@ -30,6 +31,14 @@ public final class Table {
 
   public List<String> formatLines() {
     return rows.stream().map(this::formatRow).toList();
+  }
+
+  private static String formatCell(@Nullable Object cell) {
+    return switch (cell) {
+      case null -> "-";
+      case Enum<?> constant -> StatusText.formatWords(constant);
+      default -> TerminalText.escape(cell.toString());
+    };
   }
 
   private String formatRow(List<String> row) {

@@ -1,10 +1,18 @@
-package dev.freezeframe.cli.output;
+package dev.freezeframe.client.text;
+
+import static java.util.stream.Collectors.joining;
 
 import java.util.HexFormat;
+import java.util.List;
 
 /** Keeps task IDs, logs and payloads from being interpreted by a terminal. */
 public final class TerminalText {
   private TerminalText() {}
+
+  /** Escapes each line and joins the lines with line feeds. */
+  public static String escapeLines(List<String> lines) {
+    return lines.stream().map(TerminalText::escape).collect(joining("\n"));
+  }
 
   /** Replaces control characters other than tab, and bidirectional overrides, with escapes. */
   public static String escape(String text) {

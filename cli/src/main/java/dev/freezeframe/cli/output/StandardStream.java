@@ -1,0 +1,36 @@
+package dev.freezeframe.cli.output;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+
+/** Tells whether a standard stream of this process is a terminal. */
+public enum StandardStream {
+  INPUT("/dev/fd/0"),
+  OUTPUT("/dev/fd/1"),
+  ERROR("/dev/fd/2");
+
+  private static final int FILE_TYPE_MASK = 0xF000;
+  private static final int CHARACTER_DEVICE = 0x2000;
+
+  private final String devicePath;
+
+  StandardStream(String devicePath) {
+    this.devicePath = devicePath;
+  }
+
+  /** Unlike {@code System.console()}, this tests one stream alone. */
+  public boolean isTerminal() {
+    try {
+      int mode = (Integer) Files.getAttribute(Path.of(devicePath), "unix:mode");
+      return (mode & FILE_TYPE_MASK) == CHARACTER_DEVICE
+          && !Files.isSameFile(Path.of(devicePath), Path.of("/dev/null"));
+    } catch (IOException _) {
+      return false;
+    }
+  }
+
+  public boolean supportsEscapeSequences() {
+    return isTerminal() && !"dumb".equals(System.getenv("TERM"));
+  }
+}

@@ -1,0 +1,159 @@
+package dev.freezeframe.client.text;
+
+import static java.util.Objects.requireNonNullElse;
+
+import dev.freezeframe.api.run.HistoryEntry;
+import dev.freezeframe.api.run.RunStatus;
+import dev.freezeframe.api.task.TaskStatus;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.StringJoiner;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/** Describes the status of a run. */
+public final class StatusText {
+  private static final int MAX_LOG_TAIL_LINES = 15;
+
+  private StatusText() {}
+
+  public static List<String> formatStatus(RunStatus status) {
+    List<String> lines = new ArrayList<>();
+    lines.add(formatHeadline(status));
+    lines.add("Tasks: " + formatTaskCounts(status));
+    if (status.pausedBy() != null) {
+      lines.add(formatPause(status));
+    }
+    lines.addAll(
+        Lines.formatSection("Not frozen", status.missingTasks(), StatusText::formatMissingTask));
+    lines.addAll(
+        Lines.formatBlocks(
+            "Breakpoint hits",
+            status.breakpointHits(),
+            hit -> appendLogTail(formatHit(hit), hit.logTail())));
+    lines.addAll(
+        Lines.formatBlocks(
+            "Failures",
+            status.failures(),
+            failure -> appendLogTail(formatFailure(failure), failure.logTail())));
+    lines.addAll(Lines.formatSection("Overrides", status.overrides(), StatusText::formatOverride));
+    lines.addAll(
+        Lines.formatSection(
+            "Extra retries after a freeze",
+            status.extraRetries(),
+            extra -> extra.task() + ": " + extra.count()));
+    return lines;
+  }
+
+  public static String formatHeadline(RunStatus status) {
+    String steppingTask = status.steppingTask() == null ? "" : " " + status.steppingTask();
+    return "Run "
+        + status.run()
+        + " ("
+        + status.name()
+        + "): "
+        + formatWords(status.state())
+        + steppingTask
+        + ", epoch "
+        + status.epoch()
+        + ", "
+        + Units.formatMillis(status.elapsedMs())
+        + " elapsed";
+  }
+
+  public static String formatTaskCounts(RunStatus status) {
+    StringJoiner counts = new StringJoiner(", ");
+    for (TaskStatus state : TaskStatus.values()) {
+      if (status.countTasks(state) > 0) {
+        counts.add(status.countTasks(state) + " " + formatWords(state));
+      }
+    }
+    return counts.toString();
+  }
+
+  public static String formatHit(RunStatus.Hit hit) {
+    String location = formatAttempt(hit.task(), hit.attempt()) + " at " + hit.at();
+    return hit.cause() == null
+        ? location
+        : location + ": " + formatTermination(hit.cause(), hit.exitCode(), hit.message());
+  }
+
+  public static String formatFailure(RunStatus.Failure failure) {
+    return formatAttempt(failure.task(), failure.attempt())
+        + ": "
+        + formatTermination(failure.cause(), failure.exitCode(), failure.message());
+  }
+
+  /** Returns one sentence that says who began an epoch, and why. */
+  public static String formatEvent(HistoryEntry event) {
+    return "Epoch "
+        + event.epoch()
+        + ": "
+        + event.command().replace('_', ' ')
+        + (event.task() == null ? "" : " " + event.task())
+        + (event.user().isEmpty() ? "" : " by " + event.user())
+        + (event.reason().isEmpty() ? "" : " (" + event.reason() + ")");
+  }
+
+  public static String formatAttempt(String task, int attempt) {
+    return task + " (attempt " + attempt + ")";
+  }
+
+  public static String formatWords(Enum<?> constant) {
+    return constant.name().toLowerCase(Locale.ROOT).replace('_', ' ');
+  }
+
+  private static String formatPause(RunStatus status) {
+    String reason = requireNonNullElse(status.pauseReason(), "");
+    return "Paused by "
+        + status.pausedBy()
+        + (reason.isEmpty() ? "" : ": " + reason)
+        + (status.pauseTtlMs() == null
+            ? ""
+            : " (resumes " + Units.formatMillis(status.pauseTtlMs()) + " after the pause)");
+  }
+
+  private static String formatMissingTask(RunStatus.MissingTask missing) {
+    return formatAttempt(missing.task(), missing.attempt())
+        + " on "
+        + missing.worker()
+        + ": "
+        + missing.reason().replace('_', ' ');
+  }
+
+  private static String formatTermination(
+      String cause, @Nullable Integer exitCode, @Nullable String message) {
+    if (message != null && !message.isEmpty()) {
+      return message;
+    }
+    if (cause.equals("exit_code")) {
+      return "exit code " + exitCode;
+    }
+    return cause.replace('_', ' ') + (exitCode == null ? "" : ", exit code " + exitCode);
+  }
+
+  private static List<String> appendLogTail(String summary, @Nullable String logTail) {
+    List<String> log = requireNonNullElse(logTail, "").lines().toList();
+    List<String> lines = new ArrayList<>(List.of(summary));
+    log.stream()
+        .skip(Math.max(0, log.size() - MAX_LOG_TAIL_LINES))
+        .forEach(line -> lines.add("  | " + line));
+    return lines;
+  }
+
+  private static String formatOverride(RunStatus.AppliedOverride override) {
+    if (override.source() != null) {
+      return "source " + override.source() + " replaced, sha256 " + override.sha256();
+    }
+    StringJoiner changes = new StringJoiner(", ", override.task() + ": ", "");
+    if (override.env() != null) {
+      new TreeMap<>(override.env())
+          .forEach((name, value) -> changes.add("env " + name + "=" + value));
+    }
+    if (override.command() != null) {
+      changes.add("command " + override.command());
+    }
+    return changes.toString();
+  }
+}
