@@ -11,7 +11,6 @@ import dev.freezeframe.transport.tls.NodeCredentials;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.Deque;
-import java.util.concurrent.CompletableFuture;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -19,13 +18,10 @@ import org.slf4j.LoggerFactory;
 public final class CoordinatorNode implements AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(CoordinatorNode.class);
 
-  private final ReplicatedCoordinator coordinator;
-
   /** In the order in which they are closed. */
   private final Deque<AutoCloseable> services = new ArrayDeque<>();
 
   private CoordinatorNode(ReplicatedCoordinator coordinator) {
-    this.coordinator = coordinator;
     services.push(coordinator);
   }
 
@@ -45,14 +41,6 @@ public final class CoordinatorNode implements AutoCloseable {
     return new CoordinatorNode(
         new ReplicatedCoordinator(
             createReplicaOptions(directory, config), createSettings(config), transport));
-  }
-
-  /**
-   * Completes with the cause if an invariant breaks or the disk fails. The process must then end at
-   * once, so that another replica takes over.
-   */
-  public CompletableFuture<Throwable> getFailure() {
-    return coordinator.getFailure().copy();
   }
 
   @Override
@@ -75,6 +63,10 @@ public final class CoordinatorNode implements AutoCloseable {
   private static CoordinatorSettings createSettings(CoordinatorConfig config) {
     ClusterTimeouts timeouts = config.cluster().timeouts();
     return new CoordinatorSettings(
-        timeouts.leaseDuration().plus(timeouts.watchdogGrace()).plus(timeouts.driftMargin()));
+        timeouts.leaseDuration().plus(timeouts.watchdogGrace()).plus(timeouts.driftMargin()),
+        config.relayGroupSize().orElse(CoordinatorSettings.DEFAULT_RELAY_GROUP_SIZE),
+        config
+            .minRelayedWorkerCount()
+            .orElse(CoordinatorSettings.DEFAULT_MIN_RELAYED_WORKER_COUNT));
   }
 }

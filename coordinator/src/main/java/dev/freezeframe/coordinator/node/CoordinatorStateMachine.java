@@ -11,11 +11,10 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
 import java.nio.ByteBuffer;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Semaphore;
 import java.util.function.Supplier;
 
 /**
@@ -28,19 +27,15 @@ final class CoordinatorStateMachine implements ReplicatedStateMachine {
   private final Coordinator coordinator;
   private final ControlThread thread;
   private final Runnable membershipListener;
-  private final CompletableFuture<Throwable> failure;
-  private final Queue<CompletableFuture<Void>> queuedBatches = new ArrayDeque<>();
+
+  private final Semaphore queueCapacity = new Semaphore(MAX_QUEUED_BATCHES);
   private long lastLeadingTerm;
 
   CoordinatorStateMachine(
-      Coordinator coordinator,
-      ControlThread thread,
-      Runnable membershipListener,
-      CompletableFuture<Throwable> failure) {
+      Coordinator coordinator, ControlThread thread, Runnable membershipListener) {
     this.coordinator = coordinator;
     this.thread = thread;
     this.membershipListener = membershipListener;
-    this.failure = failure;
   }
 
   /** Returns, on the control thread, the last term in which that thread began to lead. */
@@ -51,15 +46,11 @@ final class CoordinatorStateMachine implements ReplicatedStateMachine {
   @Override
   public void applyEntry(long index, ByteBuffer entry) throws IOException {
     RecordBatch batch = RecordBatch.parseFrom(entry);
-    if (queuedBatches.size() == MAX_QUEUED_BATCHES) {
-      CompletableFuture.anyOf(queuedBatches.remove(), failure).join();
-    }
-    var applied = new CompletableFuture<Void>();
-    queuedBatches.add(applied);
+    queueCapacity.acquireUninterruptibly();
     thread.execute(
         () -> {
           coordinator.onCommitted(batch);
-          applied.complete(null);
+          queueCapacity.release();
         });
   }
 
@@ -86,9 +77,7 @@ final class CoordinatorStateMachine implements ReplicatedStateMachine {
   public CompletableFuture<SnapshotContent> captureSnapshot() {
     var captured = new CompletableFuture<StateSnapshot>();
     thread.execute(() -> captured.complete(coordinator.takeSnapshot()));
-    // A failed control thread runs nothing, and resultNow then fails the snapshot.
-    return CompletableFuture.anyOf(captured, failure)
-        .thenApply(_ -> output -> writeSnapshot(captured.resultNow(), output));
+    return captured.thenApply(snapshot -> output -> writeSnapshot(snapshot, output));
   }
 
   @Override
@@ -106,7 +95,11 @@ final class CoordinatorStateMachine implements ReplicatedStateMachine {
 
   @Override
   public void onFailure(Throwable cause) {
-    failure.complete(cause);
+    // An exception on the control thread halts the process, so that another replica takes over.
+    thread.execute(
+        () -> {
+          throw new IllegalStateException(cause.getMessage(), cause);
+        });
   }
 
   /** Writes one message per run, so that no message approaches protobuf's limit of 2 GiB. */

@@ -9,12 +9,11 @@ import dev.freezeframe.coordinator.raft.ReplicaOptions;
 import dev.freezeframe.protocol.ControlThread;
 import dev.freezeframe.protocol.CoordinatorFrame;
 import dev.freezeframe.protocol.RecordBatch;
-import dev.freezeframe.transport.ControlService;
-import dev.freezeframe.transport.ExecutorControlThread;
+import dev.freezeframe.transport.ControlServices;
+import dev.freezeframe.transport.HaltingControlThread;
 import dev.freezeframe.transport.Transport;
 import java.io.Closeable;
 import java.io.IOException;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.function.Consumer;
@@ -24,11 +23,11 @@ import java.util.function.Consumer;
  * an event loop, so a long action delays neither Raft's heartbeats nor TLS.
  */
 final class ReplicatedCoordinator implements Closeable {
-  private final CompletableFuture<Throwable> failure = new CompletableFuture<>();
+
   private final ScheduledExecutorService executor =
       Executors.newSingleThreadScheduledExecutor(
           Thread.ofPlatform().name("coordinator-control").daemon().factory());
-  private final ControlThread thread = new ExecutorControlThread(executor, failure::complete);
+  private final ControlThread thread = new HaltingControlThread(executor);
   private final WorkerConnections workers = new WorkerConnections(thread);
   private final Coordinator coordinator;
   private final CoordinatorStateMachine stateMachine;
@@ -37,11 +36,11 @@ final class ReplicatedCoordinator implements Closeable {
   ReplicatedCoordinator(ReplicaOptions options, CoordinatorSettings settings, Transport transport)
       throws IOException {
     coordinator = new Coordinator(settings, thread, new Ports());
-    stateMachine = new CoordinatorStateMachine(coordinator, thread, this::announceMembers, failure);
+    stateMachine = new CoordinatorStateMachine(coordinator, thread, this::announceMembers);
     replica = RaftReplica.open(options, transport, stateMachine);
     announceMembers();
     transport.registerService(
-        ControlService.WORKER_CONTROL, () -> workers.createHandler(coordinator));
+        ControlServices.COORDINATOR, () -> workers.createHandler(coordinator));
     replica.start();
   }
 
@@ -51,10 +50,6 @@ final class ReplicatedCoordinator implements Closeable {
 
   RaftReplica getReplica() {
     return replica;
-  }
-
-  CompletableFuture<Throwable> getFailure() {
-    return failure;
   }
 
   @Override
@@ -68,7 +63,7 @@ final class ReplicatedCoordinator implements Closeable {
     try {
       workers.announceCoordinators(replica.getMembers());
     } catch (IOException e) {
-      failure.complete(e);
+      stateMachine.onFailure(e);
     }
   }
 

@@ -79,7 +79,8 @@ final class RaftReplicaTest {
       long term = leader.state.leadingTerm.orElseThrow();
       List<String> proposed = IntStream.range(0, 20_000).mapToObj(i -> "entry-" + i).toList();
       // Holding the state machine's monitor stalls the apply thread.
-      synchronized (leader.state) {
+      RecordingStateMachine stateMachine = leader.state;
+      synchronized (stateMachine) {
         proposed.stream()
             .skip(10)
             .forEach(entry -> leader.replica.proposeEntry(term, entry.getBytes(UTF_8)));
