@@ -12,4 +12,18 @@
 
   <artifactId>freezeframe-task-api</artifactId>
   <description>The library that Java tasks use.</description>
+
+  <properties>
+    <!-- Tasks run on their own JDK, which may be older than the worker's. -->
+    <maven.compiler.release>17</maven.compiler.release>
+  </properties>
+
+  <dependencies>
+    <dependency>
+      <groupId>org.jspecify</groupId>
+      <artifactId>jspecify</artifactId>
+      <version>1.0.1</version>
+      <scope>provided</scope>
+    </dependency>
+  </dependencies>
 </project>

@@ -18,5 +18,29 @@
       <groupId>dev.freezeframe</groupId>
       <artifactId>freezeframe-artifact-store</artifactId>
     </dependency>
+    <dependency>
+      <groupId>com.fasterxml.jackson.core</groupId>
+      <artifactId>jackson-core</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>dev.freezeframe</groupId>
+      <artifactId>freezeframe-task-api</artifactId>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
+
+  <build>
+    <resources>
+      <resource>
+        <directory>src/main/resources</directory>
+      </resource>
+      <resource>
+        <directory>../sdk/python/src</directory>
+        <targetPath>python</targetPath>
+        <includes>
+          <include>freezeframe/*.py</include>
+        </includes>
+      </resource>
+    </resources>
+  </build>
 </project>

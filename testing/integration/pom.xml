@@ -24,6 +24,11 @@
       <artifactId>freezeframe-fixture</artifactId>
       <scope>test</scope>
     </dependency>
+    <dependency>
+      <groupId>dev.freezeframe</groupId>
+      <artifactId>freezeframe-task-api</artifactId>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 
   <build>

@@ -1,0 +1,55 @@
+package dev.freezeframe.task;
+
+import java.nio.ByteBuffer;
+import java.nio.file.Path;
+import java.util.Queue;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
+
+/** Gives each concurrent call its own connection, so one thread can send while another receives. */
+final class ConnectionPool {
+  private final Path socketPath;
+  private final Safepoints safepoints;
+  private final Queue<WorkerConnection> idleConnections = new ConcurrentLinkedQueue<>();
+  private final Set<WorkerConnection> openConnections = ConcurrentHashMap.newKeySet();
+  private volatile boolean closed;
+
+  /** Opens the first connection at once, since connecting waits while the run is paused. */
+  ConnectionPool(Path socketPath, Safepoints safepoints) {
+    this.socketPath = socketPath;
+    this.safepoints = safepoints;
+    idleConnections.add(openConnection());
+  }
+
+  ByteBuffer call(ByteBuffer request) {
+    if (closed) {
+      throw new TaskException("the task is closed");
+    }
+    WorkerConnection idle = idleConnections.poll();
+    WorkerConnection connection = idle == null ? openConnection() : idle;
+    try {
+      return connection.call(request);
+    } finally {
+      if (connection.isOpen()) {
+        idleConnections.add(connection);
+      } else {
+        openConnections.remove(connection);
+      }
+    }
+  }
+
+  void close() {
+    closed = true;
+    openConnections.forEach(WorkerConnection::close);
+  }
+
+  private WorkerConnection openConnection() {
+    WorkerConnection connection = new WorkerConnection(socketPath, safepoints);
+    openConnections.add(connection);
+    if (closed) {
+      connection.close();
+    }
+    return connection;
+  }
+}

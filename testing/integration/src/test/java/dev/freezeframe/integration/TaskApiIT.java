@@ -1,0 +1,91 @@
+package dev.freezeframe.integration;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import dev.freezeframe.fixture.TestCluster;
+import dev.freezeframe.fixture.TestRun;
+import dev.freezeframe.fixture.TestWorkflow;
+import dev.freezeframe.task.Task;
+import java.net.URISyntaxException;
+import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The Java library and the socket protocol, used by sandboxed tasks. */
+class TaskApiIT {
+  @RegisterExtension static final TestCluster cluster = new TestCluster("--workers", 2);
+
+  /** A larger count turns the Java test into the throughput measurement. */
+  private static final int MESSAGE_COUNT = Integer.getInteger("freezeframe.messages", 10_000);
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 100})
+  void javaTasksExchangeMessagesInOrder(int batchSize) throws URISyntaxException {
+    TestWorkflow workflow = cluster.createWorkflow();
+    addJavaTask(workflow, "sender", "send", batchSize).sendsTo("receiver");
+    addJavaTask(workflow, "receiver", "receive", batchSize).sendsTo("sender");
+    TestRun run = workflow.submit();
+    run.waitUntilSucceeded();
+
+    JsonNode receiver = run.runJson("inspect", "receiver");
+    assertThat(receiver.at("/received/sender").asInt()).isEqualTo(MESSAGE_COUNT);
+    System.out.printf(
+        "batch size %d, %s to %s: %s messages/s%n",
+        batchSize,
+        run.getTask("sender").path("worker").asText(),
+        receiver.path("worker").asText(),
+        receiver.at("/variables/messages_per_second"));
+  }
+
+  @Test
+  void malformedFramesHarmNeitherWorkerNorOtherConnections() {
+    TestWorkflow workflow = cluster.createWorkflow();
+    workflow
+        .addPythonTask(
+            "sender",
+            """
+            import freezeframe, os, random, socket, struct
+            task = freezeframe.connect()
+            random.seed(1)
+            for index in range(500):
+                body = bytes([random.randrange(8)]) + random.randbytes(random.randrange(12))
+                length = random.choice([len(body), len(body) - 1, len(body) + 5, 0xFFFFFFFF])
+                with socket.socket(socket.AF_UNIX) as connection:
+                    connection.connect(os.environ["FREEZEFRAME_SOCKET"])
+                    connection.sendall(struct.pack(">I", length) + body)
+                task.send("receiver", b"%d" % index)
+            """)
+        .sendsTo("receiver");
+    workflow
+        .addPythonTask(
+            "receiver",
+            """
+            import freezeframe
+            numbers = [int(message.payload) for message in iter(freezeframe.connect().receive, None)]
+            open("in_order", "w").write(str(numbers == list(range(500))))
+            """)
+        .outputs("in_order");
+    TestRun run = workflow.submit();
+    run.waitUntilSucceeded();
+
+    assertThat(run.readArtifact("in_order")).isEqualTo("True");
+  }
+
+  private static TestWorkflow.TaskBuilder addJavaTask(
+      TestWorkflow workflow, String taskId, String role, int batchSize) throws URISyntaxException {
+    return workflow
+        .addTask(
+            taskId,
+            "\"$JAVA\" %s %s %d %d"
+                .formatted(NumberedMessagesTask.class.getName(), role, MESSAGE_COUNT, batchSize))
+        .env("JAVA", Path.of(System.getProperty("java.home"), "bin", "java"))
+        .env("CLASSPATH", getLocation(Task.class) + ":" + getLocation(NumberedMessagesTask.class));
+  }
+
+  private static Path getLocation(Class<?> type) throws URISyntaxException {
+    return Path.of(type.getProtectionDomain().getCodeSource().getLocation().toURI());
+  }
+}

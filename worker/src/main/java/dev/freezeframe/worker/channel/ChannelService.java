@@ -1,0 +1,140 @@
+package dev.freezeframe.worker.channel;
+
+import dev.freezeframe.protocol.AttemptId;
+import dev.freezeframe.protocol.OutboundState;
+import dev.freezeframe.protocol.Topology;
+import dev.freezeframe.transport.Transport;
+import dev.freezeframe.worker.attempt.TaskEndpoint;
+import dev.freezeframe.worker.channel.endpoint.Endpoint;
+import dev.freezeframe.worker.channel.log.LogFiles;
+import dev.freezeframe.worker.channel.socket.SocketLoop;
+import dev.freezeframe.worker.channel.socket.TaskSocket;
+import dev.freezeframe.worker.cut.CutService;
+import dev.freezeframe.worker.cut.LocalAttempt;
+import dev.freezeframe.worker.sandbox.SandboxProcess;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.Supplier;
+
+/** The channels, task sockets and cuts of one worker. */
+public final class ChannelService implements AttemptEndpoint.Factory, AutoCloseable {
+  private final SocketLoop loop;
+  private final LogFiles logs;
+  private final PeerConnections peers;
+  private final CutService cuts;
+
+  private ChannelService(Transport transport, LogFiles logs, CutService cuts) throws IOException {
+    this.loop = new SocketLoop();
+    this.logs = logs;
+    this.peers = new PeerConnections(transport, loop, logs);
+    this.cuts = cuts;
+  }
+
+  /**
+   * Registers the channel service and the cut methods with {@code transport}.
+   *
+   * @param directory holds live logs and cut backups, which are deleted at each start
+   */
+  public static ChannelService start(Transport transport, Path directory, SavedLogFetcher fetcher)
+      throws IOException {
+    LogFiles logs = new LogFiles(directory.resolve("logs"), fetcher);
+    return new ChannelService(
+        transport, logs, CutService.start(transport, logs, directory.resolve("backups")));
+  }
+
+  @Override
+  public AttemptEndpoint createEndpoint(AttemptId attempt, TaskEndpoint.Listener listener) {
+    return new SocketEndpoint(peers.getHub().createEndpoint(attempt, listener));
+  }
+
+  /** Allows delivering and serving messages until a value of {@link System#nanoTime}. */
+  public void extendLease(long expiryNanos) {
+    peers.getHub().extendLease(expiryNanos);
+  }
+
+  /** Replaces the peers that receive cut backups. */
+  public void applyTopology(Topology topology) {
+    cuts.setPeers(topology.getPeersList());
+  }
+
+  @Override
+  public void close() {
+    cuts.close();
+    peers.close();
+    loop.close();
+    logs.close();
+  }
+
+  /** A destroy may overtake a blocking call, which then cleans up what it has created. */
+  private final class SocketEndpoint implements AttemptEndpoint {
+    private final Endpoint endpoint;
+    private final LocalAttempt localAttempt;
+    private volatile Optional<TaskSocket> socket = Optional.empty();
+    private volatile Set<Integer> receivers = Set.of();
+    private volatile boolean destroyed;
+
+    SocketEndpoint(Endpoint endpoint) {
+      this.endpoint = endpoint;
+      this.localAttempt = cuts.addAttempt(endpoint);
+    }
+
+    @Override
+    public TaskEndpoint getTaskEndpoint() {
+      return endpoint;
+    }
+
+    @Override
+    public void open(
+        Map<Integer, String> senderNames, Map<Integer, String> receiverNames, Path socketDirectory)
+        throws IOException {
+      socket = Optional.of(TaskSocket.listen(loop, endpoint, socketDirectory, SOCKET_NAME));
+      receivers = Set.copyOf(receiverNames.keySet());
+      endpoint.openChannels(senderNames, receiverNames);
+      releaseIfDestroyed();
+    }
+
+    @Override
+    public void markLaunched(Supplier<List<SandboxProcess>> processLister) {
+      localAttempt.setProcessLister(processLister);
+      endpoint.markLaunched();
+    }
+
+    @Override
+    public Sealed seal() throws IOException {
+      socket.ifPresent(TaskSocket::close);
+      Endpoint.FinalState finalState = endpoint.seal();
+      Map<Integer, Path> logFiles = new TreeMap<>();
+      for (OutboundState channel : finalState.state().getOutboundList()) {
+        if (channel.getSentCount() > 0) {
+          logFiles.put(
+              channel.getReceiver(), logs.getPath(endpoint.getAttempt(), channel.getReceiver()));
+        }
+      }
+      if (!logFiles.isEmpty()) {
+        logs.completeLogs(endpoint.getAttempt(), finalState.unspilledChunks());
+        releaseIfDestroyed();
+      }
+      return new Sealed(finalState.state(), logFiles);
+    }
+
+    @Override
+    public void destroy() {
+      peers.getHub().destroyEndpoint(endpoint);
+      cuts.removeAttempt(localAttempt);
+      destroyed = true;
+      releaseIfDestroyed();
+    }
+
+    private void releaseIfDestroyed() {
+      if (destroyed) {
+        socket.ifPresent(TaskSocket::close);
+        logs.deleteLogs(endpoint.getAttempt(), receivers);
+      }
+    }
+  }
+}

@@ -1,0 +1,154 @@
+package dev.freezeframe.worker.channel;
+
+import com.google.protobuf.ByteString;
+import dev.freezeframe.protocol.ChannelData;
+import dev.freezeframe.protocol.ChannelPull;
+import dev.freezeframe.protocol.WorkerAddress;
+import dev.freezeframe.transport.FrameConnection;
+import dev.freezeframe.transport.FrameHandler;
+import dev.freezeframe.transport.FrameService;
+import dev.freezeframe.transport.NodeAddress;
+import dev.freezeframe.transport.NodeRole;
+import dev.freezeframe.transport.TrafficClass;
+import dev.freezeframe.transport.Transport;
+import dev.freezeframe.worker.channel.endpoint.ChannelHub;
+import dev.freezeframe.worker.channel.endpoint.LogStorage;
+import dev.freezeframe.worker.channel.endpoint.PeerNetwork;
+import dev.freezeframe.worker.channel.socket.SocketLoop;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Optional;
+
+/**
+ * Carries channel frames over the transport. A receiver's worker opens one connection to each
+ * worker that it reads from, and all channels in that direction share it.
+ */
+final class PeerConnections implements PeerNetwork, AutoCloseable {
+  static final FrameService SERVICE =
+      FrameService.of("channels", TrafficClass.DATA, NodeRole.WORKER);
+
+  /** Keeps an unused connection, since a collector's next sender is often on the same worker. */
+  private static final Duration IDLE_TIMEOUT = Duration.ofSeconds(30);
+
+  private final Transport transport;
+  private final SocketLoop loop;
+  private final ChannelHub hub;
+  private final Map<WorkerAddress, OutgoingConnection> connections = new HashMap<>();
+  private final PullOrigin localOrigin = new LocalOrigin();
+
+  /** Creates the hub too, because each of the two calls the other. */
+  PeerConnections(Transport transport, SocketLoop loop, LogStorage storage) {
+    this.transport = transport;
+    this.loop = loop;
+    this.hub = new ChannelHub(loop, this, storage);
+    transport.registerService(SERVICE, IncomingConnection::new);
+  }
+
+  ChannelHub getHub() {
+    return hub;
+  }
+
+  @Override
+  public void sendPull(WorkerAddress worker, ChannelPull pull) {
+    if (worker.getWorker().equals(transport.getIdentity().nodeId())) {
+      loop.execute(() -> hub.handlePull(localOrigin, pull));
+    } else {
+      acquireConnection(worker).send(pull);
+    }
+  }
+
+  @Override
+  public synchronized void releaseWorker(WorkerAddress worker) {
+    OutgoingConnection outgoing = connections.get(worker);
+    if (outgoing != null) {
+      long pullCount = outgoing.pullCount;
+      loop.schedule(IDLE_TIMEOUT, () -> closeIfUnused(outgoing, pullCount));
+    }
+  }
+
+  @Override
+  public synchronized void close() {
+    connections.values().forEach(outgoing -> outgoing.connection.close());
+  }
+
+  private synchronized FrameConnection acquireConnection(WorkerAddress worker) {
+    OutgoingConnection outgoing = connections.computeIfAbsent(worker, OutgoingConnection::new);
+    outgoing.pullCount++;
+    return outgoing.connection;
+  }
+
+  private synchronized void closeIfUnused(OutgoingConnection outgoing, long expectedPullCount) {
+    if (outgoing.pullCount == expectedPullCount && connections.remove(outgoing.worker, outgoing)) {
+      outgoing.connection.close();
+    }
+  }
+
+  private final class OutgoingConnection implements FrameHandler {
+    final WorkerAddress worker;
+    final FrameConnection connection;
+    long pullCount;
+
+    OutgoingConnection(WorkerAddress worker) {
+      this.worker = worker;
+      this.connection = transport.connectPersistently(NodeAddress.of(worker), SERVICE, this);
+    }
+
+    @Override
+    public void onOpen(FrameConnection opened) {
+      hub.handleConnected(worker);
+    }
+
+    @Override
+    public void onFrame(FrameConnection origin, byte[] frame) throws IOException {
+      hub.handleData(ChannelData.parseFrom(frame));
+    }
+  }
+
+  private final class IncomingConnection implements FrameHandler, PullOrigin {
+    private volatile Optional<FrameConnection> connection = Optional.empty();
+
+    @Override
+    public void onOpen(FrameConnection opened) {
+      connection = Optional.of(opened);
+    }
+
+    @Override
+    public void onFrame(FrameConnection origin, byte[] frame) throws IOException {
+      hub.handlePull(this, ChannelPull.parseFrom(frame));
+    }
+
+    @Override
+    public void onClosed(FrameConnection closed, IOException cause) {
+      connection = Optional.empty();
+    }
+
+    @Override
+    public void sendData(ChannelData data) {
+      connection.ifPresent(open -> open.send(data));
+    }
+
+    @Override
+    public boolean isOpen() {
+      return connection.isPresent();
+    }
+  }
+
+  private final class LocalOrigin implements PullOrigin {
+    /** Copies the records, since a small view would keep the sender's whole tail in memory. */
+    @Override
+    public void sendData(ChannelData data) {
+      loop.execute(
+          () -> {
+            ByteString records = ByteString.copyFrom(data.getRecords().asReadOnlyByteBuffer());
+            hub.handleData(data.toBuilder().setRecords(records).build());
+          });
+    }
+
+    @Override
+    public boolean isOpen() {
+      return true;
+    }
+  }
+}

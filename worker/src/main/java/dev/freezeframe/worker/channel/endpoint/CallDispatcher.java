@@ -1,0 +1,264 @@
+package dev.freezeframe.worker.channel.endpoint;
+
+import dev.freezeframe.worker.attempt.TaskEndpoint;
+import dev.freezeframe.worker.attempt.TaskEndpoint.Gate;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.OptionalLong;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** Holds the calls of one attempt, and executes each as soon as the gate and its channels allow. */
+final class CallDispatcher {
+  /** Timers cannot be cancelled, so a long one would keep a finished attempt in memory. */
+  private static final long MAX_TIMER_NANOS = Duration.ofMinutes(1).toNanos();
+
+  private enum GateState {
+    OPEN,
+    /** Sends and variables take effect, so that a cooperative task can reach a safepoint. */
+    CLOSED,
+    /** A cut is recorded, and no call takes effect. */
+    SUSPENDED
+  }
+
+  private enum Hold {
+    UNREPORTED,
+    HELD,
+    RELEASED
+  }
+
+  private static final class Call {
+    final TaskConnection connection;
+    final Request request;
+    final long startEpoch;
+    final long startOpenNanos;
+    Hold hold = Hold.UNREPORTED;
+
+    Call(TaskConnection connection, Request request, long startEpoch, long startOpenNanos) {
+      this.connection = connection;
+      this.request = request;
+      this.startEpoch = startEpoch;
+      this.startOpenNanos = startOpenNanos;
+    }
+  }
+
+  private final WorkerContext context;
+  private final Inbox inbox;
+  private final Outbox outbox;
+  private final Variables variables;
+  private final TaskEndpoint.Listener listener;
+  private final Stopwatch openTime;
+  private final Stopwatch receiveWaitTime;
+  private final Set<TaskConnection> connections = new HashSet<>();
+  private final Set<TaskConnection> cooperativeConnections = new HashSet<>();
+  private final Map<TaskConnection, Call> calls = new LinkedHashMap<>();
+  private Gate gate = new Gate(0, Set.of(), false);
+  private GateState gateState = GateState.CLOSED;
+  private int receiveCount;
+  private boolean stepBlockReported;
+  private OptionalLong timerDueNanos = OptionalLong.empty();
+
+  CallDispatcher(
+      WorkerContext context,
+      Inbox inbox,
+      Outbox outbox,
+      Variables variables,
+      TaskEndpoint.Listener listener) {
+    this.context = context;
+    this.inbox = inbox;
+    this.outbox = outbox;
+    this.variables = variables;
+    this.listener = listener;
+    this.openTime = new Stopwatch(context::getNanoTime);
+    this.receiveWaitTime = new Stopwatch(openTime::getElapsedNanos);
+  }
+
+  void openGate(Gate newGate) {
+    stepBlockReported &= newGate.epoch() == gate.epoch();
+    gate = newGate;
+    gateState = GateState.OPEN;
+    openTime.setRunning(true);
+    inbox.setEpoch(gate.epoch());
+    dispatchCalls();
+  }
+
+  void closeGate() {
+    if (gateState == GateState.OPEN) {
+      gateState = GateState.CLOSED;
+      openTime.setRunning(false);
+    }
+  }
+
+  void suspendCalls() {
+    closeGate();
+    gateState = GateState.SUSPENDED;
+  }
+
+  void addCall(TaskConnection connection, Request request) {
+    if ((request instanceof Request.Connect) == connections.contains(connection)) {
+      connection.sendReply(
+          new Reply.Refusal("CONNECT must be the first request of a connection, and only that"));
+      return;
+    }
+    Call call = new Call(connection, request, gate.epoch(), openTime.getElapsedNanos());
+    calls.put(connection, call);
+    if (request instanceof Request.Receive) {
+      receiveCount++;
+    }
+    dispatchCall(call);
+    receiveWaitTime.setRunning(receiveCount > 0);
+  }
+
+  void removeConnection(TaskConnection connection) {
+    connections.remove(connection);
+    cooperativeConnections.remove(connection);
+    removeCall(connection);
+  }
+
+  void removeAllConnections() {
+    connections.clear();
+    cooperativeConnections.clear();
+    List.copyOf(calls.keySet()).forEach(this::removeCall);
+  }
+
+  /** Executes every call that can complete now, oldest first. */
+  void dispatchCalls() {
+    for (TaskConnection connection : List.copyOf(calls.keySet())) {
+      // A listener that releases a safepoint at once has already dispatched the later calls.
+      Call call = calls.get(connection);
+      if (call != null) {
+        dispatchCall(call);
+      }
+    }
+  }
+
+  /** Returns whether every cooperative connection is in a call that the gate holds. */
+  boolean isAtSafepoint() {
+    for (TaskConnection connection : cooperativeConnections) {
+      Call call = calls.get(connection);
+      if (call == null || !(call.request instanceof Request.Gated)) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  List<String> describeWaitingCalls() {
+    List<String> descriptions = new ArrayList<>();
+    for (Call call : calls.values()) {
+      if (call.request instanceof Request.Safepoint safepoint) {
+        descriptions.add("safepoint:".concat(safepoint.label()));
+      } else if (call.request instanceof Request.Gated) {
+        descriptions.add(call.request instanceof Request.Receive ? "receive" : "connect");
+      }
+    }
+    return descriptions;
+  }
+
+  long getReceiveWaitNanos() {
+    return receiveWaitTime.getElapsedNanos();
+  }
+
+  private void dispatchCall(Call call) {
+    boolean permitted =
+        call.request instanceof Request.Gated
+            ? gateState == GateState.OPEN
+            : gateState != GateState.SUSPENDED;
+    Reply reply = permitted ? executeCall(call) : null;
+    if (reply != null) {
+      removeCall(call.connection);
+      call.connection.sendReply(reply);
+    }
+  }
+
+  private void removeCall(TaskConnection connection) {
+    Call call = calls.remove(connection);
+    if (call != null && call.request instanceof Request.Receive) {
+      receiveWaitTime.setRunning(--receiveCount > 0);
+    }
+  }
+
+  /** Returns the reply, or null if the call has had no effect yet and keeps waiting. */
+  private @Nullable Reply executeCall(Call call) {
+    return switch (call.request) {
+      case Request.Connect connect -> executeConnect(call.connection, connect);
+      case Request.Receive receive -> executeReceive(call, receive);
+      case Request.Safepoint safepoint -> executeSafepoint(call, safepoint.label());
+      case Request.Send send -> outbox.isFull() ? null : outbox.sendMessages(send, gate.epoch());
+      case Request.CloseChannel close -> outbox.closeChannel(close.receiver(), gate.epoch());
+      case Request.SetState state -> variables.setValue(state.name(), state.json());
+    };
+  }
+
+  private Reply executeConnect(TaskConnection connection, Request.Connect connect) {
+    connections.add(connection);
+    if (connect.cooperative()) {
+      cooperativeConnections.add(connection);
+    }
+    return Reply.Status.OK;
+  }
+
+  private @Nullable Reply executeReceive(Call call, Request.Receive receive) {
+    if (!context.hasLease()) {
+      return null;
+    }
+    List<Reply.Message> messages = inbox.takeMessages(receive.maxCount());
+    if (!messages.isEmpty()) {
+      return new Reply.Messages(messages);
+    }
+    if (inbox.takeEndOfStream()) {
+      return Reply.Status.END_OF_STREAM;
+    }
+    if (receive.timeoutNanos().isPresent()) {
+      long waitedNanos = openTime.getElapsedNanos() - call.startOpenNanos;
+      long remainingNanos = receive.timeoutNanos().getAsLong() - waitedNanos;
+      if (remainingNanos <= 0) {
+        return Reply.Status.TIMEOUT;
+      }
+      armTimer(Math.min(remainingNanos, MAX_TIMER_NANOS));
+    }
+    if (gate.stepping() && !stepBlockReported) {
+      stepBlockReported = true;
+      listener.onStepBlocked(gate.epoch());
+    }
+    return null;
+  }
+
+  private @Nullable Reply executeSafepoint(Call call, String label) {
+    boolean watched =
+        gate.watchedLabels().contains(label)
+            || (gate.stepping() && call.startEpoch == gate.epoch());
+    if (call.hold == Hold.UNREPORTED && watched) {
+      call.hold = Hold.HELD;
+      listener.onSafepointCalled(label, () -> context.runLocked(() -> releaseSafepoint(call)));
+      return null;
+    }
+    return call.hold == Hold.HELD ? null : Reply.Status.OK;
+  }
+
+  private void releaseSafepoint(Call call) {
+    call.hold = Hold.RELEASED;
+    dispatchCalls();
+  }
+
+  /** Keeps one timer for the earliest timeout, so a busy receiver does not create one per call. */
+  private void armTimer(long delayNanos) {
+    long dueNanos = context.getNanoTime() + delayNanos;
+    if (timerDueNanos.isPresent() && timerDueNanos.getAsLong() - dueNanos <= 0) {
+      return;
+    }
+    timerDueNanos = OptionalLong.of(dueNanos);
+    context.scheduleLocked(
+        Duration.ofNanos(delayNanos),
+        () -> {
+          if (timerDueNanos.equals(OptionalLong.of(dueNanos))) {
+            timerDueNanos = OptionalLong.empty();
+            dispatchCalls();
+          }
+        });
+  }
+}

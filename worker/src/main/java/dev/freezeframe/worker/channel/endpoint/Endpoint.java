@@ -1,0 +1,231 @@
+package dev.freezeframe.worker.channel.endpoint;
+
+import dev.freezeframe.protocol.AttemptId;
+import dev.freezeframe.protocol.ChannelSource;
+import dev.freezeframe.protocol.CutPart;
+import dev.freezeframe.protocol.EndpointState;
+import dev.freezeframe.protocol.LogRange;
+import dev.freezeframe.worker.attempt.TaskEndpoint;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Consumer;
+
+/**
+ * One attempt's channels, variables and part of the cut. Thread-safe.
+ *
+ * <p>A call returns only after this class has executed it. A request that is still in a socket when
+ * the cut is recorded therefore belongs after the cut, and recording reads no socket.
+ */
+public final class Endpoint implements TaskEndpoint {
+  /** The final state, and the records that the caller has to add to the log files. */
+  public record FinalState(EndpointState state, List<LogStorage.Chunk> unspilledChunks) {}
+
+  private final WorkerContext context;
+  private final AttemptId attempt;
+  private final Inbox inbox;
+  private final Outbox outbox;
+  private final Variables variables = new Variables();
+  private final CallDispatcher dispatcher;
+  private final List<Runnable> safepointCallbacks = new ArrayList<>();
+  private Runnable cutListener = () -> {};
+  private CutPart.Stage stage = CutPart.Stage.NOT_STARTED;
+  private Optional<CutPart> cut = Optional.empty();
+
+  Endpoint(WorkerContext context, AttemptId attempt, Listener listener) {
+    this.context = context;
+    this.attempt = attempt;
+    this.inbox = new Inbox(context, this::dispatchCalls);
+    this.outbox = new Outbox(context, attempt, this::dispatchCalls);
+    this.dispatcher = new CallDispatcher(context, inbox, outbox, variables, listener);
+  }
+
+  public AttemptId getAttempt() {
+    return attempt;
+  }
+
+  /** Sets an action that follows each newly recorded cut. It must not block. */
+  public void setCutListener(Runnable listener) {
+    synchronized (context) {
+      cutListener = listener;
+    }
+  }
+
+  /** Creates the channels, given the names of the tasks at their other ends by task index. */
+  public void openChannels(Map<Integer, String> senderNames, Map<Integer, String> receiverNames) {
+    synchronized (context) {
+      receiverNames.forEach(outbox::addChannel);
+      inbox.open(senderNames);
+    }
+  }
+
+  public void markLaunched() {
+    synchronized (context) {
+      if (stage == CutPart.Stage.NOT_STARTED) {
+        stage = CutPart.Stage.EXECUTING;
+      }
+    }
+  }
+
+  /** Starts a call on a connection that has none in progress. */
+  public void handleRequest(TaskConnection connection, Request request) {
+    synchronized (context) {
+      if (stage != CutPart.Stage.EXITED) {
+        dispatcher.addCall(connection, request);
+        notifySafepoint();
+      }
+    }
+  }
+
+  /** Abandons the connection's call, which has had no effect. */
+  public void handleDisconnect(TaskConnection connection) {
+    synchronized (context) {
+      dispatcher.removeConnection(connection);
+      notifySafepoint();
+    }
+  }
+
+  /** Ends all calls, once the task has exited. The logs are served until the endpoint is gone. */
+  public FinalState seal() {
+    synchronized (context) {
+      markExited();
+      return new FinalState(getState(), outbox.getUnspilledChunks());
+    }
+  }
+
+  @Override
+  public void updateSource(ChannelSource source) {
+    synchronized (context) {
+      inbox.updateSource(source);
+    }
+  }
+
+  @Override
+  public void openGate(Gate gate) {
+    synchronized (context) {
+      cut = Optional.empty();
+      safepointCallbacks.clear();
+      dispatcher.openGate(gate);
+    }
+  }
+
+  @Override
+  public void closeGate() {
+    synchronized (context) {
+      dispatcher.closeGate();
+    }
+  }
+
+  @Override
+  public void awaitSafepoint(Runnable onSafepoint) {
+    synchronized (context) {
+      safepointCallbacks.add(onSafepoint);
+      notifySafepoint();
+    }
+  }
+
+  @Override
+  public void recordCut(long epoch, Consumer<List<Integer>> onRecorded) {
+    List<Integer> consumedSenders;
+    synchronized (context) {
+      dispatcher.suspendCalls();
+      if (cut.isEmpty() || cut.get().getEpoch() != epoch) {
+        cut = Optional.of(createPart().setEpoch(epoch).build());
+        cutListener.run();
+      }
+      consumedSenders = inbox.getConsumedSenders();
+    }
+    onRecorded.accept(consumedSenders);
+  }
+
+  @Override
+  public Map<String, String> getVariables() {
+    synchronized (context) {
+      return variables.copyValues();
+    }
+  }
+
+  @Override
+  public long getReceiveWaitNanos() {
+    synchronized (context) {
+      return dispatcher.getReceiveWaitNanos();
+    }
+  }
+
+  /** Returns the part recorded since the gate was last open, without its processes. */
+  public Optional<CutPart> getRecordedPart() {
+    synchronized (context) {
+      return cut;
+    }
+  }
+
+  /** Returns the current values, without processes. */
+  public CutPart getLivePart() {
+    synchronized (context) {
+      return createPart().build();
+    }
+  }
+
+  /** Returns ranges that cover every message in flight from this attempt. */
+  public List<LogRange> getUnconsumedRanges() {
+    synchronized (context) {
+      return outbox.getUnconsumedRanges();
+    }
+  }
+
+  /** Returns a view of the log to {@code receiver} that starts at or before the given message. */
+  public Optional<LogView> findLogView(int receiver, long firstSequence) {
+    synchronized (context) {
+      return Optional.ofNullable(outbox.findChannel(receiver))
+          .map(channel -> channel.getLog().getView(firstSequence));
+    }
+  }
+
+  Inbox getInbox() {
+    return inbox;
+  }
+
+  Outbox getOutbox() {
+    return outbox;
+  }
+
+  void dispatchCalls() {
+    dispatcher.dispatchCalls();
+  }
+
+  void destroy() {
+    markExited();
+    outbox.destroy();
+    cut = Optional.empty();
+  }
+
+  private void markExited() {
+    stage = CutPart.Stage.EXITED;
+    dispatcher.removeAllConnections();
+    inbox.stop();
+    outbox.seal();
+    notifySafepoint();
+  }
+
+  private void notifySafepoint() {
+    while (!safepointCallbacks.isEmpty() && dispatcher.isAtSafepoint()) {
+      safepointCallbacks.removeFirst().run();
+    }
+  }
+
+  private CutPart.Builder createPart() {
+    return CutPart.newBuilder()
+        .setAttempt(attempt)
+        .setStage(stage)
+        .setEndpoint(getState())
+        .addAllWaitingCalls(dispatcher.describeWaitingCalls());
+  }
+
+  private EndpointState getState() {
+    EndpointState.Builder state = EndpointState.newBuilder();
+    outbox.addCounters(state);
+    inbox.addCounters(state);
+    return state.putAllVariables(variables.copyValues()).build();
+  }
+}

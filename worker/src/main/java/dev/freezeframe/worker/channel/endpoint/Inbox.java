@@ -1,0 +1,188 @@
+package dev.freezeframe.worker.channel.endpoint;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.protobuf.ByteString;
+import dev.freezeframe.protocol.AttemptId;
+import dev.freezeframe.protocol.ChannelData;
+import dev.freezeframe.protocol.ChannelSource;
+import dev.freezeframe.protocol.EndpointState;
+import dev.freezeframe.protocol.InboundState;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.SequencedSet;
+import java.util.Set;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/** Merges the channels on which one attempt receives, in round-robin order. */
+final class Inbox {
+  /** A batch ends with the message that reaches this size. */
+  private static final int BATCH_BYTES = 256 << 10;
+
+  private final WorkerContext context;
+  private final Runnable onDeliverable;
+  private final Map<Integer, LogPuller> pullers = new HashMap<>();
+
+  /** Sources that arrived before the number of senders was known. */
+  private final Map<Integer, ChannelSource> earlySources = new TreeMap<>();
+
+  private final SequencedSet<LogPuller> readyPullers = new LinkedHashSet<>();
+
+  /** Channels whose next message was sent in an epoch that this worker has not applied. */
+  private final Set<LogPuller> withheldPullers = new LinkedHashSet<>();
+
+  /** Channels from which a message has been delivered, by sender. */
+  private final Map<Integer, LogPuller> consumedPullers = new TreeMap<>();
+
+  private final Set<Integer> endedSenders = new HashSet<>();
+  private Map<Integer, String> senderNames = Map.of();
+  private @Nullable ReceiveWindow window;
+  private long epoch;
+  private long lastEndEpoch;
+  private boolean endConsumed;
+  private boolean stopped;
+
+  Inbox(WorkerContext context, Runnable onDeliverable) {
+    this.context = context;
+    this.onDeliverable = onDeliverable;
+  }
+
+  void open(Map<Integer, String> names) {
+    senderNames = new TreeMap<>(names);
+    window = new ReceiveWindow(names.size());
+    earlySources.values().forEach(this::updateSource);
+    earlySources.clear();
+  }
+
+  void setEpoch(long newEpoch) {
+    epoch = newEpoch;
+    readyPullers.addAll(withheldPullers);
+    withheldPullers.clear();
+  }
+
+  void updateSource(ChannelSource source) {
+    int sender = source.getSender().getTask();
+    if (window == null) {
+      earlySources.put(sender, source);
+      return;
+    }
+    if (stopped || !senderNames.containsKey(sender)) {
+      return;
+    }
+    LogPuller puller = pullers.get(sender);
+    if (puller != null && puller.getSender().getNumber() < source.getSender().getNumber()) {
+      stopPuller(puller);
+      if (endConsumed || consumedPullers.containsKey(sender)) {
+        // This attempt is superseded together with the sender, and must not mix two attempts.
+        return;
+      }
+      puller = null;
+    }
+    if (puller == null) {
+      puller = new LogPuller(context, window, this::handleProgress);
+      pullers.put(sender, puller);
+      puller.setSource(source);
+    } else if (puller.getSender().equals(source.getSender())) {
+      puller.setSource(source);
+    }
+  }
+
+  void handleData(ChannelData data, int recordCount) {
+    LogPuller puller = pullers.get(data.getSender().getTask());
+    if (puller != null && puller.getSender().equals(data.getSender())) {
+      puller.handleData(data, recordCount);
+    }
+  }
+
+  /** Delivers up to {@code maxCount} messages, which count as received from now on. */
+  List<Reply.Message> takeMessages(int maxCount) {
+    List<Reply.Message> messages = new ArrayList<>();
+    int batchBytes = 0;
+    while (messages.size() < maxCount && batchBytes < BATCH_BYTES && !readyPullers.isEmpty()) {
+      LogPuller puller = readyPullers.getFirst();
+      if (puller.getBuffer().getNextEpoch() > epoch) {
+        withheldPullers.add(readyPullers.removeFirst());
+      } else {
+        Reply.Message message = takeMessage(puller);
+        messages.add(message);
+        batchBytes +=
+            LogFormat.RECORD_HEADER_BYTES + message.sender().length() + message.payload().size();
+      }
+    }
+    return messages;
+  }
+
+  /** Consumes the end of the stream if every channel has ended and is empty. */
+  boolean takeEndOfStream() {
+    boolean ended =
+        endedSenders.size() == senderNames.size()
+            && lastEndEpoch <= epoch
+            && readyPullers.isEmpty()
+            && withheldPullers.isEmpty();
+    endConsumed |= ended;
+    return ended;
+  }
+
+  List<Integer> getConsumedSenders() {
+    return List.copyOf(endConsumed ? senderNames.keySet() : consumedPullers.keySet());
+  }
+
+  void addCounters(EndpointState.Builder state) {
+    for (LogPuller puller : consumedPullers.values()) {
+      state.addInbound(
+          InboundState.newBuilder()
+              .setSender(puller.getSender().getTask())
+              .setSenderAttempt(puller.getSender().getNumber())
+              .setReceivedCount(puller.getBuffer().getReceivedCount()));
+    }
+  }
+
+  /** Discards every buffer and keeps the counters. */
+  void stop() {
+    stopped = true;
+    pullers.values().forEach(this::stopPuller);
+  }
+
+  private Reply.Message takeMessage(LogPuller puller) {
+    PrefetchBuffer buffer = puller.getBuffer();
+    AttemptId sender = puller.getSender();
+    ByteString payload = buffer.takePayload();
+    if (buffer.getReceivedCount() == 1) {
+      consumedPullers.put(sender.getTask(), puller);
+    }
+    if (buffer.isEmpty()) {
+      readyPullers.remove(puller);
+    } else {
+      readyPullers.addLast(puller);
+    }
+    puller.pullIfIdle();
+    String senderName = requireNonNull(senderNames.get(sender.getTask()));
+    return new Reply.Message(senderName, sender.getNumber(), buffer.getReceivedCount(), payload);
+  }
+
+  private void handleProgress(LogPuller puller) {
+    if (!puller.getBuffer().isEmpty() && !withheldPullers.contains(puller)) {
+      readyPullers.add(puller);
+    }
+    puller
+        .getEndEpoch()
+        .ifPresent(
+            endEpoch -> {
+              endedSenders.add(puller.getSender().getTask());
+              lastEndEpoch = Math.max(lastEndEpoch, endEpoch);
+            });
+    onDeliverable.run();
+  }
+
+  private void stopPuller(LogPuller puller) {
+    puller.stop();
+    readyPullers.remove(puller);
+    withheldPullers.remove(puller);
+    endedSenders.remove(puller.getSender().getTask());
+  }
+}

@@ -1,0 +1,227 @@
+package dev.freezeframe.worker.channel.endpoint;
+
+import dev.freezeframe.protocol.AttemptId;
+import dev.freezeframe.protocol.ChannelData;
+import dev.freezeframe.protocol.ChannelPull;
+import dev.freezeframe.protocol.ChannelSource;
+import dev.freezeframe.protocol.SavedChannel;
+import java.time.Duration;
+import java.util.OptionalLong;
+import java.util.function.Consumer;
+
+/**
+ * The receiver's end of one channel. It copies the log of one sender attempt into a buffer, with
+ * one pull at a time. Live and saved logs have the same offsets, so the source can change between
+ * any two pulls.
+ */
+final class LogPuller {
+  private static final int MAX_PULL_BYTES = 256 << 10;
+  private static final Duration CREDIT_TIMEOUT = Duration.ofMillis(500);
+  private static final int MIN_RETRY_DELAY_MILLIS = 10;
+  private static final int MAX_RETRY_DELAY_MILLIS = 1000;
+
+  private enum State {
+    /** The buffer is full, the source has no location, or the whole log has been fetched. */
+    IDLE,
+    AWAITING_CREDIT,
+    AWAITING_ANSWER,
+    AWAITING_RETRY,
+    /** The sender was superseded or the receiver has exited. This state is final. */
+    STOPPED
+  }
+
+  private final WorkerContext context;
+  private final ReceiveWindow window;
+  private final PrefetchBuffer buffer;
+  private final Consumer<LogPuller> onProgress;
+  private ChannelSource source;
+  private State state = State.IDLE;
+  private long serial;
+  private long offset;
+  private long fetchedCount;
+  private long backlogBytes;
+  private int nextRecordBytes;
+  private int creditBytes;
+  private int retryDelayMillis = MIN_RETRY_DELAY_MILLIS;
+  private OptionalLong closeEpoch = OptionalLong.empty();
+
+  /** Creates a puller that starts with {@link #setSource}. */
+  LogPuller(WorkerContext context, ReceiveWindow window, Consumer<LogPuller> onProgress) {
+    this.context = context;
+    this.window = window;
+    this.buffer = new PrefetchBuffer(window);
+    this.source = ChannelSource.getDefaultInstance();
+    this.onProgress = onProgress;
+  }
+
+  AttemptId getSender() {
+    return source.getSender();
+  }
+
+  PrefetchBuffer getBuffer() {
+    return buffer;
+  }
+
+  /** Returns the epoch from which the stream ends after the buffered messages, if it does. */
+  OptionalLong getEndEpoch() {
+    if (state == State.STOPPED || !isFetched()) {
+      return OptionalLong.empty();
+    }
+    SavedChannel saved = source.getSaved();
+    // A saved source is committed state, which never arrives ahead of its epoch.
+    return saved.getSenderSucceeded() || saved.getState().getClosed()
+        ? OptionalLong.of(0)
+        : closeEpoch;
+  }
+
+  void setSource(ChannelSource newSource) {
+    if (state == State.STOPPED || newSource.equals(source)) {
+      return;
+    }
+    if (source.hasLive()) {
+      context.removePuller(source.getLive(), this);
+    }
+    source = newSource;
+    if (source.hasLive()) {
+      context.addPuller(source.getLive(), this);
+    }
+    restartPull();
+    onProgress.accept(this);
+  }
+
+  /** Discards the buffer and fetches nothing more. */
+  void stop() {
+    if (source.hasLive() && state != State.STOPPED) {
+      context.network.sendPull(source.getLive(), createPull().setCancelled(true).build());
+      context.removePuller(source.getLive(), this);
+    }
+    enterState(State.STOPPED);
+    buffer.clear();
+  }
+
+  /** Abandons the current pull and starts the next. */
+  void restartPull() {
+    enterState(State.IDLE);
+    pullIfIdle();
+  }
+
+  void pullIfIdle() {
+    if (state != State.IDLE || isFetched() || !(source.hasLive() || source.hasSaved())) {
+      return;
+    }
+    if (backlogBytes <= window.getShareBytes()) {
+      if (buffer.getMemoryBytes() <= window.getShareBytes()) {
+        sendPull(window.getShareBytes());
+      }
+    } else if (buffer.getMemoryBytes() < 2L * MAX_PULL_BYTES) {
+      state = State.AWAITING_CREDIT;
+      window.requestCredit(this);
+    }
+  }
+
+  /** Pulls with credit, which expires so that an unreachable sender cannot starve the others. */
+  void pullBacklog() {
+    creditBytes = Math.max(nextRecordBytes, (int) Math.min(backlogBytes, MAX_PULL_BYTES));
+    window.chargeBytes(creditBytes);
+    sendPull(creditBytes);
+    scheduleUnlessAdvanced(CREDIT_TIMEOUT, this::releaseCredit);
+  }
+
+  void handleData(ChannelData data, int recordCount) {
+    // A duplicate or overtaken answer has an earlier offset, or no records and an earlier serial.
+    boolean answersCurrentPull = state == State.AWAITING_ANSWER && data.getSerial() == serial;
+    if (state == State.STOPPED
+        || data.getOffset() != offset
+        || (recordCount == 0 && !answersCurrentPull)) {
+      return;
+    }
+    if (data.getUnavailable()) {
+      scheduleRetry();
+      return;
+    }
+    if (recordCount > 0) {
+      buffer.addRecords(data.getRecords());
+    }
+    offset += data.getRecords().size();
+    fetchedCount += recordCount;
+    backlogBytes = data.getBacklogBytes();
+    nextRecordBytes = Math.min(data.getNextRecordBytes(), LogFormat.MAX_RECORD_BYTES);
+    retryDelayMillis = MIN_RETRY_DELAY_MILLIS;
+    if (data.hasCloseEpoch()) {
+      closeEpoch = OptionalLong.of(data.getCloseEpoch());
+    }
+    enterState(State.IDLE);
+    onProgress.accept(this);
+    pullIfIdle();
+  }
+
+  private boolean isFetched() {
+    return closeEpoch.isPresent()
+        || (source.hasSaved() && fetchedCount >= source.getSaved().getState().getSentCount());
+  }
+
+  private void sendPull(int maxBytes) {
+    state = State.AWAITING_ANSWER;
+    ChannelPull pull =
+        createPull().setMaxBytes(maxBytes).setReceivedCount(buffer.getReceivedCount()).build();
+    if (source.hasLive()) {
+      context.network.sendPull(source.getLive(), pull);
+    } else {
+      readSavedLog(source.getSaved(), pull);
+    }
+  }
+
+  private void readSavedLog(SavedChannel saved, ChannelPull pull) {
+    long logBytes = LogFormat.getSavedBytes(saved);
+    context.storage.readSaved(
+        pull.getSender(),
+        saved,
+        offset,
+        PullAnswers.getReadLength(pull, logBytes),
+        read -> {
+          ChannelData data = PullAnswers.createAnswer(pull, read, logBytes, OptionalLong.empty());
+          int recordCount = LogFormat.countRecords(data.getRecords());
+          context.runLocked(() -> handleData(data, recordCount));
+        });
+  }
+
+  private ChannelPull.Builder createPull() {
+    return ChannelPull.newBuilder()
+        .setSender(source.getSender())
+        .setReceiver(source.getReceiver())
+        .setSerial(++serial)
+        .setOffset(offset);
+  }
+
+  private void scheduleRetry() {
+    enterState(State.AWAITING_RETRY);
+    scheduleUnlessAdvanced(Duration.ofMillis(retryDelayMillis), this::restartPull);
+    retryDelayMillis = Math.min(2 * retryDelayMillis, MAX_RETRY_DELAY_MILLIS);
+  }
+
+  /** Runs {@code action} after {@code delay}, if the pull and the state are still the same. */
+  private void scheduleUnlessAdvanced(Duration delay, Runnable action) {
+    long expectedSerial = serial;
+    State expectedState = state;
+    context.scheduleLocked(
+        delay,
+        () -> {
+          if (serial == expectedSerial && state == expectedState) {
+            action.run();
+          }
+        });
+  }
+
+  /** Enters a state in which the puller neither holds nor awaits credit. */
+  private void enterState(State newState) {
+    state = newState;
+    window.cancelRequest(this);
+    releaseCredit();
+  }
+
+  private void releaseCredit() {
+    int releasedBytes = creditBytes;
+    creditBytes = 0;
+    window.releaseBytes(releasedBytes);
+  }
+}

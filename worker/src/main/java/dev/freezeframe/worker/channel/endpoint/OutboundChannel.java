@@ -1,0 +1,105 @@
+package dev.freezeframe.worker.channel.endpoint;
+
+import com.google.protobuf.ByteString;
+import dev.freezeframe.protocol.ChannelPull;
+import dev.freezeframe.worker.channel.endpoint.PeerNetwork.PullOrigin;
+import java.util.Comparator;
+import java.util.Optional;
+import java.util.OptionalLong;
+import org.jspecify.annotations.Nullable;
+
+/** The sender's end of one channel: its log, and the newest pull of the receiver. */
+final class OutboundChannel {
+  private static final Comparator<ChannelPull> PULL_ORDER =
+      Comparator.<ChannelPull>comparingInt(pull -> pull.getReceiver().getNumber())
+          .thenComparingLong(ChannelPull::getSerial);
+
+  private record Subscription(PullOrigin origin, ChannelPull pull) {}
+
+  private final WorkerContext context;
+  private final ChannelLog log = new ChannelLog();
+  private OptionalLong closeEpoch = OptionalLong.empty();
+  private @Nullable Subscription subscription;
+  private boolean pullPending;
+
+  OutboundChannel(WorkerContext context) {
+    this.context = context;
+  }
+
+  ChannelLog getLog() {
+    return log;
+  }
+
+  boolean isClosed() {
+    return closeEpoch.isPresent();
+  }
+
+  void close(long epoch) {
+    if (!isClosed()) {
+      closeEpoch = OptionalLong.of(epoch);
+      servePull();
+    }
+  }
+
+  /**
+   * Returns a lower bound of the messages that the receiver's current attempt has consumed. A
+   * receiver that has disconnected may be restarted, and then everything is in flight again.
+   */
+  long getConsumedCount() {
+    return subscription != null && subscription.origin().isOpen()
+        ? subscription.pull().getReceivedCount()
+        : 0;
+  }
+
+  void handlePull(PullOrigin origin, ChannelPull pull) {
+    if (subscription == null || PULL_ORDER.compare(pull, subscription.pull()) > 0) {
+      subscription = new Subscription(origin, pull);
+      pullPending = !pull.getCancelled();
+      servePull();
+    }
+  }
+
+  /** Abandons the pull, including a read that is in progress. */
+  void stopServing() {
+    subscription = null;
+  }
+
+  /** Answers the pending pull, unless it is at the end of an open log. */
+  void servePull() {
+    Subscription current = subscription;
+    if (current == null || !pullPending) {
+      return;
+    }
+    ChannelPull pull = current.pull();
+    long offset = pull.getOffset();
+    if (offset == log.getSizeBytes() && !isClosed()) {
+      return;
+    }
+    pullPending = false;
+    if (offset < 0 || offset > log.getSizeBytes()) {
+      sendAnswer(current, Optional.empty());
+    } else if (offset >= log.getSpilledBytes()) {
+      int tailIndex = Math.toIntExact(offset - log.getSpilledBytes());
+      sendAnswer(current, Optional.of(log.getTail().substring(tailIndex)));
+    } else {
+      context.storage.readSpilled(
+          pull.getSender(),
+          pull.getReceiver().getTask(),
+          offset,
+          PullAnswers.getReadLength(pull, log.getSpilledBytes()),
+          read -> context.runLocked(() -> sendAnswer(current, read)));
+    }
+  }
+
+  private void sendAnswer(Subscription answered, Optional<ByteString> read) {
+    if (answered.equals(subscription)) {
+      ChannelPull pull = answered.pull();
+      answered
+          .origin()
+          .sendData(
+              context.hasLease()
+                  ? PullAnswers.createAnswer(pull, read, log.getSizeBytes(), closeEpoch)
+                  : PullAnswers.createUnavailable(pull));
+    }
+  }
+}

@@ -1,0 +1,165 @@
+package dev.freezeframe.worker.channel.endpoint;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.protobuf.ByteString;
+import dev.freezeframe.protocol.AttemptId;
+import dev.freezeframe.protocol.EndpointState;
+import dev.freezeframe.protocol.LogRange;
+import dev.freezeframe.protocol.OutboundState;
+import dev.freezeframe.worker.channel.endpoint.LogStorage.Chunk;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/** The channels on which one attempt sends, and the bound on the memory of their logs. */
+final class Outbox {
+  private static final int SPILL_THRESHOLD_BYTES = 128 << 10;
+  private static final int MAX_UNSPILLED_BYTES = 1 << 20;
+  private static final Duration SPILL_RETRY_DELAY = Duration.ofSeconds(1);
+
+  private final WorkerContext context;
+  private final AttemptId attempt;
+  private final Runnable onSpilled;
+  private final Map<Integer, OutboundChannel> channels = new TreeMap<>();
+  private final Map<String, OutboundChannel> channelsByName = new HashMap<>();
+  private long unspilledBytes;
+  private boolean spillInProgress;
+  private boolean sealed;
+
+  Outbox(WorkerContext context, AttemptId attempt, Runnable onSpilled) {
+    this.context = context;
+    this.attempt = attempt;
+    this.onSpilled = onSpilled;
+  }
+
+  void addChannel(int receiver, String receiverName) {
+    OutboundChannel channel = new OutboundChannel(context);
+    channels.put(receiver, channel);
+    channelsByName.put(receiverName, channel);
+  }
+
+  @Nullable OutboundChannel findChannel(int receiver) {
+    return channels.get(receiver);
+  }
+
+  Reply sendMessages(Request.Send send, long epoch) {
+    OutboundChannel channel = channelsByName.get(send.receiver());
+    if (channel == null) {
+      return refuseUnknownReceiver(send.receiver());
+    }
+    if (channel.isClosed()) {
+      return new Reply.Refusal("the channel to \"%s\" is closed".formatted(send.receiver()));
+    }
+    for (ByteString payload : send.payloads()) {
+      unspilledBytes += channel.getLog().appendMessage(epoch, payload);
+    }
+    channel.servePull();
+    startSpill();
+    return Reply.Status.OK;
+  }
+
+  Reply closeChannel(String receiver, long epoch) {
+    OutboundChannel channel = channelsByName.get(receiver);
+    if (channel == null) {
+      return refuseUnknownReceiver(receiver);
+    }
+    channel.close(epoch);
+    return Reply.Status.OK;
+  }
+
+  /** Returns whether the task is sending faster than the disk writes, and has to wait. */
+  boolean isFull() {
+    return unspilledBytes > MAX_UNSPILLED_BYTES;
+  }
+
+  /** Stops spilling. The caller writes what {@link #getUnspilledChunks} returns. */
+  void seal() {
+    sealed = true;
+  }
+
+  void destroy() {
+    channels.values().forEach(OutboundChannel::stopServing);
+    channels.clear();
+    channelsByName.clear();
+  }
+
+  void addCounters(EndpointState.Builder state) {
+    for (var entry : channels.entrySet()) {
+      state.addOutbound(
+          OutboundState.newBuilder()
+              .setReceiver(entry.getKey())
+              .setSentCount(entry.getValue().getLog().getMessageCount())
+              .setClosed(entry.getValue().isClosed()));
+    }
+  }
+
+  List<LogRange> getUnconsumedRanges() {
+    List<LogRange> ranges = new ArrayList<>();
+    channels.forEach(
+        (receiver, channel) -> {
+          long consumedCount = channel.getConsumedCount();
+          if (consumedCount < channel.getLog().getMessageCount()) {
+            ranges.add(
+                LogRange.newBuilder()
+                    .setSender(attempt)
+                    .setReceiver(receiver)
+                    .setFirstSequence(consumedCount + 1)
+                    .setMessageCount(channel.getLog().getMessageCount() - consumedCount)
+                    .build());
+          }
+        });
+    return ranges;
+  }
+
+  List<Chunk> getUnspilledChunks() {
+    List<Chunk> chunks = new ArrayList<>();
+    channels.forEach(
+        (receiver, channel) -> {
+          ChannelLog log = channel.getLog();
+          if (log.getSizeBytes() > log.getSpilledBytes()) {
+            chunks.add(new Chunk(receiver, log.getSpilledBytes(), log.getTail()));
+          }
+        });
+    return chunks;
+  }
+
+  private void startSpill() {
+    if (!spillInProgress && unspilledBytes >= SPILL_THRESHOLD_BYTES) {
+      spillInProgress = true;
+      writeChunks(getUnspilledChunks());
+    }
+  }
+
+  private void writeChunks(List<Chunk> chunks) {
+    if (!sealed) {
+      context.storage.writeChunks(
+          attempt, chunks, written -> context.runLocked(() -> completeSpill(chunks, written)));
+    }
+  }
+
+  private void completeSpill(List<Chunk> chunks, boolean written) {
+    if (sealed) {
+      return;
+    }
+    if (!written) {
+      context.scheduleLocked(SPILL_RETRY_DELAY, () -> writeChunks(chunks));
+      return;
+    }
+    for (Chunk chunk : chunks) {
+      requireNonNull(channels.get(chunk.receiver())).getLog().markSpilled(chunk.records().size());
+      unspilledBytes -= chunk.records().size();
+    }
+    spillInProgress = false;
+    startSpill();
+    onSpilled.run();
+  }
+
+  private static Reply refuseUnknownReceiver(String receiver) {
+    return new Reply.Refusal("\"%s\" is not in this task's sends_to".formatted(receiver));
+  }
+}

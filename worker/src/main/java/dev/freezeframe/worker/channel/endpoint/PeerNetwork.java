@@ -1,0 +1,28 @@
+package dev.freezeframe.worker.channel.endpoint;
+
+import dev.freezeframe.protocol.ChannelData;
+import dev.freezeframe.protocol.ChannelPull;
+import dev.freezeframe.protocol.WorkerAddress;
+
+/**
+ * Carries channel frames between workers, and from a worker to itself. No method blocks or calls
+ * the hub before it returns.
+ *
+ * <p>Frames may be delayed, duplicated and reordered. A frame may be lost, in either direction, if
+ * {@link ChannelHub#handleConnected} is called afterwards on the receiver's worker.
+ */
+public interface PeerNetwork {
+  /** Passes {@code pull} to {@link ChannelHub#handlePull} on {@code worker}. */
+  void sendPull(WorkerAddress worker, ChannelPull pull);
+
+  /** Reports that no channel is read from {@code worker} any longer. */
+  void releaseWorker(WorkerAddress worker);
+
+  /** The connection on which a pull arrived. */
+  interface PullOrigin {
+    /** Passes {@code data} to {@link ChannelHub#handleData} on the receiver's worker. */
+    void sendData(ChannelData data);
+
+    boolean isOpen();
+  }
+}

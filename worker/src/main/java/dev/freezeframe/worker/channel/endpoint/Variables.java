@@ -1,0 +1,41 @@
+package dev.freezeframe.worker.channel.endpoint;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.util.Map;
+import java.util.TreeMap;
+
+/** The JSON values that one attempt has published, within the stated limits. */
+final class Variables {
+  private final Map<String, String> values = new TreeMap<>();
+  private int totalBytes;
+
+  Reply setValue(String name, String json) {
+    String previous = values.get(name);
+    if (previous == null && values.size() == TaskLimits.MAX_VARIABLE_COUNT) {
+      return new Reply.Refusal(
+          "variable \"%s\" exceeds the limit of %d variables"
+              .formatted(name, TaskLimits.MAX_VARIABLE_COUNT));
+    }
+    int newTotalBytes =
+        totalBytes
+            + countBytes(json)
+            + (previous == null ? countBytes(name) : -countBytes(previous));
+    if (newTotalBytes > TaskLimits.MAX_STATE_BYTES) {
+      return new Reply.Refusal(
+          "variable \"%s\" brings the task's state to %d bytes, above the limit of %d"
+              .formatted(name, newTotalBytes, TaskLimits.MAX_STATE_BYTES));
+    }
+    totalBytes = newTotalBytes;
+    values.put(name, json);
+    return Reply.Status.OK;
+  }
+
+  Map<String, String> copyValues() {
+    return new TreeMap<>(values);
+  }
+
+  private static int countBytes(String text) {
+    return text.getBytes(UTF_8).length;
+  }
+}

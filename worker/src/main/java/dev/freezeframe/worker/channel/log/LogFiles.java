@@ -1,0 +1,178 @@
+package dev.freezeframe.worker.channel.log;
+
+import com.google.protobuf.ByteString;
+import dev.freezeframe.protocol.AttemptId;
+import dev.freezeframe.protocol.Identifiers;
+import dev.freezeframe.protocol.LogRange;
+import dev.freezeframe.protocol.SavedChannel;
+import dev.freezeframe.worker.channel.SavedLogFetcher;
+import dev.freezeframe.worker.channel.endpoint.LogFormat;
+import dev.freezeframe.worker.channel.endpoint.LogStorage;
+import dev.freezeframe.worker.channel.endpoint.LogView;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.SequenceInputStream;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Stores the logs of this worker's senders and reads those of finished ones. The queues of its
+ * executors are bounded by their callers: one write per attempt, and one read per channel.
+ */
+public final class LogFiles implements LogStorage, AutoCloseable {
+  private static final Logger LOGGER = LoggerFactory.getLogger(LogFiles.class);
+  private static final int MAX_CONCURRENT_FETCHES = 16;
+  private static final int THREAD_KEEP_ALIVE_SECONDS = 10;
+
+  private final Path directory;
+  private final SavedLogFetcher fetcher;
+
+  /** One thread, so that sealing and deleting a log follow every earlier write. */
+  private final ThreadPoolExecutor diskExecutor =
+      new ThreadPoolExecutor(
+          0,
+          1,
+          THREAD_KEEP_ALIVE_SECONDS,
+          TimeUnit.SECONDS,
+          new LinkedBlockingQueue<>(),
+          Thread.ofPlatform().name("channel-log").daemon().factory());
+
+  private final ExecutorService fetchExecutor =
+      Executors.newFixedThreadPool(
+          MAX_CONCURRENT_FETCHES, Thread.ofVirtual().name("saved-log").factory());
+
+  public LogFiles(Path directory, SavedLogFetcher fetcher) throws IOException {
+    this.directory = ScratchDirectory.createEmpty(directory);
+    this.fetcher = fetcher;
+  }
+
+  public Path getPath(AttemptId sender, int receiver) {
+    return directory.resolve(Identifiers.toBundleId(sender) + "-" + receiver);
+  }
+
+  @Override
+  public void writeChunks(AttemptId sender, List<Chunk> chunks, Consumer<Boolean> onWritten) {
+    diskExecutor.execute(
+        () -> {
+          Optional<IOException> failure = tryWriteChunks(sender, chunks);
+          failure.ifPresent(cause -> logFailure("write", sender, cause));
+          onWritten.accept(failure.isEmpty());
+        });
+  }
+
+  /** Writes the last chunks of a sender, and waits for them and for all earlier ones. */
+  public void completeLogs(AttemptId sender, List<Chunk> chunks) throws IOException {
+    Optional<IOException> failure =
+        CompletableFuture.supplyAsync(() -> tryWriteChunks(sender, chunks), diskExecutor).join();
+    if (failure.isPresent()) {
+      throw failure.get();
+    }
+  }
+
+  /** Deletes the logs in the background. */
+  public void deleteLogs(AttemptId sender, Set<Integer> receivers) {
+    if (!receivers.isEmpty()) {
+      diskExecutor.execute(
+          () ->
+              receivers.forEach(
+                  receiver -> ScratchDirectory.deleteFile(getPath(sender, receiver))));
+    }
+  }
+
+  @Override
+  public void readSpilled(
+      AttemptId sender,
+      int receiver,
+      long offset,
+      int length,
+      Consumer<Optional<ByteString>> onRead) {
+    diskExecutor.execute(
+        () -> onRead.accept(tryRead(sender, () -> getPath(sender, receiver), offset, length)));
+  }
+
+  @Override
+  public void readSaved(
+      AttemptId sender,
+      SavedChannel saved,
+      long offset,
+      int length,
+      Consumer<Optional<ByteString>> onRead) {
+    fetchExecutor.execute(
+        () -> onRead.accept(tryRead(sender, () -> fetchLog(sender, saved), offset, length)));
+  }
+
+  /** Opens a live log at the first message of {@code range}. */
+  public LogReader openLive(LogRange range, LogView view) throws IOException {
+    int tailIndex = (int) Math.max(0, view.startOffset() - view.spilledBytes());
+    InputStream records = view.tail().substring(tailIndex).newInput();
+    if (view.startOffset() < view.spilledBytes()) {
+      LogFile file = LogFile.openExisting(getPath(range.getSender(), range.getReceiver()));
+      records =
+          new SequenceInputStream(file.toStream(view.startOffset(), view.spilledBytes()), records);
+    }
+    return new LogReader(records, range.getFirstSequence() - view.startSequence());
+  }
+
+  /** Opens the log of a finished sender at the first message of {@code range}. */
+  public LogReader openSaved(LogRange range, SavedChannel saved)
+      throws IOException, InterruptedException {
+    LogFile file = LogFile.openExisting(fetchLog(range.getSender(), saved));
+    return new LogReader(
+        file.toStream(0, LogFormat.getSavedBytes(saved)), range.getFirstSequence() - 1);
+  }
+
+  @Override
+  public void close() {
+    fetchExecutor.shutdownNow();
+  }
+
+  private Path fetchLog(AttemptId sender, SavedChannel saved)
+      throws IOException, InterruptedException {
+    return fetcher.fetchLog(sender, saved.getState().getLog(), saved.getHoldersList());
+  }
+
+  private Optional<IOException> tryWriteChunks(AttemptId sender, List<Chunk> chunks) {
+    try {
+      for (Chunk chunk : chunks) {
+        LogFile.writeRecords(getPath(sender, chunk.receiver()), chunk.offset(), chunk.records());
+      }
+      return Optional.empty();
+    } catch (IOException e) {
+      return Optional.of(e);
+    }
+  }
+
+  /** Any failure makes the receiver retry, since a pull without an answer would wait forever. */
+  private static Optional<ByteString> tryRead(
+      AttemptId sender, Callable<Path> locateFile, long offset, int length) {
+    try (LogFile file = LogFile.openExisting(locateFile.call())) {
+      return Optional.of(file.readBytes(offset, length));
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+    } catch (Exception e) {
+      logFailure("read", sender, e);
+    }
+    return Optional.empty();
+  }
+
+  private static void logFailure(String operation, AttemptId sender, Exception cause) {
+    LOGGER
+        .atWarn()
+        .addKeyValue("run", sender.getRun())
+        .addKeyValue("task", sender.getTask())
+        .addKeyValue("cause", cause.toString())
+        .log("cannot {} a channel log, retrying", operation);
+  }
+}

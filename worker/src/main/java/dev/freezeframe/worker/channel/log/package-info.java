@@ -1,0 +1,2 @@
+/** The files of channel logs. */
+package dev.freezeframe.worker.channel.log;

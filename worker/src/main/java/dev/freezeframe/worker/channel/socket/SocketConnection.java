@@ -1,0 +1,150 @@
+package dev.freezeframe.worker.channel.socket;
+
+import dev.freezeframe.worker.channel.endpoint.Endpoint;
+import dev.freezeframe.worker.channel.endpoint.Reply;
+import dev.freezeframe.worker.channel.endpoint.TaskConnection;
+import dev.freezeframe.worker.channel.endpoint.TaskLimits;
+import java.io.EOFException;
+import java.io.IOException;
+import java.net.ProtocolException;
+import java.nio.ByteBuffer;
+import java.nio.channels.SelectionKey;
+import java.nio.channels.SocketChannel;
+import java.util.function.Consumer;
+
+/** Reads request frames from one connection and writes reply frames, on the loop's thread. */
+final class SocketConnection implements TaskConnection {
+  private static final ByteBuffer EMPTY = ByteBuffer.allocate(0);
+
+  private final SocketLoop loop;
+  private final Endpoint endpoint;
+  private final SocketChannel socket;
+  private final SelectionKey key;
+  private final Consumer<SocketConnection> onClosed;
+  private final ByteBuffer lengthField = ByteBuffer.allocate(Integer.BYTES);
+  private ByteBuffer request = EMPTY;
+  private ByteBuffer unwrittenReply = EMPTY;
+  private boolean callInProgress;
+
+  SocketConnection(
+      SocketLoop loop, Endpoint endpoint, SocketChannel socket, Consumer<SocketConnection> onClosed)
+      throws IOException {
+    this.loop = loop;
+    this.endpoint = endpoint;
+    this.socket = socket;
+    this.onClosed = onClosed;
+    this.key = loop.registerSocket(socket);
+    key.interestOps(SelectionKey.OP_READ).attach((Runnable) this::handleReadiness);
+  }
+
+  @Override
+  public void sendReply(Reply reply) {
+    loop.execute(() -> startReply(reply));
+  }
+
+  void refuseAndClose(String reason) {
+    if (!unwrittenReply.hasRemaining()) {
+      startReply(new Reply.Refusal(reason));
+    }
+    close();
+  }
+
+  void close() {
+    if (socket.isOpen()) {
+      SocketLoop.closeSocket(socket);
+      onClosed.accept(this);
+      endpoint.handleDisconnect(this);
+    }
+  }
+
+  private void handleReadiness() {
+    if (key.isValid() && key.isWritable()) {
+      continueReply();
+    }
+    if (key.isValid() && key.isReadable()) {
+      try {
+        readInput();
+      } catch (ProtocolException e) {
+        refuseAndClose(String.valueOf(e.getMessage()));
+      } catch (IOException e) {
+        close();
+      }
+    }
+  }
+
+  private void readInput() throws IOException {
+    ByteBuffer input = loop.getTransferBuffer();
+    if (socket.read(input) < 0) {
+      throw new EOFException();
+    }
+    input.flip();
+    boolean complete = !callInProgress && assembleRequest(input);
+    if (input.hasRemaining()) {
+      throw new ProtocolException("a request arrived before the reply to the previous one");
+    }
+    if (complete) {
+      ByteBuffer frame = request.flip();
+      lengthField.clear();
+      request = EMPTY;
+      startCall(frame);
+    }
+  }
+
+  /** Consumes the bytes of the current request, and returns whether it is complete. */
+  private boolean assembleRequest(ByteBuffer input) throws ProtocolException {
+    if (lengthField.hasRemaining()) {
+      if (!fillBuffer(lengthField, input)) {
+        return false;
+      }
+      long frameBytes = Integer.toUnsignedLong(lengthField.getInt(0));
+      if (frameBytes > TaskLimits.MAX_REQUEST_BYTES) {
+        throw new ProtocolException(
+            "request of %d bytes exceeds the limit of %d bytes"
+                .formatted(frameBytes, TaskLimits.MAX_REQUEST_BYTES));
+      }
+      request = ByteBuffer.allocate((int) frameBytes);
+    }
+    return fillBuffer(request, input);
+  }
+
+  private void startCall(ByteBuffer frame) {
+    callInProgress = true;
+    try {
+      endpoint.handleRequest(this, RequestDecoder.decodeRequest(frame));
+    } catch (ProtocolException e) {
+      startReply(new Reply.Refusal(String.valueOf(e.getMessage())));
+    }
+  }
+
+  private void startReply(Reply reply) {
+    unwrittenReply = ReplyEncoder.encodeReply(reply);
+    continueReply();
+  }
+
+  private void continueReply() {
+    ByteBuffer output = loop.getTransferBuffer();
+    fillBuffer(output, unwrittenReply.duplicate());
+    try {
+      unwrittenReply.position(unwrittenReply.position() + socket.write(output.flip()));
+    } catch (IOException e) {
+      close();
+      return;
+    }
+    if (unwrittenReply.hasRemaining()) {
+      key.interestOps(SelectionKey.OP_READ | SelectionKey.OP_WRITE);
+    } else {
+      key.interestOps(SelectionKey.OP_READ);
+      unwrittenReply = EMPTY;
+      callInProgress = false;
+    }
+  }
+
+  /** Moves as many bytes as fit, and returns whether {@code target} is full. */
+  private static boolean fillBuffer(ByteBuffer target, ByteBuffer source) {
+    int limit = source.limit();
+    source.limit(source.position() + Math.min(target.remaining(), source.remaining()));
+    target.put(source);
+    source.limit(limit);
+    return !target.hasRemaining();
+  }
+}

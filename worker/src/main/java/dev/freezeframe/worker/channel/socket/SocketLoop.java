@@ -1,0 +1,116 @@
+package dev.freezeframe.worker.channel.socket;
+
+import dev.freezeframe.protocol.ControlThread;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.SelectableChannel;
+import java.nio.channels.SelectionKey;
+import java.nio.channels.Selector;
+import java.time.Duration;
+import java.util.Comparator;
+import java.util.PriorityQueue;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The thread that serves every task socket and runs the channel timers. It does no disk I/O and no
+ * TLS, so a cooperative task's way to its safepoint never waits behind a blob transfer.
+ */
+public final class SocketLoop implements ControlThread, AutoCloseable {
+  private static final Logger LOGGER = LoggerFactory.getLogger(SocketLoop.class);
+  private static final int BUFFER_BYTES = 128 << 10;
+
+  private record Timer(long dueNanos, Runnable action) {}
+
+  private final Selector selector = Selector.open();
+  private final Queue<Runnable> actions = new ConcurrentLinkedQueue<>();
+  private final Queue<Timer> timers =
+      new PriorityQueue<>(Comparator.comparingLong(Timer::dueNanos));
+  private final ByteBuffer transferBuffer = ByteBuffer.allocateDirect(BUFFER_BYTES);
+  private final Thread thread =
+      Thread.ofPlatform().name("task-io").daemon().unstarted(this::runLoop);
+  private volatile boolean closed;
+
+  public SocketLoop() throws IOException {
+    thread.start();
+  }
+
+  @Override
+  public long getNanoTime() {
+    return System.nanoTime();
+  }
+
+  @Override
+  public void execute(Runnable action) {
+    actions.add(action);
+    if (!thread.equals(Thread.currentThread())) {
+      selector.wakeup();
+    }
+  }
+
+  @Override
+  public void schedule(Duration delay, Runnable action) {
+    Timer timer = new Timer(System.nanoTime() + delay.toNanos(), action);
+    execute(() -> timers.add(timer));
+  }
+
+  /** Ends the thread, which closes every registered socket. */
+  @Override
+  public void close() {
+    closed = true;
+    selector.wakeup();
+  }
+
+  /** Registers a socket. The caller attaches a {@link Runnable} that handles its readiness. */
+  SelectionKey registerSocket(SelectableChannel socket) throws IOException {
+    return socket.configureBlocking(false).register(selector, 0);
+  }
+
+  /** Returns an empty buffer for one read or write on the loop's thread. */
+  ByteBuffer getTransferBuffer() {
+    return transferBuffer.clear();
+  }
+
+  static void closeSocket(SelectableChannel socket) {
+    try {
+      socket.close();
+    } catch (IOException e) {
+      LOGGER.warn("cannot close a task socket", e);
+    }
+  }
+
+  private void runLoop() {
+    try (selector) {
+      while (!closed) {
+        while (!timers.isEmpty() && timers.element().dueNanos() - System.nanoTime() <= 0) {
+          runAction(timers.remove().action());
+        }
+        for (Runnable action = actions.poll(); action != null; action = actions.poll()) {
+          runAction(action);
+        }
+        selector.select(key -> runAction((Runnable) key.attachment()), getTimeoutMillis());
+      }
+      selector.keys().forEach(key -> closeSocket(key.channel()));
+    } catch (IOException e) {
+      throw new UncheckedIOException("the selector of the task sockets failed", e);
+    }
+  }
+
+  /** Returns the time until the next timer, rounded up, or 0 to wait indefinitely. */
+  private long getTimeoutMillis() {
+    return timers.isEmpty()
+        ? 0
+        : Math.max(1, Math.ceilDiv(timers.element().dueNanos() - System.nanoTime(), 1_000_000));
+  }
+
+  private static void runAction(Runnable action) {
+    try {
+      action.run();
+    } catch (RuntimeException e) {
+      LOGGER.error("an action on the task socket thread failed", e);
+    }
+  }
+}

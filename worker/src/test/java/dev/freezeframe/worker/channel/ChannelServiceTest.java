@@ -1,0 +1,275 @@
+package dev.freezeframe.worker.channel;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
+
+import dev.freezeframe.protocol.ChannelSource;
+import dev.freezeframe.protocol.CutPart;
+import dev.freezeframe.protocol.CutPartsRequest;
+import dev.freezeframe.protocol.MessagesRequest;
+import dev.freezeframe.protocol.OutboundState;
+import dev.freezeframe.protocol.SavedChannel;
+import dev.freezeframe.task.Message;
+import dev.freezeframe.task.Safepoints;
+import dev.freezeframe.task.Task;
+import dev.freezeframe.transport.NodeAddress;
+import dev.freezeframe.transport.rpc.CutMethods;
+import dev.freezeframe.transport.rpc.RpcException;
+import dev.freezeframe.transport.rpc.RpcStream;
+import dev.freezeframe.worker.attempt.TaskEndpoint;
+import dev.freezeframe.worker.channel.endpoint.TaskLimits;
+import java.io.BufferedInputStream;
+import java.io.DataInputStream;
+import java.io.IOException;
+import java.net.UnixDomainSocketAddress;
+import java.nio.ByteBuffer;
+import java.nio.channels.Channels;
+import java.nio.channels.SocketChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeoutException;
+import java.util.stream.Gatherers;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Drives real sockets, log files and TLS connections through the task libraries. */
+@Timeout(120)
+class ChannelServiceTest {
+  private static final Duration TIMEOUT = Duration.ofSeconds(60);
+  private static final int QUEUE_LENGTH = 50_000;
+
+  @TempDir Path directory;
+  private WorkerPair workers;
+
+  @BeforeEach
+  void startWorkers() throws IOException {
+    workers = new WorkerPair(directory);
+  }
+
+  @AfterEach
+  void stopWorkers() {
+    workers.close();
+  }
+
+  @Test
+  void deliversEmptyAndLargestPayloads() {
+    byte[] largestPayload = new byte[TaskLimits.MAX_PAYLOAD_BYTES];
+    new Random(1).nextBytes(largestPayload);
+    try (Task sender = workers.sender.connect();
+        Task receiver = workers.receiver.connect()) {
+      assertThatThrownBy(() -> receiver.receive(Duration.ofMillis(5)))
+          .isInstanceOf(TimeoutException.class);
+      sender.send("receiver", new byte[0]);
+      assertThatThrownBy(() -> sender.send("receiver", new byte[largestPayload.length + 1]))
+          .hasMessage("payload of 4194305 bytes exceeds the limit of 4194304 bytes");
+      sender.send("receiver", largestPayload);
+      sender.closeChannel("receiver");
+
+      assertThat(receiver.receive()).contains(new Message("sender", 1, 1, new byte[0]));
+      assertThat(receiver.receive()).contains(new Message("sender", 1, 2, largestPayload));
+      assertThat(receiver.receive()).isEmpty();
+    }
+  }
+
+  @Test
+  void publishesStateWhileAnotherThreadWaitsAtCooperativeSafepoint() throws Exception {
+    TaskEndpoint endpoint = workers.receiver.endpoint().getTaskEndpoint();
+    try (Task task = Task.connect(Safepoints.COOPERATIVE, workers.receiver.socketPath())) {
+      CompletableFuture<Boolean> atSafepoint = new CompletableFuture<>();
+      endpoint.closeGate();
+      endpoint.awaitSafepoint(() -> atSafepoint.complete(true));
+      assertThat(atSafepoint).isNotDone();
+      Thread waitingThread = Thread.ofPlatform().start(() -> task.safepoint("loop"));
+      assertThat(atSafepoint).succeedsWithin(TIMEOUT);
+
+      task.setState("value", Map.of("é\"", Arrays.asList(1, 2.5, true, null)));
+      assertThatThrownBy(() -> task.setState("value", Double.NaN))
+          .hasMessageContaining("invalid JSON");
+
+      assertThat(endpoint.getVariables())
+          .containsEntry("value", "{\"é\\u0022\":[1,2.5,true,null]}");
+      endpoint.openGate(new TaskEndpoint.Gate(3, Set.of(), false));
+      assertThat(waitingThread.join(TIMEOUT)).isTrue();
+    }
+  }
+
+  @Test
+  void movesFromLiveLogToSavedLog() throws IOException {
+    sendNumberedMessages();
+    try (Task receiver = workers.receiver.connect()) {
+      List<Message> messages = new ArrayList<>(receiver.receiveBatch(10));
+      AttemptEndpoint.Sealed sealed = workers.sender.endpoint().seal();
+      Files.copy(sealed.logFiles().get(1), workers.savedLogFile);
+      workers.sender.endpoint().destroy();
+      OutboundState.Builder state = sealed.state().getOutbound(0).toBuilder();
+      state.getLogBuilder().setSizeBytes(Files.size(workers.savedLogFile));
+      workers.updateSource(
+          ChannelSource.newBuilder()
+              .setSaved(SavedChannel.newBuilder().setState(state).setSenderSucceeded(true)));
+
+      Stream.generate(() -> receiver.receiveBatch(1000))
+          .takeWhile(batch -> !batch.isEmpty())
+          .forEach(messages::addAll);
+
+      assertThat(messages)
+          .extracting(message -> new String(message.payload(), UTF_8))
+          .isEqualTo(createPayloads(1, QUEUE_LENGTH));
+      await().atMost(TIMEOUT).until(() -> Files.notExists(sealed.logFiles().get(1)));
+    }
+  }
+
+  @Test
+  void backupServesSameCutAsStoppedWorker() throws IOException {
+    sendNumberedMessages();
+    workers.sender.freeze(2);
+    List<CutPart> parts = getParts(workers.sender, 2);
+    assertThat(parts.getFirst().getEndpoint().getOutbound(0).getSentCount())
+        .isEqualTo(QUEUE_LENGTH);
+    assertThat(parts.getFirst().getProcessesList()).hasSize(1);
+    assertThat(getParts(workers.sender, 1)).isEmpty();
+    assertThat(readQueueFrom(workers.sender, 30_001))
+        .isEqualTo(createPayloads(30_001, QUEUE_LENGTH));
+
+    await()
+        .atMost(TIMEOUT)
+        .ignoreException(RpcException.class)
+        .until(() -> readQueueFrom(workers.receiver, QUEUE_LENGTH).size() == 1);
+    workers.sender.stop();
+
+    assertThat(getParts(workers.receiver, 2)).isEqualTo(parts);
+    assertThat(readQueueFrom(workers.receiver, 1)).isEqualTo(createPayloads(1, QUEUE_LENGTH));
+  }
+
+  @Test
+  void deletesBackupOfDestroyedAttempt() {
+    workers.sender.freeze(2);
+    await().atMost(TIMEOUT).until(() -> getParts(workers.receiver, 2).size() == 1);
+
+    workers.sender.endpoint().destroy();
+
+    await()
+        .atMost(TIMEOUT)
+        .untilAsserted(() -> assertThat(getParts(workers.receiver, 2)).isEmpty());
+  }
+
+  @Test
+  void malformedRequestsGetErrorsAndLeaveOtherConnectionsWorking() throws IOException {
+    Map<String, String> expectedErrors =
+        Map.of(
+            "ffffffff", "request of 4294967295 bytes exceeds the limit",
+            "00000000", "request of 0 bytes ends inside a field",
+            "0000000163", "unknown request type 99",
+            "00000003010900", "task protocol version 9 is not supported",
+            "0000000401010000", "request has 1 bytes after its last field",
+            "000000060600000001ff", "label is not valid UTF-8",
+            "00000006060000000161", "CONNECT must be the first request",
+            "000000090200000000ffffffff", "batch of 4294967295 messages exceeds the limit",
+            "0000000301010000", "a request arrived before the reply to the previous one");
+    try (Task sender = workers.sender.connect();
+        Task receiver = workers.receiver.connect()) {
+      for (var expected : expectedErrors.entrySet()) {
+        assertThat(readError(HexFormat.of().parseHex(expected.getKey())))
+            .startsWith(expected.getValue());
+      }
+      sender.send("receiver", new byte[1]);
+      assertThat(receiver.receive()).contains(new Message("sender", 1, 1, new byte[1]));
+    }
+  }
+
+  @Test
+  void bundledPythonLibraryPassesItsTests() throws Exception {
+    PythonSdk.install(directory.resolve("python"));
+    ProcessBuilder builder =
+        new ProcessBuilder("python3", "../sdk/python/tests/test_task.py").redirectErrorStream(true);
+    builder.environment().put("PYTHONPATH", directory.resolve("python").toString());
+    builder.environment().put("SENDER_SOCKET", workers.sender.socketPath().toString());
+    builder.environment().put("RECEIVER_SOCKET", workers.receiver.socketPath().toString());
+    Process python = builder.redirectOutput(directory.resolve("output").toFile()).start();
+    try {
+      assertThat(python.waitFor()).as(Files.readString(directory.resolve("output"))).isZero();
+    } finally {
+      python.destroyForcibly();
+    }
+    assertThat(workers.sender.endpoint().getTaskEndpoint().getVariables())
+        .containsEntry("account", "{\"balance\":10}");
+  }
+
+  private String readError(byte[] request) throws IOException {
+    try (SocketChannel socket =
+        SocketChannel.open(UnixDomainSocketAddress.of(workers.sender.socketPath()))) {
+      socket.write(ByteBuffer.wrap(request));
+      DataInputStream reply = new DataInputStream(Channels.newInputStream(socket));
+      reply.skipNBytes(Integer.BYTES);
+      assertThat(reply.readUnsignedByte()).isEqualTo(132);
+      return new String(reply.readNBytes(reply.readInt()), UTF_8);
+    }
+  }
+
+  private void sendNumberedMessages() {
+    try (Task sender = workers.sender.connect()) {
+      createPayloads(1, QUEUE_LENGTH).stream()
+          .map(payload -> payload.getBytes(UTF_8))
+          .gather(Gatherers.windowFixed(700))
+          .forEach(batch -> sender.sendBatch("receiver", batch));
+    }
+  }
+
+  private static List<String> createPayloads(int firstSequence, int lastSequence) {
+    return IntStream.rangeClosed(firstSequence, lastSequence)
+        .mapToObj(sequence -> "x".repeat(95) + sequence)
+        .toList();
+  }
+
+  private List<CutPart> getParts(WorkerPair.Node node, long epoch) throws RpcException {
+    var request =
+        CutPartsRequest.newBuilder().addAttempts(workers.sender.attempt()).setEpoch(epoch).build();
+    return workers
+        .coordinator
+        .getRpcClient()
+        .call(NodeAddress.of(node.address()), CutMethods.GET_PARTS, request, TIMEOUT)
+        .getPartsList();
+  }
+
+  private List<String> readQueueFrom(WorkerPair.Node node, int firstSequence) throws IOException {
+    int messageCount = QUEUE_LENGTH - firstSequence + 1;
+    MessagesRequest.Builder request = MessagesRequest.newBuilder();
+    request
+        .getRangeBuilder()
+        .setSender(workers.sender.attempt())
+        .setReceiver(1)
+        .setFirstSequence(firstSequence)
+        .setMessageCount(messageCount);
+    try (RpcStream stream =
+        workers
+            .coordinator
+            .getRpcClient()
+            .openStream(
+                NodeAddress.of(node.address()),
+                CutMethods.READ_MESSAGES,
+                request.build(),
+                TIMEOUT)) {
+      DataInputStream input = new DataInputStream(new BufferedInputStream(stream.getInputStream()));
+      List<String> payloads = new ArrayList<>();
+      while (payloads.size() < messageCount) {
+        payloads.add(new String(input.readNBytes(input.readInt()), UTF_8));
+      }
+      return payloads;
+    }
+  }
+}

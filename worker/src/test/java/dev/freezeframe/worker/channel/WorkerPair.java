@@ -1,0 +1,132 @@
+package dev.freezeframe.worker.channel;
+
+import dev.freezeframe.protocol.AttemptId;
+import dev.freezeframe.protocol.ChannelSource;
+import dev.freezeframe.protocol.Identifiers;
+import dev.freezeframe.protocol.Topology;
+import dev.freezeframe.protocol.WorkerAddress;
+import dev.freezeframe.task.Safepoints;
+import dev.freezeframe.task.Task;
+import dev.freezeframe.transport.NodeIdentity;
+import dev.freezeframe.transport.Transport;
+import dev.freezeframe.transport.netty.NettyTransport;
+import dev.freezeframe.transport.tls.CertificateAuthority;
+import dev.freezeframe.worker.attempt.TaskEndpoint;
+import dev.freezeframe.worker.sandbox.SandboxProcess;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/** Two channel services on loopback, with the task "sender" on one and "receiver" on the other. */
+final class WorkerPair implements AutoCloseable {
+  /** One worker and its only attempt, whose gate is open in epoch 1. */
+  record Node(
+      Transport transport,
+      WorkerAddress address,
+      ChannelService service,
+      AttemptId attempt,
+      AttemptEndpoint endpoint,
+      Path socketPath) {
+    Task connect() {
+      return Task.connect(Safepoints.PREEMPTIVE, socketPath);
+    }
+
+    void freeze(long epoch) {
+      endpoint.getTaskEndpoint().closeGate();
+      endpoint.getTaskEndpoint().recordCut(epoch, _ -> {});
+    }
+
+    void stop() {
+      service.close();
+      transport.close();
+    }
+  }
+
+  final Node sender;
+  final Node receiver;
+  final Transport coordinator;
+  final Path savedLogFile;
+
+  private final CertificateAuthority authority = CertificateAuthority.create("test");
+  private final Path directory;
+
+  WorkerPair(Path directory) throws IOException {
+    this.directory = directory;
+    savedLogFile = directory.resolve("saved-log");
+    coordinator = createTransport(NodeIdentity.ofCoordinator("coordinator"));
+    sender = startNode(0, Map.of(), Map.of(1, "receiver"));
+    receiver = startNode(1, Map.of(0, "sender"), Map.of());
+    sender.service().applyTopology(Topology.newBuilder().addPeers(receiver.address()).build());
+    updateSource(ChannelSource.newBuilder().setLive(sender.address()));
+  }
+
+  void updateSource(ChannelSource.Builder source) {
+    receiver
+        .endpoint()
+        .getTaskEndpoint()
+        .updateSource(source.setSender(sender.attempt()).setReceiver(receiver.attempt()).build());
+  }
+
+  @Override
+  public void close() {
+    sender.stop();
+    receiver.stop();
+    coordinator.close();
+  }
+
+  private Node startNode(int task, Map<Integer, String> senders, Map<Integer, String> receivers)
+      throws IOException {
+    String worker = "worker-" + task;
+    Transport transport = createTransport(NodeIdentity.ofWorker(worker));
+    ChannelService service =
+        ChannelService.start(transport, directory.resolve(worker), (_, _, _) -> savedLogFile);
+    service.extendLease(System.nanoTime() + Duration.ofHours(1).toNanos());
+    InetAddress host = InetAddress.getLoopbackAddress();
+    WorkerAddress address =
+        WorkerAddress.newBuilder()
+            .setWorker(worker)
+            .setHost(host.getHostAddress())
+            .setPort(transport.listen(new InetSocketAddress(host, 0)))
+            .build();
+
+    // The host path exceeds the size of a socket address, and the task uses a short one.
+    Path socketDirectory = Files.createDirectory(directory.resolve(worker + "x".repeat(150)));
+    Path taskDirectory =
+        Files.createSymbolicLink(directory.resolve("socket-" + task), socketDirectory);
+    AttemptId attempt = Identifiers.createAttemptId("r-1", task, 1);
+    AttemptEndpoint endpoint = service.createEndpoint(attempt, new UnusedListener());
+    endpoint.open(senders, receivers, socketDirectory);
+    endpoint.markLaunched(
+        () -> List.of(new SandboxProcess(7, 1, 'T', "listed at " + System.nanoTime())));
+    endpoint.getTaskEndpoint().openGate(new TaskEndpoint.Gate(1, Set.of(), false));
+    return new Node(
+        transport,
+        address,
+        service,
+        attempt,
+        endpoint,
+        taskDirectory.resolve(AttemptEndpoint.SOCKET_NAME));
+  }
+
+  private Transport createTransport(NodeIdentity identity) throws IOException {
+    return NettyTransport.create(authority.issueCredentials(identity, List.of()));
+  }
+
+  private static final class UnusedListener implements TaskEndpoint.Listener {
+    @Override
+    public void onSafepointCalled(String label, Runnable release) {
+      throw new AssertionError("unexpected report of safepoint " + label);
+    }
+
+    @Override
+    public void onStepBlocked(long epoch) {
+      throw new AssertionError("unexpected step in epoch " + epoch);
+    }
+  }
+}

@@ -1,0 +1,117 @@
+package dev.freezeframe.worker.channel.endpoint;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.freezeframe.worker.attempt.TaskEndpoint.Gate;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.OptionalLong;
+import java.util.Set;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.junit.jupiter.api.Test;
+
+class GateTest {
+  private final FakeCluster cluster = new FakeCluster();
+  private final FakeTask task = new FakeTask(cluster, 0, 1, List.of(1), List.of(1));
+  private final AtomicBoolean atSafepoint = new AtomicBoolean();
+
+  @Test
+  void cooperativeTaskRunsOnToItsSafepoint() {
+    requestSafepoint();
+    task.send(1, "a");
+    task.call(new Request.SetState("balance", "9"));
+    assertThat(atSafepoint).isFalse();
+
+    assertThat(task.call(new Request.Safepoint("loop"))).isEmpty();
+    assertThat(atSafepoint).isTrue();
+
+    task.freeze(2);
+    assertThat(task.getRecordedState().getVariablesMap()).containsEntry("balance", "9");
+    assertThat(task.endpoint.getRecordedPart().orElseThrow().getWaitingCallsList())
+        .containsExactly("safepoint:loop");
+    task.resume(3);
+    assertThat(task.replies).containsExactly(Reply.Status.OK);
+    assertThat(task.endpoint.getRecordedPart()).isEmpty();
+  }
+
+  @Test
+  void unansweredAndClosedConnectionsDoNotDelaySafepoint() {
+    requestSafepoint();
+    List<Reply> connectReplies = new ArrayList<>();
+    task.endpoint.handleRequest(connectReplies::add, new Request.Connect(true));
+    task.endpoint.handleDisconnect(task);
+
+    assertThat(atSafepoint).isTrue();
+    assertThat(connectReplies).isEmpty();
+  }
+
+  @Test
+  void receiveTimeoutExcludesFrozenTime() {
+    task.call(new Request.Receive(1, OptionalLong.of(Duration.ofSeconds(100).toNanos())));
+    cluster.advanceTime(Duration.ofSeconds(30));
+    task.freeze(2);
+    cluster.advanceTime(Duration.ofHours(1));
+    task.resume(3);
+    cluster.advanceTime(Duration.ofSeconds(69));
+    assertThat(task.replies).isEmpty();
+
+    cluster.advanceTime(Duration.ofSeconds(5));
+    assertThat(task.replies).containsExactly(Reply.Status.TIMEOUT);
+    assertThat(task.endpoint.getReceiveWaitNanos()).isEqualTo(Duration.ofSeconds(100).toNanos());
+  }
+
+  @Test
+  void watchedSafepointIsReportedOnceAndNeedsReleaseAndOpenGate() {
+    task.endpoint.closeGate();
+    task.call(new Request.Safepoint("link"));
+    task.endpoint.openGate(new Gate(3, Set.of("link"), false));
+    task.resume(3);
+    task.freeze(4);
+    task.reportedSafepoints.get("link").run();
+    assertThat(task.replies).isEmpty();
+
+    task.endpoint.openGate(new Gate(5, Set.of("link"), false));
+    assertThat(task.replies).containsExactly(Reply.Status.OK);
+  }
+
+  @Test
+  void stepLeavesCurrentSafepointAndReportsNext() {
+    task.endpoint.closeGate();
+    task.call(new Request.Safepoint("first"));
+    task.freeze(2);
+
+    task.endpoint.openGate(new Gate(3, Set.of(), true));
+
+    assertThat(task.replies.remove()).isEqualTo(Reply.Status.OK);
+    assertThat(task.call(new Request.Safepoint("second"))).isEmpty();
+    assertThat(task.reportedSafepoints).containsOnlyKeys("second");
+  }
+
+  @Test
+  void eachStepReportsBlockedReceiveOnce() {
+    task.call(new Request.Receive(1, OptionalLong.empty()));
+    task.endpoint.openGate(new Gate(3, Set.of(), true));
+    task.endpoint.openGate(new Gate(3, Set.of("link"), true));
+    task.freeze(4);
+    task.endpoint.openGate(new Gate(5, Set.of(), true));
+
+    assertThat(task.blockedStepEpochs).containsExactly(3L, 5L);
+  }
+
+  @Test
+  void refusesStateAboveLimitAndKeepsOldValues() {
+    String largeValue = "1".repeat(TaskLimits.MAX_STATE_BYTES - 1);
+    assertThat(task.call(new Request.SetState("a", largeValue))).contains(Reply.Status.OK);
+    assertThat(task.call(new Request.SetState("b", "1"))).containsInstanceOf(Reply.Refusal.class);
+    assertThat(task.call(new Request.SetState("a", "1"))).contains(Reply.Status.OK);
+    assertThat(task.call(new Request.SetState("c", "2"))).contains(Reply.Status.OK);
+    assertThat(task.endpoint.getVariables()).isEqualTo(Map.of("a", "1", "c", "2"));
+  }
+
+  private void requestSafepoint() {
+    task.endpoint.closeGate();
+    task.endpoint.awaitSafepoint(() -> atSafepoint.set(true));
+  }
+}
