@@ -1,6 +1,14 @@
 package dev.freezeframe.coordinator.node;
 
+import dev.freezeframe.coordinator.control.CoordinatorService;
 import dev.freezeframe.coordinator.control.CoordinatorSettings;
+import dev.freezeframe.coordinator.http.ApiServer;
+import dev.freezeframe.coordinator.http.ApiServices;
+import dev.freezeframe.coordinator.http.Authenticator;
+import dev.freezeframe.coordinator.http.MessageRangeFinder;
+import dev.freezeframe.coordinator.http.RouteGroup;
+import dev.freezeframe.coordinator.http.SourceUploads;
+import dev.freezeframe.coordinator.http.routes.CoreRoutes;
 import dev.freezeframe.coordinator.raft.RaftReplica;
 import dev.freezeframe.coordinator.raft.ReplicaOptions;
 import dev.freezeframe.transport.Transport;
@@ -9,8 +17,11 @@ import dev.freezeframe.transport.config.CoordinatorConfig;
 import dev.freezeframe.transport.config.NodeDirectory;
 import dev.freezeframe.transport.tls.NodeCredentials;
 import java.io.IOException;
+import java.net.InetSocketAddress;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Deque;
+import java.util.List;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -38,9 +49,41 @@ public final class CoordinatorNode implements AutoCloseable {
       NodeCredentials credentials,
       Transport transport)
       throws IOException {
-    return new CoordinatorNode(
+    ReplicatedCoordinator coordinator =
         new ReplicatedCoordinator(
-            createReplicaOptions(directory, config), createSettings(config), transport));
+            createReplicaOptions(directory, config), createSettings(config), transport);
+    CoordinatorNode node = new CoordinatorNode(coordinator);
+    try {
+      node.startServices(coordinator, config, credentials, transport);
+    } catch (IOException | RuntimeException e) {
+      node.close();
+      throw e;
+    }
+    return node;
+  }
+
+  private void startServices(
+      ReplicatedCoordinator coordinator,
+      CoordinatorConfig config,
+      NodeCredentials credentials,
+      Transport transport)
+      throws IOException {
+    CoordinatorService service = coordinator.getService();
+    ApiServices api =
+        new ApiServices(
+            service,
+            new RaftReplicaDirectory(coordinator.getReplica(), transport),
+            new Authenticator(config.adminTokenSha256(), service));
+    SourceUploads uploads = new NoSourceUploads();
+
+    MessageRangeFinder messageRanges = (_, _) -> List.of();
+
+    List<RouteGroup> routes = new ArrayList<>();
+    routes.add(new CoreRoutes(api, uploads, messageRanges));
+
+    InetSocketAddress httpsAddress =
+        new InetSocketAddress(config.bindHost(), config.bindHttpsPort());
+    services.push(ApiServer.start(httpsAddress, credentials, api, routes, (_, _, _) -> {}));
   }
 
   @Override

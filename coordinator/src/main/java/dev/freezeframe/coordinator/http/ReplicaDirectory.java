@@ -1,0 +1,28 @@
+package dev.freezeframe.coordinator.http;
+
+import dev.freezeframe.api.cluster.NodeInfo;
+import java.io.IOException;
+import java.net.URI;
+import java.util.List;
+import java.util.Optional;
+
+/** What the HTTP API needs to know about the coordinator replicas. Thread-safe. */
+public interface ReplicaDirectory {
+  /** Returns whether this replica believes that it leads. Does not block. */
+  boolean isLeader();
+
+  /** Returns the base URL of the replica that this one believes to lead. Does not block. */
+  Optional<URI> findLeaderUri();
+
+  default boolean isFollowingLeader() {
+    return !isLeader() && findLeaderUri().isPresent();
+  }
+
+  /** Returns what this replica is waiting for, while it does not take part in Raft. */
+  Optional<String> describeStartupWait();
+
+  /** Asks every replica for its state, waiting only briefly for each. */
+  List<NodeInfo> listReplicas() throws IOException, InterruptedException;
+
+  void transferLeadership(String replicaId) throws IOException;
+}

@@ -1,0 +1,15 @@
+package dev.freezeframe.coordinator.http;
+
+import java.io.IOException;
+
+/**
+ * Serves one request on its own virtual thread.
+ *
+ * <p>An {@link ApiException}, {@code RefusalException} or {@code RpcException} becomes an error
+ * reply. If the reply has begun, any exception aborts the connection, so that the client cannot
+ * take a partial body for a complete one.
+ */
+@FunctionalInterface
+public interface RouteHandler {
+  void handle(ApiExchange exchange) throws IOException, InterruptedException;
+}

@@ -1,0 +1,78 @@
+package dev.freezeframe.coordinator.http.documents;
+
+import dev.freezeframe.api.cluster.DrainStatus;
+import dev.freezeframe.coordinator.control.ClusterView;
+import dev.freezeframe.coordinator.state.RunView;
+import dev.freezeframe.protocol.AttemptState;
+import dev.freezeframe.protocol.Incarnation;
+import dev.freezeframe.protocol.SavedBundle;
+import dev.freezeframe.protocol.TaskState;
+import dev.freezeframe.protocol.WorkerState;
+import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/** Finds the attempts and bundles that still depend on one machine. */
+public record DrainProgress(String machine, ClusterView cluster) {
+  public DrainStatus describeDrain(List<RunView> runs, boolean hostsLeader) {
+    List<DrainStatus.LiveTask> tasks = runs.stream().flatMap(this::listLiveTasks).toList();
+    int bundleCount =
+        (int) runs.stream().flatMap(DrainProgress::listBundles).filter(this::needsMove).count();
+    DrainStatus.State state = DrainStatus.State.ACTIVE;
+    if (cluster.drainedMachines().contains(machine)) {
+      state =
+          tasks.isEmpty() && bundleCount == 0 && !hostsLeader
+              ? DrainStatus.State.DRAINED
+              : DrainStatus.State.DRAINING;
+    }
+    return new DrainStatus(machine, state, tasks, bundleCount, hostsLeader);
+  }
+
+  private Stream<DrainStatus.LiveTask> listLiveTasks(RunView run) {
+    return IntStream.range(0, run.tasks().size())
+        .filter(
+            task ->
+                run.tasks().get(task).getPhase() == TaskState.Phase.ASSIGNED
+                    && isOnMachine(run.tasks().get(task).getCurrent().getWorker()))
+        .mapToObj(
+            task -> {
+              AttemptState attempt = run.tasks().get(task).getCurrent();
+              return new DrainStatus.LiveTask(
+                  run.header().getId(),
+                  RunDocuments.getTaskName(run, task),
+                  attempt.getNumber(),
+                  attempt.getWorker().getWorker());
+            });
+  }
+
+  private static Stream<SavedBundle> listBundles(RunView run) {
+    return Stream.concat(
+        run.header().getSourceBundlesList().stream(),
+        run.tasks().stream()
+            .filter(task -> task.getPhase() == TaskState.Phase.SUCCEEDED)
+            .map(task -> task.getCurrent().getResult().getSaved()));
+  }
+
+  private boolean needsMove(SavedBundle saved) {
+    return saved.getHoldersList().stream().anyMatch(this::isOnMachine)
+        && saved.getHoldersList().stream()
+                .map(this::getWorker)
+                .filter(worker -> !worker.getFenced())
+                .map(worker -> worker.getRegistration().getAddress().getMachine())
+                .filter(
+                    other -> !cluster.drainedMachines().contains(other) && !other.equals(machine))
+                .distinct()
+                .count()
+            < 2;
+  }
+
+  private boolean isOnMachine(Incarnation incarnation) {
+    return getWorker(incarnation).getRegistration().getAddress().getMachine().equals(machine);
+  }
+
+  /** Treats a worker that joined after the cluster view was taken as unavailable. */
+  private WorkerState getWorker(Incarnation incarnation) {
+    WorkerState worker = cluster.workers().get(incarnation.getWorker());
+    return worker != null ? worker : WorkerState.newBuilder().setFenced(true).build();
+  }
+}

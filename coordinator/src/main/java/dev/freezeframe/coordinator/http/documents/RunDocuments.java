@@ -1,0 +1,122 @@
+package dev.freezeframe.coordinator.http.documents;
+
+import dev.freezeframe.api.Json;
+import dev.freezeframe.api.run.ArtifactInfo;
+import dev.freezeframe.api.run.ArtifactList;
+import dev.freezeframe.api.run.HistoryEntry;
+import dev.freezeframe.api.run.RunState;
+import dev.freezeframe.api.run.RunSummary;
+import dev.freezeframe.coordinator.state.RunStates;
+import dev.freezeframe.coordinator.state.RunView;
+import dev.freezeframe.protocol.Digest;
+import dev.freezeframe.protocol.EpochEvent;
+import dev.freezeframe.protocol.FileEntry;
+import dev.freezeframe.protocol.RunHeader;
+import dev.freezeframe.protocol.SavedBundle;
+import dev.freezeframe.protocol.TaskState;
+import dev.freezeframe.protocol.WorkerState;
+import dev.freezeframe.protocol.files.Digests;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+
+/** Describes a run's summary, history and artifacts. */
+public final class RunDocuments {
+  private RunDocuments() {}
+
+  public static String getTaskName(RunView run, int task) {
+    return run.graph().getTask(task).getName();
+  }
+
+  public static RunSummary summarizeRun(RunView run, long wallTimeMillis) {
+    RunHeader header = run.header();
+    return new RunSummary(
+        header.getId(),
+        run.graph().getPlan().getSettings().getName(),
+        header.getEpoch(),
+        getState(header),
+        header.getSubmittedBy(),
+        Instant.ofEpochMilli(header.getSubmitTimeMs()),
+        RunStates.getRunningTimeMillis(header, wallTimeMillis),
+        header.hasPause() ? header.getPause().getUser() : null,
+        run.tasks().size());
+  }
+
+  public static RunState getState(RunHeader header) {
+    return RunState.valueOf(header.getState().name());
+  }
+
+  /** Returns the epochs after {@code afterEpoch}, oldest first. */
+  public static List<HistoryEntry> listHistory(RunView run, long afterEpoch) {
+    List<EpochEvent> history = run.history();
+    int count = Math.clamp(run.header().getEpoch() - afterEpoch, 0, history.size());
+    return history.subList(history.size() - count, history.size()).stream()
+        .map(event -> describeEvent(run, event))
+        .toList();
+  }
+
+  static HistoryEntry describeEvent(RunView run, EpochEvent event) {
+    return new HistoryEntry(
+        event.getEpoch(),
+        Json.formatEnum(event.getKind()),
+        event.getUser(),
+        Instant.ofEpochMilli(event.getTimeMs()),
+        event.getReason(),
+        event.hasTask() ? getTaskName(run, event.getTask()) : null,
+        event.getSupersededTasksCount());
+  }
+
+  /** Lists the outputs of the current attempts that have succeeded. */
+  public static ArtifactList listArtifacts(RunView run, Map<String, WorkerState> workers) {
+    List<ArtifactInfo> artifacts = new ArrayList<>();
+    for (int task = 0; task < run.tasks().size(); task++) {
+      TaskState state = run.tasks().get(task);
+      if (state.getPhase() == TaskState.Phase.SUCCEEDED) {
+        SavedBundle saved = state.getCurrent().getResult().getSaved();
+        List<String> machines =
+            saved.getHoldersList().stream()
+                .map(holder -> workers.get(holder.getWorker()))
+                .filter(Objects::nonNull)
+                .map(worker -> worker.getRegistration().getAddress().getMachine())
+                .distinct()
+                .sorted()
+                .toList();
+        for (FileEntry entry : saved.getBundle().getEntriesList()) {
+          artifacts.add(
+              describeArtifact(
+                  entry, getTaskName(run, task), state.getCurrent().getNumber(), machines));
+        }
+      }
+    }
+    return new ArtifactList(artifacts);
+  }
+
+  private static ArtifactInfo describeArtifact(
+      FileEntry entry, String task, int attempt, List<String> machines) {
+    ArtifactInfo.Type type =
+        switch (entry.getContentCase()) {
+          case FILE -> ArtifactInfo.Type.FILE;
+          case DIRECTORY -> ArtifactInfo.Type.DIRECTORY;
+          case SYMLINK_TARGET, CONTENT_NOT_SET -> ArtifactInfo.Type.SYMLINK;
+        };
+    Digest digest = getDigest(entry);
+    return new ArtifactInfo(
+        entry.getPath(),
+        task,
+        attempt,
+        type,
+        Digests.toHex(digest),
+        digest.getSizeBytes(),
+        machines);
+  }
+
+  static Digest getDigest(FileEntry entry) {
+    return switch (entry.getContentCase()) {
+      case FILE -> entry.getFile();
+      case DIRECTORY -> entry.getDirectory();
+      case SYMLINK_TARGET, CONTENT_NOT_SET -> Digests.computeDigest(entry.getSymlinkTargetBytes());
+    };
+  }
+}

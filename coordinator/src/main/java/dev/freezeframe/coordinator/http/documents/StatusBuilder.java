@@ -1,0 +1,198 @@
+package dev.freezeframe.coordinator.http.documents;
+
+import dev.freezeframe.api.Json;
+import dev.freezeframe.api.command.RestartResult;
+import dev.freezeframe.api.run.FreezeTimingInfo;
+import dev.freezeframe.api.run.RunStatus;
+import dev.freezeframe.api.run.RunSummary;
+import dev.freezeframe.coordinator.control.CommandResult;
+import dev.freezeframe.coordinator.control.RunReport;
+import dev.freezeframe.coordinator.epoch.FreezeTiming;
+import dev.freezeframe.coordinator.epoch.MissingTask;
+import dev.freezeframe.coordinator.state.RunView;
+import dev.freezeframe.protocol.AttemptTiming;
+import dev.freezeframe.protocol.BreakpointHit;
+import dev.freezeframe.protocol.FileEntry;
+import dev.freezeframe.protocol.PauseDetails;
+import dev.freezeframe.protocol.RunHeader;
+import dev.freezeframe.protocol.TaskOverride;
+import dev.freezeframe.protocol.TaskState;
+import dev.freezeframe.protocol.Termination;
+import dev.freezeframe.protocol.files.Digests;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BiFunction;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/** Builds a run's status, in time proportional to its size rather than to the number of tasks. */
+public final class StatusBuilder {
+  /** A broken header can fail thousands of tasks, whose log tails would make a status enormous. */
+  private static final int MAX_LOG_TAILS = 100;
+
+  private final RunReport report;
+  private final RunView run;
+  private final RunHeader header;
+  private int logTailCount;
+
+  private StatusBuilder(RunReport report) {
+    this.report = report;
+    this.run = report.run();
+    this.header = run.header();
+  }
+
+  public static RunStatus buildStatus(RunReport report) {
+    return new StatusBuilder(report).build(null, null);
+  }
+
+  public static RunStatus buildCommandReply(CommandResult result) {
+    return new StatusBuilder(result.report()).build(result.commandEpoch(), null);
+  }
+
+  public static RunStatus buildRestartReply(CommandResult result, RestartResult restart) {
+    return new StatusBuilder(result.report()).build(result.commandEpoch(), restart);
+  }
+
+  private RunStatus build(@Nullable Long commandEpoch, @Nullable RestartResult restart) {
+    RunSummary summary = RunDocuments.summarizeRun(run, System.currentTimeMillis());
+    PauseDetails pause = header.getPause();
+    return new RunStatus(
+        summary.run(),
+        summary.name(),
+        summary.epoch(),
+        summary.state(),
+        report.missingTasks().stream().map(this::describeMissingTask).toList(),
+        header.getHitsList().stream().map(this::describeHit).toList(),
+        summary.pausedBy(),
+        pause.getReason().isEmpty() ? null : pause.getReason(),
+        pause.hasTtlMs() ? pause.getTtlMs() : null,
+        header.hasSteppingTask() ? getTaskName(header.getSteppingTask()) : null,
+        listNotableTasks(
+            state -> state.getPhase() == TaskState.Phase.FAILED, this::describeFailure),
+        listOverrides(),
+        listNotableTasks(
+            state -> state.getExtraRetries() > 0,
+            (name, state) -> new RunStatus.ExtraRetries(name, state.getExtraRetries())),
+        new TaskStatuses(report).countTasks(),
+        BreakpointDocuments.listBreakpoints(header),
+        summary.submittedBy(),
+        summary.submitTime(),
+        FailurePolicies.toOnFailure(header.getFailurePolicy()),
+        summary.elapsedMs(),
+        RunDocuments.describeEvent(run, run.history().getLast()),
+        report.freezeTiming().map(this::describeTiming).orElse(null),
+        commandEpoch,
+        restart);
+  }
+
+  private <T> List<T> listNotableTasks(
+      Predicate<TaskState> filter, BiFunction<String, TaskState, T> describe) {
+    return report.notableTasks().stream()
+        .filter(task -> filter.test(run.tasks().get(task)))
+        .map(task -> describe.apply(getTaskName(task), run.tasks().get(task)))
+        .toList();
+  }
+
+  private RunStatus.MissingTask describeMissingTask(MissingTask missing) {
+    return new RunStatus.MissingTask(
+        getTaskName(missing.attempt().getTask()),
+        missing.attempt().getNumber(),
+        missing.worker(),
+        Json.formatEnum(missing.reason()));
+  }
+
+  private RunStatus.Hit describeHit(BreakpointHit hit) {
+    Optional<Termination> termination =
+        hit.hasTermination() ? Optional.of(hit.getTermination()) : Optional.empty();
+    return new RunStatus.Hit(
+        getTaskName(hit.getAttempt().getTask()),
+        hit.getAttempt().getNumber(),
+        BreakpointDocuments.formatLocation(hit.getLocation()),
+        hit.getBreakpointIdsList(),
+        termination.map(Termination::getCause).map(Json::formatEnum).orElse(null),
+        findExitCode(hit.getTermination()),
+        termination.map(Termination::getMessage).orElse(null),
+        termination.map(this::takeLogTail).orElse(null));
+  }
+
+  private RunStatus.Failure describeFailure(String name, TaskState state) {
+    Termination termination = state.getCurrent().getResult().getTermination();
+    return new RunStatus.Failure(
+        name,
+        state.getCurrent().getNumber(),
+        Json.formatEnum(termination.getCause()),
+        findExitCode(termination),
+        termination.getMessage(),
+        takeLogTail(termination));
+  }
+
+  private static @Nullable Integer findExitCode(Termination termination) {
+    return termination.hasExitCode() ? termination.getExitCode() : null;
+  }
+
+  private String takeLogTail(Termination termination) {
+    return termination.getLogTail().isEmpty() || logTailCount++ >= MAX_LOG_TAILS
+        ? ""
+        : termination.getLogTail();
+  }
+
+  private List<RunStatus.AppliedOverride> listOverrides() {
+    List<RunStatus.AppliedOverride> overrides =
+        new ArrayList<>(listNotableTasks(TaskState::hasOverride, StatusBuilder::describeOverride));
+    for (FileEntry source : header.getSourceOverridesList()) {
+      overrides.add(
+          new RunStatus.AppliedOverride(
+              null, null, null, source.getPath(), Digests.toHex(RunDocuments.getDigest(source))));
+    }
+    return overrides;
+  }
+
+  private static RunStatus.AppliedOverride describeOverride(String name, TaskState state) {
+    TaskOverride override = state.getOverride();
+    return new RunStatus.AppliedOverride(
+        name,
+        override.hasCommand() ? override.getCommand() : null,
+        override.getEnvironmentCount() > 0 ? new TreeMap<>(override.getEnvironmentMap()) : null,
+        null,
+        null);
+  }
+
+  private FreezeTimingInfo describeTiming(FreezeTiming timing) {
+    return new FreezeTimingInfo(
+        toMillis(timing.pauseCommit().plus(timing.collection()).plus(timing.frozenCommit())),
+        toMillis(timing.pauseCommit()),
+        toMillis(timing.collection()),
+        toMillis(timing.frozenCommit()),
+        timing.slowestWorkers().stream().map(this::describeSlowTask).toList());
+  }
+
+  private FreezeTimingInfo.SlowTask describeSlowTask(FreezeTiming.WorkerTiming timing) {
+    AttemptTiming attempt = timing.slowestAttempt();
+    long workerMicros =
+        attempt.getSafepointMicros()
+            + attempt.getConfirmationMicros()
+            + attempt.getRecordingMicros();
+    long networkMicros =
+        Math.max(0, TimeUnit.MICROSECONDS.convert(timing.roundTrip()) - workerMicros);
+    return new FreezeTimingInfo.SlowTask(
+        getTaskName(attempt.getTask()),
+        timing.worker(),
+        toMillis(timing.roundTrip()),
+        networkMicros / 1e3,
+        attempt.getSafepointMicros() / 1e3,
+        attempt.getConfirmationMicros() / 1e3,
+        attempt.getRecordingMicros() / 1e3);
+  }
+
+  private static double toMillis(Duration duration) {
+    return TimeUnit.MICROSECONDS.convert(duration) / 1e3;
+  }
+
+  private String getTaskName(int task) {
+    return RunDocuments.getTaskName(run, task);
+  }
+}

@@ -1,0 +1,103 @@
+package dev.freezeframe.coordinator.http.documents;
+
+import dev.freezeframe.api.task.TaskInfo;
+import dev.freezeframe.api.task.TaskList;
+import dev.freezeframe.api.task.TaskNeighbors;
+import dev.freezeframe.api.task.TaskQuery;
+import dev.freezeframe.api.task.TaskStatus;
+import dev.freezeframe.coordinator.control.ClusterView;
+import dev.freezeframe.coordinator.control.RunReport;
+import dev.freezeframe.coordinator.state.RunStates;
+import dev.freezeframe.coordinator.state.RunView;
+import dev.freezeframe.coordinator.state.TaskGraph;
+import dev.freezeframe.protocol.AttemptState;
+import dev.freezeframe.protocol.TaskGlob;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/** Answers queries over the tasks of one run at one instant. */
+public final class TaskLister {
+  private static final int MAX_NEIGHBORS = 200;
+
+  private final RunView run;
+  private final TaskStatuses statuses;
+  private final WaitExplainer waits;
+  private final long runningTimeMillis;
+
+  public TaskLister(RunReport report, ClusterView cluster, long wallTimeMillis) {
+    this.run = report.run();
+    this.statuses = new TaskStatuses(report);
+    this.waits = new WaitExplainer(report, cluster);
+    this.runningTimeMillis = RunStates.getRunningTimeMillis(run.header(), wallTimeMillis);
+  }
+
+  public TaskList listTasks(TaskQuery query) {
+    String glob = query.glob();
+    Stream<TaskInfo> matches =
+        IntStream.range(0, run.tasks().size())
+            .filter(task -> query.state() == null || statuses.getStatus(task) == query.state())
+            .filter(
+                task -> glob == null || TaskGlob.matches(glob, RunDocuments.getTaskName(run, task)))
+            .mapToObj(this::describeTask)
+            .filter(info -> query.waitingOn() == null || info.waitingOn() == query.waitingOn());
+    List<TaskInfo> sorted =
+        switch (query.sort()) {
+          case INDEX -> matches.toList();
+          case NAME -> matches.sorted(Comparator.comparing(TaskInfo::task)).toList();
+          case ELAPSED ->
+              matches.sorted(Comparator.comparingLong(TaskInfo::elapsedMs).reversed()).toList();
+        };
+    return new TaskList(
+        run.header().getEpoch(),
+        sorted.size(),
+        sorted.stream().skip(query.offset()).limit(query.limit()).toList());
+  }
+
+  public TaskNeighbors listNeighbors(String taskName) {
+    TaskGraph graph = run.graph();
+    int task = graph.getTaskIndex(taskName);
+    return new TaskNeighbors(
+        describeTask(task),
+        listFirstTasks(graph.getTask(task).getDependenciesList()),
+        listFirstTasks(IntStream.of(graph.getDependents(task)).boxed().toList()),
+        listFirstTasks(IntStream.of(graph.getSenders(task)).boxed().toList()),
+        listFirstTasks(graph.getTask(task).getReceiversList()));
+  }
+
+  /** Puts succeeded tasks last, so the one unfinished input among 17,000 is on the page. */
+  private TaskList listFirstTasks(List<Integer> tasks) {
+    return new TaskList(
+        run.header().getEpoch(),
+        tasks.size(),
+        tasks.stream()
+            .sorted(Comparator.comparing(task -> statuses.getStatus(task) == TaskStatus.SUCCEEDED))
+            .limit(MAX_NEIGHBORS)
+            .map(this::describeTask)
+            .toList());
+  }
+
+  private TaskInfo describeTask(int task) {
+    AttemptState attempt = run.tasks().get(task).getCurrent();
+    Optional<WaitExplainer.Wait> wait = waits.explainWait(task);
+    return new TaskInfo(
+        RunDocuments.getTaskName(run, task),
+        attempt.getNumber(),
+        statuses.getStatus(task),
+        attempt.hasWorker() ? attempt.getWorker().getWorker() : null,
+        getElapsedMillis(attempt),
+        wait.map(WaitExplainer.Wait::reason).orElse(null),
+        wait.map(WaitExplainer.Wait::detail).orElse(null));
+  }
+
+  private long getElapsedMillis(AttemptState attempt) {
+    if (attempt.hasResult()) {
+      return attempt.getResult().getElapsedMs();
+    }
+    return attempt.hasWorker()
+        ? Math.max(0, runningTimeMillis - attempt.getAssignedAtRunningTimeMs())
+        : 0;
+  }
+}

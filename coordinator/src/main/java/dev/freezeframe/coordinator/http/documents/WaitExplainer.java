@@ -1,0 +1,173 @@
+package dev.freezeframe.coordinator.http.documents;
+
+import dev.freezeframe.api.task.WaitReason;
+import dev.freezeframe.coordinator.control.ClusterView;
+import dev.freezeframe.coordinator.control.RunReport;
+import dev.freezeframe.coordinator.scheduler.SchedulingView;
+import dev.freezeframe.coordinator.state.RunStates;
+import dev.freezeframe.coordinator.state.RunView;
+import dev.freezeframe.protocol.BreakpointHit;
+import dev.freezeframe.protocol.Incarnation;
+import dev.freezeframe.protocol.Requirements;
+import dev.freezeframe.protocol.TaskState;
+import dev.freezeframe.protocol.WorkerAddress;
+import dev.freezeframe.protocol.WorkerState;
+import java.math.BigDecimal;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.StringJoiner;
+import java.util.TreeMap;
+
+/** Says what an unfinished task is waiting on. */
+final class WaitExplainer {
+  /** A reason, and a phrase that completes "waiting on". */
+  record Wait(WaitReason reason, String detail) {}
+
+  private final RunView run;
+  private final SchedulingView scheduling;
+  private final ClusterView cluster;
+  private final Map<Integer, BreakpointHit> hitsByTask = new HashMap<>();
+  private final Map<Integer, Integer> failedAncestorsByTask = new HashMap<>();
+  private final long availableMachineCount;
+
+  WaitExplainer(RunReport report, ClusterView cluster) {
+    this.run = report.run();
+    this.scheduling = report.scheduling();
+    this.cluster = cluster;
+    this.availableMachineCount =
+        cluster.workers().values().stream()
+            .map(worker -> worker.getRegistration().getAddress())
+            .filter(address -> cluster.reachableWorkers().contains(address.getWorker()))
+            .map(WorkerAddress::getMachine)
+            .filter(machine -> !cluster.drainedMachines().contains(machine))
+            .distinct()
+            .count();
+    run.header().getHitsList().forEach(hit -> hitsByTask.put(hit.getAttempt().getTask(), hit));
+    report.notableTasks().stream()
+        .filter(task -> getPhase(task) == TaskState.Phase.FAILED)
+        .forEach(this::markDescendants);
+  }
+
+  private void markDescendants(int failedTask) {
+    Deque<Integer> queue = new ArrayDeque<>(List.of(failedTask));
+    while (!queue.isEmpty()) {
+      for (int dependent : run.graph().getDependents(queue.remove())) {
+        if (getPhase(dependent) == TaskState.Phase.PENDING
+            && failedAncestorsByTask.putIfAbsent(dependent, failedTask) == null) {
+          queue.add(dependent);
+        }
+      }
+    }
+  }
+
+  Optional<Wait> explainWait(int task) {
+    return switch (getPhase(task)) {
+      case PENDING -> explainDependencies(task).or(() -> explainPlacement(task));
+      case ASSIGNED -> explainAssignedTask(task);
+      case SUCCEEDED, FAILED, UNRECOGNIZED -> Optional.empty();
+    };
+  }
+
+  private Optional<Wait> explainDependencies(int task) {
+    Integer failedAncestor = failedAncestorsByTask.get(task);
+    if (failedAncestor != null) {
+      return createWait(
+          WaitReason.FAILED_DEPENDENCY,
+          "failed task " + RunDocuments.getTaskName(run, failedAncestor));
+    }
+    List<Integer> unfinished =
+        run.graph().getTask(task).getDependenciesList().stream()
+            .filter(dependency -> getPhase(dependency) != TaskState.Phase.SUCCEEDED)
+            .toList();
+    if (unfinished.isEmpty()) {
+      return Optional.empty();
+    }
+    return createWait(
+        WaitReason.DEPENDENCY,
+        RunDocuments.getTaskName(run, unfinished.getFirst())
+            + (unfinished.size() > 1 ? " and " + (unfinished.size() - 1) + " more" : ""));
+  }
+
+  private Optional<Wait> explainPlacement(int task) {
+    TaskState state = run.tasks().get(task);
+    if (RunStates.isFinished(run.header())) {
+      return Optional.empty();
+    }
+    if (state.hasUnreaped()) {
+      return createWait(
+          WaitReason.PREVIOUS_ATTEMPT,
+          "the end of attempt "
+              + state.getUnreaped().getNumber()
+              + " on "
+              + state.getUnreaped().getWorker().getWorker());
+    }
+    if (!RunStates.mayAdvance(run.header(), task)) {
+      return createWait(WaitReason.RESUME, "a resume");
+    }
+    Requirements requirements = run.graph().getTask(task).getRequirements();
+    return switch (scheduling
+        .obstacles()
+        .getOrDefault(requirements, SchedulingView.Obstacle.FREE_CAPACITY)) {
+      case FREE_CAPACITY ->
+          createWait(WaitReason.CAPACITY, "free capacity for " + formatRequirements(requirements));
+      case MATCHING_WORKER ->
+          createWait(
+              WaitReason.MATCHING_WORKER,
+              "a worker that offers " + formatRequirements(requirements));
+      case POOL -> createWait(WaitReason.POOL, "a slot in pool " + requirements.getPool());
+    };
+  }
+
+  private Optional<Wait> explainAssignedTask(int task) {
+    Incarnation incarnation = run.tasks().get(task).getCurrent().getWorker();
+    WorkerState worker = cluster.workers().get(incarnation.getWorker());
+    if (worker == null || !cluster.reachableWorkers().contains(incarnation.getWorker())) {
+      return createWait(WaitReason.WORKER, "unreachable worker " + incarnation.getWorker());
+    }
+    if (!worker.getRegistration().getIncarnation().equals(incarnation)) {
+      return createWait(WaitReason.WORKER, "restarted worker " + incarnation.getWorker());
+    }
+    BreakpointHit hit = hitsByTask.get(task);
+    if (hit != null) {
+      return createWait(
+          WaitReason.BREAKPOINT,
+          "a breakpoint at " + BreakpointDocuments.formatLocation(hit.getLocation()));
+    }
+    return switch (scheduling.activities().get(task)) {
+      case FETCHING_INPUTS -> createWait(WaitReason.INPUTS, "its inputs");
+      case RECEIVING -> createWait(WaitReason.RECEIVE, "a message");
+      case SAVING_OUTPUTS ->
+          availableMachineCount < 2
+              ? createWait(WaitReason.SECOND_MACHINE, "a second machine to save its outputs on")
+              : createWait(WaitReason.SAVE, "its outputs being saved on two machines");
+      case EXECUTING, UNRECOGNIZED -> Optional.empty();
+    };
+  }
+
+  private static String formatRequirements(Requirements requirements) {
+    StringJoiner text = new StringJoiner(", ");
+    text.add(
+        "cpus="
+            + BigDecimal.valueOf(requirements.getMilliCpus(), 3)
+                .stripTrailingZeros()
+                .toPlainString());
+    if (requirements.getMemoryBytes() > 0) {
+      text.add("memory=" + Math.ceilDiv(requirements.getMemoryBytes(), 1 << 20) + "MiB");
+    }
+    new TreeMap<>(requirements.getLabelsMap())
+        .forEach((name, value) -> text.add(name + "=" + value));
+    return text.toString();
+  }
+
+  private TaskState.Phase getPhase(int task) {
+    return run.tasks().get(task).getPhase();
+  }
+
+  private static Optional<Wait> createWait(WaitReason reason, String detail) {
+    return Optional.of(new Wait(reason, detail));
+  }
+}

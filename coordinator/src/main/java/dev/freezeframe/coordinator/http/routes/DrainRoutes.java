@@ -1,0 +1,84 @@
+package dev.freezeframe.coordinator.http.routes;
+
+import dev.freezeframe.api.cluster.DrainStatus;
+import dev.freezeframe.api.cluster.NodeInfo;
+import dev.freezeframe.coordinator.control.ClusterView;
+import dev.freezeframe.coordinator.http.ApiExchange;
+import dev.freezeframe.coordinator.http.ApiServices;
+import dev.freezeframe.coordinator.http.Futures;
+import dev.freezeframe.coordinator.http.RouteGroup;
+import dev.freezeframe.coordinator.http.Router;
+import dev.freezeframe.coordinator.http.documents.DrainProgress;
+import dev.freezeframe.coordinator.state.RefusalException;
+import dev.freezeframe.protocol.LogRecord;
+import dev.freezeframe.protocol.MachineDrained;
+import dev.freezeframe.protocol.User;
+import java.io.IOException;
+import java.util.List;
+import java.util.Optional;
+
+/** Takes a machine out of use and reports what still depends on it. */
+record DrainRoutes(ApiServices services) implements RouteGroup {
+  private static final String TEMPLATE = "/v1/machines/{machine}/drain";
+
+  @Override
+  public void registerRoutes(Router router) {
+    router.get(
+        TEMPLATE,
+        User.Role.VIEWER,
+        exchange -> exchange.sendJson(describeDrain(findMachine(exchange))));
+    router.put(TEMPLATE, User.Role.ADMIN, this::startDrain);
+    router.delete(
+        TEMPLATE,
+        User.Role.ADMIN,
+        exchange -> exchange.sendJson(commitDrain(findMachine(exchange), false)));
+  }
+
+  private record Machine(
+      String id, boolean hostsLeader, Optional<NodeInfo> readyReplicaElsewhere) {}
+
+  private Machine findMachine(ApiExchange exchange) throws IOException, InterruptedException {
+    String id = exchange.getPathParameter("machine");
+    List<NodeInfo> replicas = services.replicas().listReplicas();
+    if (replicas.stream().noneMatch(replica -> replica.machine().equals(id))
+        && Futures.await(services.coordinator().getWorkers()).values().stream()
+            .noneMatch(worker -> worker.getRegistration().getAddress().getMachine().equals(id))) {
+      throw new RefusalException(
+          RefusalException.Code.NOT_FOUND, "no node is on machine \"" + id + "\"");
+    }
+    return new Machine(
+        id,
+        replicas.stream().anyMatch(replica -> replica.leader() && replica.machine().equals(id)),
+        replicas.stream()
+            .filter(
+                replica -> replica.state() == NodeInfo.State.READY && !replica.machine().equals(id))
+            .findFirst());
+  }
+
+  private void startDrain(ApiExchange exchange) throws IOException, InterruptedException {
+    Machine machine = findMachine(exchange);
+    DrainStatus status = commitDrain(machine, true);
+    if (machine.hostsLeader() && machine.readyReplicaElsewhere().isPresent()) {
+      services.replicas().transferLeadership(machine.readyReplicaElsewhere().get().id());
+    }
+    exchange.sendJson(status);
+  }
+
+  private DrainStatus commitDrain(Machine machine, boolean drained) throws InterruptedException {
+    Futures.await(
+        services
+            .coordinator()
+            .commit(
+                LogRecord.newBuilder()
+                    .setMachineDrained(
+                        MachineDrained.newBuilder().setMachine(machine.id()).setDrained(drained))
+                    .build()));
+    return describeDrain(machine);
+  }
+
+  private DrainStatus describeDrain(Machine machine) throws InterruptedException {
+    ClusterView cluster = Futures.await(services.coordinator().getCluster());
+    return new DrainProgress(machine.id(), cluster)
+        .describeDrain(RunViews.readRuns(services.coordinator(), cluster), machine.hostsLeader());
+  }
+}

@@ -1,0 +1,65 @@
+package dev.freezeframe.coordinator.http.routes;
+
+import dev.freezeframe.api.cluster.LeadershipStatus;
+import dev.freezeframe.api.cluster.NodeInfo;
+import dev.freezeframe.api.cluster.NodeList;
+import dev.freezeframe.coordinator.control.ClusterView;
+import dev.freezeframe.coordinator.http.ApiExchange;
+import dev.freezeframe.coordinator.http.ApiServices;
+import dev.freezeframe.coordinator.http.Futures;
+import dev.freezeframe.coordinator.http.RouteGroup;
+import dev.freezeframe.coordinator.http.Router;
+import dev.freezeframe.coordinator.http.documents.NodeDocuments;
+import dev.freezeframe.protocol.User;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.Comparator;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
+
+/** Lists the nodes, and lets clients wait for a replica to become the leader. */
+record NodeRoutes(ApiServices services) implements RouteGroup {
+  private static final Duration LEADERSHIP_POLL_INTERVAL = Duration.ofMillis(25);
+  private static final Duration MAX_LEADERSHIP_WAIT = Duration.ofMinutes(1);
+
+  /** Puts worker-9 before worker-10. */
+  private static final Comparator<NodeInfo> ID_ORDER =
+      Comparator.comparing(
+          NodeInfo::id,
+          Comparator.comparingInt(String::length).thenComparing(Comparator.naturalOrder()));
+
+  @Override
+  public void registerRoutes(Router router) {
+    router.get("/v1/nodes", User.Role.VIEWER, this::listNodes);
+    router.addLocalRoute("GET", "/v1/leadership", User.Role.VIEWER, this::waitForLeadership);
+  }
+
+  private void listNodes(ApiExchange exchange) throws IOException, InterruptedException {
+    List<NodeInfo> replicas = services.replicas().listReplicas();
+    ClusterView cluster = Futures.await(services.coordinator().getCluster());
+    Stream<NodeInfo> workers =
+        cluster.workers().values().stream()
+            .map(worker -> NodeDocuments.describeWorker(worker, cluster))
+            .sorted(ID_ORDER);
+    exchange.sendJson(new NodeList(Stream.concat(replicas.stream(), workers).toList()));
+  }
+
+  private void waitForLeadership(ApiExchange exchange) throws IOException, InterruptedException {
+    long timeoutMillis =
+        exchange.findLongParameter("timeout_ms", 0, MAX_LEADERSHIP_WAIT.toMillis()).orElse(0);
+    long deadlineNanos = System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(timeoutMillis);
+    boolean leader = isConfirmedLeader();
+    while (!leader && System.nanoTime() - deadlineNanos < 0) {
+      Thread.sleep(LEADERSHIP_POLL_INTERVAL);
+      leader = isConfirmedLeader();
+    }
+    exchange.sendJson(new LeadershipStatus(leader));
+  }
+
+  private boolean isConfirmedLeader() throws InterruptedException {
+    return services.replicas().isLeader()
+        && Futures.await(
+            services.coordinator().confirmLeadership().handle((_, failure) -> failure == null));
+  }
+}

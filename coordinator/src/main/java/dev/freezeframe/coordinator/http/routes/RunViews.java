@@ -1,0 +1,31 @@
+package dev.freezeframe.coordinator.http.routes;
+
+import dev.freezeframe.coordinator.control.ClusterView;
+import dev.freezeframe.coordinator.control.CoordinatorService;
+import dev.freezeframe.coordinator.http.Futures;
+import dev.freezeframe.coordinator.state.RefusalException;
+import dev.freezeframe.coordinator.state.RunView;
+import dev.freezeframe.protocol.RunHeader;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Reads many runs without occupying the control thread for long. */
+final class RunViews {
+  private RunViews() {}
+
+  /** Returns the runs of {@code cluster} that still exist, taking one view at a time. */
+  static List<RunView> readRuns(CoordinatorService service, ClusterView cluster)
+      throws InterruptedException {
+    List<RunView> runs = new ArrayList<>();
+    for (RunHeader header : cluster.runs()) {
+      try {
+        runs.add(Futures.await(service.getRun(header.getId())));
+      } catch (RefusalException e) {
+        if (e.getCode() != RefusalException.Code.NOT_FOUND) {
+          throw e;
+        }
+      }
+    }
+    return runs;
+  }
+}

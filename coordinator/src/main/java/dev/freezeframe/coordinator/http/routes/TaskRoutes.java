@@ -1,0 +1,68 @@
+package dev.freezeframe.coordinator.http.routes;
+
+import dev.freezeframe.api.task.TaskMap;
+import dev.freezeframe.api.task.TaskQuery;
+import dev.freezeframe.api.task.TaskStatus;
+import dev.freezeframe.api.task.WaitReason;
+import dev.freezeframe.coordinator.control.CoordinatorService;
+import dev.freezeframe.coordinator.control.RunReport;
+import dev.freezeframe.coordinator.http.ApiExchange;
+import dev.freezeframe.coordinator.http.Futures;
+import dev.freezeframe.coordinator.http.RequestValues;
+import dev.freezeframe.coordinator.http.RouteGroup;
+import dev.freezeframe.coordinator.http.Router;
+import dev.freezeframe.coordinator.http.documents.TaskLister;
+import dev.freezeframe.coordinator.http.documents.TaskStatuses;
+import dev.freezeframe.protocol.TaskPlan;
+import dev.freezeframe.protocol.User;
+import java.io.IOException;
+import java.util.List;
+
+/** Lists a run's tasks, as rows or as a map. */
+record TaskRoutes(CoordinatorService service) implements RouteGroup {
+  static final int MAX_GLOB_LENGTH = 4096;
+
+  @Override
+  public void registerRoutes(Router router) {
+    router.get(
+        "/v1/runs/{run}/tasks",
+        User.Role.VIEWER,
+        exchange -> exchange.sendJson(createLister(exchange).listTasks(parseQuery(exchange))));
+    router.get(
+        "/v1/runs/{run}/neighbors",
+        User.Role.VIEWER,
+        exchange ->
+            exchange.sendJson(
+                createLister(exchange).listNeighbors(exchange.getQueryParameter("task"))));
+    router.get("/v1/runs/{run}/task-map", User.Role.VIEWER, this::sendTaskMap);
+  }
+
+  private TaskLister createLister(ApiExchange exchange) throws InterruptedException {
+    RunReport report = Futures.await(service.getReport(exchange.getPathParameter("run")));
+    return new TaskLister(report, Futures.await(service.getCluster()), System.currentTimeMillis());
+  }
+
+  private static TaskQuery parseQuery(ApiExchange exchange) {
+    return new TaskQuery(
+        exchange.findEnumParameter("state", TaskStatus.class).orElse(null),
+        exchange
+            .findQueryParameter("glob")
+            .map(glob -> RequestValues.checkLength("glob", glob, MAX_GLOB_LENGTH))
+            .orElse(null),
+        exchange.findEnumParameter("waiting_on", WaitReason.class).orElse(null),
+        exchange.findEnumParameter("sort", TaskQuery.Sort.class).orElse(TaskQuery.Sort.INDEX),
+        (int) exchange.findLongParameter("offset", 0, Integer.MAX_VALUE).orElse(0),
+        (int) exchange.findLongParameter("limit", 0, Integer.MAX_VALUE).orElse(Integer.MAX_VALUE));
+  }
+
+  private void sendTaskMap(ApiExchange exchange) throws IOException, InterruptedException {
+    RunReport report = Futures.await(service.getReport(exchange.getPathParameter("run")));
+    List<String> names =
+        exchange.getBooleanParameter("names")
+            ? report.run().graph().getPlan().getTasksList().stream().map(TaskPlan::getName).toList()
+            : null;
+    exchange.sendJson(
+        new TaskMap(
+            report.run().header().getEpoch(), new TaskStatuses(report).encodeStates(), names));
+  }
+}

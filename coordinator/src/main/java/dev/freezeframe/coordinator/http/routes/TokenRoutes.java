@@ -1,0 +1,138 @@
+package dev.freezeframe.coordinator.http.routes;
+
+import com.google.protobuf.ByteString;
+import dev.freezeframe.api.ErrorCode;
+import dev.freezeframe.api.cluster.TokenInfo;
+import dev.freezeframe.api.cluster.TokenList;
+import dev.freezeframe.api.cluster.TokenRequest;
+import dev.freezeframe.api.cluster.UserRole;
+import dev.freezeframe.coordinator.http.ApiException;
+import dev.freezeframe.coordinator.http.ApiServices;
+import dev.freezeframe.coordinator.http.Futures;
+import dev.freezeframe.coordinator.http.RouteGroup;
+import dev.freezeframe.coordinator.http.Router;
+import dev.freezeframe.protocol.LogRecord;
+import dev.freezeframe.protocol.User;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.regex.Pattern;
+
+/** Creates, lists and revokes user tokens. The cluster only ever sees and stores their hashes. */
+final class TokenRoutes implements RouteGroup {
+  private static final Pattern USER_NAME =
+      Pattern.compile("[\\p{L}\\p{N}][\\p{L}\\p{M}\\p{N}._@+-]{0,63}");
+  private static final Pattern SHA256 = Pattern.compile("\\p{XDigit}{64}");
+  private static final int MAX_USERS = 10_000;
+
+  private final ApiServices services;
+
+  TokenRoutes(ApiServices services) {
+    this.services = services;
+  }
+
+  @Override
+  public void registerRoutes(Router router) {
+    router.get(
+        "/v1/user",
+        User.Role.VIEWER,
+        exchange -> exchange.sendJson(describeToken(exchange.getUser())));
+    router.get(
+        "/v1/tokens",
+        User.Role.ADMIN,
+        exchange ->
+            exchange.sendJson(
+                new TokenList(
+                    services.authenticator().getUsers().values().stream()
+                        .map(TokenRoutes::describeToken)
+                        .toList())));
+    router.put(
+        "/v1/tokens/{name}",
+        User.Role.ADMIN,
+        exchange ->
+            exchange.sendJson(
+                createToken(
+                    exchange.getPathParameter("name"), exchange.readJson(TokenRequest.class))));
+    router.delete(
+        "/v1/tokens/{name}",
+        User.Role.ADMIN,
+        exchange -> exchange.sendJson(revokeToken(exchange.getPathParameter("name"))));
+  }
+
+  /** Synchronized, as revocation is, so that the checks still hold at the commit. */
+  private synchronized TokenInfo createToken(String name, TokenRequest request)
+      throws InterruptedException {
+    User user = parseUser(name, request);
+    Map<String, User> users = readUsers();
+    User existing = users.get(name);
+    if (existing != null
+        && !existing.getRevoked()
+        && !existing.equals(user)
+        && !request.replace()) {
+      throw new ApiException(
+          ErrorCode.INVALID_STATE, "user " + name + " already has a token; revoke or replace it");
+    }
+    if (existing == null && users.size() >= MAX_USERS) {
+      throw new ApiException(
+          ErrorCode.INVALID_STATE,
+          "the cluster already has the maximum of " + MAX_USERS + " users");
+    }
+    if (users.values().stream()
+        .anyMatch(
+            other ->
+                other.getTokenSha256().equals(user.getTokenSha256())
+                    && (other.getRevoked() || !other.getName().equals(name)))) {
+      throw new ApiException(
+          ErrorCode.INVALID_STATE, "that token has been revoked or belongs to another user");
+    }
+    return saveUser(user, users);
+  }
+
+  private static User parseUser(String name, TokenRequest request) {
+    if (!USER_NAME.matcher(name).matches()) {
+      throw ApiException.createInvalidRequest(
+          "user name \""
+              + name
+              + "\" must start with a letter or digit and have up to 64 letters, digits or ._@+-");
+    }
+    if (!SHA256.matcher(request.sha256()).matches()) {
+      throw ApiException.createInvalidRequest("field \"sha256\" must be 64 hexadecimal digits");
+    }
+    return User.newBuilder()
+        .setName(name)
+        .setRole(User.Role.valueOf(request.role().name()))
+        .setTokenSha256(ByteString.fromHex(request.sha256()))
+        .build();
+  }
+
+  private synchronized TokenInfo revokeToken(String name) throws InterruptedException {
+    Map<String, User> users = readUsers();
+    User user = users.get(name);
+    if (user == null) {
+      throw new ApiException(ErrorCode.NOT_FOUND, "there is no user \"" + name + "\"");
+    }
+    return saveUser(user.toBuilder().setRevoked(true).build(), users);
+  }
+
+  private Map<String, User> readUsers() throws InterruptedException {
+    Futures.await(services.coordinator().confirmLeadership());
+    return services.authenticator().getUsers();
+  }
+
+  private TokenInfo saveUser(User user, Map<String, User> users) throws InterruptedException {
+    Map<String, User> updatedUsers = new HashMap<>(users);
+    updatedUsers.put(user.getName(), user);
+    if (updatedUsers.values().stream()
+        .noneMatch(other -> other.getRole() == User.Role.ADMIN && !other.getRevoked())) {
+      throw new ApiException(
+          ErrorCode.INVALID_STATE,
+          "user " + user.getName() + " has the last admin token; create another one first");
+    }
+    Futures.await(services.coordinator().commit(LogRecord.newBuilder().setUserSaved(user).build()));
+    return describeToken(user);
+  }
+
+  private static TokenInfo describeToken(User user) {
+    return new TokenInfo(
+        user.getName(), UserRole.valueOf(user.getRole().name()), user.getRevoked());
+  }
+}

@@ -1,0 +1,2 @@
+/** The routes that are served from the coordinator's own state. */
+package dev.freezeframe.coordinator.http.routes;
