@@ -1,5 +1,8 @@
 package dev.freezeframe.cli;
 
+import dev.freezeframe.cli.node.CoordinatorCommand;
+import dev.freezeframe.cli.node.InitCommand;
+import dev.freezeframe.cli.node.LocalCommand;
 import java.util.List;
 import picocli.CommandLine;
 
@@ -8,6 +11,9 @@ final class Subcommands {
   /** In the order of the help text. */
   static final List<String> NAMES =
       """
+      local
+      init
+      coordinator
       help
       """
           .lines()
@@ -18,6 +24,9 @@ final class Subcommands {
   /** Returns {@code Object}, so that the JVM verifies this class without loading any command. */
   static Object create(String name) {
     return switch (name) {
+      case "local" -> new LocalCommand();
+      case "init" -> new InitCommand();
+      case "coordinator" -> new CoordinatorCommand();
       case "help" -> new CommandLine.HelpCommand();
       default -> throw new IllegalArgumentException("unknown subcommand " + name);
     };

@@ -1,0 +1,92 @@
+package dev.freezeframe.cli.node;
+
+import dev.freezeframe.transport.NodeIdentity;
+import dev.freezeframe.transport.config.ClusterConfig;
+import dev.freezeframe.transport.config.NodeDirectory;
+import dev.freezeframe.transport.config.NodeProperties;
+import dev.freezeframe.transport.tls.CertificateAuthority;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.nio.file.Files;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/** Creates the keys and configuration of the local nodes that do not exist yet. */
+record LocalProvisioner(
+    ClusterDirectory directory, LocalClusterOptions options, PortReservations ports) {
+  /** Lets tasks that exchange messages run at the same time on a machine with few CPUs. */
+  private static final int MIN_DEFAULT_SLOTS = 4;
+
+  void createMissingNodes() throws IOException {
+    if (!directory.isInitialized()) {
+      createCoordinators();
+    }
+    boolean firstStart = !NodeLock.exists(getFirstReplica());
+    int workerCount =
+        options.workerCount().orElse(firstStart ? LocalClusterOptions.DEFAULT_WORKER_COUNT : 0);
+    for (int number = 1; number <= workerCount; number++) {
+      if (!Files.exists(getWorkerDirectory(number).getConfigFile())) {
+        createWorker(number, workerCount);
+      }
+    }
+  }
+
+  private void createCoordinators() throws IOException {
+    List<InetSocketAddress> addresses = new ArrayList<>();
+    while (addresses.size() < options.coordinatorCount()) {
+      addresses.add(
+          InetSocketAddress.createUnresolved(PortReservations.HOST, ports.reservePorts(2)));
+    }
+    Map<String, String> entries = new HashMap<>(options.coordinatorEntries());
+    entries.putIfAbsent(NodeProperties.BIND_HOST, PortReservations.HOST);
+    directory.initializeCluster(addresses, entries);
+  }
+
+  private void createWorker(int number, int workerCount) throws IOException {
+    ClusterConfig cluster =
+        NodeCommand.parseInput(NodeProperties.load(getFirstReplica())::toCoordinatorConfig)
+            .cluster();
+    NodeProperties properties =
+        NodeProperties.ofCluster(cluster)
+            .withEntries(createWorkerEntries(number, workerCount))
+            .withEntries(options.workerEntries());
+    NodeCommand.parseInput(properties::toWorkerConfig);
+    CertificateAuthority.load(getFirstReplica())
+        .issueCredentials(NodeIdentity.ofWorker(getWorkerId(number)), List.of())
+        .save(getWorkerDirectory(number));
+    properties.save(getWorkerDirectory(number));
+  }
+
+  private Map<String, Object> createWorkerEntries(int number, int workerCount) throws IOException {
+    Map<String, Object> entries =
+        new HashMap<>(
+            WorkerOptions.getDefaultEntries(directory.root(), workerCount, MIN_DEFAULT_SLOTS));
+    int machineNumber = (number - 1) % options.machineCount().orElse(workerCount) + 1;
+    entries.put(NodeProperties.ID, getWorkerId(number));
+    entries.put(NodeProperties.MACHINE, "machine-" + machineNumber);
+    entries.put(NodeProperties.HOST, PortReservations.HOST);
+    entries.put(NodeProperties.BIND_HOST, PortReservations.HOST);
+    entries.put(NodeProperties.PORT, ports.reservePorts(1));
+    if (options.cgroupDirectory().isPresent()) {
+      entries.put(
+          NodeProperties.CGROUP_DIRECTORY,
+          Files.createDirectories(
+              options.cgroupDirectory().get().toAbsolutePath().resolve(getWorkerId(number))));
+    }
+    return entries;
+  }
+
+  private NodeDirectory getFirstReplica() {
+    return directory.getNodeDirectory("coordinator-1");
+  }
+
+  private NodeDirectory getWorkerDirectory(int number) {
+    return directory.getNodeDirectory(getWorkerId(number));
+  }
+
+  private static String getWorkerId(int number) {
+    return "worker-" + number;
+  }
+}
