@@ -59,19 +59,27 @@ public final class CgroupFreezer implements Freezer {
   /** A debugger waits forever for a frozen process, so a signal stop holds it in the meantime. */
   @Override
   public Closeable permitTracing(int pid) throws IOException {
+    boolean stoppedByTask =
+        new ProcessTable().readStatus(pid).filter(status -> status.state() == 'T').isPresent();
     // With one signal for the process, the other threads would run until a thread handled it.
     for (int threadId : ProcessTable.listThreadIds(pid)) {
       Signal.STOP.sendToThread(pid, threadId);
     }
+    Closeable signalStop =
+        () -> {
+          if (!stoppedByTask) {
+            Signal.CONTINUE.sendToPid(pid);
+          }
+        };
     try {
       Files.writeString(thawedDirectory.resolve(PROCESS_LIST), Integer.toString(pid));
     } catch (IOException e) {
-      Signal.CONTINUE.sendToPid(pid);
+      signalStop.close();
       throw e;
     }
     return () -> {
       Files.writeString(getProcessListFile(), Integer.toString(pid));
-      Signal.CONTINUE.sendToPid(pid);
+      signalStop.close();
     };
   }
 

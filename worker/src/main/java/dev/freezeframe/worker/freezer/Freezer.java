@@ -5,6 +5,9 @@ import java.io.IOException;
 
 /** Stops the processes of one sandbox. Only {@link #permitTracing} is thread-safe or blocks. */
 public interface Freezer extends Closeable {
+  /** Does in advance whatever makes the next stop faster. */
+  default void prepareStop() throws IOException {}
+
   /** Asks every process to stop, without confirming it. */
   void beginStop() throws IOException;
 

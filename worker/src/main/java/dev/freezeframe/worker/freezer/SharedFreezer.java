@@ -32,6 +32,11 @@ public final class SharedFreezer implements Closeable {
     }
 
     @Override
+    public void prepareStop() throws IOException {
+      ownFreezer.prepareStop();
+    }
+
+    @Override
     public void beginStop() throws IOException {
       stoppedMembers.add(this);
       ownFreezer.beginStop();

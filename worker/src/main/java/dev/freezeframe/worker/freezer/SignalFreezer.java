@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.SequencedMap;
 import java.util.SequencedSet;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Stops process trees with SIGSTOP and confirms it in procfs.
@@ -38,6 +39,8 @@ public final class SignalFreezer implements Freezer {
    */
   private static final int WALKS_BEFORE_GROUP_STOP = 6;
 
+  private static final int MAXIMUM_PREPARED_PROCESS_COUNT = 16;
+
   private final RootSource rootSource;
   private final ReadBuffer buffer;
 
@@ -48,9 +51,25 @@ public final class SignalFreezer implements Freezer {
   private List<Integer> confirmedPids = List.of();
   private int failedWalkCount;
 
+  /** A process that the last walk found running. Polls check it alone until it has had a CPU. */
+  private @Nullable TrackedProcess awaitedProcess;
+
   public SignalFreezer(RootSource rootSource, ReadBuffer buffer) {
     this.rootSource = rootSource;
     this.buffer = buffer;
+  }
+
+  /** Opens the procfs files of the current processes, which is most of the cost of a first stop. */
+  @Override
+  public void prepareStop() throws IOException {
+    List<Integer> pids = new ArrayList<>(rootSource.listRootPids());
+    for (int index = 0; index < Math.min(pids.size(), MAXIMUM_PREPARED_PROCESS_COUNT); index++) {
+      try {
+        pids.addAll(trackProcess(pids.get(index)).openFilesAndListChildren());
+      } catch (ErrnoException e) {
+        forgetProcess(pids.get(index));
+      }
+    }
   }
 
   @Override
@@ -61,6 +80,9 @@ public final class SignalFreezer implements Freezer {
 
   @Override
   public boolean pollStop() throws IOException {
+    if (awaitedProcess != null && awaitedProcess.repeatStopIfRunnable()) {
+      return false;
+    }
     List<Integer> pids = new ArrayList<>();
     if (!walkTrees(pids)) {
       return false;
@@ -86,12 +108,17 @@ public final class SignalFreezer implements Freezer {
   /** Adds each process that it visits to {@code pids}, and returns whether all were stopped. */
   private boolean walkTrees(List<Integer> pids) throws IOException {
     pids.addAll(rootSource.listRootPids());
+    awaitedProcess = null;
     boolean allStopped = true;
     for (int index = 0; index < pids.size(); index++) {
       int pid = pids.get(index);
       try {
-        TrackedProcess.Observation observation = trackProcess(pid).advanceStop();
-        allStopped &= observation.stopped();
+        TrackedProcess process = trackProcess(pid);
+        TrackedProcess.Observation observation = process.advanceStop();
+        if (!observation.stopped()) {
+          allStopped = false;
+          awaitedProcess = process;
+        }
         pids.addAll(observation.stoppableChildren());
       } catch (ErrnoException e) {
         if (!e.isProcessGone()) {
@@ -132,6 +159,8 @@ public final class SignalFreezer implements Freezer {
   public void thaw() {
     signaledGroupIds.reversed().forEach(Signal.CONTINUE::sendToGroup);
     signaledGroupIds.clear();
+    awaitedProcess = null;
+    failedWalkCount = 0;
     processes.sequencedValues().reversed().forEach(TrackedProcess::thaw);
   }
 

@@ -36,6 +36,29 @@ final class TrackedProcess implements AutoCloseable {
     mainThread = new TrackedThread(directory, pid, buffer);
   }
 
+  List<Integer> openFilesAndListChildren() throws ErrnoException {
+    mainThread.readStatus();
+    List<Integer> children = mainThread.readChildren();
+    if (!children.isEmpty()) {
+      mainThread.isWaitingForChildExit();
+    }
+    return children;
+  }
+
+  /** Returns whether the main thread is runnable. A SIGCONT may have discarded its stop. */
+  boolean repeatStopIfRunnable() {
+    try {
+      if (mainThread.readStatus().state() != 'R') {
+        return false;
+      }
+    } catch (ErrnoException e) {
+      // The walk that follows handles the error.
+      return false;
+    }
+    Signal.STOP.sendToProcess(directory);
+    return true;
+  }
+
   /** Observes every thread and sends SIGSTOP if one can still run. */
   Observation advanceStop() throws ErrnoException {
     ProcessStatus status = mainThread.readStatus();

@@ -11,7 +11,7 @@ import java.util.List;
 
 /** A reusable buffer that reads and parses small kernel files. Not thread-safe. */
 public final class ReadBuffer {
-  private static final int CHUNK_BYTES = 4096;
+  private static final int CHUNK_BYTES = 1024;
 
   /** procfs ends a read early only if the next record does not fit, and records are short. */
   private static final int FULL_CHUNK_BYTES = CHUNK_BYTES - 64;

@@ -10,10 +10,10 @@ import dev.freezeframe.worker.linux.WaitStatus;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
-import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -21,6 +21,9 @@ import org.slf4j.LoggerFactory;
 /** The life cycle of one sandbox. Public methods hand their work to the event loop. */
 final class LinuxSandbox implements Sandbox {
   private static final Logger LOGGER = LoggerFactory.getLogger(LinuxSandbox.class);
+
+  /** Long enough for a command to have started its processes, or to have finished. */
+  private static final Duration STOP_PREPARATION_DELAY = Duration.ofSeconds(1);
 
   /** Phases follow each other in this order, and {@code STARTED} can be skipped. */
   private enum Phase {
@@ -43,6 +46,7 @@ final class LinuxSandbox implements Sandbox {
   private final long tag;
   private final SandboxSetup setup;
   private final Freezer freezer;
+  private final TracingHold tracingHold;
   private final Consumer<SandboxExit> exitListener;
   private Phase phase = Phase.SETTING_UP;
 
@@ -56,7 +60,6 @@ final class LinuxSandbox implements Sandbox {
 
   private boolean killRequested;
   private boolean needsThaw;
-  private boolean traced;
 
   LinuxSandbox(
       Supervisor supervisor,
@@ -76,6 +79,7 @@ final class LinuxSandbox implements Sandbox {
             ? cgroupFreezer.get()
             : supervisor.coverUntaggedOrphans(
                 new SignalFreezer(() -> listRootPids(buffer), buffer));
+    tracingHold = new TracingHold(this, freezer, supervisor.getLoop());
   }
 
   @Override
@@ -125,23 +129,7 @@ final class LinuxSandbox implements Sandbox {
 
   @Override
   public Closeable permitTracing(int pid) throws IOException {
-    var granted = new CompletableFuture<Boolean>();
-    supervisor.getLoop().submitAction(() -> granted.complete(tryBeginTracing()));
-    if (!granted.join()) {
-      throw new IOException("The task is not frozen, or another backtrace of it is in progress");
-    }
-    Closeable hold = () -> supervisor.getLoop().submitAction(this::endTracing);
-    try {
-      Closeable permission = freezer.permitTracing(pid);
-      return () -> {
-        try (hold) {
-          permission.close();
-        }
-      };
-    } catch (IOException e) {
-      hold.close();
-      throw e;
-    }
+    return tracingHold.acquire(pid);
   }
 
   void watchSetup() throws IOException {
@@ -151,7 +139,7 @@ final class LinuxSandbox implements Sandbox {
   /** Starts or thaws the command, unless a stop, a debugger or the watchdog forbids it. */
   void executeIfPermitted() throws IOException {
     boolean waiting = phase == Phase.GATED || (phase == Phase.STARTED && needsThaw);
-    if (!waiting || stopRequest.isPresent() || traced) {
+    if (!waiting || stopRequest.isPresent() || tracingHold.isHeld()) {
       return;
     }
     if (!supervisor.getWatchdog().tryArm(tag)) {
@@ -166,9 +154,14 @@ final class LinuxSandbox implements Sandbox {
     if (phase == Phase.GATED) {
       phase = Phase.STARTED;
       setup.openGate();
+      supervisor.getLoop().scheduleAction(STOP_PREPARATION_DELAY.toNanos(), this::prepareStop);
     } else {
       freezer.thaw();
     }
+  }
+
+  boolean isStartedAndStopped() {
+    return phase == Phase.STARTED && stopRequest.filter(StopRequest::isConfirmed).isPresent();
   }
 
   boolean pollStop() throws IOException {
@@ -200,7 +193,7 @@ final class LinuxSandbox implements Sandbox {
 
   /** A closed gate or a debugger holds the command by itself, whatever procfs shows. */
   private boolean isControlledByFreezer() {
-    return phase == Phase.STARTED && !traced;
+    return phase == Phase.STARTED && !tracingHold.isHeld();
   }
 
   private List<Integer> listRootPids(ReadBuffer buffer) throws IOException {
@@ -237,6 +230,12 @@ final class LinuxSandbox implements Sandbox {
     }
   }
 
+  private void prepareStop() throws IOException {
+    if (phase == Phase.STARTED && !needsThaw) {
+      freezer.prepareStop();
+    }
+  }
+
   private void beginStop(StopListener listener) throws IOException {
     if (killRequested || phase == Phase.EXITING || phase == Phase.EXITED) {
       return;
@@ -254,17 +253,6 @@ final class LinuxSandbox implements Sandbox {
   private void cancelStop() {
     stopRequest.ifPresent(supervisor.getStopPoller()::removeRequest);
     stopRequest = Optional.empty();
-  }
-
-  private boolean tryBeginTracing() {
-    boolean granted = !traced && stopRequest.filter(StopRequest::isConfirmed).isPresent();
-    traced |= granted;
-    return granted;
-  }
-
-  private void endTracing() throws IOException {
-    traced = false;
-    executeIfPermitted();
   }
 
   private void abortStart(SandboxExit exit) {

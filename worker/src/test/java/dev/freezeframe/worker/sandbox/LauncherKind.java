@@ -7,7 +7,7 @@ public enum LauncherKind {
   SUBREAPER_SIGNAL(false, false),
   SUBREAPER_CGROUP(false, true);
 
-  final boolean namespaces;
+  public final boolean namespaces;
   final boolean cgroup;
 
   LauncherKind(boolean namespaces, boolean cgroup) {

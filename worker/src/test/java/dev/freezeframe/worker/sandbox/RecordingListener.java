@@ -5,8 +5,8 @@ import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
 
 /** Queues the events of a stop request. */
-final class RecordingListener implements StopListener {
-  final BlockingQueue<String> events = new LinkedBlockingQueue<>();
+public final class RecordingListener implements StopListener {
+  public final BlockingQueue<String> events = new LinkedBlockingQueue<>();
 
   String takeEvent() throws InterruptedException {
     return events.poll(LauncherFixture.TIMEOUT.toSeconds(), TimeUnit.SECONDS);

@@ -28,7 +28,7 @@ public record TestTask(Sandbox sandbox, Path directory, CompletableFuture<Sandbo
     stopSandbox(new RecordingListener());
   }
 
-  void stopSandbox(RecordingListener listener) throws InterruptedException {
+  public void stopSandbox(RecordingListener listener) throws InterruptedException {
     sandbox.requestStop(listener);
     assertThat(listener.takeEvent())
         .as(() -> sandbox.listProcesses().toString())

@@ -1,0 +1,68 @@
+package dev.freezeframe.client;
+
+import dev.freezeframe.api.task.Backtrace;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.time.Duration;
+import java.util.List;
+
+/** Takes backtraces and runs commands in a task's sandbox. */
+public final class DebugClient {
+  private static final Duration BACKTRACE_WAIT = Duration.ofMinutes(2);
+
+  private final ClusterConnection connection;
+
+  public DebugClient(ClusterConnection connection) {
+    this.connection = connection;
+  }
+
+  public Backtrace getBacktrace(String run, String task) {
+    return connection.send(
+        ApiCall.get("/v1/runs/{run}/backtrace", run)
+            .withQuery("task", task)
+            .withServerWait(BACKTRACE_WAIT),
+        Backtrace.class);
+  }
+
+  /**
+   * Runs a program without input, writes all it prints to {@code output}, and returns its exit
+   * code.
+   */
+  public int runCommand(String run, String task, List<String> arguments, OutputStream output)
+      throws IOException {
+    try (RemoteCommand command = startCommand(run, task, arguments)) {
+      command.sendInput(InputStream.nullInputStream());
+      return command.waitForExit(output, output);
+    }
+  }
+
+  /** Starts a program, or a shell if {@code arguments} is empty. */
+  public RemoteCommand startCommand(String run, String task, List<String> arguments) {
+    return new RemoteCommand(connection.openDuplex(createExecCall(run, task, arguments)));
+  }
+
+  /**
+   * Like {@link #startCommand}, on a pseudo-terminal whose {@code TERM} is {@code terminalType}.
+   */
+  public RemoteCommand startTerminalCommand(
+      String run,
+      String task,
+      List<String> arguments,
+      String terminalType,
+      int rowCount,
+      int columnCount) {
+    return new RemoteCommand(
+        connection.openDuplex(
+            createExecCall(run, task, arguments)
+                .withQuery("terminal", terminalType)
+                .withQuery("rows", rowCount)
+                .withQuery("columns", columnCount)));
+  }
+
+  private static ApiCall createExecCall(String run, String task, List<String> arguments) {
+    ApiCall call = ApiCall.post("/v1/runs/{run}/exec", run).withQuery("task", task).withoutRetry();
+    arguments.forEach(argument -> call.withQuery("argument", argument));
+    return call;
+  }
+}

@@ -1,0 +1,97 @@
+package dev.freezeframe.worker.debug;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.freezeframe.protocol.AttemptId;
+import dev.freezeframe.protocol.AttemptStacks;
+import dev.freezeframe.protocol.ExecRequest;
+import dev.freezeframe.transport.rpc.DebugMethods;
+import dev.freezeframe.transport.rpc.RpcErrorCode;
+import dev.freezeframe.transport.rpc.RpcException;
+import dev.freezeframe.transport.rpc.RpcServer;
+import dev.freezeframe.transport.rpc.RpcStream;
+import dev.freezeframe.worker.sandbox.Sandbox;
+import java.io.IOException;
+import java.util.Optional;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.FutureTask;
+import java.util.concurrent.Semaphore;
+import java.util.function.Function;
+
+/** Serves {@link DebugMethods}. */
+public final class DebugService {
+  private static final int MAXIMUM_OPERATION_COUNT = 32;
+
+  private final Function<AttemptId, Optional<Sandbox>> sandboxFinder;
+  private final Semaphore operationPermits = new Semaphore(MAXIMUM_OPERATION_COUNT);
+
+  public DebugService(Function<AttemptId, Optional<Sandbox>> sandboxFinder) {
+    this.sandboxFinder = sandboxFinder;
+  }
+
+  public void registerMethods(RpcServer server) {
+    server.registerMethod(DebugMethods.BACKTRACE, (_, attempt) -> collectStacks(attempt));
+    server.registerStream(DebugMethods.EXEC, (_, request, stream) -> runSession(request, stream));
+  }
+
+  private AttemptStacks collectStacks(AttemptId attempt) throws RpcException, InterruptedException {
+    Sandbox sandbox = getSandbox(attempt);
+    return runOperation(
+        () -> {
+          // A process can have only one tracer.
+          synchronized (sandbox) {
+            return new StackCollector(sandbox).collectStacks();
+          }
+        });
+  }
+
+  private void runSession(ExecRequest request, RpcStream stream)
+      throws RpcException, InterruptedException {
+    Sandbox sandbox = getSandbox(request.getAttempt());
+    runOperation(
+        () -> {
+          try (var session =
+              new ExecSession(request, stream.getInputStream(), stream.getOutputStream())) {
+            return session.runCommand(sandbox);
+          }
+        });
+  }
+
+  private Sandbox getSandbox(AttemptId attempt) throws RpcException {
+    return sandboxFinder
+        .apply(attempt)
+        .orElseThrow(
+            () ->
+                new RpcException(
+                    RpcErrorCode.FAILED_PRECONDITION,
+                    "the task has no sandbox: its command has not started, or its result has been saved"));
+  }
+
+  /** Uses a platform thread, because blocking system calls would pin a virtual one. */
+  private <T> T runOperation(Callable<T> operation) throws RpcException, InterruptedException {
+    if (!operationPermits.tryAcquire()) {
+      throw new RpcException(
+          RpcErrorCode.RESOURCE_EXHAUSTED,
+          "the worker already serves " + MAXIMUM_OPERATION_COUNT + " exec sessions and backtraces");
+    }
+    var task = new FutureTask<>(operation);
+    Thread.ofPlatform()
+        .name("debug")
+        .daemon()
+        .start(
+            () -> {
+              task.run();
+              operationPermits.release();
+            });
+    try {
+      return task.get();
+    } catch (ExecutionException e) {
+      Throwable cause = requireNonNull(e.getCause());
+      throw new RpcException(
+          cause instanceof IOException ? RpcErrorCode.FAILED_PRECONDITION : RpcErrorCode.INTERNAL,
+          String.valueOf(cause.getMessage()),
+          e);
+    }
+  }
+}

@@ -1,0 +1,183 @@
+package dev.freezeframe.worker.debug;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.freezeframe.protocol.ExecFrame;
+import dev.freezeframe.protocol.ExecRequest;
+import dev.freezeframe.transport.rpc.DebugMethods;
+import dev.freezeframe.worker.linux.Descriptor;
+import dev.freezeframe.worker.linux.ErrnoException;
+import dev.freezeframe.worker.linux.PseudoTerminal;
+import dev.freezeframe.worker.sandbox.AttachedCommand;
+import dev.freezeframe.worker.sandbox.Sandbox;
+import dev.freezeframe.worker.sandbox.StandardStreams;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.stream.Collectors;
+
+/** Connects a command in a sandbox to a stream of {@link ExecFrame}s in each direction. */
+final class ExecSession implements AutoCloseable {
+  private static final String SHELL = "\"$(command -v bash || echo /bin/sh)\"";
+
+  /** A failed write reveals a lost client even while the command reads and writes nothing. */
+  private static final Duration KEEPALIVE_INTERVAL = Duration.ofSeconds(5);
+
+  private static final ExecFrame KEEPALIVE = ExecFrame.ofBytes(ExecFrame.Type.OUTPUT, new byte[0]);
+
+  private final ExecRequest request;
+  private final InputStream clientInput;
+  private final OutputStream clientOutput;
+  private final Optional<PseudoTerminal> terminal;
+  private final Descriptor.Pipe inputPipe;
+  private final Map<ExecFrame.Type, Descriptor.Pipe> outputPipes;
+  private volatile boolean exited;
+
+  private interface Transfer {
+    void copyBytes() throws IOException;
+  }
+
+  ExecSession(ExecRequest request, InputStream clientInput, OutputStream clientOutput)
+      throws IOException {
+    this.request = request;
+    this.clientInput = clientInput;
+    this.clientOutput = clientOutput;
+    terminal = request.hasTerminal() ? Optional.of(PseudoTerminal.open()) : Optional.empty();
+    if (terminal.isPresent()) {
+      PseudoTerminal pair = terminal.get();
+      pair.setSize(request.getTerminal().getRowCount(), request.getTerminal().getColumnCount());
+      inputPipe = new Descriptor.Pipe(pair.slave(), pair.master());
+      outputPipes = Map.of(ExecFrame.Type.OUTPUT, new Descriptor.Pipe(pair.master(), pair.slave()));
+    } else {
+      inputPipe = Descriptor.createPipe();
+      outputPipes =
+          Map.of(
+              ExecFrame.Type.OUTPUT,
+              Descriptor.createPipe(),
+              ExecFrame.Type.ERROR,
+              Descriptor.createPipe());
+    }
+  }
+
+  /** Runs the command until it exits or the client disconnects, and returns its exit code. */
+  int runCommand(Sandbox sandbox) throws IOException, InterruptedException {
+    Descriptor.Pipe outputPipe = requireNonNull(outputPipes.get(ExecFrame.Type.OUTPUT));
+    var streams =
+        new StandardStreams(
+            inputPipe.readEnd(),
+            outputPipe.writeEnd(),
+            outputPipes.getOrDefault(ExecFrame.Type.ERROR, outputPipe).writeEnd());
+    try (AttachedCommand command = sandbox.attachCommand(buildShellCommand(), streams)) {
+      List.of(streams.input(), streams.output(), streams.error()).forEach(Descriptor::close);
+      KEEPALIVE.writeTo(clientOutput);
+      startTransfer(command, this::copyInput);
+      List<Thread> outputThreads = new ArrayList<>();
+      outputPipes.forEach(
+          (type, pipe) ->
+              outputThreads.add(startTransfer(command, () -> copyOutput(pipe.readEnd(), type))));
+      int exitCode = command.waitForExit(DebugMethods.EXEC_TIMEOUT).getExitCode();
+      exited = true;
+      for (Thread thread : outputThreads) {
+        thread.join();
+      }
+      ExecFrame.ofNumbers(ExecFrame.Type.EXIT, exitCode).writeTo(clientOutput);
+      return exitCode;
+    }
+  }
+
+  private String buildShellCommand() {
+    String program =
+        request.getArgumentsList().isEmpty()
+            ? SHELL
+            : request.getArgumentsList().stream()
+                .map(ExecSession::quoteWord)
+                .collect(Collectors.joining(" "));
+    return terminal.isPresent()
+        ? "export TERM="
+            + quoteWord(request.getTerminal().getType())
+            + "; exec \"$(command -pv setsid)\" --ctty "
+            + program
+        : "exec " + program;
+  }
+
+  private static String quoteWord(String word) {
+    return "'" + word.replace("'", "'\\''") + "'";
+  }
+
+  private static Thread startTransfer(AttachedCommand command, Transfer transfer) {
+    return Thread.ofPlatform()
+        .name("exec-transfer")
+        .daemon()
+        .start(
+            () -> {
+              try {
+                transfer.copyBytes();
+              } catch (IOException e) {
+                // The client has disconnected or sent an invalid frame.
+                command.kill();
+              }
+            });
+  }
+
+  private void copyOutput(Descriptor source, ExecFrame.Type type) throws IOException {
+    while (true) {
+      if (source.waitUntilReadable(KEEPALIVE_INTERVAL)) {
+        byte[] bytes = source.readBytes(ExecFrame.MAX_PAYLOAD_BYTES);
+        if (bytes.length == 0) {
+          return;
+        }
+        ExecFrame.ofBytes(type, bytes).writeTo(clientOutput);
+      } else if (exited) {
+        // The command has passed its descriptor to a process that is not its descendant.
+        return;
+      } else {
+        KEEPALIVE.writeTo(clientOutput);
+      }
+    }
+  }
+
+  private void copyInput() throws IOException {
+    for (var next = ExecFrame.readFrom(clientInput);
+        next.isPresent();
+        next = ExecFrame.readFrom(clientInput)) {
+      ExecFrame frame = next.get();
+      if (frame.type() == ExecFrame.Type.RESIZE && terminal.isPresent()) {
+        terminal.get().setSize(frame.getNumber(0), frame.getNumber(1));
+      } else if (frame.type() != ExecFrame.Type.INPUT) {
+        throw new IOException("unexpected " + frame.type() + " frame");
+      } else if (frame.payload().isEmpty()) {
+        closeInput();
+      } else {
+        writeInput(frame.payload().toByteArray());
+      }
+    }
+    closeInput();
+  }
+
+  private void writeInput(byte[] bytes) {
+    try {
+      inputPipe.writeEnd().writeFully(bytes);
+    } catch (ErrnoException e) {
+      // The command has closed its input, and may well go on without it.
+      closeInput();
+    }
+  }
+
+  /** A terminal has no end of input; its user types Ctrl-D instead. */
+  private void closeInput() {
+    if (terminal.isEmpty()) {
+      inputPipe.writeEnd().close();
+    }
+  }
+
+  @Override
+  public void close() {
+    inputPipe.close();
+    outputPipes.values().forEach(Descriptor.Pipe::close);
+  }
+}
