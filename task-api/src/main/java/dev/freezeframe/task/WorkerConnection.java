@@ -11,10 +11,19 @@ import java.nio.file.Path;
 final class WorkerConnection {
   private static final int INITIAL_READ_BYTES = 4096;
 
+  /**
+   * Waking a sleeping thread costs more than a whole call, so during a burst of calls the reply is
+   * polled for this long. A call that starts within this time of the last one continues a burst.
+   */
+  private static final long POLL_NANOS =
+      Runtime.getRuntime().availableProcessors() > 2 ? 100_000 : 0;
+
   private final SocketChannel socket;
 
   /** Receives the length of a reply and, with the same system call, all of a small one. */
   private final ByteBuffer replyStart = ByteBuffer.allocateDirect(INITIAL_READ_BYTES);
+
+  private long lastCallNanos = System.nanoTime();
 
   WorkerConnection(Path socketPath, Safepoints safepoints) {
     try {
@@ -37,7 +46,8 @@ final class WorkerConnection {
       while (request.hasRemaining()) {
         socket.write(request);
       }
-      readAtLeast(replyStart.clear(), Integer.BYTES);
+      pollDuringBurst(replyStart.clear());
+      readAtLeast(replyStart, Integer.BYTES);
       reply = ByteBuffer.allocate(replyStart.flip().getInt()).put(replyStart);
       readAtLeast(reply, reply.capacity());
     } catch (IOException e) {
@@ -59,6 +69,18 @@ final class WorkerConnection {
       socket.close();
     } catch (IOException e) {
       throw new TaskException("cannot close the connection to the worker: " + e, e);
+    }
+  }
+
+  private void pollDuringBurst(ByteBuffer target) throws IOException {
+    long previousCallNanos = lastCallNanos;
+    lastCallNanos = System.nanoTime();
+    if (lastCallNanos - previousCallNanos < POLL_NANOS) {
+      socket.configureBlocking(false);
+      while (socket.read(target) == 0 && System.nanoTime() - lastCallNanos < POLL_NANOS) {
+        Thread.onSpinWait();
+      }
+      socket.configureBlocking(true);
     }
   }
 

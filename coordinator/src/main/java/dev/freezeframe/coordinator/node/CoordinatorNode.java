@@ -5,10 +5,11 @@ import dev.freezeframe.coordinator.control.CoordinatorSettings;
 import dev.freezeframe.coordinator.http.ApiServer;
 import dev.freezeframe.coordinator.http.ApiServices;
 import dev.freezeframe.coordinator.http.Authenticator;
-import dev.freezeframe.coordinator.http.MessageRangeFinder;
 import dev.freezeframe.coordinator.http.RouteGroup;
 import dev.freezeframe.coordinator.http.SourceUploads;
 import dev.freezeframe.coordinator.http.routes.CoreRoutes;
+import dev.freezeframe.coordinator.inspection.InspectionRoutes;
+import dev.freezeframe.coordinator.inspection.Inspector;
 import dev.freezeframe.coordinator.raft.RaftReplica;
 import dev.freezeframe.coordinator.raft.ReplicaOptions;
 import dev.freezeframe.transport.Transport;
@@ -76,10 +77,11 @@ public final class CoordinatorNode implements AutoCloseable {
             new Authenticator(config.adminTokenSha256(), service));
     SourceUploads uploads = new NoSourceUploads();
 
-    MessageRangeFinder messageRanges = (_, _) -> List.of();
+    Inspector inspector = new Inspector(service, transport.getRpcClient());
 
     List<RouteGroup> routes = new ArrayList<>();
-    routes.add(new CoreRoutes(api, uploads, messageRanges));
+    routes.add(new CoreRoutes(api, uploads, inspector));
+    routes.add(new InspectionRoutes(inspector));
 
     InetSocketAddress httpsAddress =
         new InetSocketAddress(config.bindHost(), config.bindHttpsPort());

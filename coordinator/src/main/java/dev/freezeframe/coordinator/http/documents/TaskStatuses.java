@@ -3,6 +3,7 @@ package dev.freezeframe.coordinator.http.documents;
 import dev.freezeframe.api.task.TaskStatus;
 import dev.freezeframe.coordinator.control.RunReport;
 import dev.freezeframe.coordinator.state.RunStates;
+import dev.freezeframe.coordinator.state.RunView;
 import dev.freezeframe.protocol.RunHeader;
 import dev.freezeframe.protocol.TaskState;
 import java.util.BitSet;
@@ -23,10 +24,15 @@ public final class TaskStatuses {
   }
 
   public TaskStatus getStatus(int task) {
-    return switch (report.run().tasks().get(task).getPhase()) {
+    return getStatus(report.run(), task, missingTasks.get(task));
+  }
+
+  /** Returns the status of a task, given whether it is missing from the current freeze. */
+  public static TaskStatus getStatus(RunView run, int task, boolean missing) {
+    return switch (run.tasks().get(task).getPhase()) {
       case PENDING, UNRECOGNIZED -> TaskStatus.PENDING;
       case ASSIGNED ->
-          RunStates.mayAdvance(header, task) || missingTasks.get(task)
+          RunStates.mayAdvance(run.header(), task) || missing
               ? TaskStatus.RUNNING
               : TaskStatus.FROZEN;
       case SUCCEEDED -> TaskStatus.SUCCEEDED;

@@ -23,6 +23,16 @@ public final class SocketLoop implements ControlThread, AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(SocketLoop.class);
   private static final int BUFFER_BYTES = 128 << 10;
 
+  /**
+   * Waking a sleeping thread costs more than serving a request, so the loop polls for this long
+   * while requests arrive this close together. See journal/task-protocol.md.
+   */
+  private static final long POLL_NANOS =
+      Runtime.getRuntime().availableProcessors() > 2 ? 150_000 : 0;
+
+  /** A shorter burst, such as a send followed by a variable, is not worth the CPU time. */
+  private static final int MIN_BURST_LENGTH = 16;
+
   private record Timer(long dueNanos, Runnable action) {}
 
   private final Selector selector = Selector.open();
@@ -33,6 +43,8 @@ public final class SocketLoop implements ControlThread, AutoCloseable {
   private final Thread thread =
       Thread.ofPlatform().name("task-io").daemon().unstarted(this::runLoop);
   private volatile boolean closed;
+  private long lastReadyNanos;
+  private long burstLength;
 
   public SocketLoop() throws IOException {
     thread.start();
@@ -91,12 +103,26 @@ public final class SocketLoop implements ControlThread, AutoCloseable {
         for (Runnable action = actions.poll(); action != null; action = actions.poll()) {
           runAction(action);
         }
-        selector.select(key -> runAction((Runnable) key.attachment()), getTimeoutMillis());
+        serveReadySockets();
       }
       selector.keys().forEach(key -> closeSocket(key.channel()));
     } catch (IOException e) {
       throw new UncheckedIOException("the selector of the task sockets failed", e);
     }
+  }
+
+  private void serveReadySockets() throws IOException {
+    if (burstLength >= MIN_BURST_LENGTH && System.nanoTime() - lastReadyNanos < POLL_NANOS) {
+      selector.selectNow(this::serveSocket);
+    } else {
+      selector.select(this::serveSocket, getTimeoutMillis());
+    }
+  }
+
+  private void serveSocket(SelectionKey key) {
+    burstLength = System.nanoTime() - lastReadyNanos < POLL_NANOS ? burstLength + 1 : 0;
+    runAction((Runnable) key.attachment());
+    lastReadyNanos = System.nanoTime();
   }
 
   /** Returns the time until the next timer, rounded up, or 0 to wait indefinitely. */

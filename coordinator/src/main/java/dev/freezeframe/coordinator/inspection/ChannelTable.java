@@ -1,0 +1,71 @@
+package dev.freezeframe.coordinator.inspection;
+
+import dev.freezeframe.coordinator.state.TaskGraph;
+import dev.freezeframe.protocol.ChannelEnds;
+import dev.freezeframe.protocol.EndpointState;
+import dev.freezeframe.protocol.Identifiers;
+import dev.freezeframe.protocol.InboundState;
+import dev.freezeframe.protocol.OutboundState;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Collectors;
+
+/** Joins the counters at the two ends of each channel of a cut. */
+final class ChannelTable {
+  private record Counters(Map<Integer, Long> sentByReceiver, Map<Integer, Long> receivedBySender) {}
+
+  private final RunCut cut;
+  private final Map<Integer, Optional<Counters>> countersByTask = new HashMap<>();
+
+  ChannelTable(RunCut cut) {
+    this.cut = cut;
+  }
+
+  /** Returns the channels that have at least one end in {@code tasks}, each once. */
+  static List<ChannelEnds> listChannels(TaskGraph graph, Set<Integer> tasks) {
+    List<ChannelEnds> channels = new ArrayList<>();
+    for (int task : tasks) {
+      for (int sender : graph.getSenders(task)) {
+        if (!tasks.contains(sender)) {
+          channels.add(Identifiers.createChannelEnds(sender, task));
+        }
+      }
+      graph
+          .getTask(task)
+          .getReceiversList()
+          .forEach(receiver -> channels.add(Identifiers.createChannelEnds(task, receiver)));
+    }
+    return channels;
+  }
+
+  ChannelState getChannel(ChannelEnds ends) {
+    int sender = ends.getSender();
+    int receiver = ends.getReceiver();
+    return new ChannelState(
+        sender,
+        receiver,
+        findCounters(sender).map(counters -> counters.sentByReceiver().getOrDefault(receiver, 0L)),
+        findCounters(receiver)
+            .map(counters -> counters.receivedBySender().getOrDefault(sender, 0L)));
+  }
+
+  private Optional<Counters> findCounters(int task) {
+    return countersByTask.computeIfAbsent(
+        task, _ -> cut.findEndpoint(task).map(this::indexCounters));
+  }
+
+  private Counters indexCounters(EndpointState endpoint) {
+    return new Counters(
+        endpoint.getOutboundList().stream()
+            .collect(Collectors.toMap(OutboundState::getReceiver, OutboundState::getSentCount)),
+        endpoint.getInboundList().stream()
+            .filter(
+                inbound ->
+                    inbound.getSenderAttempt() == cut.getAttempt(inbound.getSender()).getNumber())
+            .collect(Collectors.toMap(InboundState::getSender, InboundState::getReceivedCount)));
+  }
+}

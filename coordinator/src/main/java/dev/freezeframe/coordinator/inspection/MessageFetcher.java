@@ -1,0 +1,173 @@
+package dev.freezeframe.coordinator.inspection;
+
+import dev.freezeframe.api.inspection.MessageInfo;
+import dev.freezeframe.api.inspection.MessagePage;
+import dev.freezeframe.api.inspection.UnavailablePart;
+import dev.freezeframe.protocol.AttemptResult;
+import dev.freezeframe.protocol.LogRange;
+import dev.freezeframe.protocol.MessagesRequest;
+import dev.freezeframe.protocol.OutboundState;
+import dev.freezeframe.protocol.WorkerAddress;
+import dev.freezeframe.transport.NodeAddress;
+import dev.freezeframe.transport.rpc.CutMethods;
+import dev.freezeframe.transport.rpc.RpcClient;
+import dev.freezeframe.transport.rpc.RpcErrorCode;
+import dev.freezeframe.transport.rpc.RpcException;
+import dev.freezeframe.transport.rpc.RpcStream;
+import java.io.BufferedInputStream;
+import java.io.DataInputStream;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Base64;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.concurrent.ConcurrentHashMap;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Reads the messages in flight in a cut from the sender's log, or from any copy. Thread-safe. */
+final class MessageFetcher {
+  private static final Logger LOGGER = LoggerFactory.getLogger(MessageFetcher.class);
+  private static final Duration IDLE_TIMEOUT = Duration.ofSeconds(5);
+
+  /** A page ends with the message that reaches either bound. */
+  record PageSize(int maxCount, int payloadBytes) {
+    static PageSize ofCount(int maxCount) {
+      return new PageSize(maxCount, 8 << 20);
+    }
+  }
+
+  private final RpcClient rpc;
+  private final WorkerDirectory workers;
+  private final RunCut cut;
+
+  /** Workers that did not answer, so that a snapshot waits for each of them only once. */
+  private final Set<WorkerAddress> failedWorkers = ConcurrentHashMap.newKeySet();
+
+  MessageFetcher(RpcClient rpc, WorkerDirectory workers, RunCut cut) {
+    this.rpc = rpc;
+    this.workers = workers;
+    this.cut = cut;
+  }
+
+  /** Returns the first messages in flight whose sequence number exceeds {@code afterSequence}. */
+  MessagePage fetchPage(ChannelState channel, long afterSequence, PageSize size) {
+    if (channel.getInFlightCount().isEmpty()) {
+      var ends = new TreeSet<>(List.of(channel.sender(), channel.receiver()));
+      return createPage(List.of(), null, cut.listUnavailableParts(ends));
+    }
+    long sentCount = channel.sentCount().orElseThrow();
+    long skippedCount = Math.max(afterSequence, channel.receivedCount().orElseThrow());
+    if (skippedCount >= sentCount) {
+      return createPage(List.of(), null, List.of());
+    }
+    MessagesRequest request =
+        createRequest(
+            channel, skippedCount + 1, Math.min(sentCount - skippedCount, size.maxCount()));
+    for (WorkerAddress source : listSources(request)) {
+      List<MessageInfo> messages = tryRead(source, request, size.payloadBytes());
+      if (!messages.isEmpty()) {
+        long lastSequence = messages.getLast().sequence();
+        return createPage(messages, lastSequence < sentCount ? lastSequence : null, List.of());
+      }
+    }
+    return createPage(
+        List.of(),
+        null,
+        List.of(cut.describeUnavailablePart(channel.sender(), "messages_unreadable")));
+  }
+
+  private MessagePage createPage(
+      List<MessageInfo> messages, @Nullable Long nextAfter, List<UnavailablePart> unavailable) {
+    boolean live = RunCut.isLive(cut.run());
+    return new MessagePage(
+        cut.getEpoch(), !live && unavailable.isEmpty(), live, messages, nextAfter, unavailable);
+  }
+
+  private MessagesRequest createRequest(
+      ChannelState channel, long firstSequence, long messageCount) {
+    MessagesRequest.Builder request =
+        MessagesRequest.newBuilder()
+            .setRange(
+                LogRange.newBuilder()
+                    .setSender(cut.run().getCurrentAttempt(channel.sender()))
+                    .setReceiver(channel.receiver())
+                    .setFirstSequence(firstSequence)
+                    .setMessageCount(messageCount));
+    AttemptResult result = cut.getAttempt(channel.sender()).getResult();
+    for (OutboundState outbound : result.getEndpoint().getOutboundList()) {
+      if (outbound.getReceiver() == channel.receiver()) {
+        request.getSavedBuilder().setState(outbound).addAllHolders(listHolders(result));
+      }
+    }
+    return request.build();
+  }
+
+  private List<WorkerAddress> listHolders(AttemptResult result) {
+    return result.getSaved().getHoldersList().stream()
+        .flatMap(holder -> workers.findAddress(holder).stream())
+        .sorted(Comparator.comparing(holder -> !workers.isReachable(holder)))
+        .toList();
+  }
+
+  private Collection<WorkerAddress> listSources(MessagesRequest request) {
+    if (request.hasSaved()) {
+      return request.getSaved().getHoldersList();
+    }
+    int sender = request.getRange().getSender().getTask();
+    Set<WorkerAddress> sources = new LinkedHashSet<>();
+    cut.findPart(sender).ifPresent(fetched -> sources.add(fetched.source()));
+    workers
+        .findAddress(cut.getAttempt(sender).getWorker())
+        .ifPresent(
+            owner -> {
+              sources.add(owner);
+              sources.addAll(workers.findBackupCandidates(owner));
+            });
+    return sources;
+  }
+
+  /** Returns a prefix of the requested messages, which is empty if {@code source} failed. */
+  private List<MessageInfo> tryRead(
+      WorkerAddress source, MessagesRequest request, int maxPayloadBytes) {
+    if (failedWorkers.contains(source)) {
+      return List.of();
+    }
+    try (RpcStream stream =
+        rpc.openStream(NodeAddress.of(source), CutMethods.READ_MESSAGES, request, IDLE_TIMEOUT)) {
+      var input = new DataInputStream(new BufferedInputStream(stream.getInputStream()));
+      return readMessages(input, request.getRange(), maxPayloadBytes);
+    } catch (IOException e) {
+      LOGGER.debug("cannot read messages from {}: {}", source.getWorker(), e.getMessage());
+      if (e instanceof RpcException failure
+          && (failure.getCode() == RpcErrorCode.UNAVAILABLE
+              || failure.getCode() == RpcErrorCode.TIMEOUT)) {
+        failedWorkers.add(source);
+      }
+      return List.of();
+    }
+  }
+
+  private static List<MessageInfo> readMessages(
+      DataInputStream input, LogRange range, int maxPayloadBytes) throws IOException {
+    List<MessageInfo> messages = new ArrayList<>();
+    long payloadBytes = 0;
+    while (messages.size() < range.getMessageCount() && payloadBytes < maxPayloadBytes) {
+      byte[] payload = new byte[input.readInt()];
+      input.readFully(payload);
+      payloadBytes += payload.length;
+      messages.add(
+          new MessageInfo(
+              range.getSender().getNumber(),
+              range.getFirstSequence() + messages.size(),
+              Base64.getEncoder().encodeToString(payload)));
+    }
+    return messages;
+  }
+}

@@ -1,0 +1,49 @@
+package dev.freezeframe.coordinator.inspection;
+
+import dev.freezeframe.coordinator.control.ClusterView;
+import dev.freezeframe.coordinator.membership.PeerRing;
+import dev.freezeframe.protocol.Incarnation;
+import dev.freezeframe.protocol.WorkerAddress;
+import dev.freezeframe.protocol.WorkerState;
+import dev.freezeframe.transport.rpc.CutMethods;
+import java.util.List;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/** Locates the workers that hold an attempt, its backup or its saved logs. Thread-safe. */
+final class WorkerDirectory {
+  /** Workers that have joined since a backup was made push its holder back on the ring. */
+  private static final int BACKUP_CANDIDATE_COUNT = 2 * CutMethods.BACKUP_PEER_COUNT;
+
+  private final ClusterView cluster;
+  private @Nullable PeerRing ring;
+
+  WorkerDirectory(ClusterView cluster) {
+    this.cluster = cluster;
+  }
+
+  Optional<WorkerAddress> findAddress(Incarnation incarnation) {
+    return Optional.ofNullable(cluster.workers().get(incarnation.getWorker()))
+        .map(WorkerDirectory::getAddress);
+  }
+
+  boolean isReachable(WorkerAddress worker) {
+    return cluster.reachableWorkers().contains(worker.getWorker());
+  }
+
+  synchronized List<WorkerAddress> findBackupCandidates(WorkerAddress owner) {
+    if (ring == null) {
+      ring =
+          new PeerRing(
+              cluster.workers().values().stream()
+                  .filter(worker -> !worker.getFenced())
+                  .map(WorkerDirectory::getAddress)
+                  .toList());
+    }
+    return ring.findPeers(owner, BACKUP_CANDIDATE_COUNT);
+  }
+
+  private static WorkerAddress getAddress(WorkerState worker) {
+    return worker.getRegistration().getAddress();
+  }
+}
