@@ -27,6 +27,7 @@
     <module>worker</module>
     <module>client</module>
     <module>cli</module>
+    <module>testing/architecture</module>
     <module>testing/simulator</module>
     <module>benchmarks</module>
     <module>testing/fixture</module>

@@ -145,8 +145,8 @@ public final class NettyTransport implements Transport {
     }
   }
 
-  private void acceptChannel(Channel channel) {
-    SocketOptions.configureInbound(channel);
+  private void acceptChannel(Channel channel, TrafficClass trafficClass) {
+    SocketOptions.configureInbound(channel, trafficClass);
     channel
         .pipeline()
         .addLast(

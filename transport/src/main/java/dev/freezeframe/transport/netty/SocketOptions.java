@@ -5,6 +5,9 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelException;
 import io.netty.channel.epoll.EpollSocketChannelConfig;
 import io.netty.channel.unix.IntegerUnixChannelOption;
+import io.netty.channel.unix.RawUnixChannelOption;
+import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -16,7 +19,11 @@ import org.slf4j.LoggerFactory;
 final class SocketOptions {
   private static final Logger LOGGER = LoggerFactory.getLogger(SocketOptions.class);
 
+  private static final byte[] RENO = "reno".getBytes(StandardCharsets.US_ASCII);
+
   private static final int IPPROTO_TCP = 6;
+  private static final RawUnixChannelOption TCP_CONGESTION =
+      new RawUnixChannelOption("TCP_CONGESTION", IPPROTO_TCP, 13, RENO.length);
   private static final IntegerUnixChannelOption TCP_THIN_LINEAR_TIMEOUTS =
       new IntegerUnixChannelOption("TCP_THIN_LINEAR_TIMEOUTS", IPPROTO_TCP, 16);
   private static final IntegerUnixChannelOption TCP_RTO_MAX_MS =
@@ -34,31 +41,32 @@ final class SocketOptions {
   private SocketOptions() {}
 
   static void configureOutbound(Channel channel, TrafficClass trafficClass) {
-    switch (trafficClass) {
-      case CONTROL -> configureSocket(channel, OUTBOUND_CONTROL_TIMEOUT_MILLIS, 1);
-      case DATA -> configureSocket(channel, DEFAULT_TIMEOUT_MILLIS, DEFAULT_KEEPALIVE_IDLE_SECONDS);
+    configureInbound(channel, trafficClass);
+    // Only the outbound end reconnects, so the inbound end gains nothing from a short timeout.
+    if (trafficClass == TrafficClass.CONTROL) {
+      ((EpollSocketChannelConfig) channel.config())
+          .setTcpUserTimeout(OUTBOUND_CONTROL_TIMEOUT_MILLIS)
+          .setTcpKeepIdle(1);
     }
   }
 
-  /** Only the outbound end reconnects, so the inbound end gains nothing from a short timeout. */
-  static void configureInbound(Channel channel) {
-    configureSocket(channel, DEFAULT_TIMEOUT_MILLIS, DEFAULT_KEEPALIVE_IDLE_SECONDS);
-  }
-
-  private static void configureSocket(
-      Channel channel, int userTimeoutMillis, int keepaliveIdleSeconds) {
+  static void configureInbound(Channel channel, TrafficClass trafficClass) {
     EpollSocketChannelConfig config = (EpollSocketChannelConfig) channel.config();
     config
         .setTcpNoDelay(true)
-        .setTcpUserTimeout(userTimeoutMillis)
+        .setTcpUserTimeout(DEFAULT_TIMEOUT_MILLIS)
         .setKeepAlive(true)
-        .setTcpKeepIdle(keepaliveIdleSeconds)
-        .setTcpKeepIntvl(1)
-        .setOption(TCP_THIN_LINEAR_TIMEOUTS, 1);
+        .setTcpKeepIdle(DEFAULT_KEEPALIVE_IDLE_SECONDS)
+        .setTcpKeepIntvl(1);
     try {
+      if (trafficClass == TrafficClass.CONTROL) {
+        // Linear timeouts need the initial slow start to end, and under BBR a loss does not end it.
+        config.setOption(TCP_CONGESTION, ByteBuffer.wrap(RENO));
+        config.setOption(TCP_THIN_LINEAR_TIMEOUTS, 1);
+      }
       config.setOption(TCP_RTO_MAX_MS, MAX_RETRANSMISSION_TIMEOUT_MILLIS);
     } catch (ChannelException e) {
-      LOGGER.debug("TCP_RTO_MAX_MS needs Linux 6.15; retransmission backoff is not capped", e);
+      LOGGER.debug("retransmission backoff is not capped; TCP_RTO_MAX_MS needs Linux 6.15", e);
     }
   }
 }

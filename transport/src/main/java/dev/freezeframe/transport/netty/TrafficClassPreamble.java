@@ -9,7 +9,7 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.SimpleChannelInboundHandler;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Consumer;
+import java.util.function.BiConsumer;
 
 /** Reads the first byte of an accepted channel and moves it to the event loops of that class. */
 final class TrafficClassPreamble extends SimpleChannelInboundHandler<ByteBuf> {
@@ -17,11 +17,12 @@ final class TrafficClassPreamble extends SimpleChannelInboundHandler<ByteBuf> {
   private static final byte DATA = 'D';
 
   private final EventLoopGroup dataGroup;
-  private final Consumer<Channel> pipelineInitializer;
+  private final BiConsumer<Channel, TrafficClass> pipelineInitializer;
   private boolean received;
 
   /** The channel must be on a control event loop, with automatic reading disabled. */
-  TrafficClassPreamble(EventLoopGroup dataGroup, Consumer<Channel> pipelineInitializer) {
+  TrafficClassPreamble(
+      EventLoopGroup dataGroup, BiConsumer<Channel, TrafficClass> pipelineInitializer) {
     this.dataGroup = dataGroup;
     this.pipelineInitializer = pipelineInitializer;
   }
@@ -60,12 +61,15 @@ final class TrafficClassPreamble extends SimpleChannelInboundHandler<ByteBuf> {
     ByteBuf remainder = Unpooled.wrappedBuffer(ByteBufUtil.getBytes(bytes));
     Channel channel = context.channel();
     if (preamble == CONTROL) {
-      startPipeline(channel, remainder);
+      startPipeline(channel, TrafficClass.CONTROL, remainder);
     } else {
       channel
           .deregister()
           .addListener(
-              _ -> dataGroup.register(channel).addListener(_ -> startPipeline(channel, remainder)));
+              _ ->
+                  dataGroup
+                      .register(channel)
+                      .addListener(_ -> startPipeline(channel, TrafficClass.DATA, remainder)));
     }
   }
 
@@ -74,10 +78,10 @@ final class TrafficClassPreamble extends SimpleChannelInboundHandler<ByteBuf> {
     var _ = context.close();
   }
 
-  private void startPipeline(Channel channel, ByteBuf remainder) {
+  private void startPipeline(Channel channel, TrafficClass trafficClass, ByteBuf remainder) {
     if (channel.isActive()) {
       channel.pipeline().remove(this);
-      pipelineInitializer.accept(channel);
+      pipelineInitializer.accept(channel, trafficClass);
       channel.config().setAutoRead(true);
       channel.pipeline().fireChannelRead(remainder).fireChannelReadComplete();
     }

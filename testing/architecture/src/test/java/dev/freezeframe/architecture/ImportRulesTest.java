@@ -1,0 +1,175 @@
+package dev.freezeframe.architecture;
+
+import static com.tngtech.archunit.base.DescribedPredicate.not;
+import static com.tngtech.archunit.core.domain.JavaClass.Predicates.belongToAnyOf;
+import static com.tngtech.archunit.core.domain.JavaClass.Predicates.resideInAPackage;
+import static com.tngtech.archunit.core.domain.JavaClass.Predicates.resideInAnyPackage;
+import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.classes;
+import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
+
+import com.tngtech.archunit.core.domain.JavaClasses;
+import com.tngtech.archunit.core.importer.ClassFileImporter;
+import com.tngtech.archunit.core.importer.ImportOption;
+import com.tngtech.archunit.lang.syntax.elements.ClassesShould;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.Random;
+import java.util.SplittableRandom;
+import java.util.Timer;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionStage;
+import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class ImportRulesTest {
+  private static final JavaClasses PRODUCTION_CLASSES =
+      new ClassFileImporter()
+          .withImportOption(new ImportOption.DoNotIncludeTests())
+          .importPackages("dev.freezeframe");
+
+  /** The packages that the simulator runs, which must be deterministic. */
+  private static final String PROTOCOL_LOGIC =
+      "coordinator.state coordinator.epoch coordinator.restart coordinator.scheduler"
+          + " coordinator.membership coordinator.control worker.control worker.attempt worker.relay";
+
+  @ParameterizedTest(name = "{0} depends only on {1}")
+  @CsvSource(
+      textBlock =
+          """
+          protocol,    ''
+          api,         ''
+          task,        ''
+          workflow,    protocol
+          transport,   protocol
+          artifact,    protocol transport
+          client,      protocol api workflow
+          worker,      protocol transport artifact condition task
+          coordinator, protocol transport artifact condition api workflow web
+          """)
+  void modulesDependOnlyOnLowerModules(String module, String lowerModules) {
+    checkDependsOnlyOn(module, lowerModules);
+  }
+
+  @Test
+  void frontEndsReachAClusterOnlyThroughTheClient() {
+    noClasses()
+        .that()
+        .resideInAnyPackage(toPatterns("cli dap debugger web"))
+        .and()
+        .resideOutsideOfPackages(toPatterns("cli.node"))
+        .should()
+        .dependOnClassesThat()
+        .resideInAnyPackage(toPatterns("coordinator worker transport artifact"))
+        .check(PRODUCTION_CLASSES);
+  }
+
+  @ParameterizedTest(name = "{0} is used only by {1}")
+  @CsvSource(
+      textBlock =
+          """
+          io.netty,         transport.netty
+          org.bouncycastle, transport.tls
+          com.alipay,       coordinator.raft
+          ch.qos.logback,   cli.node
+          """)
+  void librariesStayBehindTheirPackage(String library, String owner) {
+    noClasses()
+        .that()
+        .resideOutsideOfPackages(toPatterns(owner))
+        .should()
+        .dependOnClassesThat()
+        .resideInAPackage(library + "..")
+        .check(PRODUCTION_CLASSES);
+  }
+
+  @Test
+  void taskApiNeedsOnlyTheJdk() {
+    classes()
+        .that()
+        .resideInAnyPackage(toPatterns("task"))
+        .should()
+        .onlyDependOnClassesThat()
+        .resideInAnyPackage("java..", "org.jspecify..", "dev.freezeframe.task..")
+        .check(PRODUCTION_CLASSES);
+  }
+
+  @Test
+  void protocolLogicDependsOnNoAdapter() {
+    checkDependsOnlyOn(PROTOCOL_LOGIC, "protocol");
+  }
+
+  @Test
+  void protocolLogicPerformsNoIo() {
+    forbidInProtocolLogic()
+        .dependOnClassesThat()
+        .resideInAnyPackage(
+            "java.io..",
+            "java.net..",
+            "java.nio.channels..",
+            "java.nio.file..",
+            "java.lang.foreign..",
+            "dev.freezeframe.protocol.files..")
+        .check(PRODUCTION_CLASSES);
+  }
+
+  @Test
+  void protocolLogicNeitherStartsThreadsNorBlocks() {
+    forbidInProtocolLogic()
+        .dependOnClassesThat(
+            resideInAPackage("java.util.concurrent..")
+                .and(
+                    not(
+                        belongToAnyOf(
+                            CompletableFuture.class,
+                            CompletionStage.class,
+                            Executor.class,
+                            TimeUnit.class)))
+                .or(belongToAnyOf(Thread.class, Timer.class, Runtime.class, ProcessBuilder.class)))
+        .orShould()
+        .callMethod(CompletableFuture.class, "get")
+        .orShould()
+        .callMethod(CompletableFuture.class, "join")
+        .check(PRODUCTION_CLASSES);
+  }
+
+  @Test
+  void protocolLogicReadsNoClockOrRandomness() {
+    forbidInProtocolLogic()
+        .dependOnClassesThat(
+            resideInAnyPackage("java.time..", "java.security..")
+                .and(not(belongToAnyOf(Duration.class)))
+                .or(belongToAnyOf(Random.class, SplittableRandom.class, UUID.class)))
+        .orShould()
+        .callMethod(System.class, "nanoTime")
+        .orShould()
+        .callMethod(System.class, "currentTimeMillis")
+        .orShould()
+        .callMethod(Math.class, "random")
+        .check(PRODUCTION_CLASSES);
+  }
+
+  private static ClassesShould forbidInProtocolLogic() {
+    return noClasses().that().resideInAnyPackage(toPatterns(PROTOCOL_LOGIC)).should();
+  }
+
+  private static void checkDependsOnlyOn(String packages, String allowedPackages) {
+    noClasses()
+        .that()
+        .resideInAnyPackage(toPatterns(packages))
+        .should()
+        .dependOnClassesThat(
+            resideInAPackage("dev.freezeframe..")
+                .and(not(resideInAnyPackage(toPatterns(packages + " " + allowedPackages)))))
+        .check(PRODUCTION_CLASSES);
+  }
+
+  private static String[] toPatterns(String packages) {
+    return Arrays.stream(packages.split(" "))
+        .map(name -> "dev.freezeframe." + name + "..")
+        .toArray(String[]::new);
+  }
+}
