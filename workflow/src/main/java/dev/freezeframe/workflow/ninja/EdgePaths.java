@@ -1,0 +1,26 @@
+package dev.freezeframe.workflow.ninja;
+
+import java.util.List;
+import java.util.stream.Stream;
+
+/**
+ * The canonical paths of a build statement, as written: relative to the build directory, or
+ * absolute.
+ */
+public record EdgePaths(
+    List<String> explicitOutputs,
+    List<String> implicitOutputs,
+    List<String> explicitInputs,
+    List<String> implicitInputs,
+    List<String> orderOnlyInputs,
+    List<String> validations) {
+  public List<String> listOutputs() {
+    return Stream.concat(explicitOutputs.stream(), implicitOutputs.stream()).toList();
+  }
+
+  public List<String> listInputs() {
+    return Stream.of(explicitInputs, implicitInputs, orderOnlyInputs)
+        .flatMap(List::stream)
+        .toList();
+  }
+}
