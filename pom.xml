@@ -21,6 +21,7 @@
     <module>workflow</module>
     <module>transport</module>
     <module>artifact-store</module>
+    <module>conditions</module>
     <module>api</module>
     <module>task-api</module>
     <module>coordinator</module>
@@ -63,6 +64,11 @@
       <dependency>
         <groupId>dev.freezeframe</groupId>
         <artifactId>freezeframe-artifact-store</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>dev.freezeframe</groupId>
+        <artifactId>freezeframe-conditions</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

@@ -24,6 +24,10 @@
     </dependency>
     <dependency>
       <groupId>dev.freezeframe</groupId>
+      <artifactId>freezeframe-conditions</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>dev.freezeframe</groupId>
       <artifactId>freezeframe-workflow</artifactId>
     </dependency>
     <dependency>

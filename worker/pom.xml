@@ -19,6 +19,10 @@
       <artifactId>freezeframe-artifact-store</artifactId>
     </dependency>
     <dependency>
+      <groupId>dev.freezeframe</groupId>
+      <artifactId>freezeframe-conditions</artifactId>
+    </dependency>
+    <dependency>
       <groupId>com.fasterxml.jackson.core</groupId>
       <artifactId>jackson-core</artifactId>
     </dependency>

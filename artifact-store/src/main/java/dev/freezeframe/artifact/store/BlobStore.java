@@ -15,7 +15,10 @@ import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
@@ -33,6 +36,7 @@ public final class BlobStore implements BlobSource {
   /** Bounds the memory of the index, which a quota in bytes does not. */
   private static final int MAX_CACHED_BLOB_COUNT = 30_000;
 
+  private static final int MAX_REMEMBERED_VERIFICATIONS = 4096;
   private static final long MAX_HEADROOM_BYTES = 4L << 30;
 
   private final StoreLayout layout;
@@ -43,6 +47,7 @@ public final class BlobStore implements BlobSource {
   private final long headroomBytes;
 
   private final BlobIndex index = new BlobIndex();
+  private final Map<Digest, Long> verifiedModificationTimes = new ConcurrentHashMap<>();
   private final AtomicLong temporaryFileCount = new AtomicLong();
   private volatile Consumer<Digest> corruptionListener = _ -> {};
 
@@ -136,6 +141,24 @@ public final class BlobStore implements BlobSource {
     } catch (MissingBlobException _) {
       return false;
     }
+  }
+
+  /**
+   * Like {@link #verifyBlob}, but cheap enough to precede each read of a range of the blob's file.
+   */
+  public boolean verifyBlobIfModified(Digest digest) throws IOException {
+    long modifiedMillis = getBlobFile(digest).toFile().lastModified();
+    if (Objects.equals(verifiedModificationTimes.get(digest), modifiedMillis)) {
+      return true;
+    }
+    boolean intact = verifyBlob(digest);
+    if (intact && modifiedMillis != 0) {
+      if (verifiedModificationTimes.size() >= MAX_REMEMBERED_VERIFICATIONS) {
+        verifiedModificationTimes.clear();
+      }
+      verifiedModificationTimes.put(digest, modifiedMillis);
+    }
+    return intact;
   }
 
   /** Evicts cached blobs until {@code incomingBytes} more fit, or none is left. */

@@ -5,15 +5,15 @@ import java.io.IOException;
 import java.io.OutputStream;
 
 /** Passes each chunk to an observer after writing it. */
-final class ObservedOutputStream extends FilterOutputStream {
+public final class ObservedOutputStream extends FilterOutputStream {
   /** Sees the bytes that have been written. */
-  interface Observer {
+  public interface Observer {
     void onWritten(byte[] buffer, int offset, int length) throws IOException;
   }
 
   private final Observer observer;
 
-  ObservedOutputStream(OutputStream output, Observer observer) {
+  public ObservedOutputStream(OutputStream output, Observer observer) {
     super(output);
     this.observer = observer;
   }

@@ -6,12 +6,12 @@ import dev.freezeframe.coordinator.http.ApiServer;
 import dev.freezeframe.coordinator.http.ApiServices;
 import dev.freezeframe.coordinator.http.Authenticator;
 import dev.freezeframe.coordinator.http.RouteGroup;
-import dev.freezeframe.coordinator.http.SourceUploads;
 import dev.freezeframe.coordinator.http.routes.CoreRoutes;
 import dev.freezeframe.coordinator.inspection.InspectionRoutes;
 import dev.freezeframe.coordinator.inspection.Inspector;
 import dev.freezeframe.coordinator.raft.RaftReplica;
 import dev.freezeframe.coordinator.raft.ReplicaOptions;
+import dev.freezeframe.coordinator.storage.StorageService;
 import dev.freezeframe.transport.Transport;
 import dev.freezeframe.transport.config.ClusterTimeouts;
 import dev.freezeframe.transport.config.CoordinatorConfig;
@@ -75,12 +75,14 @@ public final class CoordinatorNode implements AutoCloseable {
             service,
             new RaftReplicaDirectory(coordinator.getReplica(), transport),
             new Authenticator(config.adminTokenSha256(), service));
-    SourceUploads uploads = new NoSourceUploads();
+    StorageService storage = StorageService.start(transport, service, config);
+    services.push(storage);
 
     Inspector inspector = new Inspector(service, transport.getRpcClient());
 
     List<RouteGroup> routes = new ArrayList<>();
-    routes.add(new CoreRoutes(api, uploads, inspector));
+    routes.add(storage.getRoutes());
+    routes.add(new CoreRoutes(api, storage.getSourceUploads(), inspector));
     routes.add(new InspectionRoutes(inspector));
 
     InetSocketAddress httpsAddress =

@@ -88,7 +88,7 @@ public final class Digests {
         .build();
   }
 
-  private static MessageDigest createHash() {
+  public static MessageDigest createHash() {
     try {
       return MessageDigest.getInstance("SHA-256");
     } catch (NoSuchAlgorithmException e) {

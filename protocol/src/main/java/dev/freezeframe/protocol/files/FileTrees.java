@@ -42,18 +42,12 @@ public final class FileTrees {
         .toList();
   }
 
-  /** Returns the entry at {@code path}, which may be {@code root} itself. */
-  public static Optional<FileEntry> findEntry(FileEntry root, String path, BlobSource blobs)
+  /** Returns the child of {@code parent} that is {@code path} or one of its ancestors. */
+  public static Optional<FileEntry> findChildToward(FileEntry parent, String path, BlobSource blobs)
       throws IOException {
-    if (root.getPath().equals(path)) {
-      return Optional.of(root);
-    }
-    for (FileEntry child : listChildren(root, blobs)) {
-      if (isWithin(path, child.getPath())) {
-        return findEntry(child, path, blobs);
-      }
-    }
-    return Optional.empty();
+    return listChildren(parent, blobs).stream()
+        .filter(child -> isWithin(path, child.getPath()))
+        .findFirst();
   }
 
   /** Returns every blob of {@code bundle}. */

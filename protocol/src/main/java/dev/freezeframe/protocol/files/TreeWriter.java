@@ -90,7 +90,8 @@ public final class TreeWriter {
     return file;
   }
 
-  private Path createParents(String path) throws IOException {
+  /** Creates the directories above {@code path}, and returns its location on disk. */
+  public Path createParents(String path) throws IOException {
     int separatorIndex = path.lastIndexOf('/');
     String name = path.substring(separatorIndex + 1);
     if (name.isEmpty() || name.equals(".") || name.equals("..") || path.startsWith("/")) {

@@ -20,7 +20,8 @@ public record CoordinatorConfig(
     String adminTokenSha256,
     String joinTokenId,
     OptionalInt relayGroupSize,
-    OptionalInt minRelayedWorkerCount) {
+    OptionalInt minRelayedWorkerCount,
+    RetentionConfig retention) {
   public CoordinatorEndpoint getEndpoint() {
     return cluster.getCoordinator(id);
   }

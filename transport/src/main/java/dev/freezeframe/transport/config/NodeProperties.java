@@ -135,7 +135,17 @@ public record NodeProperties(Map<String, String> entries) {
         reader.takeString(ADMIN_TOKEN_SHA256),
         reader.takeString(JOIN_TOKEN_ID),
         reader.takeOptionalCount("relay-group-size"),
-        reader.takeOptionalCount("min-relayed-worker-count"));
+        reader.takeOptionalCount("min-relayed-worker-count"),
+        parseRetention(reader));
+  }
+
+  private static RetentionConfig parseRetention(PropertyReader reader) {
+    RetentionConfig defaults = RetentionConfig.DEFAULT;
+    return new RetentionConfig(
+        Duration.ofSeconds(
+            reader.takeNumber(
+                "retention-seconds", 1, Integer.MAX_VALUE, defaults.maxAge().toSeconds())),
+        reader.takeOptionalCount("retention-run-count").orElse(defaults.maxRunCount()));
   }
 
   private static WorkerConfig parseWorker(PropertyReader reader) {

@@ -3,6 +3,8 @@ package dev.freezeframe.coordinator.http.routes;
 import dev.freezeframe.api.breakpoint.BreakpointList;
 import dev.freezeframe.api.breakpoint.BreakpointRequest;
 import dev.freezeframe.api.breakpoint.BreakpointResult;
+import dev.freezeframe.condition.Condition;
+import dev.freezeframe.condition.InvalidConditionException;
 import dev.freezeframe.coordinator.control.CoordinatorService;
 import dev.freezeframe.coordinator.http.ApiException;
 import dev.freezeframe.coordinator.http.ApiExchange;
@@ -70,6 +72,11 @@ record BreakpointRoutes(CoordinatorService service) implements RouteGroup {
     if (request.condition() != null) {
       breakpoint.setCondition(
           RequestValues.checkLength("condition", request.condition(), MAX_CONDITION_LENGTH));
+      try {
+        Condition.compile(request.condition());
+      } catch (InvalidConditionException e) {
+        throw ApiException.createInvalidRequest(e.getMessage());
+      }
     }
     return breakpoint;
   }

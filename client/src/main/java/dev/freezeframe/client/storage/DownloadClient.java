@@ -1,0 +1,49 @@
+package dev.freezeframe.client.storage;
+
+import dev.freezeframe.api.ErrorCode;
+import dev.freezeframe.api.storage.DownloadRequest;
+import dev.freezeframe.client.ApiCall;
+import dev.freezeframe.client.ClientException;
+import dev.freezeframe.client.ClusterConnection;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+
+/** Downloads the saved outputs of a run's current attempts. */
+public final class DownloadClient {
+  private static final Duration SERVER_WAIT = Duration.ofMinutes(2);
+  private static final int MAX_RETRIES = 5;
+
+  private final ClusterConnection connection;
+
+  public DownloadClient(ClusterConnection connection) {
+    this.connection = connection;
+  }
+
+  /**
+   * Writes {@code paths}, or all outputs if there are none, below {@code outputDirectory}. No file
+   * appears there unless all were received and their attempts were still current afterwards. A
+   * failover starts the download again.
+   */
+  public DownloadResult downloadOutputs(String run, List<String> paths, Path outputDirectory)
+      throws IOException {
+    ApiCall call =
+        ApiCall.post("/v1/runs/{run}/download", run)
+            .withJson(new DownloadRequest(paths))
+            .withServerWait(SERVER_WAIT);
+    for (int retryCount = 0; ; retryCount++) {
+      try (InputStream input = connection.openStream(call);
+          StagingDirectory staging = new StagingDirectory(outputDirectory)) {
+        DownloadResult result = new DownloadReader(input).writeFiles(staging.getPath());
+        staging.publishFiles();
+        return result;
+      } catch (ClientException e) {
+        if (retryCount == MAX_RETRIES || !e.getError().hasCode(ErrorCode.NO_LEADER)) {
+          throw e;
+        }
+      }
+    }
+  }
+}

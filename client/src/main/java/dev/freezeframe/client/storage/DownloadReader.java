@@ -1,0 +1,78 @@
+package dev.freezeframe.client.storage;
+
+import com.google.protobuf.ByteString;
+import dev.freezeframe.api.ApiError;
+import dev.freezeframe.api.ErrorCode;
+import dev.freezeframe.client.ClientException;
+import dev.freezeframe.protocol.Digest;
+import dev.freezeframe.protocol.DownloadFrame;
+import dev.freezeframe.protocol.files.BlobFrames;
+import dev.freezeframe.protocol.files.CorruptBlobException;
+import dev.freezeframe.protocol.files.Digests;
+import dev.freezeframe.protocol.files.TreeWriter;
+import java.io.BufferedInputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.nio.file.Path;
+import java.security.DigestOutputStream;
+import java.util.Locale;
+
+/** Writes the files of one stream of {@link DownloadFrame}s. */
+final class DownloadReader {
+  private final InputStream input;
+  private int fileCount;
+  private long sizeBytes;
+
+  DownloadReader(InputStream input) {
+    this.input = new BufferedInputStream(input);
+  }
+
+  /** Returns only if the stream ends with the server's confirmation. */
+  DownloadResult writeFiles(Path directory) throws IOException {
+    TreeWriter writer = new TreeWriter(directory);
+    for (DownloadFrame frame = readFrame(); !frame.hasComplete(); frame = readFrame()) {
+      writer.writeEntry(frame.getEntry(), this::receiveFile);
+      if (frame.getEntry().hasSymlinkTarget()) {
+        fileCount++;
+      }
+    }
+    return new DownloadResult(fileCount, sizeBytes);
+  }
+
+  private void receiveFile(Digest expected, OutputStream output) throws IOException {
+    DigestOutputStream hashingOutput = new DigestOutputStream(output, Digests.createHash());
+    DownloadFrame frame = readFrame();
+    for (; frame.hasData(); frame = readFrame()) {
+      frame.getData().writeTo(hashingOutput);
+    }
+    if (frame.getFileValid()) {
+      if (!ByteString.copyFrom(hashingOutput.getMessageDigest().digest())
+          .equals(expected.getSha256())) {
+        throw new CorruptBlobException(expected);
+      }
+      fileCount++;
+      sizeBytes += expected.getSizeBytes();
+    }
+  }
+
+  private DownloadFrame readFrame() {
+    DownloadFrame frame;
+    try {
+      frame = BlobFrames.readMessage(input, DownloadFrame.parser());
+    } catch (IOException e) {
+      throw new ClientException(
+          ClientException.Kind.UNREACHABLE,
+          ApiError.of(ErrorCode.NO_LEADER, "the download was cut off: " + e.getMessage()));
+    }
+    if (frame.hasFailure()) {
+      ErrorCode code = ErrorCode.valueOf(frame.getFailure().getError().toUpperCase(Locale.ROOT));
+      throw new ClientException(
+          code.getHttpStatus() >= 500
+              ? ClientException.Kind.UNREACHABLE
+              : ClientException.Kind.REFUSED,
+          ApiError.of(code, frame.getFailure().getMessage()));
+    }
+    return frame;
+  }
+}

@@ -1,0 +1,2 @@
+/** Uploads sources, and downloads outputs and logs. */
+package dev.freezeframe.client.storage;

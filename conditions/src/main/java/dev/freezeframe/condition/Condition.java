@@ -1,0 +1,125 @@
+package dev.freezeframe.condition;
+
+import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import com.google.protobuf.NullValue;
+import dev.cel.bundle.Cel;
+import dev.cel.bundle.CelFactory;
+import dev.cel.common.CelException;
+import dev.cel.common.CelOptions;
+import dev.cel.common.types.MapType;
+import dev.cel.common.types.SimpleType;
+import dev.cel.parser.CelStandardMacro;
+import dev.cel.runtime.CelEvaluationException;
+import dev.cel.runtime.CelRuntime;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.OptionalInt;
+import java.util.stream.Collectors;
+
+/** A compiled boolean expression over the state of one attempt. Thread-safe. */
+public final class Condition {
+  private static final int MAX_EXPRESSION_LENGTH = 4096;
+  private static final int MAX_ITERATIONS = 100_000;
+
+  private static final Cel CEL =
+      CelFactory.standardCelBuilder()
+          .setOptions(
+              CelOptions.current()
+                  .enableHeterogeneousNumericComparisons(true)
+                  .maxExpressionCodePointSize(MAX_EXPRESSION_LENGTH)
+                  .comprehensionMaxIterations(MAX_ITERATIONS)
+                  .build())
+          .setStandardMacros(CelStandardMacro.STANDARD_MACROS)
+          .addVar("task", SimpleType.STRING)
+          .addVar("attempt", SimpleType.INT)
+          .addVar("exit_code", SimpleType.INT)
+          .addVar("elapsed", SimpleType.DURATION)
+          .addVar("variables", MapType.create(SimpleType.STRING, SimpleType.DYN))
+          .setResultType(SimpleType.BOOL)
+          .build();
+
+  private final CelRuntime.Program program;
+  private final boolean usesVariables;
+
+  private Condition(CelRuntime.Program program, boolean usesVariables) {
+    this.program = program;
+    this.usesVariables = usesVariables;
+  }
+
+  public static Condition compile(String expression) throws InvalidConditionException {
+    try {
+      return new Condition(
+          CEL.createProgram(CEL.compile(expression, "condition").getAst()),
+          expression.contains("variables"));
+    } catch (CelException e) {
+      throw new InvalidConditionException(e);
+    }
+  }
+
+  /**
+   * Returns whether the condition holds. It does not if its result depends on a variable that has
+   * not been published, or on the exit code of a command that has not ended.
+   *
+   * @param variables JSON texts by name
+   */
+  public boolean isSatisfied(
+      String task,
+      int attempt,
+      OptionalInt exitCode,
+      Duration elapsed,
+      Map<String, String> variables) {
+    Map<String, Object> values = new HashMap<>();
+    values.put("task", task);
+    values.put("attempt", (long) attempt);
+    values.put("elapsed", elapsed);
+    exitCode.ifPresent(code -> values.put("exit_code", (long) code));
+    if (usesVariables) {
+      values.put("variables", JsonValues.parseVariables(variables));
+    }
+    try {
+      return program.eval(values).equals(true);
+    } catch (CelEvaluationException _) {
+      return false;
+    }
+  }
+
+  /** A class of its own, so that Jackson is loaded only by conditions that need it. */
+  private static final class JsonValues {
+    private static final ObjectMapper MAPPER = new ObjectMapper();
+
+    static Map<String, Object> parseVariables(Map<String, String> variables) {
+      Map<String, Object> values = new HashMap<>();
+      variables.forEach((name, text) -> values.put(name, parseValue(text)));
+      return values;
+    }
+
+    private static Object parseValue(String text) {
+      try {
+        return convertNode(MAPPER.readTree(text));
+      } catch (JsonProcessingException _) {
+        return text;
+      }
+    }
+
+    private static Object convertNode(JsonNode node) {
+      return switch (node.getNodeType()) {
+        case BOOLEAN -> node.booleanValue();
+        case STRING -> node.textValue();
+        case NUMBER ->
+            node.isIntegralNumber() && node.canConvertToLong()
+                ? (Object) node.longValue()
+                : (Object) node.doubleValue();
+        case ARRAY -> node.valueStream().map(JsonValues::convertNode).toList();
+        case OBJECT ->
+            node.propertyStream()
+                .collect(
+                    Collectors.toMap(
+                        Map.Entry::getKey, property -> convertNode(property.getValue())));
+        case NULL, MISSING, BINARY, POJO -> NullValue.NULL_VALUE;
+      };
+    }
+  }
+}

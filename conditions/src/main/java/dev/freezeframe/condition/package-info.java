@@ -1,0 +1,2 @@
+/** Breakpoint conditions in the Common Expression Language (CEL). */
+package dev.freezeframe.condition;

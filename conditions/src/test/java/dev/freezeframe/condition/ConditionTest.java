@@ -1,0 +1,70 @@
+package dev.freezeframe.condition;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.time.Duration;
+import java.util.Map;
+import java.util.OptionalInt;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class ConditionTest {
+  private static final Map<String, String> VARIABLES =
+      Map.of(
+          "balance",
+          "10",
+          "ratio",
+          "0.5",
+          "done",
+          "true",
+          "state",
+          "{\"files\": [\"a.o\", \"b.o\"], \"error\": null}");
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "task.startsWith('link/') && attempt == 2",
+        "exit_code != 0",
+        "elapsed > duration('1m')",
+        "variables.balance == 10",
+        "variables.balance > 9.5 && variables.ratio < 1",
+        "variables.done",
+        "variables.state.files.exists(file, file == 'b.o')",
+        "variables.state.error == null",
+        "!has(variables.unknown)",
+        "variables.unknown == 1 || attempt == 2"
+      })
+  void holds(String expression) throws Exception {
+    assertThat(evaluateExpression(expression, OptionalInt.of(1))).isTrue();
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "attempt == 1",
+        "exit_code != 0",
+        "exit_code == 0",
+        "variables.unknown > 1",
+        "1 / (attempt - 2) == 0"
+      })
+  void doesNotHoldWhenFalseOrUndefined(String expression) throws Exception {
+    assertThat(evaluateExpression(expression, OptionalInt.empty())).isFalse();
+  }
+
+  @Test
+  void namesTheCauseOfAnInvalidExpression() {
+    assertThatThrownBy(() -> Condition.compile("exitcode == 1"))
+        .hasMessageContaining("undeclared reference to 'exitcode'");
+    assertThatThrownBy(() -> Condition.compile("attempt + 1")).hasMessageContaining("bool");
+    assertThatThrownBy(() -> Condition.compile("attempt =="))
+        .isInstanceOf(InvalidConditionException.class);
+  }
+
+  private static boolean evaluateExpression(String expression, OptionalInt exitCode)
+      throws InvalidConditionException {
+    return Condition.compile(expression)
+        .isSatisfied("link/app", 2, exitCode, Duration.ofSeconds(90), VARIABLES);
+  }
+}

@@ -1,0 +1,154 @@
+package dev.freezeframe.coordinator.storage;
+
+import com.google.protobuf.ByteString;
+import dev.freezeframe.api.ErrorCode;
+import dev.freezeframe.api.Json;
+import dev.freezeframe.artifact.transfer.ObservedOutputStream;
+import dev.freezeframe.artifact.transfer.StorageClient;
+import dev.freezeframe.coordinator.control.CoordinatorService;
+import dev.freezeframe.coordinator.http.ApiException;
+import dev.freezeframe.coordinator.http.Futures;
+import dev.freezeframe.coordinator.state.RefusalException;
+import dev.freezeframe.coordinator.state.RunView;
+import dev.freezeframe.protocol.AttemptId;
+import dev.freezeframe.protocol.DownloadFrame;
+import dev.freezeframe.protocol.FileEntry;
+import dev.freezeframe.protocol.WorkerAddress;
+import dev.freezeframe.protocol.WorkerState;
+import dev.freezeframe.protocol.files.BlobSource;
+import dev.freezeframe.protocol.files.FileTrees;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.io.UncheckedIOException;
+import java.util.List;
+import java.util.Map;
+
+/** Streams selected outputs from their holders to one client, as {@link DownloadFrame}s. */
+final class Download {
+
+  private final CoordinatorService coordinator;
+  private final StorageClient client;
+  private final String run;
+  private final List<OutputSelection> selections;
+  private final OutputStream output;
+
+  Download(
+      CoordinatorService coordinator,
+      StorageClient client,
+      String run,
+      List<OutputSelection> selections,
+      OutputStream output) {
+    this.coordinator = coordinator;
+    this.client = client;
+    this.run = run;
+    this.selections = selections;
+    this.output = output;
+  }
+
+  /** The reply has already begun, so a failure is sent as the last frame. */
+  void sendOutputs() throws IOException, InterruptedException {
+    try {
+      Map<String, WorkerState> workers = Futures.await(coordinator.getWorkers());
+      for (OutputSelection selection : selections) {
+        sendSelection(selection, Holders.resolveAddresses(selection.holders(), workers));
+      }
+      checkAttemptsCurrent();
+      sendFrame(DownloadFrame.newBuilder().setComplete(true));
+    } catch (ApiException e) {
+      sendFailure(e.getCode(), e);
+    } catch (RefusalException e) {
+      sendFailure(
+          e.getCode() == RefusalException.Code.NOT_LEADER
+              ? ErrorCode.NO_LEADER
+              : ErrorCode.CONFLICT,
+          e);
+    } catch (UncheckedIOException e) {
+      throw new IOException("the client closed the download", e);
+    }
+  }
+
+  private void sendSelection(OutputSelection selection, List<WorkerAddress> holders)
+      throws IOException {
+    BlobSource directories =
+        Holders.createBlobSource(client, holders, describeOutput(selection.output()));
+    FileEntry entry = selection.output();
+    while (!entry.getPath().equals(selection.path())) {
+      entry =
+          FileTrees.findChildToward(entry, selection.path(), directories)
+              .orElseThrow(() -> OutputSelection.createNotFound(selection.path()));
+    }
+    sendTree(entry, holders, directories);
+  }
+
+  private void sendTree(FileEntry entry, List<WorkerAddress> holders, BlobSource directories)
+      throws IOException {
+    if (entry.hasFile()) {
+      Holders.callAnyHolder(
+          client, holders, describeOutput(entry), holder -> sendFile(entry, holder));
+      return;
+    }
+    sendFrame(DownloadFrame.newBuilder().setEntry(entry));
+    for (FileEntry child : FileTrees.listChildren(entry, directories)) {
+      sendTree(child, holders, directories);
+    }
+  }
+
+  private FileEntry sendFile(FileEntry entry, WorkerAddress holder) throws IOException {
+    sendFrame(DownloadFrame.newBuilder().setEntry(entry));
+    try {
+      client.copyBlob(
+          holder,
+          entry.getFile(),
+          new ObservedOutputStream(OutputStream.nullOutputStream(), this::sendData));
+    } catch (IOException e) {
+      sendFrame(DownloadFrame.newBuilder().setFileValid(false));
+      throw e;
+    }
+    sendFrame(DownloadFrame.newBuilder().setFileValid(true));
+    return entry;
+  }
+
+  private void sendData(byte[] buffer, int offset, int length) {
+    sendFrame(DownloadFrame.newBuilder().setData(ByteString.copyFrom(buffer, offset, length)));
+  }
+
+  /** A linearizable read, so it sees every restart that has been acknowledged. */
+  private void checkAttemptsCurrent() throws InterruptedException {
+    Futures.await(coordinator.confirmLeadership());
+    RunView view = Futures.await(coordinator.getRun(run));
+    for (OutputSelection selection : selections) {
+      AttemptId attempt = selection.attempt();
+      if (!view.getCurrentAttempt(attempt.getTask()).equals(attempt)) {
+        throw new ApiException(
+            ErrorCode.CONFLICT,
+            "attempt %d of task \"%s\" was superseded during the download"
+                .formatted(attempt.getNumber(), view.graph().getTask(attempt.getTask()).getName()));
+      }
+    }
+  }
+
+  private void sendFailure(ErrorCode code, RuntimeException cause) throws IOException {
+    DownloadFrame.newBuilder()
+        .setFailure(
+            DownloadFrame.Failure.newBuilder()
+                .setError(Json.formatEnum(code))
+                .setMessage(String.valueOf(cause.getMessage())))
+        .build()
+        .writeDelimitedTo(output);
+  }
+
+  /**
+   * Fails with an unchecked exception, so that the client's failure is not taken for a holder's.
+   */
+  private void sendFrame(DownloadFrame.Builder frame) {
+    try {
+      frame.build().writeDelimitedTo(output);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  private static String describeOutput(FileEntry entry) {
+    return "output \"" + entry.getPath() + "\"";
+  }
+}

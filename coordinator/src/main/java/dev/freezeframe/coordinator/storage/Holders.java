@@ -1,0 +1,75 @@
+package dev.freezeframe.coordinator.storage;
+
+import dev.freezeframe.api.ErrorCode;
+import dev.freezeframe.artifact.transfer.StorageClient;
+import dev.freezeframe.coordinator.http.ApiException;
+import dev.freezeframe.protocol.Incarnation;
+import dev.freezeframe.protocol.WorkerAddress;
+import dev.freezeframe.protocol.WorkerState;
+import dev.freezeframe.protocol.files.BlobSource;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+
+/** Locates and reads the copies of bundles. */
+final class Holders {
+  /** An operation that any holder can serve. */
+  interface HolderCall<T> {
+    T callHolder(WorkerAddress holder) throws IOException;
+  }
+
+  private Holders() {}
+
+  /** Returns the holders that are not fenced or, if all are, those. */
+  static List<WorkerAddress> resolveAddresses(
+      List<Incarnation> holders, Map<String, WorkerState> workers) {
+    List<WorkerAddress> live = new ArrayList<>();
+    List<WorkerAddress> fenced = new ArrayList<>();
+    for (Incarnation holder : holders) {
+      WorkerState worker = workers.get(holder.getWorker());
+      if (worker != null) {
+        (worker.getFenced() ? fenced : live).add(worker.getRegistration().getAddress());
+      }
+    }
+    return live.isEmpty() ? fenced : live;
+  }
+
+  /**
+   * Returns the first successful result. Otherwise the exception names {@code subject} and each
+   * failure.
+   */
+  static <T> T callAnyHolder(
+      StorageClient client, List<WorkerAddress> holders, String subject, HolderCall<T> call) {
+    List<String> failures = new ArrayList<>();
+    for (WorkerAddress holder : client.sortByHealth(holders)) {
+      try {
+        return call.callHolder(holder);
+      } catch (IOException e) {
+        failures.add(holder.getWorker() + ": " + e.getMessage());
+      }
+    }
+    throw new ApiException(
+        ErrorCode.WORKER_UNAVAILABLE,
+        "cannot read %s (%s)"
+            .formatted(
+                subject, failures.isEmpty() ? "every copy is lost" : String.join("; ", failures)));
+  }
+
+  /** Returns a source of blobs that are small enough to hold in memory. */
+  static BlobSource createBlobSource(
+      StorageClient client, List<WorkerAddress> holders, String subject) {
+    return (digest, output) ->
+        callAnyHolder(
+                client,
+                holders,
+                subject,
+                holder -> {
+                  ByteArrayOutputStream content = new ByteArrayOutputStream();
+                  client.copyBlob(holder, digest, content);
+                  return content;
+                })
+            .writeTo(output);
+  }
+}

@@ -1,0 +1,101 @@
+package dev.freezeframe.coordinator.storage;
+
+import com.google.protobuf.InvalidProtocolBufferException;
+import dev.freezeframe.api.storage.DownloadRequest;
+import dev.freezeframe.api.storage.UploadResult;
+import dev.freezeframe.artifact.transfer.StorageClient;
+import dev.freezeframe.coordinator.control.CoordinatorService;
+import dev.freezeframe.coordinator.http.ApiException;
+import dev.freezeframe.coordinator.http.ApiExchange;
+import dev.freezeframe.coordinator.http.Futures;
+import dev.freezeframe.coordinator.http.RouteGroup;
+import dev.freezeframe.coordinator.http.Router;
+import dev.freezeframe.coordinator.state.RunView;
+import dev.freezeframe.protocol.DigestList;
+import dev.freezeframe.protocol.User;
+import dev.freezeframe.protocol.files.CorruptBlobException;
+import dev.freezeframe.protocol.files.Digests;
+import java.io.BufferedInputStream;
+import java.io.BufferedOutputStream;
+import java.io.EOFException;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.util.List;
+import java.util.Objects;
+
+/** The HTTP routes of uploads, downloads and logs. */
+final class StorageRoutes implements RouteGroup {
+  private static final String MEDIA_TYPE = "application/x-protobuf";
+
+  /** About 800,000 digests. */
+  private static final int MAX_PLAN_REQUEST_BYTES = 32 << 20;
+
+  private final CoordinatorService coordinator;
+  private final StorageClient client;
+  private final UploadService uploads;
+  private final LogService logs;
+
+  StorageRoutes(CoordinatorService coordinator, StorageClient client, UploadService uploads) {
+    this.coordinator = coordinator;
+    this.client = client;
+    this.uploads = uploads;
+    this.logs = new LogService(coordinator, client);
+  }
+
+  @Override
+  public void registerRoutes(Router router) {
+    router.post("/v1/uploads/plan", User.Role.ENGINEER, this::planUpload);
+    router.post("/v1/uploads", User.Role.ENGINEER, this::receiveUpload);
+    router.post("/v1/runs/{run}/download", User.Role.VIEWER, this::sendOutputs);
+    router.get("/v1/runs/{run}/logs", User.Role.VIEWER, this::sendLogPage);
+  }
+
+  private void planUpload(ApiExchange exchange) throws IOException, InterruptedException {
+    try {
+      DigestList digests = DigestList.parseFrom(exchange.readBody(MAX_PLAN_REQUEST_BYTES));
+      exchange.sendBytes(
+          MEDIA_TYPE,
+          uploads
+              .planUpload(exchange.getQueryParameter("key"), digests.getDigestsList())
+              .toByteArray());
+    } catch (InvalidProtocolBufferException e) {
+      throw ApiException.createInvalidRequest("the body is not a DigestList: " + e.getMessage());
+    }
+  }
+
+  private void receiveUpload(ApiExchange exchange) throws IOException, InterruptedException {
+    String uploadId;
+    try {
+      uploadId =
+          uploads.receiveUpload(
+              exchange.getQueryParameters("worker"),
+              new BufferedInputStream(exchange.getRequestStream()));
+    } catch (InvalidProtocolBufferException | CorruptBlobException | EOFException e) {
+      throw ApiException.createInvalidRequest("the body is not a valid upload: " + e.getMessage());
+    }
+    exchange.sendJson(new UploadResult(uploadId));
+  }
+
+  private void sendOutputs(ApiExchange exchange) throws IOException, InterruptedException {
+    List<String> paths =
+        Objects.requireNonNullElse(exchange.readJson(DownloadRequest.class).paths(), List.of());
+    String run = exchange.getPathParameter("run");
+    Futures.await(coordinator.confirmLeadership());
+    List<OutputSelection> selections =
+        OutputSelection.selectOutputs(Futures.await(coordinator.getRun(run)), paths);
+    OutputStream output =
+        new BufferedOutputStream(exchange.startResponse(MEDIA_TYPE), Digests.CHUNK_BYTES);
+    new Download(coordinator, client, run, selections, output).sendOutputs();
+    output.flush();
+  }
+
+  private void sendLogPage(ApiExchange exchange) throws IOException, InterruptedException {
+    RunView run = Futures.await(coordinator.getRun(exchange.getPathParameter("run")));
+    exchange.sendJson(
+        logs.readPage(
+            run,
+            exchange.getQueryParameter("task"),
+            exchange.findLongParameter("attempt", 1, Integer.MAX_VALUE),
+            exchange.findLongParameter("offset", Integer.MIN_VALUE, Integer.MAX_VALUE).orElse(0)));
+  }
+}

@@ -1,0 +1,54 @@
+package dev.freezeframe.coordinator.storage;
+
+import dev.freezeframe.artifact.transfer.StorageClient;
+import dev.freezeframe.artifact.transfer.StorageMethods;
+import dev.freezeframe.coordinator.control.CoordinatorService;
+import dev.freezeframe.coordinator.http.RouteGroup;
+import dev.freezeframe.coordinator.http.SourceUploads;
+import dev.freezeframe.coordinator.storage.maintenance.StorageMaintenance;
+import dev.freezeframe.transport.Transport;
+import dev.freezeframe.transport.config.CoordinatorConfig;
+
+/** Assembles the storage services of one coordinator replica. They act only while it leads. */
+public final class StorageService implements AutoCloseable {
+  private final UploadService uploads;
+  private final StorageRoutes routes;
+  private final StorageMaintenance maintenance;
+
+  private StorageService(
+      StorageClient client, CoordinatorService coordinator, CoordinatorConfig config) {
+    this.uploads = new UploadService(coordinator, client);
+    this.routes = new StorageRoutes(coordinator, client, uploads);
+    this.maintenance = StorageMaintenance.start(coordinator, client, config);
+  }
+
+  /** Registers the methods that workers call, and starts maintenance. */
+  public static StorageService start(
+      Transport transport, CoordinatorService coordinator, CoordinatorConfig config) {
+    StorageService service =
+        new StorageService(new StorageClient(transport.getRpcClient()), coordinator, config);
+    new SpecificationService(coordinator).registerMethods(transport.getRpcServer());
+    transport
+        .getRpcServer()
+        .registerMethod(
+            StorageMethods.REPORT_DAMAGE,
+            (worker, request) -> {
+              service.maintenance.requestAudit(worker.nodeId());
+              return request;
+            });
+    return service;
+  }
+
+  public SourceUploads getSourceUploads() {
+    return uploads;
+  }
+
+  public RouteGroup getRoutes() {
+    return routes;
+  }
+
+  @Override
+  public void close() {
+    maintenance.close();
+  }
+}

@@ -1,0 +1,280 @@
+package dev.freezeframe.coordinator.storage;
+
+import com.google.protobuf.InvalidProtocolBufferException;
+import dev.freezeframe.api.ErrorCode;
+import dev.freezeframe.artifact.transfer.BundleUpload;
+import dev.freezeframe.artifact.transfer.ObservedOutputStream;
+import dev.freezeframe.artifact.transfer.RendezvousOrder;
+import dev.freezeframe.artifact.transfer.StorageClient;
+import dev.freezeframe.coordinator.control.CoordinatorService;
+import dev.freezeframe.coordinator.http.ApiException;
+import dev.freezeframe.coordinator.http.Futures;
+import dev.freezeframe.coordinator.http.SourceUploads;
+import dev.freezeframe.coordinator.state.RunView;
+import dev.freezeframe.coordinator.state.TaskGraph;
+import dev.freezeframe.coordinator.storage.maintenance.GarbagePlanner;
+import dev.freezeframe.coordinator.storage.maintenance.RepairPlanner;
+import dev.freezeframe.protocol.Bundle;
+import dev.freezeframe.protocol.Digest;
+import dev.freezeframe.protocol.FileEntry;
+import dev.freezeframe.protocol.Incarnation;
+import dev.freezeframe.protocol.PutFrame;
+import dev.freezeframe.protocol.SavedBundle;
+import dev.freezeframe.protocol.SourceReplacement;
+import dev.freezeframe.protocol.TaskPlan;
+import dev.freezeframe.protocol.UploadPlan;
+import dev.freezeframe.protocol.UploadTicket;
+import dev.freezeframe.protocol.WorkerAddress;
+import dev.freezeframe.protocol.WorkerState;
+import dev.freezeframe.protocol.files.BlobFrames;
+import dev.freezeframe.protocol.files.Digests;
+import dev.freezeframe.protocol.files.FileTrees;
+import dev.freezeframe.transport.rpc.RpcException;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Base64;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.ConcurrentHashMap;
+
+/**
+ * Streams uploads to two machines. The upload ID names the content and its holders, so an upload
+ * needs no replicated state and survives a failover.
+ */
+final class UploadService implements SourceUploads {
+  private static final int MAX_RECENT_UPLOADS = 256;
+
+  /** Far below the time for which an unreferenced upload stays pinned. */
+  private static final Duration RECEIPT_VALIDITY = Duration.ofSeconds(30);
+
+  /** Covers the reconnection of workers to a new leader. */
+  private static final Duration PLACEMENT_TIMEOUT = Duration.ofSeconds(10);
+
+  private static final Duration PLACEMENT_RETRY_DELAY = Duration.ofMillis(100);
+
+  private record RecentUpload(SavedBundle saved, long pinnedNanos) {}
+
+  private final CoordinatorService coordinator;
+  private final StorageClient client;
+  private final Map<String, RecentUpload> recentUploads = new ConcurrentHashMap<>();
+
+  UploadService(CoordinatorService coordinator, StorageClient client) {
+    this.coordinator = coordinator;
+    this.client = client;
+  }
+
+  /** Chooses the workers for {@code placementKey} and asks them which blobs they lack. */
+  UploadPlan planUpload(String placementKey, List<Digest> digests) throws InterruptedException {
+    Map<WorkerAddress, List<Digest>> missing =
+        callTwoMachines(
+            RendezvousOrder.createComparator(placementKey),
+            worker -> client.findMissing(worker, digests));
+    return UploadPlan.newBuilder()
+        .addAllWorkers(missing.keySet().stream().map(WorkerAddress::getWorker).toList())
+        .addAllMissing(missing.values().stream().flatMap(List::stream).distinct().toList())
+        .build();
+  }
+
+  /** Forwards a stream of {@link PutFrame}s to the workers of a plan, and returns the upload ID. */
+  String receiveUpload(List<String> workerIds, InputStream input)
+      throws IOException, InterruptedException {
+    List<WorkerAddress> workers = resolveWorkers(workerIds);
+    if (workers.size() != 2
+        || workers.getFirst().getMachine().equals(workers.getLast().getMachine())) {
+      throw new ApiException(
+          ErrorCode.INVALID_REQUEST,
+          "an upload needs two workers on different machines, but got " + workerIds);
+    }
+    try (BundleUpload first = client.startUpload(workers.getFirst());
+        BundleUpload second = client.startUpload(workers.getLast())) {
+      Digest manifest =
+          forwardBlobs(
+              input, new ObservedOutputStream(first.getOutput(), second.getOutput()::write));
+      Bundle bundle = createBundle(manifest);
+      long pinnedNanos = System.nanoTime();
+      first.requestPin(bundle);
+      second.requestPin(bundle);
+      SavedBundle saved =
+          SavedBundle.newBuilder()
+              .setBundle(bundle)
+              .addHolders(first.awaitReceipt())
+              .addHolders(second.awaitReceipt())
+              .build();
+      String uploadId =
+          Base64.getUrlEncoder()
+              .withoutPadding()
+              .encodeToString(
+                  UploadTicket.newBuilder()
+                      .setManifest(manifest)
+                      .addAllWorkers(workerIds)
+                      .build()
+                      .toByteArray());
+      if (recentUploads.size() >= MAX_RECENT_UPLOADS) {
+        recentUploads.clear();
+      }
+      recentUploads.put(uploadId, new RecentUpload(saved, pinnedNanos));
+      return uploadId;
+    } catch (RpcException e) {
+      // The client reads the reply only after it has sent the whole request.
+      input.transferTo(OutputStream.nullOutputStream());
+      throw new ApiException(
+          ErrorCode.WORKER_UNAVAILABLE,
+          "cannot store the upload on " + workerIds + ": " + e.getMessage());
+    }
+  }
+
+  @Override
+  public SavedBundle getSavedBundle(String uploadId) throws InterruptedException {
+    RecentUpload recent = recentUploads.get(uploadId);
+    if (recent != null
+        && System.nanoTime() - recent.pinnedNanos() < RECEIPT_VALIDITY.toNanos()
+        && areHoldersLive(recent.saved())) {
+      return recent.saved();
+    }
+    // Pinning again gives fresh receipts, replaces a lost holder and postpones collection.
+    UploadTicket ticket = parseTicket(uploadId);
+    Bundle bundle = createBundle(ticket.getManifest());
+    List<WorkerAddress> sources = resolveWorkers(ticket.getWorkersList());
+    Map<WorkerAddress, Incarnation> receipts =
+        callTwoMachines(
+            Comparator.comparing(worker -> !sources.contains(worker)),
+            worker -> client.replicateBundle(worker, bundle, sources));
+    return SavedBundle.newBuilder().setBundle(bundle).addAllHolders(receipts.values()).build();
+  }
+
+  @Override
+  public SourceReplacement prepareReplacement(RunView run, String uploadId)
+      throws IOException, InterruptedException {
+    SavedBundle.Builder saved = getSavedBundle(uploadId).toBuilder();
+    Digest manifest = parseTicket(uploadId).getManifest();
+    List<WorkerAddress> holders =
+        Holders.resolveAddresses(saved.getHoldersList(), Futures.await(coordinator.getWorkers()));
+    List<FileEntry> entries =
+        Holders.createBlobSource(client, holders, "the upload")
+            .readDirectory(manifest)
+            .getEntriesList();
+    saved.getBundleBuilder().clearEntries().addAllEntries(entries).addBlobs(manifest);
+    return SourceReplacement.newBuilder()
+        .setSaved(saved)
+        .addAllReaders(
+            entries.stream()
+                .flatMap(entry -> findReaders(run.graph(), entry.getPath()).stream())
+                .distinct()
+                .toList())
+        .setSupersessionCount(run.header().getSupersessionCount())
+        .build();
+  }
+
+  private static List<Integer> findReaders(TaskGraph graph, String path) {
+    List<Integer> readers = new ArrayList<>();
+    for (int task = 0; task < graph.getTaskCount(); task++) {
+      TaskPlan plan = graph.getTask(task);
+      if (plan.getOutputsList().stream().anyMatch(output -> FileTrees.isWithin(path, output))) {
+        throw new ApiException(
+            ErrorCode.INVALID_REQUEST,
+            "\"%s\" is not a source but an output of task \"%s\"".formatted(path, plan.getName()));
+      }
+      if (SpecificationBuilder.readsSource(plan, path)) {
+        readers.add(task);
+      }
+    }
+    if (readers.isEmpty()) {
+      throw new ApiException(
+          ErrorCode.INVALID_REQUEST, "no task of the run has the source \"" + path + "\"");
+    }
+    return readers;
+  }
+
+  /** Returns the digest of the manifest, which the last frame names. */
+  private static Digest forwardBlobs(InputStream input, OutputStream output) throws IOException {
+    PutFrame frame = BlobFrames.readMessage(input, PutFrame.parser());
+    for (; !frame.hasPin(); frame = BlobFrames.readMessage(input, PutFrame.parser())) {
+      frame.writeDelimitedTo(output);
+      BlobFrames.readBlob(frame, input, output).writeDelimitedTo(output);
+    }
+    if (frame.getPin().getEntriesCount() != 1 || !frame.getPin().getEntries(0).hasDirectory()) {
+      throw new ApiException(
+          ErrorCode.INVALID_REQUEST,
+          "the bundle of an upload must have one directory entry, its manifest");
+    }
+    return frame.getPin().getEntries(0).getDirectory();
+  }
+
+  /** A single entry keeps the run's header small, however many sources there are. */
+  private static Bundle createBundle(Digest manifest) {
+    return Bundle.newBuilder()
+        .setId(GarbagePlanner.UPLOAD_ID_PREFIX + Digests.toHex(manifest))
+        .addEntries(FileEntry.newBuilder().setPath("manifest").setDirectory(manifest))
+        .build();
+  }
+
+  /** Calls workers in order of preference until the call has succeeded on two machines. */
+  private <T> Map<WorkerAddress, T> callTwoMachines(
+      Comparator<WorkerAddress> preference, Holders.HolderCall<T> call)
+      throws InterruptedException {
+    Map<WorkerAddress, T> results = new LinkedHashMap<>();
+    String lastFailure = "no other machine has a reachable worker and is not drained";
+    long deadlineNanos = System.nanoTime() + PLACEMENT_TIMEOUT.toNanos();
+    do {
+      for (WorkerAddress worker :
+          client.sortByHealth(
+              RepairPlanner.listTargets(Futures.await(coordinator.getCluster())).stream()
+                  .sorted(preference)
+                  .toList())) {
+        try {
+          if (results.keySet().stream()
+              .noneMatch(chosen -> chosen.getMachine().equals(worker.getMachine()))) {
+            results.put(worker, call.callHolder(worker));
+          }
+        } catch (IOException e) {
+          lastFailure = worker.getWorker() + ": " + e.getMessage();
+          if (deadlineNanos - System.nanoTime() < 0) {
+            break;
+          }
+        }
+        if (results.size() == 2) {
+          return results;
+        }
+      }
+      Thread.sleep(PLACEMENT_RETRY_DELAY);
+    } while (deadlineNanos - System.nanoTime() > 0);
+    throw new ApiException(
+        ErrorCode.INVALID_STATE,
+        "sources must be saved on two machines, but only %d can store them (%s)"
+            .formatted(results.size(), lastFailure));
+  }
+
+  private boolean areHoldersLive(SavedBundle saved) throws InterruptedException {
+    Map<String, WorkerState> workers = Futures.await(coordinator.getWorkers());
+    return saved.getHoldersList().stream()
+        .allMatch(
+            holder -> {
+              WorkerState worker = workers.get(holder.getWorker());
+              return worker != null
+                  && !worker.getFenced()
+                  && worker.getRegistration().getIncarnation().equals(holder);
+            });
+  }
+
+  private List<WorkerAddress> resolveWorkers(List<String> workerIds) throws InterruptedException {
+    return workerIds.stream()
+        .map(Futures.await(coordinator.getWorkers())::get)
+        .filter(Objects::nonNull)
+        .map(worker -> worker.getRegistration().getAddress())
+        .toList();
+  }
+
+  private static UploadTicket parseTicket(String uploadId) {
+    try {
+      return UploadTicket.parseFrom(Base64.getUrlDecoder().decode(uploadId));
+    } catch (InvalidProtocolBufferException | IllegalArgumentException _) {
+      throw new ApiException(ErrorCode.INVALID_REQUEST, "\"" + uploadId + "\" is not an upload ID");
+    }
+  }
+}

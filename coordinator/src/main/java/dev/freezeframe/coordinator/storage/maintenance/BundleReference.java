@@ -1,0 +1,103 @@
+package dev.freezeframe.coordinator.storage.maintenance;
+
+import dev.freezeframe.coordinator.state.RunStates;
+import dev.freezeframe.coordinator.state.RunView;
+import dev.freezeframe.protocol.ArtifactInput;
+import dev.freezeframe.protocol.AttemptId;
+import dev.freezeframe.protocol.AttemptState;
+import dev.freezeframe.protocol.FileEntry;
+import dev.freezeframe.protocol.HoldersChanged;
+import dev.freezeframe.protocol.Identifiers;
+import dev.freezeframe.protocol.Incarnation;
+import dev.freezeframe.protocol.LogRecord;
+import dev.freezeframe.protocol.SavedBundle;
+import dev.freezeframe.protocol.TaskState;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Predicate;
+
+/**
+ * A non-empty bundle that a run refers to.
+ *
+ * @param attempt empty for uploaded sources
+ */
+public record BundleReference(RunView run, Optional<AttemptId> attempt, SavedBundle saved) {
+  /** Returns the recorded attempts of a task, oldest first. */
+  public static List<AttemptState> listAttempts(TaskState state) {
+    List<AttemptState> attempts = new ArrayList<>(state.getEarlierList());
+    attempts.add(state.getCurrent());
+    return attempts;
+  }
+
+  static List<BundleReference> listBundles(RunView run, Predicate<SavedBundle> filter) {
+    List<BundleReference> references = new ArrayList<>();
+    run.header().getSourceBundlesList().stream()
+        .filter(filter)
+        .forEach(saved -> references.add(new BundleReference(run, Optional.empty(), saved)));
+    for (int task = 0; task < run.tasks().size(); task++) {
+      for (AttemptState attempt : listAttempts(run.tasks().get(task))) {
+        SavedBundle saved = attempt.getResult().getSaved();
+        if (saved.getBundle().getEntriesCount() + saved.getBundle().getBlobsCount() > 0
+            && filter.test(saved)) {
+          references.add(
+              new BundleReference(
+                  run,
+                  Optional.of(
+                      Identifiers.createAttemptId(run.header().getId(), task, attempt.getNumber())),
+                  saved));
+        }
+      }
+    }
+    return references;
+  }
+
+  String getBundleId() {
+    return saved.getBundle().getId();
+  }
+
+  LogRecord createHoldersRecord(List<Incarnation> added, List<Incarnation> removed) {
+    HoldersChanged.Builder change =
+        HoldersChanged.newBuilder().addAllAdded(added).addAllRemoved(removed);
+    attempt.ifPresentOrElse(change::setAttempt, () -> change.setSourceBundleId(getBundleId()));
+    return LogRecord.newBuilder().setRun(run.header().getId()).setHoldersChanged(change).build();
+  }
+
+  /**
+   * Returns whether the loss of this bundle requires its producer to run again: the run is running,
+   * and the bundle has a final output or something that an unfinished task reads.
+   */
+  boolean needsRebuild() {
+    if (attempt.isEmpty() || !RunStates.isRunning(run.header())) {
+      return false;
+    }
+    int task = attempt.get().getTask();
+    return run.getCurrentAttempt(task).equals(attempt.get())
+        && hasSucceeded(task)
+        && (hasNeededOutput(task) || hasNeededChannelLog(task));
+  }
+
+  private boolean hasNeededOutput(int producer) {
+    List<FileEntry> finalOutputs = new ArrayList<>(saved.getBundle().getEntriesList());
+    for (int dependent : run.graph().getDependents(producer)) {
+      for (ArtifactInput input : run.graph().getTask(dependent).getArtifactInputsList()) {
+        if (input.getProducer() == producer) {
+          if (!hasSucceeded(dependent)) {
+            return true;
+          }
+          finalOutputs.removeIf(output -> output.getPath().equals(input.getPath()));
+        }
+      }
+    }
+    return !finalOutputs.isEmpty();
+  }
+
+  private boolean hasNeededChannelLog(int sender) {
+    return run.tasks().get(sender).getCurrent().getResult().getEndpoint().getOutboundList().stream()
+        .anyMatch(channel -> channel.hasLog() && !hasSucceeded(channel.getReceiver()));
+  }
+
+  private boolean hasSucceeded(int task) {
+    return run.tasks().get(task).getPhase() == TaskState.Phase.SUCCEEDED;
+  }
+}

@@ -1,0 +1,188 @@
+package dev.freezeframe.coordinator.storage.maintenance;
+
+import dev.freezeframe.artifact.transfer.RendezvousOrder;
+import dev.freezeframe.coordinator.control.ClusterView;
+import dev.freezeframe.protocol.Incarnation;
+import dev.freezeframe.protocol.SavedBundle;
+import dev.freezeframe.protocol.WorkerAddress;
+import dev.freezeframe.protocol.WorkerDescriptor;
+import dev.freezeframe.protocol.WorkerState;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Stream;
+
+/**
+ * Decides how to repair bundles, from one view of the cluster and the latest audits. Free of I/O.
+ */
+public final class RepairPlanner {
+  private static final int REQUIRED_MACHINE_COUNT = 2;
+
+  /** What is known about the copy of a recorded holder. */
+  private enum CopyState {
+    INTACT,
+    /** The worker has restarted, and has not been audited yet. */
+    UNAUDITED,
+    /** The worker has restarted and still has the bundle. */
+    SURVIVED_RESTART,
+    /** The worker has restarted with an empty or old disk. */
+    ABSENT,
+    DAMAGED,
+    FENCED
+  }
+
+  private final ClusterView cluster;
+  private final Map<String, PinAudit> audits;
+  private final List<WorkerAddress> targets;
+  private final long round;
+
+  /**
+   * Each {@code round} chooses other targets, so a worker that cannot store a copy blocks nothing.
+   */
+  RepairPlanner(ClusterView cluster, Map<String, PinAudit> audits, long round) {
+    this.cluster = cluster;
+    this.audits = audits;
+    this.targets = listTargets(cluster);
+    this.round = round;
+  }
+
+  /** Returns the workers that may receive new copies. */
+  public static List<WorkerAddress> listTargets(ClusterView cluster) {
+    return listReachableWorkers(cluster).stream()
+        .map(WorkerDescriptor::getAddress)
+        .filter(address -> !cluster.drainedMachines().contains(address.getMachine()))
+        .toList();
+  }
+
+  static List<WorkerDescriptor> listReachableWorkers(ClusterView cluster) {
+    return cluster.workers().values().stream()
+        .filter(worker -> !worker.getFenced())
+        .map(WorkerState::getRegistration)
+        .filter(worker -> cluster.reachableWorkers().contains(worker.getAddress().getWorker()))
+        .toList();
+  }
+
+  /** Returns whether the bundle needs no repair. */
+  boolean isHealthy(SavedBundle saved) {
+    List<Incarnation> lasting = listLastingHolders(saved);
+    return lasting.size() == saved.getHoldersCount()
+        && listMachines(lasting).size() >= REQUIRED_MACHINE_COUNT;
+  }
+
+  /** Returns whether a reachable holder has an intact copy. */
+  boolean isAvailable(SavedBundle saved) {
+    return selectHolders(saved, CopyState.INTACT, CopyState.SURVIVED_RESTART).stream()
+        .anyMatch(this::isReachable);
+  }
+
+  /** Returns nothing if the bundle is healthy, or nothing can be done for it now. */
+  Optional<RepairAction> planRepair(SavedBundle saved) {
+    List<Incarnation> survivors =
+        selectHolders(saved, CopyState.SURVIVED_RESTART).stream()
+            .map(holder -> getWorker(holder.getWorker()).getRegistration().getIncarnation())
+            .toList();
+    List<Incarnation> absent = selectHolders(saved, CopyState.ABSENT);
+    if (!survivors.isEmpty() || !absent.isEmpty()) {
+      return Optional.of(new RepairAction.UpdateHolders(survivors, absent));
+    }
+    List<Incarnation> lasting = listLastingHolders(saved);
+    Set<String> machines = listMachines(lasting);
+    machines.addAll(listMachines(selectHolders(saved, CopyState.UNAUDITED)));
+    if (machines.size() < REQUIRED_MACHINE_COUNT) {
+      List<WorkerAddress> sources =
+          saved.getHoldersList().stream().filter(this::isReachable).map(this::getAddress).toList();
+      return (isAvailable(saved) ? chooseTarget(saved, machines) : chooseSalvageTarget(saved))
+          .map(target -> new RepairAction.Replicate(target, sources));
+    }
+    // Other holders stay recorded until two copies are within reach, since they may yet be needed.
+    List<Incarnation> surplus =
+        saved.getHoldersList().stream().filter(holder -> !lasting.contains(holder)).toList();
+    boolean redundant =
+        listMachines(lasting.stream().filter(this::isReachable).toList()).size()
+            >= REQUIRED_MACHINE_COUNT;
+    return redundant && !surplus.isEmpty()
+        ? Optional.of(new RepairAction.UpdateHolders(List.of(), surplus))
+        : Optional.empty();
+  }
+
+  private Optional<WorkerAddress> chooseTarget(SavedBundle saved, Set<String> excludedMachines) {
+    return targets.stream()
+        .filter(target -> !excludedMachines.contains(target.getMachine()))
+        .min(createTargetOrder(saved));
+  }
+
+  /** Looks for an unrecorded copy, or for damaged copies that may complete each other. */
+  private Optional<WorkerAddress> chooseSalvageTarget(SavedBundle saved) {
+    List<Incarnation> damaged =
+        selectHolders(saved, CopyState.DAMAGED).stream().filter(this::isReachable).toList();
+    Stream<Incarnation> unrecorded =
+        audits.values().stream()
+            .filter(audit -> audit.intactBundles().contains(saved.getBundle().getId()))
+            .map(PinAudit::incarnation)
+            .filter(this::isReachable);
+    return Stream.concat(unrecorded, damaged.size() > 1 ? damaged.stream() : Stream.empty())
+        .map(this::getAddress)
+        .min(createTargetOrder(saved));
+  }
+
+  private Comparator<WorkerAddress> createTargetOrder(SavedBundle saved) {
+    return RendezvousOrder.createComparator(saved.getBundle().getId() + "/" + round);
+  }
+
+  /** Returns the holders of intact copies on machines that are not drained. */
+  private List<Incarnation> listLastingHolders(SavedBundle saved) {
+    List<Incarnation> holders = selectHolders(saved, CopyState.INTACT);
+    holders.removeIf(holder -> cluster.drainedMachines().contains(getAddress(holder).getMachine()));
+    return holders;
+  }
+
+  private List<Incarnation> selectHolders(SavedBundle saved, CopyState... states) {
+    List<Incarnation> holders = new ArrayList<>(saved.getHoldersList());
+    holders.removeIf(
+        holder -> !Arrays.asList(states).contains(classifyCopy(saved.getBundle().getId(), holder)));
+    return holders;
+  }
+
+  private CopyState classifyCopy(String bundleId, Incarnation holder) {
+    WorkerState worker = getWorker(holder.getWorker());
+    if (worker.getFenced() || !worker.hasRegistration()) {
+      return CopyState.FENCED;
+    }
+    Incarnation current = worker.getRegistration().getIncarnation();
+    PinAudit audit = audits.get(holder.getWorker());
+    if (audit == null || !audit.incarnation().equals(current)) {
+      return holder.equals(current) ? CopyState.INTACT : CopyState.UNAUDITED;
+    }
+    if (audit.damagedBundles().contains(bundleId)) {
+      return CopyState.DAMAGED;
+    }
+    // The receipt of the current incarnation may be newer than its audit.
+    if (holder.equals(current)) {
+      return CopyState.INTACT;
+    }
+    return audit.intactBundles().contains(bundleId) ? CopyState.SURVIVED_RESTART : CopyState.ABSENT;
+  }
+
+  private Set<String> listMachines(List<Incarnation> holders) {
+    Set<String> machines = new HashSet<>();
+    holders.forEach(holder -> machines.add(getAddress(holder).getMachine()));
+    return machines;
+  }
+
+  private boolean isReachable(Incarnation holder) {
+    return cluster.reachableWorkers().contains(holder.getWorker());
+  }
+
+  private WorkerAddress getAddress(Incarnation holder) {
+    return getWorker(holder.getWorker()).getRegistration().getAddress();
+  }
+
+  private WorkerState getWorker(String worker) {
+    return cluster.workers().getOrDefault(worker, WorkerState.getDefaultInstance());
+  }
+}

@@ -1,0 +1,184 @@
+package dev.freezeframe.worker.execution;
+
+import dev.freezeframe.protocol.AttemptResult;
+import dev.freezeframe.protocol.Termination;
+import dev.freezeframe.worker.attempt.TaskExecution;
+import dev.freezeframe.worker.sandbox.Sandbox;
+import dev.freezeframe.worker.sandbox.SandboxExit;
+import dev.freezeframe.worker.sandbox.StopListener;
+import java.io.IOException;
+import java.util.Optional;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.function.Consumer;
+
+/**
+ * Turns the control thread's non-blocking calls into {@link AttemptSteps} on one virtual thread.
+ */
+final class AttemptExecution implements TaskExecution {
+  private interface Step {
+    void runStep() throws InterruptedException;
+  }
+
+  private final AttemptSteps steps;
+  private final TaskExecution.Listener listener;
+  private final Runnable onDestroyed;
+  private final BlockingQueue<Step> pendingSteps = new LinkedBlockingQueue<>();
+  private final Thread thread = Thread.ofVirtual().unstarted(this::runSteps);
+
+  /** Completes once no process exists and none can be started. */
+  private final CompletableFuture<Boolean> processesGone = new CompletableFuture<>();
+
+  private volatile Optional<Sandbox> sandbox = Optional.empty();
+  private boolean launchStarted;
+  private boolean launching;
+  private boolean destroyed;
+
+  /** {@code onDestroyed} runs on the control thread. */
+  AttemptExecution(AttemptSteps steps, TaskExecution.Listener listener, Runnable onDestroyed) {
+    this.steps = steps;
+    this.listener = listener;
+    this.onDestroyed = onDestroyed;
+  }
+
+  Optional<Sandbox> findSandbox() {
+    return sandbox;
+  }
+
+  @Override
+  public void prepare(Runnable onPrepared) {
+    pendingSteps.add(
+        () -> {
+          try {
+            steps.prepareAttempt();
+            onPrepared.run();
+          } catch (IOException | RuntimeException e) {
+            reportSetupFailure(e);
+          }
+        });
+    thread.start();
+  }
+
+  @Override
+  public void launch(Runnable onLaunched) {
+    pendingSteps.add(
+        () -> {
+          if (!beginLaunch()) {
+            return;
+          }
+          try {
+            sandbox = Optional.of(steps.launchCommand(this::onExit));
+            onLaunched.run();
+          } catch (IOException | RuntimeException e) {
+            processesGone.complete(true);
+            reportSetupFailure(e);
+          } finally {
+            endLaunch();
+          }
+        });
+  }
+
+  @Override
+  public void stop(Runnable onStopped) {
+    sandbox
+        .orElseThrow()
+        .requestStop(
+            new StopListener() {
+              @Override
+              public void onStopped() {
+                onStopped.run();
+              }
+
+              @Override
+              public void onStopDelayed(StopListener.DelayReason reason) {
+                if (reason == StopListener.DelayReason.UNINTERRUPTIBLE_IO) {
+                  listener.onStopBlockedByIo();
+                }
+              }
+
+              @Override
+              public void onContinued() {
+                listener.onContinuedExternally();
+              }
+            });
+  }
+
+  @Override
+  public void thaw() {
+    sandbox.ifPresent(Sandbox::thaw);
+  }
+
+  @Override
+  public void kill() {
+    sandbox.ifPresent(Sandbox::kill);
+  }
+
+  @Override
+  public void save(Termination termination, Consumer<AttemptResult> onSaved) {
+    pendingSteps.add(() -> onSaved.accept(steps.saveResult(termination)));
+  }
+
+  /**
+   * Reaping waits for the processes only, and not for a transfer to end or for files to be deleted.
+   */
+  @Override
+  public synchronized void destroy(Runnable onReaped) {
+    destroyed = true;
+    if (!launching) {
+      abandonAttempt();
+    }
+    onDestroyed.run();
+    if (!launchStarted) {
+      processesGone.complete(true);
+    }
+    var _ = processesGone.thenRun(onReaped);
+  }
+
+  private synchronized boolean beginLaunch() {
+    launching = !destroyed;
+    launchStarted = launching;
+    return launching;
+  }
+
+  /** A launch is never interrupted, since that could leave processes that nothing refers to. */
+  private synchronized void endLaunch() {
+    launching = false;
+    if (destroyed) {
+      abandonAttempt();
+    }
+  }
+
+  private void abandonAttempt() {
+    kill();
+    thread.interrupt();
+  }
+
+  private synchronized boolean isDestroyed() {
+    return destroyed;
+  }
+
+  private void onExit(SandboxExit exit) {
+    processesGone.complete(true);
+    pendingSteps.add(
+        () -> listener.onTerminated(steps.concludeAttempt(Terminations.describeExit(exit))));
+  }
+
+  private void reportSetupFailure(Exception failure) {
+    listener.onTerminated(
+        steps.concludeAttempt(
+            Terminations.describeException(failure, Termination.Cause.SETUP_FAILED)));
+  }
+
+  private void runSteps() {
+    try {
+      while (!isDestroyed()) {
+        pendingSteps.take().runStep();
+      }
+    } catch (InterruptedException _) {
+      // Only destroy interrupts this thread.
+    }
+    // A new thread, because a pending interrupt would abort file operations on this one.
+    var _ = processesGone.thenRunAsync(steps::deleteFiles, Thread::startVirtualThread);
+  }
+}

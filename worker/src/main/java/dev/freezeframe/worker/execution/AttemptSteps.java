@@ -1,0 +1,201 @@
+package dev.freezeframe.worker.execution;
+
+import dev.freezeframe.artifact.store.BlobStore;
+import dev.freezeframe.protocol.AttemptId;
+import dev.freezeframe.protocol.AttemptResult;
+import dev.freezeframe.protocol.AttemptSpecification;
+import dev.freezeframe.protocol.Termination;
+import dev.freezeframe.protocol.files.LocalFiles;
+import dev.freezeframe.worker.channel.AttemptEndpoint;
+import dev.freezeframe.worker.sandbox.ExposedDirectory;
+import dev.freezeframe.worker.sandbox.Sandbox;
+import dev.freezeframe.worker.sandbox.SandboxExit;
+import dev.freezeframe.worker.sandbox.SandboxLauncher;
+import java.io.IOException;
+import java.nio.file.FileSystemException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Consumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The blocking steps of one attempt. {@link AttemptExecution} runs them one at a time. */
+final class AttemptSteps {
+  private static final Logger LOGGER = LoggerFactory.getLogger(AttemptSteps.class);
+
+  /** With less free space, a write of the task may have failed, whatever its exit code says. */
+  private static final long FULL_DISK_BYTES = 1 << 20;
+
+  private final AttemptId attempt;
+  private final WorkerStorage storage;
+  private final SandboxLauncher launcher;
+  private final AttemptEndpoint endpoint;
+  private final Path directory;
+  private final ExposedDirectory socketDirectory;
+  private final ExposedDirectory pythonDirectory;
+  private final Workspace workspace;
+  private final TaskLog log;
+  private AttemptSpecification specification = AttemptSpecification.getDefaultInstance();
+
+  AttemptSteps(
+      AttemptId attempt,
+      WorkerStorage storage,
+      SandboxLauncher launcher,
+      AttemptEndpoint endpoint,
+      Path directory,
+      ExposedDirectory pythonDirectory) {
+    this.attempt = attempt;
+    this.storage = storage;
+    this.launcher = launcher;
+    this.endpoint = endpoint;
+    this.directory = directory;
+    this.socketDirectory = new ExposedDirectory("socket", directory.resolve("socket"));
+    this.pythonDirectory = pythonDirectory;
+    this.workspace =
+        new PrivateWorkspace(directory.resolve("work"), storage.getStore(), storage.getFetcher());
+    this.log = storage.getLogs().createLog(attempt);
+  }
+
+  void prepareAttempt() throws IOException, InterruptedException {
+    RetryPolicy retryPolicy = new RetryPolicy(attempt, "prepare inputs");
+    while (true) {
+      try {
+        prepareFiles();
+        break;
+      } catch (IOException e) {
+        retryPolicy.awaitRetry(e);
+      }
+    }
+    endpoint.open(
+        specification.getSenderNamesMap(),
+        specification.getReceiverNamesMap(),
+        socketDirectory.hostDirectory());
+  }
+
+  Sandbox launchCommand(Consumer<SandboxExit> exitListener) throws IOException {
+    storage.getLogs().startLimiting(log);
+    Sandbox sandbox =
+        launcher.launch(
+            workspace.describeSandbox(
+                specification.getCommand(),
+                createEnvironment(),
+                log.getFile(),
+                List.of(socketDirectory, pythonDirectory)),
+            exitListener);
+    endpoint.markLaunched(sandbox::listProcesses);
+    return sandbox;
+  }
+
+  /** Completes the logs once no process is left, and returns how the attempt has really ended. */
+  Termination concludeAttempt(Termination reported) {
+    try {
+      endpoint.seal();
+      storage.getLogs().completeLog(log);
+      Termination termination = addLogExcerpt(reported);
+      if (isCausedByFullDisk(termination)) {
+        return Terminations.createFailure(Termination.Cause.LOST, "the worker's disk is full");
+      }
+      if (Terminations.isSuccess(termination)) {
+        workspace.checkOutputs(specification.getOutputsList());
+      }
+      return termination;
+    } catch (IOException | RuntimeException e) {
+      return describeOutputFailure(e, reported);
+    }
+  }
+
+  AttemptResult saveResult(Termination termination) throws InterruptedException {
+    if (termination.getCause() == Termination.Cause.LOST) {
+      return AttemptResult.newBuilder().setTermination(termination).build();
+    }
+    List<String> outputs = specification.getOutputsList();
+    Optional<ResultSaver.OutputCollector> collector =
+        Terminations.isSuccess(termination) && !outputs.isEmpty()
+            ? Optional.of(sink -> workspace.collectOutputs(outputs, sink))
+            : Optional.empty();
+    try {
+      return new ResultSaver(attempt, storage.getSaver(), log, endpoint.seal(), collector)
+          .saveResult(termination);
+    } catch (IOException | RuntimeException e) {
+      return saveResult(
+          Terminations.isSuccess(termination)
+              ? describeOutputFailure(e, termination)
+              : Terminations.describeException(e, Termination.Cause.LOST));
+    }
+  }
+
+  void deleteFiles() {
+    storage.getLogs().archiveLog(log);
+    try {
+      LocalFiles.deleteRecursively(directory);
+    } catch (IOException e) {
+      LOGGER
+          .atWarn()
+          .addKeyValue("directory", directory)
+          .setCause(e)
+          .log("cannot delete a sandbox");
+    }
+  }
+
+  private void prepareFiles() throws IOException, InterruptedException {
+    storage.getStore().evictBlobs(0);
+    if (storage.getStore().getFreeBytes() < 2 * FULL_DISK_BYTES) {
+      throw new FileSystemException(directory.toString(), null, "No space left on device");
+    }
+    // Fetched again for each try, because repair moves bundles.
+    AttemptSpecification fetched = storage.getLeader().getSpecification(attempt);
+    workspace.prepareFiles(fetched);
+    Files.createDirectories(socketDirectory.hostDirectory());
+    specification = fetched.toBuilder().clearInputs().clearWorkers().build();
+  }
+
+  private Map<String, String> createEnvironment() {
+    Map<String, String> environment = new HashMap<>();
+    environment.put("PATH", System.getenv().getOrDefault("PATH", "/usr/local/bin:/usr/bin:/bin"));
+    environment.putAll(specification.getEnvironmentMap());
+    environment.merge(
+        "PYTHONPATH",
+        launcher.getTaskPath(pythonDirectory).toString(),
+        (own, sdk) -> own + ":" + sdk);
+    environment.put("FREEZEFRAME_RUN", attempt.getRun());
+    environment.put("FREEZEFRAME_TASK", specification.getTaskName());
+    environment.put("FREEZEFRAME_ATTEMPT", Integer.toString(attempt.getNumber()));
+    environment.put(
+        AttemptEndpoint.SOCKET_VARIABLE,
+        launcher.getTaskPath(socketDirectory).resolve(AttemptEndpoint.SOCKET_NAME).toString());
+    return environment;
+  }
+
+  /**
+   * A compiler that runs out of space deletes its output, so the disk need not be full any more.
+   */
+  private boolean isCausedByFullDisk(Termination termination) throws IOException {
+    BlobStore store = storage.getStore();
+    long thresholdBytes =
+        Terminations.mentionsFullDisk(termination.getLogTail())
+            ? store.getHeadroomBytes()
+            : FULL_DISK_BYTES;
+    return store.getFreeBytes() < thresholdBytes;
+  }
+
+  private Termination describeOutputFailure(Exception failure, Termination exit) {
+    return addLogExcerpt(
+        exit.toBuilder()
+            .mergeFrom(Terminations.describeException(failure, Termination.Cause.BAD_OUTPUT))
+            .build());
+  }
+
+  private Termination addLogExcerpt(Termination termination) {
+    try {
+      return Terminations.isSuccess(termination)
+          ? termination
+          : termination.toBuilder().setLogTail(log.readExcerpt()).build();
+    } catch (IOException e) {
+      return termination.toBuilder().setLogTail("cannot read the log: " + e).build();
+    }
+  }
+}

@@ -1,0 +1,89 @@
+package dev.freezeframe.worker.execution;
+
+import dev.freezeframe.protocol.AttemptId;
+import dev.freezeframe.protocol.Identifiers;
+import dev.freezeframe.protocol.files.LocalFiles;
+import dev.freezeframe.worker.attempt.AttemptPorts;
+import dev.freezeframe.worker.attempt.TaskEndpoint;
+import dev.freezeframe.worker.attempt.TaskExecution;
+import dev.freezeframe.worker.channel.AttemptEndpoint;
+import dev.freezeframe.worker.channel.PythonSdk;
+import dev.freezeframe.worker.sandbox.ExposedDirectory;
+import dev.freezeframe.worker.sandbox.Sandbox;
+import dev.freezeframe.worker.sandbox.SandboxLauncher;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
+
+/** Creates the files, processes and endpoints of a worker's attempts. */
+public final class ExecutionService implements AttemptPorts.Factory {
+  private final WorkerStorage storage;
+  private final SandboxLauncher launcher;
+  private final AttemptEndpoint.Factory endpoints;
+  private final Path attemptsDirectory;
+  private final ExposedDirectory pythonDirectory;
+  private final Map<AttemptId, AttemptExecution> executions = new ConcurrentHashMap<>();
+
+  private ExecutionService(
+      WorkerStorage storage,
+      SandboxLauncher launcher,
+      AttemptEndpoint.Factory endpoints,
+      Path dataDirectory) {
+    this.storage = storage;
+    this.launcher = launcher;
+    this.endpoints = endpoints;
+    this.attemptsDirectory = dataDirectory.resolve("attempts");
+    this.pythonDirectory = new ExposedDirectory("python", dataDirectory.resolve("python"));
+  }
+
+  /** Deletes the sandboxes of the previous incarnation, whose processes must be gone. */
+  public static ExecutionService start(
+      WorkerStorage storage,
+      SandboxLauncher launcher,
+      AttemptEndpoint.Factory endpoints,
+      Path dataDirectory)
+      throws IOException {
+    ExecutionService service = new ExecutionService(storage, launcher, endpoints, dataDirectory);
+    LocalFiles.deleteRecursively(service.attemptsDirectory);
+    Files.createDirectories(service.attemptsDirectory);
+    PythonSdk.install(service.pythonDirectory.hostDirectory());
+    return service;
+  }
+
+  @Override
+  public AttemptPorts createPorts(
+      AttemptId attempt,
+      TaskExecution.Listener executionListener,
+      TaskEndpoint.Listener endpointListener) {
+    AttemptEndpoint endpoint = endpoints.createEndpoint(attempt, endpointListener);
+    AttemptSteps steps =
+        new AttemptSteps(
+            attempt,
+            storage,
+            launcher,
+            endpoint,
+            attemptsDirectory.resolve(Identifiers.toBundleId(attempt)),
+            pythonDirectory);
+    AttemptExecution execution =
+        new AttemptExecution(
+            steps,
+            executionListener,
+            () -> {
+              executions.remove(attempt);
+              endpoint.destroy();
+            });
+    executions.put(attempt, execution);
+    return new AttemptPorts(execution, endpoint.getTaskEndpoint());
+  }
+
+  /**
+   * Returns the sandbox of an attempt that has been launched and not destroyed, even if it has
+   * exited.
+   */
+  public Optional<Sandbox> findSandbox(AttemptId attempt) {
+    return Optional.ofNullable(executions.get(attempt)).flatMap(AttemptExecution::findSandbox);
+  }
+}

@@ -1,0 +1,106 @@
+package dev.freezeframe.worker.execution;
+
+import com.google.protobuf.Empty;
+import com.google.protobuf.MessageLite;
+import dev.freezeframe.artifact.transfer.StorageMethods;
+import dev.freezeframe.protocol.AttemptId;
+import dev.freezeframe.protocol.AttemptSpecification;
+import dev.freezeframe.protocol.WorkerAddress;
+import dev.freezeframe.transport.NodeAddress;
+import dev.freezeframe.transport.config.ClusterConfig;
+import dev.freezeframe.transport.rpc.RpcClient;
+import dev.freezeframe.transport.rpc.RpcErrorCode;
+import dev.freezeframe.transport.rpc.RpcException;
+import dev.freezeframe.transport.rpc.RpcMethod;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.atomic.AtomicBoolean;
+
+/** Calls the storage methods of whichever coordinator leads. Thread-safe. */
+final class LeaderClient implements AutoCloseable {
+  private static final Duration CALL_TIMEOUT = Duration.ofSeconds(10);
+  private static final Duration REPORT_RETRY_DELAY = Duration.ofSeconds(1);
+
+  private final RpcClient rpc;
+  private final ClusterConfig cluster;
+  private final ExecutorService reportExecutor = Executors.newVirtualThreadPerTaskExecutor();
+
+  private final AtomicBoolean damageUnreported = new AtomicBoolean();
+  private Optional<String> leader = Optional.empty();
+
+  /** Runs the calls to the current leader. */
+  private ExecutorService callExecutor = Executors.newVirtualThreadPerTaskExecutor();
+
+  LeaderClient(RpcClient rpc, ClusterConfig cluster) {
+    this.rpc = rpc;
+    this.cluster = cluster;
+  }
+
+  /** Fails the calls to the previous leader, which may never answer them. Does not block. */
+  synchronized void setLeader(String coordinator) {
+    if (!leader.equals(Optional.of(coordinator))) {
+      leader = Optional.of(coordinator);
+      callExecutor.shutdownNow();
+      callExecutor = Executors.newVirtualThreadPerTaskExecutor();
+    }
+  }
+
+  AttemptSpecification getSpecification(AttemptId attempt)
+      throws RpcException, InterruptedException {
+    return callLeader(StorageMethods.GET_SPECIFICATION, attempt);
+  }
+
+  List<WorkerAddress> locateBundle(AttemptId attempt) throws RpcException, InterruptedException {
+    return callLeader(StorageMethods.LOCATE_BUNDLE, attempt).getWorkersList();
+  }
+
+  /** Tells the leader, in the background and until it answers, that a pin is damaged. */
+  void reportDamage() {
+    if (!damageUnreported.getAndSet(true)) {
+      reportExecutor.execute(this::sendDamageReport);
+    }
+  }
+
+  @Override
+  public void close() {
+    reportExecutor.shutdownNow();
+  }
+
+  private void sendDamageReport() {
+    try {
+      try {
+        damageUnreported.set(false);
+        callLeader(StorageMethods.REPORT_DAMAGE, Empty.getDefaultInstance());
+      } catch (RpcException _) {
+        Thread.sleep(REPORT_RETRY_DELAY);
+        reportDamage();
+      }
+    } catch (InterruptedException _) {
+      // The worker is stopping, and its next incarnation will be audited.
+    }
+  }
+
+  private <Q extends MessageLite, R extends MessageLite> R callLeader(
+      RpcMethod<Q, R> method, Q request) throws RpcException, InterruptedException {
+    Future<R> call;
+    synchronized (this) {
+      String coordinator =
+          leader.orElseThrow(() -> new RpcException(RpcErrorCode.NOT_LEADER, "no leader is known"));
+      NodeAddress address = cluster.getCoordinator(coordinator).getNodeAddress();
+      call = callExecutor.submit(() -> rpc.call(address, method, request, CALL_TIMEOUT));
+    }
+    try {
+      return call.get();
+
+    } catch (ExecutionException e) {
+      throw e.getCause() instanceof RpcException cause
+          ? cause
+          : new RpcException(RpcErrorCode.INTERNAL, method.name() + " failed", e);
+    }
+  }
+}

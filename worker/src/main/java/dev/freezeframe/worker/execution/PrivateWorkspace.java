@@ -1,0 +1,119 @@
+package dev.freezeframe.worker.execution;
+
+import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
+
+import dev.freezeframe.artifact.store.BlobStore;
+import dev.freezeframe.artifact.store.Reservation;
+import dev.freezeframe.artifact.transfer.BlobFetcher;
+import dev.freezeframe.artifact.transfer.RemoteTree;
+import dev.freezeframe.protocol.AttemptSpecification;
+import dev.freezeframe.protocol.FileEntry;
+import dev.freezeframe.protocol.InputHandle;
+import dev.freezeframe.protocol.files.BlobSink;
+import dev.freezeframe.protocol.files.FileTrees;
+import dev.freezeframe.protocol.files.InvalidTreeException;
+import dev.freezeframe.protocol.files.TreeScanner;
+import dev.freezeframe.protocol.files.TreeWriter;
+import dev.freezeframe.worker.sandbox.ExposedDirectory;
+import dev.freezeframe.worker.sandbox.SandboxSpecification;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+
+/**
+ * A directory with private copies of the declared inputs, from which the declared outputs are
+ * taken.
+ */
+final class PrivateWorkspace implements Workspace {
+  private final Path directory;
+  private final BlobStore store;
+  private final BlobFetcher fetcher;
+
+  PrivateWorkspace(Path directory, BlobStore store, BlobFetcher fetcher) {
+    this.directory = directory;
+    this.store = store;
+    this.fetcher = fetcher;
+  }
+
+  @Override
+  public void prepareFiles(AttemptSpecification specification)
+      throws IOException, InterruptedException {
+    TreeWriter writer = new TreeWriter(Files.createDirectories(directory));
+    try (Reservation reservation = store.createReservation()) {
+      List<RemoteTree> inputs = new ArrayList<>();
+      for (InputHandle handle : specification.getInputsList()) {
+        RemoteTree tree =
+            new RemoteTree(
+                handle.getEntry(),
+                handle.getHoldersList().stream().map(specification::getWorkers).toList());
+        inputs.add(
+            handle.hasInnerPath() ? findSubtree(tree, handle.getInnerPath(), reservation) : tree);
+      }
+      fetcher.fetchTrees(inputs, reservation);
+      for (RemoteTree input : inputs) {
+        writer.writeTree(input.entry(), store);
+      }
+    }
+    for (String output : specification.getOutputsList()) {
+      writer.createParents(output);
+    }
+  }
+
+  @Override
+  public SandboxSpecification describeSandbox(
+      String command,
+      Map<String, String> environment,
+      Path logFile,
+      List<ExposedDirectory> exposedDirectories) {
+    return new SandboxSpecification(
+        command, environment, directory, logFile, exposedDirectories, List.of(), Optional.empty());
+  }
+
+  @Override
+  public void checkOutputs(List<String> outputs) throws IOException {
+    Path realDirectory = directory.toRealPath();
+    for (String output : outputs) {
+      Path file = directory.resolve(output);
+      if (!Files.exists(file, NOFOLLOW_LINKS)) {
+        throw new InvalidTreeException("the command did not create its output \"" + output + "\"");
+      }
+      // The worker would resolve the link outside the sandbox, where its own files are not hidden.
+      if (!file.resolveSibling(".").toRealPath().startsWith(realDirectory)) {
+        throw new InvalidTreeException(
+            "output \""
+                + output
+                + "\" is behind a symbolic link that leaves the working directory");
+      }
+    }
+  }
+
+  @Override
+  public List<FileEntry> collectOutputs(List<String> outputs, BlobSink sink) throws IOException {
+    // An engineer may have changed the files while a breakpoint held the attempt.
+    checkOutputs(outputs);
+    return new TreeScanner(sink).scanPaths(directory, outputs);
+  }
+
+  /** Fetches only the directories on the way to {@code path}. */
+  private RemoteTree findSubtree(RemoteTree root, String path, Reservation reservation)
+      throws IOException, InterruptedException {
+    FileEntry entry = root.entry();
+    while (!entry.getPath().equals(path)) {
+      if (entry.hasDirectory()) {
+        fetcher.fetchBlobs(Map.of(entry.getDirectory(), root.holders()), reservation);
+      }
+      entry =
+          FileTrees.findChildToward(entry, path, store)
+              .orElseThrow(
+                  () ->
+                      new InvalidTreeException(
+                          "input \"%s\" does not exist in the output \"%s\""
+                              .formatted(path, root.entry().getPath())));
+    }
+    return new RemoteTree(entry, root.holders());
+  }
+}

@@ -1,0 +1,98 @@
+package dev.freezeframe.worker.execution;
+
+import dev.freezeframe.protocol.AttemptId;
+import dev.freezeframe.protocol.AttemptResult;
+import dev.freezeframe.protocol.Bundle;
+import dev.freezeframe.protocol.EndpointState;
+import dev.freezeframe.protocol.FileEntry;
+import dev.freezeframe.protocol.Identifiers;
+import dev.freezeframe.protocol.OutboundState;
+import dev.freezeframe.protocol.Termination;
+import dev.freezeframe.protocol.files.BlobSink;
+import dev.freezeframe.transport.rpc.RpcException;
+import dev.freezeframe.worker.channel.AttemptEndpoint;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Optional;
+
+/** Stores the outputs and logs of one terminated attempt. */
+final class ResultSaver {
+  private final AttemptId attempt;
+  private final BundleSaver saver;
+  private final TaskLog log;
+  private final AttemptEndpoint.Sealed endpoint;
+  private final Optional<OutputCollector> outputs;
+
+  /** Adds the blobs of a successful attempt's outputs to a sink. */
+  interface OutputCollector {
+    List<FileEntry> collectOutputs(BlobSink sink) throws IOException;
+  }
+
+  ResultSaver(
+      AttemptId attempt,
+      BundleSaver saver,
+      TaskLog log,
+      AttemptEndpoint.Sealed endpoint,
+      Optional<OutputCollector> outputs) {
+    this.attempt = attempt;
+    this.saver = saver;
+    this.log = log;
+    this.endpoint = endpoint;
+    this.outputs = outputs;
+  }
+
+  /** Retries until a success is on two machines, or a failure on at least one. */
+  AttemptResult saveResult(Termination termination) throws IOException, InterruptedException {
+    if (outputs.isEmpty() && log.getSizeBytes() == 0 && endpoint.logFiles().isEmpty()) {
+      return AttemptResult.newBuilder()
+          .setTermination(termination)
+          .setEndpoint(endpoint.state())
+          .build();
+    }
+    RetryPolicy retryPolicy = new RetryPolicy(attempt, "save outputs");
+    while (true) {
+      try {
+        return saveOnce(termination);
+      } catch (IOException e) {
+        retryPolicy.awaitRetry(e);
+      }
+    }
+  }
+
+  private AttemptResult saveOnce(Termination termination) throws IOException {
+    AttemptResult.Builder result = AttemptResult.newBuilder().setTermination(termination);
+    BundleSaver.BundleContent content = sink -> addBlobs(sink, result);
+    try {
+      return result.setSaved(saver.saveReplicated(content)).build();
+    } catch (RpcException e) {
+      if (Terminations.isSuccess(termination)) {
+        throw e;
+      }
+      return result.setSaved(saver.saveLocally(content)).build();
+    }
+  }
+
+  /** Also records the digests of the logs in {@code result}. */
+  private Bundle addBlobs(BlobSink sink, AttemptResult.Builder result) throws IOException {
+    Bundle.Builder bundle = Bundle.newBuilder().setId(Identifiers.toBundleId(attempt));
+    if (outputs.isPresent()) {
+      bundle.addAllEntries(outputs.get().collectOutputs(sink));
+    }
+    if (log.getSizeBytes() > 0) {
+      result.setLog(sink.addFile(log.getFile(), log.getSizeBytes()));
+      bundle.addBlobs(result.getLog());
+    }
+    EndpointState.Builder state = endpoint.state().toBuilder();
+    for (OutboundState.Builder channel : state.getOutboundBuilderList()) {
+      Path file = endpoint.logFiles().get(channel.getReceiver());
+      if (file != null) {
+        channel.setLog(sink.addFile(file, Files.size(file)));
+        bundle.addBlobs(channel.getLog());
+      }
+    }
+    result.setEndpoint(state);
+    return bundle.build();
+  }
+}

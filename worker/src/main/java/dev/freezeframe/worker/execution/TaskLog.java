@@ -1,0 +1,86 @@
+package dev.freezeframe.worker.execution;
+
+import com.google.protobuf.ByteString;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.RandomAccessFile;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+
+/**
+ * The file to which one attempt's output is appended. Past the size limit it keeps the head and the
+ * tail. Only the head is readable while the task runs, so a reader's offsets stay valid.
+ */
+final class TaskLog {
+  static final long MAX_HEAD_BYTES = 64 << 20;
+  private static final int MAX_TAIL_BYTES = 64 << 10;
+  private static final int EXCERPT_BYTES = 2048;
+
+  private final Path file;
+  private ByteString tail = ByteString.EMPTY;
+  private long removedBytes;
+
+  TaskLog(Path file) {
+    this.file = file;
+  }
+
+  Path getFile() {
+    return file;
+  }
+
+  /** Returns 0 if the file does not exist. */
+  long getSizeBytes() {
+    return file.toFile().length();
+  }
+
+  /** Truncates the file to its head. Processes write in append mode, so they continue there. */
+  synchronized void enforceLimit() throws IOException {
+    if (getSizeBytes() <= MAX_HEAD_BYTES) {
+      return;
+    }
+    try (RandomAccessFile log = new RandomAccessFile(file.toFile(), "rw")) {
+      long sizeBytes = log.length();
+      ByteString joined =
+          tail.concat(
+              readRange(file, Math.max(MAX_HEAD_BYTES, sizeBytes - MAX_TAIL_BYTES), sizeBytes));
+      log.setLength(MAX_HEAD_BYTES);
+      tail = joined.substring(Math.max(0, joined.size() - MAX_TAIL_BYTES));
+      removedBytes += sizeBytes - MAX_HEAD_BYTES;
+    }
+  }
+
+  /** Appends the tail, once every process is gone. */
+  synchronized void appendTail() throws IOException {
+    enforceLimit();
+    if (removedBytes > tail.size()) {
+      String notice =
+          "\n[freezeframe: the log exceeds %d MiB; at least %d bytes are omitted here]\n"
+              .formatted(MAX_HEAD_BYTES >> 20, removedBytes - tail.size());
+      Files.writeString(file, notice, StandardOpenOption.APPEND);
+    }
+    if (!tail.isEmpty()) {
+      Files.write(file, tail.toByteArray(), StandardOpenOption.APPEND);
+    }
+  }
+
+  /** Returns the last lines, for the report of a failure. */
+  String readExcerpt() throws IOException {
+    long sizeBytes = getSizeBytes();
+    if (sizeBytes == 0) {
+      return "";
+    }
+    String text = readRange(file, Math.max(0, sizeBytes - EXCERPT_BYTES), sizeBytes).toStringUtf8();
+    int secondLineIndex = text.indexOf('\n') + 1;
+    return sizeBytes > EXCERPT_BYTES && secondLineIndex < text.length()
+        ? text.substring(secondLineIndex)
+        : text;
+  }
+
+  static ByteString readRange(Path file, long startBytes, long endBytes) throws IOException {
+    try (InputStream input = Files.newInputStream(file)) {
+      input.skipNBytes(startBytes);
+      return ByteString.copyFrom(input.readNBytes(Math.toIntExact(endBytes - startBytes)));
+    }
+  }
+}

@@ -1,0 +1,67 @@
+package dev.freezeframe.worker.execution;
+
+import dev.freezeframe.protocol.Termination;
+import dev.freezeframe.protocol.files.InvalidTreeException;
+import dev.freezeframe.worker.sandbox.SandboxExit;
+import java.io.IOException;
+import java.util.Arrays;
+
+/** Translates exits and I/O failures into {@link Termination}s. */
+final class Terminations {
+  private static final int SIGNAL_EXIT_CODE_BASE = 128;
+
+  private Terminations() {}
+
+  static Termination describeExit(SandboxExit exit) {
+    return switch (exit) {
+      case SandboxExit.Exited(int code) when code == 0 ->
+          Termination.newBuilder().setExitCode(0).build();
+      case SandboxExit.Exited(int code) ->
+          createFailure(Termination.Cause.EXIT_CODE, "exited with code " + code).toBuilder()
+              .setExitCode(code)
+              .build();
+      case SandboxExit.Signaled(int signal) ->
+          createFailure(Termination.Cause.SIGNAL, "terminated by signal " + signal).toBuilder()
+              .setExitCode(SIGNAL_EXIT_CODE_BASE + signal)
+              .build();
+      case SandboxExit.KilledByWatchdog() ->
+          createFailure(Termination.Cause.LOST, "killed because the worker's lease had expired");
+      case SandboxExit.SetupFailed(String message) ->
+          createFailure(
+              mentionsFullDisk(message) ? Termination.Cause.LOST : Termination.Cause.SETUP_FAILED,
+              message);
+    };
+  }
+
+  /** Blames the task with {@code cause} if it would fail in the same way on any worker. */
+  static Termination describeException(Exception exception, Termination.Cause cause) {
+    boolean workerAtFault = exception instanceof IOException failure && !isPermanent(failure);
+    String message =
+        exception instanceof InvalidTreeException
+            ? String.valueOf(exception.getMessage())
+            : exception.toString();
+    return createFailure(workerAtFault ? Termination.Cause.LOST : cause, message);
+  }
+
+  static Termination createFailure(Termination.Cause cause, String message) {
+    return Termination.newBuilder().setCause(cause).setMessage(message).build();
+  }
+
+  static boolean isSuccess(Termination termination) {
+    return termination.getCause() == Termination.Cause.SUCCESS;
+  }
+
+  static boolean isPermanent(IOException failure) {
+    return failure instanceof InvalidTreeException
+        || mentionsAny(failure.toString(), "File name too long", "Argument list too long");
+  }
+
+  static boolean mentionsFullDisk(String text) {
+    return mentionsAny(text, "No space left on device", "Disk quota exceeded");
+  }
+
+  /** Java exposes an errno only through the text of {@code strerror}. */
+  private static boolean mentionsAny(String text, String... errors) {
+    return Arrays.stream(errors).anyMatch(text::contains);
+  }
+}

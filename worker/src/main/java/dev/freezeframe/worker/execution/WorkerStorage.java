@@ -1,0 +1,110 @@
+package dev.freezeframe.worker.execution;
+
+import dev.freezeframe.artifact.store.BlobStore;
+import dev.freezeframe.artifact.store.PinnedBundles;
+import dev.freezeframe.artifact.store.Reservation;
+import dev.freezeframe.artifact.transfer.BlobFetcher;
+import dev.freezeframe.artifact.transfer.StorageClient;
+import dev.freezeframe.artifact.transfer.StorageMethods;
+import dev.freezeframe.artifact.transfer.StorageServer;
+import dev.freezeframe.protocol.AttemptId;
+import dev.freezeframe.protocol.Digest;
+import dev.freezeframe.protocol.Incarnation;
+import dev.freezeframe.protocol.Topology;
+import dev.freezeframe.protocol.WorkerAddress;
+import dev.freezeframe.transport.Transport;
+import dev.freezeframe.transport.config.WorkerConfig;
+import dev.freezeframe.transport.rpc.RpcServer;
+import dev.freezeframe.worker.channel.SavedLogFetcher;
+import java.io.Closeable;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+
+/** One worker's blob store, connected to its peers and to the leader. */
+public final class WorkerStorage implements SavedLogFetcher, Closeable {
+  private final BlobStore store;
+  private final PinnedBundles pins;
+  private final BlobFetcher fetcher;
+  private final BundleSaver saver;
+  private final LeaderClient leader;
+  private final TaskLogs logs;
+
+  private WorkerStorage(
+      Transport transport, WorkerConfig config, Incarnation incarnation, Path dataDirectory)
+      throws IOException {
+    StorageClient client = new StorageClient(transport.getRpcClient());
+    this.leader = new LeaderClient(transport.getRpcClient(), config.cluster());
+    this.store = BlobStore.open(dataDirectory.resolve("blobs"), config.diskQuotaBytes());
+    this.pins = new PinnedBundles(store, incarnation, leader::reportDamage);
+    this.fetcher = new BlobFetcher(store, client, config.address());
+    this.saver = new BundleSaver(store, pins, client);
+    this.logs = TaskLogs.start(dataDirectory.resolve("task-logs"), store, pins, saver);
+  }
+
+  /** Opens the store below {@code dataDirectory} and serves it through {@code transport}. */
+  public static WorkerStorage start(
+      Transport transport, WorkerConfig config, Incarnation incarnation, Path dataDirectory)
+      throws IOException {
+    WorkerStorage storage = new WorkerStorage(transport, config, incarnation, dataDirectory);
+    RpcServer server = transport.getRpcServer();
+    new StorageServer(storage.store, storage.pins, storage.fetcher).registerMethods(server);
+    StorageServer.registerHandler(
+        server, StorageMethods.READ_LOG, (request, _) -> storage.logs.readPage(request));
+    return storage;
+  }
+
+  /** Does not block. */
+  public void setLeader(String coordinator) {
+    leader.setLeader(coordinator);
+  }
+
+  /** Does not block. */
+  public void applyTopology(Topology topology) {
+    saver.setPeers(topology.getPeersList());
+  }
+
+  @Override
+  public Path fetchLog(AttemptId sender, Digest log, List<WorkerAddress> holders)
+      throws IOException, InterruptedException {
+    try (Reservation reservation = store.createReservation()) {
+      reservation.addBlob(log);
+      if (!store.verifyBlobIfModified(log)) {
+        try {
+          fetcher.fetchBlobs(Map.of(log, holders), reservation);
+        } catch (IOException _) {
+          fetcher.fetchBlobs(Map.of(log, leader.locateBundle(sender)), reservation);
+        }
+      }
+    }
+    return store.getBlobFile(log);
+  }
+
+  @Override
+  public void close() throws IOException {
+    logs.close();
+    leader.close();
+    pins.close();
+  }
+
+  BlobStore getStore() {
+    return store;
+  }
+
+  BlobFetcher getFetcher() {
+    return fetcher;
+  }
+
+  BundleSaver getSaver() {
+    return saver;
+  }
+
+  LeaderClient getLeader() {
+    return leader;
+  }
+
+  TaskLogs getLogs() {
+    return logs;
+  }
+}

@@ -1,0 +1,37 @@
+package dev.freezeframe.worker.execution;
+
+import dev.freezeframe.protocol.AttemptSpecification;
+import dev.freezeframe.protocol.FileEntry;
+import dev.freezeframe.protocol.files.BlobSink;
+import dev.freezeframe.worker.sandbox.ExposedDirectory;
+import dev.freezeframe.worker.sandbox.SandboxSpecification;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+
+/** How an attempt's inputs become files, and how its files become outputs. Methods block. */
+interface Workspace {
+  /**
+   * Fetches the inputs and creates the files. After any failure except an {@link
+   * dev.freezeframe.protocol.files.InvalidTreeException}, it is called again with fresh holders.
+   */
+  void prepareFiles(AttemptSpecification specification) throws IOException, InterruptedException;
+
+  /** Describes the sandbox in which the command sees the prepared files. */
+  SandboxSpecification describeSandbox(
+      String command,
+      Map<String, String> environment,
+      Path logFile,
+      List<ExposedDirectory> exposedDirectories);
+
+  /**
+   * Throws {@code InvalidTreeException} if a command that exited with 0 lacks a required output.
+   */
+  void checkOutputs(List<String> outputs) throws IOException;
+
+  /**
+   * Adds the blobs of the outputs to {@code sink} and returns their entries. It may be repeated.
+   */
+  List<FileEntry> collectOutputs(List<String> outputs, BlobSink sink) throws IOException;
+}
