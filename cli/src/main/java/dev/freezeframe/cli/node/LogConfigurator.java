@@ -70,6 +70,7 @@ public final class LogConfigurator extends ContextAwareBase implements Configura
 
     NonBlockingAppender(Appender<ILoggingEvent> target) {
       this.target = target;
+      setContext(target.getContext());
       addAppender(target);
       setQueueSize(QUEUE_CAPACITY);
       setNeverBlock(true);
