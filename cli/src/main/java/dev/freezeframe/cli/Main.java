@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.freezeframe.cli.command.CommandDispatcher;
 import dev.freezeframe.cli.command.CommonOptions;
+import dev.freezeframe.protocol.Release;
 import java.io.BufferedOutputStream;
 import java.io.FileDescriptor;
 import java.io.FileOutputStream;
@@ -31,9 +32,13 @@ public final class Main {
       command.setCommandName("freezeframe " + arguments[0]);
       return dispatcher.dispatch(command, Arrays.copyOfRange(arguments, 1, arguments.length));
     }
+    return dispatcher.dispatch(createRootCommand(), arguments);
+  }
+
+  static CommandLine createRootCommand() {
     CommandLine root = new CommandLine(new RootCommand());
     Subcommands.NAMES.forEach(name -> root.addSubcommand(name, Subcommands.create(name)));
-    return dispatcher.dispatch(root, arguments);
+    return root;
   }
 
   private static PrintStream openUtf8(FileDescriptor descriptor) {
@@ -44,7 +49,7 @@ public final class Main {
   @Command(
       name = "freezeframe",
       description = "Runs a workflow on a cluster and debugs it like one local process.",
-      version = "freezeframe 0.1.0",
+      version = "freezeframe " + Release.VERSION,
       mixinStandardHelpOptions = true,
       synopsisSubcommandLabel = "COMMAND",
       footer = "%nRun 'freezeframe COMMAND --help' for the options of a command.")

@@ -2,7 +2,9 @@ package dev.freezeframe.cli;
 
 import dev.freezeframe.cli.node.CoordinatorCommand;
 import dev.freezeframe.cli.node.InitCommand;
+import dev.freezeframe.cli.node.JoinTokenCommand;
 import dev.freezeframe.cli.node.LocalCommand;
+import dev.freezeframe.cli.node.WorkerCommand;
 import java.util.List;
 import picocli.CommandLine;
 
@@ -14,6 +16,9 @@ final class Subcommands {
       local
       init
       coordinator
+      worker
+      join-token
+      completion
       help
       """
           .lines()
@@ -27,6 +32,9 @@ final class Subcommands {
       case "local" -> new LocalCommand();
       case "init" -> new InitCommand();
       case "coordinator" -> new CoordinatorCommand();
+      case "worker" -> new WorkerCommand();
+      case "join-token" -> new JoinTokenCommand();
+      case "completion" -> new CompletionCommand();
       case "help" -> new CommandLine.HelpCommand();
       default -> throw new IllegalArgumentException("unknown subcommand " + name);
     };

@@ -17,20 +17,32 @@ import picocli.CommandLine.Option;
 /** The {@code join-token} command. */
 @Command(description = "Issue a join token to replace one that is lost or has leaked.")
 public final class JoinTokenCommand extends CliCommand {
-  @Option(names = "--directory", required = true, paramLabel = "DIRECTORY", description = "The directory of any coordinator.")
+  @Option(
+      names = "--directory",
+      required = true,
+      paramLabel = "DIRECTORY",
+      description = "The directory of any coordinator.")
   Path root = Path.of("");
 
-  @Option(names = "--output", required = true, paramLabel = "FILE", description = "Where to write the token.")
+  @Option(
+      names = "--output",
+      required = true,
+      paramLabel = "FILE",
+      description = "Where to write the token.")
   Path outputFile = Path.of("");
 
   @Override
   protected ExitCode execute(CommandContext context) throws IOException {
     JoinToken token = JoinToken.issue(CertificateAuthority.load(new NodeDirectory(root)));
     token.save(outputFile);
-    context.output().printResult(
-        Map.of("join_token_id", token.getId()),
-        () -> List.of("Set this in node.properties of each replica, and restart them one at a time:",
-            NodeProperties.JOIN_TOKEN_ID + "=" + token.getId()));
+    context
+        .output()
+        .printResult(
+            Map.of("join_token_id", token.getId()),
+            () ->
+                List.of(
+                    "Set this in node.properties of each replica, and restart them one at a time:",
+                    NodeProperties.JOIN_TOKEN_ID + "=" + token.getId()));
     return ExitCode.SUCCESS;
   }
 }

@@ -1,0 +1,155 @@
+package dev.freezeframe.worker.node;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.protobuf.MessageLite;
+import dev.freezeframe.protocol.CoordinatorFrame;
+import dev.freezeframe.protocol.EpochReport;
+import dev.freezeframe.protocol.Topology;
+import dev.freezeframe.protocol.WorkerAddress;
+import dev.freezeframe.protocol.WorkerFrame;
+import dev.freezeframe.transport.ControlServices;
+import dev.freezeframe.transport.FrameConnection;
+import dev.freezeframe.transport.FrameHandler;
+import dev.freezeframe.transport.HaltingControlThread;
+import dev.freezeframe.transport.NodeAddress;
+import dev.freezeframe.transport.Transport;
+import dev.freezeframe.transport.config.CoordinatorEndpoint;
+import dev.freezeframe.worker.control.WorkerController;
+import java.io.IOException;
+import java.net.ProtocolException;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A worker's control connections: to every coordinator replica, to its relay, and from the workers
+ * whose relay it is. It is confined to the control thread, which is also their event loop.
+ */
+final class ControlLinks {
+  private final Transport transport;
+  private final HaltingControlThread thread;
+  private final Map<String, FrameConnection> coordinators = new HashMap<>();
+  private final Map<String, FrameConnection> children = new HashMap<>();
+  private WorkerAddress relayAddress = WorkerAddress.getDefaultInstance();
+  private @Nullable FrameConnection relay;
+  private @Nullable WorkerController controller;
+
+  ControlLinks(Transport transport, HaltingControlThread thread) {
+    this.transport = transport;
+    this.thread = thread;
+  }
+
+  /** Starts connecting, and delivering events to {@code controller}. */
+  void start(WorkerController controller, List<CoordinatorEndpoint> endpoints) {
+    this.controller = controller;
+    transport.registerService(ControlServices.RELAY, ChildHandler::new);
+    for (CoordinatorEndpoint endpoint : endpoints) {
+      coordinators.put(
+          endpoint.id(),
+          transport.connectPersistently(
+              endpoint.getNodeAddress(), ControlServices.COORDINATOR, new CoordinatorHandler()));
+    }
+  }
+
+  void sendToCoordinator(String coordinator, WorkerFrame frame) {
+    sendIfPresent(coordinators.get(coordinator), frame);
+  }
+
+  void sendToChild(String worker, CoordinatorFrame frame) {
+    sendIfPresent(children.get(worker), frame);
+  }
+
+  void sendToRelay(EpochReport report) {
+    sendIfPresent(relay, report);
+  }
+
+  void applyTopology(Topology topology) {
+    if (topology.getRelay().equals(relayAddress)) {
+      return;
+    }
+    // The old connection reports its close long before the new one has finished a handshake.
+    if (relay != null) {
+      relay.close();
+    }
+    relayAddress = topology.getRelay();
+    relay =
+        topology.hasRelay()
+            ? transport.connectPersistently(
+                NodeAddress.of(relayAddress), ControlServices.RELAY, new RelayHandler())
+            : null;
+  }
+
+  private static void sendIfPresent(@Nullable FrameConnection connection, MessageLite message) {
+    if (connection != null) {
+      connection.send(message);
+    }
+  }
+
+  private void deliverEvent(Consumer<WorkerController> event) {
+    thread.runInline(() -> event.accept(requireNonNull(controller)));
+  }
+
+  private final class CoordinatorHandler implements FrameHandler {
+    @Override
+    public void onOpen(FrameConnection connection) {
+      deliverEvent(target -> target.onCoordinatorConnected(connection.getPeer().nodeId()));
+    }
+
+    @Override
+    public void onFrame(FrameConnection connection, byte[] bytes) throws IOException {
+      CoordinatorFrame frame = CoordinatorFrame.parseFrom(bytes);
+      deliverEvent(target -> target.onCoordinatorFrame(connection.getPeer().nodeId(), frame));
+    }
+
+    @Override
+    public void onClosed(FrameConnection connection, IOException cause) {
+      deliverEvent(target -> target.onCoordinatorDisconnected(connection.getPeer().nodeId()));
+    }
+  }
+
+  private final class RelayHandler implements FrameHandler {
+    @Override
+    public void onOpen(FrameConnection connection) {
+      deliverEvent(target -> target.onRelayConnected(connection.getPeer().nodeId()));
+    }
+
+    @Override
+    public void onFrame(FrameConnection connection, byte[] bytes) throws IOException {
+      CoordinatorFrame frame = CoordinatorFrame.parseFrom(bytes);
+      deliverEvent(target -> target.onRelayFrame(frame));
+    }
+
+    @Override
+    public void onClosed(FrameConnection connection, IOException cause) {
+      deliverEvent(WorkerController::onRelayDisconnected);
+    }
+  }
+
+  private final class ChildHandler implements FrameHandler {
+    @Override
+    public void onOpen(FrameConnection connection) {
+      FrameConnection replaced = children.put(connection.getPeer().nodeId(), connection);
+      if (replaced != null) {
+        replaced.close();
+      }
+    }
+
+    @Override
+    public void onFrame(FrameConnection connection, byte[] bytes) throws IOException {
+      EpochReport report = EpochReport.parseFrom(bytes);
+      String child = connection.getPeer().nodeId();
+      if (!report.getWorker().getWorker().equals(child)) {
+        throw new ProtocolException(child + " sent a report of " + report.getWorker().getWorker());
+      }
+      deliverEvent(target -> target.onChildReport(report));
+    }
+
+    @Override
+    public void onClosed(FrameConnection connection, IOException cause) {
+      children.remove(connection.getPeer().nodeId(), connection);
+    }
+  }
+}

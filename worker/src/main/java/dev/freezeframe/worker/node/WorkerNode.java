@@ -1,0 +1,163 @@
+package dev.freezeframe.worker.node;
+
+import dev.freezeframe.protocol.CoordinatorFrame;
+import dev.freezeframe.protocol.EpochReport;
+import dev.freezeframe.protocol.Incarnation;
+import dev.freezeframe.protocol.Release;
+import dev.freezeframe.protocol.Topology;
+import dev.freezeframe.protocol.WorkerDescriptor;
+import dev.freezeframe.protocol.WorkerFrame;
+import dev.freezeframe.transport.HaltingControlThread;
+import dev.freezeframe.transport.Transport;
+import dev.freezeframe.transport.config.NodeDirectory;
+import dev.freezeframe.transport.config.WorkerConfig;
+import dev.freezeframe.worker.channel.ChannelService;
+import dev.freezeframe.worker.control.WorkerController;
+import dev.freezeframe.worker.control.WorkerPorts;
+import dev.freezeframe.worker.debug.DebugService;
+import dev.freezeframe.worker.execution.CelConditionEvaluator;
+import dev.freezeframe.worker.execution.ExecutionService;
+import dev.freezeframe.worker.execution.WorkerStorage;
+import dev.freezeframe.worker.sandbox.LauncherOptions;
+import dev.freezeframe.worker.sandbox.LinuxSandboxLauncher;
+import dev.freezeframe.worker.sandbox.SandboxLauncher;
+import dev.freezeframe.worker.sandbox.SandboxMode;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.SecureRandom;
+import java.time.Duration;
+import java.util.List;
+import java.util.Locale;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** One incarnation of a worker. */
+public final class WorkerNode implements AutoCloseable {
+  private static final Logger LOGGER = LoggerFactory.getLogger(WorkerNode.class);
+
+  private final Duration watchdogGrace;
+  private final HaltingControlThread controlThread;
+  private final ControlLinks links;
+  private final SandboxLauncher launcher;
+  private final WorkerStorage storage;
+  private final ChannelService channels;
+  private final ExecutionService execution;
+
+  private WorkerNode(
+      NodeDirectory directory, WorkerConfig config, Incarnation incarnation, Transport transport)
+      throws IOException {
+    Path dataDirectory = Files.createDirectories(directory.getDataDirectory());
+    watchdogGrace = config.cluster().timeouts().watchdogGrace();
+    controlThread = new HaltingControlThread(transport.getControlExecutor());
+    links = new ControlLinks(transport, controlThread);
+    // First, because it waits until the processes of the previous incarnation are gone.
+    launcher = LinuxSandboxLauncher.create(createLauncherOptions(directory, config));
+    storage = WorkerStorage.start(transport, config, incarnation, dataDirectory);
+    channels = ChannelService.start(transport, dataDirectory.resolve("channels"), storage);
+    execution = ExecutionService.start(storage, launcher, channels, dataDirectory);
+    new DebugService(execution::findSandbox).registerMethods(transport.getRpcServer());
+  }
+
+  /** Starts the local services and connects to the coordinators. The caller owns the transport. */
+  public static WorkerNode start(NodeDirectory directory, WorkerConfig config, Transport transport)
+      throws IOException {
+    WorkerDescriptor descriptor = createDescriptor(config);
+    WorkerNode node = new WorkerNode(directory, config, descriptor.getIncarnation(), transport);
+    node.controlThread.execute(() -> node.startController(descriptor, config));
+    LOGGER
+        .atInfo()
+        .addKeyValue("worker", config.address().getWorker())
+        .addKeyValue("machine", config.address().getMachine())
+        .addKeyValue("slots", config.slots())
+        .addKeyValue("freezer", node.launcher.getCapabilities().freezerName())
+        .addKeyValue("namespaces", node.launcher.getCapabilities().namespaces())
+        .log("worker started");
+    return node;
+  }
+
+  /** Kills every task. The cluster sees a lost worker, not failed attempts. */
+  @Override
+  public void close() {
+    controlThread.stop();
+    launcher.close();
+    channels.close();
+    try {
+      storage.close();
+    } catch (IOException e) {
+      LOGGER.warn("the blob store did not close cleanly", e);
+    }
+  }
+
+  private void startController(WorkerDescriptor descriptor, WorkerConfig config) {
+    WorkerController controller =
+        new WorkerController(
+            descriptor,
+            config.cluster().timeouts().leaseDuration(),
+            controlThread,
+            new Ports(),
+            execution,
+            new CelConditionEvaluator());
+    links.start(controller, config.cluster().coordinators());
+    controller.start();
+  }
+
+  private static WorkerDescriptor createDescriptor(WorkerConfig config) {
+    return WorkerDescriptor.newBuilder()
+        .setIncarnation(
+            Incarnation.newBuilder()
+                .setWorker(config.address().getWorker())
+                .setNonce(new SecureRandom().nextLong()))
+        .setAddress(config.address())
+        .setSlots(config.slots())
+        .setMemoryBytes(config.memoryBytes())
+        .putAllLabels(config.labels())
+        .setPid(ProcessHandle.current().pid())
+        .setVersion(Release.VERSION)
+        .build();
+  }
+
+  private static LauncherOptions createLauncherOptions(
+      NodeDirectory directory, WorkerConfig config) {
+    return new LauncherOptions(
+        directory.getDataDirectory(),
+        List.of(directory.root()),
+        config.cgroupDirectory(),
+        SandboxMode.valueOf(config.sandboxMode().toUpperCase(Locale.ROOT)));
+  }
+
+  private final class Ports implements WorkerPorts {
+    @Override
+    public void sendToCoordinator(String coordinator, WorkerFrame frame) {
+      links.sendToCoordinator(coordinator, frame);
+    }
+
+    @Override
+    public void sendToChild(String worker, CoordinatorFrame frame) {
+      links.sendToChild(worker, frame);
+    }
+
+    @Override
+    public void sendToRelay(EpochReport report) {
+      links.sendToRelay(report);
+    }
+
+    @Override
+    public void applyTopology(Topology topology) {
+      links.applyTopology(topology);
+      storage.applyTopology(topology);
+      channels.applyTopology(topology);
+    }
+
+    @Override
+    public void setLeader(String coordinator) {
+      storage.setLeader(coordinator);
+    }
+
+    @Override
+    public void extendLease(long expiryNanos) {
+      launcher.feedWatchdog(expiryNanos + watchdogGrace.toNanos());
+      channels.extendLease(expiryNanos);
+    }
+  }
+}
