@@ -1,0 +1,45 @@
+package dev.freezeframe.simulator;
+
+import com.google.protobuf.ByteString;
+import dev.freezeframe.protocol.AttemptId;
+import dev.freezeframe.protocol.CutPart;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/** What one attempt has really done, as opposed to what the production classes report about it. */
+final class AttemptHistory {
+  record SentMessage(ByteString payload, long epoch) {}
+
+  /** The messages of the sends that returned, by receiver. */
+  private final Map<Integer, List<SentMessage>> sentMessages = new HashMap<>();
+
+  /** By sender. */
+  final Map<Integer, Integer> receivedCounts = new HashMap<>();
+
+  final Set<Integer> closedReceivers = new HashSet<>();
+
+  /** The attempts whose artifacts, messages or end of stream this one has consumed. */
+  final Set<AttemptId> consumedAttempts = new LinkedHashSet<>();
+
+  /** By epoch. */
+  final Map<Long, CutPart> recordedCuts = new HashMap<>();
+
+  /** The last epoch in which the attempt was allowed to execute. */
+  long executionEpoch;
+
+  boolean succeeded;
+  boolean continuedExternally;
+
+  List<SentMessage> getSentMessages(int receiver) {
+    return sentMessages.computeIfAbsent(receiver, _ -> new ArrayList<>());
+  }
+
+  int getReceivedCount(int sender) {
+    return receivedCounts.getOrDefault(sender, 0);
+  }
+}

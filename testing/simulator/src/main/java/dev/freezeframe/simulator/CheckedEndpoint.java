@@ -1,0 +1,80 @@
+package dev.freezeframe.simulator;
+
+import dev.freezeframe.protocol.ChannelSource;
+import dev.freezeframe.protocol.CutPart;
+import dev.freezeframe.worker.attempt.TaskEndpoint;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+
+/**
+ * Checks the epochs with which a worker drives one endpoint, and keeps the cuts that it records.
+ */
+final class CheckedEndpoint implements TaskEndpoint {
+  private final CommittedState state;
+  private final SimulatedAttempt attempt;
+  private long lastEpoch;
+
+  CheckedEndpoint(CommittedState state, SimulatedAttempt attempt) {
+    this.state = state;
+    this.attempt = attempt;
+  }
+
+  @Override
+  public void openGate(Gate gate) {
+    enterEpoch(gate.epoch());
+    attempt.history.executionEpoch = gate.epoch();
+    attempt.endpoint.openGate(gate);
+  }
+
+  @Override
+  public void recordCut(long epoch, Consumer<List<Integer>> onRecorded) {
+    enterEpoch(epoch);
+    Property.P1_TRUTHFUL_FREEZE.check(
+        !attempt.task.isExecuting(), () -> attempt + " executes at its cut of epoch " + epoch);
+    Property.P2_CONSISTENT_CUT.check(
+        attempt.task.isAtSafepoint(),
+        () -> attempt + " is not at a safepoint at its cut of epoch " + epoch);
+    attempt.endpoint.recordCut(epoch, onRecorded);
+    CutPart part = attempt.endpoint.getRecordedPart().orElseThrow();
+    CutPart earlier = attempt.history.recordedCuts.put(epoch, part);
+    Property.P2_CONSISTENT_CUT.check(
+        earlier == null || earlier.equals(part),
+        () -> attempt + " changed its cut of epoch " + epoch);
+  }
+
+  @Override
+  public void updateSource(ChannelSource source) {
+    attempt.endpoint.updateSource(source);
+  }
+
+  @Override
+  public void closeGate() {
+    attempt.endpoint.closeGate();
+  }
+
+  @Override
+  public void awaitSafepoint(Runnable onSafepoint) {
+    attempt.endpoint.awaitSafepoint(onSafepoint);
+  }
+
+  @Override
+  public Map<String, String> getVariables() {
+    return attempt.endpoint.getVariables();
+  }
+
+  @Override
+  public long getReceiveWaitNanos() {
+    return attempt.endpoint.getReceiveWaitNanos();
+  }
+
+  private void enterEpoch(long epoch) {
+    long committedEpoch = state.getRun(attempt.id.getRun()).getHeader().getEpoch();
+    Property.P3_MONOTONIC_EPOCHS.check(
+        lastEpoch <= epoch && epoch <= committedEpoch,
+        () ->
+            "%s went from epoch %d to %d while epoch %d is committed"
+                .formatted(attempt, lastEpoch, epoch, committedEpoch));
+    lastEpoch = epoch;
+  }
+}

@@ -1,0 +1,30 @@
+package dev.freezeframe.simulator;
+
+import dev.freezeframe.coordinator.control.CoordinatorSettings;
+import dev.freezeframe.transport.config.ClusterTimeouts;
+import java.time.Duration;
+
+/**
+ * The size and settings of a simulated cluster. The timeouts are a fifth of the production
+ * defaults, so that leases often expire within a short simulation.
+ */
+record ClusterShape(int workerCount, int machineCount, int slotCount, boolean relayed) {
+  static final int COORDINATOR_COUNT = 3;
+  static final Duration LEASE_DURATION = ClusterTimeouts.DEFAULT.leaseDuration().dividedBy(5);
+  static final Duration WATCHDOG_GRACE = ClusterTimeouts.DEFAULT.watchdogGrace().dividedBy(5);
+  static final Duration FENCE_TIMEOUT =
+      LEASE_DURATION.plus(WATCHDOG_GRACE).plus(ClusterTimeouts.DEFAULT.driftMargin().dividedBy(5));
+
+  private static final int RELAY_GROUP_SIZE = 3;
+
+  static ClusterShape generate(EventQueue events) {
+    int workerCount = events.drawInt(2, 6);
+    return new ClusterShape(
+        workerCount, events.drawInt(2, workerCount), events.drawInt(1, 4), events.drawBoolean(0.5));
+  }
+
+  CoordinatorSettings createSettings() {
+    return new CoordinatorSettings(
+        FENCE_TIMEOUT, RELAY_GROUP_SIZE, relayed ? 1 : Integer.MAX_VALUE);
+  }
+}

@@ -1,0 +1,106 @@
+package dev.freezeframe.simulator;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.freezeframe.coordinator.control.Coordinator;
+import dev.freezeframe.coordinator.state.StateSnapshot;
+import dev.freezeframe.coordinator.state.TaskGraph;
+import dev.freezeframe.protocol.AttemptId;
+import dev.freezeframe.protocol.ClusterSnapshot;
+import dev.freezeframe.protocol.Identifiers;
+import dev.freezeframe.protocol.Incarnation;
+import dev.freezeframe.protocol.LogRecord;
+import dev.freezeframe.protocol.RecordBatch;
+import dev.freezeframe.protocol.RunSnapshot;
+import dev.freezeframe.protocol.TaskState;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * What the cluster claims: the state of a replica that applies each record at the instant of its
+ * commit, and has it checked.
+ */
+final class CommittedState {
+  private final Simulation simulation;
+  private final Coordinator replica;
+  private final Map<String, RunSnapshot> runs = new LinkedHashMap<>();
+  private final Map<String, TaskGraph> graphs = new HashMap<>();
+  private final Map<String, Workload> workloadsByKey = new HashMap<>();
+  private ClusterSnapshot cluster = ClusterSnapshot.getDefaultInstance();
+
+  CommittedState(Simulation simulation) {
+    this.simulation = simulation;
+    replica = new SimulatedCoordinator(simulation, "observer").getCoordinator();
+  }
+
+  void applyBatch(RecordBatch batch) {
+    for (LogRecord record : batch.getRecordsList()) {
+      simulation.events.writeTrace("log", "commits", record);
+      replica.onCommitted(batch.toBuilder().clearRecords().addRecords(record).build());
+      StateSnapshot snapshot = takeSnapshot();
+      cluster = snapshot.cluster();
+      snapshot.runs().forEach(run -> updateRun(record, run.get()));
+    }
+  }
+
+  StateSnapshot takeSnapshot() {
+    return replica.takeSnapshot();
+  }
+
+  void addWorkload(String idempotencyKey, Workload workload) {
+    workloadsByKey.put(idempotencyKey, workload);
+  }
+
+  Workload getWorkload(String run) {
+    return requireNonNull(workloadsByKey.get(getRun(run).getHeader().getIdempotencyKey()));
+  }
+
+  List<String> getRunIds() {
+    return List.copyOf(runs.keySet());
+  }
+
+  RunSnapshot getRun(String run) {
+    return requireNonNull(runs.get(run));
+  }
+
+  TaskGraph getGraph(String run) {
+    return graphs.computeIfAbsent(run, _ -> new TaskGraph(getRun(run).getPlan()));
+  }
+
+  TaskState getTask(AttemptId attempt) {
+    return getRun(attempt.getRun()).getTasks(attempt.getTask());
+  }
+
+  AttemptId getCurrentAttempt(String run, int task) {
+    return Identifiers.createAttemptId(
+        run, task, getRun(run).getTasks(task).getCurrent().getNumber());
+  }
+
+  boolean isCurrent(AttemptId attempt) {
+    return getTask(attempt).getCurrent().getNumber() == attempt.getNumber();
+  }
+
+  /** Returns whether the attempt is superseded, and a restart of it counts as acknowledged. */
+  boolean isSupersessionComplete(AttemptId attempt) {
+    return !isCurrent(attempt) && getTask(attempt).getUnreaped().getNumber() != attempt.getNumber();
+  }
+
+  /** Returns whether the incarnation is its worker's newest and is not fenced. */
+  boolean isLive(Incarnation incarnation) {
+    return cluster.getWorkersList().stream()
+        .anyMatch(
+            worker ->
+                !worker.getFenced()
+                    && worker.getRegistration().getIncarnation().equals(incarnation));
+  }
+
+  private void updateRun(LogRecord record, RunSnapshot after) {
+    RunSnapshot before = runs.put(after.getHeader().getId(), after);
+    if (before != null && !before.equals(after)) {
+      simulation.events.writeTrace("log", "now has", after.getHeader());
+      simulation.checker.checkTransition(record, before, after);
+    }
+  }
+}

@@ -1,0 +1,22 @@
+package dev.freezeframe.simulator;
+
+import dev.freezeframe.protocol.ChannelData;
+import dev.freezeframe.protocol.LogRecord;
+import dev.freezeframe.worker.attempt.TaskExecution;
+
+/** Lets a test observe or corrupt what passes between production classes and the models. */
+interface Interceptor {
+  Interceptor NONE = new Interceptor() {};
+
+  default LogRecord interceptProposal(LogRecord record) {
+    return record;
+  }
+
+  default ChannelData interceptChannelData(ChannelData data) {
+    return data;
+  }
+
+  default TaskExecution decorateExecution(TaskExecution execution) {
+    return execution;
+  }
+}

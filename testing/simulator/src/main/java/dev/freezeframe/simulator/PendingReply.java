@@ -1,0 +1,27 @@
+package dev.freezeframe.simulator;
+
+import dev.freezeframe.coordinator.state.RefusalException;
+import java.util.Optional;
+
+/** The outcome of a client's request, once it is known. */
+final class PendingReply<T> {
+  private Optional<T> result = Optional.empty();
+  private Optional<RefusalException> refusal = Optional.empty();
+
+  boolean isDone() {
+    return result.isPresent() || refusal.isPresent();
+  }
+
+  /** Returns the result, or throws the refusal. */
+  T getResult() {
+    return result.orElseThrow(refusal::orElseThrow);
+  }
+
+  void complete(T value) {
+    result = Optional.of(value);
+  }
+
+  void refuse(RefusalException cause) {
+    refusal = Optional.of(cause);
+  }
+}

@@ -1,0 +1,132 @@
+package dev.freezeframe.simulator;
+
+import dev.freezeframe.coordinator.state.StateSnapshot;
+import dev.freezeframe.protocol.Breakpoint;
+import dev.freezeframe.protocol.EpochCommand;
+import dev.freezeframe.protocol.LogRecord;
+import dev.freezeframe.protocol.RunHeader;
+import dev.freezeframe.protocol.RunSnapshot;
+import dev.freezeframe.protocol.TaskState;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+
+/**
+ * Requires a healed cluster to complete every pending step and freeze and then every run, with no
+ * more help than an engineer has to give: resuming, and restarting lost or failed tasks.
+ */
+final class ProgressCheck {
+  private static final Duration TIMEOUT = Duration.ofMinutes(2);
+  private static final int MAX_COMMAND_COUNT = 100;
+
+  private final Simulation simulation;
+
+  ProgressCheck(Simulation simulation) {
+    this.simulation = simulation;
+  }
+
+  void requireCompletion() {
+    int healedLogSize = simulation.log.getCommitted().size();
+    simulation.state.getRunIds().forEach(this::completeRun);
+    Property.NO_UNRELATED_RERUN.check(
+        simulation.log.getCommitted().stream()
+            .skip(healedLogSize)
+            .flatMap(batch -> batch.getRecordsList().stream())
+            .noneMatch(LogRecord::hasWorkerFenced),
+        () -> "a worker was fenced after the last fault had ended");
+    simulation.runFor(Duration.ofMillis(500));
+    StateSnapshot expected = simulation.state.takeSnapshot();
+    for (SimulatedCoordinator replica : simulation.getCoordinators()) {
+      StateSnapshot actual = replica.getCoordinator().takeSnapshot();
+      Property.REPLICAS_AGREE.check(
+          actual.cluster().equals(expected.cluster()) && getRuns(actual).equals(getRuns(expected)),
+          () -> replica.getId() + " has a different state");
+    }
+  }
+
+  private void completeRun(String run) {
+    for (Breakpoint breakpoint : getHeader(run).getBreakpointsList()) {
+      waitUntil(
+          run,
+          "a breakpoint's deletion",
+          simulation.client.deleteBreakpoint(run, breakpoint.getId())::isDone);
+    }
+    for (int commandCount = 0; commandCount < MAX_COMMAND_COUNT; commandCount++) {
+      RunHeader header = getHeader(run);
+      if (header.getState() == RunHeader.State.SUCCEEDED
+          || header.getState() == RunHeader.State.CANCELLED) {
+        waitUntil(run, "the last reaping", () -> findTask(run, TaskState::hasUnreaped).isEmpty());
+        return;
+      }
+      chooseCommand(header)
+          .ifPresent(
+              command ->
+                  simulation.client.execute(run, command.setExpectedEpoch(header.getEpoch())));
+      waitUntil(
+          run,
+          "a change of state",
+          () ->
+              getHeader(run).getState() != header.getState()
+                  || getHeader(run).getEpoch() != header.getEpoch());
+    }
+    Property.PROGRESS.check(
+        false, () -> run + " is unfinished after " + MAX_COMMAND_COUNT + " changes of state");
+  }
+
+  private Optional<EpochCommand.Builder> chooseCommand(RunHeader header) {
+    String run = header.getId();
+    Optional<Integer> lostTask =
+        findTask(
+            run,
+            task ->
+                task.getPhase() == TaskState.Phase.ASSIGNED
+                    && !simulation.state.isLive(task.getCurrent().getWorker()));
+    return switch (header.getState()) {
+      case FROZEN -> Optional.of(Commands.createResume());
+      case PARTIALLY_FROZEN -> lostTask.map(Commands::createRestart);
+      case FAILED ->
+          findTask(run, task -> task.getPhase() == TaskState.Phase.FAILED)
+              .map(Commands::createRestart);
+      // A paused run reruns nothing by itself, so a step that has lost its task or inputs waits.
+      case STEPPING ->
+          lostTask.isPresent() || !simulation.disks.findLostBundles().isEmpty()
+              ? Optional.of(Commands.createPause())
+              : Optional.empty();
+      case RUNNING, SUCCEEDED, CANCELLED, UNRECOGNIZED -> Optional.empty();
+    };
+  }
+
+  private void waitUntil(String run, String description, BooleanSupplier condition) {
+    Property.PROGRESS.check(
+        simulation.runUntil(condition, TIMEOUT),
+        () ->
+            "%s waits for %s in state %s with tasks %s"
+                .formatted(
+                    run,
+                    description,
+                    getHeader(run).getState(),
+                    simulation.state.getRun(run).getTasksList().stream()
+                        .map(TaskState::getPhase)
+                        .toList()));
+  }
+
+  private Optional<Integer> findTask(String run, Predicate<TaskState> condition) {
+    List<TaskState> tasks = simulation.state.getRun(run).getTasksList();
+    return IntStream.range(0, tasks.size())
+        .filter(task -> condition.test(tasks.get(task)))
+        .boxed()
+        .findFirst();
+  }
+
+  private RunHeader getHeader(String run) {
+    return simulation.state.getRun(run).getHeader();
+  }
+
+  private static List<RunSnapshot> getRuns(StateSnapshot snapshot) {
+    return snapshot.runs().stream().map(Supplier::get).toList();
+  }
+}

@@ -1,0 +1,109 @@
+package dev.freezeframe.simulator;
+
+import dev.freezeframe.protocol.AttemptId;
+import dev.freezeframe.protocol.Identifiers;
+import dev.freezeframe.protocol.LogRecord;
+import dev.freezeframe.protocol.RunHeader;
+import dev.freezeframe.protocol.RunSnapshot;
+import dev.freezeframe.protocol.TaskState;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+
+/**
+ * Compares the committed state with what the task processes and disks really did. Each check runs
+ * at every event that changes one of its inputs.
+ */
+final class PromiseChecker {
+  private final Simulation simulation;
+  private final Map<String, Map<AttemptId, SimulatedAttempt>> attemptsByRun = new HashMap<>();
+  private final TransitionChecker transitions;
+
+  PromiseChecker(Simulation simulation) {
+    this.simulation = simulation;
+    transitions = new TransitionChecker(simulation);
+  }
+
+  void addAttempt(SimulatedAttempt attempt) {
+    Property.P4_EXACTLY_ONCE.check(
+        getAttempts(attempt.id.getRun()).put(attempt.id, attempt) == null,
+        () -> attempt + " was created twice");
+  }
+
+  Optional<SimulatedAttempt> findAttempt(AttemptId id) {
+    return Optional.ofNullable(getAttempts(id.getRun()).get(id));
+  }
+
+  /** Returns an empty history for an attempt that no worker has created. */
+  AttemptHistory getHistory(AttemptId id) {
+    return findAttempt(id).map(attempt -> attempt.history).orElseGet(AttemptHistory::new);
+  }
+
+  void checkTransition(LogRecord record, RunSnapshot before, RunSnapshot after) {
+    String run = after.getHeader().getId();
+    transitions.checkRecord(record, before, after);
+    checkProcesses(run);
+    getAttempts(run).values().forEach(this::checkConsumedAttempts);
+    if (after.getHeader().getState() == RunHeader.State.FROZEN) {
+      checkAcknowledgements(after.getHeader(), after.getTasksList(), Set.of());
+      simulation.messageChecker.checkCut(after);
+    }
+  }
+
+  /** Checks that nothing executes in a frozen run, or on behalf of a superseded attempt. */
+  void checkProcesses(String run) {
+    RunHeader header = simulation.state.getRun(run).getHeader();
+    for (SimulatedAttempt attempt : getAttempts(run).values()) {
+      if (attempt.task.isExecuting()) {
+        Property.P1_TRUTHFUL_FREEZE.check(
+            header.getState() != RunHeader.State.FROZEN || attempt.history.continuedExternally,
+            () -> attempt + " executes while epoch " + header.getEpoch() + " is frozen");
+        Property.P6_SUPERSEDED_OUTPUTS.check(
+            !simulation.state.isSupersessionComplete(attempt.id),
+            () -> attempt + " executes after its supersession was acknowledged");
+      }
+    }
+  }
+
+  /** Checks that a current attempt, unless it has failed, has consumed only current attempts. */
+  void checkConsumedAttempts(SimulatedAttempt attempt) {
+    CommittedState state = simulation.state;
+    if (state.isCurrent(attempt.id)
+        && state.getTask(attempt.id).getPhase() != TaskState.Phase.FAILED) {
+      for (AttemptId consumed : attempt.history.consumedAttempts) {
+        Property.P6_SUPERSEDED_OUTPUTS.check(
+            state.isCurrent(consumed),
+            () ->
+                attempt
+                    + " is current but consumed the superseded "
+                    + Identifiers.toBundleId(consumed));
+      }
+    }
+  }
+
+  /**
+   * Checks that every assigned attempt outside {@code missingTasks} has recorded the epoch's cut.
+   */
+  void checkAcknowledgements(RunHeader header, List<TaskState> tasks, Set<Integer> missingTasks) {
+    for (int task = 0; task < tasks.size(); task++) {
+      if (tasks.get(task).getPhase() == TaskState.Phase.ASSIGNED && !missingTasks.contains(task)) {
+        AttemptId attempt =
+            Identifiers.createAttemptId(
+                header.getId(), task, tasks.get(task).getCurrent().getNumber());
+        Property.P1_TRUTHFUL_FREEZE.check(
+            getHistory(attempt).recordedCuts.containsKey(header.getEpoch()),
+            () ->
+                Identifiers.toBundleId(attempt)
+                    + " counts as frozen without a cut of epoch "
+                    + header.getEpoch());
+      }
+    }
+  }
+
+  private Map<AttemptId, SimulatedAttempt> getAttempts(String run) {
+    return attemptsByRun.computeIfAbsent(run, _ -> new LinkedHashMap<>());
+  }
+}

@@ -1,0 +1,23 @@
+package dev.freezeframe.simulator;
+
+import java.util.function.Supplier;
+
+/** What a simulation checks. */
+enum Property {
+  P1_TRUTHFUL_FREEZE,
+  P2_CONSISTENT_CUT,
+  P3_MONOTONIC_EPOCHS,
+  P4_EXACTLY_ONCE,
+  P5_DURABLE_ARTIFACTS,
+  P6_SUPERSEDED_OUTPUTS,
+  NO_UNRELATED_RERUN,
+  REPLICAS_AGREE,
+  PROGRESS;
+
+  /** Fails the simulation unless {@code condition} holds. */
+  void check(boolean condition, Supplier<String> description) {
+    if (!condition) {
+      throw new AssertionError(name() + " violated: " + description.get());
+    }
+  }
+}

@@ -1,0 +1,65 @@
+package dev.freezeframe.simulator;
+
+import java.time.Duration;
+import java.util.Map;
+import java.util.function.Consumer;
+
+/**
+ * The simulation of one seed: random runs, commands and faults, and then a {@link ProgressCheck}.
+ */
+final class RandomScenario {
+  /** Covers the longest fault, and the retries and elections that follow it. */
+  private static final Duration RECOVERY_PERIOD =
+      Duration.ofMillis(Simulation.MAX_FAULT_MILLIS + 3000);
+
+  private final long seed;
+  private final EventQueue events;
+  private final Simulation simulation;
+  private boolean faulty = true;
+
+  RandomScenario(long seed, Interceptor interceptor) {
+    this.seed = seed;
+    events = new EventQueue(seed);
+    simulation = new Simulation(events, ClusterShape.generate(events), interceptor);
+  }
+
+  void enableTrace(Consumer<String> output) {
+    events.enableTrace(output);
+  }
+
+  /** Returns the counts of what happened, or throws an error that names the seed. */
+  Map<String, Long> run() {
+    try {
+      runWithFaults();
+      simulation.runFor(RECOVERY_PERIOD);
+      new ProgressCheck(simulation).requireCompletion();
+      return simulation.getEventCounts();
+    } catch (AssertionError | RuntimeException e) {
+      throw new AssertionError(
+          "seed %d failed at %.6f s: %s".formatted(seed, events.getNanoTime() / 1e9, e), e);
+    }
+  }
+
+  private void runWithFaults() {
+    int durationMillis = events.drawInt(2000, 20_000);
+    submitRun();
+    Property.PROGRESS.check(
+        simulation.runUntil(() -> !simulation.state.getRunIds().isEmpty(), RECOVERY_PERIOD),
+        () -> "no run was created");
+    for (int i = events.drawInt(0, 3); i > 0; i--) {
+      events.schedule(Duration.ofMillis(events.drawInt(0, durationMillis - 1)), this::submitRun);
+    }
+    for (int i = events.drawInt(1, 3); i > 0; i--) {
+      new RandomEngineer(simulation, "engineer-" + i, () -> faulty).start();
+    }
+    var faults = new FaultInjector(simulation);
+    faults.start();
+    simulation.runFor(Duration.ofMillis(durationMillis));
+    faults.stop();
+    faulty = false;
+  }
+
+  private void submitRun() {
+    simulation.client.submit(RandomWorkload.generate(events, () -> faulty));
+  }
+}

@@ -1,0 +1,120 @@
+package dev.freezeframe.simulator;
+
+import dev.freezeframe.protocol.AttemptId;
+import dev.freezeframe.protocol.FailurePolicy;
+import dev.freezeframe.protocol.RunCreated;
+import dev.freezeframe.protocol.TaskPlan;
+import dev.freezeframe.worker.channel.endpoint.Request;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.OptionalLong;
+import java.util.function.BooleanSupplier;
+
+/**
+ * Generates workflows that can always finish. Tasks come in groups, which are cycles of channels;
+ * every other edge leads to a later group; and a task on a cycle closes its channels before it
+ * waits for the end of its stream. Each attempt runs a different program.
+ */
+final class RandomWorkload {
+  static final String SAFEPOINT_LABEL = "label";
+
+  private static final int MAX_TASK_COUNT = 10;
+  private static final int MAX_COMPUTE_MILLIS = 1500;
+  private static final int LARGE_PADDING_BYTES = 50_000;
+  private static final Duration TASK_TIMEOUT = Duration.ofSeconds(2);
+
+  private final EventQueue events;
+  private final BooleanSupplier mayFail;
+  private final int maxProgramLength;
+  private final List<TaskPlan.Builder> tasks = new ArrayList<>();
+
+  private RandomWorkload(EventQueue events, BooleanSupplier mayFail) {
+    this.events = events;
+    this.mayFail = mayFail;
+    maxProgramLength = events.drawElement(List.of(4, 12, 60));
+  }
+
+  /** Returns a workload whose attempts sometimes fail if they start while {@code mayFail} holds. */
+  static Workload generate(EventQueue events, BooleanSupplier mayFail) {
+    var generator = new RandomWorkload(events, mayFail);
+    int taskCount = events.drawInt(1, MAX_TASK_COUNT);
+    while (generator.tasks.size() < taskCount) {
+      generator.addGroup(events.drawBoolean(0.25) ? events.drawInt(2, 3) : 1);
+    }
+    RunCreated options =
+        RunCreated.newBuilder()
+            .setFailurePolicyValue(events.drawInt(0, FailurePolicy.FAILURE_POLICY_FREEZE_VALUE))
+            .setPaused(events.drawBoolean(0.1))
+            .build();
+    return new Workload(
+        generator.tasks.stream().map(TaskPlan.Builder::build).toList(),
+        options,
+        generator::createProgram);
+  }
+
+  private void addGroup(int size) {
+    int first = tasks.size();
+    for (int index = first; index < first + size; index++) {
+      TaskPlan.Builder task = Workload.createTask(index).setRetries(events.drawInt(0, 1));
+      if (size > 1) {
+        task.setChannelCycle(first).addReceivers(first + (index - first + 1) % size);
+      }
+      boolean receives = size > 1;
+      for (int earlier = 0; earlier < first; earlier++) {
+        if (events.drawBoolean(0.2)) {
+          task.addDependencies(earlier);
+        }
+        if (events.drawBoolean(0.25)) {
+          tasks.get(earlier).addReceivers(index);
+          receives = true;
+        }
+      }
+      if (!receives && events.drawBoolean(0.2)) {
+        task.setTimeoutMs(TASK_TIMEOUT.toMillis());
+      }
+      tasks.add(task);
+    }
+  }
+
+  private List<Instruction> createProgram(AttemptId attempt) {
+    TaskPlan plan = tasks.get(attempt.getTask()).build();
+    boolean fails = mayFail.getAsBoolean() && events.drawBoolean(0.08);
+    if (fails && plan.hasTimeoutMs()) {
+      return List.of(new Instruction.Compute(Duration.ofHours(1)));
+    }
+    List<Instruction> program = new ArrayList<>();
+    program.add(new Instruction.Call(new Request.Connect(events.drawBoolean(0.5))));
+    for (int i = events.drawInt(1, plan.hasTimeoutMs() ? 1 : maxProgramLength); i > 0; i--) {
+      program.add(createInstruction(plan));
+    }
+    for (int receiver : plan.getReceiversList()) {
+      if (plan.hasChannelCycle() || events.drawBoolean(0.4)) {
+        program.add(new Instruction.Call(new Request.CloseChannel(Workload.getTaskName(receiver))));
+      }
+    }
+    if (events.drawBoolean(0.8)) {
+      program.add(new Instruction.Drain(events.drawInt(1, 3)));
+    }
+    program.add(new Instruction.Compute(events.drawDuration(MAX_COMPUTE_MILLIS / 5.0)));
+    if (fails) {
+      program.add(events.drawInt(0, program.size()), new Instruction.Fail());
+    }
+    return program;
+  }
+
+  private Instruction createInstruction(TaskPlan plan) {
+    if (plan.getReceiversCount() > 0 && events.drawBoolean(0.4)) {
+      return new Instruction.Send(
+          events.drawElement(plan.getReceiversList()),
+          events.drawInt(1, 4),
+          events.drawBoolean(0.02) ? LARGE_PADDING_BYTES : 0);
+    }
+    Duration duration = events.drawDuration(MAX_COMPUTE_MILLIS);
+    return switch (events.drawInt(0, 3)) {
+      case 0 -> new Instruction.Call(new Request.Safepoint(SAFEPOINT_LABEL));
+      case 1 -> new Instruction.Call(new Request.Receive(1, OptionalLong.of(duration.toNanos())));
+      default -> new Instruction.Compute(duration);
+    };
+  }
+}

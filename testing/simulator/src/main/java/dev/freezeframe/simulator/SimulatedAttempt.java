@@ -1,0 +1,220 @@
+package dev.freezeframe.simulator;
+
+import com.google.protobuf.ByteString;
+import dev.freezeframe.coordinator.state.TaskGraph;
+import dev.freezeframe.protocol.AttemptId;
+import dev.freezeframe.protocol.AttemptResult;
+import dev.freezeframe.protocol.EndpointState;
+import dev.freezeframe.protocol.Identifiers;
+import dev.freezeframe.protocol.OutboundState;
+import dev.freezeframe.protocol.TaskPlan;
+import dev.freezeframe.protocol.Termination;
+import dev.freezeframe.worker.attempt.TaskExecution;
+import dev.freezeframe.worker.channel.endpoint.Endpoint;
+import dev.freezeframe.worker.channel.endpoint.LogFormat;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/** One attempt's sandbox on one worker incarnation. Every operation takes a random time. */
+final class SimulatedAttempt implements TaskExecution {
+  private static final Duration RETRY_INTERVAL = Duration.ofMillis(200);
+
+  final AttemptId id;
+  final Endpoint endpoint;
+  final AttemptHistory history = new AttemptHistory();
+  final SimulatedTask task;
+
+  private final Simulation simulation;
+  private final SimulatedWorker worker;
+  private final Listener listener;
+  private final Map<Integer, ByteString> sealedLogs = new HashMap<>();
+  private EndpointState finalState = EndpointState.getDefaultInstance();
+  private long thawCount;
+  private boolean destroyed;
+
+  SimulatedAttempt(
+      Simulation simulation, SimulatedWorker worker, Endpoint endpoint, Listener listener) {
+    this.simulation = simulation;
+    this.worker = worker;
+    this.endpoint = endpoint;
+    this.listener = listener;
+    id = endpoint.getAttempt();
+    task = new SimulatedTask(simulation, worker.getProcess(), this);
+  }
+
+  @Override
+  public void prepare(Runnable onPrepared) {
+    retryUntilDone(
+        () -> {
+          if (!simulation.state.isCurrent(id) || simulation.log.getLeader().isEmpty()) {
+            return false;
+          }
+          TaskGraph graph = simulation.state.getGraph(id.getRun());
+          TaskPlan plan = graph.getTask(id.getTask());
+          List<AttemptId> producers =
+              plan.getDependenciesList().stream()
+                  .map(producer -> simulation.state.getCurrentAttempt(id.getRun(), producer))
+                  .toList();
+          if (producers.stream()
+              .anyMatch(
+                  producer ->
+                      simulation.disks.fetchBundle(producer, worker.getProcess()).isEmpty())) {
+            return false;
+          }
+          history.consumedAttempts.addAll(producers);
+          scheduleIo(
+              () -> {
+                endpoint.openChannels(
+                    getNames(Arrays.stream(graph.getSenders(id.getTask())).boxed()),
+                    getNames(plan.getReceiversList().stream()));
+                onPrepared.run();
+              });
+          return true;
+        });
+  }
+
+  @Override
+  public void launch(Runnable onLaunched) {
+    scheduleIo(
+        () -> {
+          endpoint.markLaunched();
+          onLaunched.run();
+          task.start(simulation.state.getWorkload(id.getRun()).scripts().apply(id));
+          worker.checkWatchdog();
+          simulation.checker.checkProcesses(id.getRun());
+        });
+  }
+
+  @Override
+  public void stop(Runnable onStopped) {
+    long expectedThawCount = thawCount;
+    scheduleIo(
+        () -> {
+          if (thawCount == expectedThawCount && task.stop()) {
+            onStopped.run();
+          }
+        });
+  }
+
+  @Override
+  public void thaw() {
+    thawCount++;
+    task.resume();
+    worker.checkWatchdog();
+    simulation.checker.checkProcesses(id.getRun());
+  }
+
+  /** Continues the task as a SIGCONT from outside the worker does. */
+  void continueExternally() {
+    history.continuedExternally = true;
+    task.resume();
+    scheduleIo(listener::onContinuedExternally);
+  }
+
+  @Override
+  public void kill() {
+    scheduleIo(() -> terminate(Termination.Cause.SIGNAL));
+  }
+
+  void terminate(Termination.Cause cause) {
+    if (task.kill()) {
+      simulation.events.writeTrace(this, "terminates with", cause);
+      history.succeeded = cause == Termination.Cause.SUCCESS;
+      scheduleIo(
+          () -> {
+            sealLogs();
+            listener.onTerminated(Termination.newBuilder().setCause(cause).build());
+          });
+    }
+  }
+
+  @Override
+  public void save(Termination termination, Consumer<AttemptResult> onSaved) {
+    retryUntilDone(
+        () -> {
+          Optional<SimulatedWorker> peer = worker.findReachablePeer();
+          if (peer.isEmpty() && termination.getCause() == Termination.Cause.SUCCESS) {
+            return false;
+          }
+          AttemptResult.Builder result =
+              AttemptResult.newBuilder().setTermination(termination).setEndpoint(finalState);
+          result
+              .getSavedBuilder()
+              .getBundleBuilder()
+              .setId(toString())
+              .addEntriesBuilder()
+              .setPath("output");
+          for (SimulatedWorker holder : Stream.concat(Stream.of(worker), peer.stream()).toList()) {
+            simulation.disks.writeBundle(id, sealedLogs, holder);
+            result.getSavedBuilder().addHolders(holder.getRegistration().getIncarnation());
+          }
+          scheduleIo(() -> onSaved.accept(result.build()));
+          return true;
+        });
+  }
+
+  @Override
+  public void destroy(Runnable onReaped) {
+    destroyed = true;
+    worker
+        .getProcess()
+        .schedule(
+            simulation.drawIoDelay(),
+            () -> {
+              simulation.events.writeTrace(this, "is reaped", "");
+              task.kill();
+              worker.getHub().destroyEndpoint(endpoint);
+              onReaped.run();
+            });
+  }
+
+  @Override
+  public String toString() {
+    return Identifiers.toBundleId(id);
+  }
+
+  private void sealLogs() {
+    Endpoint.FinalState sealed = endpoint.seal();
+    worker.getLogStorage().writeChunks(id, sealed.unspilledChunks(), _ -> {});
+    EndpointState.Builder state = sealed.state().toBuilder();
+    for (OutboundState.Builder channel : state.getOutboundBuilderList()) {
+      ByteString log = worker.getLogStorage().getLog(id, channel.getReceiver());
+      sealedLogs.put(channel.getReceiver(), log);
+      channel.getLogBuilder().setSizeBytes((long) LogFormat.FILE_HEADER.size() + log.size());
+    }
+    finalState = state.build();
+  }
+
+  private void scheduleIo(Runnable completion) {
+    worker
+        .getProcess()
+        .schedule(
+            simulation.drawIoDelay(),
+            () -> {
+              if (!destroyed) {
+                completion.run();
+              }
+            });
+  }
+
+  private void retryUntilDone(BooleanSupplier operation) {
+    scheduleIo(
+        () -> {
+          if (!operation.getAsBoolean()) {
+            worker.getProcess().schedule(RETRY_INTERVAL, () -> retryUntilDone(operation));
+          }
+        });
+  }
+
+  private static Map<Integer, String> getNames(Stream<Integer> tasks) {
+    return tasks.collect(Collectors.toMap(index -> index, Workload::getTaskName));
+  }
+}

@@ -1,0 +1,205 @@
+package dev.freezeframe.simulator;
+
+import dev.freezeframe.coordinator.control.CommandResult;
+import dev.freezeframe.coordinator.control.CoordinatorService;
+import dev.freezeframe.coordinator.control.RunReport;
+import dev.freezeframe.coordinator.state.RefusalException;
+import dev.freezeframe.coordinator.state.RunStates;
+import dev.freezeframe.protocol.Breakpoint;
+import dev.freezeframe.protocol.BreakpointDeleted;
+import dev.freezeframe.protocol.BreakpointSet;
+import dev.freezeframe.protocol.EpochCommand;
+import dev.freezeframe.protocol.LogRecord;
+import dev.freezeframe.protocol.RunCreated;
+import dev.freezeframe.protocol.RunHeader;
+import dev.freezeframe.protocol.WorkflowPlan;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.OptionalLong;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Sends requests to any replica that believes that it leads, repeats them until one answers, and
+ * checks the replies.
+ */
+final class SimulatedClient {
+  static final Duration COMMAND_TIMEOUT = Duration.ofMillis(500);
+
+  private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(2);
+  private static final Duration RETRY_DELAY = Duration.ofMillis(100);
+
+  private final Simulation simulation;
+  private final Map<String, EpochCommand> commands = new HashMap<>();
+  private final Map<String, Long> commandEpochs = new HashMap<>();
+  private int requestCount;
+
+  SimulatedClient(Simulation simulation) {
+    this.simulation = simulation;
+  }
+
+  String createRequestId() {
+    return "request-" + ++requestCount;
+  }
+
+  PendingReply<String> submit(Workload workload) {
+    String key = createRequestId();
+    simulation.state.addWorkload(key, workload);
+    WorkflowPlan plan = WorkflowPlan.newBuilder().addAllTasks(workload.tasks()).build();
+    RunCreated options = workload.options().toBuilder().setIdempotencyKey(key).build();
+    return new Call<>(service -> service.submit(plan, options), _ -> {}).start();
+  }
+
+  PendingReply<Long> commit(LogRecord.Builder record) {
+    return new Call<>(service -> service.commit(record.build()), _ -> {}).start();
+  }
+
+  PendingReply<Long> setBreakpoint(String run, Breakpoint.Builder breakpoint) {
+    return commit(
+        LogRecord.newBuilder()
+            .setRun(run)
+            .setBreakpointSet(
+                BreakpointSet.newBuilder()
+                    .setCommandId(createRequestId())
+                    .setBreakpoint(breakpoint)));
+  }
+
+  PendingReply<Long> deleteBreakpoint(String run, int id) {
+    return commit(
+        LogRecord.newBuilder()
+            .setRun(run)
+            .setBreakpointDeleted(
+                BreakpointDeleted.newBuilder().setCommandId(createRequestId()).setId(id)));
+  }
+
+  /** Executes a command, after giving the builder a command ID if it has none. */
+  PendingReply<CommandResult> execute(String run, EpochCommand.Builder builder) {
+    if (builder.getCommandId().isEmpty()) {
+      builder.setCommandId(createRequestId());
+    }
+    EpochCommand command = builder.build();
+    commands.put(command.getCommandId(), command);
+    long minEpoch = simulation.state.getRun(run).getHeader().getEpoch();
+    return new Call<>(
+            service -> service.execute(run, command, COMMAND_TIMEOUT),
+            result -> checkResult(command, minEpoch, result))
+        .start();
+  }
+
+  PendingReply<RunReport> getStatus(String run) {
+    long minEpoch = simulation.state.getRun(run).getHeader().getEpoch();
+    return new Call<RunReport>(
+            service -> service.confirmLeadership().thenCompose(_ -> service.getReport(run)),
+            report -> checkReport(report, minEpoch))
+        .start();
+  }
+
+  /** Returns the epoch that the sender of a committed command expected. */
+  OptionalLong getExpectedEpoch(EpochCommand committed) {
+    EpochCommand sent = commands.getOrDefault(committed.getCommandId(), committed);
+    return sent.hasExpectedEpoch()
+        ? OptionalLong.of(sent.getExpectedEpoch())
+        : OptionalLong.empty();
+  }
+
+  private void checkResult(EpochCommand command, long minEpoch, CommandResult result) {
+    checkReport(result.report(), minEpoch);
+    long firstEpoch =
+        commandEpochs.computeIfAbsent(command.getCommandId(), _ -> result.commandEpoch());
+    Property.P3_MONOTONIC_EPOCHS.check(
+        firstEpoch == result.commandEpoch(),
+        () -> command.getCommandId() + " was given two epochs");
+    long reportedEpoch = result.report().run().header().getEpoch();
+    Property.P1_TRUTHFUL_FREEZE.check(
+        !command.hasPause() || reportedEpoch == firstEpoch,
+        () -> "the pause of epoch " + firstEpoch + " reported epoch " + reportedEpoch);
+  }
+
+  private void checkReport(RunReport report, long minEpoch) {
+    RunHeader header = report.run().header();
+    Property.P3_MONOTONIC_EPOCHS.check(
+        header.getEpoch() >= minEpoch,
+        () ->
+            "epoch "
+                + header.getEpoch()
+                + " was reported after epoch "
+                + minEpoch
+                + " had committed");
+    if (RunStates.isPaused(header)) {
+      Set<Integer> missingTasks =
+          report.missingTasks().stream()
+              .map(missing -> missing.attempt().getTask())
+              .collect(Collectors.toSet());
+      simulation.checker.checkAcknowledgements(header, report.run().tasks(), missingTasks);
+    }
+  }
+
+  private final class Call<T> {
+    private final Function<CoordinatorService, CompletableFuture<T>> request;
+    private final Consumer<T> resultCheck;
+    private final PendingReply<T> reply = new PendingReply<>();
+    private int sendCount;
+
+    Call(Function<CoordinatorService, CompletableFuture<T>> request, Consumer<T> resultCheck) {
+      this.request = request;
+      this.resultCheck = resultCheck;
+    }
+
+    PendingReply<T> start() {
+      sendRequest();
+      return reply;
+    }
+
+    private void sendRequest() {
+      sendCount++;
+      List<SimulatedCoordinator> leaders =
+          simulation.getCoordinators().stream().filter(SimulatedCoordinator::isLeading).toList();
+      scheduleRetry(leaders.isEmpty() ? RETRY_DELAY : REQUEST_TIMEOUT);
+      if (!leaders.isEmpty()) {
+        // The reply is handled as an event, since a future would swallow a failed check.
+        var _ =
+            request
+                .apply(simulation.events.drawElement(leaders).getCoordinator().getService())
+                .whenComplete(
+                    (result, error) ->
+                        simulation.events.schedule(
+                            Duration.ZERO, () -> handleReply(result, error)));
+      }
+    }
+
+    private void handleReply(T result, @Nullable Throwable error) {
+      Throwable cause = error instanceof CompletionException ? error.getCause() : error;
+      switch (cause) {
+        case null -> {
+          resultCheck.accept(result);
+          reply.complete(result);
+        }
+        case RefusalException refusal when refusal.getCode() == RefusalException.Code.NOT_LEADER ->
+            scheduleRetry(RETRY_DELAY);
+        case RefusalException refusal -> {
+          simulation.countEvent("requests refused as " + refusal.getCode());
+          reply.refuse(refusal);
+        }
+        default -> throw new IllegalStateException("a request failed: " + cause, cause);
+      }
+    }
+
+    private void scheduleRetry(Duration delay) {
+      int expectedSendCount = sendCount;
+      simulation.events.schedule(
+          delay,
+          () -> {
+            if (!reply.isDone() && sendCount == expectedSendCount) {
+              sendRequest();
+            }
+          });
+    }
+  }
+}

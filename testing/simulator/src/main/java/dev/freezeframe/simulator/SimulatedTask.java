@@ -1,0 +1,154 @@
+package dev.freezeframe.simulator;
+
+import com.google.protobuf.ByteString;
+import dev.freezeframe.protocol.Termination;
+import dev.freezeframe.worker.channel.endpoint.Reply;
+import dev.freezeframe.worker.channel.endpoint.Request;
+import dev.freezeframe.worker.channel.endpoint.TaskConnection;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.List;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.stream.Stream;
+
+/**
+ * A task's process. It runs its program whenever it is not stopped, even if its worker is stalled.
+ */
+final class SimulatedTask implements TaskConnection {
+  private static final int MAX_WAKE_UP_MILLIS = 5;
+
+  private enum State {
+    NOT_STARTED,
+    EXECUTING,
+    STOPPED,
+    GONE
+  }
+
+  private final Simulation simulation;
+  private final SimulatedProcess worker;
+  private final SimulatedAttempt attempt;
+  private final Deque<Instruction> program = new ArrayDeque<>();
+  private State state = State.NOT_STARTED;
+  private Optional<Request> pendingRequest = Optional.empty();
+  private boolean runnable;
+  private boolean cooperative;
+  private int payloadCount;
+
+  SimulatedTask(Simulation simulation, SimulatedProcess worker, SimulatedAttempt attempt) {
+    this.simulation = simulation;
+    this.worker = worker;
+    this.attempt = attempt;
+  }
+
+  boolean isExecuting() {
+    return state == State.EXECUTING;
+  }
+
+  /**
+   * Returns whether a cooperative task is inside a blocking call, where its variables are exact.
+   */
+  boolean isAtSafepoint() {
+    return !cooperative
+        || state == State.GONE
+        || pendingRequest.filter(Request.Gated.class::isInstance).isPresent();
+  }
+
+  void start(List<Instruction> instructions) {
+    program.addAll(instructions);
+    enterState(State.EXECUTING);
+    wakeUpAfter(Duration.ZERO);
+  }
+
+  /** Returns false if there is no process. */
+  boolean stop() {
+    if (state == State.EXECUTING) {
+      enterState(State.STOPPED);
+    }
+    return state == State.STOPPED;
+  }
+
+  void resume() {
+    if (state == State.STOPPED) {
+      enterState(State.EXECUTING);
+      if (runnable) {
+        runnable = false;
+        wakeUpAfter(simulation.events.drawDuration(MAX_WAKE_UP_MILLIS));
+      }
+    }
+  }
+
+  /** Returns false if there is no process. */
+  boolean kill() {
+    boolean existed = state == State.EXECUTING || state == State.STOPPED;
+    state = State.GONE;
+    return existed;
+  }
+
+  @Override
+  public void sendReply(Reply reply) {
+    simulation.events.writeTrace(attempt, "gets reply", reply);
+    simulation.messageChecker.recordCall(attempt, pendingRequest.orElseThrow(), reply);
+    cooperative |= pendingRequest.equals(Optional.of(new Request.Connect(true)));
+    pendingRequest = Optional.empty();
+    if (!(program.getFirst() instanceof Instruction.Drain) || reply == Reply.Status.END_OF_STREAM) {
+      program.removeFirst();
+    }
+    wakeUpAfter(simulation.events.drawDuration(MAX_WAKE_UP_MILLIS));
+  }
+
+  private void enterState(State next) {
+    simulation.events.writeTrace(attempt, "is", next);
+    state = next;
+  }
+
+  private void wakeUpAfter(Duration delay) {
+    simulation.events.schedule(
+        delay,
+        () -> {
+          runnable = state == State.STOPPED;
+          if (state == State.EXECUTING) {
+            executeInstruction();
+          }
+        });
+  }
+
+  private void executeInstruction() {
+    if (program.isEmpty()) {
+      attempt.terminate(Termination.Cause.SUCCESS);
+      return;
+    }
+    switch (program.getFirst()) {
+      case Instruction.Compute compute -> {
+        program.removeFirst();
+        wakeUpAfter(compute.duration());
+      }
+      case Instruction.Send send ->
+          sendRequest(
+              new Request.Send(
+                  Workload.getTaskName(send.receiver()),
+                  Stream.generate(() -> createPayload(send.paddingBytes()))
+                      .limit(send.messageCount())
+                      .toList()));
+      case Instruction.Call call -> sendRequest(call.request());
+      case Instruction.Drain drain ->
+          sendRequest(new Request.Receive(drain.batchSize(), OptionalLong.empty()));
+      case Instruction.Fail _ -> attempt.terminate(Termination.Cause.EXIT_CODE);
+    }
+  }
+
+  private void sendRequest(Request request) {
+    pendingRequest = Optional.of(request);
+    worker.execute(
+        () -> {
+          simulation.events.writeTrace(attempt, "calls", request);
+          attempt.endpoint.handleRequest(this, request);
+        });
+  }
+
+  private ByteString createPayload(int paddingBytes) {
+    return ByteString.copyFromUtf8(
+        attempt + " message " + ++payloadCount + " ".repeat(paddingBytes));
+  }
+}

@@ -1,0 +1,220 @@
+package dev.freezeframe.simulator;
+
+import dev.freezeframe.protocol.AttemptId;
+import dev.freezeframe.protocol.Breakpoint;
+import dev.freezeframe.protocol.CoordinatorFrame;
+import dev.freezeframe.protocol.EpochReport;
+import dev.freezeframe.protocol.Incarnation;
+import dev.freezeframe.protocol.Termination;
+import dev.freezeframe.protocol.Topology;
+import dev.freezeframe.protocol.WorkerAddress;
+import dev.freezeframe.protocol.WorkerDescriptor;
+import dev.freezeframe.protocol.WorkerFrame;
+import dev.freezeframe.worker.attempt.AttemptPorts;
+import dev.freezeframe.worker.attempt.ConditionEvaluator;
+import dev.freezeframe.worker.attempt.TaskEndpoint;
+import dev.freezeframe.worker.attempt.TaskExecution;
+import dev.freezeframe.worker.channel.endpoint.ChannelHub;
+import dev.freezeframe.worker.control.WorkerController;
+import dev.freezeframe.worker.control.WorkerPorts;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Consumer;
+
+/**
+ * One incarnation of a worker: the production {@link WorkerController} and {@link ChannelHub} on
+ * simulated ports, and a watchdog that continues while the process is stalled.
+ */
+final class SimulatedWorker implements SimulatedNode, WorkerPorts {
+  private final Simulation simulation;
+  private final SimulatedProcess process;
+  private final WorkerDescriptor registration;
+  private final SimulatedLogStorage logStorage;
+  private final ChannelHub hub;
+  private final WorkerController controller;
+  private final Map<String, Dialer<SimulatedCoordinator>> coordinatorDialers = new HashMap<>();
+  private final Map<String, Consumer<CoordinatorFrame>> childConnections = new HashMap<>();
+  private final List<SimulatedAttempt> attempts = new ArrayList<>();
+  private Optional<Dialer<SimulatedWorker>> relayDialer = Optional.empty();
+  private Topology topology = Topology.getDefaultInstance();
+  private long watchdogDeadlineNanos;
+
+  SimulatedWorker(Simulation simulation, WorkerAddress address) {
+    this.simulation = simulation;
+    process = new SimulatedProcess(simulation.events, address.getWorker());
+    registration =
+        WorkerDescriptor.newBuilder()
+            .setIncarnation(
+                Incarnation.newBuilder()
+                    .setWorker(address.getWorker())
+                    .setNonce(simulation.events.drawLong()))
+            .setAddress(address)
+            .setSlots(simulation.shape.slotCount())
+            .build();
+    logStorage = new SimulatedLogStorage(simulation, process);
+    hub = new ChannelHub(process, new SimulatedPeerNetwork(simulation, this), logStorage);
+    controller =
+        new WorkerController(
+            registration,
+            ClusterShape.LEASE_DURATION,
+            process,
+            this,
+            this::createPorts,
+            this::evaluateConditions);
+    controller.start();
+    simulation.getCoordinators().forEach(coordinator -> connectToCoordinator(coordinator.getId()));
+  }
+
+  @Override
+  public SimulatedProcess getProcess() {
+    return process;
+  }
+
+  WorkerDescriptor getRegistration() {
+    return registration;
+  }
+
+  SimulatedLogStorage getLogStorage() {
+    return logStorage;
+  }
+
+  ChannelHub getHub() {
+    return hub;
+  }
+
+  Optional<SimulatedWorker> findReachablePeer() {
+    return topology.getPeersList().stream()
+        .map(peer -> simulation.getWorker(peer.getWorker()))
+        .filter(peer -> simulation.network.canConnect(process, peer.process))
+        .findFirst();
+  }
+
+  /** Kills the tasks, as the kernel does when their worker ends. */
+  void killTasks() {
+    attempts.forEach(attempt -> attempt.task.kill());
+  }
+
+  void checkWatchdog() {
+    if (process.getNanoTime() - watchdogDeadlineNanos >= 0) {
+      attempts.stream()
+          .filter(attempt -> attempt.task.isExecuting())
+          .forEach(attempt -> attempt.terminate(Termination.Cause.LOST));
+    }
+  }
+
+  @Override
+  public void sendToCoordinator(String coordinator, WorkerFrame frame) {
+    Optional.ofNullable(coordinatorDialers.get(coordinator))
+        .flatMap(Dialer::getLink)
+        .ifPresent(
+            link ->
+                link.connection()
+                    .sendToServer(
+                        frame, _ -> link.server().getCoordinator().onWorkerFrame(getId(), frame)));
+  }
+
+  @Override
+  public void sendToChild(String worker, CoordinatorFrame frame) {
+    childConnections.getOrDefault(worker, _ -> {}).accept(frame);
+  }
+
+  @Override
+  public void sendToRelay(EpochReport report) {
+    relayDialer
+        .flatMap(Dialer::getLink)
+        .ifPresent(
+            link ->
+                link.connection().sendToServer(report, link.server().controller::onChildReport));
+  }
+
+  @Override
+  public void applyTopology(Topology next) {
+    if (!next.getRelay().equals(topology.getRelay())) {
+      relayDialer.ifPresent(dialer -> process.execute(dialer::stop));
+      relayDialer =
+          next.hasRelay()
+              ? Optional.of(connectToRelay(next.getRelay().getWorker()))
+              : Optional.empty();
+    }
+    topology = next;
+  }
+
+  @Override
+  public void setLeader(String coordinator) {
+    // Attempts read their specification from the committed state instead of asking the leader.
+  }
+
+  @Override
+  public void extendLease(long expiryNanos) {
+    hub.extendLease(expiryNanos);
+    watchdogDeadlineNanos = expiryNanos + ClusterShape.WATCHDOG_GRACE.toNanos();
+    process.scheduleOutside(
+        Duration.ofNanos(watchdogDeadlineNanos - process.getNanoTime()), this::checkWatchdog);
+  }
+
+  private void connectToCoordinator(String id) {
+    Consumer<Dialer.Link<SimulatedCoordinator>> openHandler =
+        link -> {
+          controller.onCoordinatorConnected(id);
+          link.server()
+              .acceptWorker(
+                  getId(), link.connection(), frame -> controller.onCoordinatorFrame(id, frame));
+        };
+    coordinatorDialers.put(
+        id,
+        new Dialer<>(
+            simulation,
+            process,
+            () -> simulation.getCoordinator(id),
+            openHandler,
+            () -> controller.onCoordinatorDisconnected(id)));
+  }
+
+  private Dialer<SimulatedWorker> connectToRelay(String id) {
+    Consumer<Dialer.Link<SimulatedWorker>> openHandler =
+        link -> {
+          controller.onRelayConnected(id);
+          link.server()
+              .childConnections
+              .put(
+                  getId(),
+                  frame -> link.connection().sendToClient(frame, controller::onRelayFrame));
+        };
+    return new Dialer<>(
+        simulation,
+        process,
+        () -> simulation.getWorker(id),
+        openHandler,
+        controller::onRelayDisconnected);
+  }
+
+  private AttemptPorts createPorts(
+      AttemptId id,
+      TaskExecution.Listener executionListener,
+      TaskEndpoint.Listener endpointListener) {
+    var attempt =
+        new SimulatedAttempt(
+            simulation, this, hub.createEndpoint(id, endpointListener), executionListener);
+    attempts.add(attempt);
+    simulation.checker.addAttempt(attempt);
+    return new AttemptPorts(
+        simulation.interceptor.decorateExecution(attempt),
+        new CheckedEndpoint(simulation.state, attempt));
+  }
+
+  private void evaluateConditions(
+      List<Breakpoint> breakpoints,
+      ConditionEvaluator.Context context,
+      Consumer<List<Breakpoint>> onSelected) {
+    // Every condition means "this is the task's first attempt".
+    List<Breakpoint> matching =
+        breakpoints.stream()
+            .filter(breakpoint -> !breakpoint.hasCondition() || context.attempt() == 1)
+            .toList();
+    process.schedule(simulation.drawIoDelay(), () -> onSelected.accept(matching));
+  }
+}

@@ -1,0 +1,149 @@
+package dev.freezeframe.simulator;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.freezeframe.protocol.WorkerAddress;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.BooleanSupplier;
+import java.util.stream.Stream;
+
+/** One simulated cluster: its nodes, the models around them and the checkers that observe it. */
+final class Simulation {
+  /** Longer than the fence timeout, so a fault ends on either side of every protocol timeout. */
+  static final int MAX_FAULT_MILLIS = 6000;
+
+  final EventQueue events;
+  final ClusterShape shape;
+  final Interceptor interceptor;
+  final SimulatedNetwork network;
+  final SimulatedLog log;
+  final SimulatedDisks disks;
+  final SimulatedClient client;
+  final CommittedState state;
+  final PromiseChecker checker;
+  final MessageChecker messageChecker;
+
+  private final Map<String, SimulatedCoordinator> coordinators = new LinkedHashMap<>();
+  private final Map<String, SimulatedWorker> workers = new LinkedHashMap<>();
+  private final Map<String, Long> eventCounts = new HashMap<>();
+  private double slowIoProbability;
+
+  Simulation(EventQueue events, ClusterShape shape, Interceptor interceptor) {
+    this.events = events;
+    this.shape = shape;
+    this.interceptor = interceptor;
+    network = new SimulatedNetwork(events);
+    log = new SimulatedLog(this);
+    disks = new SimulatedDisks(this);
+    client = new SimulatedClient(this);
+    state = new CommittedState(this);
+    checker = new PromiseChecker(this);
+    messageChecker = new MessageChecker(this);
+    for (int i = 0; i < ClusterShape.COORDINATOR_COUNT; i++) {
+      startCoordinator("coordinator-" + i);
+    }
+    for (int i = 0; i < shape.workerCount(); i++) {
+      startWorker(
+          WorkerAddress.newBuilder()
+              .setWorker("worker-" + i)
+              .setMachine("machine-" + i % shape.machineCount())
+              .build());
+    }
+  }
+
+  List<SimulatedCoordinator> getCoordinators() {
+    return List.copyOf(coordinators.values());
+  }
+
+  SimulatedCoordinator getCoordinator(String id) {
+    return requireNonNull(coordinators.get(id));
+  }
+
+  List<SimulatedWorker> getWorkers() {
+    return List.copyOf(workers.values());
+  }
+
+  SimulatedWorker getWorker(String id) {
+    return requireNonNull(workers.get(id));
+  }
+
+  List<SimulatedNode> getNodes() {
+    return Stream.<SimulatedNode>concat(coordinators.values().stream(), workers.values().stream())
+        .toList();
+  }
+
+  /** Kills a running node and starts it again after {@code downtime}. */
+  void crashNode(SimulatedNode node, Duration downtime) {
+    if (!node.getProcess().isAlive()) {
+      return;
+    }
+    node.getProcess().kill();
+    // After a power loss nothing closes the connections, so peers notice much later.
+    network.resetConnections(
+        node.getProcess(),
+        events.drawBoolean(0.3) ? MAX_FAULT_MILLIS : Dialer.CLOSE_DETECTION_MILLIS);
+    if (node instanceof SimulatedWorker worker) {
+      worker.killTasks();
+      events.schedule(downtime, () -> startWorker(worker.getRegistration().getAddress()));
+    } else {
+      events.schedule(downtime, () -> startCoordinator(node.getId()));
+    }
+  }
+
+  void setSlowIoProbability(double probability) {
+    slowIoProbability = probability;
+  }
+
+  /** Returns the duration of an operation on a disk or a process. */
+  Duration drawIoDelay() {
+    return events.drawDuration(events.drawBoolean(slowIoProbability) ? MAX_FAULT_MILLIS : 20);
+  }
+
+  /**
+   * Runs events until {@code condition} holds, and returns false if {@code timeout} passes first.
+   */
+  boolean runUntil(BooleanSupplier condition, Duration timeout) {
+    long deadlineNanos = events.getNanoTime() + timeout.toNanos();
+    events.schedule(timeout, () -> {});
+    while (!condition.getAsBoolean()) {
+      if (events.getNanoTime() >= deadlineNanos) {
+        return false;
+      }
+      events.runNextEvent();
+    }
+    return true;
+  }
+
+  void runFor(Duration duration) {
+    runUntil(() -> false, duration);
+  }
+
+  /** Counts an event for the summary that shows what a set of seeds has exercised. */
+  void countEvent(String name) {
+    eventCounts.merge(name, 1L, Long::sum);
+  }
+
+  Map<String, Long> getEventCounts() {
+    Map<String, Long> counts = new TreeMap<>(eventCounts);
+    counts.put("events", events.getEventCount());
+    return counts;
+  }
+
+  private void startCoordinator(String id) {
+    var coordinator = new SimulatedCoordinator(this, id);
+    coordinators.put(id, coordinator);
+    if (events.drawBoolean(0.5)) {
+      coordinator.installSnapshot();
+    }
+    coordinator.applyCommitted();
+  }
+
+  private void startWorker(WorkerAddress address) {
+    workers.put(address.getWorker(), new SimulatedWorker(this, address));
+  }
+}

@@ -1,0 +1,62 @@
+package dev.freezeframe.simulator;
+
+import java.util.Map;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.LongStream;
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+
+/** Runs a range of seeds, and prints each failure and a summary of what the seeds exercised. */
+@Command(name = "simulate", mixinStandardHelpOptions = true, showDefaultValues = true)
+public final class SimulatorMain implements Callable<Integer> {
+  private final Map<String, Long> totals = new ConcurrentSkipListMap<>();
+  private final AtomicLong passedCount = new AtomicLong();
+
+  @Option(names = "--first-seed", description = "The first seed.")
+  long firstSeed = 1;
+
+  @Option(names = "--seeds", description = "The number of consecutive seeds.")
+  long seedCount = 1;
+
+  @Option(names = "--threads", description = "The number of seeds that run at once.")
+  int threadCount = Runtime.getRuntime().availableProcessors();
+
+  @Option(names = "--trace", description = "Print every frame, record and task event.")
+  boolean trace;
+
+  public static void main(String[] arguments) {
+    System.exit(new CommandLine(new SimulatorMain()).execute(arguments));
+  }
+
+  @Override
+  public Integer call() {
+    try (ExecutorService executor = Executors.newFixedThreadPool(threadCount)) {
+      LongStream.range(firstSeed, firstSeed + seedCount)
+          .forEach(seed -> executor.execute(() -> runSeed(seed)));
+    }
+    totals.forEach((name, count) -> System.out.printf("%,15d %s%n", count, name));
+    System.out.printf("%d of %d seeds passed%n", passedCount.get(), seedCount);
+    return passedCount.get() == seedCount ? 0 : 1;
+  }
+
+  private void runSeed(long seed) {
+    var scenario = new RandomScenario(seed, Interceptor.NONE);
+    if (trace) {
+      scenario.enableTrace(System.out::println);
+    }
+    try {
+      scenario.run().forEach((name, count) -> totals.merge(name, count, Long::sum));
+      passedCount.incrementAndGet();
+    } catch (AssertionError failure) {
+      System.out.println(failure.getMessage());
+      if (trace) {
+        failure.printStackTrace(System.out);
+      }
+    }
+  }
+}

@@ -1,0 +1,131 @@
+package dev.freezeframe.simulator;
+
+import dev.freezeframe.coordinator.state.RunStates;
+import dev.freezeframe.protocol.AttemptId;
+import dev.freezeframe.protocol.EpochCommand;
+import dev.freezeframe.protocol.Identifiers;
+import dev.freezeframe.protocol.LogRecord;
+import dev.freezeframe.protocol.RunHeader;
+import dev.freezeframe.protocol.RunSnapshot;
+import dev.freezeframe.protocol.TaskPlan;
+import dev.freezeframe.protocol.TaskState;
+import java.util.BitSet;
+import java.util.HashSet;
+import java.util.OptionalLong;
+import java.util.Set;
+
+/** Checks that one committed record had the right to change a run in the way that it did. */
+final class TransitionChecker {
+  private final Simulation simulation;
+  private final Set<String> effectiveCommandIds = new HashSet<>();
+
+  TransitionChecker(Simulation simulation) {
+    this.simulation = simulation;
+  }
+
+  void checkRecord(LogRecord record, RunSnapshot before, RunSnapshot after) {
+    checkEpoch(record, before.getHeader().getEpoch(), after.getHeader().getEpoch());
+    if (before.getHeader().getState() != after.getHeader().getState()) {
+      simulation.countEvent("run states entered: " + after.getHeader().getState());
+    }
+    for (int task = 0; task < after.getTasksCount(); task++) {
+      AttemptId attempt =
+          Identifiers.createAttemptId(
+              after.getHeader().getId(), task, before.getTasks(task).getCurrent().getNumber());
+      if (!simulation.state.isCurrent(attempt)) {
+        simulation.countEvent("attempts superseded by " + record.getKindCase());
+        Property.NO_UNRELATED_RERUN.check(
+            findAffectedTasks(record, before, after).get(task),
+            () -> record.getKindCase() + " superseded " + Identifiers.toBundleId(attempt));
+      }
+      TaskState.Phase phase = after.getTasks(task).getPhase();
+      if (phase != before.getTasks(task).getPhase()) {
+        Property.P2_CONSISTENT_CUT.check(
+            mayChangePhase(record, before.getHeader(), task),
+            () -> Identifiers.toBundleId(attempt) + " became " + phase + " in a paused run");
+        if (phase == TaskState.Phase.SUCCEEDED) {
+          checkDurability(attempt);
+        }
+      }
+    }
+  }
+
+  private void checkEpoch(LogRecord record, long before, long after) {
+    Property.P3_MONOTONIC_EPOCHS.check(
+        after == before || after == before + 1,
+        () -> "epoch " + after + " followed epoch " + before);
+    EpochCommand command = record.getEpochCommand();
+    if (after != before && record.hasEpochCommand()) {
+      OptionalLong expectedEpoch = simulation.client.getExpectedEpoch(command);
+      Property.P3_MONOTONIC_EPOCHS.check(
+          expectedEpoch.orElse(before) == before,
+          () ->
+              "a command for epoch "
+                  + expectedEpoch.orElseThrow()
+                  + " took effect in epoch "
+                  + before);
+      Property.P3_MONOTONIC_EPOCHS.check(
+          command.getCommandId().isEmpty() || effectiveCommandIds.add(command.getCommandId()),
+          () -> "command " + command.getCommandId() + " took effect twice");
+    }
+  }
+
+  private static boolean mayChangePhase(LogRecord record, RunHeader before, int task) {
+    return !before.hasPause()
+        || (before.hasSteppingTask()
+            && record.getAttemptFinished().getAttempt().getTask() == before.getSteppingTask()
+            && record.hasAttemptFinished())
+        || (before.hasSteppingTask() && task == before.getSteppingTask())
+        || record.hasRunCancelled()
+        || record.getEpochCommand().hasRestart()
+        || record.getEpochCommand().hasResume();
+  }
+
+  /** A copy does not count if the coordinator already knew that its disk might be gone. */
+  private void checkDurability(AttemptId attempt) {
+    long machineCount =
+        simulation.disks.getWriters(attempt).stream()
+            .filter(writer -> simulation.state.isLive(writer.getIncarnation()))
+            .map(writer -> writer.getAddress().getMachine())
+            .distinct()
+            .count();
+    Property.P5_DURABLE_ARTIFACTS.check(
+        machineCount >= 2,
+        () ->
+            Identifiers.toBundleId(attempt)
+                + " succeeded with copies on "
+                + machineCount
+                + " machines");
+  }
+
+  /** Returns the tasks that the record has a reason to undo, and all that they have a path to. */
+  private BitSet findAffectedTasks(LogRecord record, RunSnapshot before, RunSnapshot after) {
+    BitSet affected = new BitSet();
+    for (int task = 0; task < before.getTasksCount(); task++) {
+      TaskState state = before.getTasks(task);
+      affected.set(
+          task,
+          state.getPhase() == TaskState.Phase.ASSIGNED
+              && (RunStates.isFinished(after.getHeader())
+                  || !simulation.state.isLive(state.getCurrent().getWorker())));
+    }
+    if (record.getEpochCommand().hasRestart()) {
+      affected.set(record.getEpochCommand().getRestart().getTask());
+    } else if (record.hasArtifactsLost()) {
+      affected.set(record.getArtifactsLost().getTask());
+    } else if (record.hasAttemptFinished()
+        && !simulation.checker.getHistory(record.getAttemptFinished().getAttempt()).succeeded) {
+      affected.set(record.getAttemptFinished().getAttempt().getTask());
+    }
+    for (int round = 0; round < before.getTasksCount(); round++) {
+      for (int task = 0; task < before.getTasksCount(); task++) {
+        TaskPlan plan = before.getPlan().getTasks(task);
+        if (affected.get(task) || plan.getDependenciesList().stream().anyMatch(affected::get)) {
+          affected.set(task);
+          plan.getReceiversList().forEach(affected::set);
+        }
+      }
+    }
+    return affected;
+  }
+}

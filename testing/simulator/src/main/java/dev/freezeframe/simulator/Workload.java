@@ -1,0 +1,36 @@
+package dev.freezeframe.simulator;
+
+import dev.freezeframe.protocol.AttemptId;
+import dev.freezeframe.protocol.Requirements;
+import dev.freezeframe.protocol.RunCreated;
+import dev.freezeframe.protocol.TaskPlan;
+import java.util.List;
+import java.util.function.Function;
+
+/**
+ * A workflow and the programs of its tasks.
+ *
+ * @param scripts returns the program of an attempt when it is launched
+ */
+record Workload(
+    List<TaskPlan> tasks, RunCreated options, Function<AttemptId, List<Instruction>> scripts) {
+  private static final String TASK_NAME_PREFIX = "task-";
+
+  static String getTaskName(int task) {
+    return TASK_NAME_PREFIX + task;
+  }
+
+  static int getTaskIndex(String name) {
+    return Integer.parseInt(name.substring(TASK_NAME_PREFIX.length()));
+  }
+
+  /**
+   * Starts the plan of a task that takes one slot and is placed before those with higher indexes.
+   */
+  static TaskPlan.Builder createTask(int task) {
+    return TaskPlan.newBuilder()
+        .setName(getTaskName(task))
+        .setPriority(1000L - task)
+        .setRequirements(Requirements.newBuilder().setMilliCpus(1000));
+  }
+}

@@ -1,0 +1,153 @@
+package dev.freezeframe.simulator;
+
+import static dev.freezeframe.simulator.Commands.createPause;
+import static dev.freezeframe.simulator.Commands.createResume;
+import static dev.freezeframe.simulator.Scenario.BEYOND_FENCE_TIMEOUT;
+import static dev.freezeframe.simulator.Scenario.CONNECT_COOPERATIVELY;
+import static dev.freezeframe.simulator.Scenario.SAFEPOINT;
+import static dev.freezeframe.simulator.Scenario.computeFor;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.freezeframe.coordinator.control.CommandResult;
+import dev.freezeframe.protocol.MissingAttempt.Reason;
+import dev.freezeframe.protocol.RunHeader.State;
+import dev.freezeframe.protocol.TaskState;
+import java.time.Duration;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+final class FreezeRaceTest {
+  private final Scenario scenario = new Scenario();
+  private final Simulation simulation = scenario.simulation;
+
+  @Test
+  void acknowledgementOfEarlierEpochDoesNotCount() {
+    scenario.addTask(computeFor(60));
+    scenario.startRun();
+    scenario.holdReports(scenario.getWorkerOf(0));
+    scenario.executeCommand(createPause());
+    scenario.sendCommand(createResume());
+    scenario.waitUntil(scenario.getAttempt(0).task::isExecuting);
+    scenario.blockDirectives(scenario.getWorkerOf(0));
+    scenario.executeCommand(createPause());
+
+    simulation.network.heal();
+    scenario.blockDirectives(scenario.getWorkerOf(0));
+    assertThat(scenario.getMissingTasks()).isEqualTo(Map.of(0, Reason.WORKER_UNREACHABLE));
+  }
+
+  @Test
+  void noTimeoutCompletesFreeze() {
+    scenario.addTask(computeFor(60));
+    scenario.addTask(computeFor(60));
+    scenario.startRun();
+    scenario.isolateWorker(scenario.getWorkerOf(1));
+    scenario.executeCommand(createPause());
+    simulation.runFor(BEYOND_FENCE_TIMEOUT);
+    assertThat(scenario.getMissingTasks()).isEqualTo(Map.of(1, Reason.WORKER_UNREACHABLE));
+
+    simulation.network.heal();
+    scenario.awaitState(State.FROZEN);
+    assertThat(scenario.finishRun()).containsExactly(1, 1);
+  }
+
+  @Test
+  void laterIncarnationDoesNotAcknowledgeOldAttempt() {
+    scenario.addTask(computeFor(60));
+    scenario.startRun();
+    simulation.crashNode(scenario.getWorkerOf(0), Duration.ofMillis(100));
+    scenario.executeCommand(createPause());
+    assertThat(scenario.getMissingTasks()).isEqualTo(Map.of(0, Reason.WORKER_RESTARTED));
+    assertThat(scenario.finishRun()).containsExactly(2);
+  }
+
+  @Test
+  void leaderThatCannotCommitDoesNotReportFrozen() {
+    scenario.addTask(computeFor(60));
+    scenario.startRun();
+    PendingReply<CommandResult> reply = scenario.sendCommand(createPause());
+    scenario.awaitState(State.PARTIALLY_FROZEN);
+    simulation.log.deposeLeader(Duration.ofSeconds(5));
+    scenario.waitUntil(reply::isDone);
+    assertThat(reply.getResult().report().run().header().getState())
+        .isEqualTo(State.PARTIALLY_FROZEN);
+    scenario.awaitState(State.FROZEN);
+  }
+
+  @Test
+  void slowCooperativeTaskDoesNotHoldBackItsNeighbors() {
+    var shared = new Scenario(new ClusterShape(2, 2, 4, false), Interceptor.NONE);
+    shared.addTask(CONNECT_COOPERATIVELY, computeFor(10), SAFEPOINT);
+    shared.addTask(computeFor(60));
+    shared.addTask(computeFor(60));
+    shared.startRun();
+    assertThat(shared.getWorkerOf(2)).isSameAs(shared.getWorkerOf(0));
+    shared.executeCommand(createPause());
+    assertThat(shared.getMissingTasks()).isEqualTo(Map.of(0, Reason.NOT_AT_SAFEPOINT));
+    shared.awaitState(State.FROZEN);
+  }
+
+  @Test
+  void resumeThawsTaskThatWasStillStopping() {
+    scenario.addTask(CONNECT_COOPERATIVELY, computeFor(10), SAFEPOINT);
+    scenario.startRun();
+    scenario.executeCommand(createPause());
+    assertThat(scenario.finishRun()).containsExactly(1);
+  }
+
+  @Test
+  void completionThatRacesPauseCommitsAfterResume() {
+    scenario.addTask(computeFor(1));
+    scenario.startRun();
+    scenario.holdReports(scenario.getWorkerOf(0));
+    simulation.runFor(Duration.ofMillis(700));
+    scenario.executeCommand(createPause());
+    simulation.network.heal();
+    scenario.awaitState(State.FROZEN);
+    assertThat(scenario.getTask(0).getPhase()).isEqualTo(TaskState.Phase.ASSIGNED);
+    assertThat(scenario.finishRun()).containsExactly(1);
+  }
+
+  @Test
+  void externallyContinuedTaskRevokesFreeze() {
+    scenario.addTask(computeFor(60));
+    scenario.startRun();
+    scenario.freezeRun();
+    scenario.getAttempt(0).continueExternally();
+    scenario.awaitState(State.PARTIALLY_FROZEN);
+    assertThat(scenario.getMissingTasks()).isEqualTo(Map.of(0, Reason.CONTINUED_EXTERNALLY));
+  }
+
+  @Test
+  void frozenTimeCountsTowardNoTimeout() {
+    scenario.addTask(computeFor(1), computeFor(1)).setTimeoutMs(3000);
+    scenario.startRun();
+    scenario.freezeRun();
+    simulation.runFor(Duration.ofSeconds(10));
+    assertThat(scenario.finishRun()).containsExactly(1);
+  }
+
+  @Test
+  void failureAfterFreezeGetsOneExtraRetry() {
+    scenario.addTask(computeFor(1), new Instruction.Fail());
+    scenario.startRun();
+    scenario.freezeRun();
+    scenario.executeCommand(createResume());
+    scenario.awaitState(State.FAILED);
+    assertThat(scenario.getAttemptNumbers()).containsExactly(2);
+  }
+
+  @Test
+  void stalledRelayDoesNotMakeItsChildrenMissing() {
+    for (int stalledTask = 0; stalledTask < 3; stalledTask++) {
+      // One of the three workers is the relay of the other two.
+      var relayed = new Scenario(new ClusterShape(3, 3, 1, true), Interceptor.NONE);
+      IntStream.range(0, 3).forEach(_ -> relayed.addTask(computeFor(60)));
+      relayed.startRun();
+      relayed.getWorkerOf(stalledTask).getProcess().stall(Duration.ofSeconds(2));
+      relayed.executeCommand(createPause());
+      assertThat(relayed.getMissingTasks()).containsOnlyKeys(stalledTask);
+    }
+  }
+}

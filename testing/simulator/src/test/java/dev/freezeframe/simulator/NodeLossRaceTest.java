@@ -1,0 +1,74 @@
+package dev.freezeframe.simulator;
+
+import static dev.freezeframe.simulator.Scenario.BEYOND_FENCE_TIMEOUT;
+import static dev.freezeframe.simulator.Scenario.computeFor;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Duration;
+import org.junit.jupiter.api.Test;
+
+final class NodeLossRaceTest {
+  private final Scenario scenario = new Scenario();
+  private final Simulation simulation = scenario.simulation;
+
+  @Test
+  void tasksOfStalledWorkerEndBeforeItIsFenced() {
+    scenario.addTask(computeFor(60));
+    scenario.startRun();
+    SimulatedAttempt first = scenario.getAttempt(0);
+    scenario.getWorkerOf(0).getProcess().stall(BEYOND_FENCE_TIMEOUT);
+    scenario.waitUntil(() -> !first.task.isExecuting());
+    assertThat(scenario.getAttemptNumbers()).containsExactly(1);
+    assertThat(scenario.finishRun()).containsExactly(2);
+  }
+
+  @Test
+  void returningWorkerDoesNotThawSupersededAttempt() {
+    scenario.addTask(computeFor(60));
+    scenario.startRun();
+    SimulatedAttempt first = scenario.getAttempt(0);
+    scenario.isolateWorker(scenario.getWorkerOf(0));
+    simulation.runFor(BEYOND_FENCE_TIMEOUT);
+    simulation.network.heal();
+    assertThat(simulation.runUntil(first.task::isExecuting, BEYOND_FENCE_TIMEOUT)).isFalse();
+    assertThat(scenario.finishRun()).containsExactly(2);
+  }
+
+  @Test
+  void deposedLeaderRenewsNoLease() {
+    scenario.addTask(computeFor(60));
+    scenario.startRun();
+    SimulatedAttempt first = scenario.getAttempt(0);
+    for (SimulatedCoordinator replica : simulation.getCoordinators()) {
+      if (!replica.isLeading()) {
+        simulation.network.blockFrames(replica.getId(), scenario.getWorkerOf(0).getId());
+      }
+    }
+    simulation.log.deposeLeader(Duration.ofMinutes(1));
+    assertThat(simulation.runUntil(() -> !first.task.isExecuting(), ClusterShape.FENCE_TIMEOUT))
+        .isTrue();
+  }
+
+  @Test
+  void coordinatorOutageLosesNoWork() {
+    scenario.addTask(computeFor(1));
+    scenario.addTask(computeFor(60));
+    scenario.startRun();
+    simulation
+        .getCoordinators()
+        .forEach(replica -> simulation.crashNode(replica, Duration.ofMinutes(2)));
+    assertThat(scenario.finishRun()).containsExactly(1, 1);
+  }
+
+  @Test
+  void receiptOfRestartedHolderIsRefused() {
+    scenario.addTask(computeFor(1));
+    scenario.startRun();
+    scenario.holdReports(scenario.getWorkerOf(0));
+    scenario.waitUntil(() -> simulation.disks.getWriters(scenario.getAttempt(0).id).size() == 2);
+    simulation.crashNode(scenario.getWorkerOf(0).findReachablePeer().orElseThrow(), Duration.ZERO);
+    simulation.runFor(Duration.ofMillis(500));
+    assertThat(scenario.finishRun()).containsExactly(1);
+    assertThat(scenario.getTask(0).getCurrent().getSaveRound()).isEqualTo(1);
+  }
+}
