@@ -33,8 +33,8 @@ public interface TaskEndpoint {
   void openGate(Gate gate);
 
   /**
-   * Closes the gate. After this returns no connect, receive or safepoint call is answered and no
-   * receive timeout advances. Sends and variables are still read.
+   * Closes the gate. After this returns no cooperative connect, receive or safepoint call is
+   * answered and no receive timeout advances. Sends and variables are still read.
    */
   void closeGate();
 
@@ -45,9 +45,9 @@ public interface TaskEndpoint {
   void awaitSafepoint(Runnable onSafepoint);
 
   /**
-   * Drains the task's socket, records this attempt's part of the cut of {@code epoch}, and reads
-   * nothing more until the gate opens. The gate is closed and no process is executing. It may be
-   * called before the attempt is prepared and after it has terminated.
+   * Records this attempt's part of the cut of {@code epoch}, and executes no further call until the
+   * gate opens. The gate is closed and no process is executing. It may be called before the attempt
+   * is prepared and after it has terminated.
    *
    * @param onRecorded receives the senders from which the task has consumed a message or the end of
    *     the stream

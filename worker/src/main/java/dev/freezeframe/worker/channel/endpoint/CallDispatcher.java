@@ -140,7 +140,7 @@ final class CallDispatcher {
   boolean isAtSafepoint() {
     for (TaskConnection connection : cooperativeConnections) {
       Call call = calls.get(connection);
-      if (call == null || !(call.request instanceof Request.Gated)) {
+      if (call == null || !call.request.isGated()) {
         return false;
       }
     }
@@ -152,7 +152,7 @@ final class CallDispatcher {
     for (Call call : calls.values()) {
       if (call.request instanceof Request.Safepoint safepoint) {
         descriptions.add("safepoint:".concat(safepoint.label()));
-      } else if (call.request instanceof Request.Gated) {
+      } else if (call.request.isGated()) {
         descriptions.add(call.request instanceof Request.Receive ? "receive" : "connect");
       }
     }
@@ -165,9 +165,7 @@ final class CallDispatcher {
 
   private void dispatchCall(Call call) {
     boolean permitted =
-        call.request instanceof Request.Gated
-            ? gateState == GateState.OPEN
-            : gateState != GateState.SUSPENDED;
+        call.request.isGated() ? gateState == GateState.OPEN : gateState != GateState.SUSPENDED;
     Reply reply = permitted ? executeCall(call) : null;
     if (reply != null) {
       removeCall(call.connection);

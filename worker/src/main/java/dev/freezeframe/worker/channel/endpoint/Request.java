@@ -6,17 +6,24 @@ import java.util.OptionalLong;
 
 /** A call of the task API. */
 public sealed interface Request {
-  /** A call that is answered only while the gate is open. */
-  sealed interface Gated extends Request {}
+  /**
+   * Returns whether the call waits for an open gate. A preemptive connect does not, because a
+   * cooperative task may need a further connection on the way to its safepoint.
+   */
+  default boolean isGated() {
+    return this instanceof Receive
+        || this instanceof Safepoint
+        || (this instanceof Connect connect && connect.cooperative());
+  }
 
   /** The first call of a connection. */
-  record Connect(boolean cooperative) implements Gated {}
+  record Connect(boolean cooperative) implements Request {}
 
   /** Waits for a message, and takes up to {@code maxCount}. */
-  record Receive(int maxCount, OptionalLong timeoutNanos) implements Gated {}
+  record Receive(int maxCount, OptionalLong timeoutNanos) implements Request {}
 
   /** Passes a named location. */
-  record Safepoint(String label) implements Gated {}
+  record Safepoint(String label) implements Request {}
 
   /** Appends messages to the channel to the task named {@code receiver}. */
   record Send(String receiver, List<ByteString> payloads) implements Request {}

@@ -48,6 +48,15 @@ class GateTest {
   }
 
   @Test
+  void closedGateAnswersPreemptiveConnect() {
+    requestSafepoint();
+    List<Reply> connectReplies = new ArrayList<>();
+    task.endpoint.handleRequest(connectReplies::add, new Request.Connect(false));
+
+    assertThat(connectReplies).containsExactly(Reply.Status.OK);
+  }
+
+  @Test
   void receiveTimeoutExcludesFrozenTime() {
     task.call(new Request.Receive(1, OptionalLong.of(Duration.ofSeconds(100).toNanos())));
     cluster.advanceTime(Duration.ofSeconds(30));

@@ -1,0 +1,255 @@
+package dev.freezeframe.coordinator.inspection;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.google.protobuf.MessageLite;
+import dev.freezeframe.api.Json;
+import dev.freezeframe.api.inspection.ChannelInfo;
+import dev.freezeframe.api.inspection.ChannelList;
+import dev.freezeframe.api.inspection.MessagePage;
+import dev.freezeframe.api.inspection.MessageRange;
+import dev.freezeframe.api.inspection.TaskInspection;
+import dev.freezeframe.api.inspection.UnavailablePart;
+import dev.freezeframe.coordinator.control.ClusterView;
+import dev.freezeframe.coordinator.control.CoordinatorService;
+import dev.freezeframe.coordinator.control.RunReport;
+import dev.freezeframe.coordinator.epoch.MissingTask;
+import dev.freezeframe.coordinator.state.RefusalException;
+import dev.freezeframe.coordinator.state.RunView;
+import dev.freezeframe.coordinator.state.TaskGraph;
+import dev.freezeframe.protocol.AttemptId;
+import dev.freezeframe.protocol.CutPart;
+import dev.freezeframe.protocol.CutParts;
+import dev.freezeframe.protocol.CutPartsRequest;
+import dev.freezeframe.protocol.EndpointState;
+import dev.freezeframe.protocol.EpochEvent;
+import dev.freezeframe.protocol.Identifiers;
+import dev.freezeframe.protocol.MissingAttempt;
+import dev.freezeframe.protocol.RunHeader;
+import dev.freezeframe.protocol.TaskState;
+import dev.freezeframe.protocol.WorkerState;
+import dev.freezeframe.protocol.WorkflowPlan;
+import dev.freezeframe.transport.NodeAddress;
+import dev.freezeframe.transport.rpc.RpcClient;
+import dev.freezeframe.transport.rpc.RpcErrorCode;
+import dev.freezeframe.transport.rpc.RpcException;
+import dev.freezeframe.transport.rpc.RpcMethod;
+import dev.freezeframe.transport.rpc.RpcStream;
+import dev.freezeframe.transport.rpc.StreamMethod;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.lang.reflect.Proxy;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicLong;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+/** Inspects a ring of tasks, each on its own worker, that have sent 5 messages and received 3. */
+class InspectorTest {
+  private static final String RUN = "r-1";
+  private static final int TASK_COUNT = 2000;
+
+  private final Map<String, WorkerState> workers = new HashMap<>();
+  private final List<TaskState> tasks = new ArrayList<>();
+  private final WorkflowPlan.Builder plan = WorkflowPlan.newBuilder();
+  private final List<MissingTask> missingTasks = new ArrayList<>();
+  private final Set<String> failingWorkers = new HashSet<>();
+  private final AtomicLong epoch = new AtomicLong(2);
+  private final Inspector inspector = new Inspector(createService(), new FakeWorkers());
+  private volatile Runnable onWorkerCalled = () -> {};
+
+  @BeforeEach
+  void createRing() {
+    for (int task = 0; task < TASK_COUNT; task++) {
+      String worker = "worker-" + task;
+      WorkerState.Builder workerState = WorkerState.newBuilder();
+      workerState.getRegistrationBuilder().getAddressBuilder().setWorker(worker).setMachine(worker);
+      workers.put(worker, workerState.build());
+      TaskState.Builder taskState = TaskState.newBuilder().setPhase(TaskState.Phase.ASSIGNED);
+      taskState.getCurrentBuilder().setNumber(1).getWorkerBuilder().setWorker(worker);
+      tasks.add(taskState.build());
+      plan.addTasksBuilder().setName("task-" + task).addReceivers((task + 1) % TASK_COUNT);
+    }
+  }
+
+  @Test
+  void joinsPartsFromOwnersAndBackups() throws InterruptedException {
+    failingWorkers.add("worker-7");
+
+    ChannelList list = inspector.listChannels(RUN, Optional.empty());
+
+    assertThat(list.complete()).isTrue();
+    assertThat(list.channels())
+        .hasSize(TASK_COUNT)
+        .extracting(ChannelInfo::inFlight)
+        .containsOnly(2L);
+  }
+
+  @Test
+  void namesPartThatNoWorkerSupplies() throws InterruptedException {
+    failingWorkers.addAll(workers.keySet());
+
+    MessagePage page =
+        inspector.listMessages(
+            RUN, new Inspector.MessageQuery("task-0", "task-1", 0, 10, OptionalLong.empty()));
+
+    assertThat(page.complete()).isFalse();
+    assertThat(page.unavailable())
+        .contains(new UnavailablePart("task-1", 1, "worker-1", "part_unreadable"));
+    assertThat(inspector.inspectTask(RUN, "task-1").complete()).isFalse();
+  }
+
+  @Test
+  void taskMissingFromFreezeIsUnavailableInCutButInspectedLive() throws InterruptedException {
+    missingTasks.add(
+        new MissingTask(
+            Identifiers.createAttemptId(RUN, 1, 1),
+            "worker-1",
+            MissingAttempt.Reason.NOT_AT_SAFEPOINT));
+
+    ChannelList list = inspector.listChannels(RUN, Optional.of("task-1"));
+
+    assertThat(list.complete()).isFalse();
+    assertThat(list.unavailable())
+        .containsExactly(new UnavailablePart("task-1", 1, "worker-1", "not_at_safepoint"));
+    assertThat(list.channels())
+        .containsExactly(
+            new ChannelInfo("task-0", 1, "task-1", 1, 5L, null, null),
+            new ChannelInfo("task-1", 1, "task-2", 1, null, 3L, null));
+    assertThat(inspector.inspectTask(RUN, "task-1"))
+        .returns(true, TaskInspection::live)
+        .returns("running", TaskInspection::state);
+  }
+
+  @Test
+  void readOvertakenByNewEpochIsStale() {
+    onWorkerCalled = () -> epoch.set(3);
+
+    assertThatThrownBy(() -> inspector.listChannels(RUN, Optional.empty()))
+        .isInstanceOfSatisfying(
+            RefusalException.class, refusal -> assertThat(refusal.getCurrentEpoch()).hasValue(3));
+  }
+
+  @Test
+  void snapshotNamesUnreadableMessages() throws IOException, InterruptedException {
+    ByteArrayOutputStream output = new ByteArrayOutputStream();
+    inspector.readSnapshot(RUN).writeJson(output);
+
+    JsonNode snapshot = Json.read(output.toByteArray(), JsonNode.class);
+    assertThat(snapshot.path("complete").asBoolean(true)).isFalse();
+    assertThat(snapshot.path("channels")).hasSize(TASK_COUNT);
+    assertThat(snapshot.at("/unavailable/0/reason").asText()).isEqualTo("messages_unreadable");
+  }
+
+  @Test
+  void restartReplaysReceivedMessagesAndDiscardsSentOnes() {
+    List<AttemptId> superseded = List.of(Identifiers.createAttemptId(RUN, 1, 1));
+
+    // One read may miss its deadline on a loaded machine.
+    await()
+        .untilAsserted(
+            () ->
+                assertThat(inspector.findMessageRanges(getRun(), superseded))
+                    .containsExactly(
+                        new MessageRange("task-0", 1, "task-1", 1, 3, MessageRange.Action.REPLAYED),
+                        new MessageRange(
+                            "task-1", 1, "task-2", 1, 5, MessageRange.Action.DISCARDED)));
+  }
+
+  @Test
+  @Timeout(15)
+  void restartDoesNotWaitForSilentWorker() throws InterruptedException {
+    Semaphore answerPermits = new Semaphore(0);
+    onWorkerCalled = answerPermits::acquireUninterruptibly;
+
+    assertThat(
+            inspector.findMessageRanges(getRun(), List.of(Identifiers.createAttemptId(RUN, 1, 1))))
+        .isEmpty();
+    answerPermits.release();
+  }
+
+  private RunView getRun() {
+    RunHeader.State state =
+        missingTasks.isEmpty() ? RunHeader.State.FROZEN : RunHeader.State.PARTIALLY_FROZEN;
+    RunHeader header =
+        RunHeader.newBuilder().setId(RUN).setEpoch(epoch.get()).setState(state).build();
+    EpochEvent event = EpochEvent.newBuilder().setEpoch(header.getEpoch()).build();
+    return new RunView(header, new TaskGraph(plan.build()), tasks, List.of(event));
+  }
+
+  /** Implements the three reads that an inspection uses. */
+  private CoordinatorService createService() {
+    return (CoordinatorService)
+        Proxy.newProxyInstance(
+            getClass().getClassLoader(),
+            new Class<?>[] {CoordinatorService.class},
+            (_, method, _) -> CompletableFuture.completedFuture(answerRead(method.getName())));
+  }
+
+  private Object answerRead(String methodName) {
+    return switch (methodName) {
+      case "getRun" -> getRun();
+      case "getCluster" -> new ClusterView(workers, workers.keySet(), Set.of(), List.of());
+      case "getReport" ->
+          new RunReport(
+              getRun(), Map.of(), List.of(), missingTasks, List.of(), Optional.empty(), null);
+      default -> throw new UnsupportedOperationException(methodName);
+    };
+  }
+
+  /** Every worker that answers has every part, and none has any message. */
+  private final class FakeWorkers implements RpcClient {
+    @Override
+    public <Q extends MessageLite, R extends MessageLite> R call(
+        NodeAddress address, RpcMethod<Q, R> method, Q request, Duration timeout)
+        throws RpcException {
+      onWorkerCalled.run();
+      if (failingWorkers.contains(address.identity().nodeId())) {
+        throw new RpcException(RpcErrorCode.UNAVAILABLE, "connection refused");
+      }
+      @SuppressWarnings("unchecked") // GET_PARTS is the only method.
+      R response = (R) createParts((CutPartsRequest) request);
+      return response;
+    }
+
+    @Override
+    public <Q extends MessageLite> RpcStream openStream(
+        NodeAddress address, StreamMethod<Q> method, Q request, Duration idleTimeout)
+        throws RpcException {
+      throw new RpcException(RpcErrorCode.NOT_FOUND, "no messages");
+    }
+
+    private static CutParts createParts(CutPartsRequest request) {
+      AttemptId attempt = request.getAttempts(0);
+      CutPart.Builder part = CutPart.newBuilder().setAttempt(attempt);
+      if (request.hasEpoch()) {
+        part.setEpoch(request.getEpoch());
+      }
+      EndpointState.Builder endpoint = part.getEndpointBuilder();
+      endpoint
+          .addOutboundBuilder()
+          .setReceiver((attempt.getTask() + 1) % TASK_COUNT)
+          .setSentCount(5);
+      endpoint
+          .addInboundBuilder()
+          .setSender(Math.floorMod(attempt.getTask() - 1, TASK_COUNT))
+          .setSenderAttempt(1)
+          .setReceivedCount(3);
+      return CutParts.newBuilder().addParts(part).build();
+    }
+  }
+}
