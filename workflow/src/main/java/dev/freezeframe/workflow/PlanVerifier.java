@@ -24,6 +24,13 @@ public final class PlanVerifier {
 
   /** Returns the graph of a valid plan, or throws {@link InvalidWorkflowException}. */
   static PlanGraph verify(WorkflowPlan plan) {
+    PlanGraph graph = verifyExceptFileFlow(plan);
+    new PlanVerifier(plan).checkFileFlow();
+    return graph;
+  }
+
+  /** Omits the checks that hold by construction once a reader has linked inputs to outputs. */
+  static PlanGraph verifyExceptFileFlow(WorkflowPlan plan) {
     PlanVerifier verifier = new PlanVerifier(plan);
     verifier.checkSettings();
     verifier.checkTasks();
@@ -73,6 +80,9 @@ public final class PlanVerifier {
     checkEachTask("needs", task -> checkIndexes("a dependency index", task.getDependenciesList()));
     checkEachTask("sends_to", task -> checkIndexes("a receiver index", task.getReceiversList()));
     checkEachTask("outputs", task -> task.getOutputsList().forEach(PlanVerifier::checkPath));
+  }
+
+  private void checkFileFlow() {
     checkEachTask("inputs", PlanVerifier::checkSources);
     OutputIndex outputs = new OutputIndex(plan.getTasksList());
     checkEachTask("inputs", task -> checkArtifactInputs(task, outputs));

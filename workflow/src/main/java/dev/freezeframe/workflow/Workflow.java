@@ -63,10 +63,10 @@ public final class Workflow {
     return plan.build();
   }
 
-  /** Applies the coordinator's checks to everything but the sources. */
+  /** Applies the coordinator's checks here, where an error can be given a line. */
   void verify() {
     WorkflowPlan.Builder plan = WorkflowPlan.newBuilder().setSettings(settings);
     tasks.forEach(task -> plan.addTasks(task.plan()));
-    PlanVerifier.verify(plan.build());
+    PlanVerifier.verifyExceptFileFlow(plan.build());
   }
 }

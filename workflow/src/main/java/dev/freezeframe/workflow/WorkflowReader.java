@@ -2,6 +2,7 @@ package dev.freezeframe.workflow;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.freezeframe.protocol.TaskPlan;
 import dev.freezeframe.protocol.WorkflowSettings;
 import dev.freezeframe.workflow.Node.Field;
 import dev.freezeframe.workflow.TaskLinker.LinkedTask;
@@ -65,15 +66,17 @@ public final class WorkflowReader {
     }
   }
 
-  /** Returns where each task is defined, without validating the tasks or their inputs. */
-  public static List<TaskLocation> readLocations(Path file) throws IOException {
-    return new WorkflowReader(file)
-        .taskFields.stream()
-            .map(
-                task ->
-                    new TaskLocation(
-                        task.key(), task.line(), Math.max(task.line(), task.value().lastLine())))
-            .toList();
+  /** Returns an outline of each task, without resolving inputs or references to other tasks. */
+  public static List<TaskOutline> readOutlines(Path file) throws IOException {
+    WorkflowReader reader = new WorkflowReader(file);
+    return reader.taskFields.stream().map(reader::readOutline).toList();
+  }
+
+  private TaskOutline readOutline(Field task) {
+    TaskPlan plan = new TaskReader(reader).readTask(task).plan();
+    int lastLine = Math.max(task.line(), task.value().lastLine());
+    return new TaskOutline(
+        task.key(), task.line(), lastLine, plan.getCommand(), plan.getEnvironmentMap());
   }
 
   private static Node parseDocument(Path file) throws IOException {

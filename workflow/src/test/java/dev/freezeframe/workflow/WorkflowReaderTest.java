@@ -2,6 +2,7 @@ package dev.freezeframe.workflow;
 
 import static java.nio.charset.StandardCharsets.UTF_16;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.tuple;
 
 import dev.freezeframe.protocol.ArtifactInput;
 import dev.freezeframe.protocol.FileEntry;
@@ -147,12 +148,13 @@ class WorkflowReaderTest {
 
   @Test
   void reportsLineRangeOfEachTask() throws IOException {
-    assertThat(WorkflowReader.readLocations(Files.writeString(directory.resolve("w.yaml"), BUILD)))
+    assertThat(WorkflowReader.readOutlines(Files.writeString(directory.resolve("w.yaml"), BUILD)))
+        .extracting(TaskOutline::task, TaskOutline::firstLine, TaskOutline::lastLine)
         .containsExactly(
-            new TaskLocation("compile/main", 3, 8),
-            new TaskLocation("link/app", 10, 17),
-            new TaskLocation("tést", 18, 22),
-            new TaskLocation("report", 23, 23));
+            tuple("compile/main", 3, 8),
+            tuple("link/app", 10, 17),
+            tuple("tést", 18, 22),
+            tuple("report", 23, 23));
   }
 
   private WorkflowPlan readPlan(String yaml) throws IOException {
