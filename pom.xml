@@ -27,6 +27,7 @@
     <module>coordinator</module>
     <module>worker</module>
     <module>client</module>
+    <module>dap</module>
     <module>cli</module>
     <module>testing/architecture</module>
     <module>testing/simulator</module>
@@ -94,6 +95,11 @@
       <dependency>
         <groupId>dev.freezeframe</groupId>
         <artifactId>freezeframe-client</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>dev.freezeframe</groupId>
+        <artifactId>freezeframe-dap</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

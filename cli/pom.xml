@@ -24,11 +24,20 @@
     </dependency>
     <dependency>
       <groupId>dev.freezeframe</groupId>
+      <artifactId>freezeframe-dap</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>dev.freezeframe</groupId>
       <artifactId>freezeframe-worker</artifactId>
     </dependency>
     <dependency>
       <groupId>info.picocli</groupId>
       <artifactId>picocli</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>org.jline</groupId>
+      <artifactId>jline</artifactId>
+      <version>4.6.0</version>
     </dependency>
     <dependency>
       <groupId>ch.qos.logback</groupId>
@@ -40,6 +49,15 @@
   <!-- The launcher runs target/freezeframe.jar, whose manifest lists the jars in target/lib. -->
   <build>
     <finalName>freezeframe</finalName>
+    <resources>
+      <resource>
+        <directory>src/main/resources</directory>
+      </resource>
+      <resource>
+        <directory>../examples/waveplot</directory>
+        <targetPath>dev/freezeframe/cli/demo/waveplot</targetPath>
+      </resource>
+    </resources>
     <plugins>
       <plugin>
         <artifactId>maven-dependency-plugin</artifactId>

@@ -51,6 +51,7 @@ public final class Main {
       description = "Runs a workflow on a cluster and debugs it like one local process.",
       version = "freezeframe " + Release.VERSION,
       mixinStandardHelpOptions = true,
+      subcommands = CommandLine.HelpCommand.class,
       synopsisSubcommandLabel = "COMMAND",
       footer = "%nRun 'freezeframe COMMAND --help' for the options of a command.")
   static final class RootCommand {

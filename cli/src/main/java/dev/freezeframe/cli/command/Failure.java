@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
 import dev.freezeframe.client.ClientException;
+import dev.freezeframe.protocol.files.InvalidTreeException;
 import dev.freezeframe.workflow.InvalidWorkflowException;
 import java.io.IOException;
 import java.io.PrintWriter;
@@ -27,6 +28,7 @@ public record Failure(ExitCode exitCode, String message, Object document) {
           create(ExitCode.INVALID_INPUT, "invalid_usage", message);
       case InvalidWorkflowException _ ->
           create(ExitCode.INVALID_INPUT, "invalid_workflow", message);
+      case InvalidTreeException _ -> forInvalidPath(message);
       case UncheckedIOException e -> fromException(requireNonNull(e.getCause()));
       case NoSuchFileException _ -> forInvalidPath(message + ": no such file or directory");
       case AccessDeniedException _ -> forInvalidPath(message + ": permission denied");

@@ -1,0 +1,61 @@
+package dev.freezeframe.cli.cluster;
+
+import dev.freezeframe.cli.node.LocalCluster;
+import dev.freezeframe.cli.node.LocalClusterOptions;
+import dev.freezeframe.protocol.files.LocalFiles;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+
+/**
+ * A local cluster in a temporary directory. Both are removed on close, and on SIGINT or SIGTERM.
+ */
+public final class TemporaryCluster implements AutoCloseable {
+  private final Path directory;
+  private final LocalCluster cluster;
+  private boolean closed;
+
+  private TemporaryCluster(Path directory) {
+    this.directory = directory;
+    this.cluster = new LocalCluster(directory);
+  }
+
+  /** Creates the directory and starts no node. */
+  public static TemporaryCluster create() throws IOException {
+    TemporaryCluster cluster = new TemporaryCluster(Files.createTempDirectory("freezeframe-"));
+    Runtime.getRuntime().addShutdownHook(new Thread(cluster::close, "temporary-cluster-cleanup"));
+    return cluster;
+  }
+
+  /** Holds the lock, so that a cleanup after a signal sees every node that was started. */
+  public synchronized void start() throws IOException, InterruptedException {
+    if (!closed) {
+      cluster.start(LocalClusterOptions.DEFAULT);
+    }
+  }
+
+  public Path getDirectory() {
+    return directory;
+  }
+
+  public Path getClientConfigFile() {
+    return cluster.getClientConfigFile();
+  }
+
+  @Override
+  public synchronized void close() {
+    if (closed) {
+      return;
+    }
+    closed = true;
+    try {
+      cluster.stop();
+      LocalFiles.deleteRecursively(directory);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    } catch (InterruptedException _) {
+      Thread.currentThread().interrupt();
+    }
+  }
+}

@@ -1,0 +1,2 @@
+/** Commands that list nodes and drain machines. */
+package dev.freezeframe.cli.cluster;

@@ -1,0 +1,33 @@
+package dev.freezeframe.cli.command;
+
+import dev.freezeframe.api.run.OnFailure;
+import dev.freezeframe.api.run.SubmitOptions;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Option;
+
+/** The options of every command that starts a run. */
+public final class SubmissionOptions {
+  @Option(names = "--paused", description = "Start no task until the run is resumed.")
+  boolean paused;
+
+  @Option(
+      names = "--on-failure",
+      paramLabel = "POLICY",
+      description = {
+        "stop (the default): end the run.",
+        "continue: finish the independent tasks.",
+        "hold: continue, and keep the failed task's sandbox.",
+        "freeze: a failure breakpoint on every task."
+      })
+  OnFailure onFailure = OnFailure.STOP;
+
+  @Option(
+      names = "--idempotency-key",
+      paramLabel = "KEY",
+      description = "A second submission with this key returns the first run.")
+  @Nullable String idempotencyKey;
+
+  public SubmitOptions toSubmitOptions() {
+    return new SubmitOptions(paused, onFailure, idempotencyKey);
+  }
+}

@@ -1,0 +1,2 @@
+/** Commands that set breakpoints and begin epochs. */
+package dev.freezeframe.cli.control;

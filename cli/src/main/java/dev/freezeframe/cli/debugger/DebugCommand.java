@@ -1,0 +1,87 @@
+package dev.freezeframe.cli.debugger;
+
+import dev.freezeframe.api.run.OnFailure;
+import dev.freezeframe.api.run.RunState;
+import dev.freezeframe.api.run.RunStatus;
+import dev.freezeframe.api.run.SubmitOptions;
+import dev.freezeframe.cli.cluster.ClusterAccess;
+import dev.freezeframe.cli.command.CliCommand;
+import dev.freezeframe.cli.command.CommandContext;
+import dev.freezeframe.cli.command.ExitCode;
+import dev.freezeframe.cli.output.Output;
+import dev.freezeframe.cli.output.StandardStream;
+import dev.freezeframe.client.submission.WorkflowSubmitter;
+import dev.freezeframe.workflow.Workflow;
+import dev.freezeframe.workflow.WorkflowReader;
+import java.io.IOException;
+import java.io.PrintStream;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.regex.Pattern;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** {@code freezeframe debug}. */
+@Command(
+    description = "Debug a run at a gdb-style prompt.",
+    footer =
+        "%nIf standard input is no terminal, it is read as a script, and the exit code is that of the first command that fails.")
+public final class DebugCommand extends CliCommand {
+  private static final Pattern RUN_ID = Pattern.compile("r-\\d+");
+
+  @Parameters(
+      paramLabel = "RUN_OR_FILE",
+      description = "A run to attach to, or a workflow file to submit paused.")
+  String target = "";
+
+  @Option(
+      names = "--on-failure",
+      paramLabel = "POLICY",
+      description = "As for 'submit'. Default: freeze.")
+  OnFailure onFailure = OnFailure.FREEZE;
+
+  @Override
+  protected ExitCode execute(CommandContext context) throws IOException, InterruptedException {
+    if (RUN_ID.matcher(target).matches()) {
+      try (ClusterAccess cluster = ClusterAccess.connect(context)) {
+        return debugRun(cluster, cluster.getClient().getStatus(target), context.output());
+      }
+    }
+    Workflow workflow = WorkflowReader.read(Path.of(target));
+    try (ClusterAccess cluster = ClusterAccess.connectOrStart(context)) {
+      SubmitOptions options = new SubmitOptions(true, onFailure, null);
+      return debugRun(
+          cluster,
+          WorkflowSubmitter.submitWorkflow(cluster.getClient(), workflow, options),
+          context.output());
+    }
+  }
+
+  private static ExitCode debugRun(ClusterAccess cluster, RunStatus status, Output output)
+      throws IOException, InterruptedException {
+    boolean interactive =
+        !output.isJson() && StandardStream.INPUT.isTerminal() && StandardStream.OUTPUT.isTerminal();
+    PrintStream transcript =
+        output.isJson() ? output.getStandardError() : output.getStandardOutput();
+    try (DebuggerConsole console =
+            interactive ? new TerminalConsole() : new ScriptConsole(System.in, transcript);
+        Debugger debugger = new Debugger(cluster, status, console)) {
+      ExitCode firstFailure = new CommandInterpreter(debugger, console).interpretCommands();
+      RunStatus lastStatus = debugger.getSession().getLatestStatus();
+      output.printResult(
+          lastStatus, () -> cluster.isTemporary() ? List.of() : formatDetachNotice(lastStatus));
+      return interactive ? ExitCode.SUCCESS : firstFailure;
+    }
+  }
+
+  private static List<String> formatDetachNotice(RunStatus status) {
+    if (status.state().isFinished()) {
+      return List.of();
+    }
+    return List.of(
+        status.state() == RunState.RUNNING
+            ? "Detached. Run " + status.run() + " continues."
+            : "Detached. The run stays paused until 'freezeframe resume " + status.run() + "'.");
+  }
+}

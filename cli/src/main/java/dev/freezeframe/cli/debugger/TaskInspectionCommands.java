@@ -1,0 +1,104 @@
+package dev.freezeframe.cli.debugger;
+
+import dev.freezeframe.api.inspection.TaskInspection;
+import dev.freezeframe.cli.command.AttemptOption;
+import dev.freezeframe.client.session.TaskProbe;
+import dev.freezeframe.client.text.InspectionText;
+import java.io.IOException;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Function;
+
+/** The prompt's commands that look into one task. */
+final class TaskInspectionCommands {
+  private final Debugger debugger;
+  private final DebuggerConsole console;
+  private final TaskProbe probe;
+
+  TaskInspectionCommands(Debugger debugger, DebuggerConsole console) {
+    this.debugger = debugger;
+    this.console = console;
+    this.probe = new TaskProbe(debugger.getClient(), debugger.getRun());
+  }
+
+  List<PromptCommand> listCommands() {
+    return List.of(
+        PromptCommand.of(
+            "task, t, thread",
+            "[TASK]",
+            "Select the task that other commands default to.",
+            this::selectTask),
+        createQuery(
+            "inspect, frame, f",
+            "Show its command, files, processes and variables.",
+            task -> InspectionText.formatTask(probe.inspectTask(task))),
+        createQuery(
+            "backtrace, bt, where",
+            "Show the stack of each of its threads.",
+            probe::formatBacktrace),
+        createQuery("info locals", "Show its published variables.", this::formatVariables),
+        PromptCommand.of(
+            "print, p",
+            "NAME[.FIELD...] | $NAME",
+            "Show a published or an environment variable.",
+            this::printVariable),
+        PromptCommand.of(
+            "logs", "[TASK] [--attempt N]", "Show the end of its log.", this::printLog),
+        PromptCommand.of(
+            "shell, exec",
+            "[COMMAND]",
+            "Run a command or a shell in its sandbox.",
+            this::runShell));
+  }
+
+  private PromptCommand createQuery(
+      String names, String description, Function<String, List<String>> query) {
+    return PromptCommand.of(
+        names,
+        "[TASK]",
+        description,
+        arguments ->
+            debugger.printLines(query.apply(debugger.resolveTask(arguments.findOnlyWord()))));
+  }
+
+  private void selectTask(PromptArguments arguments) {
+    TaskInspection task = probe.inspectTask(debugger.resolveTask(arguments.findOnlyWord()));
+    debugger.selectTask(task.task());
+    debugger.printLine(InspectionText.formatHeadline(task));
+  }
+
+  private List<String> formatVariables(String task) {
+    List<String> lines = InspectionText.formatVariables(probe.inspectTask(task));
+    return lines.isEmpty() ? List.of("No published variables.") : lines;
+  }
+
+  private void printVariable(PromptArguments arguments) {
+    String expression = arguments.requireWords(1, 1).getFirst();
+    debugger.printLine(
+        expression
+            + " = "
+            + probe.evaluateVariable(debugger.resolveTask(Optional.empty()), expression));
+  }
+
+  private void printLog(PromptArguments arguments) {
+    AttemptOption attempt = new AttemptOption();
+    String task = debugger.resolveTask(arguments.parseOptions(attempt));
+    debugger.printLines(probe.readLogTail(task, attempt.getNumber()));
+  }
+
+  private void runShell(PromptArguments arguments) throws IOException, InterruptedException {
+    String task = debugger.resolveTask(Optional.empty());
+    if (arguments.text().isEmpty()) {
+      console.runForeground(createExecCommand(task));
+    } else {
+      debugger.printLines(probe.runShellCommand(task, arguments.text()));
+    }
+  }
+
+  /** A process of its own leaves no thread behind that would read the next command's input. */
+  private List<String> createExecCommand(String task) {
+    String launcher = System.getProperty("freezeframe.launcher", "freezeframe");
+    return List.of(
+        launcher, "exec", "--config=" + debugger.getConfigFile(), "--", debugger.getRun(), task);
+  }
+}

@@ -1,0 +1,88 @@
+package dev.freezeframe.cli.debugger;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.freezeframe.client.text.TerminalText;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Optional;
+import org.jline.reader.Candidate;
+import org.jline.reader.EndOfFileException;
+import org.jline.reader.LineReader;
+import org.jline.reader.LineReaderBuilder;
+import org.jline.reader.ParsedLine;
+import org.jline.reader.UserInterruptException;
+import org.jline.terminal.Terminal;
+import org.jline.terminal.TerminalBuilder;
+
+/** A terminal with line editing, completion and a persistent history. */
+final class TerminalConsole implements DebuggerConsole {
+  private final Terminal terminal;
+  private final LineReader reader;
+  private Optional<InputHandler> currentHandler = Optional.empty();
+
+  TerminalConsole() throws IOException {
+    terminal = TerminalBuilder.builder().system(true).encoding(UTF_8).build();
+    reader =
+        LineReaderBuilder.builder()
+            .terminal(terminal)
+            .completer((_, line, candidates) -> addCandidates(line, candidates))
+            .variable(LineReader.HISTORY_FILE, getHistoryFile())
+            // Expansion would rewrite "!=" in conditions and remove backslashes from commands.
+            .option(LineReader.Option.DISABLE_EVENT_EXPANSION, true)
+            .build();
+  }
+
+  @Override
+  public Optional<String> readCommand(String prompt, InputHandler handler) {
+    currentHandler = Optional.of(handler);
+    terminal.handle(Terminal.Signal.INT, _ -> handler.handleInterrupt());
+    try {
+      return Optional.of(reader.readLine(prompt));
+    } catch (UserInterruptException e) {
+      // With text on the line, Ctrl-C only discards that text.
+      if (e.getPartialLine().isEmpty()) {
+        handler.handleInterrupt();
+      }
+      return Optional.of("");
+    } catch (EndOfFileException _) {
+      return Optional.empty();
+    }
+  }
+
+  @Override
+  public void printLines(List<String> lines) {
+    if (!lines.isEmpty()) {
+      reader.printAbove(TerminalText.escapeLines(lines));
+    }
+  }
+
+  @Override
+  public void runForeground(List<String> command) throws IOException, InterruptedException {
+    ProcessBuilder builder = new ProcessBuilder(command).inheritIO();
+    // A build would replace the jars under this process.
+    builder.environment().put("FREEZEFRAME_SKIP_BUILD", "1");
+    builder.start().waitFor();
+  }
+
+  @Override
+  public void close() throws IOException {
+    terminal.close();
+  }
+
+  private void addCandidates(ParsedLine line, List<Candidate> candidates) {
+    List<String> words = line.words().subList(0, line.wordIndex() + 1);
+    for (String completion : currentHandler.orElseThrow().completeWord(words)) {
+      if (TerminalText.escape(completion).equals(completion)) {
+        candidates.add(new Candidate(completion));
+      }
+    }
+  }
+
+  private static Path getHistoryFile() {
+    String defaultDirectory = System.getProperty("user.home") + "/.local/state";
+    return Path.of(
+        System.getenv().getOrDefault("XDG_STATE_HOME", defaultDirectory), "freezeframe", "history");
+  }
+}

@@ -1,0 +1,2 @@
+/** Commands that read the cut of a frozen run. */
+package dev.freezeframe.cli.inspect;

@@ -1,0 +1,70 @@
+package dev.freezeframe.cli.run;
+
+import dev.freezeframe.api.run.RunState;
+import dev.freezeframe.api.run.RunStatus;
+import dev.freezeframe.cli.cluster.ClusterAccess;
+import dev.freezeframe.cli.command.CliCommand;
+import dev.freezeframe.cli.command.CommandContext;
+import dev.freezeframe.cli.command.ExitCode;
+import dev.freezeframe.cli.command.SubmissionOptions;
+import dev.freezeframe.cli.output.Output;
+import dev.freezeframe.client.FreezeframeClient;
+import dev.freezeframe.client.storage.DownloadClient;
+import dev.freezeframe.client.storage.DownloadResult;
+import dev.freezeframe.client.submission.WorkflowSubmitter;
+import dev.freezeframe.client.text.CommandText;
+import dev.freezeframe.client.text.StatusText;
+import dev.freezeframe.client.text.Units;
+import dev.freezeframe.workflow.Workflow;
+import dev.freezeframe.workflow.WorkflowReader;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** {@code freezeframe run}. */
+@Command(
+    description = "Run a workflow file, show its progress and download its outputs.",
+    footer = "%nWith no cluster configured, a local one is started and stopped.")
+public final class RunCommand extends CliCommand {
+  @Parameters(paramLabel = "FILE", description = "A workflow file in YAML or JSON.")
+  Path file = Path.of("");
+
+  @Option(
+      names = "--output-directory",
+      paramLabel = "DIRECTORY",
+      description = "Where the outputs go. Default: freezeframe-output.")
+  Path outputDirectory = Path.of("freezeframe-output");
+
+  @Option(names = "--no-download", description = "Leave the outputs on the cluster.")
+  boolean downloadDisabled;
+
+  @Mixin SubmissionOptions submission = new SubmissionOptions();
+
+  @Override
+  protected ExitCode execute(CommandContext context) throws IOException, InterruptedException {
+    Workflow workflow = WorkflowReader.read(file);
+    Output output = context.output();
+    try (ClusterAccess cluster = ClusterAccess.connectOrStart(context)) {
+      FreezeframeClient client = cluster.getClient();
+      String run =
+          WorkflowSubmitter.submitWorkflow(client, workflow, submission.toSubmitOptions()).run();
+      output.printProgress(
+          "Started run " + run + " with " + Units.formatCount(workflow.getTaskCount(), "task"));
+      RunStatus status = RunProgress.followRun(client, run, output);
+      if (!downloadDisabled
+          && status.state() != RunState.CANCELLED
+          && !client.listArtifacts(run).artifacts().isEmpty()) {
+        DownloadResult download =
+            new DownloadClient(client.getConnection())
+                .downloadOutputs(run, List.of(), outputDirectory);
+        output.printProgress(CommandText.formatDownload(download, outputDirectory));
+      }
+      output.printResult(status, () -> StatusText.formatStatus(status));
+      return ExitCode.forState(status.state(), RunState.SUCCEEDED);
+    }
+  }
+}

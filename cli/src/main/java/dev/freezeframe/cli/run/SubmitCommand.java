@@ -1,0 +1,37 @@
+package dev.freezeframe.cli.run;
+
+import dev.freezeframe.api.run.RunStatus;
+import dev.freezeframe.cli.command.CliCommand;
+import dev.freezeframe.cli.command.CommandContext;
+import dev.freezeframe.cli.command.ExitCode;
+import dev.freezeframe.cli.command.SubmissionOptions;
+import dev.freezeframe.client.FreezeframeClient;
+import dev.freezeframe.client.submission.WorkflowSubmitter;
+import dev.freezeframe.client.text.StatusText;
+import dev.freezeframe.workflow.Workflow;
+import dev.freezeframe.workflow.WorkflowReader;
+import java.io.IOException;
+import java.nio.file.Path;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Parameters;
+
+/** {@code freezeframe submit}. */
+@Command(description = "Start a run of a workflow file.")
+public final class SubmitCommand extends CliCommand {
+  @Parameters(paramLabel = "FILE", description = "A workflow file in YAML or JSON.")
+  Path file = Path.of("");
+
+  @Mixin SubmissionOptions submission = new SubmissionOptions();
+
+  @Override
+  protected ExitCode execute(CommandContext context) throws IOException, InterruptedException {
+    Workflow workflow = WorkflowReader.read(file);
+    try (FreezeframeClient client = context.connectClient()) {
+      RunStatus status =
+          WorkflowSubmitter.submitWorkflow(client, workflow, submission.toSubmitOptions());
+      context.output().printResult(status, () -> StatusText.formatStatus(status));
+      return ExitCode.SUCCESS;
+    }
+  }
+}

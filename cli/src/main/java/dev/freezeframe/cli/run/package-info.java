@@ -1,0 +1,2 @@
+/** Commands that start, observe and end runs, and fetch their results. */
+package dev.freezeframe.cli.run;

@@ -1,0 +1,221 @@
+package dev.freezeframe.client.session;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.freezeframe.api.command.CommandRequest;
+import dev.freezeframe.api.run.HistoryEntry;
+import dev.freezeframe.api.run.RunEvent;
+import dev.freezeframe.api.run.RunState;
+import dev.freezeframe.api.run.RunStatus;
+import dev.freezeframe.client.ClientException;
+import dev.freezeframe.client.FreezeframeClient;
+import dev.freezeframe.client.RunEventStream;
+import dev.freezeframe.client.submission.TaskRestart;
+import dev.freezeframe.client.text.CommandText;
+import dev.freezeframe.client.text.StatusText;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One debugger window on one run. Thread-safe.
+ *
+ * <p>Every command carries the epoch that the engineer last saw. An epoch that another window began
+ * is reported at once, but counts as seen only after {@link #markReportedAsSeen}.
+ */
+public final class DebugSession implements AutoCloseable {
+  /** Every freeze is partial at first, so only one that lasts is reported. */
+  private static final Duration PARTIAL_FREEZE_DELAY = Duration.ofSeconds(1);
+
+  private static final Duration RECONNECT_DELAY = Duration.ofSeconds(1);
+  private static final Duration RESTART_TIMEOUT = Duration.ofSeconds(10);
+  private static final Set<String> AUTOMATIC_COMMANDS = Set.of("breakpoint", "step_end");
+
+  private final FreezeframeClient client;
+  private final String run;
+  private final SessionListener listener;
+
+  /** Epochs that this session began and whose events have not arrived yet. */
+  private final Set<Long> ownEpochs = new HashSet<>();
+
+  private RunStatus latestStatus;
+  private Optional<RunStatus> reportedStatus = Optional.empty();
+  private long reportedEpoch;
+  private long seenEpoch;
+  private Optional<RunEventStream> events = Optional.empty();
+  private Optional<ClientException> connectionFailure = Optional.empty();
+
+  public DebugSession(FreezeframeClient client, RunStatus initialStatus, SessionListener listener) {
+    this.client = client;
+    this.run = initialStatus.run();
+    this.listener = listener;
+    this.latestStatus = initialStatus;
+    this.seenEpoch = initialStatus.epoch();
+  }
+
+  /** Reports the current status, and later changes from a background thread. */
+  public synchronized void startListening() {
+    RunEventStream stream = client.openEvents(run);
+    events = Optional.of(stream);
+    stream.readEvent().ifPresent(this::handleEvent);
+    Thread.ofPlatform().daemon().name("run-events").start(() -> readEvents(stream));
+  }
+
+  public FreezeframeClient getClient() {
+    return client;
+  }
+
+  public String getRun() {
+    return run;
+  }
+
+  public synchronized RunStatus getLatestStatus() {
+    return latestStatus;
+  }
+
+  public synchronized void markReportedAsSeen() {
+    markSeen(reportedEpoch);
+  }
+
+  public synchronized void markSeen(long epoch) {
+    seenEpoch = Math.max(seenEpoch, epoch);
+  }
+
+  public synchronized void pauseRun(@Nullable String reason) {
+    recordReply(client.pauseRun(run, createRequest().setReason(reason).build()));
+  }
+
+  public synchronized void resumeRun() {
+    recordReply(client.resumeRun(run, createRequest().build()));
+  }
+
+  public synchronized void stepTask(String task) {
+    recordReply(client.stepTask(run, createRequest().setTask(task).build()));
+  }
+
+  public synchronized void restartTask(TaskRestart restart)
+      throws IOException, InterruptedException {
+    RunStatus reply = restart.send(client, run, createRequest().setTimeout(RESTART_TIMEOUT));
+    if (!restart.dryRun()) {
+      recordReply(reply);
+    }
+    listener.onNotice(CommandText.formatRestart(reply));
+  }
+
+  /**
+   * Waits until a state that satisfies {@code condition} is reported, in the seen epoch or later.
+   */
+  public synchronized void waitForState(Predicate<RunState> condition) throws InterruptedException {
+    while (reportedStatus
+        .filter(status -> status.epoch() >= seenEpoch && condition.test(status.state()))
+        .isEmpty()) {
+      if (connectionFailure.isPresent()) {
+        throw connectionFailure.get();
+      }
+      wait();
+    }
+  }
+
+  @Override
+  public synchronized void close() {
+    events.ifPresent(RunEventStream::close);
+    events = Optional.empty();
+  }
+
+  /** The effect of a command arrives as an event, so the reply need not wait for it. */
+  private CommandRequest.Builder createRequest() {
+    return CommandRequest.newBuilder().setExpectedEpoch(seenEpoch).setTimeout(Duration.ZERO);
+  }
+
+  private void recordReply(RunStatus reply) {
+    long epoch = requireNonNull(reply.commandEpoch());
+    if (epoch > seenEpoch) {
+      ownEpochs.add(epoch);
+      seenEpoch = epoch;
+    }
+  }
+
+  private void readEvents(RunEventStream stream) {
+    boolean open = true;
+    while (open) {
+      try {
+        Optional<RunEvent> event = stream.readEvent();
+        event.ifPresent(this::handleEvent);
+        open = event.isPresent();
+      } catch (ClientException e) {
+        handleConnectionFailure(e);
+        open =
+            e.getKind() != ClientException.Kind.REFUSED
+                && e.getKind() != ClientException.Kind.UNAUTHORIZED;
+        LockSupport.parkNanos(RECONNECT_DELAY.toNanos());
+      }
+    }
+  }
+
+  private synchronized void handleConnectionFailure(ClientException failure) {
+    if (connectionFailure.isEmpty()) {
+      listener.onNotice(List.of("No longer receiving events: " + failure.getMessage()));
+    }
+    connectionFailure = Optional.of(failure);
+    notifyAll();
+  }
+
+  private synchronized void handleEvent(RunEvent event) {
+    if (connectionFailure.isPresent()) {
+      connectionFailure = Optional.empty();
+      listener.onNotice(List.of("Receiving events again."));
+    }
+    switch (event) {
+      case RunEvent.EpochStarted(HistoryEntry entry) -> handleEpoch(entry);
+      case RunEvent.StatusChanged(RunStatus status) -> handleStatus(status);
+    }
+  }
+
+  private void handleEpoch(HistoryEntry entry) {
+    if (!ownEpochs.remove(entry.epoch()) && !AUTOMATIC_COMMANDS.contains(entry.command())) {
+      listener.onNotice(List.of(StatusText.formatEvent(entry)));
+      reportedEpoch = Math.max(reportedEpoch, entry.epoch());
+    }
+  }
+
+  private void handleStatus(RunStatus status) {
+    latestStatus = status;
+    if (status.state() == RunState.PARTIALLY_FROZEN) {
+      CompletableFuture.delayedExecutor(PARTIAL_FREEZE_DELAY.toMillis(), TimeUnit.MILLISECONDS)
+          .execute(() -> reportLatestStatus(status.epoch()));
+    } else {
+      reportLatestStatus(status.epoch());
+    }
+  }
+
+  private synchronized void reportLatestStatus(long epoch) {
+    RunStatus status = latestStatus;
+    boolean unchanged =
+        reportedStatus
+            .filter(last -> last.epoch() == epoch && last.state() == status.state())
+            .isPresent();
+    if (status.epoch() != epoch || unchanged || events.isEmpty()) {
+      return;
+    }
+    reportedStatus = Optional.of(status);
+    reportedEpoch = Math.max(reportedEpoch, epoch);
+    // No other window has intervened if a breakpoint directly follows the seen epoch.
+    if (epoch == seenEpoch + 1 && AUTOMATIC_COMMANDS.contains(status.lastEvent().command())) {
+      seenEpoch = epoch;
+    }
+    if (status.state().isPaused() || status.state().isFinished()) {
+      listener.onStopped(status);
+    } else {
+      listener.onResumed(status);
+    }
+    notifyAll();
+  }
+}

@@ -1,0 +1,108 @@
+package dev.freezeframe.client.session;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import dev.freezeframe.api.Json;
+import dev.freezeframe.api.inspection.TaskInspection;
+import dev.freezeframe.api.storage.LogPage;
+import dev.freezeframe.client.ClientException;
+import dev.freezeframe.client.ClusterConnection;
+import dev.freezeframe.client.DebugClient;
+import dev.freezeframe.client.FreezeframeClient;
+import dev.freezeframe.client.InspectionClient;
+import dev.freezeframe.client.storage.LogClient;
+import dev.freezeframe.client.text.BacktraceText;
+import dev.freezeframe.client.text.Units;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.OptionalInt;
+import java.util.stream.Stream;
+
+/** Answers an interactive front end's questions about one task, with results of bounded size. */
+public final class TaskProbe {
+  private static final int LOG_TAIL_BYTES = 16 << 10;
+  private static final int MAX_SHELL_OUTPUT_BYTES = 1 << 20;
+
+  private final ClusterConnection connection;
+  private final String run;
+
+  public TaskProbe(FreezeframeClient client, String run) {
+    this.connection = client.getConnection();
+    this.run = run;
+  }
+
+  public TaskInspection inspectTask(String task) {
+    return new InspectionClient(connection).inspectTask(run, task);
+  }
+
+  public List<String> formatBacktrace(String task) {
+    return BacktraceText.formatBacktrace(new DebugClient(connection).getBacktrace(run, task));
+  }
+
+  /**
+   * Evaluates {@code $NAME} in the environment, or {@code NAME.FIELD[INDEX]} in the published
+   * variables.
+   */
+  public String evaluateVariable(String task, String expression) {
+    TaskInspection inspection = inspectTask(task);
+    Optional<String> value =
+        expression.startsWith("$")
+            ? Optional.ofNullable(inspection.env().get(expression.substring(1))).map(Json::toText)
+            : findPublishedValue(inspection.variables(), expression).map(JsonNode::toString);
+    return value.orElseThrow(
+        () ->
+            new ClientException(
+                ClientException.Kind.REFUSED,
+                "task " + task + " has no variable \"" + expression + "\""));
+  }
+
+  public List<String> readLogTail(String task, OptionalInt attempt) {
+    LogPage page = new LogClient(connection).readPage(run, task, attempt, -LOG_TAIL_BYTES);
+    String omission =
+        page.offset() == 0
+            ? ""
+            : "(the first " + Units.formatBytes(page.offset()) + " are omitted)\n";
+    return (omission + new String(page.decodeData(), UTF_8)).lines().toList();
+  }
+
+  /** Runs {@code command} in the task's sandbox, and returns its output and a nonzero exit code. */
+  public List<String> runShellCommand(String task, String command) {
+    BoundedBuffer output = new BoundedBuffer();
+    String ending;
+    try {
+      int exitCode =
+          new DebugClient(connection)
+              .runCommand(run, task, List.of("/bin/sh", "-c", command), output);
+      ending = exitCode == 0 ? "" : "Exit code " + exitCode;
+    } catch (IOException e) {
+      ending = "The command was killed: " + e.getMessage();
+    }
+    return Stream.concat(output.bytes.toString(UTF_8).lines(), ending.lines()).toList();
+  }
+
+  private static Optional<JsonNode> findPublishedValue(
+      Map<String, JsonNode> variables, String expression) {
+    if (variables.containsKey(expression)) {
+      return Optional.of(variables.get(expression));
+    }
+    String pointer = "/" + expression.replace("]", "").replaceAll("[.\\[]", "/");
+    return Json.getMapper().createObjectNode().<JsonNode>setAll(variables).at(pointer).asOptional();
+  }
+
+  private static final class BoundedBuffer extends OutputStream {
+    private final ByteArrayOutputStream bytes = new ByteArrayOutputStream();
+
+    @Override
+    public void write(int value) throws IOException {
+      if (bytes.size() == MAX_SHELL_OUTPUT_BYTES) {
+        throw new IOException("its output exceeds " + Units.formatBytes(MAX_SHELL_OUTPUT_BYTES));
+      }
+      bytes.write(value);
+    }
+  }
+}

@@ -1,0 +1,87 @@
+package dev.freezeframe.client.text;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.freezeframe.api.breakpoint.BreakpointInfo;
+import dev.freezeframe.api.breakpoint.BreakpointResult;
+import dev.freezeframe.api.command.RestartResult;
+import dev.freezeframe.api.inspection.MessageRange;
+import dev.freezeframe.api.run.RunStatus;
+import dev.freezeframe.client.storage.DownloadResult;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Function;
+
+/** Describes the results of debugger commands. */
+public final class CommandText {
+  private CommandText() {}
+
+  public static List<String> formatBreakpointResult(BreakpointResult result) {
+    BreakpointInfo breakpoint = result.breakpoint();
+    List<String> lines = new ArrayList<>();
+    lines.add(
+        "Breakpoint "
+            + breakpoint.id()
+            + ": "
+            + breakpoint.glob()
+            + " at "
+            + breakpoint.at()
+            + (breakpoint.condition() == null ? "" : " if " + breakpoint.condition())
+            + (breakpoint.once() ? ", once" : ""));
+    lines.addAll(
+        Lines.formatSection("Not yet installed on", result.pendingWorkers(), Function.identity()));
+    return lines;
+  }
+
+  /** Describes the reply to a restart. */
+  public static List<String> formatRestart(RunStatus status) {
+    RestartResult restart = requireNonNull(status.restart());
+    String attempts = Units.formatCount(restart.superseded().size(), "attempt");
+    List<String> lines = new ArrayList<>();
+    lines.add(
+        switch (restart.state()) {
+          case ACKNOWLEDGED -> "Restart acknowledged: " + attempts + " superseded";
+          case PENDING -> "Restart pending: " + attempts + " superseded";
+          case DRY_RUN -> "Dry run: " + attempts + " would be superseded";
+        });
+    lines.addAll(
+        Lines.formatSection(
+            "Attempts",
+            restart.superseded(),
+            attempt -> StatusText.formatAttempt(attempt.task(), attempt.attempt())));
+    lines.addAll(
+        Lines.formatSection(
+            "Waiting for",
+            restart.pending(),
+            attempt ->
+                StatusText.formatAttempt(attempt.task(), attempt.attempt())
+                    + " on "
+                    + attempt.worker()));
+    lines.addAll(
+        Lines.formatSection("Messages", restart.messageRanges(), CommandText::formatRange));
+    lines.add(StatusText.formatHeadline(status));
+    return lines;
+  }
+
+  public static String formatDownload(DownloadResult result, Path outputDirectory) {
+    return "Downloaded "
+        + Units.formatCount(result.fileCount(), "file")
+        + " ("
+        + Units.formatBytes(result.sizeBytes())
+        + ") to "
+        + outputDirectory;
+  }
+
+  private static String formatRange(MessageRange range) {
+    return range.sender()
+        + " -> "
+        + range.receiver()
+        + ": "
+        + range.firstSequence()
+        + " to "
+        + range.lastSequence()
+        + " "
+        + StatusText.formatWords(range.action());
+  }
+}

@@ -1,0 +1,79 @@
+package dev.freezeframe.dap;
+
+import dev.freezeframe.client.session.TaskProbe;
+import dev.freezeframe.client.text.TerminalText;
+import java.util.List;
+import java.util.OptionalInt;
+import org.eclipse.lsp4j.debug.EvaluateArguments;
+import org.eclipse.lsp4j.debug.EvaluateArgumentsContext;
+import org.eclipse.lsp4j.debug.EvaluateResponse;
+
+/** Evaluates watch expressions and the commands of the debug console. */
+final class ConsoleEvaluator {
+  private static final String HELP =
+      """
+      NAME[.FIELD...]     A published variable; also 'print NAME'.
+      $NAME               An environment variable.
+      bt                  The stack of each thread.
+      logs                The end of the log.
+      shell COMMAND       Runs COMMAND in the task's sandbox.
+      command COMMAND     Stages a new command for Restart Frame.
+      env NAME=VALUE      Stages an environment variable.
+      source PATH[=FILE]  Stages the replacement of a source by a local file.
+      """;
+
+  private final TaskProbe probe;
+  private final StagedChanges stagedChanges;
+
+  ConsoleEvaluator(TaskProbe probe, StagedChanges stagedChanges) {
+    this.probe = probe;
+    this.stagedChanges = stagedChanges;
+  }
+
+  EvaluateResponse evaluate(String task, EvaluateArguments arguments) {
+    String expression = arguments.getExpression().strip();
+    // An editor evaluates watches at every stop, so they must have no effects.
+    boolean inConsole = EvaluateArgumentsContext.REPL.equals(arguments.getContext());
+    EvaluateResponse response = new EvaluateResponse();
+    response.setResult(
+        TerminalText.escapeLines(
+            inConsole
+                ? executeCommand(task, expression)
+                : List.of(probe.evaluateVariable(task, expression))));
+    return response;
+  }
+
+  private List<String> executeCommand(String task, String line) {
+    String[] parts = line.split("\\s+", 2);
+    if (parts.length == 1) {
+      return switch (line) {
+        case "help" -> HELP.lines().toList();
+        case "bt", "backtrace" -> probe.formatBacktrace(task);
+        case "logs" -> probe.readLogTail(task, OptionalInt.empty());
+        default -> List.of(probe.evaluateVariable(task, line));
+      };
+    }
+    return switch (parts[0]) {
+      case "print", "p" -> List.of(probe.evaluateVariable(task, parts[1]));
+      case "shell" -> probe.runShellCommand(task, parts[1]);
+      default -> stageChange(task, parts[0], parts[1]);
+    };
+  }
+
+  private List<String> stageChange(String task, String command, String argument) {
+    String[] assignment = argument.split("=", 2);
+    switch (command) {
+      case "command" -> stagedChanges.stageCommand(task, argument);
+      case "source" -> stagedChanges.stageSource(assignment[0], assignment[assignment.length - 1]);
+      case "env" -> {
+        if (assignment.length < 2) {
+          throw new IllegalArgumentException("usage: env NAME=VALUE");
+        }
+        stagedChanges.stageVariable(task, assignment[0], assignment[1]);
+      }
+      default ->
+          throw new IllegalArgumentException("unknown command \"" + command + "\"; try 'help'");
+    }
+    return List.of("Restart Frame on " + task + " applies: " + stagedChanges.formatChanges(task));
+  }
+}
