@@ -26,6 +26,8 @@ final class ClientSession implements FrameHandler {
   private long lastStreamId;
   private boolean usedSinceIdleCheck;
   private boolean expired;
+  private @Nullable FrameConnection openConnection;
+  private volatile long lastUseNanos = System.nanoTime();
 
   ClientSession(PooledRpcClient pool, NodeAddress address) {
     this.pool = pool;
@@ -54,6 +56,7 @@ final class ClientSession implements FrameHandler {
             closeCause);
       }
       usedSinceIdleCheck = true;
+      lastUseNanos = System.nanoTime();
       StreamMultiplexer streams = requireNonNull(multiplexer);
       RpcStream stream = streams.addStream(++lastStreamId, timeout);
       streams.sendFrame(RpcFrame.encode(RpcFrame.OPEN, lastStreamId, payload));
@@ -67,12 +70,13 @@ final class ClientSession implements FrameHandler {
   public void onOpen(FrameConnection connection) {
     lock.lock();
     try {
+      openConnection = connection;
       multiplexer = new StreamMultiplexer(connection);
       connectFinished.signalAll();
     } finally {
       lock.unlock();
     }
-    pool.scheduleIdleCheck(() -> closeIfIdle(connection));
+    pool.scheduleIdleCheck(this::closeIfIdle);
   }
 
   @Override
@@ -100,16 +104,32 @@ final class ClientSession implements FrameHandler {
     }
   }
 
-  private void closeIfIdle(FrameConnection connection) {
+  long getLastUseNanos() {
+    return lastUseNanos;
+  }
+
+  /** Closes the connection if it is open and has no stream, and returns whether it did. */
+  boolean closeIfUnused() {
     lock.lock();
     try {
-      if (usedSinceIdleCheck || requireNonNull(multiplexer).getStreamCount() > 0) {
+      if (openConnection == null || requireNonNull(multiplexer).getStreamCount() > 0) {
+        return false;
+      }
+      expired = true;
+      pool.removeSession(address, this);
+      openConnection.close();
+      return true;
+    } finally {
+      lock.unlock();
+    }
+  }
+
+  private void closeIfIdle() {
+    lock.lock();
+    try {
+      if (usedSinceIdleCheck || !closeIfUnused()) {
         usedSinceIdleCheck = false;
-        pool.scheduleIdleCheck(() -> closeIfIdle(connection));
-      } else {
-        expired = true;
-        pool.removeSession(address, this);
-        connection.close();
+        pool.scheduleIdleCheck(this::closeIfIdle);
       }
     } finally {
       lock.unlock();

@@ -3,9 +3,11 @@ package dev.freezeframe.transport.rpc;
 import com.google.protobuf.MessageLite;
 import dev.freezeframe.protocol.RpcOpen;
 import dev.freezeframe.transport.NodeAddress;
+import dev.freezeframe.transport.NodeRole;
 import dev.freezeframe.transport.Transport;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -16,6 +18,9 @@ import java.util.concurrent.TimeUnit;
 /** An {@link RpcClient} with one connection per peer, opened on demand and closed when idle. */
 public final class PooledRpcClient implements RpcClient {
   private static final Duration IDLE_CHECK_INTERVAL = Duration.ofMinutes(1);
+
+  /** One task may fetch from every other worker, and each TLS connection holds native memory. */
+  private static final int MAX_WORKER_CONNECTIONS = 64;
 
   private final Transport transport;
   private final Executor idleCheckExecutor;
@@ -85,6 +90,24 @@ public final class PooledRpcClient implements RpcClient {
       return existing;
     }
     transport.connect(address, RpcDispatcher.SERVICE, created);
+    if (transport.getIdentity().role() == NodeRole.WORKER) {
+      closeExcessConnections();
+    }
     return created;
+  }
+
+  /** Closes unused connections, least recently used first. */
+  private void closeExcessConnections() {
+    List<ClientSession> candidates =
+        sessions.values().stream()
+            .map(session -> Map.entry(session.getLastUseNanos(), session))
+            .sorted(Map.Entry.comparingByKey())
+            .map(Map.Entry::getValue)
+            .toList();
+    for (ClientSession session : candidates) {
+      if (sessions.size() > MAX_WORKER_CONNECTIONS) {
+        session.closeIfUnused();
+      }
+    }
   }
 }

@@ -4,6 +4,7 @@ import dev.freezeframe.artifact.store.BlobStore;
 import dev.freezeframe.artifact.store.MissingBlobException;
 import dev.freezeframe.artifact.store.PinnedBundles;
 import dev.freezeframe.artifact.store.TemporaryFile;
+import dev.freezeframe.artifact.transfer.BundleWriter;
 import dev.freezeframe.protocol.AttemptId;
 import dev.freezeframe.protocol.Bundle;
 import dev.freezeframe.protocol.Digest;
@@ -18,6 +19,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -35,22 +37,20 @@ final class TaskLogs implements AutoCloseable {
   private final Path directory;
   private final BlobStore store;
   private final PinnedBundles pins;
-  private final BundleSaver saver;
+
   private final Set<TaskLog> growingLogs = new HashSet<>();
   private final Thread limiter =
       Thread.ofVirtual().name("log-limiter").unstarted(this::enforceLimits);
 
-  private TaskLogs(Path directory, BlobStore store, PinnedBundles pins, BundleSaver saver) {
+  private TaskLogs(Path directory, BlobStore store, PinnedBundles pins) {
     this.directory = directory;
     this.store = store;
     this.pins = pins;
-    this.saver = saver;
   }
 
   /** Archives the logs that the previous incarnation left in {@code directory}. */
-  static TaskLogs start(Path directory, BlobStore store, PinnedBundles pins, BundleSaver saver)
-      throws IOException {
-    TaskLogs logs = new TaskLogs(Files.createDirectories(directory), store, pins, saver);
+  static TaskLogs start(Path directory, BlobStore store, PinnedBundles pins) throws IOException {
+    TaskLogs logs = new TaskLogs(Files.createDirectories(directory), store, pins);
     LocalFiles.listChildren(directory).forEach(file -> logs.archiveLog(new TaskLog(file)));
     logs.limiter.start();
     return logs;
@@ -79,15 +79,15 @@ final class TaskLogs implements AutoCloseable {
   }
 
   void archiveLog(TaskLog log) {
-    try (TemporaryFile file = new TemporaryFile(log.getFile())) {
+    try (TemporaryFile file = new TemporaryFile(log.getFile());
+        BundleWriter writer = new BundleWriter(store, pins, Optional.empty())) {
       completeLog(log);
       if (log.getSizeBytes() > 0) {
-        saver.saveLocally(
-            sink ->
-                Bundle.newBuilder()
-                    .setId(getArchiveId(file.path()))
-                    .addBlobs(sink.addFile(file.path(), log.getSizeBytes()))
-                    .build());
+        writer.pinBundle(
+            Bundle.newBuilder()
+                .setId(getArchiveId(file.path()))
+                .addBlobs(writer.addFile(file.path(), log.getSizeBytes()))
+                .build());
       }
     } catch (IOException e) {
       LOGGER

@@ -40,7 +40,7 @@ public final class WorkerStorage implements SavedLogFetcher, Closeable {
     this.pins = new PinnedBundles(store, incarnation, leader::reportDamage);
     this.fetcher = new BlobFetcher(store, client, config.address());
     this.saver = new BundleSaver(store, pins, client);
-    this.logs = TaskLogs.start(dataDirectory.resolve("task-logs"), store, pins, saver);
+    this.logs = TaskLogs.start(dataDirectory.resolve("task-logs"), store, pins);
   }
 
   /** Opens the store below {@code dataDirectory} and serves it through {@code transport}. */

@@ -1,0 +1,206 @@
+package dev.freezeframe.artifact.store;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.protobuf.ByteString;
+import dev.freezeframe.protocol.Bundle;
+import dev.freezeframe.protocol.Digest;
+import dev.freezeframe.protocol.Incarnation;
+import dev.freezeframe.protocol.PinInventory;
+import dev.freezeframe.protocol.PinStatus;
+import dev.freezeframe.protocol.files.Digests;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Random;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class BlobStoreTest {
+  private static final int LARGE_BYTES = 100_000;
+  private static final long QUOTA_BYTES = 3 * LARGE_BYTES;
+
+  @TempDir Path directory;
+  private final Random random = new Random(1);
+  private final AtomicInteger damageReportCount = new AtomicInteger();
+  private BlobStore store;
+  private PinnedBundles pins;
+
+  @BeforeEach
+  void openStore() throws IOException {
+    store = BlobStore.open(directory, QUOTA_BYTES);
+    pins =
+        new PinnedBundles(
+            store,
+            Incarnation.newBuilder().setNonce(random.nextLong()).build(),
+            damageReportCount::incrementAndGet);
+  }
+
+  @AfterEach
+  void closeStore() throws IOException {
+    pins.close();
+  }
+
+  @Test
+  void discardsAndReportsACorruptPinnedBlob() throws IOException {
+    Digest digest = pinBlob("bundle", LARGE_BYTES);
+    Files.write(store.getBlobFile(digest), new byte[LARGE_BYTES]);
+
+    assertThatThrownBy(() -> store.readContent(digest)).isInstanceOf(MissingBlobException.class);
+
+    assertThat(store.getBlobFile(digest)).doesNotExist();
+    assertThat(damageReportCount).hasValue(1);
+    assertThat(pins.getInventory().getPins(0).getDamaged()).isTrue();
+  }
+
+  @Test
+  void restoresSmallBlobsWhoseUnsyncedFilesWereLost() throws IOException {
+    Digest deleted = pinBlob("first", 100);
+    Digest zeroed = pinBlob("second", PinnedBundles.MAX_LOGGED_BLOB_BYTES);
+    Files.delete(store.getBlobFile(deleted));
+    Files.write(store.getBlobFile(zeroed), new byte[PinnedBundles.MAX_LOGGED_BLOB_BYTES]);
+
+    reopenStore();
+
+    assertThat(store.verifyBlob(deleted)).isTrue();
+    assertThat(store.verifyBlob(zeroed)).isTrue();
+  }
+
+  @Test
+  void keepsEarlierAndLaterPinsAroundATornTail() throws IOException {
+    pinBlob("before", 100);
+    pinBlob("torn", 100);
+    Path log = store.getLayout().getPinLog();
+    Files.write(log, Arrays.copyOf(Files.readAllBytes(log), (int) Files.size(log) - 3));
+    Files.write(log, new byte[4096], StandardOpenOption.APPEND);
+
+    reopenStore();
+    pinBlob("after", 100);
+    reopenStore();
+
+    assertThat(listBundleIds()).containsExactlyInAnyOrder("before", "after");
+  }
+
+  @Test
+  void evictsTheOldestBlobThatIsNeitherPinnedNorReserved() throws IOException {
+    Digest pinned = pinBlob("bundle", LARGE_BYTES);
+    try (Reservation reservation = store.createReservation()) {
+      Digest reserved = store.addContent(createContent(LARGE_BYTES), reservation);
+      Digest older = cacheBlob();
+      Digest newer = cacheBlob();
+
+      assertThat(Stream.of(pinned, reserved, older, newer).filter(store::containsBlob))
+          .containsExactly(pinned, reserved, newer);
+    }
+  }
+
+  @Test
+  void keepsPinnedBlobsBeyondTheQuotaWhileItReplaysTheLog() throws IOException {
+    Files.delete(store.getBlobFile(pinBlob("small", 100)));
+    for (int index = 0; index < 5; index++) {
+      pinBlob("large" + index, LARGE_BYTES);
+    }
+
+    reopenStore();
+
+    assertThat(pins.getInventory().getPinsList()).hasSize(6).noneMatch(PinStatus::getDamaged);
+  }
+
+  @Test
+  void ignoresAnUnpinThatIsOlderThanThePinOrTheIncarnation() throws IOException {
+    Digest digest = pinBlob("bundle", 100);
+    PinInventory stale = pins.getInventory();
+
+    reopenStore();
+    pins.unpinBundles(stale);
+    stale = pins.getInventory();
+    pins.pinBundle(createBundle("bundle", digest));
+    pins.unpinBundles(stale);
+
+    assertThat(listBundleIds()).containsExactly("bundle");
+  }
+
+  @Test
+  void deletesABlobWithItsLastPin() throws IOException {
+    Digest digest = pinBlob("first", 100);
+    PinInventory first = pins.getInventory();
+    pins.pinBundle(createBundle("second", digest));
+
+    pins.unpinBundles(first);
+    assertThat(store.getBlobFile(digest)).exists();
+    pins.unpinBundles(pins.getInventory());
+    assertThat(store.getBlobFile(digest)).doesNotExist();
+  }
+
+  @Test
+  void compactionShrinksTheLogAndKeepsLiveBlobs() throws IOException {
+    for (int index = 0; index < 80; index++) {
+      pinBlob("garbage" + index, PinnedBundles.MAX_LOGGED_BLOB_BYTES);
+    }
+    PinInventory garbage = pins.getInventory();
+    Digest live = pinBlob("live", 100);
+
+    pins.unpinBundles(garbage);
+    Files.delete(store.getBlobFile(live));
+    reopenStore();
+
+    assertThat(Files.size(store.getLayout().getPinLog())).isLessThan(1000);
+    assertThat(store.verifyBlob(live)).isTrue();
+    assertThat(listBundleIds()).containsExactly("live");
+  }
+
+  @Test
+  void givesNoReceiptForAnIncompleteBundle() {
+    Bundle bundle = createBundle("bundle", Digests.computeDigest(createContent(LARGE_BYTES)));
+
+    assertThatThrownBy(() -> pins.pinBundle(bundle)).isInstanceOf(MissingBlobException.class);
+  }
+
+  @Test
+  void refusesAnotherFormatVersion() throws IOException {
+    Files.writeString(directory.resolve("VERSION"), "2\n");
+
+    assertThatThrownBy(this::reopenStore).hasMessageContaining("format version 2");
+  }
+
+  private void reopenStore() throws IOException {
+    closeStore();
+    openStore();
+  }
+
+  private List<String> listBundleIds() {
+    return pins.getInventory().getPinsList().stream().map(PinStatus::getBundleId).toList();
+  }
+
+  private Digest cacheBlob() throws IOException {
+    try (Reservation reservation = store.createReservation()) {
+      return store.addContent(createContent(LARGE_BYTES), reservation);
+    }
+  }
+
+  private Digest pinBlob(String bundleId, int sizeBytes) throws IOException {
+    try (Reservation reservation = store.createReservation()) {
+      Digest digest = store.addContent(createContent(sizeBytes), reservation);
+      pins.pinBundle(createBundle(bundleId, digest));
+      return digest;
+    }
+  }
+
+  private ByteString createContent(int sizeBytes) {
+    byte[] content = new byte[sizeBytes];
+    random.nextBytes(content);
+    return ByteString.copyFrom(content);
+  }
+
+  private static Bundle createBundle(String id, Digest blob) {
+    return Bundle.newBuilder().setId(id).addBlobs(blob).build();
+  }
+}

@@ -1,0 +1,190 @@
+package dev.freezeframe.artifact.transfer;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
+
+import dev.freezeframe.protocol.Bundle;
+import dev.freezeframe.protocol.Digest;
+import dev.freezeframe.protocol.files.Digests;
+import dev.freezeframe.transport.tls.CertificateAuthority;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Optional;
+import java.util.Random;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+@Timeout(50)
+class BlobTransferTest {
+  private static final CertificateAuthority AUTHORITY = CertificateAuthority.create("test");
+  private static final int LARGE_BYTES = 3 << 20;
+
+  @TempDir Path directory;
+  private final List<StorageNode> nodes = new ArrayList<>();
+  private final ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor();
+  private final Random random = new Random(1);
+  private StorageNode holder;
+  private StorageNode peer;
+  private StorageNode consumer;
+
+  @BeforeEach
+  void startNodes() throws IOException {
+    holder = startNode();
+    peer = startNode();
+    consumer = startNode();
+  }
+
+  @AfterEach
+  void stopNodes() throws IOException {
+    executor.shutdownNow();
+    for (StorageNode node : nodes) {
+      node.close();
+    }
+  }
+
+  @Test
+  void savesOnBothWorkersWithoutCopyingTheFile() throws Exception {
+    Path file = writeFile("file", LARGE_BYTES);
+
+    Bundle bundle = holder.saveTree(file, Optional.of(peer));
+
+    assertThat(peer.containsBundle(bundle)).isTrue();
+    assertThat(peer.pins.listBlobs("bundle")).isEqualTo(holder.pins.listBlobs("bundle")).hasSize(1);
+    assertThat(Files.isSameFile(file, holder.store.getBlobFile(bundle.getEntries(0).getFile())))
+        .isTrue();
+  }
+
+  @Test
+  void copiesAFileThatHasAnotherLink() throws Exception {
+    Path file = writeFile("file", LARGE_BYTES);
+    Path link = Files.createLink(directory.resolve("link"), file);
+
+    Bundle bundle = holder.saveTree(file, Optional.empty());
+    Files.writeString(link, "modified");
+
+    assertThat(holder.containsBundle(bundle)).isTrue();
+  }
+
+  @Test
+  void fetchesSmallBlobsInBatches() throws Exception {
+    Path tree = Files.createDirectory(directory.resolve("tree"));
+    for (int index = 0; index < 600; index++) {
+      writeFile("tree/" + index, 100);
+    }
+    Bundle bundle = holder.saveTree(tree, Optional.empty());
+
+    assertThat(consumer.fetchBundle(bundle, holder)).isTrue();
+    assertThat(holder.blobRequestCount).hasValue(4);
+  }
+
+  @Test
+  void mergesConcurrentFetchesOfOneBlob() throws Exception {
+    Bundle bundle = holder.saveTree(writeFile("file", LARGE_BYTES), Optional.empty());
+
+    for (Future<Boolean> fetch : startFetches(bundle, Collections.nCopies(12, consumer))) {
+      assertThat(fetch.get()).isTrue();
+    }
+
+    assertThat(holder.blobRequestCount).hasValue(1);
+  }
+
+  @Test
+  void spreadsAHotBlobThroughWorkersThatAreStillReceivingIt() throws Exception {
+    Bundle bundle = holder.saveTree(writeFile("file", LARGE_BYTES), Optional.empty());
+    List<StorageNode> consumers =
+        List.of(peer, consumer, startNode(), startNode(), startNode(), startNode(), startNode());
+    holder.transferGate = new CompletableFuture<>();
+
+    List<Future<Boolean>> fetches = startFetches(bundle, consumers);
+    await()
+        .until(
+            () ->
+                nodes.stream().mapToLong(node -> node.sentBytes.get()).sum()
+                    > (long) consumers.size() * Digests.CHUNK_BYTES);
+    holder.transferGate.complete(true);
+
+    for (Future<Boolean> fetch : fetches) {
+      assertThat(fetch.get()).isTrue();
+    }
+    assertThat(nodes)
+        .allSatisfy(
+            node ->
+                assertThat(node.sentBytes.get() / LARGE_BYTES)
+                    .isLessThanOrEqualTo(DistributionTrees.FAN_OUT));
+  }
+
+  @Test
+  void makesAHolderDiscardItsCorruptCopyAndRepairsIt() throws Exception {
+    Bundle bundle = holder.saveTree(writeFile("file", LARGE_BYTES), Optional.of(peer));
+    Digest digest = bundle.getEntries(0).getFile();
+    Files.write(holder.store.getBlobFile(digest), new byte[LARGE_BYTES]);
+
+    assertThatThrownBy(() -> consumer.fetchBundle(bundle, holder))
+        .hasMessageContaining("does not match its digest");
+    assertThat(consumer.store.containsBlob(digest)).isFalse();
+    assertThat(holder.store.containsBlob(digest)).isFalse();
+    assertThat(consumer.fetchBundle(bundle, holder, peer)).isTrue();
+    assertThat(holder.fetchBundle(bundle, holder, peer)).isTrue();
+  }
+
+  @Test
+  void abandonsAHolderThatStopsAnsweringLongBeforeTheStreamTimeout() throws Exception {
+    Bundle bundle = holder.saveTree(writeFile("file", LARGE_BYTES), Optional.of(peer));
+    holder.transferGate = new CompletableFuture<>();
+    Future<Boolean> fetch = startFetches(bundle, List.of(consumer)).getFirst();
+    await().until(() -> holder.sentBytes.get() > 0);
+
+    holder.pingGate = new CompletableFuture<>();
+
+    assertThatThrownBy(() -> fetch.get(15, TimeUnit.SECONDS)).hasMessageContaining("cannot fetch");
+    assertThat(consumer.fetchBundle(bundle, holder, peer)).isTrue();
+    assertThat(holder.blobRequestCount).hasValue(1);
+  }
+
+  @Test
+  void waitsForAStalledHolderThatAnswersPings() throws Exception {
+    Bundle bundle = holder.saveTree(writeFile("file", LARGE_BYTES), Optional.empty());
+    holder.transferGate =
+        new CompletableFuture<Boolean>().completeOnTimeout(true, 2, TimeUnit.SECONDS);
+
+    assertThat(consumer.fetchBundle(bundle, holder)).isTrue();
+  }
+
+  private List<Future<Boolean>> startFetches(Bundle bundle, List<StorageNode> consumers) {
+    return consumers.stream()
+        .map(node -> executor.submit(() -> node.fetchBundle(bundle, holder)))
+        .toList();
+  }
+
+  private StorageNode startNode() throws IOException {
+    StorageNode node = new StorageNode("worker-" + nodes.size(), AUTHORITY, directory);
+    nodes.add(node);
+    // The first TLS handshake of a JVM on a loaded machine can take longer than a ping may.
+    await()
+        .atMost(Duration.ofSeconds(40))
+        .pollDelay(Duration.ZERO)
+        .ignoreExceptions()
+        .until(() -> node.client.findMissing(nodes.getFirst().address, List.of()).isEmpty());
+    return node;
+  }
+
+  private Path writeFile(String path, int sizeBytes) throws IOException {
+    byte[] content = new byte[sizeBytes];
+    random.nextBytes(content);
+    return Files.write(directory.resolve(path), content);
+  }
+}

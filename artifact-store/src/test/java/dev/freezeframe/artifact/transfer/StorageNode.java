@@ -1,0 +1,176 @@
+package dev.freezeframe.artifact.transfer;
+
+import com.google.protobuf.MessageLite;
+import dev.freezeframe.artifact.store.BlobStore;
+import dev.freezeframe.artifact.store.PinnedBundles;
+import dev.freezeframe.artifact.store.Reservation;
+import dev.freezeframe.protocol.BlobRequest;
+import dev.freezeframe.protocol.Bundle;
+import dev.freezeframe.protocol.Digest;
+import dev.freezeframe.protocol.Incarnation;
+import dev.freezeframe.protocol.WorkerAddress;
+import dev.freezeframe.protocol.files.Digests;
+import dev.freezeframe.protocol.files.FileTrees;
+import dev.freezeframe.protocol.files.TreeScanner;
+import dev.freezeframe.transport.NodeIdentity;
+import dev.freezeframe.transport.Transport;
+import dev.freezeframe.transport.netty.NettyTransport;
+import dev.freezeframe.transport.rpc.RpcMethod;
+import dev.freezeframe.transport.rpc.RpcServer;
+import dev.freezeframe.transport.rpc.RpcStream;
+import dev.freezeframe.transport.rpc.StreamMethod;
+import dev.freezeframe.transport.tls.CertificateAuthority;
+import java.io.Closeable;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.Stream;
+
+/** The storage of one worker on a real transport, with hooks into what it serves. */
+final class StorageNode implements RpcServer, Closeable {
+  final BlobStore store;
+  final PinnedBundles pins;
+  final StorageClient client;
+  final WorkerAddress address;
+  final AtomicInteger blobRequestCount = new AtomicInteger();
+  final AtomicLong sentBytes = new AtomicLong();
+
+  /** Until it completes, each stream that this node serves stalls after its first large chunk. */
+  volatile CompletableFuture<Boolean> transferGate = CompletableFuture.completedFuture(true);
+
+  /** Until it completes, this node answers no ping. */
+  volatile CompletableFuture<Boolean> pingGate = CompletableFuture.completedFuture(true);
+
+  private final Transport transport;
+  private final BlobFetcher fetcher;
+
+  StorageNode(String id, CertificateAuthority authority, Path directory) throws IOException {
+    transport =
+        NettyTransport.create(authority.issueCredentials(NodeIdentity.ofWorker(id), List.of()));
+    int port = transport.listen(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0));
+    address =
+        WorkerAddress.newBuilder()
+            .setWorker(id)
+            .setMachine(id)
+            .setHost("127.0.0.1")
+            .setPort(port)
+            .build();
+    store = BlobStore.open(directory.resolve(id), Long.MAX_VALUE);
+    pins = new PinnedBundles(store, Incarnation.newBuilder().setWorker(id).build(), () -> {});
+    client = new StorageClient(transport.getRpcClient());
+    fetcher = new BlobFetcher(store, client, address);
+    new StorageServer(store, pins, fetcher).registerMethods(this);
+  }
+
+  Bundle saveTree(Path file, Optional<StorageNode> peer) throws IOException {
+    try (BundleWriter writer =
+        new BundleWriter(
+            store,
+            pins,
+            peer.isPresent()
+                ? Optional.of(client.startUpload(peer.get().address))
+                : Optional.empty())) {
+      return writer
+          .pinBundle(
+              Bundle.newBuilder()
+                  .setId("bundle")
+                  .addEntries(new TreeScanner(writer).scanFile(file, "tree"))
+                  .build())
+          .getBundle();
+    }
+  }
+
+  /** Fetches the bundle and returns whether all of it is then intact. */
+  boolean fetchBundle(Bundle bundle, StorageNode... holders)
+      throws IOException, InterruptedException {
+    try (Reservation reservation = store.createReservation()) {
+      fetcher.fetchTrees(
+          List.of(
+              new RemoteTree(
+                  bundle.getEntries(0), Stream.of(holders).map(holder -> holder.address).toList())),
+          reservation);
+    }
+    return containsBundle(bundle);
+  }
+
+  boolean containsBundle(Bundle bundle) throws IOException {
+    for (Digest digest : FileTrees.listBlobs(bundle, store)) {
+      if (!store.verifyBlob(digest)) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  @Override
+  public <Q extends MessageLite, R extends MessageLite> void registerMethod(
+      RpcMethod<Q, R> method, RpcServer.CallHandler<Q, R> handler) {
+    transport
+        .getRpcServer()
+        .registerMethod(
+            method,
+            (peer, request) -> {
+              pingGate.join();
+              return handler.handleCall(peer, request);
+            });
+  }
+
+  @Override
+  public <Q extends MessageLite> void registerStream(
+      StreamMethod<Q> method, RpcServer.StreamHandler<Q> handler) {
+    transport
+        .getRpcServer()
+        .registerStream(
+            method,
+            (peer, request, stream) -> {
+              if (request instanceof BlobRequest) {
+                blobRequestCount.incrementAndGet();
+              }
+              handler.handleStream(
+                  peer,
+                  request,
+                  new ObservedStream(
+                      stream,
+                      (_, _, length) -> {
+                        sentBytes.addAndGet(length);
+                        if (length == Digests.CHUNK_BYTES) {
+                          transferGate.join();
+                        }
+                      }));
+            });
+  }
+
+  @Override
+  public void close() throws IOException {
+    transport.close();
+    transferGate.complete(true);
+    pingGate.complete(true);
+    pins.close();
+  }
+
+  private record ObservedStream(RpcStream stream, ObservedOutputStream.Observer observer)
+      implements RpcStream {
+    @Override
+    public InputStream getInputStream() {
+      return stream.getInputStream();
+    }
+
+    @Override
+    public OutputStream getOutputStream() {
+      return new ObservedOutputStream(stream.getOutputStream(), observer);
+    }
+
+    @Override
+    public void close() {
+      stream.close();
+    }
+  }
+}

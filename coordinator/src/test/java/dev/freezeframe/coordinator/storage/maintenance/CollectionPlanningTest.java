@@ -1,0 +1,80 @@
+package dev.freezeframe.coordinator.storage.maintenance;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.freezeframe.protocol.Bundle;
+import dev.freezeframe.protocol.PinInventory;
+import dev.freezeframe.protocol.PinStatus;
+import dev.freezeframe.protocol.RunHeader;
+import dev.freezeframe.protocol.SavedBundle;
+import dev.freezeframe.transport.config.RetentionConfig;
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+class CollectionPlanningTest {
+  private static final Duration MAX_AGE = Duration.ofDays(1);
+  private static final Duration EXPIRED_AGE = GarbagePlanner.UPLOAD_GRACE_PERIOD.plusSeconds(1);
+
+  private final RetentionPlanner retention = new RetentionPlanner(new RetentionConfig(MAX_AGE, 2));
+
+  @Test
+  void collectsOnlyDeletedRunsAndAbandonedUploads() {
+    RunHeader run =
+        createRun("r-1", RunHeader.State.FROZEN, 0).toBuilder()
+            .addSourceBundles(
+                SavedBundle.newBuilder().setBundle(Bundle.newBuilder().setId("upload-used")))
+            .build();
+    PinInventory.Builder inventory =
+        PinInventory.newBuilder().addPins(PinStatus.newBuilder().setBundleId("upload-recent"));
+    Stream.of(
+            "r-1.0.1", "r-1.0.1.log", "r-10.0.1", "r-10.0.1.log", "upload-used", "upload-abandoned")
+        .forEach(
+            id ->
+                inventory.addPins(
+                    PinStatus.newBuilder().setBundleId(id).setAgeMs(EXPIRED_AGE.toMillis())));
+
+    PinInventory garbage = new GarbagePlanner(List.of(run)).selectGarbage(inventory.build());
+
+    assertThat(garbage.getPinsList())
+        .map(PinStatus::getBundleId)
+        .containsExactly("r-10.0.1", "r-10.0.1.log", "upload-abandoned");
+  }
+
+  @Test
+  void keepsTheRunsThatFinishedLastAndEveryUnfinishedRun() {
+    List<RunHeader> runs =
+        List.of(
+            createRun("frozen", RunHeader.State.FROZEN, 0),
+            createRun("last", RunHeader.State.FAILED, 3),
+            createRun("first", RunHeader.State.SUCCEEDED, 1),
+            createRun("second", RunHeader.State.CANCELLED, 2));
+
+    assertThat(retention.selectExpiredRuns(runs, 4, 0)).containsExactly("first");
+  }
+
+  @Test
+  void deletesByAgeButNotDuringABriefClockJump() {
+    List<RunHeader> runs =
+        List.of(
+            createRun("frozen", RunHeader.State.FROZEN, 0),
+            createRun("finished", RunHeader.State.SUCCEEDED, 0));
+    long lateMillis = 2 * MAX_AGE.toMillis();
+
+    assertThat(retention.selectExpiredRuns(runs, lateMillis, 0)).isEmpty();
+    assertThat(retention.selectExpiredRuns(runs, 1, Duration.ofMinutes(5).toNanos())).isEmpty();
+    assertThat(retention.selectExpiredRuns(runs, lateMillis, Duration.ofHours(2).toNanos()))
+        .isEmpty();
+    assertThat(retention.selectExpiredRuns(runs, lateMillis, Duration.ofHours(4).toNanos()))
+        .containsExactly("finished");
+  }
+
+  private static RunHeader createRun(String id, RunHeader.State state, long transitionTimeMillis) {
+    return RunHeader.newBuilder()
+        .setId(id)
+        .setState(state)
+        .setTransitionTimeMs(transitionTimeMillis)
+        .build();
+  }
+}

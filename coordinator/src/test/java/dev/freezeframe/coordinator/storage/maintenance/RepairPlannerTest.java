@@ -1,0 +1,144 @@
+package dev.freezeframe.coordinator.storage.maintenance;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.freezeframe.coordinator.control.ClusterView;
+import dev.freezeframe.protocol.Bundle;
+import dev.freezeframe.protocol.Incarnation;
+import dev.freezeframe.protocol.SavedBundle;
+import dev.freezeframe.protocol.WorkerAddress;
+import dev.freezeframe.protocol.WorkerDescriptor;
+import dev.freezeframe.protocol.WorkerState;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+class RepairPlannerTest {
+  private static final Incarnation FIRST = createIncarnation("a", 1);
+  private static final Incarnation SECOND = createIncarnation("b", 1);
+  private static final Incarnation THIRD = createIncarnation("c", 1);
+  private static final Incarnation RESTARTED = createIncarnation("a", 2);
+  private static final SavedBundle SAVED = createSavedBundle(FIRST, SECOND);
+
+  private final Map<String, WorkerState> workers = new HashMap<>();
+  private final Set<String> reachableWorkers = new HashSet<>();
+  private final Set<String> drainedMachines = new HashSet<>();
+  private final Map<String, PinAudit> audits = new HashMap<>();
+
+  @BeforeEach
+  void registerWorkers() {
+    Stream.of(FIRST, SECOND, THIRD, createIncarnation("b2", 1)).forEach(this::registerWorker);
+  }
+
+  @Test
+  void trustsAReceiptThatIsNewerThanTheAudit() {
+    audits.put("a", new PinAudit(FIRST, Set.of(), Set.of()));
+
+    assertThat(createPlanner().isHealthy(SAVED)).isTrue();
+    assertThat(createPlanner().planRepair(SAVED)).isEmpty();
+  }
+
+  @Test
+  void replacesAFencedHolderOnAnotherMachineBeforeRemovingIt() {
+    fenceWorker("a");
+
+    assertThat(planTarget()).isEqualTo("c");
+    assertThat(createPlanner().planRepair(createSavedBundle(FIRST, SECOND, THIRD)))
+        .contains(new RepairAction.UpdateHolders(List.of(), List.of(FIRST)));
+  }
+
+  @Test
+  void keepsADrainedHolderUntilTwoOtherCopiesAreReachable() {
+    drainedMachines.add("a");
+    assertThat(planTarget()).isEqualTo("c");
+
+    reachableWorkers.remove("b");
+    assertThat(createPlanner().planRepair(createSavedBundle(FIRST, SECOND, THIRD))).isEmpty();
+  }
+
+  @Test
+  void recordsTheNewIncarnationOnlyAfterItsAudit() {
+    registerWorker(RESTARTED);
+    assertThat(createPlanner().isHealthy(SAVED)).isFalse();
+    assertThat(createPlanner().planRepair(SAVED)).isEmpty();
+
+    audits.put("a", new PinAudit(RESTARTED, Set.of("bundle"), Set.of()));
+    assertThat(createPlanner().planRepair(SAVED))
+        .contains(new RepairAction.UpdateHolders(List.of(RESTARTED), List.of()));
+  }
+
+  @Test
+  void removesAHolderThatReturnsWithAnEmptyDisk() {
+    registerWorker(RESTARTED);
+    audits.put("a", new PinAudit(RESTARTED, Set.of(), Set.of()));
+
+    assertThat(createPlanner().planRepair(SAVED))
+        .contains(new RepairAction.UpdateHolders(List.of(), List.of(FIRST)));
+  }
+
+  @Test
+  void countsNeitherDamagedNorFencedCopiesAsAvailable() {
+    audits.put("a", new PinAudit(FIRST, Set.of(), Set.of("bundle")));
+    assertThat(planTarget()).isIn("a", "c");
+
+    fenceWorker("b");
+    assertThat(createPlanner().isAvailable(SAVED)).isFalse();
+    assertThat(createPlanner().planRepair(SAVED)).isEmpty();
+  }
+
+  @Test
+  void adoptsAnUnrecordedCopyWhenNoHolderIsLeft() {
+    fenceWorker("a");
+    fenceWorker("b");
+    audits.put("c", new PinAudit(THIRD, Set.of("bundle"), Set.of()));
+
+    assertThat(planTarget()).isEqualTo("c");
+  }
+
+  private String planTarget() {
+    return ((RepairAction.Replicate) createPlanner().planRepair(SAVED).orElseThrow())
+        .target()
+        .getWorker();
+  }
+
+  private RepairPlanner createPlanner() {
+    return new RepairPlanner(
+        new ClusterView(workers, reachableWorkers, drainedMachines, List.of()), audits, 0);
+  }
+
+  /** The first letter of a worker's ID is its machine. */
+  private void registerWorker(Incarnation incarnation) {
+    String id = incarnation.getWorker();
+    workers.put(
+        id,
+        WorkerState.newBuilder()
+            .setRegistration(
+                WorkerDescriptor.newBuilder()
+                    .setIncarnation(incarnation)
+                    .setAddress(
+                        WorkerAddress.newBuilder().setWorker(id).setMachine(id.substring(0, 1))))
+            .build());
+    reachableWorkers.add(id);
+  }
+
+  private void fenceWorker(String id) {
+    workers.put(id, workers.get(id).toBuilder().setFenced(true).build());
+    reachableWorkers.remove(id);
+  }
+
+  private static SavedBundle createSavedBundle(Incarnation... holders) {
+    return SavedBundle.newBuilder()
+        .setBundle(Bundle.newBuilder().setId("bundle"))
+        .addAllHolders(List.of(holders))
+        .build();
+  }
+
+  private static Incarnation createIncarnation(String worker, long nonce) {
+    return Incarnation.newBuilder().setWorker(worker).setNonce(nonce).build();
+  }
+}
