@@ -7,6 +7,7 @@ import dev.freezeframe.transport.Transport;
 import dev.freezeframe.worker.attempt.TaskEndpoint;
 import dev.freezeframe.worker.channel.endpoint.Endpoint;
 import dev.freezeframe.worker.channel.log.LogFiles;
+import dev.freezeframe.worker.channel.log.SavedLogFetcher;
 import dev.freezeframe.worker.channel.socket.SocketLoop;
 import dev.freezeframe.worker.channel.socket.TaskSocket;
 import dev.freezeframe.worker.cut.CutService;

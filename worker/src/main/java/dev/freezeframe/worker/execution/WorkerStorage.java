@@ -15,7 +15,7 @@ import dev.freezeframe.protocol.WorkerAddress;
 import dev.freezeframe.transport.Transport;
 import dev.freezeframe.transport.config.WorkerConfig;
 import dev.freezeframe.transport.rpc.RpcServer;
-import dev.freezeframe.worker.channel.SavedLogFetcher;
+import dev.freezeframe.worker.channel.log.SavedLogFetcher;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Path;

@@ -5,7 +5,6 @@ import dev.freezeframe.protocol.AttemptId;
 import dev.freezeframe.protocol.Identifiers;
 import dev.freezeframe.protocol.LogRange;
 import dev.freezeframe.protocol.SavedChannel;
-import dev.freezeframe.worker.channel.SavedLogFetcher;
 import dev.freezeframe.worker.channel.endpoint.LogFormat;
 import dev.freezeframe.worker.channel.endpoint.LogStorage;
 import dev.freezeframe.worker.channel.endpoint.LogView;

@@ -1,4 +1,4 @@
-package dev.freezeframe.worker.channel;
+package dev.freezeframe.worker.channel.log;
 
 import dev.freezeframe.protocol.AttemptId;
 import dev.freezeframe.protocol.Digest;
