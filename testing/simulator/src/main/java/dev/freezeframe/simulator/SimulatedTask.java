@@ -52,7 +52,7 @@ final class SimulatedTask implements TaskConnection {
   boolean isAtSafepoint() {
     return !cooperative
         || state == State.GONE
-        || pendingRequest.filter(Request.Gated.class::isInstance).isPresent();
+        || pendingRequest.filter(Request::isGated).isPresent();
   }
 
   void start(List<Instruction> instructions) {
