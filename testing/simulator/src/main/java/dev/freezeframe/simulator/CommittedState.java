@@ -17,6 +17,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Supplier;
 
 /**
  * What the cluster claims: the state of a replica that applies each record at the instant of its
@@ -25,6 +26,10 @@ import java.util.Map;
 final class CommittedState {
   private final Simulation simulation;
   private final Coordinator replica;
+
+  /** Restored before each record, which exposes state that a snapshot does not hold. */
+  private final Coordinator restoredReplica;
+
   private final Map<String, RunSnapshot> runs = new LinkedHashMap<>();
   private final Map<String, TaskGraph> graphs = new HashMap<>();
   private final Map<String, Workload> workloadsByKey = new HashMap<>();
@@ -33,16 +38,29 @@ final class CommittedState {
   CommittedState(Simulation simulation) {
     this.simulation = simulation;
     replica = new SimulatedCoordinator(simulation, "observer").getCoordinator();
+    restoredReplica = new SimulatedCoordinator(simulation, "restored").getCoordinator();
   }
 
   void applyBatch(RecordBatch batch) {
     for (LogRecord record : batch.getRecordsList()) {
       simulation.events.writeTrace("log", "commits", record);
-      replica.onCommitted(batch.toBuilder().clearRecords().addRecords(record).build());
+      RecordBatch single = batch.toBuilder().clearRecords().addRecords(record).build();
+      restoredReplica.restoreSnapshot(takeSnapshot());
+      restoredReplica.onCommitted(single);
+      replica.onCommitted(single);
+      checkReplica("a replica that was restored before " + record.getKindCase(), restoredReplica);
       StateSnapshot snapshot = takeSnapshot();
       cluster = snapshot.cluster();
       snapshot.runs().forEach(run -> updateRun(record, run.get()));
     }
+  }
+
+  void checkReplica(String description, Coordinator other) {
+    StateSnapshot expected = takeSnapshot();
+    StateSnapshot actual = other.takeSnapshot();
+    Property.REPLICAS_AGREE.check(
+        actual.cluster().equals(expected.cluster()) && getRuns(actual).equals(getRuns(expected)),
+        () -> description + " has a different state");
   }
 
   StateSnapshot takeSnapshot() {
@@ -94,6 +112,10 @@ final class CommittedState {
             worker ->
                 !worker.getFenced()
                     && worker.getRegistration().getIncarnation().equals(incarnation));
+  }
+
+  private static List<RunSnapshot> getRuns(StateSnapshot snapshot) {
+    return snapshot.runs().stream().map(Supplier::get).toList();
   }
 
   private void updateRun(LogRecord record, RunSnapshot after) {

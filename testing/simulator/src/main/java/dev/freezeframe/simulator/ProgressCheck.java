@@ -1,18 +1,15 @@
 package dev.freezeframe.simulator;
 
-import dev.freezeframe.coordinator.state.StateSnapshot;
 import dev.freezeframe.protocol.Breakpoint;
 import dev.freezeframe.protocol.EpochCommand;
 import dev.freezeframe.protocol.LogRecord;
 import dev.freezeframe.protocol.RunHeader;
-import dev.freezeframe.protocol.RunSnapshot;
 import dev.freezeframe.protocol.TaskState;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
-import java.util.function.Supplier;
 import java.util.stream.IntStream;
 
 /**
@@ -39,12 +36,9 @@ final class ProgressCheck {
             .noneMatch(LogRecord::hasWorkerFenced),
         () -> "a worker was fenced after the last fault had ended");
     simulation.runFor(Duration.ofMillis(500));
-    StateSnapshot expected = simulation.state.takeSnapshot();
+
     for (SimulatedCoordinator replica : simulation.getCoordinators()) {
-      StateSnapshot actual = replica.getCoordinator().takeSnapshot();
-      Property.REPLICAS_AGREE.check(
-          actual.cluster().equals(expected.cluster()) && getRuns(actual).equals(getRuns(expected)),
-          () -> replica.getId() + " has a different state");
+      simulation.state.checkReplica(replica.getId(), replica.getCoordinator());
     }
   }
 
@@ -124,9 +118,5 @@ final class ProgressCheck {
 
   private RunHeader getHeader(String run) {
     return simulation.state.getRun(run).getHeader();
-  }
-
-  private static List<RunSnapshot> getRuns(StateSnapshot snapshot) {
-    return snapshot.runs().stream().map(Supplier::get).toList();
   }
 }
