@@ -89,6 +89,9 @@ public final class RunManager {
             .setFailurePolicy(created.getFailurePolicy())
             .setSubmitTimeMs(timeMillis)
             .setTransitionTimeMs(timeMillis);
+    if (created.hasSources()) {
+      header.addSourceBundles(created.getSources());
+    }
     if (created.getPaused()) {
       // No attempt exists that could acknowledge.
       header
