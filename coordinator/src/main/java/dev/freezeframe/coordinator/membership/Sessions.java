@@ -127,8 +127,10 @@ public final class Sessions {
       sendOffer(session);
     } else if (isFromOtherIncarnation(session, registration.getIncarnation().getNonce())) {
       offerSession(session.getWorker());
-    } else if (session.isEstablished()) {
-      // If the first frame was lost, this one shows the worker the gap.
+    } else if (session.sentSequence > 0) {
+      // If the first frame was lost, this one shows the gap. It must never be the first itself,
+      // which states everything.
+
       sendDesiredState(session, DesiredState.newBuilder());
     } else if (session.state == WorkerSession.State.OFFERED
         && mayJoin(session.getWorker(), registration)) {

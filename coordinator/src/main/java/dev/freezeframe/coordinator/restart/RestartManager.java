@@ -103,7 +103,10 @@ public final class RestartManager {
   }
 
   public void applyArtifactsLost(Run run, AttemptId attempt) {
-    run.checkCurrent(attempt, TaskState.Phase.SUCCEEDED);
+    // A failed attempt has no outputs, but a receiver may be waiting for its messages.
+    if (!run.isCurrent(attempt, TaskState.Phase.FAILED)) {
+      run.checkCurrent(attempt, TaskState.Phase.SUCCEEDED);
+    }
     if (!RunStates.isRunning(run.getHeader())) {
       throw run.createStateRefusal("rerun the producer of lost artifacts");
     }

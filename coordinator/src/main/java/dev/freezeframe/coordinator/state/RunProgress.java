@@ -45,7 +45,8 @@ final class RunProgress {
     }
     counts.merge(from, -1, Integer::sum);
     counts.merge(to, 1, Integer::sum);
-    if (!unfinished.get(task)) {
+    // The cache must equal what a replica restored from a snapshot would compute.
+    if (!unfinished.get(task) || blocked.get(task)) {
       blocked.clear();
     }
     unfinished.set(task, to == TaskState.Phase.PENDING || to == TaskState.Phase.ASSIGNED);
