@@ -23,6 +23,7 @@
     <module>artifact-store</module>
     <module>conditions</module>
     <module>api</module>
+    <module>web</module>
     <module>task-api</module>
     <module>coordinator</module>
     <module>worker</module>
@@ -39,6 +40,7 @@
   <properties>
     <maven.compiler.release>25</maven.compiler.release>
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
+    <prometheus.version>1.10.0</prometheus.version>
     <protobuf.version>4.36.2</protobuf.version>
     <slf4j.version>2.0.20</slf4j.version>
     <errorprone.options>-Xplugin:ErrorProne -XepExcludedPaths:.*/generated-sources/.*</errorprone.options>
@@ -75,6 +77,11 @@
       <dependency>
         <groupId>dev.freezeframe</groupId>
         <artifactId>freezeframe-api</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>dev.freezeframe</groupId>
+        <artifactId>freezeframe-web</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

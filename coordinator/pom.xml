@@ -28,6 +28,11 @@
     </dependency>
     <dependency>
       <groupId>dev.freezeframe</groupId>
+      <artifactId>freezeframe-web</artifactId>
+      <scope>runtime</scope>
+    </dependency>
+    <dependency>
+      <groupId>dev.freezeframe</groupId>
       <artifactId>freezeframe-workflow</artifactId>
     </dependency>
     <dependency>
@@ -54,6 +59,26 @@
       <groupId>org.eclipse.jetty</groupId>
       <artifactId>jetty-server</artifactId>
       <version>12.1.15</version>
+    </dependency>
+    <dependency>
+      <groupId>io.prometheus</groupId>
+      <artifactId>prometheus-metrics-core</artifactId>
+      <version>${prometheus.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>io.prometheus</groupId>
+      <artifactId>prometheus-metrics-exposition-textformats</artifactId>
+      <version>${prometheus.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>io.prometheus</groupId>
+      <artifactId>prometheus-metrics-instrumentation-jvm</artifactId>
+      <version>${prometheus.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>dev.freezeframe</groupId>
+      <artifactId>freezeframe-client</artifactId>
+      <scope>test</scope>
     </dependency>
   </dependencies>
 </project>

@@ -32,6 +32,8 @@ import dev.freezeframe.cli.run.SubmitCommand;
 import dev.freezeframe.cli.run.TasksCommand;
 import dev.freezeframe.cli.run.ValidateCommand;
 import dev.freezeframe.cli.run.WaitCommand;
+import dev.freezeframe.cli.token.TokenCommand;
+import dev.freezeframe.cli.ui.UiCommand;
 import java.util.List;
 
 /** The table of subcommands. A new one needs an entry in {@link #NAMES} and a case below. */
@@ -72,6 +74,8 @@ final class Subcommands {
       worker
       join-token
       completion
+      ui
+      token
       """
           .lines()
           .toList();
@@ -115,6 +119,8 @@ final class Subcommands {
       case "join-token" -> new JoinTokenCommand();
       case "completion" -> new CompletionCommand();
 
+      case "ui" -> new UiCommand();
+      case "token" -> new TokenCommand();
       default -> throw new IllegalArgumentException("unknown subcommand " + name);
     };
   }

@@ -67,6 +67,11 @@ public final class ApiCall {
     return new ApiCall("DELETE", template, pathParameters);
   }
 
+  /** Creates a request for a path and query that are already percent-encoded. */
+  public static ApiCall forTarget(String method, String encodedTarget) {
+    return new ApiCall(method, encodedTarget);
+  }
+
   /** Adds a query parameter unless {@code value} is null. A name may be repeated. */
   public ApiCall withQuery(String name, @Nullable Object value) {
     if (value != null) {

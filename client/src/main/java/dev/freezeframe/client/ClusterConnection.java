@@ -58,6 +58,11 @@ public final class ClusterConnection implements AutoCloseable {
     return executeCall(call, HttpsConnection::sendRequest, this::detachStream);
   }
 
+  /** Like {@link #openStream}, but a read fails as soon as another replica leads. */
+  public ResponseStream openLeaderStream(ApiCall call) {
+    return executeCall(call, HttpsConnection::sendRequest, reply -> reply);
+  }
+
   /**
    * Opens a stream in both directions. The server must begin its reply before it reads the body.
    */
@@ -71,10 +76,6 @@ public final class ClusterConnection implements AutoCloseable {
   /** Returns the endpoint that the next request goes to, which after a success is the leader. */
   public URI getPresumedLeader() {
     return tracker.getPresumedLeader();
-  }
-
-  LeaderTracker getTracker() {
-    return tracker;
   }
 
   private <T> T executeCall(ApiCall call, RequestSender sender, ReplyReader<T> reader) {
@@ -93,7 +94,7 @@ public final class ClusterConnection implements AutoCloseable {
             new ResponseStream(
                 sender.send(connection, call, call.getServerWait().plus(failoverTimeout)),
                 connection,
-                pool);
+                this::releaseConnection);
         if (reply.isSuccessful()) {
           return reader.read(reply);
         }
@@ -101,20 +102,20 @@ public final class ClusterConnection implements AutoCloseable {
         retryPolicy.onErrorReply(
             endpoint, reply.getHttpStatus(), error, reply.findHeader("Location"));
       } catch (IOException | HttpException e) {
-        discardConnection(connection);
+        releaseConnection(connection, false);
         pool.evictConnections(endpoint);
         retryPolicy.onConnectionFailure(endpoint, e, requestStarted);
       } catch (UncheckedIOException e) {
-        discardConnection(connection);
+        releaseConnection(connection, false);
         throw e;
       }
     }
   }
 
-  private byte[] readAndRelease(ResponseStream reply, int maxBytes) throws IOException {
-    byte[] body = reply.readNBytes(maxBytes);
-    detachStream(reply).close();
-    return body;
+  private static byte[] readAndRelease(ResponseStream reply, int maxBytes) throws IOException {
+    try (reply) {
+      return reply.readNBytes(maxBytes);
+    }
   }
 
   /** Lets {@code reply} outlive the leadership of the replica that sends it. */
@@ -123,9 +124,9 @@ public final class ClusterConnection implements AutoCloseable {
     return reply;
   }
 
-  private void discardConnection(HttpsConnection connection) {
+  private void releaseConnection(HttpsConnection connection, boolean reusable) {
     tracker.unwatchConnection(connection);
-    connection.close();
+    pool.releaseConnection(connection, reusable);
   }
 
   private static ApiError parseError(int httpStatus, byte[] body) {

@@ -65,8 +65,10 @@ final class ConnectionPool implements AutoCloseable {
     return new HttpsConnection(endpoint, tlsFactory, token);
   }
 
-  void releaseConnection(HttpsConnection connection) {
-    if (!getIdleConnections(connection.getEndpoint()).offerFirst(connection) || closed) {
+  void releaseConnection(HttpsConnection connection, boolean reusable) {
+    if (!reusable
+        || !getIdleConnections(connection.getEndpoint()).offerFirst(connection)
+        || closed) {
       connection.close();
     }
   }

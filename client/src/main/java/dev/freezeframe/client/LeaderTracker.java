@@ -114,7 +114,9 @@ final class LeaderTracker implements AutoCloseable {
       connection.ensureConnected();
       try (ResponseStream reply =
           new ResponseStream(
-              connection.sendRequest(call, PROBE_WAIT.plusSeconds(1)), connection, pool)) {
+              connection.sendRequest(call, PROBE_WAIT.plusSeconds(1)),
+              connection,
+              pool::releaseConnection)) {
         byte[] body = reply.readAllBytes();
         if (reply.isSuccessful()) {
           return Json.read(body, LeadershipStatus.class).leader();

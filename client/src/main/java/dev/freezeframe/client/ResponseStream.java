@@ -9,14 +9,19 @@ import org.apache.hc.core5.http.Header;
 
 /** The body of a reply. A body that the server did not complete fails instead of ending. */
 public final class ResponseStream extends InputStream {
+  /** Takes the connection back when the stream is closed. */
+  interface Releaser {
+    void release(HttpsConnection connection, boolean reusable);
+  }
+
   private final ClassicHttpResponse response;
   private final InputStream body;
   private final HttpsConnection connection;
-  private final ConnectionPool pool;
+  private final Releaser releaser;
   private final AtomicBoolean closed = new AtomicBoolean();
   private volatile boolean exhausted;
 
-  ResponseStream(ClassicHttpResponse response, HttpsConnection connection, ConnectionPool pool)
+  ResponseStream(ClassicHttpResponse response, HttpsConnection connection, Releaser releaser)
       throws IOException {
     this.response = response;
     this.body =
@@ -24,7 +29,7 @@ public final class ResponseStream extends InputStream {
             ? InputStream.nullInputStream()
             : response.getEntity().getContent();
     this.connection = connection;
-    this.pool = pool;
+    this.releaser = releaser;
   }
 
   public Optional<String> findHeader(String name) {
@@ -45,12 +50,20 @@ public final class ResponseStream extends InputStream {
 
   @Override
   public int read() throws IOException {
-    return recordEnd(body.read());
+    return recordEnd(getOpenBody().read());
   }
 
   @Override
   public int read(byte[] buffer, int offset, int length) throws IOException {
-    return length == 0 ? 0 : recordEnd(body.read(buffer, offset, length));
+    return length == 0 ? 0 : recordEnd(getOpenBody().read(buffer, offset, length));
+  }
+
+  /** After {@link #close}, the connection may be carrying another request. */
+  private InputStream getOpenBody() throws IOException {
+    if (closed.get()) {
+      throw new IOException("the reply has been closed");
+    }
+    return body;
   }
 
   private int recordEnd(int readResult) {
@@ -64,12 +77,10 @@ public final class ResponseStream extends InputStream {
     if (closed.getAndSet(true)) {
       return;
     }
-    if (exhausted
-        && connection.isRequestComplete()
-        && findHeader("Connection").filter("close"::equalsIgnoreCase).isEmpty()) {
-      pool.releaseConnection(connection);
-    } else {
-      connection.close();
-    }
+    releaser.release(
+        connection,
+        exhausted
+            && connection.isRequestComplete()
+            && findHeader("Connection").filter("close"::equalsIgnoreCase).isEmpty());
   }
 }

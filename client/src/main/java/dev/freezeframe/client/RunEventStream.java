@@ -54,21 +54,20 @@ public final class RunEventStream implements AutoCloseable {
             ClientException.Kind.UNREACHABLE,
             "cannot parse the server's event: " + e.getOriginalMessage());
       } catch (IOException e) {
-        closeSubscription();
+        subscription.stream().close();
         if (!closed) {
           subscription = openSubscription();
         }
       }
     }
-    closeSubscription();
+    subscription.stream().close();
     return Optional.empty();
   }
 
   private Subscription openSubscription() {
     ResponseStream stream =
-        connection.openStream(
+        connection.openLeaderStream(
             ApiCall.get("/v1/runs/{run}/events", run).withQuery("after_epoch", lastEventId));
-    connection.getTracker().watchConnection(stream.getConnection());
     return new Subscription(stream, new BufferedReader(new InputStreamReader(stream, UTF_8)));
   }
 
@@ -93,16 +92,10 @@ public final class RunEventStream implements AutoCloseable {
     };
   }
 
-  private void closeSubscription() {
-    ResponseStream stream = subscription.stream();
-    connection.getTracker().unwatchConnection(stream.getConnection());
-    stream.getConnection().close();
-  }
-
   /** Ends the stream, from any thread. */
   @Override
   public void close() {
     closed = true;
-    closeSubscription();
+    subscription.stream().close();
   }
 }

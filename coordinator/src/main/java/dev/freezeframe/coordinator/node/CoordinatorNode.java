@@ -6,6 +6,7 @@ import dev.freezeframe.coordinator.http.ApiServer;
 import dev.freezeframe.coordinator.http.ApiServices;
 import dev.freezeframe.coordinator.http.Authenticator;
 import dev.freezeframe.coordinator.http.RouteGroup;
+import dev.freezeframe.coordinator.http.metrics.ApiMetrics;
 import dev.freezeframe.coordinator.http.routes.CoreRoutes;
 import dev.freezeframe.coordinator.inspection.InspectionRoutes;
 import dev.freezeframe.coordinator.inspection.Inspector;
@@ -85,9 +86,11 @@ public final class CoordinatorNode implements AutoCloseable {
     routes.add(new CoreRoutes(api, storage.getSourceUploads(), inspector));
     routes.add(new InspectionRoutes(inspector));
 
+    ApiMetrics metrics = new ApiMetrics(service);
+    routes.add(metrics);
     InetSocketAddress httpsAddress =
         new InetSocketAddress(config.bindHost(), config.bindHttpsPort());
-    services.push(ApiServer.start(httpsAddress, credentials, api, routes, (_, _, _) -> {}));
+    services.push(ApiServer.start(httpsAddress, credentials, api, routes, metrics));
   }
 
   @Override

@@ -40,7 +40,7 @@ public final class TaskStatuses {
     };
   }
 
-  Map<TaskStatus, Integer> countTasks() {
+  public Map<TaskStatus, Integer> countTasks() {
     int assignedCount = countPhase(TaskState.Phase.ASSIGNED);
     IntStream candidates =
         header.hasSteppingTask() ? IntStream.of(header.getSteppingTask()) : missingTasks.stream();

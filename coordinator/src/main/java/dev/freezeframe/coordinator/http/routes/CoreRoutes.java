@@ -26,7 +26,8 @@ public final class CoreRoutes implements RouteGroup {
             new NodeRoutes(services),
             new DrainRoutes(services),
             new TokenRoutes(services),
-            new HealthRoutes(services));
+            new HealthRoutes(services),
+            new StaticRoutes());
   }
 
   @Override

@@ -40,8 +40,9 @@ record DrainRoutes(ApiServices services) implements RouteGroup {
   private Machine findMachine(ApiExchange exchange) throws IOException, InterruptedException {
     String id = exchange.getPathParameter("machine");
     List<NodeInfo> replicas = services.replicas().listReplicas();
+    ClusterView cluster = Futures.await(services.coordinator().getCluster());
     if (replicas.stream().noneMatch(replica -> replica.machine().equals(id))
-        && Futures.await(services.coordinator().getWorkers()).values().stream()
+        && cluster.workers().values().stream()
             .noneMatch(worker -> worker.getRegistration().getAddress().getMachine().equals(id))) {
       throw new RefusalException(
           RefusalException.Code.NOT_FOUND, "no node is on machine \"" + id + "\"");
@@ -52,6 +53,7 @@ record DrainRoutes(ApiServices services) implements RouteGroup {
         replicas.stream()
             .filter(
                 replica -> replica.state() == NodeInfo.State.READY && !replica.machine().equals(id))
+            .filter(replica -> !cluster.drainedMachines().contains(replica.machine()))
             .findFirst());
   }
 

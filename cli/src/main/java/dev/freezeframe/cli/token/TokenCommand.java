@@ -1,0 +1,131 @@
+package dev.freezeframe.cli.token;
+
+import dev.freezeframe.api.cluster.TokenInfo;
+import dev.freezeframe.api.cluster.TokenList;
+import dev.freezeframe.api.cluster.UserRole;
+import dev.freezeframe.cli.command.CliCommand;
+import dev.freezeframe.cli.command.ClientCommand;
+import dev.freezeframe.cli.command.CommandContext;
+import dev.freezeframe.cli.command.ExitCode;
+import dev.freezeframe.cli.output.Output;
+import dev.freezeframe.cli.output.Table;
+import dev.freezeframe.client.ClientConfig;
+import dev.freezeframe.client.FreezeframeClient;
+import dev.freezeframe.client.TokenClient;
+import dev.freezeframe.transport.config.ConfigFiles;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** {@code freezeframe token}. */
+@Command(
+    description = "Create, list and revoke user tokens.",
+    subcommands = {
+      TokenCommand.CreateToken.class,
+      TokenCommand.ListTokens.class,
+      TokenCommand.RevokeToken.class,
+      TokenCommand.ShowToken.class
+    })
+public final class TokenCommand {
+  private static List<String> formatTokens(List<TokenInfo> tokens) {
+    Table table = new Table("NAME", "ROLE", "STATE");
+    tokens.forEach(
+        token -> table.addRow(token.name(), token.role(), token.revoked() ? "revoked" : "active"));
+    return table.formatLines();
+  }
+
+  @Command(name = "create", description = "Create a user's token. It cannot be shown again later.")
+  static final class CreateToken extends CliCommand {
+    @Parameters(
+        paramLabel = "NAME",
+        description = "The user name that statuses and histories show.")
+    private String name = "";
+
+    @Option(
+        names = "--role",
+        paramLabel = "viewer|engineer|admin",
+        description = "Default: engineer.")
+    private UserRole role = UserRole.ENGINEER;
+
+    @Option(names = "--replace", description = "Replace the user's current token.")
+    private boolean replace;
+
+    @Option(
+        names = "--output",
+        paramLabel = "FILE",
+        description = "Write a client.json for the user instead of printing the token.")
+    private @Nullable Path outputFile;
+
+    private record Result(
+        String name, UserRole role, @Nullable String token, @Nullable String configFile) {}
+
+    @Override
+    protected ExitCode execute(CommandContext context) throws IOException {
+      try (FreezeframeClient client = context.connectClient()) {
+        String token = new TokenClient(client.getConnection()).createToken(name, role, replace);
+        if (outputFile == null) {
+          printToken(context.output(), token);
+        } else {
+          writeConfig(context, token, outputFile);
+        }
+      }
+      return ExitCode.SUCCESS;
+    }
+
+    private void writeConfig(CommandContext context, String token, Path file) throws IOException {
+      try {
+        ConfigFiles.writePrivateFile(
+            file, ClientConfig.load(context.configFile().orElseThrow()).withToken(token).toJson());
+      } catch (IOException e) {
+        // This is the only copy, and it may have replaced the last admin token.
+        printToken(context.output(), token);
+        throw e;
+      }
+      context
+          .output()
+          .printResult(
+              new Result(name, role, null, file.toString()), () -> List.of("Wrote " + file));
+    }
+
+    private void printToken(Output output, String token) {
+      output.printResult(new Result(name, role, token, null), () -> List.of(token));
+    }
+  }
+
+  @Command(name = "list", description = "List the users and their roles.")
+  static final class ListTokens extends ClientCommand {
+    @Override
+    protected ExitCode execute(FreezeframeClient client, Output output) {
+      TokenList tokens = new TokenClient(client.getConnection()).listTokens();
+      output.printResult(tokens, () -> formatTokens(tokens.tokens()));
+      return ExitCode.SUCCESS;
+    }
+  }
+
+  @Command(name = "revoke", description = "Revoke a user's token.")
+  static final class RevokeToken extends ClientCommand {
+    @Parameters(paramLabel = "NAME", description = "The user name.")
+    private String name = "";
+
+    @Override
+    protected ExitCode execute(FreezeframeClient client, Output output) {
+      TokenInfo token = new TokenClient(client.getConnection()).revokeToken(name);
+      output.printResult(token, () -> formatTokens(List.of(token)));
+      return ExitCode.SUCCESS;
+    }
+  }
+
+  @Command(name = "show", description = "Show the user and role of the configured token.")
+  static final class ShowToken extends ClientCommand {
+    @Override
+    protected ExitCode execute(FreezeframeClient client, Output output) {
+      TokenInfo token = new TokenClient(client.getConnection()).getOwnToken();
+      output.printResult(token, () -> formatTokens(List.of(token)));
+      return ExitCode.SUCCESS;
+    }
+  }
+}

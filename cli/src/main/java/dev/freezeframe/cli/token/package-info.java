@@ -1,0 +1,2 @@
+/** The {@code token} command. */
+package dev.freezeframe.cli.token;

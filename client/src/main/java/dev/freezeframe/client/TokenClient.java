@@ -1,0 +1,42 @@
+package dev.freezeframe.client;
+
+import dev.freezeframe.api.cluster.TokenInfo;
+import dev.freezeframe.api.cluster.TokenList;
+import dev.freezeframe.api.cluster.TokenRequest;
+import dev.freezeframe.api.cluster.Tokens;
+import dev.freezeframe.api.cluster.UserRole;
+
+/** Manages user tokens, which takes the admin role. Methods throw {@link ClientException}. */
+public final class TokenClient {
+  private final ClusterConnection connection;
+
+  public TokenClient(ClusterConnection connection) {
+    this.connection = connection;
+  }
+
+  /**
+   * Returns a new token for the user {@code name}. The cluster receives only its hash.
+   *
+   * @param replace whether the user's unrevoked token, if there is one, may be replaced
+   */
+  public String createToken(String name, UserRole role, boolean replace) {
+    String token = Tokens.generateToken();
+    connection.send(
+        ApiCall.put("/v1/tokens/{name}", name)
+            .withJson(new TokenRequest(role, Tokens.hashToken(token), replace)));
+    return token;
+  }
+
+  public TokenList listTokens() {
+    return connection.send(ApiCall.get("/v1/tokens"), TokenList.class);
+  }
+
+  public TokenInfo revokeToken(String name) {
+    return connection.send(ApiCall.delete("/v1/tokens/{name}", name), TokenInfo.class);
+  }
+
+  /** Describes the client's own token. Every role may do this. */
+  public TokenInfo getOwnToken() {
+    return connection.send(ApiCall.get("/v1/user"), TokenInfo.class);
+  }
+}

@@ -1,0 +1,2 @@
+/** The coordinator's Prometheus metrics. */
+package dev.freezeframe.coordinator.http.metrics;

@@ -1,0 +1,90 @@
+package dev.freezeframe.coordinator.http;
+
+import static dev.freezeframe.coordinator.http.ApiCluster.ADMIN_TOKEN;
+import static dev.freezeframe.coordinator.http.ApiCluster.TIMEOUT;
+import static dev.freezeframe.coordinator.http.ApiCluster.createCommand;
+import static dev.freezeframe.coordinator.http.ApiCluster.startRun;
+import static dev.freezeframe.coordinator.http.ClientFailures.assertRefused;
+import static dev.freezeframe.coordinator.http.ClientFailures.catchFailure;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import dev.freezeframe.api.cluster.TokenInfo;
+import dev.freezeframe.api.cluster.UserRole;
+import dev.freezeframe.client.ClientException.Kind;
+import dev.freezeframe.client.FreezeframeClient;
+import dev.freezeframe.client.RunEventStream;
+import dev.freezeframe.client.TokenClient;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+
+class TokenRoutesTest {
+  @AutoClose private final ApiCluster cluster = new ApiCluster();
+  private final FreezeframeClient admin = cluster.connect(ADMIN_TOKEN);
+  private final TokenClient tokens = new TokenClient(admin.getConnection());
+
+  private FreezeframeClient connectAs(String name, UserRole role) {
+    return cluster.connect(tokens.createToken(name, role, false));
+  }
+
+  @Test
+  void rolesLimitWhatATokenPermits() {
+    FreezeframeClient viewer = connectAs("dashboard", UserRole.VIEWER);
+    FreezeframeClient engineer = connectAs("zoë", UserRole.ENGINEER);
+    String run = startRun(engineer, "a");
+
+    assertThat(viewer.getStatus(run).submittedBy()).isEqualTo("zoë");
+    assertThat(catchFailure(Kind.UNAUTHORIZED, () -> viewer.pauseRun(run, createCommand().build())))
+        .hasMessageContaining("requires the role engineer");
+    catchFailure(Kind.UNAUTHORIZED, () -> engineer.startDrain(ScriptedWorker.MACHINE));
+    catchFailure(
+        Kind.UNAUTHORIZED,
+        () -> new TokenClient(engineer.getConnection()).createToken("zoë", UserRole.ADMIN, true));
+  }
+
+  @Test
+  void commandWithoutAnEpochNamesTheUserWhoPaused() {
+    String run = startRun(admin, "a");
+    connectAs("alice", UserRole.ENGINEER).pauseRun(run, createCommand().build());
+
+    assertThat(catchFailure(Kind.STALE_EPOCH, () -> admin.resumeRun(run, createCommand().build())))
+        .hasMessageContaining("alice");
+  }
+
+  @Test
+  void revocationEndsRequestsAndEventStreams() {
+    FreezeframeClient alice = connectAs("alice", UserRole.ENGINEER);
+    try (RunEventStream events = alice.openEvents(startRun(alice, "a"))) {
+      tokens.revokeToken("alice");
+
+      catchFailure(Kind.UNAUTHORIZED, alice::listRuns);
+      await()
+          .atMost(TIMEOUT)
+          .untilAsserted(() -> catchFailure(Kind.UNAUTHORIZED, events::readEvent));
+    }
+    assertThat(tokens.listTokens().tokens())
+        .containsExactly(
+            new TokenInfo("admin", UserRole.ADMIN, false),
+            new TokenInfo("alice", UserRole.ENGINEER, true));
+  }
+
+  @Test
+  void replacedInitialTokenStaysInvalidAfterAFailover() {
+    String replacement = tokens.createToken("admin", UserRole.ADMIN, true);
+    cluster.electLeader(2);
+
+    catchFailure(Kind.UNAUTHORIZED, admin::listRuns);
+    assertThat(new TokenClient(cluster.connect(replacement).getConnection()).getOwnToken().name())
+        .isEqualTo("admin");
+    assertThat(cluster.log.toString()).doesNotContain(replacement);
+  }
+
+  @Test
+  void unsafeChangesAreRefused() {
+    assertRefused("last admin token", () -> tokens.revokeToken("admin"));
+    assertRefused("last admin token", () -> tokens.createToken("admin", UserRole.VIEWER, true));
+    assertRefused("already has a token", () -> tokens.createToken("admin", UserRole.ADMIN, false));
+    assertRefused("user name", () -> tokens.createToken("two words", UserRole.VIEWER, false));
+    assertRefused("no user", () -> tokens.revokeToken("nobody"));
+  }
+}

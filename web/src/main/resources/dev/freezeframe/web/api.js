@@ -1,0 +1,40 @@
+// Calls the HTTP API. URLs are relative, since the page's own path carries its credential.
+
+/** @typedef {Record<string, string | number | boolean | undefined>} Query */
+
+export class ApiError extends Error {
+  /** @param {{error: string, message: string}} document */
+  constructor(document) {
+    super(document.message);
+    this.code = document.error;
+  }
+}
+
+/** @param {string} path @param {Query} query parameters that are undefined or empty are omitted */
+export function formatUrl(path, query = {}) {
+  const entries = Object.entries(query).filter(([, value]) => value !== undefined && value !== "");
+  return `../v1/${path}?${new URLSearchParams(entries.map(([name, value]) => [name, String(value)]))}`;
+}
+
+/**
+ * @param {string} url
+ * @param {RequestInit} options
+ * @returns {Promise<any>}
+ */
+export async function requestJson(url, options = {}) {
+  const response = await fetch(url, options).catch((error) => {
+    throw options.signal?.aborted
+      ? error
+      : new Error("Cannot reach the cluster. Is `freezeframe ui` still running?");
+  });
+  const document = await response.json();
+  if (!response.ok) {
+    throw new ApiError(document);
+  }
+  return document;
+}
+
+/** @param {unknown} error */
+export function describeError(error) {
+  return error instanceof Error ? error.message : String(error);
+}

@@ -1,0 +1,145 @@
+// The fields of the HTTP API's documents that the page reads. Used for type checking only.
+export {};
+
+declare global {
+  interface RunSummary {
+    run: string;
+    name: string;
+    state: string;
+    epoch: number;
+    submitted_by: string;
+    paused_by: string | null;
+    elapsed_ms: number;
+  }
+  interface Attempt {
+    task: string;
+    attempt: number;
+  }
+  interface MissingTask extends Attempt {
+    worker: string;
+    reason: string;
+  }
+  interface Outcome extends Attempt {
+    cause: string | null;
+    exit_code: number | null;
+    message: string | null;
+    log_tail: string | null;
+  }
+  interface Breakpoint {
+    id: number;
+    glob: string;
+    at: string;
+    condition: string | null;
+    once: boolean;
+    user: string;
+  }
+  interface HistoryEntry {
+    epoch: number;
+    command: string;
+    user: string;
+    time: string;
+    reason: string;
+    task: string | null;
+  }
+  interface FreezeTiming {
+    total_ms: number;
+    pause_commit_ms: number;
+    acknowledgement_ms: number;
+    frozen_commit_ms: number;
+    slowest_tasks: { task: string; total_ms: number }[];
+  }
+  interface RestartResult {
+    state: string;
+    superseded: Attempt[];
+    pending: (Attempt & { worker: string })[];
+    message_ranges: {
+      sender: string;
+      receiver: string;
+      first_sequence: number;
+      last_sequence: number;
+      action: string;
+    }[];
+  }
+  interface RunStatus extends RunSummary {
+    missing_tasks: MissingTask[];
+    breakpoint_hits: (Outcome & { at: string })[];
+    failures: Outcome[];
+    overrides: { task?: string; source?: string }[];
+    breakpoints: Breakpoint[];
+    pause_reason: string | null;
+    stepping_task: string | null;
+    task_counts: Record<string, number>;
+    freeze_timing: FreezeTiming | null;
+  }
+  interface CommandReply extends RunStatus {
+    command_epoch: number;
+    restart?: RestartResult;
+  }
+  interface TaskInfo extends Attempt {
+    state: string;
+    worker: string | null;
+    elapsed_ms: number;
+    waiting_detail?: string;
+  }
+  interface TaskList {
+    total: number;
+    tasks: TaskInfo[];
+  }
+  interface TaskNeighbors {
+    task: TaskInfo;
+    dependencies: TaskList;
+    dependents: TaskList;
+    senders: TaskList;
+    receivers: TaskList;
+  }
+  interface Handle {
+    path: string;
+    sha256: string | null;
+    size: number | null;
+  }
+  interface TaskInspection extends Attempt {
+    complete: boolean;
+    command: string;
+    env: Record<string, string>;
+    inputs: Handle[];
+    outputs: Handle[];
+    processes: { pid: number; state: string; command: string }[];
+    variables: Record<string, unknown>;
+  }
+  interface Backtrace {
+    processes: {
+      pid: number;
+      command: string;
+      error: string | null;
+      threads: { id: number; name: string; frames: string[] }[];
+    }[];
+  }
+  interface LogPage {
+    attempt: number;
+    offset: number;
+    next_offset: number;
+    size_bytes: number;
+    complete: boolean;
+    data_base64: string;
+  }
+  interface Channel {
+    sender: string;
+    receiver: string;
+    sent: number | null;
+    received: number | null;
+    in_flight: number | null;
+  }
+  interface CutDocument {
+    epoch: number;
+    complete: boolean;
+    live: boolean;
+    unavailable: MissingTask[];
+  }
+  interface ChannelList extends CutDocument {
+    channels: Channel[];
+  }
+  interface MessagePage extends CutDocument {
+    messages: { sequence: number; payload_base64: string }[];
+    next_after: number | null;
+  }
+}
