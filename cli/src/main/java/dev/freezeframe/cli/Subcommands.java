@@ -32,6 +32,8 @@ import dev.freezeframe.cli.run.SubmitCommand;
 import dev.freezeframe.cli.run.TasksCommand;
 import dev.freezeframe.cli.run.ValidateCommand;
 import dev.freezeframe.cli.run.WaitCommand;
+import dev.freezeframe.cli.sandbox.BacktraceCommand;
+import dev.freezeframe.cli.sandbox.ExecCommand;
 import dev.freezeframe.cli.token.TokenCommand;
 import dev.freezeframe.cli.ui.UiCommand;
 import java.util.List;
@@ -51,6 +53,8 @@ final class Subcommands {
       tasks
       history
       logs
+      backtrace
+      exec
       artifacts
       download
       cancel
@@ -121,6 +125,8 @@ final class Subcommands {
 
       case "ui" -> new UiCommand();
       case "token" -> new TokenCommand();
+      case "backtrace" -> new BacktraceCommand();
+      case "exec" -> new ExecCommand();
       default -> throw new IllegalArgumentException("unknown subcommand " + name);
     };
   }

@@ -8,6 +8,7 @@ import dev.freezeframe.coordinator.http.Authenticator;
 import dev.freezeframe.coordinator.http.RouteGroup;
 import dev.freezeframe.coordinator.http.metrics.ApiMetrics;
 import dev.freezeframe.coordinator.http.routes.CoreRoutes;
+import dev.freezeframe.coordinator.http.routes.DebugRoutes;
 import dev.freezeframe.coordinator.inspection.InspectionRoutes;
 import dev.freezeframe.coordinator.inspection.Inspector;
 import dev.freezeframe.coordinator.raft.RaftReplica;
@@ -84,6 +85,7 @@ public final class CoordinatorNode implements AutoCloseable {
     List<RouteGroup> routes = new ArrayList<>();
     routes.add(storage.getRoutes());
     routes.add(new CoreRoutes(api, storage.getSourceUploads(), inspector));
+    routes.add(new DebugRoutes(service, transport.getRpcClient()));
     routes.add(new InspectionRoutes(inspector));
 
     ApiMetrics metrics = new ApiMetrics(service);

@@ -30,8 +30,8 @@ final class StackCollector {
   /** The task's environment could preload libraries into gdb or misconfigure its Python. */
   private static final String GDB_COMMAND =
       """
-      exec env -i PATH="$PATH:/usr/bin" LC_ALL=C.UTF-8 gdb -nx -batch -iex 'set auto-load off' \
-      -ex 'thread apply all -ascending -c backtrace 256' -p \
+      exec env -i PATH="$PATH:/usr/bin" HOME=/ LC_ALL=C.UTF-8 gdb -nx -batch \
+      -iex 'set auto-load off' -ex 'thread apply all -ascending -c backtrace 256' -p \
       """;
 
   private static final Pattern THREAD_HEADER =

@@ -11,6 +11,9 @@ public final class DeadlineTimer implements AutoCloseable {
   private static final int CLOCK_MONOTONIC = 1;
   private static final int TFD_TIMER_ABSTIME = 1;
 
+  /** Gives a reader that failed to act on the deadline another chance. */
+  private static final int REPEAT_INTERVAL_SECONDS = 1;
+
   private final Descriptor descriptor;
 
   public DeadlineTimer() throws ErrnoException {
@@ -28,7 +31,8 @@ public final class DeadlineTimer implements AutoCloseable {
     Duration expiry = Duration.ofNanos(Math.max(1, deadlineNanos));
     try (Arena arena = Arena.ofConfined()) {
       MemorySegment setting =
-          arena.allocateFrom(JAVA_LONG, 0, 0, expiry.toSeconds(), expiry.toNanosPart());
+          arena.allocateFrom(
+              JAVA_LONG, REPEAT_INTERVAL_SECONDS, 0, expiry.toSeconds(), expiry.toNanosPart());
       SystemCall.TIMERFD_SETTIME.invoke(
           descriptor.getNumber(), TFD_TIMER_ABSTIME, setting.address());
     }

@@ -133,6 +133,8 @@ final class LinuxSandbox implements Sandbox {
   }
 
   void watchSetup() throws IOException {
+    // The watchdog may have logged the previous holder of the tag after its exit.
+    supervisor.getWatchdog().takeKillRecord(tag);
     supervisor.getLoop().watchExit(setup.getScript(), this::finishSetup);
   }
 

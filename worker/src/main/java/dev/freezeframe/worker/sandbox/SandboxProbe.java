@@ -13,6 +13,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.locks.LockSupport;
 
 /** Finds out what a machine permits, and warms the JVM, by running trivial sandboxes. */
@@ -21,8 +22,10 @@ final class SandboxProbe {
   private static final Duration WARM_UP_TIMEOUT = Duration.ofMillis(500);
   private static final Duration START_POLL_INTERVAL = Duration.ofMillis(2);
 
-  /** With the four walks or so of each cycle, this passes the threshold of the JIT compiler. */
-  private static final int WARM_UP_CYCLE_COUNT = 60;
+  /** Passes the threshold of the JIT compiler even for methods that run once per stop. */
+  private static final int WARM_UP_CYCLE_COUNT = 300;
+
+  private static final AtomicBoolean JVM_WARMED_UP = new AtomicBoolean();
 
   private final Path directory;
   private final ProcessTags tags;
@@ -57,6 +60,9 @@ final class SandboxProbe {
 
   /** Stops and thaws a sandbox repeatedly, so that the first real pause runs compiled code. */
   void warmUp(SandboxLauncher launcher) throws IOException {
+    if (JVM_WARMED_UP.getAndSet(true)) {
+      return;
+    }
     long deadlineNanos = System.nanoTime() + WARM_UP_TIMEOUT.toNanos();
     launcher.feedWatchdog(deadlineNanos);
     var exit = new CompletableFuture<Boolean>();

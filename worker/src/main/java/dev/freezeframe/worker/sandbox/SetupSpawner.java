@@ -95,6 +95,11 @@ final class SetupSpawner implements AutoCloseable {
     String command = specification.command();
     boolean commandInFile = command.getBytes(UTF_8).length > MAXIMUM_ARGUMENT_BYTES;
     List<String> arguments = buildScriptArguments(entry, specification);
+    if (usesUserNamespace() && entry.plan().isPresent()) {
+      // Mounting needs user ID 0. A nested namespace restores the real IDs and drops capabilities.
+      // A command that joins later stays in the parent namespace, from which it can trace the task.
+      Collections.addAll(arguments, "unshare", "--map-user=" + userId, "--map-group=" + groupId);
+    }
     arguments.addAll(
         buildProgramArguments(
             specification.environment(), commandInFile ? ". /proc/self/fd/9" : command));
@@ -140,10 +145,6 @@ final class SetupSpawner implements AutoCloseable {
 
   private List<String> buildProgramArguments(Map<String, String> environment, String command) {
     List<String> arguments = new ArrayList<>();
-    if (usesUserNamespace()) {
-      // Mounting needed user ID 0. A nested namespace restores the real IDs and drops capabilities.
-      Collections.addAll(arguments, "unshare", "--map-user=" + userId, "--map-group=" + groupId);
-    }
     // A shell makes its background children ignore SIGINT and SIGQUIT.
     Collections.addAll(arguments, "env", "--default-signal=INT,QUIT", "--ignore-environment", "--");
     new TreeMap<>(environment).forEach((name, value) -> arguments.add(name + "=" + value));

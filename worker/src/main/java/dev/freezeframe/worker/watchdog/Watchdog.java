@@ -158,8 +158,7 @@ public final class Watchdog implements AutoCloseable {
       termination.complete(true);
       return;
     }
-    // The previous script may have consumed an expiry without acting on it.
-    feed(deadlineNanos);
+
     try {
       startScript();
     } catch (IOException e) {

@@ -2,7 +2,7 @@
 #
 # $1            a regular expression that matches the tag of any sandbox of the worker
 # descriptor 0  a pipe that delivers one line at start-up and is closed when the worker dies
-# descriptor 3  a timerfd that expires at the deadline
+# descriptor 3  a timerfd that expires at the deadline and periodically after it
 # descriptor 4  the tags of the sandboxes that may be executing, one per line
 # descriptor 5  the log of killed tags
 
@@ -26,15 +26,17 @@ kill_tagged() {
 
 cd /proc && read -r line || exit
 
-while :; do
-  # The worker restarts this script when it exits.
-  dd bs=8 count=1 <&3 || kill -KILL 0
+exec 6<&0
+{
+  while read -r line <&6; do :; done
+  kill_tagged "$1"
+  kill -KILL 0
+} &
+
+# This loop runs in the worker's own child, which the worker restarts if it exits.
+while dd bs=8 count=1 <&3; do
   if tags=$(grep -a -x '[0-9]\{18\}' self/fd/4); then
     echo "$tags" >>self/fd/5
     kill_tagged "$tags"
   fi
-done &
-
-while read -r line; do :; done
-kill_tagged "$1"
-kill -KILL 0
+done

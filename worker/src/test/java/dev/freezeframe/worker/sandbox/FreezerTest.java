@@ -145,6 +145,28 @@ class FreezerTest {
   }
 
   @Test
+  void reportsDelayWhileProcessCannotActOnItsSignal() throws Exception {
+    assumeTrue(!kind.cgroup, "only a signal needs the process to run");
+    Path cgroup = LauncherFixture.createCgroup();
+    TestTask task = fixture.launchTask("while :; do echo >>heartbeat; done");
+    try {
+      task.waitForHeartbeat();
+      Files.writeString(cgroup.resolve("cgroup.procs"), task.listPids().getFirst().toString());
+      Files.writeString(cgroup.resolve("cgroup.freeze"), "1");
+      waitUntil(() -> Files.readString(cgroup.resolve("cgroup.events")).contains("frozen 1"));
+      var listener = new RecordingListener();
+      task.sandbox().requestStop(listener);
+      waitUntil(() -> !listener.delayReasons.isEmpty());
+      assertThat(listener.events).isEmpty();
+      Files.writeString(cgroup.resolve("cgroup.freeze"), "0");
+      assertThat(listener.takeEvent()).isEqualTo("stopped");
+    } finally {
+      task.sandbox().kill();
+      waitUntil(cgroup.toFile()::delete);
+    }
+  }
+
+  @Test
   void leavesOrphansOfOtherSandboxesRunning() throws Exception {
     String command = "(env -i setsid sh -c '" + HEARTBEAT_LOOP + "' &); sleep 600";
     TestTask stoppedTask = fixture.launchTask(command);

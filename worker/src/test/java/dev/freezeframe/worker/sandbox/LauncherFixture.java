@@ -92,15 +92,23 @@ public final class LauncherFixture implements AutoCloseable {
     return new TestTask(launcher.launch(specification, exit::complete), directory, exit);
   }
 
-  private static Path createCgroup() throws IOException {
+  static Path createCgroup() throws IOException {
+    Optional<Path> cgroup = tryCreateCgroup();
+    assumeTrue(cgroup.isPresent(), "no cgroup v2 directory is writable");
+    return cgroup.get();
+  }
+
+  static Optional<Path> tryCreateCgroup() throws IOException {
     String ownPath = Files.readAllLines(Path.of("/proc/self/cgroup")).getLast().replace("0::", "");
     Optional<Path> parent =
         Stream.of("/sys/fs/cgroup", "/sys/fs/cgroup/unified")
             .map(mountPoint -> Path.of(mountPoint, ownPath))
             .filter(path -> Files.isWritable(path.resolve("cgroup.subtree_control")))
             .findFirst();
-    assumeTrue(parent.isPresent(), "no cgroup v2 directory is writable");
-    return Files.createDirectory(parent.get().resolve("freezeframe-test-" + UUID.randomUUID()));
+    return parent.isEmpty()
+        ? parent
+        : Optional.of(
+            Files.createDirectory(parent.get().resolve("freezeframe-test-" + UUID.randomUUID())));
   }
 
   @Override

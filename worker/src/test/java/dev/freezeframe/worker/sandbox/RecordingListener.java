@@ -1,12 +1,17 @@
 package dev.freezeframe.worker.sandbox;
 
+import java.util.List;
 import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
 
 /** Queues the events of a stop request. */
 public final class RecordingListener implements StopListener {
   public final BlockingQueue<String> events = new LinkedBlockingQueue<>();
+
+  /** Kept apart from the events, because any stop can be delayed on a loaded machine. */
+  final List<DelayReason> delayReasons = new CopyOnWriteArrayList<>();
 
   String takeEvent() throws InterruptedException {
     return events.poll(LauncherFixture.TIMEOUT.toSeconds(), TimeUnit.SECONDS);
@@ -17,9 +22,10 @@ public final class RecordingListener implements StopListener {
     events.add("stopped");
   }
 
-  /** Any stop can be delayed on a loaded machine. */
   @Override
-  public void onStopDelayed(DelayReason reason) {}
+  public void onStopDelayed(DelayReason reason) {
+    delayReasons.add(reason);
+  }
 
   @Override
   public void onContinued() {

@@ -1,0 +1,144 @@
+package dev.freezeframe.coordinator.http.routes;
+
+import dev.freezeframe.api.ErrorCode;
+import dev.freezeframe.api.task.Backtrace;
+import dev.freezeframe.coordinator.control.CoordinatorService;
+import dev.freezeframe.coordinator.http.ApiException;
+import dev.freezeframe.coordinator.http.ApiExchange;
+import dev.freezeframe.coordinator.http.Futures;
+import dev.freezeframe.coordinator.http.RouteGroup;
+import dev.freezeframe.coordinator.http.Router;
+import dev.freezeframe.coordinator.state.RunView;
+import dev.freezeframe.protocol.AttemptId;
+import dev.freezeframe.protocol.AttemptStacks;
+import dev.freezeframe.protocol.ExecFrame;
+import dev.freezeframe.protocol.ExecRequest;
+import dev.freezeframe.protocol.ProcessStacks;
+import dev.freezeframe.protocol.User;
+import dev.freezeframe.protocol.WorkerState;
+import dev.freezeframe.transport.NodeAddress;
+import dev.freezeframe.transport.rpc.DebugMethods;
+import dev.freezeframe.transport.rpc.RpcClient;
+import dev.freezeframe.transport.rpc.RpcException;
+import dev.freezeframe.transport.rpc.RpcStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.util.Optional;
+
+/** Proxies backtraces and exec sessions to the worker of a task's current attempt. */
+public final class DebugRoutes implements RouteGroup {
+  private static final int MAX_TERMINAL_SIZE = 0xffff;
+
+  private final CoordinatorService coordinator;
+  private final RpcClient rpcClient;
+
+  private record Target(String task, AttemptId attempt, NodeAddress worker) {}
+
+  public DebugRoutes(CoordinatorService coordinator, RpcClient rpcClient) {
+    this.coordinator = coordinator;
+    this.rpcClient = rpcClient;
+  }
+
+  @Override
+  public void registerRoutes(Router router) {
+    router.get("/v1/runs/{run}/backtrace", User.Role.ENGINEER, this::sendBacktrace);
+    router.post("/v1/runs/{run}/exec", User.Role.ENGINEER, this::proxySession);
+  }
+
+  private void sendBacktrace(ApiExchange exchange) throws IOException, InterruptedException {
+    Target target = findTarget(exchange);
+    AttemptStacks stacks =
+        rpcClient.call(
+            target.worker(),
+            DebugMethods.BACKTRACE,
+            target.attempt(),
+            DebugMethods.BACKTRACE_TIMEOUT);
+    exchange.sendJson(
+        new Backtrace(
+            target.task(),
+            target.attempt().getNumber(),
+            stacks.getProcessesList().stream().map(DebugRoutes::toDocument).toList()));
+  }
+
+  private static Backtrace.ProcessBacktrace toDocument(ProcessStacks process) {
+    return new Backtrace.ProcessBacktrace(
+        process.getPid(),
+        process.getCommand(),
+        process.getThreadsList().stream()
+            .map(
+                thread ->
+                    new Backtrace.ThreadBacktrace(
+                        thread.getThreadId(), thread.getName(), thread.getFramesList()))
+            .toList(),
+        process.getError().isEmpty() ? null : process.getError());
+  }
+
+  private void proxySession(ApiExchange exchange) throws IOException, InterruptedException {
+    Target target = findTarget(exchange);
+    ExecRequest request = createExecRequest(exchange, target.attempt());
+    try (RpcStream stream =
+        rpcClient.openStream(
+            target.worker(), DebugMethods.EXEC, request, DebugMethods.EXEC_TIMEOUT)) {
+      // A refusal arrives in place of the first frame, while an error reply is still possible.
+      Optional<ExecFrame> firstFrame = ExecFrame.readFrom(stream.getInputStream());
+      exchange.disableIdleTimeout();
+      OutputStream reply = exchange.startResponse("application/octet-stream");
+      firstFrame.orElseThrow().writeTo(reply);
+      InputStream requestBody = exchange.getRequestStream();
+      Thread inputThread = Thread.startVirtualThread(() -> forwardInput(requestBody, stream));
+      try {
+        stream.getInputStream().transferTo(reply);
+      } finally {
+        inputThread.interrupt();
+      }
+    }
+  }
+
+  private static void forwardInput(InputStream requestBody, RpcStream stream) {
+    try {
+      requestBody.transferTo(stream.getOutputStream());
+      stream.getOutputStream().close();
+    } catch (RpcException e) {
+      // The worker has ended the session, and its last frames must still reach the client.
+    } catch (IOException e) {
+      stream.close();
+    }
+  }
+
+  private static ExecRequest createExecRequest(ApiExchange exchange, AttemptId attempt) {
+    ExecRequest.Builder request =
+        ExecRequest.newBuilder()
+            .setAttempt(attempt)
+            .addAllArguments(exchange.getQueryParameters("argument"));
+    exchange
+        .findQueryParameter("terminal")
+        .ifPresent(
+            type ->
+                request
+                    .getTerminalBuilder()
+                    .setType(type)
+                    .setRowCount(
+                        (int) exchange.findLongParameter("rows", 0, MAX_TERMINAL_SIZE).orElse(0))
+                    .setColumnCount(
+                        (int)
+                            exchange.findLongParameter("columns", 0, MAX_TERMINAL_SIZE).orElse(0)));
+    return request.build();
+  }
+
+  private Target findTarget(ApiExchange exchange) throws InterruptedException {
+    String task = exchange.getQueryParameter("task");
+    RunView run = Futures.await(coordinator.getRun(exchange.getPathParameter("run")));
+    int taskIndex = run.graph().getTaskIndex(task);
+    String workerId = run.tasks().get(taskIndex).getCurrent().getWorker().getWorker();
+    WorkerState worker = Futures.await(coordinator.getWorkers()).get(workerId);
+    if (worker == null) {
+      throw new ApiException(
+          ErrorCode.INVALID_STATE, "task \"" + task + "\" is not assigned to a worker");
+    }
+    return new Target(
+        task,
+        run.getCurrentAttempt(taskIndex),
+        NodeAddress.of(worker.getRegistration().getAddress()));
+  }
+}

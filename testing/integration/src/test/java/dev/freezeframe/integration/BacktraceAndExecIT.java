@@ -1,0 +1,111 @@
+package dev.freezeframe.integration;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import dev.freezeframe.fixture.CommandResult;
+import dev.freezeframe.fixture.TestCluster;
+import dev.freezeframe.fixture.TestRun;
+import dev.freezeframe.fixture.TestWorkflow;
+import java.io.IOException;
+import java.time.Duration;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
+
+/** The {@code backtrace} and {@code exec} commands, from the command line to the sandbox. */
+class BacktraceAndExecIT {
+  @RegisterExtension static final TestCluster cluster = new TestCluster("--workers", 2);
+
+  private static final Duration TIMEOUT = Duration.ofSeconds(60);
+
+  @Test
+  void examinesFrozenTask() {
+    TestRun run = startHungTask();
+    assertThat(run.runCommand("backtrace", "hung").expectExitCode(2).stderr())
+        .contains("not frozen");
+    assertThat(run.runCommand("exec", "later").expectExitCode(2).stderr()).contains("not assigned");
+    run.pause();
+
+    JsonNode sleepProcess = run.runJson("backtrace", "hung").get("processes").get(0);
+    assertThat(sleepProcess.get("command").asText()).isEqualTo("sleep 600");
+    assertThat(sleepProcess.at("/threads/0/frames").toString()).contains("nanosleep");
+
+    String input = "0123456789".repeat(500_000);
+    CommandResult result =
+        cluster
+            .getCli()
+            .runWithInput(
+                input,
+                "exec",
+                run.id(),
+                "hung",
+                "--",
+                "sh",
+                "-c",
+                "cat; echo $FREEZEFRAME_TASK >&2; exit 9");
+    assertThat(result.exitCode()).isEqualTo(9);
+    assertThat(result.stdout()).isEqualTo(input);
+    assertThat(result.stderr()).isEqualTo("hung\n");
+    assertThat(
+            cluster
+                .getCli()
+                .runWithInput(input, "exec", run.id(), "hung", "--", "head", "-c", "3")
+                .expectSuccess()
+                .stdout())
+        .isEqualTo("012");
+    assertThat(run.getState()).isEqualTo("frozen");
+  }
+
+  @Test
+  void opensShellOnTerminalInSandboxOfFailedTask() {
+    TestWorkflow workflow = cluster.createWorkflow();
+    workflow.addTask("link", "echo evidence >file; exit 1");
+    TestRun run = workflow.submit("--on-failure", "hold");
+    run.waitUntilFailed();
+
+    String terminalProgram =
+        "import os, pty, sys; sys.exit(os.waitstatus_to_exitcode(pty.spawn(sys.argv[1:])))";
+    CommandResult result =
+        cluster
+            .getCli()
+            .withEnvironment("TERM", "xterm")
+            .withWrapper("python3", "-c", terminalProgram)
+            .runWithInput("cat file; tty; exit 7\n", "exec", run.id(), "link");
+
+    assertThat(result.expectExitCode(7).stdout()).contains("evidence\r\n/dev/pts/");
+  }
+
+  @Test
+  void killsCommandWhenClientDisconnects() throws IOException {
+    TestRun run = startHungTask();
+    Process client =
+        cluster
+            .getCli()
+            .createProcessBuilder(
+                "exec", run.id(), "hung", "--", "sh", "-c", "echo $$; exec sleep 600")
+            .start();
+    String probe = "kill -0 " + client.inputReader(UTF_8).readLine();
+    run.runCommand("exec", "hung", "--", "sh", "-c", probe).expectSuccess();
+
+    client.destroyForcibly();
+
+    await()
+        .atMost(TIMEOUT)
+        .until(() -> run.runCommand("exec", "hung", "--", "sh", "-c", probe).exitCode() == 1);
+    run.runJson("cancel");
+  }
+
+  private static TestRun startHungTask() {
+    TestWorkflow workflow = cluster.createWorkflow();
+    workflow.addTask("hung", "touch started; exec sleep 600");
+    workflow.addTask("later", "true").needs("hung");
+    TestRun run = workflow.submit();
+    await()
+        .atMost(TIMEOUT)
+        .untilAsserted(
+            () -> run.runCommand("exec", "hung", "--", "test", "-e", "started").expectSuccess());
+    return run;
+  }
+}
