@@ -73,7 +73,9 @@ final class EventTranslator {
     event.setThreadId(threadId);
     event.setAllThreadsStopped(status.state() == RunState.FROZEN);
     Optional<RunStatus.Hit> hit =
-        status.breakpointHits().stream().filter(each -> each.task().equals(task)).findFirst();
+        status.breakpointHits().stream()
+            .filter(each -> each.task().equals(task) && !each.breakpoints().isEmpty())
+            .findFirst();
     hit.ifPresent(each -> event.setHitBreakpointIds(each.breakpoints().toArray(Integer[]::new)));
     Optional<TaskFailure> failure = TaskFailure.find(status, task);
     if (failure.isPresent()) {

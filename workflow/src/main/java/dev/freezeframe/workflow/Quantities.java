@@ -10,7 +10,8 @@ import java.util.regex.Pattern;
 
 /** Parses durations, sizes and counts. Invalid text throws {@link IllegalArgumentException}. */
 public final class Quantities {
-  private static final String NUMBER = "(\\d{1,18}(?:\\.\\d{1,9})?|\\.\\d{1,9})";
+  private static final String NUMBER =
+      "((?:\\d{1,18}(?:\\.\\d{1,18})?|\\.\\d{1,18})(?:[eE][-+]?\\d{1,2})?)";
   private static final Pattern TERM = Pattern.compile(NUMBER + " *([a-zA-Z]*) *");
 
   /** Ten years, so that a deadline in nanoseconds cannot overflow. */

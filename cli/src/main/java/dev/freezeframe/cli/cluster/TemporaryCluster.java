@@ -28,10 +28,19 @@ public final class TemporaryCluster implements AutoCloseable {
     return cluster;
   }
 
+  /** Starts the nodes in the cluster's directory. */
+  public interface NodeStarter {
+    void startNodes() throws IOException, InterruptedException;
+  }
+
+  public void start() throws IOException, InterruptedException {
+    startWith(() -> cluster.start(LocalClusterOptions.DEFAULT));
+  }
+
   /** Holds the lock, so that a cleanup after a signal sees every node that was started. */
-  public synchronized void start() throws IOException, InterruptedException {
+  public synchronized void startWith(NodeStarter starter) throws IOException, InterruptedException {
     if (!closed) {
-      cluster.start(LocalClusterOptions.DEFAULT);
+      starter.startNodes();
     }
   }
 

@@ -6,7 +6,12 @@ import dev.freezeframe.cli.command.ExitCode;
 import dev.freezeframe.cli.command.TaskScopedCommand;
 import dev.freezeframe.cli.output.Output;
 import dev.freezeframe.client.FreezeframeClient;
+import dev.freezeframe.client.session.TaskProbe;
+import dev.freezeframe.client.text.InspectionText;
+import dev.freezeframe.client.text.StatusText;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -27,7 +32,13 @@ public final class StepCommand extends TaskScopedCommand {
   protected ExitCode execute(FreezeframeClient client, Output output) {
     RunStatus status =
         client.stepTask(run, epoch.newRequest().setTask(task).setTimeout(timeout).build());
-    printStatus(output, status);
+    output.printResult(status, () -> formatResult(client, status));
     return ExitCode.forState(status.state(), RunState.FROZEN);
+  }
+
+  private List<String> formatResult(FreezeframeClient client, RunStatus status) {
+    List<String> lines = new ArrayList<>(StatusText.formatStatus(status));
+    lines.addAll(InspectionText.formatStop(new TaskProbe(client, run).inspectTask(task)));
+    return lines;
   }
 }

@@ -4,6 +4,8 @@ import dev.freezeframe.api.run.RunState;
 import dev.freezeframe.api.run.WaitCondition;
 import dev.freezeframe.cli.command.RestartOptions;
 import dev.freezeframe.client.session.DebugSession;
+import dev.freezeframe.client.session.TaskProbe;
+import dev.freezeframe.client.text.InspectionText;
 import java.io.IOException;
 import java.util.List;
 
@@ -58,8 +60,11 @@ final class ExecutionCommands {
   }
 
   private void stepTask(PromptArguments arguments) throws InterruptedException {
-    session.stepTask(debugger.resolveTask(arguments.findOnlyWord()));
+    String task = debugger.resolveTask(arguments.findOnlyWord());
+    session.stepTask(task);
     session.waitForState(ExecutionCommands::isStopped);
+    TaskProbe probe = new TaskProbe(debugger.getClient(), debugger.getRun());
+    debugger.printLines(InspectionText.formatStop(probe.inspectTask(task)));
   }
 
   private void restartTask(PromptArguments arguments) throws IOException, InterruptedException {

@@ -66,10 +66,11 @@ public final class DemoCommand extends CliCommand {
   }
 
   private static void startCluster(Transcript transcript, TemporaryCluster cluster)
-      throws InterruptedException {
+      throws IOException, InterruptedException {
     transcript.beginStep(
         "Start a cluster", "Each coordinator and each worker is a process of its own.");
-    transcript.runCommand("local", "start", "--directory", cluster.getDirectory().toString());
+    String directory = cluster.getDirectory().toString();
+    cluster.startWith(() -> transcript.runCommand("local", "start", "--directory", directory));
     transcript.exportConfig(cluster.getClientConfigFile());
   }
 
@@ -77,7 +78,7 @@ public final class DemoCommand extends CliCommand {
       throws InterruptedException {
     transcript.beginStep(
         "Submit a C build and set a breakpoint",
-        "If any link fails, the whole run is to freeze at that moment.");
+        "If any link fails, the whole run freezes at that moment.");
     transcript.runCommand("submit", workflowFile.toString(), "--paused");
     transcript.runCommand("break", RUN, "link/*", "--at", "failure");
     transcript.runCommand("resume", RUN);

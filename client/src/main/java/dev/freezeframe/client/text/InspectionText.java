@@ -12,12 +12,13 @@ import java.util.Base64;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.StringJoiner;
 import java.util.function.Function;
 
 /** Describes tasks and messages in a cut. */
 public final class InspectionText {
-  private static final int MAX_PAYLOAD_CHARACTERS = 200;
+  private static final int MAX_TEXT_CHARACTERS = 200;
   private static final int MAX_HEXADECIMAL_BYTES = 32;
   private static final int SHORT_DIGEST_LENGTH = 12;
 
@@ -59,6 +60,17 @@ public final class InspectionText {
         + task.epoch();
   }
 
+  /** Says where a step has left the task. */
+  public static List<String> formatStop(TaskInspection task) {
+    String position =
+        task.waitingCalls().isEmpty()
+            ? Objects.toString(task.stage(), "position unknown").replace('_', ' ')
+            : "in " + String.join(", ", task.waitingCalls());
+    List<String> lines = new ArrayList<>(List.of(formatHeadline(task) + ", " + position));
+    lines.addAll(formatVariables(task));
+    return lines;
+  }
+
   public static List<String> formatVariables(TaskInspection task) {
     return formatMap("Variables", task.variables(), " = ");
   }
@@ -80,7 +92,7 @@ public final class InspectionText {
   }
 
   public static String formatProcess(TaskInspection.ProcessInfo process) {
-    return "[" + process.state() + "] " + process.command();
+    return "[" + process.state() + "] " + truncateText(process.command(), "");
   }
 
   public static String abbreviateDigest(String sha256) {
@@ -93,9 +105,7 @@ public final class InspectionText {
     String size = " (" + Units.formatBytes(payload.length) + ")";
     try {
       String text = UTF_8.newDecoder().decode(ByteBuffer.wrap(payload)).toString();
-      return text.length() <= MAX_PAYLOAD_CHARACTERS
-          ? text
-          : text.substring(0, MAX_PAYLOAD_CHARACTERS) + "..." + size;
+      return truncateText(text, size);
     } catch (CharacterCodingException _) {
       int shownBytes = Math.min(payload.length, MAX_HEXADECIMAL_BYTES);
       return "0x"
@@ -123,6 +133,12 @@ public final class InspectionText {
         + part.worker()
         + ": "
         + part.reason().replace('_', ' ');
+  }
+
+  private static String truncateText(String text, String truncationNote) {
+    return text.length() <= MAX_TEXT_CHARACTERS
+        ? text
+        : text.substring(0, MAX_TEXT_CHARACTERS) + "..." + truncationNote;
   }
 
   private static String formatPathAndHandle(TaskInspection.Handle handle) {

@@ -1,0 +1,109 @@
+const assert = require("node:assert/strict");
+const fs = require("node:fs");
+const { test } = require("node:test");
+const { Session, runCommand, waitUntil } = require("./session");
+
+const LINK_COMMAND = "cc obj/main.o obj/wave.o obj/canvas.o -o bin/waveplot";
+const PLOT = /^(?:[-* ]{72}\n){11}$/;
+
+test("a failed link is found, inspected, fixed in the file and resumed", async (context) => {
+  const session = await Session.open(context);
+  await session.sendStartRequest("launch");
+  await session.setExceptionBreakpointsRequest({ filters: ["failure"] });
+
+  const stop = await session.expectEvent("stopped", () => session.configurationDoneRequest());
+  assert.equal(stop.reason, "exception");
+  const { threadId } = stop;
+  const [frame] = (await session.stackTraceRequest({ threadId })).body.stackFrames;
+  assert.equal(frame.source.path, session.workflow);
+  assert.equal(frame.line, session.findLine("link/app:"));
+  const exception = await session.exceptionInfoRequest({ threadId });
+  assert.match(exception.body.description, /undefined reference/);
+  assert.equal((await session.readVariables(frame.id, "Environment")).LIBS, "");
+  const inputs = await session.readVariables(frame.id, "Inputs");
+  assert.match(inputs["obj/wave.o"], /from compile\/wave \(attempt 1\)/);
+  assert.match(await session.evaluateInConsole(frame.id, "shell ls obj"), /wave\.o/);
+  const report = await session.findThreadId("report");
+  const messages = await session.readVariables(report, "Channels", "test/canvas -> report");
+  assert.equal(messages[4], "PASS large values are clamped");
+
+  session.editWorkflow('LIBS: ""', "LIBS: -lm");
+  await session.expectEvent("stopped", () => session.restartFrameRequest({ frameId: frame.id }));
+  assert.equal((await session.readVariables(frame.id, "Task")).attempt, "2");
+  assert.match(await session.finishAndRunBinary(threadId), PLOT);
+});
+
+test("a hung link is found, inspected, fixed in the console and resumed", async (context) => {
+  const session = await Session.open(context);
+  session.editWorkflow(LINK_COMMAND, "sleep 1000");
+  const { run } = runCommand("submit", session.workflow);
+  waitUntil("the link hangs", () =>
+    runCommand("inspect", run, "link/app").processes.some(({ command }) => command === "sleep 1000"),
+  );
+  await session.sendStartRequest("attach", { run });
+  await session.configurationDoneRequest();
+
+  const threadId = await session.findThreadId("link/app");
+  const stop = await session.expectEvent("stopped", () => session.pauseRequest({ threadId }));
+  assert.equal(stop.reason, "pause");
+  runCommand("wait", run, "--for", "frozen");
+  const processes = await session.readVariables(threadId, "Processes");
+  assert.match(Object.values(processes).join(), /sleep 1000/);
+  assert.match(await session.evaluateInConsole(threadId, "bt"), /sleep/);
+
+  await session.evaluateInConsole(threadId, `command ${LINK_COMMAND} -lm`);
+  await session.expectEvent("stopped", () => session.restartFrameRequest({ frameId: threadId }));
+  assert.match(await session.finishAndRunBinary(threadId), PLOT);
+});
+
+test("a line breakpoint holds its task, and a step runs it to its exit", async (context) => {
+  const session = await Session.open(context);
+  session.editWorkflow(LINK_COMMAND, `${LINK_COMMAND} -lm && echo linked`);
+  await session.sendStartRequest("launch");
+  const response = await session.setBreakpointsRequest({
+    source: { path: session.workflow },
+    breakpoints: [{ line: session.findLine(LINK_COMMAND) }, { line: 1 }],
+  });
+  const [inTask, outsideTasks] = response.body.breakpoints;
+  assert.deepEqual([inTask.verified, outsideTasks.verified], [true, false]);
+  assert.equal(inTask.line, session.findLine("link/app:"));
+
+  const stop = await session.expectEvent("stopped", () => session.configurationDoneRequest());
+  assert.deepEqual([stop.reason, stop.hitBreakpointIds], ["breakpoint", [inTask.id]]);
+  runCommand("wait", runCommand("list").runs.at(-1).run, "--for", "frozen");
+
+  const { threadId } = stop;
+  const stepEnd = await session.expectEvent("stopped", () => session.nextRequest({ threadId }));
+  assert.deepEqual([stepEnd.reason, stepEnd.threadId], ["step", threadId]);
+  assert.equal(await session.evaluateInConsole(threadId, "logs"), "linked");
+});
+
+test("all threads are reported stopped only once the freeze is complete", async (context) => {
+  const session = await Session.open(context);
+  const gate = `${session.directory}/gate`;
+  const program = [
+    "import freezeframe, os, time",
+    "task = freezeframe.connect(safepoints='cooperative')",
+    "task.set_state('totals', {'passed': [3]})",
+    "print('connected', flush=True)",
+    `while not os.path.exists('${gate}'): time.sleep(0.05)`,
+    "while True: task.safepoint('loop'); time.sleep(0.05)",
+  ].join("\n");
+  const task = { run: 'python3 -c "$PROGRAM"', env: { PROGRAM: program } };
+  fs.writeFileSync(session.workflow, JSON.stringify({ tasks: { busy: task } }));
+  const { run } = runCommand("submit", session.workflow);
+  waitUntil("the task has connected", () => runCommand("logs", run, "busy").log !== "");
+  await session.sendStartRequest("attach", { run });
+  await session.configurationDoneRequest();
+
+  const threadId = await session.findThreadId("busy");
+  const partial = await session.expectEvent("stopped", () => session.pauseRequest({ threadId }));
+  assert.equal(partial.allThreadsStopped, false);
+  const complete = await session.expectEvent("stopped", () => fs.writeFileSync(gate, ""));
+  assert.equal(complete.allThreadsStopped, true);
+  assert.deepEqual(await session.readVariables(threadId, "Variables", "totals", "passed"), { 0: "3" });
+
+  await session.expectEvent("continued", () => runCommand("resume", run));
+  await session.expectEvent("terminated", () => session.terminateRequest({}));
+  assert.match(session.consoleText, /resume by admin/);
+});
