@@ -18,6 +18,7 @@ import dev.freezeframe.cli.node.CoordinatorCommand;
 import dev.freezeframe.cli.node.InitCommand;
 import dev.freezeframe.cli.node.JoinTokenCommand;
 import dev.freezeframe.cli.node.LocalCommand;
+import dev.freezeframe.cli.node.ReplicaCommand;
 import dev.freezeframe.cli.node.WorkerCommand;
 import dev.freezeframe.cli.run.ArtifactsCommand;
 import dev.freezeframe.cli.run.CancelCommand;
@@ -77,6 +78,7 @@ final class Subcommands {
       coordinator
       worker
       join-token
+      replica
       completion
       ui
       token
@@ -120,6 +122,7 @@ final class Subcommands {
       case "init" -> new InitCommand();
       case "coordinator" -> new CoordinatorCommand();
       case "worker" -> new WorkerCommand();
+      case "replica" -> new ReplicaCommand();
       case "join-token" -> new JoinTokenCommand();
       case "completion" -> new CompletionCommand();
 

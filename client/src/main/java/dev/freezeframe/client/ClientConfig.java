@@ -65,6 +65,10 @@ public record ClientConfig(List<URI> endpoints, String token, Path caCertificate
         + "\n";
   }
 
+  public ClientConfig withEndpoints(List<URI> endpoints) {
+    return new ClientConfig(endpoints, token, caCertificate);
+  }
+
   public ClientConfig withToken(String token) {
     return new ClientConfig(endpoints, token, caCertificate);
   }

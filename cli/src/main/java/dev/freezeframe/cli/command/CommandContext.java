@@ -15,16 +15,28 @@ import java.util.Optional;
 public record CommandContext(Output output, Optional<Path> configFile) {
   /** Returns a client for the configured cluster. The caller closes it. */
   public FreezeframeClient connectClient() {
+    try {
+      return FreezeframeClient.connect(loadClientConfig());
+    } catch (IOException e) {
+      throw createConfigError(e);
+    }
+  }
+
+  public ClientConfig loadClientConfig() {
     if (configFile.isEmpty()) {
       throw CommandException.forInvalidInput(
           "no cluster is configured: pass --config FILE or set FREEZEFRAME_CONFIG."
               + " 'freezeframe local start --directory D' starts a cluster and writes D/client.json");
     }
     try {
-      return FreezeframeClient.connect(ClientConfig.load(configFile.get()));
+      return ClientConfig.load(configFile.get());
     } catch (IOException e) {
-      throw CommandException.forInvalidInput(
-          "cannot load the client configuration: " + Failure.fromException(e).message());
+      throw createConfigError(e);
     }
+  }
+
+  private static CommandException createConfigError(IOException cause) {
+    return CommandException.forInvalidInput(
+        "cannot load the client configuration: " + Failure.fromException(cause).message());
   }
 }

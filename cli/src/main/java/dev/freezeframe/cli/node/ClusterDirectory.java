@@ -8,6 +8,7 @@ import dev.freezeframe.transport.NodeIdentity;
 import dev.freezeframe.transport.config.ClusterConfig;
 import dev.freezeframe.transport.config.ClusterTimeouts;
 import dev.freezeframe.transport.config.ConfigFiles;
+import dev.freezeframe.transport.config.CoordinatorConfig;
 import dev.freezeframe.transport.config.CoordinatorEndpoint;
 import dev.freezeframe.transport.config.NodeDirectory;
 import dev.freezeframe.transport.config.NodeProperties;
@@ -89,13 +90,21 @@ record ClusterDirectory(Path root) {
   private void initializeReplica(
       CoordinatorEndpoint endpoint, NodeProperties properties, CertificateAuthority authority)
       throws IOException {
-    var config = NodeCommand.parseInput(properties::toCoordinatorConfig);
     NodeDirectory directory = getNodeDirectory(endpoint.id());
+    CoordinatorNode.initialize(directory, writeReplicaFiles(directory, properties, authority));
+  }
+
+  /** Writes a replica's keys and configuration, and no data. */
+  static CoordinatorConfig writeReplicaFiles(
+      NodeDirectory directory, NodeProperties properties, CertificateAuthority authority)
+      throws IOException {
+    CoordinatorConfig config = NodeCommand.parseInput(properties::toCoordinatorConfig);
+    CoordinatorEndpoint endpoint = config.getEndpoint();
     List<String> hosts = Stream.of(endpoint.host(), "localhost", "127.0.0.1").distinct().toList();
     authority.save(directory);
     authority.issueCredentials(NodeIdentity.ofCoordinator(endpoint.id()), hosts).save(directory);
     properties.save(directory);
-    CoordinatorNode.initialize(directory, config);
+    return config;
   }
 
   private static List<CoordinatorEndpoint> createEndpoints(List<InetSocketAddress> addresses) {

@@ -86,6 +86,7 @@ public final class CoordinatorNode implements AutoCloseable {
     routes.add(storage.getRoutes());
     routes.add(new CoreRoutes(api, storage.getSourceUploads(), inspector));
     routes.add(new DebugRoutes(service, transport.getRpcClient()));
+    routes.add(new ReplicaRoutes(config.id(), coordinator.getReplica()));
     routes.add(new InspectionRoutes(inspector));
 
     ApiMetrics metrics = new ApiMetrics(service);

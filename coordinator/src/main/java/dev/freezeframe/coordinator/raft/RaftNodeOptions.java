@@ -18,11 +18,6 @@ final class RaftNodeOptions extends NodeOptions {
   /** At 512 KiB each, these stay below a connection's limit on unsent bytes. */
   private static final int MAX_IN_FLIGHT_REQUESTS = 64;
 
-  static {
-    // SOFAJRaft sizes its process-wide pools for hundreds of groups per core. There is one group.
-    System.setProperty("jraft.available_processors", "2");
-  }
-
   private final ReplicaClient client;
   private final VoteFilter voteFilter;
 

@@ -24,8 +24,17 @@ import org.slf4j.LoggerFactory;
 /** One replica of a replicated log of opaque entries. Thread-safe. */
 public final class RaftReplica implements Closeable {
   private static final Logger LOGGER = LoggerFactory.getLogger(RaftReplica.class);
-  private static final Duration REPLACEMENT_CONNECT_TIMEOUT = Duration.ofSeconds(10);
+  private static final Duration REPLACEMENT_CONNECT_TIMEOUT = Duration.ofSeconds(30);
   private static final Duration REPLACEMENT_RETRY_INTERVAL = Duration.ofMillis(50);
+
+  static {
+    // SOFAJRaft sizes its process-wide pools for hundreds of groups per core. There is one group.
+    System.setProperty("jraft.available_processors", "2");
+    // Protobuf warns that SOFAJRaft's generated code can be made to parse slowly. Only the holder
+    // of
+    // a coordinator's certificate can send it a message.
+    System.setProperty("com.google.protobuf.use_unsafe_pre22_gencode", "true");
+  }
 
   private final ReplicaContext context;
   private final ReplicaServer server;

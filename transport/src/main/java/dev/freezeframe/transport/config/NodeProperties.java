@@ -58,19 +58,13 @@ public record NodeProperties(Map<String, String> entries) {
   public static NodeProperties ofCluster(ClusterConfig cluster) {
     Map<String, Object> entries = new TreeMap<>();
     entries.put(CLUSTER_ID, cluster.clusterId());
-    entries.put(
-        COORDINATORS,
-        cluster.coordinators().stream().map(CoordinatorEndpoint::id).collect(joining(",")));
-    for (CoordinatorEndpoint coordinator : cluster.coordinators()) {
-      entries.put(getCoordinatorKey(coordinator.id(), HOST), coordinator.host());
-      entries.put(getCoordinatorKey(coordinator.id(), PORT), coordinator.nodePort());
-      entries.put(getCoordinatorKey(coordinator.id(), HTTPS_PORT), coordinator.httpsPort());
-    }
     entries.put(LEASE, cluster.timeouts().leaseDuration().toMillis());
     entries.put(WATCHDOG_GRACE, cluster.timeouts().watchdogGrace().toMillis());
     entries.put(DRIFT_MARGIN, cluster.timeouts().driftMargin().toMillis());
     entries.put(ARTIFACT_LOSS_GRACE, cluster.timeouts().artifactLossGrace().toMillis());
-    return new NodeProperties(Map.of(FORMAT_VERSION, CURRENT_FORMAT_VERSION)).withEntries(entries);
+    return new NodeProperties(Map.of(FORMAT_VERSION, CURRENT_FORMAT_VERSION))
+        .withEntries(entries)
+        .withCoordinators(cluster.coordinators());
   }
 
   public static NodeProperties load(NodeDirectory directory) throws IOException {
@@ -95,6 +89,26 @@ public record NodeProperties(Map<String, String> entries) {
     Map<String, String> merged = new TreeMap<>(entries);
     overrides.forEach((key, value) -> merged.put(key, value.toString()));
     return new NodeProperties(merged);
+  }
+
+  /** Returns a copy without the entries whose keys start with {@code prefix}. */
+  public NodeProperties withoutPrefix(String prefix) {
+    Map<String, String> remaining = new TreeMap<>(entries);
+    remaining.keySet().removeIf(key -> key.startsWith(prefix));
+    return new NodeProperties(remaining);
+  }
+
+  /** Returns a copy that lists exactly {@code coordinators}. */
+  public NodeProperties withCoordinators(List<CoordinatorEndpoint> coordinators) {
+    Map<String, Object> added = new TreeMap<>();
+    added.put(
+        COORDINATORS, coordinators.stream().map(CoordinatorEndpoint::id).collect(joining(",")));
+    for (CoordinatorEndpoint coordinator : coordinators) {
+      added.put(getCoordinatorKey(coordinator.id(), HOST), coordinator.host());
+      added.put(getCoordinatorKey(coordinator.id(), PORT), coordinator.nodePort());
+      added.put(getCoordinatorKey(coordinator.id(), HTTPS_PORT), coordinator.httpsPort());
+    }
+    return withoutPrefix(COORDINATORS).withEntries(added);
   }
 
   /** Throws {@link IllegalArgumentException}, naming the key, if an entry is invalid. */

@@ -7,7 +7,6 @@ import dev.freezeframe.protocol.AttemptId;
 import dev.freezeframe.protocol.AttemptSpecification;
 import dev.freezeframe.protocol.WorkerAddress;
 import dev.freezeframe.transport.NodeAddress;
-import dev.freezeframe.transport.config.ClusterConfig;
 import dev.freezeframe.transport.rpc.RpcClient;
 import dev.freezeframe.transport.rpc.RpcErrorCode;
 import dev.freezeframe.transport.rpc.RpcException;
@@ -27,22 +26,21 @@ final class LeaderClient implements AutoCloseable {
   private static final Duration REPORT_RETRY_DELAY = Duration.ofSeconds(1);
 
   private final RpcClient rpc;
-  private final ClusterConfig cluster;
+
   private final ExecutorService reportExecutor = Executors.newVirtualThreadPerTaskExecutor();
 
   private final AtomicBoolean damageUnreported = new AtomicBoolean();
-  private Optional<String> leader = Optional.empty();
+  private Optional<NodeAddress> leader = Optional.empty();
 
   /** Runs the calls to the current leader. */
   private ExecutorService callExecutor = Executors.newVirtualThreadPerTaskExecutor();
 
-  LeaderClient(RpcClient rpc, ClusterConfig cluster) {
+  LeaderClient(RpcClient rpc) {
     this.rpc = rpc;
-    this.cluster = cluster;
   }
 
   /** Fails the calls to the previous leader, which may never answer them. Does not block. */
-  synchronized void setLeader(String coordinator) {
+  synchronized void setLeader(NodeAddress coordinator) {
     if (!leader.equals(Optional.of(coordinator))) {
       leader = Optional.of(coordinator);
       callExecutor.shutdownNow();
@@ -89,9 +87,9 @@ final class LeaderClient implements AutoCloseable {
       RpcMethod<Q, R> method, Q request) throws RpcException, InterruptedException {
     Future<R> call;
     synchronized (this) {
-      String coordinator =
+      NodeAddress address =
           leader.orElseThrow(() -> new RpcException(RpcErrorCode.NOT_LEADER, "no leader is known"));
-      NodeAddress address = cluster.getCoordinator(coordinator).getNodeAddress();
+
       call = callExecutor.submit(() -> rpc.call(address, method, request, CALL_TIMEOUT));
     }
     try {

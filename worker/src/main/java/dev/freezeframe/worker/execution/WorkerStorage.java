@@ -12,6 +12,7 @@ import dev.freezeframe.protocol.Digest;
 import dev.freezeframe.protocol.Incarnation;
 import dev.freezeframe.protocol.Topology;
 import dev.freezeframe.protocol.WorkerAddress;
+import dev.freezeframe.transport.NodeAddress;
 import dev.freezeframe.transport.Transport;
 import dev.freezeframe.transport.config.WorkerConfig;
 import dev.freezeframe.transport.rpc.RpcServer;
@@ -35,7 +36,7 @@ public final class WorkerStorage implements SavedLogFetcher, Closeable {
       Transport transport, WorkerConfig config, Incarnation incarnation, Path dataDirectory)
       throws IOException {
     StorageClient client = new StorageClient(transport.getRpcClient());
-    this.leader = new LeaderClient(transport.getRpcClient(), config.cluster());
+    this.leader = new LeaderClient(transport.getRpcClient());
     this.store = BlobStore.open(dataDirectory.resolve("blobs"), config.diskQuotaBytes());
     this.pins = new PinnedBundles(store, incarnation, leader::reportDamage);
     this.fetcher = new BlobFetcher(store, client, config.address());
@@ -56,7 +57,7 @@ public final class WorkerStorage implements SavedLogFetcher, Closeable {
   }
 
   /** Does not block. */
-  public void setLeader(String coordinator) {
+  public void setLeader(NodeAddress coordinator) {
     leader.setLeader(coordinator);
   }
 

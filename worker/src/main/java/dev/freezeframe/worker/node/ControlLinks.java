@@ -31,26 +31,42 @@ import org.jspecify.annotations.Nullable;
 final class ControlLinks {
   private final Transport transport;
   private final HaltingControlThread thread;
+  private final KnownCoordinators knownCoordinators;
   private final Map<String, FrameConnection> coordinators = new HashMap<>();
   private final Map<String, FrameConnection> children = new HashMap<>();
   private WorkerAddress relayAddress = WorkerAddress.getDefaultInstance();
   private @Nullable FrameConnection relay;
   private @Nullable WorkerController controller;
 
-  ControlLinks(Transport transport, HaltingControlThread thread) {
+  ControlLinks(
+      Transport transport, HaltingControlThread thread, KnownCoordinators knownCoordinators) {
     this.transport = transport;
     this.thread = thread;
+    this.knownCoordinators = knownCoordinators;
   }
 
   /** Starts connecting, and delivering events to {@code controller}. */
-  void start(WorkerController controller, List<CoordinatorEndpoint> endpoints) {
+  void start(WorkerController controller) {
     this.controller = controller;
     transport.registerService(ControlServices.RELAY, ChildHandler::new);
-    for (CoordinatorEndpoint endpoint : endpoints) {
-      coordinators.put(
+    updateCoordinatorConnections();
+  }
+
+  /** Keeps connections to exactly the known coordinators. */
+  void updateCoordinatorConnections() {
+    for (String id : List.copyOf(coordinators.keySet())) {
+      if (knownCoordinators.findAddress(id).isEmpty()) {
+        requireNonNull(coordinators.remove(id)).close();
+      }
+    }
+    for (CoordinatorEndpoint endpoint : knownCoordinators.getEndpoints()) {
+      coordinators.computeIfAbsent(
           endpoint.id(),
-          transport.connectPersistently(
-              endpoint.getNodeAddress(), ControlServices.COORDINATOR, new CoordinatorHandler()));
+          _ ->
+              transport.connectPersistently(
+                  endpoint.getNodeAddress(),
+                  ControlServices.COORDINATOR,
+                  new CoordinatorHandler()));
     }
   }
 
@@ -101,11 +117,17 @@ final class ControlLinks {
     @Override
     public void onFrame(FrameConnection connection, byte[] bytes) throws IOException {
       CoordinatorFrame frame = CoordinatorFrame.parseFrom(bytes);
-      deliverEvent(target -> target.onCoordinatorFrame(connection.getPeer().nodeId(), frame));
+      if (frame.hasCoordinators()) {
+        knownCoordinators.recordAnnouncement(
+            connection.getPeer().nodeId(), frame.getCoordinators());
+      } else {
+        deliverEvent(target -> target.onCoordinatorFrame(connection.getPeer().nodeId(), frame));
+      }
     }
 
     @Override
     public void onClosed(FrameConnection connection, IOException cause) {
+      knownCoordinators.recordDisconnect(connection.getPeer().nodeId());
       deliverEvent(target -> target.onCoordinatorDisconnected(connection.getPeer().nodeId()));
     }
   }

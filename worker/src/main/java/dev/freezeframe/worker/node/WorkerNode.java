@@ -9,7 +9,9 @@ import dev.freezeframe.protocol.WorkerDescriptor;
 import dev.freezeframe.protocol.WorkerFrame;
 import dev.freezeframe.transport.HaltingControlThread;
 import dev.freezeframe.transport.Transport;
+import dev.freezeframe.transport.config.CoordinatorEndpoint;
 import dev.freezeframe.transport.config.NodeDirectory;
+import dev.freezeframe.transport.config.NodeProperties;
 import dev.freezeframe.transport.config.WorkerConfig;
 import dev.freezeframe.worker.channel.ChannelService;
 import dev.freezeframe.worker.control.WorkerController;
@@ -29,6 +31,8 @@ import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.List;
 import java.util.Locale;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -39,6 +43,9 @@ public final class WorkerNode implements AutoCloseable {
   private final Duration watchdogGrace;
   private final HaltingControlThread controlThread;
   private final ControlLinks links;
+  private final KnownCoordinators coordinators;
+  private final ExecutorService configWriter =
+      Executors.newSingleThreadExecutor(Thread.ofVirtual().factory());
   private final SandboxLauncher launcher;
   private final WorkerStorage storage;
   private final ChannelService channels;
@@ -50,7 +57,10 @@ public final class WorkerNode implements AutoCloseable {
     Path dataDirectory = Files.createDirectories(directory.getDataDirectory());
     watchdogGrace = config.cluster().timeouts().watchdogGrace();
     controlThread = new HaltingControlThread(transport.getControlExecutor());
-    links = new ControlLinks(transport, controlThread);
+    coordinators =
+        new KnownCoordinators(
+            config.cluster().coordinators(), endpoints -> applyCoordinators(directory, endpoints));
+    links = new ControlLinks(transport, controlThread, coordinators);
     // First, because it waits until the processes of the previous incarnation are gone.
     launcher = LinuxSandboxLauncher.create(createLauncherOptions(directory, config));
     storage = WorkerStorage.start(transport, config, incarnation, dataDirectory);
@@ -89,6 +99,19 @@ public final class WorkerNode implements AutoCloseable {
     }
   }
 
+  /** Follows a change of the replicas, and stores it for the worker's next start. */
+  private void applyCoordinators(NodeDirectory directory, List<CoordinatorEndpoint> endpoints) {
+    links.updateCoordinatorConnections();
+    configWriter.execute(
+        () -> {
+          try {
+            NodeProperties.load(directory).withCoordinators(endpoints).save(directory);
+          } catch (IOException e) {
+            LOGGER.warn("cannot store the coordinators in {}", directory.getConfigFile(), e);
+          }
+        });
+  }
+
   private void startController(WorkerDescriptor descriptor, WorkerConfig config) {
     WorkerController controller =
         new WorkerController(
@@ -98,7 +121,7 @@ public final class WorkerNode implements AutoCloseable {
             new Ports(),
             execution,
             new CelConditionEvaluator());
-    links.start(controller, config.cluster().coordinators());
+    links.start(controller);
     controller.start();
   }
 
@@ -151,7 +174,8 @@ public final class WorkerNode implements AutoCloseable {
 
     @Override
     public void setLeader(String coordinator) {
-      storage.setLeader(coordinator);
+      coordinators.setLeader(coordinator);
+      coordinators.findAddress(coordinator).ifPresent(storage::setLeader);
     }
 
     @Override

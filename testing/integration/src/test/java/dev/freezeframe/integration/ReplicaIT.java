@@ -1,0 +1,129 @@
+package dev.freezeframe.integration;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.freezeframe.fixture.ClusterNode;
+import dev.freezeframe.fixture.Polling;
+import dev.freezeframe.fixture.TestCluster;
+import dev.freezeframe.fixture.TestWorkflow;
+import java.io.IOException;
+import java.io.StringReader;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Properties;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
+
+class ReplicaIT {
+  @RegisterExtension final TestCluster cluster = new TestCluster("--workers", 2);
+
+  private final List<Process> startedProcesses = new ArrayList<>();
+
+  @AfterEach
+  void stopProcesses() throws InterruptedException {
+    for (Process process : startedProcesses) {
+      process.destroyForcibly().waitFor();
+    }
+  }
+
+  @Test
+  void workersAndClientsFollowReplacementOfDeadReplica() throws IOException {
+    Path oldConfig =
+        Files.copy(cluster.getClientConfigFile(), cluster.getDirectory().resolve("old.json"));
+    cluster.killNode("coordinator-3");
+    // Its own host name makes the replacement the only replica outside the machine drained below.
+    String address = "localhost:" + readNodePort("coordinator-3");
+    cluster
+        .getCli()
+        .run(
+            "replica",
+            "prepare",
+            "--from",
+            cluster.getDirectory().resolve("coordinator-1"),
+            "--directory",
+            cluster.getDirectory().resolve("coordinator-4"),
+            "--id",
+            "coordinator-4",
+            "--address",
+            address,
+            "--set",
+            "bind-host=127.0.0.1")
+        .expectSuccess();
+    startCoordinator("coordinator-4");
+    cluster
+        .getCli()
+        .run("replica", "replace", "coordinator-9", "--id", "coordinator-4", "--address", address)
+        .expectExitCode(2);
+    cluster
+        .getCli()
+        .run("replica", "replace", "coordinator-3", "--id", "coordinator-4", "--address", address)
+        .expectSuccess();
+    assertThat(cluster.listCoordinators())
+        .map(ClusterNode::id)
+        .containsExactly("coordinator-1", "coordinator-2", "coordinator-4");
+    assertThat(cluster.getClientConfigFile()).content().contains("https://localhost:");
+
+    Files.copy(oldConfig, cluster.getClientConfigFile(), StandardCopyOption.REPLACE_EXISTING);
+    cluster.runCommand("drain", "127.0.0.1").expectSuccess();
+    Polling.waitUntil(
+        "the replacement leads", () -> cluster.findLeader().id().equals("coordinator-4"));
+    runWorkflow();
+    assertThat(cluster.getDirectory().resolve("worker-1/node.properties"))
+        .content()
+        .contains("coordinator-4")
+        .doesNotContain("coordinator-3");
+  }
+
+  @Test
+  void secondRestartedReplicaSaysWhyItWaitsUntilOperatorForcesIt() throws IOException {
+    ProcessHandle second = cluster.getProcess("coordinator-2");
+    cluster.killNode("coordinator-3");
+    second.destroyForcibly();
+    second.onExit().join();
+    Path logFile = startCoordinator("coordinator-2");
+    Polling.waitUntil(
+        "the replica explains its wait",
+        () -> Files.readString(logFile).contains("waits for coordinator-3 to confirm"));
+
+    assertThat(
+            cluster
+                .getCli()
+                .run("replica", "force-start", "coordinator-2")
+                .expectSuccess()
+                .stdout())
+        .contains("Overrode");
+    runWorkflow();
+  }
+
+  private void runWorkflow() {
+    TestWorkflow workflow = cluster.createWorkflow();
+    workflow.addTask("write", "echo done > output").outputs("output");
+    workflow.submit().waitUntilSucceeded();
+  }
+
+  private String readNodePort(String id) throws IOException {
+    var properties = new Properties();
+    properties.load(
+        new StringReader(
+            Files.readString(cluster.getDirectory().resolve(id).resolve("node.properties"))));
+    return properties.getProperty("cluster.coordinators." + id + ".port");
+  }
+
+  /** Returns the replica's log file. */
+  private Path startCoordinator(String id) throws IOException {
+    Path directory = cluster.getDirectory().resolve(id);
+    Path logFile = directory.resolve("node.log");
+    startedProcesses.add(
+        cluster
+            .getCli()
+            .createProcessBuilder("coordinator", "--directory", directory)
+            .redirectErrorStream(true)
+            .redirectOutput(logFile.toFile())
+            .start());
+    return logFile;
+  }
+}
