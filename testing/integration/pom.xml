@@ -29,6 +29,12 @@
       <artifactId>freezeframe-task-api</artifactId>
       <scope>test</scope>
     </dependency>
+    <dependency>
+      <groupId>dev.freezeframe</groupId>
+      <artifactId>freezeframe-benchmarks</artifactId>
+      <version>${project.version}</version>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 
   <build>

@@ -1,0 +1,118 @@
+package dev.freezeframe.benchmarks;
+
+import dev.freezeframe.benchmarks.report.Figures;
+import dev.freezeframe.benchmarks.report.LowerBound;
+import dev.freezeframe.benchmarks.report.RunFigures;
+import dev.freezeframe.benchmarks.run.BenchmarkRun;
+import dev.freezeframe.benchmarks.run.DebugCycle;
+import dev.freezeframe.benchmarks.run.Freeze;
+import dev.freezeframe.benchmarks.run.Progress;
+import dev.freezeframe.benchmarks.run.VerifiedRun;
+import dev.freezeframe.benchmarks.workload.NightlyWorkloadGenerator;
+import dev.freezeframe.benchmarks.workload.Workload;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.random.RandomGenerator;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** Runs the nightly build and compares its wall time with its lower bound. */
+@Command(name = "nightly", description = "Wall time of a build of 30,000 tasks that produces 3 TB.")
+final class NightlyBenchmark extends Benchmark {
+  @Option(names = "--size-scale", description = "The factor on the mean output size of 100 MB.")
+  private double sizeScale = 1;
+
+  @Option(names = "--time-scale", description = "The factor on the median CPU time of 1.7 s.")
+  private double timeScale = 1;
+
+  @Option(
+      names = "--debug-link",
+      description = "Breaks after the first link task, inspects it, restarts it and resumes.")
+  private boolean debugsLink;
+
+  @Option(names = "--pauses", description = "The maximum number of randomly timed pauses.")
+  private int maxPauseCount;
+
+  @Option(
+      names = "--interval-ms",
+      description = "The mean time from a resume until the next pause.")
+  private long intervalMs = 1_000;
+
+  @Mixin private final HardwareOptions hardware = new HardwareOptions();
+
+  @Mixin private final ManyRuns manyRuns = new ManyRuns();
+
+  @Override
+  void measure(BenchmarkContext context, Figures figures) throws IOException, InterruptedException {
+    Workload workload =
+        new NightlyWorkloadGenerator(
+                options.scaleCount(NightlyWorkloadGenerator.FULL_TASK_COUNT),
+                NightlyWorkloadGenerator.FULL_MEAN_OUTPUT_BYTES * sizeScale,
+                timeScale,
+                options.getHeartbeatInterval())
+            .generateWorkload(options.seed);
+    LowerBound bound = LowerBound.compute(workload, hardware.getHardware(context.getClusterSize()));
+    Progress.printLine(bound.toString());
+    manyRuns.start(context, options);
+
+    BenchmarkRun run = context.submitWorkload(workload);
+    if (debugsLink) {
+      debugLink(run, figures.getSection("link"));
+    }
+    if (maxPauseCount > 0) {
+      RunFigures.putFreezes(figures.getSection("pause"), pauseUntilFinished(run));
+    }
+    run.finish();
+    putWallTime(figures.getSection("nightly"), run, bound);
+
+    manyRuns.stopAndReport(context, figures);
+    VerifiedRun verified = context.completeMainRun(run, figures);
+    figures.putCount(
+        "submit_to_first_start_ms", verified.getFirstStartTimeMs() - run.getSubmitTimeMs());
+  }
+
+  private static void debugLink(BenchmarkRun run, Figures section) throws InterruptedException {
+    int breakpointId = run.setBreakpoint("link/*", "after");
+    Freeze freeze = run.waitForBreakpoint();
+    String taskId = freeze.frozenStatus().orElseThrow().breakpointHits().getFirst().task();
+    long hitTimeMs = run.findLoggedTimeMs(taskId, "finished").orElseThrow();
+    run.deleteBreakpoint(breakpointId);
+    DebugCycle cycle = DebugCycle.complete(run, freeze, taskId);
+    section.putCount("hit_to_frozen_ms", freeze.replyTimeMs() - hitTimeMs);
+    section.putValue("inspect_ms", cycle.inspectMs());
+    section.putValue("restart_ms", cycle.restartMs());
+  }
+
+  private List<Freeze> pauseUntilFinished(BenchmarkRun run) throws InterruptedException {
+    RandomGenerator random = new SplittableRandom(options.seed);
+    List<Freeze> freezes = new ArrayList<>();
+    while (freezes.size() < maxPauseCount) {
+      Thread.sleep(random.nextLong(2 * intervalMs + 1));
+      Freeze freeze = run.pause();
+      if (freeze.isMiss() && run.getStatus().state().isFinished()) {
+        break;
+      }
+      freezes.add(freeze);
+      run.holdAndResume(freeze);
+    }
+    return freezes;
+  }
+
+  private static void putWallTime(Figures section, BenchmarkRun run, LowerBound bound) {
+    double wallSeconds = (System.currentTimeMillis() - run.getSubmitTimeMs()) / 1e3;
+    long frozenMs =
+        run.getFreezeWindows().stream()
+            .mapToLong(window -> window.resumeTimeMs() - window.frozenTimeMs())
+            .sum();
+    section.putValue("critical_path_bound_s", bound.criticalPathSeconds());
+    section.putValue("cpu_bound_s", bound.cpuSeconds());
+    section.putValue("disk_bound_s", bound.diskSeconds());
+    section.putValue("network_bound_s", bound.networkSeconds());
+    section.putValue("frozen_s", frozenMs / 1e3);
+    section.putValue("wall_s", wallSeconds);
+    section.putValue("wall_over_lower_bound", wallSeconds / bound.getMaxSeconds());
+  }
+}

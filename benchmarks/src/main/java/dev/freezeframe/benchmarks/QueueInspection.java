@@ -1,0 +1,60 @@
+package dev.freezeframe.benchmarks;
+
+import dev.freezeframe.api.inspection.ChannelInfo;
+import dev.freezeframe.benchmarks.report.Figures;
+import dev.freezeframe.benchmarks.run.BenchmarkRun;
+import dev.freezeframe.benchmarks.run.Freeze;
+import dev.freezeframe.benchmarks.run.Stopwatch;
+import dev.freezeframe.benchmarks.workload.GeneratedTask;
+import dev.freezeframe.benchmarks.workload.LiveWorkloadGenerator;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Objects;
+import java.util.stream.IntStream;
+
+/** Times the inspection of a frozen all-live run, and records its queue depth. */
+final class QueueInspection {
+  private static final int SAMPLE_COUNT = 20;
+
+  private QueueInspection() {}
+
+  static void measure(BenchmarkRun run, Figures figures) throws InterruptedException {
+    Freeze freeze = run.pause();
+    if (!freeze.isMiss()) {
+      inspectFrozenRun(run, figures);
+    }
+    run.holdAndResume(freeze);
+  }
+
+  private static void inspectFrozenRun(BenchmarkRun run, Figures figures) {
+    List<String> taskIds =
+        run.getWorkload().getLiveTasks().stream().map(GeneratedTask::getId).toList();
+    List<String> sampledTaskIds =
+        IntStream.range(0, SAMPLE_COUNT)
+            .mapToObj(index -> taskIds.get(index * taskIds.size() / SAMPLE_COUNT))
+            .toList();
+    Figures section = figures.getSection("inspection");
+    section.putDistribution(
+        "task_ms", sampledTaskIds, taskId -> Stopwatch.measureMs(() -> run.inspectTask(taskId)));
+
+    List<Long> queueDepths = new ArrayList<>();
+    List<ChannelInfo> deepestChannels = new ArrayList<>();
+    for (String receiver : taskIds.subList(0, LiveWorkloadGenerator.HOT_RECEIVER_COUNT)) {
+      List<ChannelInfo> channels = run.listInboundChannels(receiver);
+      queueDepths.add(channels.stream().mapToLong(QueueInspection::countInFlight).sum());
+      deepestChannels.add(
+          Collections.max(channels, Comparator.comparingLong(QueueInspection::countInFlight)));
+    }
+    section.putDistribution(
+        "first_message_page_ms",
+        deepestChannels,
+        channel -> Stopwatch.measureMs(() -> run.readFirstMessagePage(channel)));
+    figures.getSection("load").putCount("hot_receiver_queue_depth", Collections.min(queueDepths));
+  }
+
+  private static long countInFlight(ChannelInfo channel) {
+    return Objects.requireNonNullElse(channel.inFlight(), 0L);
+  }
+}

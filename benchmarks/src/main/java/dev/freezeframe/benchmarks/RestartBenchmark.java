@@ -1,0 +1,40 @@
+package dev.freezeframe.benchmarks;
+
+import dev.freezeframe.benchmarks.report.Figures;
+import dev.freezeframe.benchmarks.report.RunFigures;
+import dev.freezeframe.benchmarks.run.BenchmarkRun;
+import dev.freezeframe.benchmarks.run.DebugCycle;
+import dev.freezeframe.benchmarks.workload.FanOutWorkloadGenerator;
+import dev.freezeframe.benchmarks.workload.Workload;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+
+/** Restarts a producer while all of its consumers execute. */
+@Command(
+    name = "restart",
+    description = "Time until a restart with 2,000 live consumers is acknowledged.")
+final class RestartBenchmark extends Benchmark {
+  private static final long ARTIFACT_BYTES = 4_096;
+
+  @Option(names = "--restarts", description = "The number of restarts.")
+  private int restartCount = 20;
+
+  @Override
+  void measure(BenchmarkContext context, Figures figures) throws IOException, InterruptedException {
+    int consumerCount = options.scaleCount(FanOutWorkloadGenerator.FULL_CONSUMER_COUNT);
+    Workload workload =
+        new FanOutWorkloadGenerator(consumerCount, ARTIFACT_BYTES, options.getHeartbeatInterval())
+            .generateWorkload("restart");
+    BenchmarkRun run = context.submitWorkload(workload);
+    List<DebugCycle> cycles = new ArrayList<>();
+    while (cycles.size() < restartCount) {
+      run.waitForLiveTasks();
+      cycles.add(DebugCycle.complete(run, run.pause(), workload.getTasks().getFirst().getId()));
+    }
+    RunFigures.putCycleSteps(figures.getSection("restart"), cycles);
+    context.completeMainRun(run, figures);
+  }
+}

@@ -1,0 +1,2 @@
+/** Black-box benchmarks of a running cluster, one subcommand each. */
+package dev.freezeframe.benchmarks;

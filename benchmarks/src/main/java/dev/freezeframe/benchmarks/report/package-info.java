@@ -1,0 +1,2 @@
+/** Turns measurements into figures. */
+package dev.freezeframe.benchmarks.report;

@@ -1,0 +1,37 @@
+package dev.freezeframe.benchmarks.workload;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
+
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+
+/** Compiles the C program that every benchmark task runs. */
+public final class TaskProgram {
+  static final String FILE_NAME = "task";
+
+  private static final List<String> SOURCES = List.of("task.c", "protocol.h", "support.h");
+
+  private TaskProgram() {}
+
+  /** Links statically, so that workers need no compiler and a task loads no shared library. */
+  public static void compile(Path directory) throws IOException, InterruptedException {
+    for (String source : SOURCES) {
+      try (InputStream content = TaskProgram.class.getResourceAsStream(source)) {
+        Files.copy(requireNonNull(content, source), directory.resolve(source));
+      }
+    }
+    Process compiler =
+        new ProcessBuilder("cc", "-O2", "-static", "-s", "-o", FILE_NAME, SOURCES.getFirst())
+            .directory(directory.toFile())
+            .redirectErrorStream(true)
+            .start();
+    String output = new String(compiler.getInputStream().readAllBytes(), UTF_8);
+    if (compiler.waitFor() != 0) {
+      throw new IOException("cc -static cannot compile the task program: " + output);
+    }
+  }
+}

@@ -1,0 +1,2 @@
+/** Seeded workload generators, and the program that their tasks run. */
+package dev.freezeframe.benchmarks.workload;
