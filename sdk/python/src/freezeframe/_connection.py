@@ -41,7 +41,7 @@ class ConnectionPool:
         self._socket_path = socket_path
         self._connect_frame = _encode_frame(CONNECT, bytes((_PROTOCOL_VERSION, cooperative)))
         self._closed = False
-        # Connecting waits while the run is paused, so the first connection is opened at once.
+        # A pause waits for a cooperative task only once it has connected, so this is not deferred.
         self._idle_connections = [self._open_connection()]
         _pools.add(self)
 

@@ -15,7 +15,7 @@ final class ConnectionPool {
   private final Set<WorkerConnection> openConnections = ConcurrentHashMap.newKeySet();
   private volatile boolean closed;
 
-  /** Opens the first connection at once, since connecting waits while the run is paused. */
+  /** Connects at once, because a pause waits for a cooperative task only after it connects. */
   ConnectionPool(Path socketPath, Safepoints safepoints) {
     this.socketPath = socketPath;
     this.safepoints = safepoints;
