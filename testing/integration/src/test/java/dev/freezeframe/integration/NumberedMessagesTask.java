@@ -28,8 +28,9 @@ final class NumberedMessagesTask {
   }
 
   private static void sendMessages(Task task, int messageCount, int batchSize) {
-    task.receive()
-        .orElseThrow(() -> new IllegalStateException("the receiver sent no start message"));
+    if (task.receive().isEmpty()) {
+      throw new IllegalStateException("the receiver sent no start message");
+    }
     for (long sequence = 1; sequence <= messageCount; ) {
       List<byte[]> batch = new ArrayList<>();
       while (batch.size() < batchSize && sequence <= messageCount) {
