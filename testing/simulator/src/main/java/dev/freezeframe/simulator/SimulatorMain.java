@@ -1,5 +1,6 @@
 package dev.freezeframe.simulator;
 
+import dev.freezeframe.simulator.fleet.FleetMain;
 import java.util.Map;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ConcurrentSkipListMap;
@@ -12,7 +13,11 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
 /** Runs a range of seeds, and prints each failure and a summary of what the seeds exercised. */
-@Command(name = "simulate", mixinStandardHelpOptions = true, showDefaultValues = true)
+@Command(
+    name = "simulate",
+    mixinStandardHelpOptions = true,
+    showDefaultValues = true,
+    subcommands = FleetMain.class)
 public final class SimulatorMain implements Callable<Integer> {
   private final Map<String, Long> totals = new ConcurrentSkipListMap<>();
   private final AtomicLong passedCount = new AtomicLong();

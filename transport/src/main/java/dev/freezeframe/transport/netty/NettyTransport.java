@@ -47,11 +47,15 @@ public final class NettyTransport implements Transport {
   private final RpcClient rpcClient = new PooledRpcClient(this);
   private final RpcDispatcher rpcDispatcher = new RpcDispatcher();
 
-  private NettyTransport(NodeIdentity identity, TlsContexts tls, int threadCount) {
+  private NettyTransport(
+      NodeIdentity identity,
+      TlsContexts tls,
+      EventLoopGroup controlGroup,
+      EventLoopGroup dataGroup) {
     this.identity = identity;
     this.tls = tls;
-    controlGroup = createGroup("control-io", threadCount);
-    dataGroup = createGroup("data-io", threadCount);
+    this.controlGroup = controlGroup;
+    this.dataGroup = dataGroup;
     controlExecutor = controlGroup.next();
     registerService(RpcDispatcher.SERVICE, rpcDispatcher::createSession);
   }
@@ -63,7 +67,17 @@ public final class NettyTransport implements Transport {
         identity.role() == NodeRole.COORDINATOR
             ? Math.min(Runtime.getRuntime().availableProcessors(), MAX_THREADS_PER_TRAFFIC_CLASS)
             : 1;
-    return new NettyTransport(identity, new TlsContexts(credentials), threadCount);
+    return new NettyTransport(
+        identity,
+        new TlsContexts(credentials),
+        createGroup("control-io", threadCount),
+        createGroup("data-io", threadCount));
+  }
+
+  /** Creates another node's transport in this process. Closing either one closes both. */
+  public NettyTransport createOnSameThreads(NodeCredentials credentials) throws IOException {
+    return new NettyTransport(
+        credentials.getIdentity(), new TlsContexts(credentials), controlGroup, dataGroup);
   }
 
   @Override

@@ -63,6 +63,7 @@ public final class Attempt {
   private Optional<Termination> termination = Optional.empty();
   private AttemptResult result = AttemptResult.getDefaultInstance();
   private int saveRound;
+  private boolean expiredBeforeAnyStop;
   private OptionalLong reportedResultEpoch = OptionalLong.empty();
   private OptionalLong endedStepEpoch = OptionalLong.empty();
 
@@ -263,8 +264,12 @@ public final class Attempt {
   }
 
   private void enforceTimeout() {
-    if (findRemainingTime().filter(remaining -> !remaining.isPositive()).isPresent()
-        && mayPass(Location.Kind.TIMEOUT)) {
+    if (findRemainingTime().map(Duration::isPositive).orElse(true)) {
+      return;
+    }
+    // The freeze that a timeout breakpoint causes cannot be why the time ran out.
+    expiredBeforeAnyStop |= !freeze.wasEverStopped();
+    if (mayPass(Location.Kind.TIMEOUT)) {
       stage = Stage.TIMING_OUT;
       ports.execution().kill();
     }
@@ -292,7 +297,7 @@ public final class Attempt {
     result =
         saved.toBuilder()
             .setElapsedMs(clock.getElapsed().toMillis())
-            .setFrozenInMidExecution(freeze.wasEverStopped())
+            .setFrozenInMidExecution(freeze.wasEverStopped() && !expiredBeforeAnyStop)
             .build();
   }
 

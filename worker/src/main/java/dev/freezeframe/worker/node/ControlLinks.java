@@ -16,19 +16,21 @@ import dev.freezeframe.transport.NodeAddress;
 import dev.freezeframe.transport.Transport;
 import dev.freezeframe.transport.config.CoordinatorEndpoint;
 import dev.freezeframe.worker.control.WorkerController;
+import dev.freezeframe.worker.control.WorkerPorts;
 import java.io.IOException;
 import java.net.ProtocolException;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
  * A worker's control connections: to every coordinator replica, to its relay, and from the workers
  * whose relay it is. It is confined to the control thread, which is also their event loop.
  */
-final class ControlLinks {
+public final class ControlLinks {
   private final Transport transport;
   private final HaltingControlThread thread;
   private final KnownCoordinators knownCoordinators;
@@ -38,7 +40,7 @@ final class ControlLinks {
   private @Nullable FrameConnection relay;
   private @Nullable WorkerController controller;
 
-  ControlLinks(
+  public ControlLinks(
       Transport transport, HaltingControlThread thread, KnownCoordinators knownCoordinators) {
     this.transport = transport;
     this.thread = thread;
@@ -46,7 +48,7 @@ final class ControlLinks {
   }
 
   /** Starts connecting, and delivering events to {@code controller}. */
-  void start(WorkerController controller) {
+  public void start(WorkerController controller) {
     this.controller = controller;
     transport.registerService(ControlServices.RELAY, ChildHandler::new);
     updateCoordinatorConnections();
@@ -70,19 +72,44 @@ final class ControlLinks {
     }
   }
 
-  void sendToCoordinator(String coordinator, WorkerFrame frame) {
-    sendIfPresent(coordinators.get(coordinator), frame);
+  /** Returns ports that send over these links, and pass every other effect to a callback. */
+  public WorkerPorts createPorts(
+      Consumer<Topology> onTopology, Consumer<String> onLeader, LongConsumer onLeaseExpiry) {
+    return new WorkerPorts() {
+      @Override
+      public void sendToCoordinator(String coordinator, WorkerFrame frame) {
+        sendIfPresent(coordinators.get(coordinator), frame);
+      }
+
+      @Override
+      public void sendToChild(String worker, CoordinatorFrame frame) {
+        sendIfPresent(children.get(worker), frame);
+      }
+
+      @Override
+      public void sendToRelay(EpochReport report) {
+        sendIfPresent(relay, report);
+      }
+
+      @Override
+      public void applyTopology(Topology topology) {
+        connectToRelay(topology);
+        onTopology.accept(topology);
+      }
+
+      @Override
+      public void setLeader(String coordinator) {
+        onLeader.accept(coordinator);
+      }
+
+      @Override
+      public void extendLease(long expiryNanos) {
+        onLeaseExpiry.accept(expiryNanos);
+      }
+    };
   }
 
-  void sendToChild(String worker, CoordinatorFrame frame) {
-    sendIfPresent(children.get(worker), frame);
-  }
-
-  void sendToRelay(EpochReport report) {
-    sendIfPresent(relay, report);
-  }
-
-  void applyTopology(Topology topology) {
+  private void connectToRelay(Topology topology) {
     if (topology.getRelay().equals(relayAddress)) {
       return;
     }

@@ -16,13 +16,13 @@ import java.util.function.Consumer;
  * one, since a removed or lagging replica announces an outdated list. Confined to the control
  * thread.
  */
-final class KnownCoordinators {
+public final class KnownCoordinators {
   private final Map<String, CoordinatorEndpoint> endpoints = new LinkedHashMap<>();
   private final Map<String, CoordinatorList> announcements = new HashMap<>();
   private final Consumer<List<CoordinatorEndpoint>> changeListener;
   private Optional<String> leader = Optional.empty();
 
-  KnownCoordinators(
+  public KnownCoordinators(
       List<CoordinatorEndpoint> configured, Consumer<List<CoordinatorEndpoint>> changeListener) {
     configured.forEach(endpoint -> endpoints.put(endpoint.id(), endpoint));
     this.changeListener = changeListener;

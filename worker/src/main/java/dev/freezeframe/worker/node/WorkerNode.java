@@ -1,12 +1,9 @@
 package dev.freezeframe.worker.node;
 
-import dev.freezeframe.protocol.CoordinatorFrame;
-import dev.freezeframe.protocol.EpochReport;
 import dev.freezeframe.protocol.Incarnation;
 import dev.freezeframe.protocol.Release;
 import dev.freezeframe.protocol.Topology;
 import dev.freezeframe.protocol.WorkerDescriptor;
-import dev.freezeframe.protocol.WorkerFrame;
 import dev.freezeframe.transport.HaltingControlThread;
 import dev.freezeframe.transport.Transport;
 import dev.freezeframe.transport.config.CoordinatorEndpoint;
@@ -15,7 +12,6 @@ import dev.freezeframe.transport.config.NodeProperties;
 import dev.freezeframe.transport.config.WorkerConfig;
 import dev.freezeframe.worker.channel.ChannelService;
 import dev.freezeframe.worker.control.WorkerController;
-import dev.freezeframe.worker.control.WorkerPorts;
 import dev.freezeframe.worker.debug.DebugService;
 import dev.freezeframe.worker.execution.CelConditionEvaluator;
 import dev.freezeframe.worker.execution.ExecutionService;
@@ -118,7 +114,7 @@ public final class WorkerNode implements AutoCloseable {
             descriptor,
             config.cluster().timeouts().leaseDuration(),
             controlThread,
-            new Ports(),
+            links.createPorts(this::applyTopology, this::setLeader, this::extendLease),
             execution,
             new CelConditionEvaluator());
     links.start(controller);
@@ -149,39 +145,18 @@ public final class WorkerNode implements AutoCloseable {
         SandboxMode.valueOf(config.sandboxMode().toUpperCase(Locale.ROOT)));
   }
 
-  private final class Ports implements WorkerPorts {
-    @Override
-    public void sendToCoordinator(String coordinator, WorkerFrame frame) {
-      links.sendToCoordinator(coordinator, frame);
-    }
+  private void applyTopology(Topology topology) {
+    storage.applyTopology(topology);
+    channels.applyTopology(topology);
+  }
 
-    @Override
-    public void sendToChild(String worker, CoordinatorFrame frame) {
-      links.sendToChild(worker, frame);
-    }
+  private void setLeader(String coordinator) {
+    coordinators.setLeader(coordinator);
+    coordinators.findAddress(coordinator).ifPresent(storage::setLeader);
+  }
 
-    @Override
-    public void sendToRelay(EpochReport report) {
-      links.sendToRelay(report);
-    }
-
-    @Override
-    public void applyTopology(Topology topology) {
-      links.applyTopology(topology);
-      storage.applyTopology(topology);
-      channels.applyTopology(topology);
-    }
-
-    @Override
-    public void setLeader(String coordinator) {
-      coordinators.setLeader(coordinator);
-      coordinators.findAddress(coordinator).ifPresent(storage::setLeader);
-    }
-
-    @Override
-    public void extendLease(long expiryNanos) {
-      launcher.feedWatchdog(expiryNanos + watchdogGrace.toNanos());
-      channels.extendLease(expiryNanos);
-    }
+  private void extendLease(long expiryNanos) {
+    launcher.feedWatchdog(expiryNanos + watchdogGrace.toNanos());
+    channels.extendLease(expiryNanos);
   }
 }

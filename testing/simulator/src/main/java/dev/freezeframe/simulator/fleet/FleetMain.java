@@ -1,0 +1,129 @@
+package dev.freezeframe.simulator.fleet;
+
+import dev.freezeframe.protocol.Incarnation;
+import dev.freezeframe.protocol.WorkerAddress;
+import dev.freezeframe.protocol.WorkerDescriptor;
+import dev.freezeframe.transport.HaltingControlThread;
+import dev.freezeframe.transport.NodeIdentity;
+import dev.freezeframe.transport.Transport;
+import dev.freezeframe.transport.config.ClusterConfig;
+import dev.freezeframe.transport.config.NodeDirectory;
+import dev.freezeframe.transport.config.NodeProperties;
+import dev.freezeframe.transport.netty.NettyTransport;
+import dev.freezeframe.transport.tls.CertificateAuthority;
+import dev.freezeframe.transport.tls.NodeCredentials;
+import dev.freezeframe.worker.attempt.AttemptPorts;
+import dev.freezeframe.worker.control.WorkerController;
+import dev.freezeframe.worker.node.ControlLinks;
+import dev.freezeframe.worker.node.KnownCoordinators;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.Callable;
+import java.util.random.RandomGenerator;
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+
+/**
+ * Runs workers that have the production controller and their own TLS connections, but only {@link
+ * InstantTask}s, until the process is killed.
+ */
+@Command(
+    name = "fleet",
+    description = "Connects simulated workers to real coordinators.",
+    mixinStandardHelpOptions = true,
+    showDefaultValues = true)
+public final class FleetMain implements Callable<Integer> {
+  @Option(
+      names = "--coordinator-directory",
+      required = true,
+      description = "A coordinator's directory, whose key signs the workers' certificates.")
+  private Path coordinatorDirectory = Path.of("");
+
+  @Option(names = "--machine", description = "The machine ID, which also prefixes the worker IDs.")
+  private String machine = "simulated";
+
+  @Option(names = "--advertise", description = "The address that the workers listen on.")
+  private String host = "127.0.0.1";
+
+  @Option(names = "--workers", description = "Each needs about seven file descriptors.")
+  private int workerCount = 2_000;
+
+  @Option(names = "--slots", description = "The CPU slots of each worker.")
+  private int slotCount = 15;
+
+  @Option(
+      names = "--threads",
+      description = "The number of control threads that the workers share.")
+  private int threadCount = 4;
+
+  @Option(
+      names = "--endless-tasks",
+      description = "Tasks never end, instead of succeeding at once.")
+  private boolean endlessTasks;
+
+  @Override
+  public Integer call() throws IOException, InterruptedException {
+    NodeDirectory directory = new NodeDirectory(coordinatorDirectory);
+    ClusterConfig cluster = NodeProperties.load(directory).toCoordinatorConfig().cluster();
+    CertificateAuthority authority = CertificateAuthority.load(directory);
+    List<NettyTransport> transports = new ArrayList<>();
+    for (int index = 0; index < workerCount; index++) {
+      NodeCredentials credentials =
+          authority.issueCredentials(NodeIdentity.ofWorker(machine + "-" + index), List.of());
+      transports.add(
+          index < threadCount
+              ? NettyTransport.create(credentials)
+              : transports.get(index % threadCount).createOnSameThreads(credentials));
+      startWorker(transports.getLast(), cluster);
+    }
+    Thread.currentThread().join();
+    return CommandLine.ExitCode.OK;
+  }
+
+  private void startWorker(Transport transport, ClusterConfig cluster) throws IOException {
+    String worker = transport.getIdentity().nodeId();
+    Incarnation incarnation =
+        Incarnation.newBuilder()
+            .setWorker(worker)
+            .setNonce(RandomGenerator.getDefault().nextLong())
+            .build();
+    int port = transport.listen(new InetSocketAddress(host, 0));
+    WorkerDescriptor registration =
+        WorkerDescriptor.newBuilder()
+            .setIncarnation(incarnation)
+            .setSlots(slotCount)
+            .setAddress(
+                WorkerAddress.newBuilder()
+                    .setWorker(worker)
+                    .setMachine(machine)
+                    .setHost(host)
+                    .setPort(port))
+            .build();
+
+    HaltingControlThread thread = new HaltingControlThread(transport.getControlExecutor());
+    ControlLinks links =
+        new ControlLinks(transport, thread, new KnownCoordinators(cluster.coordinators(), _ -> {}));
+    AttemptPorts.Factory tasks =
+        (_, listener, _) -> {
+          InstantTask task = new InstantTask(listener, endlessTasks);
+          return new AttemptPorts(task, task);
+        };
+    thread.execute(
+        () -> {
+          WorkerController controller =
+              new WorkerController(
+                  registration,
+                  cluster.timeouts().leaseDuration(),
+                  thread,
+                  links.createPorts(_ -> {}, _ -> {}, _ -> {}),
+                  tasks,
+                  (breakpoints, _, onSelected) -> onSelected.accept(breakpoints));
+          links.start(controller);
+          controller.start();
+        });
+  }
+}

@@ -1,0 +1,2 @@
+/** Thousands of simulated workers in one process, for measuring real coordinators. */
+package dev.freezeframe.simulator.fleet;
