@@ -155,11 +155,8 @@ public final class PinnedBundles implements Closeable {
   private void syncLargeBlobs(Set<Digest> blobs) throws IOException {
     checkStored(blobs);
     List<Digest> largeBlobs = blobs.stream().filter(digest -> !isSmall(digest)).toList();
-    for (Digest digest : largeBlobs) {
-      StoreLayout.syncFile(store.getBlobFile(digest));
-    }
     if (!largeBlobs.isEmpty()) {
-      StoreLayout.syncFile(store.getLayout().getBlobDirectory());
+      store.getLayout().syncBlobs(largeBlobs);
     }
   }
 

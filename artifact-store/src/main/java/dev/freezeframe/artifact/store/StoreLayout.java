@@ -4,6 +4,7 @@ import dev.freezeframe.protocol.Digest;
 import dev.freezeframe.protocol.files.Digests;
 import dev.freezeframe.protocol.files.LocalFiles;
 import java.io.IOException;
+import java.io.InterruptedIOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
@@ -11,12 +12,16 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 
 /** The files of a blob store. */
 record StoreLayout(Path root) {
   private static final String FORMAT_VERSION = "1";
+  private static final int MAX_CONCURRENT_SYNCS = 16;
   private static final Pattern BLOB_NAME = Pattern.compile("([0-9a-f]{64})-([0-9]{1,18})");
 
   /** Creates the directories or checks their version, and deletes temporary files. */
@@ -46,6 +51,34 @@ record StoreLayout(Path root) {
   static void syncFile(Path path) throws IOException {
     try (FileChannel channel = FileChannel.open(path)) {
       channel.force(true);
+    }
+  }
+
+  /**
+   * Syncs blobs and their directory entries concurrently, so the file system can merge the commits.
+   */
+  void syncBlobs(List<Digest> digests) throws IOException {
+    List<Path> paths =
+        Stream.concat(Stream.of(getBlobDirectory()), digests.stream().map(this::getBlobFile))
+            .toList();
+    Queue<IOException> failures = new ConcurrentLinkedQueue<>();
+    try {
+      ParallelTasks.runAll(
+          paths,
+          MAX_CONCURRENT_SYNCS,
+          path -> {
+            try {
+              syncFile(path);
+            } catch (IOException e) {
+              failures.add(e);
+            }
+          });
+    } catch (InterruptedException _) {
+      Thread.currentThread().interrupt();
+      throw new InterruptedIOException("the sync of blobs was interrupted");
+    }
+    if (!failures.isEmpty()) {
+      throw failures.remove();
     }
   }
 

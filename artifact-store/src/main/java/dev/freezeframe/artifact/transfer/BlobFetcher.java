@@ -1,6 +1,7 @@
 package dev.freezeframe.artifact.transfer;
 
 import dev.freezeframe.artifact.store.BlobStore;
+import dev.freezeframe.artifact.store.ParallelTasks;
 import dev.freezeframe.artifact.store.Reservation;
 import dev.freezeframe.protocol.Digest;
 import dev.freezeframe.protocol.FileEntry;

@@ -17,6 +17,8 @@ public final class Digests {
   /** The buffer size of streaming copies. */
   public static final int CHUNK_BYTES = 128 * 1024;
 
+  private static final long TIME_SLICE_NANOS = 2_000_000;
+
   private Digests() {}
 
   public static Digest computeDigest(ByteString content) {
@@ -59,6 +61,7 @@ public final class Digests {
   public static void copyBytes(
       InputStream input, long sizeBytes, OutputStream output, int bufferBytes) throws IOException {
     byte[] buffer = new byte[Math.clamp(sizeBytes, 0, bufferBytes)];
+    long lastYieldNanos = System.nanoTime();
     for (long remainingBytes = sizeBytes; remainingBytes > 0; ) {
       int count = input.readNBytes(buffer, 0, (int) Math.min(buffer.length, remainingBytes));
       if (count == 0) {
@@ -71,8 +74,10 @@ public final class Digests {
       if (Thread.currentThread().isInterrupted()) {
         throw new InterruptedIOException("the copy was interrupted");
       }
-      if (Thread.currentThread().isVirtual()) {
+      if (Thread.currentThread().isVirtual()
+          && System.nanoTime() - lastYieldNanos > TIME_SLICE_NANOS) {
         Thread.yield();
+        lastYieldNanos = System.nanoTime();
       }
     }
   }

@@ -65,7 +65,8 @@ public record BundleReference(RunView run, Optional<AttemptId> attempt, SavedBun
 
   /**
    * Returns whether the loss of this bundle requires its producer to run again: the run is running,
-   * and the bundle has a final output or something that an unfinished task reads.
+   * and the bundle has a final output or something that an unfinished task reads, which includes
+   * the channel log of a failed sender.
    */
   boolean needsRebuild() {
     if (attempt.isEmpty() || !RunStates.isRunning(run.header())) {
@@ -73,7 +74,6 @@ public record BundleReference(RunView run, Optional<AttemptId> attempt, SavedBun
     }
     int task = attempt.get().getTask();
     return run.getCurrentAttempt(task).equals(attempt.get())
-        && hasSucceeded(task)
         && (hasNeededOutput(task) || hasNeededChannelLog(task));
   }
 
@@ -82,7 +82,7 @@ public record BundleReference(RunView run, Optional<AttemptId> attempt, SavedBun
     for (int dependent : run.graph().getDependents(producer)) {
       for (ArtifactInput input : run.graph().getTask(dependent).getArtifactInputsList()) {
         if (input.getProducer() == producer) {
-          if (!hasSucceeded(dependent)) {
+          if (isUnfinished(dependent)) {
             return true;
           }
           finalOutputs.removeIf(output -> output.getPath().equals(input.getPath()));
@@ -94,10 +94,11 @@ public record BundleReference(RunView run, Optional<AttemptId> attempt, SavedBun
 
   private boolean hasNeededChannelLog(int sender) {
     return run.tasks().get(sender).getCurrent().getResult().getEndpoint().getOutboundList().stream()
-        .anyMatch(channel -> channel.hasLog() && !hasSucceeded(channel.getReceiver()));
+        .anyMatch(channel -> channel.hasLog() && isUnfinished(channel.getReceiver()));
   }
 
-  private boolean hasSucceeded(int task) {
-    return run.tasks().get(task).getPhase() == TaskState.Phase.SUCCEEDED;
+  private boolean isUnfinished(int task) {
+    TaskState.Phase phase = run.tasks().get(task).getPhase();
+    return phase == TaskState.Phase.PENDING || phase == TaskState.Phase.ASSIGNED;
   }
 }

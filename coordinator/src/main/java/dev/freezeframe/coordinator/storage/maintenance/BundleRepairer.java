@@ -2,7 +2,7 @@ package dev.freezeframe.coordinator.storage.maintenance;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.freezeframe.artifact.transfer.ParallelTasks;
+import dev.freezeframe.artifact.store.ParallelTasks;
 import dev.freezeframe.artifact.transfer.StorageClient;
 import dev.freezeframe.coordinator.control.ClusterView;
 import dev.freezeframe.coordinator.control.CoordinatorService;

@@ -1,6 +1,6 @@
 package dev.freezeframe.coordinator.storage.maintenance;
 
-import dev.freezeframe.artifact.transfer.ParallelTasks;
+import dev.freezeframe.artifact.store.ParallelTasks;
 import dev.freezeframe.artifact.transfer.StorageClient;
 import dev.freezeframe.coordinator.control.ClusterView;
 import dev.freezeframe.coordinator.control.CoordinatorService;

@@ -1,4 +1,4 @@
-package dev.freezeframe.artifact.transfer;
+package dev.freezeframe.artifact.store;
 
 import java.util.Collection;
 import java.util.Collections;
