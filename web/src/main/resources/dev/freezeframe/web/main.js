@@ -85,5 +85,5 @@ document.getElementById("run-list")?.append(runList.element);
 setInterval(() => document.hidden || runList.scheduleReload(), RUN_LIST_INTERVAL_MS);
 openSelectedRun();
 userRequest.then(({ name, role }) =>
-  document.getElementById("user")?.append(`Signed in as ${name} (${role})`),
+  document.getElementById("user")?.append(`User ${name}, role ${role}`),
 );

@@ -19,11 +19,11 @@ import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** Parses request bodies strictly: a misspelled {@code expected_epoch} must not be ignored. */
-final class JsonRequests {
+public final class JsonRequests {
   private JsonRequests() {}
 
   /** Parses {@code body}, which counts as an empty object if it is empty. */
-  static <T> T parseBody(byte[] body, Class<T> type) throws IOException {
+  public static <T> T parseBody(byte[] body, Class<T> type) throws IOException {
     try {
       T document =
           Json.getMapper()

@@ -9,6 +9,7 @@ import dev.freezeframe.coordinator.http.RouteGroup;
 import dev.freezeframe.coordinator.http.metrics.ApiMetrics;
 import dev.freezeframe.coordinator.http.routes.CoreRoutes;
 import dev.freezeframe.coordinator.http.routes.DebugRoutes;
+import dev.freezeframe.coordinator.http.routes.PauseWarmUp;
 import dev.freezeframe.coordinator.inspection.InspectionRoutes;
 import dev.freezeframe.coordinator.inspection.Inspector;
 import dev.freezeframe.coordinator.raft.RaftReplica;
@@ -94,6 +95,15 @@ public final class CoordinatorNode implements AutoCloseable {
     InetSocketAddress httpsAddress =
         new InetSocketAddress(config.bindHost(), config.bindHttpsPort());
     services.push(ApiServer.start(httpsAddress, credentials, api, routes, metrics));
+    Thread.ofPlatform().name("api-warm-up").daemon().start(CoordinatorNode::warmUpApi);
+  }
+
+  private static void warmUpApi() {
+    try {
+      PauseWarmUp.warmUp();
+    } catch (IOException | RuntimeException e) {
+      LOGGER.warn("the warm-up of the pause request failed", e);
+    }
   }
 
   @Override
