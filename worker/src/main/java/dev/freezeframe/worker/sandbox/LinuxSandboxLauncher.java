@@ -74,7 +74,7 @@ public final class LinuxSandboxLauncher implements SandboxLauncher {
     Deque<AutoCloseable> resources = new ArrayDeque<>();
     try {
       var launcher = new LinuxSandboxLauncher(options, resources);
-      launcher.probe.warmUp(launcher);
+      StopWarmUp.startOnce(launcher, launcher.probe.createIdleSpecification());
       return launcher;
     } catch (IOException | RuntimeException e) {
       closeResources(resources);

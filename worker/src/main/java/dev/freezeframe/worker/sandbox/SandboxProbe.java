@@ -11,21 +11,10 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.concurrent.locks.LockSupport;
 
-/** Finds out what a machine permits, and warms the JVM, by running trivial sandboxes. */
+/** Finds out what a machine permits by running trivial sandboxes. */
 final class SandboxProbe {
   private static final Duration PROBE_TIMEOUT = Duration.ofSeconds(60);
-  private static final Duration WARM_UP_TIMEOUT = Duration.ofMillis(500);
-  private static final Duration START_POLL_INTERVAL = Duration.ofMillis(2);
-
-  /** Passes the threshold of the JIT compiler even for methods that run once per stop. */
-  private static final int WARM_UP_CYCLE_COUNT = 300;
-
-  private static final AtomicBoolean JVM_WARMED_UP = new AtomicBoolean();
 
   private final Path directory;
   private final ProcessTags tags;
@@ -58,32 +47,9 @@ final class SandboxProbe {
     }
   }
 
-  /** Stops and thaws a sandbox repeatedly, so that the first real pause runs compiled code. */
-  void warmUp(SandboxLauncher launcher) throws IOException {
-    if (JVM_WARMED_UP.getAndSet(true)) {
-      return;
-    }
-    long deadlineNanos = System.nanoTime() + WARM_UP_TIMEOUT.toNanos();
-    launcher.feedWatchdog(deadlineNanos);
-    var exit = new CompletableFuture<Boolean>();
-    Sandbox sandbox =
-        launcher.launch(createSpecification("sleep 60; true", List.of()), _ -> exit.complete(true));
-    while (sandbox.listProcesses().size() < 2 && System.nanoTime() < deadlineNanos) {
-      LockSupport.parkNanos(START_POLL_INTERVAL.toNanos());
-    }
-    for (int cycle = 0; cycle < WARM_UP_CYCLE_COUNT && System.nanoTime() < deadlineNanos; cycle++) {
-      var listener = new CompletingListener(new CompletableFuture<>());
-      sandbox.thaw();
-      sandbox.requestStop(listener);
-      waitUntilDone(listener.stopped(), deadlineNanos);
-    }
-    sandbox.kill();
-    waitUntilDone(exit, deadlineNanos);
-    launcher.feedWatchdog(System.nanoTime());
-  }
-
-  private static void waitUntilDone(CompletableFuture<Boolean> future, long deadlineNanos) {
-    future.completeOnTimeout(false, deadlineNanos - System.nanoTime(), TimeUnit.NANOSECONDS).join();
+  /** Returns a sandbox of two sleeping processes. */
+  SandboxSpecification createIdleSpecification() {
+    return createSpecification("sleep 600; true", List.of());
   }
 
   private void runCommand(SetupSpawner spawner, SandboxSpecification specification)
@@ -115,18 +81,5 @@ final class SandboxProbe {
         List.of(),
         overlays,
         overlays.stream().findFirst().map(OverlayMount::target));
-  }
-
-  private record CompletingListener(CompletableFuture<Boolean> stopped) implements StopListener {
-    @Override
-    public void onStopped() {
-      stopped.complete(true);
-    }
-
-    @Override
-    public void onStopDelayed(DelayReason reason) {}
-
-    @Override
-    public void onContinued() {}
   }
 }
