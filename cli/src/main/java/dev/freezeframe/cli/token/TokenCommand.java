@@ -12,7 +12,7 @@ import dev.freezeframe.cli.output.Table;
 import dev.freezeframe.client.ClientConfig;
 import dev.freezeframe.client.FreezeframeClient;
 import dev.freezeframe.client.TokenClient;
-import dev.freezeframe.transport.config.ConfigFiles;
+import dev.freezeframe.protocol.files.ConfigFiles;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;

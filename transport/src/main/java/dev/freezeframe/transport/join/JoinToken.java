@@ -2,9 +2,9 @@ package dev.freezeframe.transport.join;
 
 import static java.util.stream.Collectors.joining;
 
+import dev.freezeframe.protocol.files.ConfigFiles;
 import dev.freezeframe.transport.NodeIdentity;
 import dev.freezeframe.transport.NodeRole;
-import dev.freezeframe.transport.config.ConfigFiles;
 import dev.freezeframe.transport.tls.CertificateAuthority;
 import dev.freezeframe.transport.tls.KeyPairs;
 import dev.freezeframe.transport.tls.NodeCredentials;

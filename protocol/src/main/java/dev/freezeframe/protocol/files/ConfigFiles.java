@@ -1,4 +1,4 @@
-package dev.freezeframe.transport.config;
+package dev.freezeframe.protocol.files;
 
 import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 import static java.nio.file.StandardOpenOption.SYNC;
