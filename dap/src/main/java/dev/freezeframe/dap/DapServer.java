@@ -72,14 +72,16 @@ public final class DapServer {
   }
 
   private static ResponseError toResponseError(Throwable failure) {
+    return new ResponseError(ResponseErrorCode.RequestFailed, describeFailure(failure), null);
+  }
+
+  static String describeFailure(Throwable failure) {
     Throwable cause = failure;
     while (cause.getCause() != null) {
       cause = cause.getCause();
     }
-    String message =
-        cause instanceof NoSuchFileException
-            ? cause.getMessage() + ": no such file or directory"
-            : requireNonNullElse(cause.getMessage(), cause.toString());
-    return new ResponseError(ResponseErrorCode.RequestFailed, message, null);
+    return cause instanceof NoSuchFileException
+        ? cause.getMessage() + ": no such file or directory"
+        : requireNonNullElse(cause.getMessage(), cause.toString());
   }
 }

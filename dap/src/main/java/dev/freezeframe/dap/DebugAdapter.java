@@ -12,6 +12,7 @@ import dev.freezeframe.workflow.Workflow;
 import dev.freezeframe.workflow.WorkflowReader;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -92,6 +93,7 @@ final class DebugAdapter implements IDebugProtocolServer {
   @Override
   public CompletableFuture<Void> launch(Map<String, Object> values) {
     LaunchAttributes attributes = new LaunchAttributes(values);
+    attributes.findPath("workflow").ifPresent(this::openWorkflowFile);
     return perform(
         () -> {
           Workflow workflow = WorkflowReader.read(Path.of(attributes.getText("workflow")));
@@ -108,6 +110,7 @@ final class DebugAdapter implements IDebugProtocolServer {
   @Override
   public CompletableFuture<Void> attach(Map<String, Object> values) {
     LaunchAttributes attributes = new LaunchAttributes(values);
+    attributes.findPath("workflow").ifPresent(this::openWorkflowFile);
     return perform(
         () -> {
           FreezeframeClient client = connector.connectClient(attributes.findPath("config"), false);
@@ -236,16 +239,19 @@ final class DebugAdapter implements IDebugProtocolServer {
     endSession(Optional.of(false));
   }
 
+  private void openWorkflowFile(Path file) {
+    source.openFile(
+        file,
+        failure ->
+            editor.printLines(
+                List.of("Cannot read the workflow file: " + DapServer.describeFailure(failure))));
+  }
+
   private void beginSession(
       FreezeframeClient client,
       RunStatus status,
       Debuggee.Origin origin,
-      LaunchAttributes attributes)
-      throws IOException {
-    Optional<Path> workflowFile = attributes.findPath("workflow");
-    if (workflowFile.isPresent()) {
-      source.openFile(workflowFile.get());
-    }
+      LaunchAttributes attributes) {
     debuggee =
         Optional.of(
             new Debuggee(client, status, origin, attributes, source, editor, sessionThread));

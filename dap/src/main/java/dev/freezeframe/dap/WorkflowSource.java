@@ -10,12 +10,15 @@ import java.nio.file.attribute.FileTime;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import org.eclipse.lsp4j.debug.Source;
 import org.eclipse.lsp4j.debug.StackFrame;
 
 /** The workflow file that the editor shows. It is read again whenever it has been saved. */
 final class WorkflowSource {
   private Optional<Path> file = Optional.empty();
+  private CompletableFuture<Void> firstLoad = CompletableFuture.completedFuture(null);
   private int firstLineNumber = 1;
   private Optional<FileTime> parsedModificationTime = Optional.empty();
   private Map<String, TaskOutline> originalOutlines = Map.of();
@@ -25,10 +28,19 @@ final class WorkflowSource {
     this.firstLineNumber = firstLineNumber;
   }
 
-  void openFile(Path path) throws IOException {
+  /** Reads the file in the background, so that a large one does not delay the first stop. */
+  void openFile(Path path, Consumer<Exception> onFailure) {
     file = Optional.of(path.toAbsolutePath());
-    reloadIfModified();
-    originalOutlines = outlines;
+    firstLoad =
+        CompletableFuture.runAsync(
+            () -> {
+              try {
+                reloadIfModified();
+                originalOutlines = outlines;
+              } catch (IOException | InvalidWorkflowException e) {
+                onFailure.accept(e);
+              }
+            });
   }
 
   boolean isWorkflowFile(Source source) {
@@ -71,16 +83,19 @@ final class WorkflowSource {
 
   /** Returns the task as it was when the session began. */
   Optional<TaskOutline> findOriginalTask(String task) {
+    firstLoad.join();
     return Optional.ofNullable(originalOutlines.get(task));
   }
 
   /** Returns the task as it is saved now, or throws if the file has become invalid. */
   Optional<TaskOutline> readSavedTask(String task) throws IOException {
+    firstLoad.join();
     reloadIfModified();
     return Optional.ofNullable(outlines.get(task));
   }
 
   private Map<String, TaskOutline> getLastValidOutlines() {
+    firstLoad.join();
     try {
       reloadIfModified();
     } catch (IOException | InvalidWorkflowException _) {

@@ -36,7 +36,7 @@ class WorkflowReaderTest {
           env: {LIBS: -lm}
           timeout: 1m30s
           retries: 2
-          resources: {cpus: 0.5, memory: 2GiB}
+          resources: {cpus: 5E-01, memory: 2GiB}
         tést:
           run: bin/app
           inputs: [bin/app]

@@ -18,6 +18,7 @@ public final class DapCommand extends CliCommand {
 
   @Override
   protected ExitCode execute(CommandContext context) throws IOException, InterruptedException {
+    context.warmUpClient();
     try {
       DapServer.serve(
           System.in,

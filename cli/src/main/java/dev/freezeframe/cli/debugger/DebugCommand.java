@@ -14,7 +14,6 @@ import dev.freezeframe.client.submission.WorkflowSubmitter;
 import dev.freezeframe.workflow.Workflow;
 import dev.freezeframe.workflow.WorkflowReader;
 import java.io.IOException;
-import java.io.PrintStream;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.regex.Pattern;
@@ -43,35 +42,43 @@ public final class DebugCommand extends CliCommand {
 
   @Override
   protected ExitCode execute(CommandContext context) throws IOException, InterruptedException {
+    context.warmUpClient();
+    Output output = context.output();
     if (RUN_ID.matcher(target).matches()) {
-      try (ClusterAccess cluster = ClusterAccess.connect(context)) {
-        return debugRun(cluster, cluster.getClient().getStatus(target), context.output());
+      try (DebuggerConsole console = openConsole(output);
+          ClusterAccess cluster = ClusterAccess.connect(context)) {
+        return debugRun(cluster, cluster.getClient().getStatus(target), console, output);
       }
     }
     Workflow workflow = WorkflowReader.read(Path.of(target));
     try (ClusterAccess cluster = ClusterAccess.connectOrStart(context)) {
       SubmitOptions options = new SubmitOptions(true, onFailure, null);
-      return debugRun(
-          cluster,
-          WorkflowSubmitter.submitWorkflow(cluster.getClient(), workflow, options),
-          context.output());
+      RunStatus status = WorkflowSubmitter.submitWorkflow(cluster.getClient(), workflow, options);
+      // A terminal takes over SIGINT, which until here removes a temporary cluster.
+      try (DebuggerConsole console = openConsole(output)) {
+        return debugRun(cluster, status, console, output);
+      }
     }
   }
 
-  private static ExitCode debugRun(ClusterAccess cluster, RunStatus status, Output output)
+  private static DebuggerConsole openConsole(Output output) throws IOException {
+    if (output.isJson()) {
+      return new ScriptConsole(System.in, output.getStandardError());
+    }
+    return StandardStream.INPUT.isTerminal() && StandardStream.OUTPUT.isTerminal()
+        ? new TerminalConsole()
+        : new ScriptConsole(System.in, output.getStandardOutput());
+  }
+
+  private static ExitCode debugRun(
+      ClusterAccess cluster, RunStatus status, DebuggerConsole console, Output output)
       throws IOException, InterruptedException {
-    boolean interactive =
-        !output.isJson() && StandardStream.INPUT.isTerminal() && StandardStream.OUTPUT.isTerminal();
-    PrintStream transcript =
-        output.isJson() ? output.getStandardError() : output.getStandardOutput();
-    try (DebuggerConsole console =
-            interactive ? new TerminalConsole() : new ScriptConsole(System.in, transcript);
-        Debugger debugger = new Debugger(cluster, status, console)) {
+    try (Debugger debugger = new Debugger(cluster, status, console)) {
       ExitCode firstFailure = new CommandInterpreter(debugger, console).interpretCommands();
       RunStatus lastStatus = debugger.getSession().getLatestStatus();
       output.printResult(
           lastStatus, () -> cluster.isTemporary() ? List.of() : formatDetachNotice(lastStatus));
-      return interactive ? ExitCode.SUCCESS : firstFailure;
+      return console instanceof ScriptConsole ? firstFailure : ExitCode.SUCCESS;
     }
   }
 

@@ -37,7 +37,13 @@ final class TerminalConsole implements DebuggerConsole {
   @Override
   public Optional<String> readCommand(String prompt, InputHandler handler) {
     currentHandler = Optional.of(handler);
-    terminal.handle(Terminal.Signal.INT, _ -> handler.handleInterrupt());
+    terminal.handle(
+        Terminal.Signal.INT,
+        _ -> {
+          // Ends the line on which the terminal has echoed ^C.
+          printLines(List.of(""));
+          handler.handleInterrupt();
+        });
     try {
       return Optional.of(reader.readLine(prompt));
     } catch (UserInterruptException e) {

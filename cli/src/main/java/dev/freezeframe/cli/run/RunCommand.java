@@ -46,6 +46,7 @@ public final class RunCommand extends CliCommand {
 
   @Override
   protected ExitCode execute(CommandContext context) throws IOException, InterruptedException {
+    context.warmUpClient();
     Workflow workflow = WorkflowReader.read(file);
     Output output = context.output();
     try (ClusterAccess cluster = ClusterAccess.connectOrStart(context)) {

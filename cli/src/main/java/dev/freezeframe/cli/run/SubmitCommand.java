@@ -26,6 +26,7 @@ public final class SubmitCommand extends CliCommand {
 
   @Override
   protected ExitCode execute(CommandContext context) throws IOException, InterruptedException {
+    context.warmUpClient();
     Workflow workflow = WorkflowReader.read(file);
     try (FreezeframeClient client = context.connectClient()) {
       RunStatus status =

@@ -24,6 +24,7 @@ import picocli.CommandLine.Parameters;
 /** {@code freezeframe token}. */
 @Command(
     description = "Create, list and revoke user tokens.",
+    mixinStandardHelpOptions = true,
     subcommands = {
       TokenCommand.CreateToken.class,
       TokenCommand.ListTokens.class,
