@@ -26,20 +26,12 @@ final class LogSegment implements Closeable {
   private static final int HEADER_CHECKSUM_OFFSET = 16;
   private static final int HEADER_BYTES = 20;
 
-  /**
-   * Zeros written ahead of the records. Overwriting them changes no metadata, so a sync does not
-   * wait for the file system's journal.
-   */
-  private static final int PREALLOCATION_BYTES = 1 << 20;
-
   private final Path file;
   private final FileChannel channel;
   private final long firstIndex;
 
   /** The offset of each record, followed by the offset at which the last one ends. */
   private final List<Integer> offsets = new ArrayList<>(List.of(0));
-
-  private long allocatedBytes;
 
   private LogSegment(Path file, FileChannel channel, long firstIndex) {
     this.file = file;
@@ -76,10 +68,7 @@ final class LogSegment implements Closeable {
     int startOffset = getSizeBytes();
     long batchIndex = getNextIndex();
     int writeBytes = payloads.stream().mapToInt(payload -> HEADER_BYTES + payload.length).sum();
-    if (startOffset + writeBytes > allocatedBytes) {
-      writeBytes += PREALLOCATION_BYTES;
-      allocatedBytes = (long) startOffset + writeBytes;
-    }
+
     ByteBuffer buffer = ByteBuffer.allocate(writeBytes);
     for (byte[] payload : payloads) {
       int headerOffset = buffer.position();
@@ -88,7 +77,7 @@ final class LogSegment implements Closeable {
       buffer.putInt(computeChecksum(buffer, headerOffset, HEADER_CHECKSUM_OFFSET));
       offsets.add(startOffset + buffer.put(payload).position());
     }
-    buffer.clear();
+    buffer.flip();
     while (buffer.hasRemaining()) {
       channel.write(buffer, (long) startOffset + buffer.position());
     }
@@ -108,8 +97,7 @@ final class LogSegment implements Closeable {
   /** Durably removes the records from {@code nextIndex} on. */
   void truncateFrom(long nextIndex) throws IOException {
     offsets.subList((int) (nextIndex - firstIndex) + 1, offsets.size()).clear();
-    allocatedBytes = getSizeBytes();
-    channel.truncate(allocatedBytes);
+    channel.truncate(getSizeBytes());
     channel.force(true);
   }
 

@@ -40,6 +40,10 @@ final class RunProgress {
 
   void changePhase(
       int task, TaskState.Phase from, TaskState.Phase to, IntConsumer onReadinessChanged) {
+    if (from == TaskState.Phase.FAILED) {
+      // A task that stays failed can lose its closed channels, which blocks their receivers.
+      blocked.clear();
+    }
     if (from == to) {
       return;
     }

@@ -15,6 +15,7 @@ final class FaultInjector {
     ISOLATE,
     BLOCK_ONE_WAY,
     DELAY_ONE_WAY,
+    DELAY_EPOCHS,
     RESET_CONNECTIONS,
     DEPOSE_LEADER
   }
@@ -84,6 +85,7 @@ final class FaultInjector {
               });
       case BLOCK_ONE_WAY -> partitionNode(duration, network::blockFrames);
       case DELAY_ONE_WAY -> partitionNode(duration, network::holdFrames);
+      case DELAY_EPOCHS -> delayEpochs(duration);
       case RESET_CONNECTIONS ->
           network.resetConnections(drawNode().getProcess(), Dialer.CLOSE_DETECTION_MILLIS);
       case DEPOSE_LEADER -> simulation.log.deposeLeader(duration);
@@ -106,6 +108,20 @@ final class FaultInjector {
       }
     }
     events.schedule(duration, simulation.network::heal);
+  }
+
+  /**
+   * Pauses and resumes a run while one worker, which still exchanges messages, hears of neither.
+   */
+  private void delayEpochs(Duration duration) {
+    String worker = events.drawElement(simulation.getWorkers()).getId();
+    simulation
+        .getCoordinators()
+        .forEach(coordinator -> simulation.network.holdFrames(coordinator.getId(), worker));
+    events.schedule(duration, simulation.network::heal);
+    String run = events.drawElement(simulation.state.getRunIds());
+    simulation.client.execute(run, Commands.createPause());
+    simulation.client.execute(run, Commands.createResume());
   }
 
   private SimulatedNode drawNode() {

@@ -4,6 +4,9 @@ import static dev.freezeframe.simulator.Scenario.BEYOND_FENCE_TIMEOUT;
 import static dev.freezeframe.simulator.Scenario.computeFor;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.freezeframe.protocol.RunHeader;
+import dev.freezeframe.protocol.TaskState;
+import dev.freezeframe.worker.channel.endpoint.Request;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
 
@@ -58,6 +61,20 @@ final class NodeLossRaceTest {
         .getCoordinators()
         .forEach(replica -> simulation.crashNode(replica, Duration.ofMinutes(2)));
     assertThat(scenario.finishRun()).containsExactly(1, 1);
+  }
+
+  @Test
+  void lostChannelLogOfFailedSenderDoesNotHangReceiver() {
+    var close = new Instruction.Call(new Request.CloseChannel(Workload.getTaskName(2)));
+    scenario
+        .addTask(Scenario.CONNECT, Scenario.sendTo(2), close, new Instruction.Fail())
+        .addReceivers(2);
+    scenario.addTask(computeFor(5));
+    scenario.addTask(Scenario.CONNECT, Scenario.DRAIN).addDependencies(1);
+    scenario.startRun();
+    simulation.getWorkers().forEach(worker -> simulation.disks.wipeDisk(worker.getId()));
+    scenario.awaitState(RunHeader.State.FAILED);
+    assertThat(scenario.getTask(2).getPhase()).isEqualTo(TaskState.Phase.SUCCEEDED);
   }
 
   @Test

@@ -7,6 +7,7 @@ import dev.freezeframe.coordinator.control.RunReport;
 import dev.freezeframe.coordinator.epoch.MissingTask;
 import dev.freezeframe.protocol.Breakpoint;
 import dev.freezeframe.protocol.EpochCommand;
+import dev.freezeframe.protocol.FailurePolicy;
 import dev.freezeframe.protocol.Location;
 import dev.freezeframe.protocol.MissingAttempt;
 import dev.freezeframe.protocol.RunCreated;
@@ -68,7 +69,9 @@ final class Scenario {
             simulation.client.submit(
                 new Workload(
                     plans,
-                    RunCreated.getDefaultInstance(),
+                    RunCreated.newBuilder()
+                        .setFailurePolicy(FailurePolicy.FAILURE_POLICY_CONTINUE)
+                        .build(),
                     attempt -> programs.get(attempt.getTask()))));
     simulation.runFor(Duration.ofMillis(500));
   }
