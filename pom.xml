@@ -34,6 +34,7 @@
     <module>testing/simulator</module>
     <module>benchmarks</module>
     <module>testing/fixture</module>
+    <module>testing/faults</module>
     <module>testing/integration</module>
   </modules>
 

@@ -19,8 +19,15 @@ public final class TaskProgram {
 
   /** Links statically, so that workers need no compiler and a task loads no shared library. */
   public static void compile(Path directory) throws IOException, InterruptedException {
+    compile(directory, TaskProgram.class);
+  }
+
+  /** Compiles the resource {@code task.c} of {@code programOwner} with this package's headers. */
+  public static void compile(Path directory, Class<?> programOwner)
+      throws IOException, InterruptedException {
     for (String source : SOURCES) {
-      try (InputStream content = TaskProgram.class.getResourceAsStream(source)) {
+      Class<?> owner = source.endsWith(".c") ? programOwner : TaskProgram.class;
+      try (InputStream content = owner.getResourceAsStream(source)) {
         Files.copy(requireNonNull(content, source), directory.resolve(source));
       }
     }

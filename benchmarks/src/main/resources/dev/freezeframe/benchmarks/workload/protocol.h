@@ -9,9 +9,12 @@ enum frame_type {
   FRAME_RECEIVE = 3,
   FRAME_CLOSE_CHANNEL = 4,
   FRAME_SAFEPOINT = 6,
+  FRAME_MESSAGES = 129,
   FRAME_END_OF_STREAM = 130,
   FRAME_ERROR = 132,
 };
+
+enum safepoint_mode { MODE_PREEMPTIVE, MODE_COOPERATIVE };
 
 enum { LENGTH_BYTES = 4, MAX_BATCH_SIZE = 4096, MAX_MESSAGE_BYTES = 256 };
 
@@ -71,7 +74,7 @@ static enum frame_type read_reply(int connection) {
   return type;
 }
 
-static int connect_to_worker(void) {
+static int connect_to_worker(enum safepoint_mode mode) {
   struct sockaddr_un address = {.sun_family = AF_UNIX};
   const char *path = getenv("FREEZEFRAME_SOCKET");
   REQUIRE(path && strlen(path) < sizeof address.sun_path, "invalid FREEZEFRAME_SOCKET");
@@ -81,7 +84,7 @@ static int connect_to_worker(void) {
           "cannot connect to %s", path);
   begin_request(FRAME_CONNECT);
   put_integer(1, 1); /* version */
-  put_integer(0, 1); /* preemptive */
+  put_integer(mode, 1);
   write_request(connection);
   read_reply(connection);
   return connection;

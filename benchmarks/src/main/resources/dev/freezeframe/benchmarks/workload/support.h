@@ -3,6 +3,7 @@
 #include <stdint.h>
 #include <stdio.h>
 #include <stdlib.h>
+#include <string.h>
 #include <time.h>
 #include <unistd.h>
 
@@ -11,7 +12,7 @@
     if (!(condition)) {                                           \
       int saved_errno = errno;                                    \
       fprintf(stderr, __VA_ARGS__);                               \
-      fprintf(stderr, " (last errno %d)\n", saved_errno);         \
+      fprintf(stderr, " (errno: %s)\n", strerror(saved_errno));   \
       exit(1);                                                    \
     }                                                             \
   } while (0)

@@ -258,7 +258,7 @@ static bool read_messages(int connection) {
 
 static void call_safepoint(void) {
   static int connection = -1;
-  if (connection < 0) connection = connect_to_worker();
+  if (connection < 0) connection = connect_to_worker(MODE_PREEMPTIVE);
   int64_t call_time_ms = read_clock_ms(CLOCK_REALTIME);
   begin_request(FRAME_SAFEPOINT);
   put_string("trigger");
@@ -301,8 +301,8 @@ static bool is_active(void) {
  * stopped, even if the worker withholds a reply.
  */
 static void run_event_loop(void) {
-  struct pollfd connections[] = {{channel_count ? connect_to_worker() : -1, POLLIN, 0},
-                                 {receives ? connect_to_worker() : -1, POLLIN, 0}};
+  struct pollfd connections[] = {{channel_count ? connect_to_worker(MODE_PREEMPTIVE) : -1, POLLIN, 0},
+                                 {receives ? connect_to_worker(MODE_PREEMPTIVE) : -1, POLLIN, 0}};
   struct pollfd *outbound = &connections[0], *inbound = &connections[1];
   bool send_pending = false, receive_pending = false, stream_open = receives;
   for (;;) {

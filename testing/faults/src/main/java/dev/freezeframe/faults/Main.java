@@ -1,0 +1,109 @@
+package dev.freezeframe.faults;
+
+import dev.freezeframe.faults.check.HistoryChecker;
+import dev.freezeframe.faults.check.Report;
+import dev.freezeframe.faults.history.ClockAnchor;
+import dev.freezeframe.faults.history.History;
+import dev.freezeframe.faults.load.Driver;
+import dev.freezeframe.faults.load.OutageMonitor;
+import dev.freezeframe.faults.scenario.PromptedFaults;
+import dev.freezeframe.faults.scenario.ScenarioOptions;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** The entry point of {@code testing/faults/run}. */
+@Command(
+    name = "testing/faults/run",
+    description = "Checks Freezeframe's promises from outside while nodes fail.",
+    scope = CommandLine.ScopeType.INHERIT,
+    mixinStandardHelpOptions = true,
+    showDefaultValues = true,
+    sortOptions = false,
+    subcommands = LocalCommand.class)
+public final class Main {
+  private Main() {}
+
+  public static void main(String[] arguments) {
+    System.exit(
+        new CommandLine(new Main()).setCaseInsensitiveEnumValuesAllowed(true).execute(arguments));
+  }
+
+  @Command(
+      name = "prepare",
+      description =
+          "Create this machine's record directory. Run it on every machine before any fault.")
+  void prepareMachine(
+      @Option(
+              names = "--records",
+              required = true,
+              paramLabel = "DIRECTORY",
+              description = "The same path on every machine.")
+          Path recordDirectory,
+      @Option(
+              names = "--machine",
+              required = true,
+              paramLabel = "ID",
+              description = "The machine ID of this machine's workers.")
+          String machine)
+      throws IOException {
+    ClockAnchor.prepareDirectory(recordDirectory, machine);
+  }
+
+  @Command(
+      name = "drive",
+      description =
+          "Run a scenario on a cluster. Each fault is printed, and confirmed with a line on standard input.")
+  void driveCluster(
+      @Option(
+              names = "--config",
+              required = true,
+              paramLabel = "FILE",
+              description = "The cluster's client.json.")
+          Path clientConfigFile,
+      @Option(
+              names = "--records",
+              required = true,
+              paramLabel = "DIRECTORY",
+              description = "The prepared record directory.")
+          Path recordDirectory,
+      @Mixin ScenarioOptions scenario)
+      throws IOException, InterruptedException {
+    try (Driver driver =
+            new Driver(clientConfigFile, recordDirectory, Duration.ofMillis(scenario.tickMs));
+        OutageMonitor _ = new OutageMonitor(driver)) {
+      scenario.runScenario(driver, new PromptedFaults());
+    }
+    Driver.printProgress("the scenario has ended");
+  }
+
+  @Command(
+      name = "check",
+      description = "Check the record directories of all machines. Exits with 1 on a violation.")
+  int checkHistory(
+      @Parameters(
+              paramLabel = "DIRECTORY",
+              description = "Contains the record directories, at any depth.")
+          Path historyDirectory,
+      @Option(
+              names = "--clock-tolerance-ms",
+              paramLabel = "MS",
+              defaultValue = "" + HistoryChecker.DEFAULT_CLOCK_TOLERANCE_MS,
+              description = "How far a machine's clock may be from the driver's.")
+          long clockToleranceMs)
+      throws IOException {
+    return printReport(historyDirectory, clockToleranceMs) ? 0 : 1;
+  }
+
+  /** Returns whether the history has no violation. */
+  static boolean printReport(Path historyDirectory, long clockToleranceMs) throws IOException {
+    Report report = HistoryChecker.checkHistory(History.read(historyDirectory), clockToleranceMs);
+    System.out.println(report);
+    return report.getViolatedPromises().isEmpty();
+  }
+}

@@ -1,0 +1,66 @@
+package dev.freezeframe.faults.check;
+
+import dev.freezeframe.faults.history.Activity;
+import dev.freezeframe.faults.history.Attempt;
+import dev.freezeframe.faults.history.Event.Artifact;
+import dev.freezeframe.faults.history.Event.Completion;
+import dev.freezeframe.faults.history.Execution;
+import dev.freezeframe.faults.history.TaskSpec;
+
+/** P5: a saved artifact has its producer's bytes, and is not recomputed without a cause. */
+final class DurabilityCheck extends RunCheck {
+  private final RerunCauses causes;
+
+  DurabilityCheck(RunRecords run, RerunCauses causes, Report report) {
+    super(Promise.P5_DURABLE_ARTIFACTS, run, report);
+    this.causes = causes;
+  }
+
+  @Override
+  void checkRun() {
+    run.listArtifactReplies().stream()
+        .flatMap(reply -> reply.artifacts().stream())
+        .distinct()
+        .forEach(this::checkArtifact);
+    for (Execution execution : run.listExecutions()) {
+      expectThat(
+          execution.listActivities(Activity.Kind.CORRUPT_INPUT).isEmpty(),
+          "%s read a corrupt input",
+          execution.getAttempt());
+    }
+    if (!run.listEvents(Completion.class).isEmpty()) {
+      for (TaskSpec task : run.getSubmission().tasks()) {
+        expectThat(
+            run.findFinalAttempt(task.name()).isPresent(),
+            "the final download lacks the output of %s",
+            task.name());
+      }
+    }
+  }
+
+  private void checkArtifact(Artifact artifact) {
+    Attempt attempt = artifact.attempt();
+    String writtenDigest =
+        run.findExecution(attempt)
+            .map(
+                execution ->
+                    execution
+                        .stamp()
+                        .computeArtifactDigest(run.getTask(attempt.task()).outputBytes()))
+            .orElse("nothing");
+    expectThat(
+        artifact.digest().equals(writtenDigest),
+        "the artifact of %s has digest %s, but the task wrote %s",
+        attempt,
+        artifact.digest(),
+        writtenDigest);
+    boolean wasRecomputed =
+        !run.findFinalAttempt(attempt.task()).orElse(attempt).equals(attempt)
+            && !causes.isSupersededByRestart(attempt);
+    expectThat(
+        !wasRecomputed || causes.countUnexplainedReruns(attempt.task()) == 0,
+        "the saved artifact of %s was lost",
+        attempt);
+    report.addCount("artifacts verified", 1);
+  }
+}

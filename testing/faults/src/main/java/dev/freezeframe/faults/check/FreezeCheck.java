@@ -1,0 +1,69 @@
+package dev.freezeframe.faults.check;
+
+import dev.freezeframe.api.run.RunState;
+import dev.freezeframe.faults.history.Activity;
+import dev.freezeframe.faults.history.Attempt;
+import dev.freezeframe.faults.history.Event.StatusReply;
+import dev.freezeframe.faults.history.Execution;
+import dev.freezeframe.faults.history.Interval;
+import java.util.function.Function;
+
+/** P1: while a run is paused, only attempts that its status names as missing execute. */
+final class FreezeCheck extends RunCheck {
+  static final String FROZEN_COUNT = "frozen epochs";
+
+  FreezeCheck(RunRecords run, Report report) {
+    super(Promise.P1_TRUTHFUL_FREEZE, run, report);
+  }
+
+  @Override
+  void checkRun() {
+    run.listEvents(StatusReply.class).stream()
+        .filter(status -> status.state().isPaused())
+        .forEach(this::checkStatus);
+    report.addCount(FROZEN_COUNT, countEpochs(RunState.FROZEN));
+    report.addCount("partially frozen epochs", countEpochs(RunState.PARTIALLY_FROZEN));
+  }
+
+  private void checkStatus(StatusReply status) {
+    expectThat(
+        status.state() != RunState.FROZEN || status.missing().isEmpty(),
+        "epoch %d is frozen without %s",
+        status.epoch(),
+        status.missing());
+    Function<String, Interval> stoppedIntervals = run.computeStoppedIntervals(status);
+    for (Execution execution : run.listExecutions()) {
+      Attempt attempt = execution.getAttempt();
+      if (status.missing().contains(attempt)) {
+        continue;
+      }
+      Interval stopped = stoppedIntervals.apply(attempt.task());
+      for (Activity heartbeats : execution.listActivities(Activity.Kind.HEARTBEAT)) {
+        expectThat(
+            !hasHeartbeatWithin(heartbeats.time(), stopped),
+            "%s on %s executed during %s, but epoch %d was %s during %s",
+            attempt,
+            execution.machine(),
+            heartbeats.time(),
+            status.epoch(),
+            status.state(),
+            stopped);
+      }
+    }
+  }
+
+  private boolean hasHeartbeatWithin(Interval heartbeats, Interval stopped) {
+    long maxGapMs = Activity.MAX_GAP_TICKS * run.getSubmission().tickMs();
+    return stopped.contains(heartbeats.startMs())
+        || stopped.contains(heartbeats.endMs())
+        || (stopped.measureLengthMs() >= maxGapMs && stopped.overlaps(heartbeats));
+  }
+
+  private long countEpochs(RunState state) {
+    return run.listEvents(StatusReply.class).stream()
+        .filter(status -> status.state() == state)
+        .map(StatusReply::epoch)
+        .distinct()
+        .count();
+  }
+}

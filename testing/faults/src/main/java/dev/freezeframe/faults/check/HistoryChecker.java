@@ -1,0 +1,64 @@
+package dev.freezeframe.faults.check;
+
+import dev.freezeframe.faults.history.Event;
+import dev.freezeframe.faults.history.Event.Outage;
+import dev.freezeframe.faults.history.History;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+
+/** Runs every check on every run of a history. */
+public final class HistoryChecker {
+  public static final long DEFAULT_CLOCK_TOLERANCE_MS = 100;
+
+  private HistoryChecker() {}
+
+  /**
+   * {@code clockToleranceMs} bounds the difference between the driver's anchored clock and any
+   * other machine's, drift included.
+   */
+  public static Report checkHistory(History history, long clockToleranceMs) {
+    List<Outage> outages = new ArrayList<>();
+    Map<String, List<Event.OfRun>> eventsByRun = new LinkedHashMap<>();
+    for (Event event : history.events()) {
+      switch (event) {
+        case Outage outage -> outages.add(outage);
+        case Event.OfRun runEvent ->
+            eventsByRun.computeIfAbsent(runEvent.run(), _ -> new ArrayList<>()).add(runEvent);
+      }
+    }
+    Report report = new Report();
+    eventsByRun.forEach(
+        (id, events) ->
+            checkRun(
+                new RunRecords(
+                    events,
+                    history.executionsByRun().getOrDefault(id, List.of()),
+                    clockToleranceMs),
+                outages,
+                report));
+    for (String countName : List.of(FreezeCheck.FROZEN_COUNT, CutCheck.COMPARED_COUNT)) {
+      if (report.getCount(countName) == 0) {
+        report.addViolation(Promise.PROGRESS, "all runs", "there are no %s", countName);
+      }
+    }
+    return report;
+  }
+
+  private static void checkRun(RunRecords run, List<Outage> outages, Report report) {
+    RerunCauses causes = new RerunCauses(run, outages);
+    List.of(
+            new FreezeCheck(run, report),
+            new CutCheck(run, report),
+            new EpochCheck(run, report),
+            new DeliveryCheck(run, report),
+            new DurabilityCheck(run, causes, report),
+            new SupersessionCheck(run, report),
+            new ProgressCheck(run, causes, report))
+        .forEach(RunCheck::checkRun);
+    report.addCount("runs", 1);
+    report.addCount("tasks", run.getSubmission().tasks().size());
+    report.addCount("attempts executed", run.listExecutions().size());
+  }
+}

@@ -1,0 +1,120 @@
+package dev.freezeframe.faults.check;
+
+import static java.util.stream.Collectors.toSet;
+
+import dev.freezeframe.faults.history.Attempt;
+import dev.freezeframe.faults.history.Event.Artifact;
+import dev.freezeframe.faults.history.Event.CommandReply;
+import dev.freezeframe.faults.history.Event.Completion;
+import dev.freezeframe.faults.history.Event.EpochCommand;
+import dev.freezeframe.faults.history.Event.Outage;
+import dev.freezeframe.faults.history.Execution;
+import dev.freezeframe.faults.history.Interval;
+import dev.freezeframe.faults.history.TaskSpec;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.IntStream;
+
+/**
+ * Bounds how often a task may run: once, plus once for each restart and each lost attempt of itself
+ * or of a task with a path to it.
+ */
+final class RerunCauses {
+  private final RunRecords run;
+  private final List<Outage> outages;
+  private final Map<String, Set<String>> predecessorsByTask = new HashMap<>();
+  private final Map<String, Long> causeCountsByTask = new HashMap<>();
+  private final Set<EpochCommand> restarts;
+  private final Set<Attempt> supersededByRestart;
+  private final Set<Attempt> savedAttempts;
+
+  RerunCauses(RunRecords run, List<Outage> allOutages) {
+    this.run = run;
+    Interval lifetime =
+        new Interval(
+            run.getSubmission().time().startMs(),
+            run.listEvents(Completion.class).stream()
+                .mapToLong(end -> end.time().endMs())
+                .findFirst()
+                .orElse(RunRecords.END_OF_TIME_MS));
+    outages = allOutages.stream().filter(outage -> outage.time().overlaps(lifetime)).toList();
+    restarts = run.listAcceptedRestarts().stream().map(CommandReply::command).collect(toSet());
+    supersededByRestart =
+        run.listAcceptedRestarts().stream()
+            .flatMap(reply -> reply.superseded().stream())
+            .collect(toSet());
+    savedAttempts =
+        run.listArtifactReplies().stream()
+            .flatMap(reply -> reply.artifacts().stream())
+            .map(Artifact::attempt)
+            .collect(toSet());
+    for (TaskSpec task : run.getSubmission().tasks()) {
+      getPredecessors(task.name()).addAll(task.producers());
+      task.receivers().forEach(receiver -> getPredecessors(receiver).add(task.name()));
+    }
+  }
+
+  boolean isSupersededByRestart(Attempt attempt) {
+    return supersededByRestart.contains(attempt);
+  }
+
+  /** Returns {@code task} and the tasks that have a path of artifacts and channels to it. */
+  Set<String> findUpstreamTasks(String task) {
+    return Graphs.findReachable(List.of(task), this::getPredecessors);
+  }
+
+  long countUnexplainedReruns(String task) {
+    int rerunCount = countReruns(task);
+    return rerunCount == 0
+        ? 0
+        : Math.max(
+            0,
+            rerunCount
+                - findUpstreamTasks(task).stream()
+                    .mapToLong(
+                        upstream ->
+                            causeCountsByTask.computeIfAbsent(upstream, this::countOwnCauses))
+                    .sum());
+  }
+
+  private int countReruns(String task) {
+    return run.findFinalAttempt(task).map(attempt -> attempt.number() - 1).orElse(0);
+  }
+
+  private long countOwnCauses(String task) {
+    return restarts.stream().filter(restart -> restart.task().equals(task)).count()
+        + IntStream.rangeClosed(1, countReruns(task))
+            .filter(number -> mayHaveBeenLost(new Attempt(task, number)))
+            .count();
+  }
+
+  private boolean mayHaveBeenLost(Attempt attempt) {
+    if (savedAttempts.contains(attempt) || isSupersededByRestart(attempt)) {
+      return false;
+    }
+    // An attempt that was lost before it started leaves no record of its machine.
+    return run.findExecution(attempt).map(this::isAffectedByOutage).orElse(!outages.isEmpty());
+  }
+
+  private boolean isAffectedByOutage(Execution execution) {
+    Attempt next = new Attempt(execution.getAttempt().task(), execution.getAttempt().number() + 1);
+    Interval assigned =
+        new Interval(
+            execution.getLifetime().startMs() - run.getClockToleranceMs(),
+            run.findExecution(next)
+                    .map(successor -> successor.getLifetime().startMs())
+                    .orElse(RunRecords.END_OF_TIME_MS)
+                + run.getClockToleranceMs());
+    return outages.stream()
+        .anyMatch(
+            outage ->
+                outage.machine().equals(execution.machine()) && outage.time().overlaps(assigned));
+  }
+
+  private Set<String> getPredecessors(String task) {
+    return predecessorsByTask.computeIfAbsent(task, _ -> new HashSet<>());
+  }
+}

@@ -1,0 +1,135 @@
+package dev.freezeframe.faults.check;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.stream.Collectors.groupingBy;
+import static java.util.stream.Collectors.toMap;
+
+import dev.freezeframe.faults.history.Attempt;
+import dev.freezeframe.faults.history.Event;
+import dev.freezeframe.faults.history.Event.Artifact;
+import dev.freezeframe.faults.history.Event.ArtifactReply;
+import dev.freezeframe.faults.history.Event.CommandKind;
+import dev.freezeframe.faults.history.Event.CommandReply;
+import dev.freezeframe.faults.history.Event.Completion;
+import dev.freezeframe.faults.history.Event.EpochCommand;
+import dev.freezeframe.faults.history.Event.Outcome;
+import dev.freezeframe.faults.history.Event.StatusReply;
+import dev.freezeframe.faults.history.Event.Submission;
+import dev.freezeframe.faults.history.Execution;
+import dev.freezeframe.faults.history.Interval;
+import dev.freezeframe.faults.history.TaskSpec;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Function;
+import java.util.stream.Stream;
+
+/** The part of a history that belongs to one run, indexed for the checks. */
+final class RunRecords {
+  /** Later than any record, and small enough for arithmetic. */
+  static final long END_OF_TIME_MS = Long.MAX_VALUE / 2;
+
+  private final List<Event.OfRun> events;
+  private final List<Execution> executions;
+  private final long clockToleranceMs;
+  private final Submission submission;
+  private final List<CommandReply> commands;
+  private final Map<String, TaskSpec> tasksByName;
+  private final Map<Attempt, List<Execution>> executionsByAttempt;
+  private final Map<String, Attempt> finalAttempts;
+
+  RunRecords(List<Event.OfRun> events, List<Execution> executions, long clockToleranceMs) {
+    this.events = events;
+    this.executions = executions;
+    this.clockToleranceMs = clockToleranceMs;
+    submission = listEvents(Submission.class).getFirst();
+    commands = listEvents(CommandReply.class);
+    tasksByName = submission.tasks().stream().collect(toMap(TaskSpec::name, task -> task));
+    executionsByAttempt = executions.stream().collect(groupingBy(Execution::getAttempt));
+    finalAttempts =
+        listEvents(Completion.class).stream()
+            .flatMap(completion -> completion.artifacts().stream())
+            .map(Artifact::attempt)
+            .collect(toMap(Attempt::task, attempt -> attempt));
+  }
+
+  String getId() {
+    return submission.run();
+  }
+
+  Submission getSubmission() {
+    return submission;
+  }
+
+  /** Returns by how much a task's time may differ from the driver's. */
+  long getClockToleranceMs() {
+    return clockToleranceMs;
+  }
+
+  TaskSpec getTask(String name) {
+    return requireNonNull(tasksByName.get(name), () -> "unknown task " + name);
+  }
+
+  <T extends Event> List<T> listEvents(Class<T> type) {
+    return events.stream().filter(type::isInstance).map(type::cast).toList();
+  }
+
+  List<CommandReply> listAcceptedRestarts() {
+    return commands.stream()
+        .filter(reply -> reply.isAccepted() && reply.command().kind() == CommandKind.RESTART)
+        .toList();
+  }
+
+  /** Returns every listing and download, the final one included. */
+  List<ArtifactReply> listArtifactReplies() {
+    return Stream.concat(
+            listEvents(ArtifactReply.class).stream(),
+            listEvents(Completion.class).stream()
+                .map(end -> new ArtifactReply(end.run(), end.time(), end.artifacts())))
+        .toList();
+  }
+
+  List<Execution> listExecutions() {
+    return executions;
+  }
+
+  Optional<Execution> findExecution(Attempt attempt) {
+    return executionsByAttempt.getOrDefault(attempt, List.of()).stream().findFirst();
+  }
+
+  /** Returns the attempt whose output was downloaded after the run had succeeded. */
+  Optional<Attempt> findFinalAttempt(String task) {
+    return Optional.ofNullable(finalAttempts.get(task));
+  }
+
+  Optional<Execution> findFinalExecution(String task) {
+    return findFinalAttempt(task).flatMap(this::findExecution);
+  }
+
+  /**
+   * Returns, for each task, the time in which {@code status} implies that it is stopped: from the
+   * reply until a client first sent a command that could thaw it, less the clock tolerance at both
+   * ends.
+   */
+  Function<String, Interval> computeStoppedIntervals(StatusReply status) {
+    long resumeMs = END_OF_TIME_MS;
+    Map<String, Long> stepMsByTask = new HashMap<>();
+    for (CommandReply reply : commands) {
+      EpochCommand command = reply.command();
+      if (command.expectedEpoch() < status.epoch() || reply.outcome() == Outcome.REFUSED) {
+        continue;
+      }
+      if (command.kind() == CommandKind.RESUME) {
+        resumeMs = Math.min(resumeMs, reply.time().startMs());
+      } else if (command.kind() == CommandKind.STEP) {
+        stepMsByTask.merge(command.task(), reply.time().startMs(), Math::min);
+      }
+    }
+    long endMs = resumeMs;
+    return task ->
+        new Interval(
+            status.time().endMs() + clockToleranceMs,
+            Math.min(endMs, stepMsByTask.getOrDefault(task, endMs)) - clockToleranceMs);
+  }
+}

@@ -1,0 +1,134 @@
+package dev.freezeframe.faults.check;
+
+import static java.util.stream.Collectors.groupingBy;
+
+import dev.freezeframe.faults.history.Activity;
+import dev.freezeframe.faults.history.Attempt;
+import dev.freezeframe.faults.history.Event.CommandReply;
+import dev.freezeframe.faults.history.Event.Outcome;
+import dev.freezeframe.faults.history.Execution;
+import dev.freezeframe.faults.history.Stamp;
+import dev.freezeframe.faults.history.TaskSpec;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Stream;
+
+/** P6: after an acknowledged restart, nothing of a superseded attempt executes or is visible. */
+final class SupersessionCheck extends RunCheck {
+  private final Map<Attempt, Set<Attempt>> consumersByAttempt = new HashMap<>();
+  private final Map<String, List<Execution>> executionsByTask;
+
+  SupersessionCheck(RunRecords run, Report report) {
+    super(Promise.P6_SUPERSEDED_OUTPUTS, run, report);
+    executionsByTask =
+        run.listExecutions().stream()
+            .sorted(Comparator.comparingInt(execution -> execution.getAttempt().number()))
+            .collect(groupingBy(execution -> execution.getAttempt().task()));
+    for (Execution execution : run.listExecutions()) {
+      Stream.of(Activity.Kind.INPUT, Activity.Kind.RECEIVED)
+          .flatMap(kind -> execution.listActivities(kind).stream())
+          .forEach(
+              activity ->
+                  consumersByAttempt
+                      .computeIfAbsent(activity.peer().attempt(), _ -> new HashSet<>())
+                      .add(execution.getAttempt()));
+    }
+  }
+
+  @Override
+  void checkRun() {
+    List<CommandReply> restarts =
+        run.listAcceptedRestarts().stream()
+            .filter(reply -> reply.outcome() == Outcome.ACKNOWLEDGED)
+            .toList();
+    restarts.forEach(this::checkRestart);
+    report.addCount(
+        "restarts acknowledged", restarts.stream().map(CommandReply::command).distinct().count());
+    executionsByTask.values().forEach(this::checkSuccession);
+    for (TaskSpec task : run.getSubmission().tasks()) {
+      run.findFinalExecution(task.name()).ifPresent(execution -> checkFinalInputs(task, execution));
+    }
+  }
+
+  private void checkRestart(CommandReply restart) {
+    Set<Attempt> superseded = computeSuperseded(restart);
+    long acknowledgedMs = restart.time().endMs();
+    superseded.stream()
+        .flatMap(attempt -> run.findExecution(attempt).stream())
+        .forEach(
+            execution ->
+                expectThat(
+                    execution.getLifetime().endMs() < acknowledgedMs + run.getClockToleranceMs(),
+                    "%s executed during %s, but restart %d was acknowledged at %d",
+                    execution.getAttempt(),
+                    execution.getLifetime(),
+                    restart.epoch(),
+                    acknowledgedMs));
+    run.listArtifactReplies().stream()
+        .filter(reply -> reply.time().startMs() > acknowledgedMs)
+        .flatMap(reply -> reply.artifacts().stream())
+        .forEach(
+            artifact ->
+                expectThat(
+                    !superseded.contains(artifact.attempt()),
+                    "the artifact of %s was visible after restart %d",
+                    artifact.attempt(),
+                    restart.epoch()));
+  }
+
+  /** Extends the reply's list by what the tasks' own records show must be superseded. */
+  private Set<Attempt> computeSuperseded(CommandReply restart) {
+    List<Attempt> roots = new ArrayList<>(restart.superseded());
+    long firstRequestMs =
+        run.listEvents(CommandReply.class).stream()
+            .filter(reply -> reply.command().equals(restart.command()))
+            .mapToLong(reply -> reply.time().startMs())
+            .min()
+            .orElseThrow();
+    executionsByTask.getOrDefault(restart.command().task(), List.of()).stream()
+        .filter(
+            execution ->
+                execution.getLifetime().startMs() + run.getClockToleranceMs() < firstRequestMs)
+        .forEach(execution -> roots.add(execution.getAttempt()));
+    return Graphs.findReachable(
+        roots, attempt -> consumersByAttempt.getOrDefault(attempt, Set.of()));
+  }
+
+  private void checkSuccession(List<Execution> executions) {
+    for (int index = 1; index < executions.size(); index++) {
+      Execution previous = executions.get(index - 1);
+      Execution next = executions.get(index);
+      expectThat(
+          !previous.getAttempt().equals(next.getAttempt()),
+          "%s was started twice",
+          next.getAttempt());
+      expectThat(
+          previous.getLifetime().endMs()
+              < next.getLifetime().startMs() + 2 * run.getClockToleranceMs(),
+          "%s executed after %s had started",
+          previous.getAttempt(),
+          next.getAttempt());
+    }
+  }
+
+  private void checkFinalInputs(TaskSpec task, Execution execution) {
+    List<Stamp> expected =
+        task.producers().stream()
+            .flatMap(producer -> run.findFinalExecution(producer).stream())
+            .map(Execution::stamp)
+            .toList();
+    List<Stamp> actual =
+        execution.listActivities(Activity.Kind.INPUT).stream().map(Activity::peer).toList();
+    expectThat(
+        actual.equals(expected),
+        "the final %s read %s, expected %s",
+        execution.getAttempt(),
+        actual,
+        expected);
+  }
+}

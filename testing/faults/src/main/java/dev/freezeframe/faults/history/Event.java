@@ -1,0 +1,99 @@
+package dev.freezeframe.faults.history;
+
+import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import dev.freezeframe.api.inspection.ChannelInfo;
+import dev.freezeframe.api.inspection.ChannelList;
+import dev.freezeframe.api.run.RunState;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/** One line of the driver's record. An interval lasts from a request's first try to its reply. */
+@JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME, property = "event")
+public sealed interface Event {
+  /** An event that belongs to one run. */
+  sealed interface OfRun extends Event {
+    String run();
+  }
+
+  /** A time in which the tasks of a machine may have been lost. */
+  record Outage(String machine, Interval time) implements Event {}
+
+  /** An acknowledged submission. */
+  record Submission(String run, Interval time, long tickMs, List<TaskSpec> tasks)
+      implements OfRun {}
+
+  /** A status, whether it was requested or came in the reply to a command. */
+  record StatusReply(String run, Interval time, long epoch, RunState state, Set<Attempt> missing)
+      implements OfRun {}
+
+  /** The commands that begin an epoch. */
+  enum CommandKind {
+    PAUSE,
+    RESUME,
+    RESTART,
+    STEP
+  }
+
+  /** How a command ended. Only a restart can be {@code PENDING}. */
+  enum Outcome {
+    ACKNOWLEDGED,
+    PENDING,
+    STALE,
+    REFUSED,
+    UNKNOWN
+  }
+
+  /** A command, which may be sent several times. {@code task} is empty for a pause or resume. */
+  record EpochCommand(CommandKind kind, String id, long expectedEpoch, String task) {}
+
+  /**
+   * The reply to a command.
+   *
+   * @param epoch the epoch that an accepted command was given, the current one if it was stale, and
+   *     otherwise the expected one
+   */
+  record CommandReply(
+      String run,
+      Interval time,
+      EpochCommand command,
+      Outcome outcome,
+      long epoch,
+      List<Attempt> superseded)
+      implements OfRun {
+    public boolean isAccepted() {
+      return outcome == Outcome.ACKNOWLEDGED || outcome == Outcome.PENDING;
+    }
+  }
+
+  /** The channel counters of a paused run. */
+  record CutReply(String run, ChannelList cut) implements OfRun {}
+
+  /** Messages with consecutive sequence numbers, according to their payloads. */
+  record PayloadRange(Stamp sender, long firstSequence, long lastSequence) {}
+
+  /** All messages in flight on one channel of a cut. */
+  record QueueReply(String run, long epoch, ChannelInfo channel, List<PayloadRange> payloads)
+      implements OfRun {}
+
+  /** The output of an attempt. */
+  record Artifact(Attempt attempt, String digest) {}
+
+  /** Artifacts that were listed as saved, or downloaded. */
+  record ArtifactReply(String run, Interval time, List<Artifact> artifacts) implements OfRun {}
+
+  /**
+   * The end of a run that succeeded.
+   *
+   * @param commandsByEpoch what began each epoch, according to the cluster
+   * @param runCount the number of runs that the submission created
+   * @param artifacts all outputs, as downloaded
+   */
+  record Completion(
+      String run,
+      Interval time,
+      Map<Long, String> commandsByEpoch,
+      long runCount,
+      List<Artifact> artifacts)
+      implements OfRun {}
+}

@@ -1,0 +1,34 @@
+package dev.freezeframe.faults.history;
+
+import java.util.List;
+
+/** The record of one task process, with times on the driver's clock. */
+public record Execution(Stamp stamp, String machine, List<Activity> activities) {
+  public Attempt getAttempt() {
+    return stamp.attempt();
+  }
+
+  public List<Activity> listActivities(Activity.Kind kind) {
+    return activities.stream().filter(activity -> activity.kind() == kind).toList();
+  }
+
+  public List<Activity> listActivities(Activity.Kind kind, String peerTask) {
+    return listActivities(kind).stream()
+        .filter(activity -> activity.getPeerTask().equals(peerTask))
+        .toList();
+  }
+
+  /** Returns the time from the first heartbeat to the last. */
+  public Interval getLifetime() {
+    List<Activity> heartbeats = listActivities(Activity.Kind.HEARTBEAT);
+    return new Interval(
+        heartbeats.getFirst().time().startMs(), heartbeats.getLast().time().endMs());
+  }
+
+  public long countSentMessages(String receiver) {
+    return listActivities(Activity.Kind.SENT, receiver).stream()
+        .mapToLong(Activity::lastNumber)
+        .max()
+        .orElse(0);
+  }
+}

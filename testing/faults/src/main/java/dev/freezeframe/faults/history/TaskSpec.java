@@ -1,0 +1,27 @@
+package dev.freezeframe.faults.history;
+
+import java.util.List;
+
+/**
+ * One task of a workload. It reads its inputs, sends one message per tick to each receiver,
+ * receives until the end of the stream and writes {@code out/NAME}.
+ *
+ * @param producers the tasks whose outputs it reads
+ * @param tickCount a message from a task whose name begins with {@code release} ends the ticks
+ *     early
+ * @param batchSize the most messages in one send or receive call
+ */
+public record TaskSpec(
+    String name,
+    List<String> producers,
+    List<String> receivers,
+    int tickCount,
+    int batchSize,
+    boolean cooperative,
+    int outputBytes) {
+  public static final String OUTPUT_DIRECTORY = "out";
+
+  public static String getOutputPath(String task) {
+    return OUTPUT_DIRECTORY + "/" + task;
+  }
+}

@@ -1,0 +1,246 @@
+package dev.freezeframe.faults.load;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.stream.Collectors.toMap;
+import static java.util.stream.Collectors.toSet;
+
+import dev.freezeframe.api.command.CommandRequest;
+import dev.freezeframe.api.command.RestartResult;
+import dev.freezeframe.api.run.HistoryEntry;
+import dev.freezeframe.api.run.RunState;
+import dev.freezeframe.api.run.RunStatus;
+import dev.freezeframe.api.run.WaitCondition;
+import dev.freezeframe.api.task.TaskInfo;
+import dev.freezeframe.api.task.TaskQuery;
+import dev.freezeframe.api.task.TaskStatus;
+import dev.freezeframe.api.task.WaitReason;
+import dev.freezeframe.client.ClientException;
+import dev.freezeframe.client.FreezeframeClient;
+import dev.freezeframe.faults.check.HistoryChecker;
+import dev.freezeframe.faults.history.Activity;
+import dev.freezeframe.faults.history.Attempt;
+import dev.freezeframe.faults.history.ClockAnchor;
+import dev.freezeframe.faults.history.Event.Artifact;
+import dev.freezeframe.faults.history.Event.CommandKind;
+import dev.freezeframe.faults.history.Event.CommandReply;
+import dev.freezeframe.faults.history.Event.Completion;
+import dev.freezeframe.faults.history.Event.EpochCommand;
+import dev.freezeframe.faults.history.Event.Outcome;
+import dev.freezeframe.faults.history.Event.StatusReply;
+import dev.freezeframe.faults.history.Interval;
+import dev.freezeframe.faults.history.TaskSpec;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.UUID;
+import java.util.concurrent.Callable;
+
+/** Sends commands to one run and records them with their replies. Thread-safe. */
+public final class RecordedRun {
+  public static final Duration REPLY_TIMEOUT = Duration.ofSeconds(1);
+
+  private final Driver driver;
+  private final FreezeframeClient client;
+  private final String id;
+  private final List<TaskSpec> tasks;
+
+  RecordedRun(Driver driver, String id, List<TaskSpec> tasks) {
+    this.driver = driver;
+    this.client = driver.getClient();
+    this.id = id;
+    this.tasks = tasks;
+  }
+
+  public List<TaskSpec> getTasks() {
+    return tasks;
+  }
+
+  public CutReader getCutReader() {
+    return new CutReader(driver, id);
+  }
+
+  public ArtifactReader getArtifactReader() {
+    return new ArtifactReader(driver, id);
+  }
+
+  public List<TaskInfo> listTasks(TaskQuery query) {
+    return Driver.retryRequest(() -> client.listTasks(id, query)).tasks();
+  }
+
+  public RunStatus readStatus() {
+    return recordStatus(() -> client.getStatus(id));
+  }
+
+  public static EpochCommand createCommand(CommandKind kind, long expectedEpoch, String task) {
+    return new EpochCommand(kind, UUID.randomUUID().toString(), expectedEpoch, task);
+  }
+
+  /** Creates a command that expects the current epoch. */
+  public EpochCommand createCommand(CommandKind kind, String task) {
+    return createCommand(kind, readStatus().epoch(), task);
+  }
+
+  /** Sends a pause or resume that no other client races with. */
+  public RunStatus executeCommand(CommandKind kind) {
+    return sendCommand(createCommand(kind, ""), REPLY_TIMEOUT)
+        .orElseThrow(() -> new IllegalStateException(id + ": " + kind + " was rejected"));
+  }
+
+  /** Returns the status in the reply, or nothing if the command was rejected. */
+  public Optional<RunStatus> sendCommand(EpochCommand command, Duration timeout) {
+    long startMs = ClockAnchor.readMonotonicMs();
+    Outcome outcome = Outcome.UNKNOWN;
+    long epoch = command.expectedEpoch();
+    List<Attempt> superseded = List.of();
+    try {
+      RunStatus status = recordStatus(() -> callCluster(command, timeout));
+      RestartResult restart = status.restart();
+      epoch = requireNonNull(status.commandEpoch(), "command_epoch");
+      outcome = isPending(status) ? Outcome.PENDING : Outcome.ACKNOWLEDGED;
+      if (restart != null) {
+        superseded =
+            restart.superseded().stream()
+                .map(attempt -> new Attempt(attempt.task(), attempt.attempt()))
+                .toList();
+      }
+      return Optional.of(status);
+    } catch (ClientException e) {
+      outcome = e.getKind() == ClientException.Kind.STALE_EPOCH ? Outcome.STALE : Outcome.REFUSED;
+      epoch = Objects.requireNonNullElse(e.getError().epoch(), epoch);
+      return Optional.empty();
+    } finally {
+      driver
+          .getLog()
+          .appendEvent(
+              new CommandReply(id, Interval.since(startMs), command, outcome, epoch, superseded));
+    }
+  }
+
+  private RunStatus callCluster(EpochCommand command, Duration timeout) {
+    CommandRequest.Builder request =
+        CommandRequest.newBuilder()
+            .setCommandId(command.id())
+            .setExpectedEpoch(command.expectedEpoch())
+            .setTimeout(timeout);
+    if (command.kind() == CommandKind.RESTART && command.task().equals(Workloads.GATE_TASK)) {
+      request.setEnv(Map.of("TICK_COUNT", "0"));
+    }
+    return switch (command.kind()) {
+      case PAUSE -> client.pauseRun(id, request.build());
+      case RESUME -> client.resumeRun(id, request.build());
+      case RESTART -> client.restartTask(id, request.setTask(command.task()).build());
+      case STEP -> client.stepTask(id, request.setTask(command.task()).build());
+    };
+  }
+
+  public static boolean isPending(RunStatus status) {
+    return status.restart() != null && status.restart().state() == RestartResult.State.PENDING;
+  }
+
+  /** Repeats {@code restart} until it is acknowledged or rejected. */
+  public void completeRestart(EpochCommand restart) {
+    Driver.waitUntil(
+        id + " has acknowledged " + restart,
+        () ->
+            sendCommand(restart, REPLY_TIMEOUT.multipliedBy(5))
+                .filter(RecordedRun::isPending)
+                .isEmpty());
+  }
+
+  /** Lets the tasks of a workload with a gate finish. */
+  public void openGate() {
+    completeRestart(createCommand(CommandKind.RESTART, Workloads.GATE_TASK));
+  }
+
+  /** Waits until the tasks that run until they are released, and no others, are executing. */
+  public void waitUntilSteady() {
+    long liveCount =
+        tasks.stream().filter(task -> task.tickCount() == Workloads.UNTIL_RELEASED).count();
+    long gatedCount =
+        tasks.stream().filter(task -> task.producers().contains(Workloads.GATE_TASK)).count();
+    Driver.waitUntil(
+        id + " has " + liveCount + " running tasks",
+        () -> {
+          RunStatus status = readStatus();
+          requireState(status, RunState.RUNNING);
+          return status.countTasks(TaskStatus.RUNNING) == liveCount
+              && status.countTasks(TaskStatus.PENDING) == gatedCount
+              && listTasks(TaskQuery.ALL.withWaitingOn(WaitReason.INPUTS).withPage(0, 1)).isEmpty();
+        });
+  }
+
+  public void waitUntilFrozen() {
+    requireState(waitForCondition(WaitCondition.FROZEN), RunState.FROZEN);
+  }
+
+  /** Sleeps long enough that a task that executes is certain to record a heartbeat. */
+  public void waitForHeartbeats() throws InterruptedException {
+    Thread.sleep(
+        driver
+            .getTick()
+            .multipliedBy(Activity.MAX_GAP_TICKS)
+            .plusMillis(2 * HistoryChecker.DEFAULT_CLOCK_TOLERANCE_MS));
+  }
+
+  /** Waits for the run's success, records its artifacts and epochs, and deletes it. */
+  public void completeRun() {
+    RunStatus status = waitForCondition(WaitCondition.FINISHED);
+    requireState(status, RunState.SUCCEEDED);
+    long startMs = ClockAnchor.readMonotonicMs();
+    List<Artifact> artifacts =
+        Driver.retryRequest(() -> getArtifactReader().downloadArtifacts(List.of()));
+    Map<Long, String> commandsByEpoch =
+        Driver.retryRequest(() -> client.getHistory(id)).history().stream()
+            .collect(toMap(HistoryEntry::epoch, HistoryEntry::command));
+    long runCount =
+        Driver.retryRequest(client::listRuns).runs().stream()
+            .filter(run -> run.name().equals(status.name()))
+            .count();
+    driver
+        .getLog()
+        .appendEvent(
+            new Completion(id, Interval.since(startMs), commandsByEpoch, runCount, artifacts));
+    try {
+      // Blob collection then runs beside the remaining runs, which share the task program's blob.
+      client.deleteRun(id);
+    } catch (ClientException e) {
+      Driver.printProgress(id + " was not deleted: " + e.getMessage());
+    }
+  }
+
+  private RunStatus waitForCondition(WaitCondition condition) {
+    return Driver.waitForValue(
+        id + " is " + condition,
+        () ->
+            Optional.of(recordStatus(() -> client.waitForRun(id, condition, REPLY_TIMEOUT)))
+                .filter(status -> condition.endsWait(status.state())));
+  }
+
+  private void requireState(RunStatus status, RunState expected) {
+    if (status.state() != expected) {
+      throw new IllegalStateException(
+          id
+              + " is "
+              + status.state()
+              + ", expected "
+              + expected
+              + "; failures: "
+              + status.failures());
+    }
+  }
+
+  private RunStatus recordStatus(Callable<RunStatus> request) {
+    long startMs = ClockAnchor.readMonotonicMs();
+    RunStatus status = Driver.retryRequest(request);
+    Interval time = Interval.since(startMs);
+    Set<Attempt> missing =
+        status.missingTasks().stream()
+            .map(task -> new Attempt(task.task(), task.attempt()))
+            .collect(toSet());
+    driver.getLog().appendEvent(new StatusReply(id, time, status.epoch(), status.state(), missing));
+    return status;
+  }
+}

@@ -1,0 +1,138 @@
+package dev.freezeframe.faults.load;
+
+import dev.freezeframe.faults.history.TaskSpec;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import java.util.stream.Gatherers;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/** Generates the task graphs of the scenarios. */
+public final class Workloads {
+  /** Runs until {@link RecordedRun#openGate} restarts it without ticks. */
+  public static final String GATE_TASK = "gate";
+
+  public static final int UNTIL_RELEASED = Integer.MAX_VALUE;
+
+  private static final int RING_SIZE = 10;
+  private static final int RING_BATCH_SIZE = 500;
+  private static final int RELEASE_FAN_OUT = 100;
+  private static final int SMALL_OUTPUT_BYTES = 100;
+  private static final int MAX_OUTPUT_BYTES_LOG2 = 20;
+
+  private Workloads() {}
+
+  /**
+   * Returns independent groups, each with two compiles, a cycle of three tests that also send to a
+   * report, and a link of all their outputs.
+   */
+  public static List<TaskSpec> createBuild(int groupCount, Random random) {
+    List<TaskSpec> tasks = new ArrayList<>();
+    for (int group = 0; group < groupCount; group++) {
+      List<String> compiles = createNames("compile-" + group, 2);
+      List<String> tests = createNames("test-" + group, 3);
+      String report = "report-" + group;
+      compiles.forEach(name -> tasks.add(createBuildTask(name, List.of(), List.of(), 10, random)));
+      for (int index = 0; index < tests.size(); index++) {
+        tasks.add(
+            createBuildTask(
+                tests.get(index),
+                compiles,
+                List.of(tests.get((index + 1) % tests.size()), report),
+                80,
+                random));
+      }
+      tasks.add(createBuildTask(report, List.of(), List.of(), 40, random));
+      tasks.add(
+          createBuildTask(
+              "link-" + group,
+              Stream.of(compiles, tests, List.of(report)).flatMap(List::stream).toList(),
+              List.of(),
+              20,
+              random));
+    }
+    return tasks;
+  }
+
+  private static TaskSpec createBuildTask(
+      String name,
+      List<String> producers,
+      List<String> receivers,
+      int maxTickCount,
+      Random random) {
+    return new TaskSpec(
+        name,
+        producers,
+        receivers,
+        random.nextInt(maxTickCount / 2, maxTickCount),
+        1,
+        random.nextBoolean(),
+        1 << random.nextInt(MAX_OUTPUT_BYTES_LOG2 + 1));
+  }
+
+  /** Returns tasks that run until they are released, in rings with two receivers per task. */
+  public static List<TaskSpec> createRings(int taskCount) {
+    List<TaskSpec> tasks = new ArrayList<>();
+    for (List<String> ring : splitNames(createNames("live", taskCount), RING_SIZE)) {
+      for (int index = 0; index < ring.size(); index++) {
+        String name = ring.get(index);
+        List<String> receivers =
+            Stream.of(index + 1, index + RING_SIZE / 2)
+                .map(peer -> ring.get(peer % ring.size()))
+                .filter(peer -> !peer.equals(name))
+                .distinct()
+                .toList();
+        tasks.add(
+            new TaskSpec(
+                name,
+                List.of(),
+                receivers,
+                UNTIL_RELEASED,
+                RING_BATCH_SIZE,
+                index % 2 == 0,
+                SMALL_OUTPUT_BYTES));
+      }
+    }
+    return tasks;
+  }
+
+  /** Returns a preemptive task that sends nothing. */
+  public static TaskSpec createTask(String name, List<String> producers, int tickCount) {
+    return new TaskSpec(name, producers, List.of(), tickCount, 1, false, SMALL_OUTPUT_BYTES);
+  }
+
+  /**
+   * Adds the gate, and tasks that wait for it and then release the others. They have not started
+   * while the gate runs, so its restart supersedes no other task.
+   */
+  public static List<TaskSpec> addGate(List<TaskSpec> tasks) {
+    List<TaskSpec> result = new ArrayList<>(tasks);
+    result.add(createTask(GATE_TASK, List.of(), UNTIL_RELEASED));
+    List<String> waiting =
+        tasks.stream()
+            .filter(task -> task.tickCount() == UNTIL_RELEASED)
+            .map(TaskSpec::name)
+            .toList();
+    for (List<String> receivers : splitNames(waiting, RELEASE_FAN_OUT)) {
+      result.add(
+          new TaskSpec(
+              "release-" + result.size(),
+              List.of(GATE_TASK),
+              receivers,
+              1,
+              1,
+              false,
+              SMALL_OUTPUT_BYTES));
+    }
+    return result;
+  }
+
+  public static List<String> createNames(String prefix, int count) {
+    return IntStream.rangeClosed(1, count).mapToObj(number -> prefix + "-" + number).toList();
+  }
+
+  private static List<List<String>> splitNames(List<String> names, int groupSize) {
+    return names.stream().gather(Gatherers.windowFixed(groupSize)).toList();
+  }
+}

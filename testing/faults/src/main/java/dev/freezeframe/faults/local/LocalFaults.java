@@ -1,0 +1,75 @@
+package dev.freezeframe.faults.local;
+
+import dev.freezeframe.faults.history.ClockAnchor;
+import dev.freezeframe.faults.history.Event.Outage;
+import dev.freezeframe.faults.history.Interval;
+import dev.freezeframe.faults.load.Driver;
+import dev.freezeframe.faults.scenario.Faults;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+
+/** Applies the faults of a scenario to a local cluster, and records the outages that they cause. */
+public final class LocalFaults implements Faults {
+  private static final Duration BURST_DURATION = Duration.ofSeconds(8);
+
+  private final NamespaceCluster cluster;
+  private final Driver driver;
+  private final RandomFaults randomFaults;
+  private final int roundCount;
+  private final Map<String, Long> isolationStartMsByMachine = new HashMap<>();
+
+  public LocalFaults(NamespaceCluster cluster, Driver driver, long seed, int roundCount) {
+    this.cluster = cluster;
+    this.driver = driver;
+    this.randomFaults = new RandomFaults(cluster, driver, new Random(seed));
+    this.roundCount = roundCount;
+  }
+
+  @Override
+  public void isolateMachines(List<String> machines) {
+    machines.forEach(
+        machine -> isolationStartMsByMachine.put(machine, ClockAnchor.readMonotonicMs()));
+    cluster.isolateMachines(machines.stream().map(cluster::getMachine).toList());
+  }
+
+  @Override
+  public void separateReplicas() {
+    cluster.getNetwork().dropPackets(cluster.getReplicas(), cluster.getReplicas());
+  }
+
+  @Override
+  public void healPartitions() {
+    cluster.getNetwork().healPartitions();
+    isolationStartMsByMachine.forEach(
+        (machine, startMs) ->
+            driver.getLog().appendEvent(new Outage(machine, Interval.since(startMs))));
+    isolationStartMsByMachine.clear();
+  }
+
+  @Override
+  public void requestBursts(List<String> machines) throws IOException, InterruptedException {
+    for (String machine : machines) {
+      Files.createFile(cluster.getDirectory().getRecordDirectory(machine).resolve("burst"));
+    }
+    Thread.sleep(BURST_DURATION);
+  }
+
+  @Override
+  public void crashReplica(String nodeId) throws IOException {
+    Machine replica = cluster.getMachine(nodeId);
+    replica.killNode();
+    replica.startNode();
+  }
+
+  @Override
+  public void applyRandomFaults() throws IOException, InterruptedException {
+    for (int round = 0; round < roundCount; round++) {
+      randomFaults.applyRound();
+    }
+  }
+}

@@ -1,0 +1,135 @@
+package dev.freezeframe.faults.scenario;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.stream.Collectors.groupingBy;
+import static java.util.stream.Collectors.toMap;
+import static java.util.stream.Collectors.toSet;
+
+import dev.freezeframe.api.cluster.NodeInfo;
+import dev.freezeframe.api.task.TaskInfo;
+import dev.freezeframe.api.task.TaskQuery;
+import dev.freezeframe.api.task.TaskStatus;
+import dev.freezeframe.benchmarks.run.ParallelCalls;
+import dev.freezeframe.faults.history.Event.CommandKind;
+import dev.freezeframe.faults.history.TaskSpec;
+import dev.freezeframe.faults.load.Driver;
+import dev.freezeframe.faults.load.RandomDebugger;
+import dev.freezeframe.faults.load.RecordedRun;
+import dev.freezeframe.faults.load.Workloads;
+import java.io.IOException;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/** A workload, and the commands and faults that are applied to it. */
+abstract class Scenario {
+  /** Work that a scenario does on another thread. */
+  interface Job {
+    void run() throws IOException, InterruptedException;
+  }
+
+  private static final int CYCLES_PER_BUILD = 6;
+
+  final Driver driver;
+  final Faults faults;
+  final ScenarioOptions options;
+  private final Random seeds;
+
+  Scenario(Driver driver, Faults faults, ScenarioOptions options) {
+    this.driver = driver;
+    this.faults = faults;
+    this.options = options;
+    this.seeds = new Random(options.seed);
+  }
+
+  abstract void run() throws IOException, InterruptedException;
+
+  final Random createRandom() {
+    return new Random(seeds.nextLong());
+  }
+
+  /** Submits the live tasks and {@code otherTasks}, and waits until they execute. */
+  final RecordedRun startLiveRun(List<TaskSpec> otherTasks)
+      throws IOException, InterruptedException {
+    RecordedRun run =
+        driver.submitRun(
+            Workloads.addGate(
+                Stream.concat(
+                        Workloads.createRings(options.liveTaskCount).stream(), otherTasks.stream())
+                    .toList()));
+    run.waitUntilSteady();
+    run.waitForHeartbeats();
+    return run;
+  }
+
+  final void debugBuild(int groupCount, Random random) throws IOException, InterruptedException {
+    RecordedRun run = driver.submitRun(Workloads.createBuild(groupCount, random));
+    new RandomDebugger(run, driver.getTick(), random).runCycles(CYCLES_PER_BUILD);
+    run.completeRun();
+  }
+
+  /**
+   * Waits for the freeze of a paused run, reads its cut and resumes. Returns the longest queue's
+   * length.
+   */
+  static long inspectAndResume(RecordedRun run) throws InterruptedException {
+    run.waitUntilFrozen();
+    Driver.printProgress("frozen");
+    long queueLength = run.getCutReader().recordCut();
+    run.waitForHeartbeats();
+    run.executeCommand(CommandKind.RESUME);
+    return queueLength;
+  }
+
+  /** Returns the running tasks that match {@code glob}, by machine. */
+  final Map<String, Set<String>> locateTasks(RecordedRun run, String glob) {
+    Map<String, String> machinesByNode =
+        driver.listNodes().stream().collect(toMap(NodeInfo::id, NodeInfo::machine));
+    return run.listTasks(TaskQuery.ALL.withState(TaskStatus.RUNNING).withGlob(glob)).stream()
+        .collect(
+            groupingBy(
+                task -> requireNonNull(machinesByNode.get(task.worker())),
+                TreeMap::new,
+                Collectors.mapping(TaskInfo::task, toSet())));
+  }
+
+  /**
+   * Returns {@code --isolate}, or else {@code count} machines with tasks that match {@code glob}.
+   */
+  final List<String> chooseMachines(RecordedRun run, String glob, int count) {
+    return options.isolatedMachines.isEmpty()
+        ? locateTasks(run, glob).keySet().stream().limit(count).toList()
+        : options.isolatedMachines;
+  }
+
+  /** Runs all {@code jobs} to their end, so that one failure leaves the other runs checkable. */
+  static void runConcurrently(List<Job> jobs) throws InterruptedException {
+    List<Boolean> successes =
+        ParallelCalls.mapAll(
+            jobs,
+            jobs.size(),
+            job -> {
+              try {
+                job.run();
+                return true;
+              } catch (IOException | RuntimeException e) {
+                Driver.printProgress("FAILED: " + e);
+                return false;
+              }
+            });
+    requireThat(
+        !successes.contains(false),
+        Collections.frequency(successes, false) + " concurrent jobs failed");
+  }
+
+  static void requireThat(boolean condition, String failureMessage) {
+    if (!condition) {
+      throw new IllegalStateException(failureMessage);
+    }
+  }
+}

@@ -1,0 +1,75 @@
+package dev.freezeframe.faults.scenario;
+
+import dev.freezeframe.faults.load.Driver;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** Selects a scenario and its size. */
+public final class ScenarioOptions {
+  /** The scenarios. */
+  public enum Name {
+    RANDOM,
+    F1,
+    F2,
+    F3
+  }
+
+  @Parameters(paramLabel = "SCENARIO", description = "random, f1, f2 or f3.")
+  public Name name = Name.RANDOM;
+
+  @Option(names = "--seed", description = "Seeds workloads, commands and local faults.")
+  public long seed = 1;
+
+  @Option(names = "--tick-ms", description = "The interval of each task's heartbeats and messages.")
+  public long tickMs = 50;
+
+  @Option(
+      names = "--clients",
+      description = "random: the number of runs that are debugged at once.")
+  int clientCount = 3;
+
+  @Option(names = "--groups", description = "random: the groups of seven tasks in each run.")
+  int groupCount = 2;
+
+  @Option(
+      names = "--live-tasks",
+      description = "f1, f2, f3: the tasks that exchange messages throughout.")
+  int liveTaskCount = 30;
+
+  @Option(
+      names = "--isolate",
+      split = ",",
+      paramLabel = "MACHINE",
+      description = "f1, f2, f3: the machines to partition. By default, some with live tasks.")
+  List<String> isolatedMachines = new ArrayList<>();
+
+  @Option(
+      names = "--cycles",
+      description = "f2: the debug cycles of each of the two racing clients.")
+  int racingCycleCount = 25;
+
+  @Option(
+      names = "--finished-consumers",
+      description = "f3: how many of the 2,000 consumers have finished at each restart.")
+  int finishedConsumerCount = 300;
+
+  @Option(
+      names = "--running-consumers",
+      description = "f3: how many are running. The rest have not started.")
+  int runningConsumerCount = 100;
+
+  /** Returns once every run has succeeded, and throws if the scenario's own conditions fail. */
+  public void runScenario(Driver driver, Faults faults) throws IOException, InterruptedException {
+    Scenario scenario =
+        switch (name) {
+          case RANDOM -> new RandomScenario(driver, faults, this);
+          case F1 -> new PartialFreezeScenario(driver, faults, this);
+          case F2 -> new RacingClientsScenario(driver, faults, this);
+          case F3 -> new InterruptedRestartScenario(driver, faults, this);
+        };
+    scenario.run();
+  }
+}

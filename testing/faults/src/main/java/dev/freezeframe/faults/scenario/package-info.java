@@ -1,0 +1,2 @@
+/** Scenarios, which run unchanged on the local harness and on an external cluster. */
+package dev.freezeframe.faults.scenario;

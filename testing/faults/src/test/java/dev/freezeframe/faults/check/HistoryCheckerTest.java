@@ -1,0 +1,214 @@
+package dev.freezeframe.faults.check;
+
+import static dev.freezeframe.faults.check.Promise.P1_TRUTHFUL_FREEZE;
+import static dev.freezeframe.faults.check.Promise.P2_CONSISTENT_CUT;
+import static dev.freezeframe.faults.check.Promise.P3_MONOTONIC_EPOCHS;
+import static dev.freezeframe.faults.check.Promise.P4_EXACTLY_ONCE;
+import static dev.freezeframe.faults.check.Promise.P5_DURABLE_ARTIFACTS;
+import static dev.freezeframe.faults.check.Promise.P6_SUPERSEDED_OUTPUTS;
+import static dev.freezeframe.faults.check.Promise.PROGRESS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.freezeframe.api.run.RunState;
+import dev.freezeframe.faults.history.Attempt;
+import dev.freezeframe.faults.history.Event.CommandKind;
+import dev.freezeframe.faults.history.Event.Outage;
+import dev.freezeframe.faults.history.Event.Outcome;
+import dev.freezeframe.faults.history.Interval;
+import java.io.IOException;
+import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Breaks a correct history in one way per test, and expects the checker to name the defect. */
+class HistoryCheckerTest {
+  private final SampleHistory history = new SampleHistory();
+  @TempDir Path directory;
+
+  @Test
+  void acceptsCorrectHistory() throws IOException {
+    expectNoViolation();
+  }
+
+  @Test
+  void acceptsHeartbeatWithinClockTolerance() throws IOException {
+    history.replaceText("sink.1.21", "100 950", "100 1080");
+    expectNoViolation();
+  }
+
+  @Test
+  void acceptsHeartbeatOfMissingTask() throws IOException {
+    history.replaceText("sink.1.21", "100 950", "100 1500");
+    history.putStatus("frozen", 900, 1, RunState.PARTIALLY_FROZEN, new Attempt("sink", 1));
+    history.putStatus("frozen later", 1500, 1, RunState.FROZEN);
+    expectNoViolation();
+  }
+
+  @Test
+  void acceptsRerunAfterOutageOfItsMachine() throws IOException {
+    history.rerunUnrelatedTask();
+    history.events.put("outage", new Outage("machine-1", new Interval(150, 500)));
+    expectNoViolation();
+  }
+
+  @Test
+  void detectsHeartbeatAfterFrozenReport() throws IOException {
+    history.replaceText("sink.1.21", "100 950", "100 1150");
+    expectViolation(P1_TRUTHFUL_FREEZE, "sink#1 on machine-2 executed");
+  }
+
+  @Test
+  void detectsTaskThatExecutesThroughoutFreeze() throws IOException {
+    history.replaceText("other.1.41", "100 200", "100 2500");
+    expectViolation(P1_TRUTHFUL_FREEZE, "other#1 on machine-1 executed");
+  }
+
+  @Test
+  void detectsPartialReportThatOmitsExecutingTask() throws IOException {
+    history.replaceText("sink.1.21", "100 950", "100 1500");
+    history.putStatus("frozen", 900, 1, RunState.PARTIALLY_FROZEN, new Attempt("source", 1));
+    expectViolation(P1_TRUTHFUL_FREEZE, "sink#1 on machine-2 executed");
+  }
+
+  @Test
+  void detectsMessageThatIsBothReceivedAndInFlight() throws IOException {
+    history.putCut("cut", 5, 2);
+    expectViolation(P2_CONSISTENT_CUT, "sink#1 had RECEIVED 3 to 3");
+  }
+
+  @Test
+  void detectsCutWithMessageSentAfterResume() throws IOException {
+    history.putCut("cut", 6, 3);
+    expectViolation(P2_CONSISTENT_CUT, "source#1 had SENT 5 to 5");
+  }
+
+  @Test
+  void detectsMessageMissingFromQueue() throws IOException {
+    history.putQueue(5, 5);
+    expectViolation(P2_CONSISTENT_CUT, "in flight on");
+  }
+
+  @Test
+  void detectsCutThatChangesBetweenReads() throws IOException {
+    history.putCut("second read", 5, 4);
+    expectViolation(P2_CONSISTENT_CUT, "two reads of cut 1 differ");
+  }
+
+  @Test
+  void detectsDecreasingEpoch() throws IOException {
+    history.putStatus("newer", 4500, 3, RunState.RUNNING);
+    history.putStatus("older", 5000, 2, RunState.RUNNING);
+    expectViolation(P3_MONOTONIC_EPOCHS, "after epoch 3");
+  }
+
+  @Test
+  void detectsAcceptedStaleCommand() throws IOException {
+    history.putCommand("stale", 5000, CommandKind.PAUSE, 1, Outcome.ACKNOWLEDGED, 4);
+    expectViolation(P3_MONOTONIC_EPOCHS, "was given epoch 4");
+  }
+
+  @Test
+  void detectsTwoCommandsInOneEpoch() throws IOException {
+    history.putCommand("racing", 2000, CommandKind.RESUME, 1, Outcome.ACKNOWLEDGED, 2);
+    expectViolation(P3_MONOTONIC_EPOCHS, "two commands were given epoch 2");
+  }
+
+  @Test
+  void detectsDuplicateMessage() throws IOException {
+    history.replaceText("sink.1.21", "4 8 2050", "3 8 2050");
+    expectViolation(P4_EXACTLY_ONCE, "received message 3 of source.1.11 after message 3");
+  }
+
+  @Test
+  void detectsLostLastMessage() throws IOException {
+    history.replaceText("sink.2.22", "1 8 4800", "1 7 4800");
+    expectViolation(P4_EXACTLY_ONCE, "7 of the 8 messages");
+  }
+
+  @Test
+  void detectsMessagesFromTwoSenderAttempts() throws IOException {
+    history.replaceText("sink.1.21", "source.1.11 4", "source.2.12 4");
+    expectViolation(P4_EXACTLY_ONCE, "from both source.1.11 and source.2.12");
+  }
+
+  @Test
+  void detectsSavedArtifactLostWithOneMachine() throws IOException {
+    history.putListing(3000, "other.1.41");
+    history.events.put("outage", new Outage("machine-1", new Interval(3200, 3500)));
+    history.rerunUnrelatedTask();
+    expectViolation(P5_DURABLE_ARTIFACTS, "the saved artifact of other#1 was lost");
+  }
+
+  @Test
+  void detectsArtifactWithWrongContent() throws IOException {
+    history.putListing(3000, "source.1.99");
+    expectViolation(P5_DURABLE_ARTIFACTS, "the artifact of source#1 has digest");
+  }
+
+  @Test
+  void detectsSupersededArtifactAfterAcknowledgement() throws IOException {
+    history.putListing(4150, "source.1.11");
+    expectViolation(P6_SUPERSEDED_OUTPUTS, "source#1 was visible after restart 3");
+  }
+
+  @Test
+  void detectsExecutingConsumerThatRestartOmitted() throws IOException {
+    history.putRestart(Outcome.ACKNOWLEDGED, "source");
+    history.replaceText("sink.1.21", "2050 4050", "2050 4500");
+    expectViolation(P6_SUPERSEDED_OUTPUTS, "sink#1 executed");
+  }
+
+  @Test
+  void detectsFinalArtifactBuiltFromSupersededInput() throws IOException {
+    history.replaceText("link.1.31", "source.2.12", "source.1.11");
+    expectViolation(P6_SUPERSEDED_OUTPUTS, "the final link#1 read [source.1.11]");
+  }
+
+  @Test
+  void detectsRunThatNeverSucceeds() throws IOException {
+    history.events.remove("completion");
+    expectViolation(PROGRESS, "the run did not succeed");
+  }
+
+  @Test
+  void detectsRefusedPause() throws IOException {
+    history.putCommand("refused", 3000, CommandKind.PAUSE, 2, Outcome.REFUSED, 2);
+    expectViolation(PROGRESS, "was refused");
+  }
+
+  @Test
+  void detectsClusterThatNeverFreezes() throws IOException {
+    history.putStatus("frozen", 900, 1, RunState.PARTIALLY_FROZEN, new Attempt("sink", 1));
+    expectViolation(PROGRESS, "there are no frozen epochs");
+  }
+
+  @Test
+  void detectsRestartThatStaysPending() throws IOException {
+    history.putRestart(Outcome.PENDING, "source", "sink");
+    expectViolation(PROGRESS, "stayed pending");
+  }
+
+  @Test
+  void detectsRestartThatSupersedesEverything() throws IOException {
+    history.putRestart(Outcome.ACKNOWLEDGED, "source", "sink", "other");
+    history.rerunUnrelatedTask();
+    expectViolation(PROGRESS, "superseded the unrelated other#1");
+  }
+
+  @Test
+  void detectsRerunAfterOutageOfAnotherMachine() throws IOException {
+    history.rerunUnrelatedTask();
+    history.events.put("outage", new Outage("machine-2", new Interval(150, 500)));
+    expectViolation(PROGRESS, "1 reruns of other");
+  }
+
+  private void expectNoViolation() throws IOException {
+    Report report = history.checkHistory(directory);
+    assertThat(report.getViolatedPromises()).as("%s", report).isEmpty();
+  }
+
+  private void expectViolation(Promise promise, String text) throws IOException {
+    assertThat(history.checkHistory(directory).toString().lines())
+        .anyMatch(line -> line.startsWith(promise.name()) && line.contains(text));
+  }
+}

@@ -1,0 +1,23 @@
+package dev.freezeframe.integration;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+
+class RandomFaultsIT {
+  @Test
+  void fiveReplicasKeepThePromisesThroughEveryKindOfFault() {
+    Map<String, Long> figures =
+        FaultHarness.runScenario(
+            "random",
+            "--seed=1",
+            "--coordinators=5",
+            "--workers=3",
+            "--lease-ms=5000",
+            "--disk-mib=256");
+
+    assertThat(figures.get("restarts acknowledged")).isPositive();
+    assertThat(figures.get("messages read in flight")).isPositive();
+  }
+}
