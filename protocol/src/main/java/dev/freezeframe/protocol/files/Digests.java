@@ -11,6 +11,8 @@ import java.security.DigestOutputStream;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
 import java.util.HexFormat;
+import java.util.Optional;
+import java.util.function.Supplier;
 
 /** Computes, verifies and formats SHA-256 digests. */
 public final class Digests {
@@ -18,6 +20,12 @@ public final class Digests {
   public static final int CHUNK_BYTES = 128 * 1024;
 
   private static final long TIME_SLICE_NANOS = 2_000_000;
+
+  /** The launcher sets the property when it disables the optimizing compiler. */
+  private static final Supplier<MessageDigest> HASH_FACTORY =
+      Optional.ofNullable(System.getProperty("freezeframe.libcrypto"))
+          .map(LibcryptoSha256::loadFactory)
+          .orElse(Digests::createJdkHash);
 
   private Digests() {}
 
@@ -94,6 +102,10 @@ public final class Digests {
   }
 
   public static MessageDigest createHash() {
+    return HASH_FACTORY.get();
+  }
+
+  private static MessageDigest createJdkHash() {
     try {
       return MessageDigest.getInstance("SHA-256");
     } catch (NoSuchAlgorithmException e) {
