@@ -32,6 +32,10 @@ final class ErrorReplies {
       case RATE_LIMITED, NO_LEADER -> response.getHeaders().put(HttpHeader.RETRY_AFTER, "1");
       default -> {}
     }
+    // Jetty closes a connection whose request body is unread, which the reply must announce.
+    if (!request.consumeAvailable()) {
+      response.getHeaders().put(HttpHeader.CONNECTION, "close");
+    }
     response.setStatus(reply.getCode().getHttpStatus());
     writeDocument(reply.toDocument(), response, callback);
   }
