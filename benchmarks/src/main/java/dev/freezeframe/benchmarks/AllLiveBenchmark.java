@@ -139,6 +139,9 @@ final class AllLiveBenchmark extends Benchmark {
     List<Freeze> freezes = new ArrayList<>();
     while (freezes.size() < pauseCount) {
       freezes.add(run.pause());
+      if (freezes.getLast().isMiss() && run.getStatus().state().isFinished()) {
+        throw new IllegalStateException(run.getId() + " has ended: " + run.getStatus().failures());
+      }
       run.holdAndResume(freezes.getLast());
       if (freezes.size() % PROGRESS_SAMPLE_COUNT == 0 || freezes.size() == pauseCount) {
         section.putValue("first_after_idle_ms", freezes.getFirst().getSampleMs());

@@ -39,8 +39,8 @@ abstract class Benchmark implements Callable<Integer> {
       return violations.isEmpty() ? 0 : 1;
     } catch (IOException | RuntimeException e) {
       // The figures of a long measurement still help to diagnose its failure.
-      figures.putText("checks", "incomplete: " + e);
-      return 1;
+      figures.putText("checks", "incomplete");
+      throw e;
     } finally {
       printFigures(figures);
     }

@@ -1,5 +1,6 @@
 package dev.freezeframe.benchmarks;
 
+import dev.freezeframe.api.task.TaskInfo;
 import dev.freezeframe.benchmarks.report.Figures;
 import dev.freezeframe.benchmarks.run.BenchmarkRun;
 import dev.freezeframe.benchmarks.run.VerifiedRun;
@@ -24,8 +25,12 @@ final class FanOutBenchmark extends Benchmark {
   void measure(BenchmarkContext context, Figures figures) throws IOException, InterruptedException {
     int consumerCount = options.scaleCount(FanOutWorkloadGenerator.FULL_CONSUMER_COUNT);
     long artifactBytes = sizeMegabytes * 1_000_000;
+    ClusterSize size = context.getClusterSize();
+    // Over half a worker each, or all would be placed where the artifact already is.
+    double consumerCpuCount = Math.ceilDiv(size.slotCount(), size.workerCount()) * 0.75;
     Workload workload =
-        new FanOutWorkloadGenerator(consumerCount, artifactBytes, options.getHeartbeatInterval())
+        new FanOutWorkloadGenerator(
+                consumerCount, consumerCpuCount, artifactBytes, options.getHeartbeatInterval())
             .generateWorkload("fan-out");
     BenchmarkRun run = context.submitWorkload(workload);
     run.waitForLiveTasks();
@@ -36,11 +41,11 @@ final class FanOutBenchmark extends Benchmark {
         workload.getLiveTasks().stream()
             .map(consumer -> verified.getReport(consumer).getStartTimeMs() - exitTimeMs)
             .toList();
-    double transferMs =
-        1e3
-            * artifactBytes
-            / hardware.getHardware(context.getClusterSize()).networkBytesPerSecond();
+    double transferMs = 1e3 * artifactBytes / hardware.getHardware(size).networkBytesPerSecond();
     Figures section = figures.getSection("fan_out");
+    section.putCount(
+        "consumer_workers",
+        run.listTasks("live/*").stream().map(TaskInfo::worker).distinct().count());
     section.putDistribution("producer_exit_to_start_ms", delaysMs, Long::doubleValue);
     section.putCount("first_consumer_ms", Collections.min(delaysMs));
     section.putValue("point_to_point_ms", transferMs);

@@ -26,7 +26,11 @@ final class RestartBenchmark extends Benchmark {
   void measure(BenchmarkContext context, Figures figures) throws IOException, InterruptedException {
     int consumerCount = options.scaleCount(FanOutWorkloadGenerator.FULL_CONSUMER_COUNT);
     Workload workload =
-        new FanOutWorkloadGenerator(consumerCount, ARTIFACT_BYTES, options.getHeartbeatInterval())
+        new FanOutWorkloadGenerator(
+                consumerCount,
+                Workload.IDLE_CPU_COUNT,
+                ARTIFACT_BYTES,
+                options.getHeartbeatInterval())
             .generateWorkload("restart");
     BenchmarkRun run = context.submitWorkload(workload);
     List<DebugCycle> cycles = new ArrayList<>();

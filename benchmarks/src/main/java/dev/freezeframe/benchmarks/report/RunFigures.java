@@ -76,7 +76,10 @@ public final class RunFigures {
     load.putDistribution(
         "live_tasks_per_used_worker", taskCountByWorker.values(), Long::doubleValue);
     load.putCount(
-        "rerun_tasks", run.listTasks("*/*").stream().filter(task -> task.attempt() > 1).count());
+        "rerun_tasks",
+        run.listTasks("*/*").stream()
+            .filter(task -> task.attempt() > 1 && !task.task().startsWith("gate/"))
+            .count());
     load.putCount("cpu_burners", workload.sumOption(TaskOption.BURNS_CPU));
     load.putCount("file_writers", workload.sumOption(TaskOption.WRITES_FILE));
     load.putValue("running_s", runningSeconds);

@@ -172,10 +172,15 @@ public final class BenchmarkRun {
 
   /** Stops the live tasks, if any, and waits until the run has succeeded. */
   public RunStatus finish() {
-    if (!workload.getLiveTasks().isEmpty()) {
-      client.restartTask(
-          id, CommandRequest.newBuilder().setTask(Workload.GATE_TASK).setCommand("true").build());
-    }
+    workload
+        .findGate()
+        .map(
+            gate ->
+                CommandRequest.newBuilder()
+                    .setTask(gate.getId())
+                    .setCommand(workload.formatGateExitCommand())
+                    .build())
+        .ifPresent(request -> client.restartTask(id, request));
     return waitForState(WaitCondition.FINISHED, RunState.SUCCEEDED);
   }
 

@@ -2,9 +2,13 @@ package dev.freezeframe.benchmarks.workload;
 
 import java.time.Duration;
 
-/** Generates one producer, which is the first task, and live tasks that all read its artifact. */
+/**
+ * Generates one producer, which is the first task, and live tasks that all read its artifact.
+ *
+ * @param consumerCpuCount each consumer's CPU request, which limits how many share a worker
+ */
 public record FanOutWorkloadGenerator(
-    int consumerCount, long artifactBytes, Duration heartbeatInterval) {
+    int consumerCount, double consumerCpuCount, long artifactBytes, Duration heartbeatInterval) {
   public static final int FULL_CONSUMER_COUNT = 2_000;
 
   public Workload generateWorkload(String name) {
@@ -12,7 +16,10 @@ public record FanOutWorkloadGenerator(
     GeneratedTask producer = workload.addTask("producer");
     producer.setOutputBytes((double) artifactBytes);
     producer.setCpuCount(Workload.IDLE_CPU_COUNT);
-    workload.addLiveTasks(consumerCount).forEach(consumer -> consumer.addProducer(producer));
+    for (GeneratedTask consumer : workload.addLiveTasks(consumerCount)) {
+      consumer.addProducer(producer);
+      consumer.setCpuCount(consumerCpuCount);
+    }
     return workload;
   }
 }

@@ -89,7 +89,7 @@ public final class GeneratedTask {
     definition.putObject("resources").put("cpus", cpuCount);
   }
 
-  private String formatCommand() {
+  String formatCommand() {
     StringBuilder command = new StringBuilder("exec ./" + TaskProgram.FILE_NAME);
     options.forEach((option, value) -> command.append(formatArgument(option, value)));
     channels.forEach(

@@ -9,19 +9,20 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A generated workflow.
  *
  * <p>Live tasks run until they get a stop message, which spreads along a tree of channels. The
- * tree's root waits for {@link #GATE_TASK}, which sleeps until it is restarted with a command that
- * exits. Nothing has consumed anything from the gate, so that restart reruns no other task.
+ * tree's root depends on a gate task, which blocks in {@code receive}, and so holds no CPU slot,
+ * until it is restarted with a command that exits. Nothing has consumed anything from the gate, so
+ * that restart reruns no other task.
  */
 public final class Workload {
-  public static final String GATE_TASK = "gate";
-
   /** The CPU request of a task that mostly sleeps: one slot holds 100 of them. */
-  static final double IDLE_CPU_COUNT = 0.01;
+  public static final double IDLE_CPU_COUNT = 0.01;
 
   private static final int STOP_TREE_FAN_OUT = 16;
 
@@ -29,13 +30,14 @@ public final class Workload {
   private final Duration heartbeatInterval;
   private final List<GeneratedTask> tasks = new ArrayList<>();
   private final List<GeneratedTask> liveTasks = new ArrayList<>();
+  private @Nullable GeneratedTask gate;
 
   Workload(String name, Duration heartbeatInterval) {
     this.name = name;
     this.heartbeatInterval = heartbeatInterval;
   }
 
-  /** Returns all tasks but the gate, in index order. */
+  /** Returns all tasks in index order. */
   public List<GeneratedTask> getTasks() {
     return Collections.unmodifiableList(tasks);
   }
@@ -43,6 +45,19 @@ public final class Workload {
   /** Returns the tasks that run until they are stopped. */
   public List<GeneratedTask> getLiveTasks() {
     return Collections.unmodifiableList(liveTasks);
+  }
+
+  /** Returns the gate, which only a workload with live tasks has. */
+  public Optional<GeneratedTask> findGate() {
+    return Optional.ofNullable(gate);
+  }
+
+  /** Returns the command with which a restart of the gate stops the live tasks. */
+  public String formatGateExitCommand() {
+    GeneratedTask exitingTask = createTask("gate");
+    exitingTask.setOption(TaskOption.TASK_COUNT, tasks.size());
+    exitingTask.setOutputBytes(Long.BYTES);
+    return exitingTask.formatCommand();
   }
 
   public long sumOption(TaskOption option) {
@@ -58,24 +73,23 @@ public final class Workload {
       task.setOption(TaskOption.TASK_COUNT, tasks.size());
       task.writeDefinition(definitions.putObject(task.getId()));
     }
-    if (!liveTasks.isEmpty()) {
-      definitions.withObjectProperty(tasks.getLast().getId()).putArray("needs").add(GATE_TASK);
-      ObjectNode gate = definitions.putObject(GATE_TASK).put("run", "exec sleep infinity");
-      gate.putObject("resources").put("cpus", IDLE_CPU_COUNT);
-    }
     Path file = Files.createTempFile(directory, name, ".json");
     mapper.writeValue(file.toFile(), document);
     return file;
   }
 
   GeneratedTask addTask(String kind) {
+    tasks.add(createTask(kind));
+    return tasks.getLast();
+  }
+
+  private GeneratedTask createTask(String kind) {
     GeneratedTask task = new GeneratedTask(kind, tasks.size());
     task.setOption(TaskOption.HEARTBEAT_MS, heartbeatInterval.toMillis());
-    tasks.add(task);
     return task;
   }
 
-  /** Adds the live tasks and then the root of their stop tree, which must remain the last task. */
+  /** Adds the live tasks, their gate and the root of their stop tree. */
   List<GeneratedTask> addLiveTasks(int taskCount) {
     for (int index = 0; index < taskCount; index++) {
       GeneratedTask task = addTask("live");
@@ -86,7 +100,12 @@ public final class Workload {
       }
       liveTasks.add(task);
     }
+    gate = addTask("gate");
+    gate.setCpuCount(IDLE_CPU_COUNT);
+    liveTasks.getFirst().addChannel(ChannelKind.STOP, gate);
+    gate.setOutputBytes(Long.BYTES);
     GeneratedTask root = addTask("stop");
+    root.addProducer(gate);
     root.setCpuCount(IDLE_CPU_COUNT);
     root.addChannel(ChannelKind.STOP, liveTasks.getFirst());
     return getLiveTasks();

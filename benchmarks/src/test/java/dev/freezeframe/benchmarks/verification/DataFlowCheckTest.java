@@ -12,7 +12,7 @@ import org.junit.jupiter.api.Test;
 
 class DataFlowCheckTest {
   private final Workload workload =
-      new FanOutWorkloadGenerator(1, 8, Duration.ofMillis(100)).generateWorkload("test");
+      new FanOutWorkloadGenerator(1, 1, 8, Duration.ofMillis(100)).generateWorkload("test");
 
   @Test
   void matchingReportsPass() {

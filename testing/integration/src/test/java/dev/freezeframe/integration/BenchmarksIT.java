@@ -61,6 +61,7 @@ class BenchmarksIT {
     JsonNode figures = runBenchmark("fan-out --scale 0.003 --size-mb 5");
 
     assertThat(figures.requiredAt("/fan_out/producer_exit_to_start_ms/count").asInt()).isEqualTo(6);
+    assertThat(figures.requiredAt("/fan_out/consumer_workers").asInt()).isEqualTo(3);
   }
 
   @Test
