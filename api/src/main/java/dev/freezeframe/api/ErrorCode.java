@@ -19,7 +19,9 @@ public enum ErrorCode {
   INTERNAL_ERROR(500),
   /** A worker that the request needs did not answer. */
   WORKER_UNAVAILABLE(502),
-  NO_LEADER(503);
+  NO_LEADER(503),
+  /** The leader was deposed while it served the request, which may still take effect. */
+  LEADERSHIP_LOST(503);
 
   private final int httpStatus;
 

@@ -16,8 +16,10 @@ import com.fasterxml.jackson.databind.json.JsonMapper;
 import com.fasterxml.jackson.databind.module.SimpleModule;
 import com.fasterxml.jackson.databind.ser.std.ToStringSerializer;
 import java.io.IOException;
+import java.lang.reflect.RecordComponent;
 import java.time.Instant;
 import java.util.Locale;
+import org.jspecify.annotations.Nullable;
 
 /** Converts the API's records to and from JSON: snake case names, lowercase enums, ISO times. */
 public final class Json {
@@ -68,6 +70,15 @@ public final class Json {
   /** Returns the name that {@code constant} has in JSON and in query parameters. */
   public static String formatEnum(Enum<?> constant) {
     return constant.name().toLowerCase(Locale.ROOT);
+  }
+
+  public static String getFieldName(RecordComponent component) {
+    return PropertyNamingStrategies.SnakeCaseStrategy.INSTANCE.translate(component.getName());
+  }
+
+  /** Returns whether the field is always present and never null. */
+  public static boolean isRequired(RecordComponent component) {
+    return !component.getAnnotatedType().isAnnotationPresent(Nullable.class);
   }
 
   private static final class InstantDeserializer extends JsonDeserializer<Instant> {

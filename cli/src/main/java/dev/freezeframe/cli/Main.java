@@ -2,8 +2,10 @@ package dev.freezeframe.cli;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.freezeframe.cli.command.ClientCommand;
 import dev.freezeframe.cli.command.CommandDispatcher;
 import dev.freezeframe.cli.command.CommonOptions;
+import dev.freezeframe.client.ClientPreloader;
 import dev.freezeframe.protocol.Release;
 import java.io.BufferedOutputStream;
 import java.io.FileDescriptor;
@@ -28,7 +30,11 @@ public final class Main {
     CommandDispatcher dispatcher = new CommandDispatcher(standardOutput, standardError);
     // Picocli builds a command's model by reflection, so only the requested one is constructed.
     if (arguments.length > 0 && Subcommands.NAMES.contains(arguments[0])) {
-      CommandLine command = new CommandLine(Subcommands.create(arguments[0]));
+      Object subcommand = Subcommands.create(arguments[0]);
+      if (subcommand instanceof ClientCommand) {
+        ClientPreloader.startPreloading();
+      }
+      CommandLine command = new CommandLine(subcommand);
       command.setCommandName("freezeframe " + arguments[0]);
       return dispatcher.dispatch(command, Arrays.copyOfRange(arguments, 1, arguments.length));
     }

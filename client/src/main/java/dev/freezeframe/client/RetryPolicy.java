@@ -70,8 +70,10 @@ final class RetryPolicy {
     recordFailure(endpoint, error.message());
     switch (httpStatus) {
       case 307, 503 -> {
-        // A leader that is deposed after it has proposed the command gives the same answers.
-        mayHaveTakenEffect |= !call.isReadOnly();
+        mayHaveTakenEffect |= error.hasCode(ErrorCode.LEADERSHIP_LOST);
+        if (mayHaveTakenEffect && !call.isIdempotent()) {
+          throw new ClientException(Kind.OUTCOME_UNKNOWN, error);
+        }
         tokenMayBeValid = true;
         location.ifPresentOrElse(
             url -> followRedirect(endpoint, url), () -> tracker.skipEndpoint(endpoint));

@@ -29,7 +29,8 @@ final class ErrorReplies {
         error.getCode() == ErrorCode.NOT_LEADER ? prepareRedirect(request, response) : error;
     switch (reply.getCode()) {
       case UNAUTHENTICATED -> response.getHeaders().put(HttpHeader.WWW_AUTHENTICATE, "Bearer");
-      case RATE_LIMITED, NO_LEADER -> response.getHeaders().put(HttpHeader.RETRY_AFTER, "1");
+      case RATE_LIMITED, NO_LEADER, LEADERSHIP_LOST ->
+          response.getHeaders().put(HttpHeader.RETRY_AFTER, "1");
       default -> {}
     }
     // Jetty closes a connection whose request body is unread, which the reply must announce.

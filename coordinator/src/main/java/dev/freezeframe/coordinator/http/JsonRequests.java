@@ -6,7 +6,6 @@ import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.core.StreamReadFeature;
 import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.JsonMappingException;
-import com.fasterxml.jackson.databind.PropertyNamingStrategies;
 import com.fasterxml.jackson.databind.exc.MismatchedInputException;
 import com.fasterxml.jackson.databind.exc.UnrecognizedPropertyException;
 import dev.freezeframe.api.Json;
@@ -58,12 +57,8 @@ public final class JsonRequests {
   private static void checkComponents(Record record) {
     for (RecordComponent component : record.getClass().getRecordComponents()) {
       Object value = readComponent(record, component);
-      if (value != null || !component.getAnnotatedType().isAnnotationPresent(Nullable.class)) {
-        checkPresent(
-            "field \""
-                + PropertyNamingStrategies.SnakeCaseStrategy.INSTANCE.translate(component.getName())
-                + "\"",
-            value);
+      if (value != null || Json.isRequired(component)) {
+        checkPresent("field \"" + Json.getFieldName(component) + "\"", value);
       }
     }
   }

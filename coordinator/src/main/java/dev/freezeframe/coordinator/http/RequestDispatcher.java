@@ -130,13 +130,22 @@ final class RequestDispatcher extends Handler.Abstract {
     try {
       route.handler().handle(exchange);
     } catch (RefusalException e) {
-      if (route.consistency() == Route.Consistency.LEADER
-          && e.getCode() == RefusalException.Code.NOT_FOUND) {
-        // No commit has backed this refusal, and a deposed leader does not know the newest runs.
-        confirmLeadership();
-      }
-      throw e;
+      throw route.consistency() == Route.Consistency.LEADER ? verifyRefusal(e) : e;
     }
+  }
+
+  private RuntimeException verifyRefusal(RefusalException refusal) throws InterruptedException {
+    if (refusal.getCode() == RefusalException.Code.NOT_LEADER) {
+      // Not a redirect, which a client would follow even if its request has no command ID.
+      return new ApiException(
+          ErrorCode.LEADERSHIP_LOST,
+          "this replica stopped leading during the request, which may still take effect");
+    }
+    if (refusal.getCode() == RefusalException.Code.NOT_FOUND) {
+      // No commit has backed this refusal, and a deposed leader does not know the newest runs.
+      confirmLeadership();
+    }
+    return refusal;
   }
 
   private void confirmLeadership() throws InterruptedException {

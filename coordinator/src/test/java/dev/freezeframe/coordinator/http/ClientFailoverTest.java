@@ -14,6 +14,7 @@ import static org.awaitility.Awaitility.await;
 
 import dev.freezeframe.api.ErrorCode;
 import dev.freezeframe.api.cluster.UserRole;
+import dev.freezeframe.api.command.CommandRequest;
 import dev.freezeframe.api.command.RestartResult;
 import dev.freezeframe.api.run.OnFailure;
 import dev.freezeframe.api.run.RunEvent;
@@ -22,6 +23,7 @@ import dev.freezeframe.api.run.RunStatus;
 import dev.freezeframe.api.run.SubmitOptions;
 import dev.freezeframe.client.ApiCall;
 import dev.freezeframe.client.ClientConfig;
+import dev.freezeframe.client.ClientException;
 import dev.freezeframe.client.ClientException.Kind;
 import dev.freezeframe.client.DuplexStream;
 import dev.freezeframe.client.FreezeframeClient;
@@ -216,6 +218,23 @@ class ClientFailoverTest {
         () -> client.getConnection().send(ApiCall.post("/lose-reply").withoutRetry()));
 
     assertThat(effectCount).hasValue(1);
+  }
+
+  @Test
+  void commandWithoutAnIdIsNotRepeatedAfterItsLeaderIsDeposed() {
+    String run = startRun(client, "a");
+    cluster.worker.responsive = false;
+    CommandRequest request =
+        new CommandRequest(null, null, TIMEOUT.toMillis(), null, null, "a", null, null, null, null);
+    CompletableFuture<ClientException> failure =
+        CompletableFuture.supplyAsync(
+            () -> catchFailure(Kind.OUTCOME_UNKNOWN, () -> client.restartTask(run, request)));
+    await().atMost(TIMEOUT).until(() -> client.getStatus(run).epoch() == 2);
+
+    cluster.electLeader(1);
+
+    assertThat(failure).succeedsWithin(TIMEOUT);
+    assertThat(client.getStatus(run).epoch()).isEqualTo(2);
   }
 
   @Test

@@ -24,24 +24,30 @@ import java.util.Objects;
 
 /** Describes a run's summary, history and artifacts. */
 public final class RunDocuments {
+  /** The part of a run's summary that never changes. */
+  public record PlanSummary(String name, int taskCount) {
+    public static PlanSummary of(RunView run) {
+      return new PlanSummary(run.graph().getPlan().getSettings().getName(), run.tasks().size());
+    }
+  }
+
   private RunDocuments() {}
 
   public static String getTaskName(RunView run, int task) {
     return run.graph().getTask(task).getName();
   }
 
-  public static RunSummary summarizeRun(RunView run, long wallTimeMillis) {
-    RunHeader header = run.header();
+  public static RunSummary summarizeRun(RunHeader header, PlanSummary plan, long wallTimeMillis) {
     return new RunSummary(
         header.getId(),
-        run.graph().getPlan().getSettings().getName(),
+        plan.name(),
         header.getEpoch(),
         getState(header),
         header.getSubmittedBy(),
         Instant.ofEpochMilli(header.getSubmitTimeMs()),
         RunStates.getRunningTimeMillis(header, wallTimeMillis),
         header.hasPause() ? header.getPause().getUser() : null,
-        run.tasks().size());
+        plan.taskCount());
   }
 
   public static RunState getState(RunHeader header) {

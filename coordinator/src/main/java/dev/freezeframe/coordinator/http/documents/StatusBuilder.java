@@ -58,7 +58,9 @@ public final class StatusBuilder {
   }
 
   private RunStatus build(@Nullable Long commandEpoch, @Nullable RestartResult restart) {
-    RunSummary summary = RunDocuments.summarizeRun(run, System.currentTimeMillis());
+    RunSummary summary =
+        RunDocuments.summarizeRun(
+            header, RunDocuments.PlanSummary.of(run), System.currentTimeMillis());
     PauseDetails pause = header.getPause();
     return new RunStatus(
         summary.run(),

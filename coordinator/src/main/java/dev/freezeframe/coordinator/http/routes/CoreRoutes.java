@@ -18,6 +18,7 @@ public final class CoreRoutes implements RouteGroup {
         List.of(
             new CommandRoutes(coordinator),
             new RestartRoute(coordinator, uploads, messageRanges),
+            new RunListRoute(coordinator),
             new RunRoutes(coordinator),
             new SubmitRoute(coordinator, uploads),
             new TaskRoutes(coordinator),

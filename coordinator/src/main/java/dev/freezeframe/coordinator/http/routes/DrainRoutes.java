@@ -81,6 +81,7 @@ record DrainRoutes(ApiServices services) implements RouteGroup {
   private DrainStatus describeDrain(Machine machine) throws InterruptedException {
     ClusterView cluster = Futures.await(services.coordinator().getCluster());
     return new DrainProgress(machine.id(), cluster)
-        .describeDrain(RunViews.readRuns(services.coordinator(), cluster), machine.hostsLeader());
+        .describeDrain(
+            RunViews.readRuns(services.coordinator(), cluster.runs()), machine.hostsLeader());
   }
 }

@@ -1,7 +1,6 @@
 package dev.freezeframe.coordinator.http.routes;
 
 import dev.freezeframe.api.run.RunHistory;
-import dev.freezeframe.api.run.RunList;
 import dev.freezeframe.api.run.WaitCondition;
 import dev.freezeframe.coordinator.control.CoordinatorService;
 import dev.freezeframe.coordinator.control.RunReport;
@@ -19,30 +18,20 @@ import dev.freezeframe.protocol.RunDeleted;
 import dev.freezeframe.protocol.User;
 import java.io.IOException;
 import java.time.Duration;
-import java.util.List;
 import java.util.Map;
 
-/** Lists runs, reports on them, and cancels and deletes them. */
+/** Reports on one run, and cancels or deletes it. */
 record RunRoutes(CoordinatorService service) implements RouteGroup {
   private static final Duration DEFAULT_WAIT_TIMEOUT = Duration.ofSeconds(30);
 
   @Override
   public void registerRoutes(Router router) {
-    router.get("/v1/runs", User.Role.VIEWER, this::listRuns);
     router.get("/v1/runs/{run}", User.Role.VIEWER, this::sendStatus);
     router.get("/v1/runs/{run}/wait", User.Role.VIEWER, this::waitForRun);
     router.get("/v1/runs/{run}/history", User.Role.VIEWER, this::sendHistory);
     router.get("/v1/runs/{run}/artifacts", User.Role.VIEWER, this::listArtifacts);
     router.post("/v1/runs/{run}/cancel", User.Role.ENGINEER, this::cancelRun);
     router.delete("/v1/runs/{run}", User.Role.ENGINEER, this::deleteRun);
-  }
-
-  private void listRuns(ApiExchange exchange) throws IOException, InterruptedException {
-    long wallTimeMillis = System.currentTimeMillis();
-    List<RunView> runs = RunViews.readRuns(service, Futures.await(service.getCluster()));
-    exchange.sendJson(
-        new RunList(
-            runs.stream().map(run -> RunDocuments.summarizeRun(run, wallTimeMillis)).toList()));
   }
 
   private void sendStatus(ApiExchange exchange) throws IOException, InterruptedException {

@@ -1,6 +1,5 @@
 package dev.freezeframe.coordinator.http.routes;
 
-import dev.freezeframe.coordinator.control.ClusterView;
 import dev.freezeframe.coordinator.control.CoordinatorService;
 import dev.freezeframe.coordinator.http.Futures;
 import dev.freezeframe.coordinator.state.RefusalException;
@@ -13,11 +12,11 @@ import java.util.List;
 final class RunViews {
   private RunViews() {}
 
-  /** Returns the runs of {@code cluster} that still exist, taking one view at a time. */
-  static List<RunView> readRuns(CoordinatorService service, ClusterView cluster)
+  /** Returns the runs of {@code headers} that still exist, taking one view at a time. */
+  static List<RunView> readRuns(CoordinatorService service, List<RunHeader> headers)
       throws InterruptedException {
     List<RunView> runs = new ArrayList<>();
-    for (RunHeader header : cluster.runs()) {
+    for (RunHeader header : headers) {
       try {
         runs.add(Futures.await(service.getRun(header.getId())));
       } catch (RefusalException e) {

@@ -5,6 +5,7 @@ import dev.freezeframe.coordinator.http.ApiException;
 import dev.freezeframe.coordinator.http.ApiExchange;
 import dev.freezeframe.coordinator.http.RouteGroup;
 import dev.freezeframe.coordinator.http.Router;
+import dev.freezeframe.coordinator.http.openapi.OpenApiDocument;
 import dev.freezeframe.protocol.User;
 import java.io.IOException;
 import java.io.InputStream;
@@ -24,6 +25,11 @@ final class StaticRoutes implements RouteGroup {
   @Override
   public void registerRoutes(Router router) {
     router.addLocalRoute("GET", "/ui/{file}", User.Role.VIEWER, StaticRoutes::sendWebFile);
+    router.addLocalRoute(
+        "GET",
+        "/v1/openapi.json",
+        User.Role.VIEWER,
+        exchange -> exchange.sendJson(OpenApiDocument.buildDocument(router.getRoutes())));
   }
 
   private static void sendWebFile(ApiExchange exchange) throws IOException {

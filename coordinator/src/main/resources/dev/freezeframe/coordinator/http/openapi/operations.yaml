@@ -1,0 +1,292 @@
+# The parts of the OpenAPI document that cannot be derived from code.
+document:
+  openapi: 3.1.0
+  info:
+    title: Freezeframe
+    description: Submits, observes and debugs workflow runs. Protobuf bodies are messages of the protocol module.
+  components:
+    securitySchemes:
+      token: {type: http, scheme: bearer, description: Each operation names the lowest role that may use it.}
+    responses:
+      Error:
+        description: >-
+          A refusal or failure. A follower answers 307 with the leader's URL in Location, or 503 if
+          there is no leader. A stale epoch is 409 with the current epoch.
+
+# A query parameter is a JSON Schema, of type string unless stated, plus "required: true" if it is.
+# A request or reply is a record under dev.freezeframe.api, or an OpenAPI content map.
+operations:
+  POST /v1/runs:
+    id: submitRun
+    summary: Verifies a workflow plan and starts a run.
+    query:
+      paused: {type: boolean, default: false}
+      on_failure: {enum: [stop, continue, hold, freeze], default: stop}
+      idempotency_key: {description: A second submission by this user with the same key returns the first run.}
+      sources: {description: The ID of the upload that holds the plan's sources.}
+    request: {application/x-protobuf: {schema: {description: A WorkflowPlan.}}}
+    reply: run.RunStatus
+  GET /v1/runs:
+    id: listRuns
+    summary: Lists the runs in order of submission.
+    reply: run.RunList
+  GET /v1/runs/{run}:
+    id: getStatus
+    summary: Returns a run's status.
+    reply: run.RunStatus
+  DELETE /v1/runs/{run}:
+    id: deleteRun
+    summary: Deletes a finished run.
+    reply: {application/json: {schema: {type: object, properties: {deleted: {type: string}}}}}
+  POST /v1/runs/{run}/cancel:
+    id: cancelRun
+    summary: Cancels a run, unless it has finished.
+    reply: run.RunStatus
+  GET /v1/runs/{run}/wait:
+    id: waitForRun
+    summary: Returns the status once the condition holds, the run has finished or the timeout has passed.
+    query:
+      for: {enum: [frozen, finished], default: finished}
+      timeout_ms: {type: integer, default: 30000}
+    reply: run.RunStatus
+  GET /v1/runs/{run}/events:
+    id: streamEvents
+    summary: Streams each new epoch and the status as server-sent events.
+    query:
+      after_epoch: {type: integer, description: Resumes a stream. The header Last-Event-ID takes precedence.}
+    reply:
+      text/event-stream:
+        schema: {type: string, description: The data of an epoch event is a HistoryEntry and that of a status event a RunStatus.}
+  GET /v1/runs/{run}/history:
+    id: getHistory
+    summary: Lists the epochs with command, user, time and reason.
+    query:
+      after_epoch: {type: integer, default: 0}
+    reply: run.RunHistory
+
+  POST /v1/runs/{run}/pause:
+    id: pauseRun
+    summary: Pauses a run, and replies once it is frozen or the timeout has passed.
+    request: command.CommandRequest
+    reply: run.RunStatus
+  POST /v1/runs/{run}/resume:
+    id: resumeRun
+    summary: Resumes a run.
+    request: command.CommandRequest
+    reply: run.RunStatus
+  POST /v1/runs/{run}/restart:
+    id: restartTask
+    summary: Supersedes a task's attempt and everything that consumed it, or previews that.
+    request: command.CommandRequest
+    reply: run.RunStatus
+  POST /v1/runs/{run}/step:
+    id: stepTask
+    summary: Runs one task of a frozen run to its next stop.
+    request: command.CommandRequest
+    reply: run.RunStatus
+  POST /v1/runs/{run}/breakpoints:
+    id: setBreakpoint
+    summary: Sets a breakpoint, and replies once the workers have installed it or the timeout has passed.
+    request: breakpoint.BreakpointRequest
+    reply: breakpoint.BreakpointResult
+  GET /v1/runs/{run}/breakpoints:
+    id: listBreakpoints
+    summary: Lists a run's breakpoints.
+    reply: breakpoint.BreakpointList
+  DELETE /v1/runs/{run}/breakpoints/{id}:
+    id: deleteBreakpoint
+    summary: Deletes a breakpoint and lists the remaining ones.
+    query:
+      command_id: {description: A repeated ID takes effect once.}
+    reply: breakpoint.BreakpointList
+
+  GET /v1/runs/{run}/tasks:
+    id: listTasks
+    summary: Lists tasks and what they are waiting on.
+    query:
+      state: {enum: [pending, running, frozen, succeeded, failed]}
+      glob: {description: "* matches any text and ? any character."}
+      waiting_on: {description: A value of the field waiting_on of TaskInfo.}
+      sort: {enum: [index, name, elapsed], default: index}
+      offset: {type: integer, default: 0}
+      limit: {type: integer}
+    reply: task.TaskList
+  GET /v1/runs/{run}/neighbors:
+    id: getNeighbors
+    summary: Lists a task's dependencies, dependents, senders and receivers.
+    query:
+      task: {required: true}
+    reply: task.TaskNeighbors
+  GET /v1/runs/{run}/task-map:
+    id: getTaskMap
+    summary: >-
+      Returns one character for each task: p pending, r running, z frozen, s succeeded, f failed,
+      m missing, b at a breakpoint.
+    query:
+      names: {type: boolean, default: false, description: Includes the task IDs.}
+    reply: task.TaskMap
+  GET /v1/runs/{run}/inspect:
+    id: inspectTask
+    summary: Returns a task's command, files, processes and variables.
+    query:
+      task: {required: true}
+    reply: inspection.TaskInspection
+  GET /v1/runs/{run}/channels:
+    id: listChannels
+    summary: Lists channel counters.
+    query:
+      task: {description: Selects the channels from and to one task.}
+    reply: inspection.ChannelList
+  GET /v1/runs/{run}/messages:
+    id: listMessages
+    summary: Returns one page of the messages in flight on a channel.
+    query:
+      sender: {required: true}
+      receiver: {required: true}
+      after: {type: integer, default: 0, description: A sequence number.}
+      limit: {type: integer, default: 1000}
+      epoch: {type: integer, description: The epoch of the previous page.}
+    reply: inspection.MessagePage
+  GET /v1/runs/{run}/snapshot:
+    id: getSnapshot
+    summary: Streams the whole cut.
+    reply:
+      application/json:
+        schema:
+          type: object
+          properties:
+            epoch: {type: integer}
+            complete: {type: boolean}
+            tasks: {type: array, items: {$ref: "#/components/schemas/TaskInspection"}}
+            channels:
+              type: array
+              items:
+                $ref: "#/components/schemas/ChannelInfo"
+                properties:
+                  messages: {type: array, items: {$ref: "#/components/schemas/MessageInfo"}}
+            unavailable: {type: array, items: {$ref: "#/components/schemas/UnavailablePart"}}
+  GET /v1/runs/{run}/logs:
+    id: readLog
+    summary: Returns one page of an attempt's output.
+    query:
+      task: {required: true}
+      attempt: {type: integer, description: The current one by default.}
+      offset: {type: integer, default: 0, description: In bytes. A negative offset counts from the end.}
+    reply: storage.LogPage
+  GET /v1/runs/{run}/backtrace:
+    id: getBacktrace
+    summary: Returns the stack of every thread of a frozen task.
+    query:
+      task: {required: true}
+    reply: task.Backtrace
+  POST /v1/runs/{run}/exec:
+    id: executeCommand
+    summary: Runs a command in a task's sandbox. The request and the reply stream at the same time.
+    query:
+      task: {required: true}
+      argument: {type: array, items: {type: string}, description: The command line.}
+      terminal: {description: The value of TERM. Allocates a terminal.}
+      rows: {type: integer}
+      columns: {type: integer}
+    request: &exec-frames
+      application/octet-stream:
+        schema:
+          description: >-
+            Frames of a type byte (0 standard input, 1 standard output, 2 standard error, 3 exit,
+            4 resize), a 16-bit length and a payload.
+    reply: *exec-frames
+
+  POST /v1/uploads/plan:
+    id: planUpload
+    summary: Chooses the workers for an upload and names the blobs that they lack.
+    query:
+      key: {required: true, description: Uploads with the same key go to the same workers.}
+    request: {application/x-protobuf: {schema: {description: A DigestList.}}}
+    reply: {application/x-protobuf: {schema: {description: An UploadPlan.}}}
+  POST /v1/uploads:
+    id: uploadSources
+    summary: Sends source files to the workers of an upload plan.
+    query:
+      worker: {required: true, type: array, items: {type: string}}
+    request: {application/x-protobuf: {schema: {description: Length-delimited PutFrame messages.}}}
+    reply: storage.UploadResult
+  GET /v1/runs/{run}/artifacts:
+    id: listArtifacts
+    summary: Lists the saved outputs of current attempts.
+    reply: run.ArtifactList
+  POST /v1/runs/{run}/download:
+    id: downloadOutputs
+    summary: Streams outputs, and fails if a restart supersedes one of them meanwhile.
+    request: storage.DownloadRequest
+    reply: {application/x-protobuf: {schema: {description: Length-delimited DownloadFrame messages.}}}
+
+  GET /v1/nodes:
+    id: listNodes
+    summary: Lists the replicas and the workers.
+    reply: cluster.NodeList
+  PUT /v1/machines/{machine}/drain:
+    id: startDrain
+    summary: Starts moving replicas of blobs and the leadership off a machine.
+    reply: cluster.DrainStatus
+  GET /v1/machines/{machine}/drain:
+    id: getDrainStatus
+    summary: Names what still depends on a machine.
+    reply: cluster.DrainStatus
+  DELETE /v1/machines/{machine}/drain:
+    id: undoDrain
+    summary: Puts a machine back into use.
+    reply: cluster.DrainStatus
+  POST /v1/replicas/{replica}/replace:
+    id: replaceReplica
+    summary: Replaces a coordinator replica with a new one.
+    request: cluster.ReplicaAddress
+    reply: cluster.ReplicaEndpoints
+  POST /v1/replicas/{replica}/force-start:
+    id: forceReplicaStart
+    summary: Ends the start-up wait of the replica that receives the request. Committed entries can be lost.
+    reply: cluster.ForcedStart
+  GET /v1/leadership:
+    id: waitForLeadership
+    summary: Replies as soon as this replica is the confirmed leader or the timeout has passed.
+    query:
+      timeout_ms: {type: integer, default: 0}
+    reply: cluster.LeadershipStatus
+
+  GET /v1/user:
+    id: getOwnToken
+    summary: Describes the request's token.
+    reply: cluster.TokenInfo
+  GET /v1/tokens:
+    id: listTokens
+    summary: Lists the users and their roles.
+    reply: cluster.TokenList
+  PUT /v1/tokens/{name}:
+    id: createToken
+    summary: Registers the SHA-256 of a token that the client has generated.
+    request: cluster.TokenRequest
+    reply: cluster.TokenInfo
+  DELETE /v1/tokens/{name}:
+    id: revokeToken
+    summary: Revokes a user's token.
+    reply: cluster.TokenInfo
+
+  GET /healthz:
+    id: checkLiveness
+    summary: Succeeds while the process serves requests.
+    reply: {text/plain: {}}
+  GET /readyz:
+    id: checkReadiness
+    summary: Succeeds on a leader that has a quorum and on a follower that knows its leader.
+    reply: cluster.LeadershipStatus
+  GET /metrics:
+    id: getMetrics
+    summary: Returns this replica's metrics in Prometheus's text format.
+    reply: {text/plain: {}}
+  GET /v1/openapi.json:
+    id: getOpenApiDocument
+    summary: Returns this document.
+    reply: {application/json: {}}
+  GET /ui/{file}:
+    id: getWebFile
+    summary: Returns a file of the web page.
+    reply: {"*/*": {}}
