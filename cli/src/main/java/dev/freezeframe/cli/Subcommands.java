@@ -27,6 +27,7 @@ import dev.freezeframe.cli.run.DownloadCommand;
 import dev.freezeframe.cli.run.HistoryCommand;
 import dev.freezeframe.cli.run.ListCommand;
 import dev.freezeframe.cli.run.LogsCommand;
+import dev.freezeframe.cli.run.NinjaCommand;
 import dev.freezeframe.cli.run.RunCommand;
 import dev.freezeframe.cli.run.StatusCommand;
 import dev.freezeframe.cli.run.SubmitCommand;
@@ -47,6 +48,7 @@ final class Subcommands {
       demo
       run
       submit
+      ninja
       validate
       list
       status
@@ -93,6 +95,7 @@ final class Subcommands {
     return switch (name) {
       case "demo" -> new DemoCommand(Main::run);
       case "run" -> new RunCommand();
+      case "ninja" -> new NinjaCommand();
       case "submit" -> new SubmitCommand();
       case "validate" -> new ValidateCommand();
       case "list" -> new ListCommand();

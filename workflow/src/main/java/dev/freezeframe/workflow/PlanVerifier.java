@@ -25,7 +25,11 @@ public final class PlanVerifier {
   /** Returns the graph of a valid plan, or throws {@link InvalidWorkflowException}. */
   static PlanGraph verify(WorkflowPlan plan) {
     PlanGraph graph = verifyExceptFileFlow(plan);
-    new PlanVerifier(plan).checkFileFlow();
+    if (plan.getSettings().hasWorkspace()) {
+      WorkspaceVerifier.verifyWorkspace(plan);
+    } else {
+      new PlanVerifier(plan).checkFileFlow();
+    }
     return graph;
   }
 
@@ -79,7 +83,9 @@ public final class PlanVerifier {
     checkEachTask("resources", task -> checkRequirements(task.getRequirements()));
     checkEachTask("needs", task -> checkIndexes("a dependency index", task.getDependenciesList()));
     checkEachTask("sends_to", task -> checkIndexes("a receiver index", task.getReceiversList()));
-    checkEachTask("outputs", task -> task.getOutputsList().forEach(PlanVerifier::checkPath));
+    if (!plan.getSettings().hasWorkspace()) {
+      checkEachTask("outputs", task -> task.getOutputsList().forEach(PlanVerifier::checkPath));
+    }
   }
 
   private void checkFileFlow() {
@@ -174,7 +180,7 @@ public final class PlanVerifier {
     }
   }
 
-  private static void require(boolean condition, String cause) {
+  static void require(boolean condition, String cause) {
     if (!condition) {
       throw new IllegalArgumentException(cause);
     }

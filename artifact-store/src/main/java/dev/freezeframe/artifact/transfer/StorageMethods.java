@@ -8,6 +8,8 @@ import dev.freezeframe.protocol.AttemptId;
 import dev.freezeframe.protocol.AttemptSpecification;
 import dev.freezeframe.protocol.BlobRequest;
 import dev.freezeframe.protocol.DigestList;
+import dev.freezeframe.protocol.LayerContent;
+import dev.freezeframe.protocol.LayerRequest;
 import dev.freezeframe.protocol.PinInventory;
 import dev.freezeframe.protocol.ReplicationRequest;
 import dev.freezeframe.protocol.TaskLogRequest;
@@ -51,6 +53,10 @@ public final class StorageMethods {
   public static final RpcMethod<AttemptId, AttemptSpecification> GET_SPECIFICATION =
       RpcMethod.of(
           "storage.getSpecification", AttemptId.parser(), AttemptSpecification.parser(), WORKER);
+
+  /** Asks the leader for the files of one overlay layer of an assigned attempt. */
+  public static final RpcMethod<LayerRequest, LayerContent> GET_LAYER =
+      RpcMethod.of("storage.getLayer", LayerRequest.parser(), LayerContent.parser(), WORKER);
 
   /** Asks the leader for the holders of a current attempt's bundle. */
   public static final RpcMethod<AttemptId, WorkerAddressList> LOCATE_BUNDLE =

@@ -5,6 +5,8 @@ import dev.freezeframe.api.storage.DownloadRequest;
 import dev.freezeframe.client.ApiCall;
 import dev.freezeframe.client.ClientException;
 import dev.freezeframe.client.ClusterConnection;
+import dev.freezeframe.protocol.BuildResultRequest;
+import dev.freezeframe.protocol.BuildResults;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Path;
@@ -23,6 +25,21 @@ public final class DownloadClient {
   }
 
   /**
+   * Returns the results of a Ninja build that {@code request} lacks, and writes their files to
+   * {@code stagingDirectory}.
+   */
+  public BuildResults downloadBuildResults(
+      String run, BuildResultRequest request, Path stagingDirectory) throws IOException {
+    ApiCall call =
+        ApiCall.post("/v1/runs/{run}/build-results", run)
+            .withBody("application/x-protobuf", request.toByteArray())
+            .withServerWait(SERVER_WAIT);
+    try (InputStream input = connection.openStream(call)) {
+      return new DownloadReader(input).writeFiles(stagingDirectory).getBuildResults();
+    }
+  }
+
+  /**
    * Writes {@code paths}, or all outputs if there are none, below {@code outputDirectory}. No file
    * appears there unless all were received and their attempts were still current afterwards. A
    * failover starts the download again.
@@ -36,9 +53,10 @@ public final class DownloadClient {
     for (int retryCount = 0; ; retryCount++) {
       try (InputStream input = connection.openStream(call);
           StagingDirectory staging = new StagingDirectory(outputDirectory)) {
-        DownloadResult result = new DownloadReader(input).writeFiles(staging.getPath());
+        DownloadReader reader = new DownloadReader(input);
+        reader.writeFiles(staging.getPath());
         staging.publishFiles();
-        return result;
+        return reader.getResult();
       } catch (ClientException e) {
         if (retryCount == MAX_RETRIES || !e.getError().hasCode(ErrorCode.NO_LEADER)) {
           throw e;

@@ -28,15 +28,20 @@ final class DownloadReader {
     this.input = new BufferedInputStream(input);
   }
 
-  /** Returns only if the stream ends with the server's confirmation. */
-  DownloadResult writeFiles(Path directory) throws IOException {
+  /** Returns the server's confirmation, with which a valid stream ends. */
+  DownloadFrame writeFiles(Path directory) throws IOException {
     TreeWriter writer = new TreeWriter(directory);
-    for (DownloadFrame frame = readFrame(); !frame.hasComplete(); frame = readFrame()) {
+    DownloadFrame frame = readFrame();
+    for (; frame.hasEntry(); frame = readFrame()) {
       writer.writeEntry(frame.getEntry(), this::receiveFile);
       if (frame.getEntry().hasSymlinkTarget()) {
         fileCount++;
       }
     }
+    return frame;
+  }
+
+  DownloadResult getResult() {
     return new DownloadResult(fileCount, sizeBytes);
   }
 

@@ -7,8 +7,7 @@ import dev.freezeframe.client.storage.UploadClient;
 import dev.freezeframe.protocol.FileEntry;
 import dev.freezeframe.protocol.files.ScannedBlobs;
 import dev.freezeframe.protocol.files.TreeScanner;
-import dev.freezeframe.workflow.InvalidWorkflowException;
-import dev.freezeframe.workflow.WorkflowPaths;
+import dev.freezeframe.workflow.ninja.NinjaPaths;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -43,17 +42,11 @@ public record TaskRestart(
     TreeScanner scanner = new TreeScanner(blobs);
     List<FileEntry> entries = new ArrayList<>();
     for (Map.Entry<String, Path> source : sources.entrySet()) {
-      entries.add(scanner.scanFile(source.getValue().toRealPath(), normalizePath(source.getKey())));
+      entries.add(
+          scanner.scanFile(
+              source.getValue().toRealPath(), NinjaPaths.canonicalizePath(source.getKey())));
     }
     return new UploadClient(client.getConnection())
         .uploadSources(entries, blobs, Path.of("").toAbsolutePath());
-  }
-
-  private static String normalizePath(String path) {
-    try {
-      return WorkflowPaths.normalize(path);
-    } catch (IllegalArgumentException e) {
-      throw new InvalidWorkflowException("cannot replace a source: " + e.getMessage());
-    }
   }
 }

@@ -45,15 +45,25 @@ final class Download {
     this.output = output;
   }
 
-  /** The reply has already begun, so a failure is sent as the last frame. */
   void sendOutputs() throws IOException, InterruptedException {
+    sendOutputs(
+        selections.stream().map(OutputSelection::attempt).toList(),
+        DownloadFrame.newBuilder().setComplete(true));
+  }
+
+  /**
+   * Ends with {@code lastFrame} if {@code attempts} are still current. The reply has already begun,
+   * so a failure is sent as a frame too.
+   */
+  void sendOutputs(List<AttemptId> attempts, DownloadFrame.Builder lastFrame)
+      throws IOException, InterruptedException {
     try {
       Map<String, WorkerState> workers = Futures.await(coordinator.getWorkers());
       for (OutputSelection selection : selections) {
         sendSelection(selection, Holders.resolveAddresses(selection.holders(), workers));
       }
-      checkAttemptsCurrent();
-      sendFrame(DownloadFrame.newBuilder().setComplete(true));
+      checkAttemptsCurrent(attempts);
+      sendFrame(lastFrame);
     } catch (ApiException e) {
       sendFailure(e.getCode(), e);
     } catch (RefusalException e) {
@@ -113,11 +123,10 @@ final class Download {
   }
 
   /** A linearizable read, so it sees every restart that has been acknowledged. */
-  private void checkAttemptsCurrent() throws InterruptedException {
+  private void checkAttemptsCurrent(List<AttemptId> attempts) throws InterruptedException {
     Futures.await(coordinator.confirmLeadership());
     RunView view = Futures.await(coordinator.getRun(run));
-    for (OutputSelection selection : selections) {
-      AttemptId attempt = selection.attempt();
+    for (AttemptId attempt : attempts) {
       if (!view.getCurrentAttempt(attempt.getTask()).equals(attempt)) {
         throw new ApiException(
             ErrorCode.CONFLICT,

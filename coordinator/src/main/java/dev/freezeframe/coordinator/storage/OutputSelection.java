@@ -27,15 +27,24 @@ record OutputSelection(
    */
   static List<OutputSelection> selectOutputs(RunView run, List<String> paths) {
     NavigableMap<String, OutputSelection> outputs = new TreeMap<>();
+    // The directory entries of a Ninja build are empty, and the files in them are outputs of their
+    // own.
+    boolean isNinjaBuild = run.graph().getPlan().getSettings().hasWorkspace();
     for (int task = 0; task < run.tasks().size(); task++) {
       TaskState state = run.tasks().get(task);
       if (state.getPhase() == TaskState.Phase.SUCCEEDED) {
         SavedBundle saved = state.getCurrent().getResult().getSaved();
-        for (FileEntry output : saved.getBundle().getEntriesList()) {
-          outputs.put(
-              output.getPath(),
-              new OutputSelection(
-                  run.getCurrentAttempt(task), saved.getHoldersList(), output, output.getPath()));
+        for (FileEntry entry : saved.getBundle().getEntriesList()) {
+          // A Ninja build has absolute paths outside its build directory, and deletes files.
+          FileEntry output = entry.toBuilder().setPath(normalizePath(entry.getPath())).build();
+          if (output.getDeleted() || (isNinjaBuild && output.hasDirectory())) {
+            outputs.remove(output.getPath());
+          } else {
+            outputs.put(
+                output.getPath(),
+                new OutputSelection(
+                    run.getCurrentAttempt(task), saved.getHoldersList(), output, output.getPath()));
+          }
         }
       }
     }

@@ -3,29 +3,29 @@ package dev.freezeframe.coordinator.storage;
 import dev.freezeframe.coordinator.state.RunView;
 import dev.freezeframe.coordinator.state.TaskGraph;
 import dev.freezeframe.protocol.ArtifactInput;
+import dev.freezeframe.protocol.AttemptResult;
 import dev.freezeframe.protocol.AttemptSpecification;
+import dev.freezeframe.protocol.EdgePlan;
 import dev.freezeframe.protocol.FileEntry;
 import dev.freezeframe.protocol.InputHandle;
 import dev.freezeframe.protocol.SavedBundle;
 import dev.freezeframe.protocol.TaskOverride;
 import dev.freezeframe.protocol.TaskPlan;
-import dev.freezeframe.protocol.WorkerAddress;
+import dev.freezeframe.protocol.TaskState;
 import dev.freezeframe.protocol.WorkerState;
 import dev.freezeframe.protocol.files.FileTrees;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 
 /** Derives the specification of a task's current attempt from replicated state. Free of I/O. */
 final class SpecificationBuilder {
   private final RunView run;
-  private final Map<String, WorkerState> workers;
+  private final InputHandles handles;
   private final AttemptSpecification.Builder specification = AttemptSpecification.newBuilder();
-  private final Map<WorkerAddress, Integer> workerIndexes = new LinkedHashMap<>();
 
   private SpecificationBuilder(RunView run, Map<String, WorkerState> workers) {
     this.run = run;
-    this.workers = workers;
+    this.handles = new InputHandles(workers);
   }
 
   /** All dependencies of {@code task} must have succeeded. */
@@ -50,9 +50,39 @@ final class SpecificationBuilder {
     for (int receiver : plan.getReceiversList()) {
       specification.putReceiverNames(receiver, graph.getTask(receiver).getName());
     }
-    addSources(plan);
-    plan.getArtifactInputsList().forEach(this::addArtifact);
-    return specification.addAllWorkers(workerIndexes.keySet()).build();
+    if (graph.getPlan().getSettings().hasWorkspace()) {
+      describeEdge(task);
+    } else {
+      addSources(plan);
+      plan.getArtifactInputsList().forEach(this::addArtifact);
+    }
+    return specification.addAllWorkers(handles.listWorkers()).build();
+  }
+
+  private void describeEdge(int task) {
+    EdgePlan edge = run.graph().getTask(task).getEdge();
+    TaskState state = run.tasks().get(task);
+    boolean joinsOnly = edge.getPhony() && !state.getOverride().hasCommand();
+    // A later attempt may be a restart, which must run the command.
+    boolean skippable = joinsOnly || (edge.getUpToDate() && state.getCurrent().getNumber() == 1);
+    if (skippable
+        && run.graph().getTask(task).getArtifactInputsList().stream().noneMatch(this::hasChanged)) {
+      specification.setSkipped(true).setCommand("true").clearOutputs();
+    } else if (!joinsOnly) {
+      specification
+          .getOverlayBuilder()
+          .setWorkspace(run.graph().getPlan().getSettings().getWorkspace())
+          .setEdge(edge)
+          .addAllLayerKeys(new LayerStack(run, task).listKeys());
+    }
+  }
+
+  private boolean hasChanged(ArtifactInput input) {
+    AttemptResult result = run.tasks().get(input.getProducer()).getCurrent().getResult();
+    return run.graph().getTask(input.getProducer()).getEdge().getRestat()
+        ? result.getSaved().getBundle().getEntriesList().stream()
+            .anyMatch(entry -> FileTrees.isWithin(entry.getPath(), input.getPath()))
+        : !result.getSkipped();
   }
 
   /** Returns whether {@code path} is one of the task's sources or lies inside one. */
@@ -64,16 +94,11 @@ final class SpecificationBuilder {
   private void addSources(TaskPlan plan) {
     List<SavedBundle> uploads = run.header().getSourceBundlesList();
     for (FileEntry source : plan.getSourcesList()) {
-      specification.addInputs(createHandle(source, uploads.getFirst()));
+      specification.addInputs(handles.createHandle(source, uploads.getFirst()));
     }
     for (FileEntry override : run.header().getSourceOverridesList()) {
       if (readsSource(plan, override.getPath())) {
-        SavedBundle upload =
-            uploads.reversed().stream()
-                .filter(saved -> saved.getBundle().getEntriesList().contains(override))
-                .findFirst()
-                .orElseThrow();
-        specification.addInputs(createHandle(override, upload));
+        specification.addInputs(handles.createOverrideHandle(override, run.header()));
       }
     }
   }
@@ -88,18 +113,10 @@ final class SpecificationBuilder {
                 () ->
                     new IllegalStateException(
                         "task " + input.getProducer() + " has no output " + input.getPath()));
-    InputHandle.Builder handle = createHandle(output, saved);
+    InputHandle.Builder handle = handles.createHandle(output, saved);
     if (!output.getPath().equals(input.getPath())) {
       handle.setInnerPath(input.getPath());
     }
     specification.addInputs(handle);
-  }
-
-  private InputHandle.Builder createHandle(FileEntry entry, SavedBundle saved) {
-    InputHandle.Builder handle = InputHandle.newBuilder().setEntry(entry);
-    for (WorkerAddress holder : Holders.resolveAddresses(saved.getHoldersList(), workers)) {
-      handle.addHolders(workerIndexes.computeIfAbsent(holder, _ -> workerIndexes.size()));
-    }
-    return handle;
   }
 }

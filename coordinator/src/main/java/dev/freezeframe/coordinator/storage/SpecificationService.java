@@ -8,6 +8,8 @@ import dev.freezeframe.coordinator.state.RunView;
 import dev.freezeframe.protocol.AttemptId;
 import dev.freezeframe.protocol.AttemptSpecification;
 import dev.freezeframe.protocol.Identifiers;
+import dev.freezeframe.protocol.LayerContent;
+import dev.freezeframe.protocol.LayerRequest;
 import dev.freezeframe.protocol.SavedBundle;
 import dev.freezeframe.protocol.TaskState;
 import dev.freezeframe.protocol.WorkerAddressList;
@@ -34,16 +36,30 @@ final class SpecificationService {
         StorageMethods.GET_SPECIFICATION,
         translateRefusals((_, attempt) -> getSpecification(attempt)));
     server.registerMethod(
+        StorageMethods.GET_LAYER, translateRefusals((_, request) -> getLayer(request)));
+    server.registerMethod(
         StorageMethods.LOCATE_BUNDLE, translateRefusals((_, attempt) -> locateBundle(attempt)));
   }
 
   private AttemptSpecification getSpecification(AttemptId attempt) throws InterruptedException {
     CompletableFuture<Map<String, WorkerState>> workers = coordinator.getWorkers();
+    return SpecificationBuilder.buildSpecification(
+        getRunOfAssignedAttempt(attempt), attempt.getTask(), Futures.await(workers));
+  }
+
+  private LayerContent getLayer(LayerRequest request) throws InterruptedException {
+    CompletableFuture<Map<String, WorkerState>> workers = coordinator.getWorkers();
+    AttemptId attempt = request.getAttempt();
+    return new LayerStack(getRunOfAssignedAttempt(attempt), attempt.getTask())
+        .describeLayer(request.getLayerIndex(), Futures.await(workers));
+  }
+
+  private RunView getRunOfAssignedAttempt(AttemptId attempt) throws InterruptedException {
     RunView run = getRunOfCurrentAttempt(attempt);
     if (run.tasks().get(attempt.getTask()).getPhase() != TaskState.Phase.ASSIGNED) {
       throw createRefusal(attempt, "assigned");
     }
-    return SpecificationBuilder.buildSpecification(run, attempt.getTask(), Futures.await(workers));
+    return run;
   }
 
   private WorkerAddressList locateBundle(AttemptId attempt) throws InterruptedException {
@@ -76,11 +92,11 @@ final class SpecificationService {
         "attempt " + Identifiers.toBundleId(attempt) + " is not " + requiredState);
   }
 
-  private static <R> RpcServer.CallHandler<AttemptId, R> translateRefusals(
-      RpcServer.CallHandler<AttemptId, R> handler) {
-    return (peer, attempt) -> {
+  private static <Q, R> RpcServer.CallHandler<Q, R> translateRefusals(
+      RpcServer.CallHandler<Q, R> handler) {
+    return (peer, request) -> {
       try {
-        return handler.handleCall(peer, attempt);
+        return handler.handleCall(peer, request);
       } catch (RefusalException e) {
         throw new RpcException(
             e.getCode() == RefusalException.Code.NOT_LEADER

@@ -11,7 +11,9 @@ import dev.freezeframe.coordinator.http.Futures;
 import dev.freezeframe.coordinator.http.RouteGroup;
 import dev.freezeframe.coordinator.http.Router;
 import dev.freezeframe.coordinator.state.RunView;
+import dev.freezeframe.protocol.BuildResultRequest;
 import dev.freezeframe.protocol.DigestList;
+import dev.freezeframe.protocol.DownloadFrame;
 import dev.freezeframe.protocol.User;
 import dev.freezeframe.protocol.files.CorruptBlobException;
 import dev.freezeframe.protocol.files.Digests;
@@ -30,6 +32,9 @@ final class StorageRoutes implements RouteGroup {
   /** About 800,000 digests. */
   private static final int MAX_PLAN_REQUEST_BYTES = 32 << 20;
 
+  /** A few bytes for each task of the largest plan. */
+  private static final int MAX_RESULT_REQUEST_BYTES = 8 << 20;
+
   private final CoordinatorService coordinator;
   private final StorageClient client;
   private final UploadService uploads;
@@ -47,6 +52,7 @@ final class StorageRoutes implements RouteGroup {
     router.post("/v1/uploads/plan", User.Role.ENGINEER, this::planUpload);
     router.post("/v1/uploads", User.Role.ENGINEER, this::receiveUpload);
     router.post("/v1/runs/{run}/download", User.Role.VIEWER, this::sendOutputs);
+    router.post("/v1/runs/{run}/build-results", User.Role.VIEWER, this::sendBuildResults);
     router.get("/v1/runs/{run}/logs", User.Role.VIEWER, this::sendLogPage);
   }
 
@@ -86,6 +92,27 @@ final class StorageRoutes implements RouteGroup {
     OutputStream output =
         new BufferedOutputStream(exchange.startResponse(MEDIA_TYPE), Digests.CHUNK_BYTES);
     new Download(coordinator, client, run, selections, output).sendOutputs();
+    output.flush();
+  }
+
+  private void sendBuildResults(ApiExchange exchange) throws IOException, InterruptedException {
+    BuildResultRequest request;
+    try {
+      request = BuildResultRequest.parseFrom(exchange.readBody(MAX_RESULT_REQUEST_BYTES));
+    } catch (InvalidProtocolBufferException e) {
+      throw ApiException.createInvalidRequest(
+          "the body is not a BuildResultRequest: " + e.getMessage());
+    }
+    String run = exchange.getPathParameter("run");
+    Futures.await(coordinator.confirmLeadership());
+    BuildResultSelection selection =
+        new BuildResultSelection(Futures.await(coordinator.getRun(run)), request);
+    OutputStream output =
+        new BufferedOutputStream(exchange.startResponse(MEDIA_TYPE), Digests.CHUNK_BYTES);
+    new Download(coordinator, client, run, selection.getFiles(), output)
+        .sendOutputs(
+            selection.getAttempts(),
+            DownloadFrame.newBuilder().setBuildResults(selection.getResults()));
     output.flush();
   }
 

@@ -159,14 +159,23 @@ final class UploadService implements SourceUploads {
         Holders.createBlobSource(client, holders, "the upload")
             .readDirectory(manifest)
             .getEntriesList();
+    List<Integer> readers;
+    if (run.graph().getPlan().getSettings().hasWorkspace()) {
+      BuildSourceReaders build =
+          new BuildSourceReaders(run, client, Futures.await(coordinator.getWorkers()));
+      entries = build.resolveSources(entries);
+      readers = build.findReaders(entries);
+    } else {
+      readers =
+          entries.stream()
+              .flatMap(entry -> findReaders(run.graph(), entry.getPath()).stream())
+              .distinct()
+              .toList();
+    }
     saved.getBundleBuilder().clearEntries().addAllEntries(entries).addBlobs(manifest);
     return SourceReplacement.newBuilder()
         .setSaved(saved)
-        .addAllReaders(
-            entries.stream()
-                .flatMap(entry -> findReaders(run.graph(), entry.getPath()).stream())
-                .distinct()
-                .toList())
+        .addAllReaders(readers)
         .setSupersessionCount(run.header().getSupersessionCount())
         .build();
   }
@@ -176,9 +185,7 @@ final class UploadService implements SourceUploads {
     for (int task = 0; task < graph.getTaskCount(); task++) {
       TaskPlan plan = graph.getTask(task);
       if (plan.getOutputsList().stream().anyMatch(output -> FileTrees.isWithin(path, output))) {
-        throw new ApiException(
-            ErrorCode.INVALID_REQUEST,
-            "\"%s\" is not a source but an output of task \"%s\"".formatted(path, plan.getName()));
+        throw createOutputRefusal(path, plan);
       }
       if (SpecificationBuilder.readsSource(plan, path)) {
         readers.add(task);
@@ -189,6 +196,11 @@ final class UploadService implements SourceUploads {
           ErrorCode.INVALID_REQUEST, "no task of the run has the source \"" + path + "\"");
     }
     return readers;
+  }
+
+  static ApiException createOutputRefusal(String path, TaskPlan producer) {
+    return ApiException.createInvalidRequest(
+        "\"%s\" is not a source but an output of task \"%s\"".formatted(path, producer.getName()));
   }
 
   /** Returns the digest of the manifest, which the last frame names. */

@@ -27,7 +27,7 @@ public final class FileTrees {
     return switch (entry.getContentCase()) {
       case FILE -> Optional.of(entry.getFile());
       case DIRECTORY -> Optional.of(entry.getDirectory());
-      case SYMLINK_TARGET, CONTENT_NOT_SET -> Optional.empty();
+      case SYMLINK_TARGET, DELETED, CONTENT_NOT_SET -> Optional.empty();
     };
   }
 

@@ -20,11 +20,16 @@ public final class ScannedBlobs implements BlobSink, BlobSource {
   public Digest addFile(Path file, long sizeBytes) throws IOException {
     try (InputStream input = Files.newInputStream(file)) {
       Digest digest = Digests.copyAndHash(input, sizeBytes, OutputStream.nullOutputStream());
-      sources.putIfAbsent(digest, (_, output) -> copyFile(file, digest, output));
+      addHashedFile(file, digest);
       return digest;
     } catch (EOFException _) {
       throw createChangedException(file);
     }
+  }
+
+  /** Adds a file whose digest is known. Its content is verified when it is read. */
+  public void addHashedFile(Path file, Digest digest) {
+    sources.putIfAbsent(digest, (_, output) -> copyFile(file, digest, output));
   }
 
   @Override

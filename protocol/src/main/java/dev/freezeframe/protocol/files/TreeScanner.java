@@ -80,7 +80,7 @@ public final class TreeScanner {
   }
 
   /** Refuses a name that would silently change on its way through a string. */
-  private static String decodePath(Path path, Path file) throws InvalidTreeException {
+  public static String decodePath(Path path, Path file) throws InvalidTreeException {
     String text = path.toString();
     if (text.indexOf(0xFFFD) >= 0) {
       throw new InvalidTreeException(

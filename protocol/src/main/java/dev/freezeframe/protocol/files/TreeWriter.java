@@ -63,6 +63,7 @@ public final class TreeWriter {
       case DIRECTORY -> createDirectory(entry.getPath());
       case SYMLINK_TARGET ->
           Files.createSymbolicLink(clearPath(entry.getPath()), parsePath(entry.getSymlinkTarget()));
+      case DELETED -> clearPath(entry.getPath());
       case CONTENT_NOT_SET ->
           throw new InvalidTreeException("entry \"" + entry.getPath() + "\" has no content");
     }
@@ -79,7 +80,8 @@ public final class TreeWriter {
     }
   }
 
-  private Path clearPath(String path) throws IOException {
+  /** Deletes whatever is at {@code path}, creates its parents and returns its location on disk. */
+  public Path clearPath(String path) throws IOException {
     Path file = createParents(path);
     if (Files.exists(file, NOFOLLOW_LINKS)) {
       LocalFiles.deleteRecursively(file);

@@ -4,7 +4,9 @@ import dev.freezeframe.artifact.store.BlobStore;
 import dev.freezeframe.protocol.AttemptId;
 import dev.freezeframe.protocol.AttemptResult;
 import dev.freezeframe.protocol.AttemptSpecification;
+import dev.freezeframe.protocol.OverlaySpecification;
 import dev.freezeframe.protocol.Termination;
+import dev.freezeframe.protocol.files.InvalidTreeException;
 import dev.freezeframe.protocol.files.LocalFiles;
 import dev.freezeframe.worker.channel.AttemptEndpoint;
 import dev.freezeframe.worker.sandbox.ExposedDirectory;
@@ -37,8 +39,8 @@ final class AttemptSteps {
   private final Path directory;
   private final ExposedDirectory socketDirectory;
   private final ExposedDirectory pythonDirectory;
-  private final Workspace workspace;
   private final TaskLog log;
+  private Workspace workspace;
   private AttemptSpecification specification = AttemptSpecification.getDefaultInstance();
 
   AttemptSteps(
@@ -113,13 +115,15 @@ final class AttemptSteps {
       return AttemptResult.newBuilder().setTermination(termination).build();
     }
     List<String> outputs = specification.getOutputsList();
-    Optional<ResultSaver.OutputCollector> collector =
-        Terminations.isSuccess(termination) && !outputs.isEmpty()
-            ? Optional.of(sink -> workspace.collectOutputs(outputs, sink))
-            : Optional.empty();
     try {
-      return new ResultSaver(attempt, storage.getSaver(), log, endpoint.seal(), collector)
-          .saveResult(termination);
+      Optional<ResultSaver.OutputCollector> collector =
+          Terminations.isSuccess(termination) && workspace.hasOutputs(outputs)
+              ? Optional.of(sink -> workspace.collectOutputs(outputs, sink))
+              : Optional.empty();
+      AttemptResult result =
+          new ResultSaver(attempt, storage.getSaver(), log, endpoint.seal(), collector)
+              .saveResult(termination);
+      return result.toBuilder().setSkipped(specification.getSkipped()).build();
     } catch (IOException | RuntimeException e) {
       return saveResult(
           Terminations.isSuccess(termination)
@@ -130,6 +134,7 @@ final class AttemptSteps {
 
   void deleteFiles() {
     storage.getLogs().archiveLog(log);
+    workspace.releaseSharedFiles();
     try {
       LocalFiles.deleteRecursively(directory);
     } catch (IOException e) {
@@ -148,9 +153,22 @@ final class AttemptSteps {
     }
     // Fetched again for each try, because repair moves bundles.
     AttemptSpecification fetched = storage.getLeader().getSpecification(attempt);
+    if (fetched.hasOverlay()) {
+      workspace.releaseSharedFiles();
+      workspace = createOverlayWorkspace(fetched.getOverlay());
+    }
     workspace.prepareFiles(fetched);
     Files.createDirectories(socketDirectory.hostDirectory());
     specification = fetched.toBuilder().clearInputs().clearWorkers().build();
+  }
+
+  private Workspace createOverlayWorkspace(OverlaySpecification overlay)
+      throws InvalidTreeException {
+    if (!launcher.getCapabilities().overlays()) {
+      throw new InvalidTreeException(
+          "a Ninja build needs overlay mounts in a mount namespace, which this worker's machine does not permit");
+    }
+    return new OverlayWorkspace(attempt, overlay, directory, storage);
   }
 
   private Map<String, String> createEnvironment() {

@@ -5,6 +5,8 @@ import com.google.protobuf.MessageLite;
 import dev.freezeframe.artifact.transfer.StorageMethods;
 import dev.freezeframe.protocol.AttemptId;
 import dev.freezeframe.protocol.AttemptSpecification;
+import dev.freezeframe.protocol.LayerContent;
+import dev.freezeframe.protocol.LayerRequest;
 import dev.freezeframe.protocol.WorkerAddress;
 import dev.freezeframe.transport.NodeAddress;
 import dev.freezeframe.transport.rpc.RpcClient;
@@ -51,6 +53,13 @@ final class LeaderClient implements AutoCloseable {
   AttemptSpecification getSpecification(AttemptId attempt)
       throws RpcException, InterruptedException {
     return callLeader(StorageMethods.GET_SPECIFICATION, attempt);
+  }
+
+  LayerContent getLayer(AttemptId attempt, int layerIndex)
+      throws RpcException, InterruptedException {
+    return callLeader(
+        StorageMethods.GET_LAYER,
+        LayerRequest.newBuilder().setAttempt(attempt).setLayerIndex(layerIndex).build());
   }
 
   List<WorkerAddress> locateBundle(AttemptId attempt) throws RpcException, InterruptedException {

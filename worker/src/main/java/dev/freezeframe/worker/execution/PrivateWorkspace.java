@@ -92,6 +92,11 @@ final class PrivateWorkspace implements Workspace {
   }
 
   @Override
+  public boolean hasOutputs(List<String> outputs) {
+    return !outputs.isEmpty();
+  }
+
+  @Override
   public List<FileEntry> collectOutputs(List<String> outputs, BlobSink sink) throws IOException {
     // An engineer may have changed the files while a breakpoint held the attempt.
     checkOutputs(outputs);

@@ -17,6 +17,7 @@ import dev.freezeframe.transport.Transport;
 import dev.freezeframe.transport.config.WorkerConfig;
 import dev.freezeframe.transport.rpc.RpcServer;
 import dev.freezeframe.worker.channel.log.SavedLogFetcher;
+import dev.freezeframe.worker.overlay.LayerCache;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -31,6 +32,7 @@ public final class WorkerStorage implements SavedLogFetcher, Closeable {
   private final BundleSaver saver;
   private final LeaderClient leader;
   private final TaskLogs logs;
+  private final LayerCache layers;
 
   private WorkerStorage(
       Transport transport, WorkerConfig config, Incarnation incarnation, Path dataDirectory)
@@ -41,6 +43,7 @@ public final class WorkerStorage implements SavedLogFetcher, Closeable {
     this.pins = new PinnedBundles(store, incarnation, leader::reportDamage);
     this.fetcher = new BlobFetcher(store, client, config.address());
     this.saver = new BundleSaver(store, pins, client);
+    this.layers = new LayerCache(dataDirectory.resolve("layers"), store, fetcher);
     this.logs = TaskLogs.start(dataDirectory.resolve("task-logs"), store, pins);
   }
 
@@ -103,6 +106,10 @@ public final class WorkerStorage implements SavedLogFetcher, Closeable {
 
   LeaderClient getLeader() {
     return leader;
+  }
+
+  LayerCache getLayers() {
+    return layers;
   }
 
   TaskLogs getLogs() {

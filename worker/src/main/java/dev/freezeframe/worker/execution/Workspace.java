@@ -30,6 +30,12 @@ interface Workspace {
    */
   void checkOutputs(List<String> outputs) throws IOException;
 
+  /** Returns whether {@link #collectOutputs} would return any entry. */
+  boolean hasOutputs(List<String> outputs) throws IOException;
+
+  /** Releases the files that are shared with other attempts, once no process is left. */
+  default void releaseSharedFiles() {}
+
   /**
    * Adds the blobs of the outputs to {@code sink} and returns their entries. It may be repeated.
    */

@@ -136,8 +136,9 @@ final class MountPlanner implements AutoCloseable {
       lowerDirectories.add(formatLayer(directory));
     }
     // Without "volatile", every unmount would sync the whole file system of the upper directory.
+    // The disabled features would leave files in it that are incomplete without the lower layers.
     String options =
-        "volatile,lowerdir="
+        "volatile,index=off,metacopy=off,redirect_dir=nofollow,lowerdir="
             + String.join(":", lowerDirectories)
             + ",upperdir="
             + formatLayer(overlay.upperDirectory())

@@ -18,9 +18,8 @@ public record EdgePaths(
     return Stream.concat(explicitOutputs.stream(), implicitOutputs.stream()).toList();
   }
 
+  /** Returns the explicit and implicit inputs. */
   public List<String> listInputs() {
-    return Stream.of(explicitInputs, implicitInputs, orderOnlyInputs)
-        .flatMap(List::stream)
-        .toList();
+    return Stream.concat(explicitInputs.stream(), implicitInputs.stream()).toList();
   }
 }

@@ -14,7 +14,7 @@ import java.util.function.UnaryOperator;
 import java.util.regex.Pattern;
 
 /** Parses a Ninja manifest. Every error names the file, the line and the cause. */
-public final class ManifestParser {
+final class ManifestParser {
   private static final int MAX_INCLUDE_DEPTH = 64;
   private static final Pattern POOL_DEPTH = Pattern.compile("[0-9]{1,9}");
 
@@ -34,14 +34,12 @@ public final class ManifestParser {
   }
 
   /** Parses {@code manifestName}, which like its includes is relative to {@code buildDirectory}. */
-  public static NinjaManifest parseManifest(Path buildDirectory, String manifestName)
-      throws IOException {
+  static NinjaManifest parseManifest(Path buildDirectory, String manifestName) throws IOException {
     ManifestParser parser = new ManifestParser(buildDirectory);
     FileScope scope = new FileScope(null);
     scope.rules.put(NinjaRule.PHONY.name(), NinjaRule.PHONY);
     parser.parseFile(manifestName, scope, 0);
-    return new NinjaManifest(
-        parser.edges, parser.producers, parser.defaultTargets, parser.poolDepths, scope.variables);
+    return new NinjaManifest(parser.edges, parser.defaultTargets, parser.poolDepths);
   }
 
   private void parseFile(String name, FileScope scope, int depth) throws IOException {
@@ -213,10 +211,7 @@ public final class ManifestParser {
     for (String output : outputs) {
       NinjaEdge other = producers.putIfAbsent(output, edge);
       if (other != null) {
-        throw edge.getLocation()
-            .createError(
-                "\"%s\" is already an output at %s:%d"
-                    .formatted(output, other.getLocation().file(), other.getLocation().line()));
+        throw edge.createDuplicateOutputError(output, other);
       }
     }
     edges.add(edge);

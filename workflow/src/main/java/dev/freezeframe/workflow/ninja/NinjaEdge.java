@@ -1,5 +1,6 @@
 package dev.freezeframe.workflow.ninja;
 
+import dev.freezeframe.workflow.InvalidWorkflowException;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -42,6 +43,12 @@ public final class NinjaEdge {
 
   public ManifestLocation getLocation() {
     return location;
+  }
+
+  InvalidWorkflowException createDuplicateOutputError(String output, NinjaEdge earlier) {
+    return location.createError(
+        "\"%s\" is already an output at %s:%d"
+            .formatted(output, earlier.location.file(), earlier.location.line()));
   }
 
   /**

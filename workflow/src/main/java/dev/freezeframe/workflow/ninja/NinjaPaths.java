@@ -1,5 +1,6 @@
 package dev.freezeframe.workflow.ninja;
 
+import dev.freezeframe.protocol.files.FileTrees;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.regex.Pattern;
@@ -12,6 +13,13 @@ public final class NinjaPaths {
 
   /** Removes empty components, "." and each ".." that follows a name, without resolving links. */
   public static String canonicalizePath(String path) {
+    if (!path.isEmpty()
+        && !path.contains("./")
+        && !path.contains("//")
+        && !path.endsWith(".")
+        && !path.endsWith("/")) {
+      return path;
+    }
     Deque<String> components = new ArrayDeque<>();
     for (String component : path.split("/", -1)) {
       if (component.equals("..") && !components.isEmpty() && !components.getLast().equals("..")) {
@@ -22,6 +30,23 @@ public final class NinjaPaths {
     }
     String canonical = (path.startsWith("/") ? "/" : "") + String.join("/", components);
     return canonical.isEmpty() ? "." : canonical;
+  }
+
+  /**
+   * Returns the one name of a file that may be written both relatively and absolutely: relative to
+   * {@code buildDirectory} if it lies inside it, and otherwise absolute.
+   */
+  public static String unifyPath(String buildDirectory, String path) {
+    String canonical = canonicalizePath(path);
+    if (FileTrees.isWithin(canonical, "..")) {
+      canonical = canonicalizePath(buildDirectory + "/" + canonical);
+    }
+    if (!FileTrees.isWithin(canonical, buildDirectory)) {
+      return canonical;
+    }
+    return canonical.equals(buildDirectory)
+        ? "."
+        : canonical.substring(buildDirectory.length() + 1);
   }
 
   public static String quoteForShell(String path) {

@@ -90,9 +90,11 @@ public final class RunDocuments {
                 .sorted()
                 .toList();
         for (FileEntry entry : saved.getBundle().getEntriesList()) {
-          artifacts.add(
-              describeArtifact(
-                  entry, getTaskName(run, task), state.getCurrent().getNumber(), machines));
+          if (!entry.getDeleted()) {
+            artifacts.add(
+                describeArtifact(
+                    entry, getTaskName(run, task), state.getCurrent().getNumber(), machines));
+          }
         }
       }
     }
@@ -105,7 +107,7 @@ public final class RunDocuments {
         switch (entry.getContentCase()) {
           case FILE -> ArtifactInfo.Type.FILE;
           case DIRECTORY -> ArtifactInfo.Type.DIRECTORY;
-          case SYMLINK_TARGET, CONTENT_NOT_SET -> ArtifactInfo.Type.SYMLINK;
+          case SYMLINK_TARGET, DELETED, CONTENT_NOT_SET -> ArtifactInfo.Type.SYMLINK;
         };
     Digest digest = getDigest(entry);
     return new ArtifactInfo(
@@ -122,7 +124,8 @@ public final class RunDocuments {
     return switch (entry.getContentCase()) {
       case FILE -> entry.getFile();
       case DIRECTORY -> entry.getDirectory();
-      case SYMLINK_TARGET, CONTENT_NOT_SET -> Digests.computeDigest(entry.getSymlinkTargetBytes());
+      case SYMLINK_TARGET, DELETED, CONTENT_NOT_SET ->
+          Digests.computeDigest(entry.getSymlinkTargetBytes());
     };
   }
 }

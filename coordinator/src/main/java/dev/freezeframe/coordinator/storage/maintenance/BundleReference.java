@@ -79,6 +79,10 @@ public record BundleReference(RunView run, Optional<AttemptId> attempt, SavedBun
 
   private boolean hasNeededOutput(int producer) {
     List<FileEntry> finalOutputs = new ArrayList<>(saved.getBundle().getEntriesList());
+    if (run.graph().getPlan().getSettings().hasWorkspace()) {
+      // Every output of a Ninja build belongs in the build directory.
+      return !finalOutputs.isEmpty();
+    }
     for (int dependent : run.graph().getDependents(producer)) {
       for (ArtifactInput input : run.graph().getTask(dependent).getArtifactInputsList()) {
         if (input.getProducer() == producer) {

@@ -1,0 +1,191 @@
+package dev.freezeframe.cli.run;
+
+import dev.freezeframe.api.run.OnFailure;
+import dev.freezeframe.api.run.RunState;
+import dev.freezeframe.api.run.RunStatus;
+import dev.freezeframe.api.run.SubmitOptions;
+import dev.freezeframe.cli.cluster.ClusterAccess;
+import dev.freezeframe.cli.command.CliCommand;
+import dev.freezeframe.cli.command.CommandContext;
+import dev.freezeframe.cli.command.CommandException;
+import dev.freezeframe.cli.command.ExitCode;
+import dev.freezeframe.cli.command.SubmissionOptions;
+import dev.freezeframe.cli.output.Output;
+import dev.freezeframe.client.FreezeframeClient;
+import dev.freezeframe.client.ninja.BuildOptions;
+import dev.freezeframe.client.ninja.NinjaBuild;
+import dev.freezeframe.client.text.StatusText;
+import dev.freezeframe.client.text.Units;
+import dev.freezeframe.workflow.ninja.NinjaPaths;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** {@code freezeframe ninja}. */
+@Command(
+    description = "Run a Ninja build on the cluster and leave its outputs where ninja would.",
+    footer = "%nWith no cluster configured, a local one is started and stopped.")
+public final class NinjaCommand extends CliCommand {
+  @Parameters(
+      paramLabel = "TARGET",
+      description = "What to build. Default: the manifest's default targets.")
+  List<String> targets = new ArrayList<>();
+
+  @Option(
+      names = "-C",
+      paramLabel = "DIRECTORY",
+      description = "The build directory. Default: the current one.")
+  Path buildDirectory = Path.of("");
+
+  @Option(names = "-f", paramLabel = "FILE", description = "The manifest. Default: build.ninja.")
+  String manifestName = "build.ninja";
+
+  @Option(
+      names = "-k",
+      paramLabel = "N",
+      arity = "0..1",
+      fallbackValue = "0",
+      description = "Unless N is 1, finish the independent tasks after a failure.")
+  int maxFailureCount = 1;
+
+  @Option(names = "--rebuild", description = "Also run the edges that are up to date.")
+  boolean rebuild;
+
+  @Option(names = "--ctest", description = "Run each CTest test as a task after the targets.")
+  boolean runsTests;
+
+  @Option(
+      names = "--ctest-regex",
+      paramLabel = "REGEX",
+      description = "Like --ctest, for the tests whose names match.")
+  @Nullable String testPattern;
+
+  @Option(
+      names = "--label",
+      paramLabel = "NAME=VALUE",
+      description = "Use only workers that have this label.")
+  Map<String, String> labels = new LinkedHashMap<>();
+
+  @Option(
+      names = "--env",
+      paramLabel = "NAME=VALUE",
+      description = "Set an environment variable of every task.")
+  Map<String, String> environment = new LinkedHashMap<>();
+
+  @Option(
+      names = "--source-directory",
+      paramLabel = "DIRECTORY",
+      description = "Upload this directory instead of the detected ones.")
+  List<Path> sourceDirectories = new ArrayList<>();
+
+  @Option(
+      names = "--exclude",
+      paramLabel = "PATH",
+      description = "Do not upload this file or directory.")
+  List<Path> excludedPaths = new ArrayList<>();
+
+  @Option(names = "--detach", description = "Return once the run has been submitted.")
+  boolean detach;
+
+  @Option(
+      names = "--attach",
+      paramLabel = "RUN",
+      description = "Submit nothing; wait for this run and write its outputs.")
+  @Nullable String attachedRun;
+
+  @Mixin SubmissionOptions submissionOptions = new SubmissionOptions();
+
+  @Override
+  protected ExitCode execute(CommandContext context) throws IOException, InterruptedException {
+    Output output = context.output();
+    if (attachedRun != null) {
+      if (detach || !targets.isEmpty()) {
+        throw CommandException.forInvalidInput("--attach takes neither targets nor --detach");
+      }
+      try (NinjaBuild build =
+              NinjaBuild.openForSubmittedRun(buildDirectory, manifestName, output::printProgress);
+          FreezeframeClient client = context.connectClient()) {
+        return finishBuild(build, client, attachedRun, output);
+      }
+    }
+    try (NinjaBuild build =
+        NinjaBuild.openForNewRun(buildDirectory, manifestName, output::printProgress)) {
+      Optional<NinjaBuild.Submission> submission = build.planRun(createBuildOptions(context));
+      if (submission.isPresent()) {
+        return submitBuild(build, submission.get(), context);
+      }
+      output.printResult(
+          new TreeMap<>(Map.of("state", "succeeded", "up_to_date", true, "task_counts", Map.of())),
+          () -> List.of("No work to do."));
+      return ExitCode.SUCCESS;
+    }
+  }
+
+  private ExitCode submitBuild(
+      NinjaBuild build, NinjaBuild.Submission submission, CommandContext context)
+      throws IOException, InterruptedException {
+    Output output = context.output();
+    try (ClusterAccess cluster =
+        detach ? ClusterAccess.connect(context) : ClusterAccess.connectOrStart(context)) {
+      RunStatus status = build.submitRun(cluster.getClient(), submission, createSubmitOptions());
+      if (detach) {
+        output.printResult(status, () -> StatusText.formatStatus(status));
+        output.printProgress(
+            "To write its outputs: freezeframe ninja -C %s --attach %s"
+                .formatted(
+                    NinjaPaths.quoteForShell(submission.getWorkspace().getBuildDirectory()),
+                    status.run()));
+        return ExitCode.SUCCESS;
+      }
+      output.printProgress(
+          "Started run "
+              + status.run()
+              + " with "
+              + Units.formatCount(status.countAllTasks(), "task"));
+      return finishBuild(build, cluster.getClient(), status.run(), output);
+    }
+  }
+
+  private static ExitCode finishBuild(
+      NinjaBuild build, FreezeframeClient client, String run, Output output)
+      throws IOException, InterruptedException {
+    RunStatus status =
+        build.collectOutputs(client, run, () -> RunProgress.followRun(client, run, output));
+    output.printResult(status, () -> StatusText.formatStatus(status));
+    return ExitCode.forState(status.state(), RunState.SUCCEEDED);
+  }
+
+  private BuildOptions createBuildOptions(CommandContext context) {
+    // The client's configuration holds its token.
+    List<Path> excluded =
+        Stream.concat(excludedPaths.stream(), context.configFile().filter(Files::exists).stream())
+            .toList();
+    return new BuildOptions(
+        targets,
+        sourceDirectories,
+        excluded,
+        environment,
+        labels,
+        rebuild,
+        Optional.ofNullable(testPattern).or(() -> runsTests ? Optional.of(".") : Optional.empty()));
+  }
+
+  private SubmitOptions createSubmitOptions() {
+    SubmitOptions options = submissionOptions.toSubmitOptions();
+    return maxFailureCount != 1 && options.onFailure() == OnFailure.STOP
+        ? new SubmitOptions(options.paused(), OnFailure.CONTINUE, options.idempotencyKey())
+        : options;
+  }
+}

@@ -1,0 +1,40 @@
+package dev.freezeframe.client.ninja;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.freezeframe.workflow.ninja.BuildEdge;
+import dev.freezeframe.workflow.ninja.BuildGraph;
+import dev.freezeframe.workflow.ninja.DepfileParser;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Optional;
+
+/** Reads the inputs that commands have discovered. */
+final class Depfiles {
+  private Depfiles() {}
+
+  /** Returns nothing if {@code depfile} is missing or malformed. */
+  static Optional<List<String>> readInputs(Path depfile, BuildEdge edge, BuildGraph graph)
+      throws IOException {
+    if (!Files.isRegularFile(depfile)) {
+      return Optional.empty();
+    }
+    try {
+      // Interned, because most headers appear in thousands of depfiles.
+      return Optional.of(
+          DepfileParser.parseInputs(new String(Files.readAllBytes(depfile), UTF_8)).stream()
+              .map(input -> graph.unifyPath(input).intern())
+              .filter(
+                  input ->
+                      graph
+                          .findProducer(input)
+                          .filter(producer -> producer.index() == edge.index())
+                          .isEmpty())
+              .toList());
+    } catch (IllegalArgumentException _) {
+      return Optional.empty();
+    }
+  }
+}

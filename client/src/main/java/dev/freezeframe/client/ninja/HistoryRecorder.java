@@ -1,0 +1,106 @@
+package dev.freezeframe.client.ninja;
+
+import com.google.protobuf.ByteString;
+import dev.freezeframe.protocol.EdgeResult;
+import dev.freezeframe.protocol.FileEntry;
+import dev.freezeframe.workflow.ninja.BuildEdge;
+import dev.freezeframe.workflow.ninja.BuildGraph;
+import dev.freezeframe.workflow.ninja.EdgeSorter;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Function;
+
+/**
+ * Adds the tasks of a run, whose outputs have been published, to the history of its build
+ * directory.
+ */
+final class HistoryRecorder {
+  private final BuildGraph graph;
+  private final List<StagedResult> results;
+
+  /** The submitted files that tasks have changed, with the last task that did. */
+  private final Map<String, Integer> writersByPath = new HashMap<>();
+
+  private final Map<Integer, BitSet> descendantsByWriter = new HashMap<>();
+
+  /** {@code submittedDigests} must not include the outputs of {@code results} yet. */
+  HistoryRecorder(BuildGraph graph, List<StagedResult> results, FileDigests submittedDigests) {
+    this.graph = graph;
+    this.results = results;
+    for (StagedResult staged : results) {
+      for (FileEntry output : staged.result().getOutputsList()) {
+        if (submittedDigests
+            .findDigest(graph.getBuildDirectory().resolve(output.getPath()))
+            .filter(digest -> !digest.equals(output.getFile()))
+            .isPresent()) {
+          writersByPath.put(output.getPath(), staged.result().getTask());
+        }
+      }
+    }
+  }
+
+  void recordExecutions(
+      List<StagedResult> published, Fingerprints fingerprints, BuildHistory history) {
+    Map<String, StagedResult> executed = new LinkedHashMap<>();
+    published.stream()
+        .filter(staged -> !staged.result().getSkipped() && !staged.result().getEdge().getPhony())
+        .forEach(staged -> executed.put(staged.result().getTaskName(), staged));
+    Function<BuildEdge, List<String>> getDiscoveredInputs =
+        edge ->
+            Optional.ofNullable(executed.get(edge.getName()))
+                .flatMap(StagedResult::discoveredInputs)
+                .orElse(List.of());
+    for (BuildEdge edge :
+        EdgeSorter.sortEdges(graph, List.copyOf(executed.keySet()), getDiscoveredInputs)) {
+      StagedResult staged = executed.get(edge.getName());
+      if (edge.isPhony()) {
+        fingerprints.addPhonyEdge(edge);
+      } else if (staged != null) {
+        EdgeResult result = staged.result();
+        ByteString fingerprint =
+            staged.discoveredInputs().isPresent() && hasSeenLastVersions(result, edge.inputs())
+                ? fingerprints.computeFingerprint(edge, result.getEdge().getRecipeHash())
+                : ByteString.EMPTY;
+        history.putExecution(
+            edge.getName(),
+            new BuildHistory.Execution(
+                fingerprint, getDiscoveredInputs.apply(edge), result.getElapsedMs()));
+      }
+    }
+  }
+
+  /**
+   * If the manifest lacks a dependency, a task reads the submitted version of a regenerated file.
+   */
+  private boolean hasSeenLastVersions(EdgeResult result, List<String> inputs) {
+    Set<Integer> dependencies = new HashSet<>(result.getDependenciesList());
+    return inputs.stream()
+        .map(writersByPath::get)
+        .filter(Objects::nonNull)
+        .allMatch(
+            writer ->
+                dependencies.contains(writer)
+                    || descendantsByWriter
+                        .computeIfAbsent(writer, this::findDescendants)
+                        .get(result.getTask()));
+  }
+
+  /** Includes {@code writer}. */
+  private BitSet findDescendants(int writer) {
+    BitSet descendants = new BitSet();
+    descendants.set(writer);
+    for (StagedResult staged : results) {
+      if (staged.result().getDependenciesList().stream().anyMatch(descendants::get)) {
+        descendants.set(staged.result().getTask());
+      }
+    }
+    return descendants;
+  }
+}

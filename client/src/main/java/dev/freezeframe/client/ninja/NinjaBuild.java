@@ -1,0 +1,209 @@
+package dev.freezeframe.client.ninja;
+
+import dev.freezeframe.api.run.RunStatus;
+import dev.freezeframe.api.run.SubmitOptions;
+import dev.freezeframe.client.FreezeframeClient;
+import dev.freezeframe.client.storage.DownloadClient;
+import dev.freezeframe.client.storage.UploadClient;
+import dev.freezeframe.protocol.BuildState;
+import dev.freezeframe.protocol.BuildWorkspace;
+import dev.freezeframe.protocol.FileEntry;
+import dev.freezeframe.protocol.PathList;
+import dev.freezeframe.protocol.WorkflowPlan;
+import dev.freezeframe.protocol.files.BlobSource;
+import dev.freezeframe.protocol.files.ScannedBlobs;
+import dev.freezeframe.workflow.InvalidWorkflowException;
+import dev.freezeframe.workflow.ninja.BuildGraph;
+import java.io.Closeable;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.Supplier;
+
+/**
+ * One use of a build directory: plans a run, submits it and collects its outputs. Not thread-safe.
+ */
+public final class NinjaBuild implements Closeable {
+  /** A plan, and the files that must be uploaded with it. */
+  public record Submission(WorkflowPlan plan, BlobSource blobs) {
+    public BuildWorkspace getWorkspace() {
+      return plan.getSettings().getWorkspace();
+    }
+  }
+
+  private final StateDirectory stateDirectory;
+  private final BuildGraph graph;
+  private final BuildHistory history;
+  private final FileDigests digests;
+  private final Consumer<String> printLine;
+  private BuildWorkspace submittedWorkspace;
+
+  private NinjaBuild(
+      StateDirectory stateDirectory,
+      BuildGraph graph,
+      Function<BuildState, FileDigests> createDigests,
+      Consumer<String> printLine)
+      throws IOException {
+    BuildState state = stateDirectory.readState();
+    this.stateDirectory = stateDirectory;
+    this.graph = graph;
+    this.history = new BuildHistory(state, graph);
+    this.digests = createDigests.apply(state);
+    this.printLine = printLine;
+    this.submittedWorkspace = state.getWorkspace();
+  }
+
+  /**
+   * Regenerates the manifest if it is out of date, and loads it.
+   *
+   * @param printLine receives what commands print
+   */
+  public static NinjaBuild openForNewRun(
+      Path buildDirectory, String manifestName, Consumer<String> printLine)
+      throws IOException, InterruptedException {
+    BuildGraph graph =
+        ManifestRegenerator.loadCurrentGraph(buildDirectory.toRealPath(), manifestName, printLine);
+    return new NinjaBuild(
+        new StateDirectory(graph.getBuildDirectory()), graph, FileDigests::forNewRun, printLine);
+  }
+
+  /** Opens a build directory to collect the outputs of the last run that was submitted from it. */
+  public static NinjaBuild openForSubmittedRun(
+      Path buildDirectory, String manifestName, Consumer<String> printLine) throws IOException {
+    BuildGraph graph = BuildGraph.loadGraph(buildDirectory.toRealPath(), manifestName);
+    return new NinjaBuild(
+        new StateDirectory(graph.getBuildDirectory()),
+        graph,
+        FileDigests::forSubmittedRun,
+        printLine);
+  }
+
+  /** Returns nothing if the targets are up to date and no tests are requested. */
+  public Optional<Submission> planRun(BuildOptions options)
+      throws IOException, InterruptedException {
+    DirtyEdges dirtyEdges = new DirtyEdges(graph, history, digests, options);
+    if (options.testPattern().isEmpty()
+        && dirtyEdges.getEdges().stream().noneMatch(dirtyEdges::needsTask)) {
+      return Optional.empty();
+    }
+    ScannedBlobs blobs = new ScannedBlobs();
+    BuildWorkspace.Builder workspace =
+        scanWorkspace(options, blobs)
+            .setReusedSources(
+                blobs.addContent(
+                    PathList.newBuilder()
+                        .addAllPaths(dirtyEdges.listReusedSources())
+                        .build()
+                        .toByteString()));
+    WorkflowPlan.Builder plan =
+        new PlanBuilder(graph, dirtyEdges, history, digests, options).buildPlan();
+    plan.getSettingsBuilder().setName(graph.getBuildDirectory().toString()).setWorkspace(workspace);
+    if (options.testPattern().isPresent()) {
+      CTestTasks.addTests(plan, graph.getBuildDirectory(), options.testPattern().get(), options);
+    }
+    return Optional.of(new Submission(plan.build(), blobs));
+  }
+
+  /** Uploads the files that the cluster lacks, and returns the status of the new run. */
+  public RunStatus submitRun(FreezeframeClient client, Submission submission, SubmitOptions options)
+      throws IOException, InterruptedException {
+    submittedWorkspace = submission.getWorkspace();
+    List<FileEntry> entries = new ArrayList<>(submittedWorkspace.getRootsList());
+    entries.add(
+        FileEntry.newBuilder()
+            .setPath("reused-sources")
+            .setFile(submittedWorkspace.getReusedSources())
+            .build());
+    String uploadId =
+        new UploadClient(client.getConnection())
+            .uploadSources(entries, submission.blobs(), graph.getBuildDirectory());
+    RunStatus status = client.submitPlan(submission.plan(), uploadId, options);
+    saveState();
+    return status;
+  }
+
+  /**
+   * Waits for the run, and then writes the outputs of the tasks that have succeeded, even if others
+   * have not.
+   *
+   * @param waitForRun returns the status once the run has finished
+   */
+  public RunStatus collectOutputs(
+      FreezeframeClient client, String run, Supplier<RunStatus> waitForRun)
+      throws IOException, InterruptedException {
+    ResultDownloader downloader =
+        new ResultDownloader(
+            new DownloadClient(client.getConnection()),
+            run,
+            graph,
+            stateDirectory.createEmptyStagingDirectory(),
+            printLine);
+    RunStatus status;
+    // A restart can reopen the run between its end and the last download.
+    do {
+      status = downloader.downloadWhileWaiting(waitForRun);
+    } while (client.getStatus(run).epoch() != status.epoch());
+    if (!downloader.getWorkspace().equals(submittedWorkspace)) {
+      throw new InvalidWorkflowException(
+          "run %s was not built from the files of the last submission in %s, so its outputs were not written"
+              .formatted(run, graph.getBuildDirectory()));
+    }
+    publishResults(downloader.listResults(), downloader.getSourceOverrides());
+    return status;
+  }
+
+  @Override
+  public void close() throws IOException {
+    stateDirectory.close();
+  }
+
+  private BuildWorkspace.Builder scanWorkspace(BuildOptions options, ScannedBlobs blobs)
+      throws IOException {
+    Set<Path> excludedPaths = new HashSet<>(List.of(stateDirectory.getPath()));
+    for (Path path : options.excludedPaths()) {
+      excludedPaths.add(path.toRealPath());
+    }
+    RootScanner scanner = new RootScanner(digests, excludedPaths, blobs);
+    BuildWorkspace.Builder workspace =
+        BuildWorkspace.newBuilder().setBuildDirectory(graph.getBuildDirectory().toString());
+    for (Path root : SourceRoots.selectRoots(graph, options.sourceDirectories())) {
+      printLine.accept("Uploading what has changed in " + root);
+      workspace.addRoots(scanner.scanRoot(root));
+    }
+    return workspace;
+  }
+
+  private void publishResults(List<StagedResult> results, List<FileEntry> sourceOverrides)
+      throws IOException {
+    HistoryRecorder recorder = new HistoryRecorder(graph, results, digests);
+    OutputPublisher publisher = new OutputPublisher(submittedWorkspace, digests);
+    List<StagedResult> published = new ArrayList<>();
+    for (StagedResult staged : results) {
+      if (publisher.publishOutputs(staged)) {
+        published.add(staged);
+      }
+    }
+    // The local file stays as it is, so the next build reruns its readers unless it gets the same
+    // change.
+    sourceOverrides.forEach(
+        source ->
+            digests.replaceDigest(
+                graph.getBuildDirectory().resolve(source.getPath()), source.getFile()));
+    recorder.recordExecutions(published, new Fingerprints(graph, digests), history);
+    saveState();
+    publisher.checkConflicts();
+  }
+
+  private void saveState() throws IOException {
+    BuildState.Builder state = BuildState.newBuilder().setWorkspace(submittedWorkspace);
+    digests.writeTo(state);
+    history.writeTo(state);
+    stateDirectory.writeState(state);
+  }
+}

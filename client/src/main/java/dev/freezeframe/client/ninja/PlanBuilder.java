@@ -1,0 +1,181 @@
+package dev.freezeframe.client.ninja;
+
+import dev.freezeframe.protocol.ArtifactInput;
+import dev.freezeframe.protocol.EdgePlan;
+import dev.freezeframe.protocol.FileEntry;
+import dev.freezeframe.protocol.TaskPlan;
+import dev.freezeframe.protocol.WorkflowPlan;
+import dev.freezeframe.workflow.ninja.BuildEdge;
+import dev.freezeframe.workflow.ninja.BuildGraph;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
+
+/**
+ * Creates one task for each edge that may have to run.
+ *
+ * <p>A phony or clean edge passes its dependencies on to its consumers. If it has many it becomes a
+ * task without a command instead, so the plan stays proportional to the manifest.
+ */
+final class PlanBuilder {
+  private static final int MAX_INLINED_DEPENDENCIES = 16;
+
+  // Before an edge has run once, the size of its sources stands in for its duration.
+  private static final long BASE_DURATION_MILLIS = 100;
+  private static final long SOURCE_BYTES_PER_MILLI = 50;
+
+  /**
+   * The tasks that must finish first, and those of their outputs whose change makes a consumer run.
+   */
+  private record Prerequisites(Set<Integer> dependencies, Set<ArtifactInput> inputs) {
+    static final Prerequisites NONE = new Prerequisites(Set.of(), Set.of());
+  }
+
+  private final BuildGraph graph;
+  private final DirtyEdges dirtyEdges;
+  private final BuildHistory history;
+  private final FileDigests digests;
+  private final BuildOptions options;
+  private final WorkflowPlan.Builder plan = WorkflowPlan.newBuilder();
+  private final Map<Integer, Integer> tasksByEdge = new HashMap<>();
+  private final Map<Integer, Prerequisites> inlinedByEdge = new HashMap<>();
+
+  PlanBuilder(
+      BuildGraph graph,
+      DirtyEdges dirtyEdges,
+      BuildHistory history,
+      FileDigests digests,
+      BuildOptions options) {
+    this.graph = graph;
+    this.dirtyEdges = dirtyEdges;
+    this.history = history;
+    this.digests = digests;
+    this.options = options;
+  }
+
+  WorkflowPlan.Builder buildPlan() {
+    BitSet relevantEdges = findEdgesThatLeadToTasks();
+    for (BuildEdge edge : dirtyEdges.getEdges()) {
+      if (relevantEdges.get(edge.index())) {
+        addEdge(edge, collectPrerequisites(edge));
+      }
+    }
+    return plan;
+  }
+
+  private BitSet findEdgesThatLeadToTasks() {
+    BitSet relevant = new BitSet();
+    for (BuildEdge edge : dirtyEdges.getEdges().reversed()) {
+      if (dirtyEdges.needsTask(edge) || relevant.get(edge.index())) {
+        relevant.set(edge.index());
+        edge.listPrerequisites()
+            .forEach(
+                path ->
+                    graph.findProducer(path).ifPresent(producer -> relevant.set(producer.index())));
+      }
+    }
+    return relevant;
+  }
+
+  private void addEdge(BuildEdge edge, Prerequisites prerequisites) {
+    boolean needsTask = dirtyEdges.needsTask(edge);
+    if (!needsTask
+        && Math.max(prerequisites.dependencies().size(), prerequisites.inputs().size())
+            <= MAX_INLINED_DEPENDENCIES) {
+      inlinedByEdge.put(edge.index(), prerequisites);
+      return;
+    }
+    tasksByEdge.put(edge.index(), plan.getTasksCount());
+    TaskPlan.Builder task =
+        needsTask ? describeCommand(edge) : options.createPhonyTask(edge.getName());
+    plan.addTasks(
+        task.addAllDependencies(prerequisites.dependencies())
+            .addAllArtifactInputs(prerequisites.inputs()));
+  }
+
+  private Prerequisites collectPrerequisites(BuildEdge edge) {
+    Prerequisites all = new Prerequisites(new TreeSet<>(), new LinkedHashSet<>());
+    for (String input : edge.inputs()) {
+      Prerequisites prerequisites = resolvePath(input);
+      all.dependencies().addAll(prerequisites.dependencies());
+      all.inputs().addAll(prerequisites.inputs());
+    }
+    edge.orderOnlyInputs()
+        .forEach(input -> all.dependencies().addAll(resolvePath(input).dependencies()));
+    return all;
+  }
+
+  private Prerequisites resolvePath(String path) {
+    Optional<BuildEdge> producer = graph.findProducer(path);
+    if (producer.isEmpty()) {
+      return Prerequisites.NONE;
+    }
+    Integer task = tasksByEdge.get(producer.get().index());
+    return task == null
+        ? inlinedByEdge.getOrDefault(producer.get().index(), Prerequisites.NONE)
+        : new Prerequisites(
+            Set.of(task),
+            Set.of(ArtifactInput.newBuilder().setProducer(task).setPath(path).build()));
+  }
+
+  private TaskPlan.Builder describeCommand(BuildEdge edge) {
+    EdgeRecipe recipe = EdgeRecipe.expandRecipe(edge);
+    List<FileEntry> sources = listDeclaredSources(edge);
+    long sourceBytes = sources.stream().mapToLong(source -> source.getFile().getSizeBytes()).sum();
+    TaskPlan.Builder task =
+        options
+            .createTask(edge.getName(), recipe.command())
+            .setEdge(describeEdge(edge, recipe))
+            .addAllSources(sources)
+            .addAllOutputs(edge.outputs())
+            .setEstimatedDurationMs(
+                history
+                    .findExecution(edge)
+                    .map(BuildHistory.Execution::elapsedMillis)
+                    .orElse(BASE_DURATION_MILLIS + sourceBytes / SOURCE_BYTES_PER_MILLI));
+    String pool = edge.statement().expandVariable("pool");
+    if (graph.getPoolDepth(pool) > 0) {
+      task.getRequirementsBuilder().setPool(pool);
+      plan.getSettingsBuilder().putPoolDepths(pool, graph.getPoolDepth(pool));
+    }
+    return task;
+  }
+
+  private EdgePlan.Builder describeEdge(BuildEdge edge, EdgeRecipe recipe) {
+    EdgePlan.Builder description =
+        EdgePlan.newBuilder()
+            .setUpToDate(dirtyEdges.getStatus(edge) == DirtyEdges.Status.POSSIBLY_DIRTY)
+            .setRestat(edge.hasRestat())
+            .setRecipeHash(recipe.computeHash(options));
+    String depfile = edge.statement().expandPathVariable("depfile");
+    if (!depfile.isEmpty()) {
+      description
+          .setDepfile(graph.unifyPath(depfile))
+          .setDiscardsDepfile(!edge.statement().expandVariable("deps").isEmpty());
+    }
+    if (!recipe.responseFile().isEmpty()) {
+      description
+          .setResponseFile(graph.unifyPath(recipe.responseFile()))
+          .setResponseFileContent(recipe.responseFileContent());
+    }
+    return description;
+  }
+
+  private List<FileEntry> listDeclaredSources(BuildEdge edge) {
+    List<FileEntry> sources = new ArrayList<>();
+    for (String input : graph.getEdges().get(edge.index()).inputs()) {
+      if (!graph.isGenerated(input)) {
+        FileEntry.Builder source = FileEntry.newBuilder().setPath(input);
+        digests.findDigest(graph.getBuildDirectory().resolve(input)).ifPresent(source::setFile);
+        sources.add(source.build());
+      }
+    }
+    return sources;
+  }
+}

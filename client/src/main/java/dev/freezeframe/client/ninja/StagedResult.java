@@ -1,0 +1,48 @@
+package dev.freezeframe.client.ninja;
+
+import dev.freezeframe.protocol.EdgePlan;
+import dev.freezeframe.protocol.EdgeResult;
+import dev.freezeframe.protocol.FileEntry;
+import dev.freezeframe.workflow.ninja.BuildEdge;
+import dev.freezeframe.workflow.ninja.BuildGraph;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * The result of one task, whose files have been downloaded to a staging directory.
+ *
+ * @param discoveredInputs empty if the depfile is unusable, so that the inputs are unknown
+ */
+record StagedResult(
+    EdgeResult result, Path stagingDirectory, Optional<List<String>> discoveredInputs) {
+  static StagedResult readResult(EdgeResult result, Path stagingDirectory, BuildGraph graph)
+      throws IOException {
+    EdgePlan plan = result.getEdge();
+    Optional<BuildEdge> edge = graph.findProducer(result.getTaskName());
+    // Like Ninja, take a missing depfile for an empty one if the edge has "deps".
+    Optional<List<String>> inputs =
+        !plan.hasDepfile() || plan.getDiscardsDepfile() ? Optional.of(List.of()) : Optional.empty();
+    StagedResult staged = new StagedResult(result, stagingDirectory, inputs);
+    int depfileIndex =
+        result.getOutputsList().stream()
+            .map(FileEntry::getPath)
+            .toList()
+            .indexOf(plan.getDepfile());
+    return edge.isEmpty() || depfileIndex < 0
+        ? staged
+        : new StagedResult(
+            result,
+            stagingDirectory,
+            Depfiles.readInputs(staged.getOutputFile(depfileIndex), edge.get(), graph));
+  }
+
+  Path getOutputFile(int outputIndex) {
+    return stagingDirectory.resolve(result.getTask() + "." + outputIndex);
+  }
+
+  Path getLogFile() {
+    return stagingDirectory.resolve(result.getTask() + ".log");
+  }
+}

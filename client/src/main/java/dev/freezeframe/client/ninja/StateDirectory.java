@@ -1,0 +1,68 @@
+package dev.freezeframe.client.ninja;
+
+import com.google.protobuf.InvalidProtocolBufferException;
+import dev.freezeframe.protocol.BuildState;
+import dev.freezeframe.protocol.files.LocalFiles;
+import java.io.Closeable;
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
+
+/** The directory in which a build directory keeps its state. It is locked until it is closed. */
+final class StateDirectory implements Closeable {
+  private static final int FORMAT_VERSION = 1;
+
+  private final Path path;
+  private final FileChannel lockFile;
+
+  StateDirectory(Path buildDirectory) throws IOException {
+    this.path = Files.createDirectories(buildDirectory.resolve(".freezeframe-ninja"));
+    this.lockFile =
+        FileChannel.open(path.resolve("lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
+    if (lockFile.tryLock() == null) {
+      lockFile.close();
+      throw new IOException("another freezeframe process is building in " + buildDirectory);
+    }
+  }
+
+  Path getPath() {
+    return path;
+  }
+
+  Path createEmptyStagingDirectory() throws IOException {
+    LocalFiles.deleteRecursively(path.resolve("staging"));
+    return Files.createDirectory(path.resolve("staging"));
+  }
+
+  /**
+   * A state that is missing, damaged or of another version counts as empty, which costs one full
+   * build.
+   */
+  BuildState readState() throws IOException {
+    try {
+      BuildState state = BuildState.parseFrom(Files.readAllBytes(path.resolve("state")));
+      return state.getFormatVersion() == FORMAT_VERSION ? state : BuildState.getDefaultInstance();
+    } catch (NoSuchFileException | InvalidProtocolBufferException _) {
+      return BuildState.getDefaultInstance();
+    }
+  }
+
+  void writeState(BuildState.Builder state) throws IOException {
+    Path temporaryFile =
+        Files.write(
+            path.resolve("state.tmp"),
+            state.setFormatVersion(FORMAT_VERSION).build().toByteArray());
+    Files.move(temporaryFile, path.resolve("state"), StandardCopyOption.ATOMIC_MOVE);
+  }
+
+  @Override
+  public void close() throws IOException {
+    try (lockFile) {
+      LocalFiles.deleteRecursively(path.resolve("staging"));
+    }
+  }
+}

@@ -1,0 +1,96 @@
+package dev.freezeframe.coordinator.storage;
+
+import dev.freezeframe.coordinator.http.ApiException;
+import dev.freezeframe.coordinator.state.RunView;
+import dev.freezeframe.protocol.AttemptId;
+import dev.freezeframe.protocol.AttemptResult;
+import dev.freezeframe.protocol.BuildResultRequest;
+import dev.freezeframe.protocol.BuildResults;
+import dev.freezeframe.protocol.EdgePlan;
+import dev.freezeframe.protocol.FileEntry;
+import dev.freezeframe.protocol.TaskPlan;
+import dev.freezeframe.protocol.TaskState;
+import dev.freezeframe.protocol.WorkflowSettings;
+import java.util.ArrayList;
+import java.util.List;
+
+/** The results of a Ninja build that a client lacks, and their files. */
+final class BuildResultSelection {
+  private final RunView run;
+  private final BuildResults.Builder results = BuildResults.newBuilder();
+  private final List<OutputSelection> files = new ArrayList<>();
+  private final List<AttemptId> attempts = new ArrayList<>();
+
+  BuildResultSelection(RunView run, BuildResultRequest request) {
+    this.run = run;
+    WorkflowSettings settings = run.graph().getPlan().getSettings();
+    if (!settings.hasWorkspace()) {
+      throw ApiException.createInvalidRequest(
+          "run " + run.header().getId() + " is not a Ninja build");
+    }
+    results
+        .setWorkspace(settings.getWorkspace())
+        .addAllSourceOverrides(run.header().getSourceOverridesList());
+    for (int task = 0; task < run.tasks().size(); task++) {
+      TaskState state = run.tasks().get(task);
+      int number =
+          state.getPhase() == TaskState.Phase.SUCCEEDED ? state.getCurrent().getNumber() : 0;
+      results.addSucceededAttempts(number);
+      if (number > 0) {
+        attempts.add(run.getCurrentAttempt(task));
+        if (task >= request.getKnownAttemptsCount() || request.getKnownAttempts(task) != number) {
+          addResult(attempts.getLast(), state);
+        }
+      }
+    }
+  }
+
+  BuildResults getResults() {
+    return results.build();
+  }
+
+  List<OutputSelection> getFiles() {
+    return files;
+  }
+
+  /** Returns every attempt that has succeeded, including those that the client knows. */
+  List<AttemptId> getAttempts() {
+    return attempts;
+  }
+
+  private void addResult(AttemptId attempt, TaskState state) {
+    TaskPlan plan = run.graph().getTask(attempt.getTask());
+    AttemptResult result = state.getCurrent().getResult();
+    List<FileEntry> outputs = result.getSaved().getBundle().getEntriesList();
+    EdgePlan.Builder edge = plan.getEdge().toBuilder().clearResponseFileContent();
+    if (state.hasOverride()) {
+      edge.clearRecipeHash();
+    }
+    results
+        .addResultsBuilder()
+        .setTask(attempt.getTask())
+        .setTaskName(plan.getName())
+        .addAllDependencies(plan.getDependenciesList())
+        .setEdge(edge)
+        .setSkipped(result.getSkipped())
+        .setElapsedMs(result.getElapsedMs())
+        .addAllOutputs(outputs)
+        .setLogSizeBytes(result.getLog().getSizeBytes());
+    for (int index = 0; index < outputs.size(); index++) {
+      if (outputs.get(index).hasFile()) {
+        addFile(attempt, result, Integer.toString(index), outputs.get(index).toBuilder());
+      }
+    }
+    if (result.hasLog()) {
+      addFile(attempt, result, "log", FileEntry.newBuilder().setFile(result.getLog()));
+    }
+  }
+
+  private void addFile(
+      AttemptId attempt, AttemptResult result, String suffix, FileEntry.Builder entry) {
+    String name = attempt.getTask() + "." + suffix;
+    files.add(
+        new OutputSelection(
+            attempt, result.getSaved().getHoldersList(), entry.setPath(name).build(), name));
+  }
+}

@@ -1,0 +1,42 @@
+package dev.freezeframe.coordinator.storage;
+
+import dev.freezeframe.protocol.FileEntry;
+import dev.freezeframe.protocol.InputHandle;
+import dev.freezeframe.protocol.RunHeader;
+import dev.freezeframe.protocol.SavedBundle;
+import dev.freezeframe.protocol.WorkerAddress;
+import dev.freezeframe.protocol.WorkerState;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.Set;
+
+/** Creates handles that refer to one list of workers. */
+final class InputHandles {
+  private final Map<String, WorkerState> workers;
+  private final Map<WorkerAddress, Integer> workerIndexes = new LinkedHashMap<>();
+
+  InputHandles(Map<String, WorkerState> workers) {
+    this.workers = workers;
+  }
+
+  InputHandle.Builder createHandle(FileEntry entry, SavedBundle saved) {
+    InputHandle.Builder handle = InputHandle.newBuilder().setEntry(entry);
+    for (WorkerAddress holder : Holders.resolveAddresses(saved.getHoldersList(), workers)) {
+      handle.addHolders(workerIndexes.computeIfAbsent(holder, _ -> workerIndexes.size()));
+    }
+    return handle;
+  }
+
+  InputHandle.Builder createOverrideHandle(FileEntry override, RunHeader header) {
+    return createHandle(
+        override,
+        header.getSourceBundlesList().reversed().stream()
+            .filter(saved -> saved.getBundle().getEntriesList().contains(override))
+            .findFirst()
+            .orElseThrow());
+  }
+
+  Set<WorkerAddress> listWorkers() {
+    return workerIndexes.keySet();
+  }
+}

@@ -1,0 +1,109 @@
+package dev.freezeframe.coordinator.storage;
+
+import com.google.protobuf.ByteString;
+import dev.freezeframe.coordinator.state.RunView;
+import dev.freezeframe.coordinator.state.TaskGraph;
+import dev.freezeframe.protocol.BuildWorkspace;
+import dev.freezeframe.protocol.Directory;
+import dev.freezeframe.protocol.EdgePlan;
+import dev.freezeframe.protocol.InputHandle;
+import dev.freezeframe.protocol.LayerContent;
+import dev.freezeframe.protocol.RunHeader;
+import dev.freezeframe.protocol.SavedBundle;
+import dev.freezeframe.protocol.WorkerState;
+import dev.freezeframe.protocol.files.Digests;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.WeakHashMap;
+import java.util.function.Function;
+import java.util.stream.Stream;
+
+/**
+ * The overlay layers of one task of a Ninja build, topmost first: the outputs of its ancestors, the
+ * sources that restarts have replaced, and the submitted directories. Free of I/O.
+ */
+final class LayerStack {
+  /** A partition takes time in proportion to the plan, so it is computed once for each run. */
+  private static final Map<TaskGraph, AncestorPartition> PARTITIONS =
+      Collections.synchronizedMap(new WeakHashMap<>());
+
+  /** {@code identity} determines the files, without being as long as their list. */
+  private record Layer(
+      String identity, Function<InputHandles, Stream<InputHandle.Builder>> listInputs) {}
+
+  private final RunView run;
+  private final BuildWorkspace workspace;
+  private final List<Layer> layers = new ArrayList<>();
+
+  /** All dependencies of {@code task} must have succeeded. */
+  LayerStack(RunView run, int task) {
+    this.run = run;
+    this.workspace = run.graph().getPlan().getSettings().getWorkspace();
+    AncestorPartition partition =
+        PARTITIONS.computeIfAbsent(
+            run.graph(), graph -> new AncestorPartition(graph.getPlan().getTasksList()));
+    for (AncestorPartition.Part part : partition.listParts(task)) {
+      layers.add(
+          new Layer(
+              identifyPart(part),
+              handles ->
+                  partition
+                      .listTasks(part)
+                      .boxed()
+                      .flatMap(ancestor -> listOutputs(ancestor, handles))));
+    }
+    RunHeader header = run.header();
+    if (header.getSourceOverridesCount() > 0) {
+      layers.add(
+          new Layer(
+              header.getId() + " uploads " + header.getSourceBundlesCount(),
+              handles ->
+                  header.getSourceOverridesList().stream()
+                      .map(override -> handles.createOverrideHandle(override, header))));
+    }
+    Directory roots = Directory.newBuilder().addAllEntries(workspace.getRootsList()).build();
+    layers.add(
+        new Layer(
+            Digests.toHex(Digests.computeDigest(roots.toByteString())),
+            handles ->
+                workspace.getRootsList().stream()
+                    .map(root -> handles.createHandle(root, header.getSourceBundles(0)))));
+  }
+
+  List<ByteString> listKeys() {
+    return layers.stream()
+        .map(layer -> Digests.computeDigest(ByteString.copyFromUtf8(layer.identity())).getSha256())
+        .toList();
+  }
+
+  LayerContent describeLayer(int layerIndex, Map<String, WorkerState> workers) {
+    InputHandles handles = new InputHandles(workers);
+    LayerContent.Builder content = LayerContent.newBuilder();
+    layers.get(layerIndex).listInputs().apply(handles).forEachOrdered(content::addInputs);
+    return content.addAllWorkers(handles.listWorkers()).build();
+  }
+
+  /** Supersession is transitive, so the attempt of a task determines those of its ancestors. */
+  private String identifyPart(AncestorPartition.Part part) {
+    StringBuilder identity =
+        new StringBuilder(run.header().getId()).append(" above ").append(part.base());
+    for (int task : part.heads()) {
+      identity
+          .append(' ')
+          .append(task)
+          .append('.')
+          .append(run.tasks().get(task).getCurrent().getNumber());
+    }
+    return identity.toString();
+  }
+
+  private Stream<InputHandle.Builder> listOutputs(int task, InputHandles handles) {
+    EdgePlan edge = run.graph().getTask(task).getEdge();
+    SavedBundle saved = run.tasks().get(task).getCurrent().getResult().getSaved();
+    return saved.getBundle().getEntriesList().stream()
+        .filter(entry -> !edge.getDiscardsDepfile() || !entry.getPath().equals(edge.getDepfile()))
+        .map(entry -> handles.createHandle(entry, saved));
+  }
+}

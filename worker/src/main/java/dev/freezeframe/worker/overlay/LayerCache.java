@@ -1,0 +1,160 @@
+package dev.freezeframe.worker.overlay;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.protobuf.ByteString;
+import dev.freezeframe.artifact.store.BlobStore;
+import dev.freezeframe.artifact.transfer.BlobFetcher;
+import dev.freezeframe.protocol.LayerContent;
+import dev.freezeframe.protocol.files.LocalFiles;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.SequencedMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.ReentrantLock;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The read-only layers that a worker's attempts share. Thread-safe. */
+public final class LayerCache {
+  private static final Logger LOGGER = LoggerFactory.getLogger(LayerCache.class);
+  private static final int MAX_UNUSED_LAYERS = 64;
+
+  /**
+   * Long enough for the next build of an edit cycle to link most of its files instead of copying
+   * them.
+   */
+  private static final Duration UNUSED_LAYER_TIMEOUT = Duration.ofMinutes(10);
+
+  private static final Duration EVICTION_INTERVAL = Duration.ofSeconds(30);
+
+  /** Provides the content of a layer that is not cached. */
+  public interface ContentSource {
+    LayerContent fetchContent() throws IOException, InterruptedException;
+  }
+
+  private static final class Layer {
+    final Path directory;
+    final ReentrantLock writeLock = new ReentrantLock();
+    volatile boolean complete;
+    int referenceCount;
+    long releaseTimeNanos;
+
+    Layer(Path directory) {
+      this.directory = directory;
+    }
+  }
+
+  private final Path directory;
+  private final BlobStore store;
+  private final LayerWriter writer;
+
+  /** Least recently released first. */
+  private final SequencedMap<ByteString, Layer> layers = new LinkedHashMap<>();
+
+  private long lastLayerNumber;
+  private boolean evictionScheduled;
+
+  /** Deletes the layers of the previous incarnation, which were never synced to disk. */
+  public LayerCache(Path directory, BlobStore store, BlobFetcher fetcher) throws IOException {
+    LocalFiles.deleteRecursively(directory);
+    this.directory = directory;
+    this.store = store;
+    this.writer = new LayerWriter(directory.resolve("copies"), store, fetcher);
+  }
+
+  /** Returns the layer's directory, which stays unchanged until {@link #releaseLayer}. */
+  public Path acquireLayer(ByteString key, LayerLayout layout, ContentSource source)
+      throws IOException, InterruptedException {
+    Layer layer = addReference(key);
+    try {
+      if (!layer.complete) {
+        completeLayer(layer, layout, source);
+      }
+      return layer.directory;
+    } catch (IOException | InterruptedException | RuntimeException e) {
+      releaseLayer(key);
+      throw e;
+    }
+  }
+
+  public synchronized void releaseLayer(ByteString key) {
+    Layer layer = requireNonNull(layers.get(key));
+    layer.referenceCount--;
+    layer.releaseTimeNanos = System.nanoTime();
+    layers.putLast(key, layer);
+    scheduleEviction();
+  }
+
+  private synchronized Layer addReference(ByteString key) {
+    Layer layer =
+        layers.computeIfAbsent(
+            key, _ -> new Layer(directory.resolve(Long.toString(++lastLayerNumber))));
+    layer.referenceCount++;
+    return layer;
+  }
+
+  private void completeLayer(Layer layer, LayerLayout layout, ContentSource source)
+      throws IOException, InterruptedException {
+    layer.writeLock.lockInterruptibly();
+    try {
+      if (!layer.complete) {
+        // An attempt that failed or was destroyed may have left a part.
+        LocalFiles.deleteRecursively(layer.directory);
+        writer.writeLayer(layer.directory, layout, source.fetchContent());
+        layer.complete = true;
+      }
+    } finally {
+      layer.writeLock.unlock();
+    }
+  }
+
+  private synchronized void scheduleEviction() {
+    if (!evictionScheduled && !layers.isEmpty()) {
+      evictionScheduled = true;
+      CompletableFuture.delayedExecutor(
+              EVICTION_INTERVAL.toSeconds(), TimeUnit.SECONDS, Thread::startVirtualThread)
+          .execute(this::evictLayers);
+    }
+  }
+
+  private void evictLayers() {
+    try {
+      List<Layer> evicted =
+          removeUnusedLayers(
+              store.getFreeBytes() < store.getHeadroomBytes() ? 0 : MAX_UNUSED_LAYERS);
+      for (Layer layer : evicted) {
+        LocalFiles.deleteRecursively(layer.directory);
+      }
+      if (!evicted.isEmpty()) {
+        writer.deleteUnusedCopies();
+      }
+    } catch (IOException e) {
+      LOGGER.atWarn().setCause(e).log("cannot delete unused layers");
+    }
+    synchronized (this) {
+      evictionScheduled = false;
+      scheduleEviction();
+    }
+  }
+
+  private synchronized List<Layer> removeUnusedLayers(int maxRetainedCount) {
+    List<Layer> removed = new ArrayList<>();
+    int unusedCount = 0;
+    for (Iterator<Layer> iterator = layers.reversed().values().iterator(); iterator.hasNext(); ) {
+      Layer layer = iterator.next();
+      boolean expired = System.nanoTime() - layer.releaseTimeNanos > UNUSED_LAYER_TIMEOUT.toNanos();
+      if (layer.referenceCount == 0 && (expired || ++unusedCount > maxRetainedCount)) {
+        iterator.remove();
+        removed.add(layer);
+      }
+    }
+    return removed;
+  }
+}

@@ -1,0 +1,169 @@
+package dev.freezeframe.worker.overlay;
+
+import dev.freezeframe.artifact.store.BlobStore;
+import dev.freezeframe.artifact.store.ParallelTasks;
+import dev.freezeframe.artifact.store.Reservation;
+import dev.freezeframe.artifact.transfer.BlobFetcher;
+import dev.freezeframe.artifact.transfer.RemoteTree;
+import dev.freezeframe.protocol.FileEntry;
+import dev.freezeframe.protocol.InputHandle;
+import dev.freezeframe.protocol.LayerContent;
+import dev.freezeframe.protocol.files.Digests;
+import dev.freezeframe.protocol.files.FileTrees;
+import dev.freezeframe.protocol.files.InvalidTreeException;
+import dev.freezeframe.protocol.files.TreeWriter;
+import dev.freezeframe.worker.linux.OverlayMarkers;
+import java.io.IOException;
+import java.nio.file.DirectoryStream;
+import java.nio.file.FileSystemException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Queue;
+import java.util.Set;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * Creates read-only layers. Thread-safe.
+ *
+ * <p>A file is copied from the blob store once for each path and modification time, and layers hold
+ * hard links to that copy. Linking the blob itself would give equal files one inode, which {@code
+ * cp} and {@code tar} notice.
+ */
+final class LayerWriter {
+  private static final int MAX_COPY_THREADS = 4;
+
+  private final Path copyDirectory;
+  private final BlobStore store;
+  private final BlobFetcher fetcher;
+
+  LayerWriter(Path copyDirectory, BlobStore store, BlobFetcher fetcher) throws IOException {
+    this.copyDirectory = Files.createDirectories(copyDirectory);
+    this.store = store;
+    this.fetcher = fetcher;
+  }
+
+  void writeLayer(Path layer, LayerLayout layout, LayerContent content)
+      throws IOException, InterruptedException {
+    layout.createRoots(layer);
+    List<RemoteTree> trees = selectLastVersions(layout, content);
+    try (Reservation reservation = store.createReservation()) {
+      fetcher.fetchTrees(trees, reservation);
+      TreeWriter writer = new TreeWriter(layer);
+      for (RemoteTree tree : trees) {
+        writeEntry(tree.entry(), writer);
+        writeDescendants(layer, tree.entry());
+      }
+    }
+  }
+
+  /** Deletes the copies to which no layer has a link. */
+  void deleteUnusedCopies() throws IOException {
+    try (DirectoryStream<Path> copies = Files.newDirectoryStream(copyDirectory)) {
+      for (Path copy : copies) {
+        if (Files.getAttribute(copy, "unix:nlink").equals(1)) {
+          Files.delete(copy);
+        }
+      }
+    }
+  }
+
+  /** Omits the files that a later entry replaces, and gives each entry its path in the layer. */
+  private static List<RemoteTree> selectLastVersions(LayerLayout layout, LayerContent content)
+      throws InvalidTreeException {
+    Set<Path> laterPaths = new HashSet<>();
+    List<RemoteTree> trees = new ArrayList<>();
+    for (InputHandle input : content.getInputsList().reversed()) {
+      FileEntry entry = input.getEntry();
+      Path path =
+          layout
+              .findLayerPath(entry.getPath())
+              .orElseThrow(
+                  () ->
+                      new InvalidTreeException(
+                          "input \""
+                              + entry.getPath()
+                              + "\" is outside the source and build directories"));
+      if (laterPaths.add(path)) {
+        trees.add(
+            new RemoteTree(
+                entry.toBuilder().setPath(path.toString()).build(),
+                input.getHoldersList().stream().map(content::getWorkers).toList()));
+      }
+    }
+    return trees.reversed();
+  }
+
+  /** Writes one level of directories at a time, each directory on one thread. */
+  private void writeDescendants(Path layer, FileEntry root)
+      throws IOException, InterruptedException {
+    Collection<FileEntry> level =
+        root.getDirectory().getSizeBytes() > 0 ? List.of(root) : List.of();
+    Queue<IOException> failures = new ConcurrentLinkedQueue<>();
+    while (!level.isEmpty() && failures.isEmpty()) {
+      Queue<FileEntry> nextLevel = new ConcurrentLinkedQueue<>();
+      ParallelTasks.runAll(
+          level,
+          MAX_COPY_THREADS,
+          directory -> {
+            try {
+              nextLevel.addAll(writeChildren(directory, new TreeWriter(layer)));
+            } catch (IOException e) {
+              failures.add(e);
+            }
+          });
+      level = nextLevel;
+    }
+    if (!failures.isEmpty()) {
+      throw failures.remove();
+    }
+  }
+
+  /** Returns the subdirectories, which are still empty. */
+  private List<FileEntry> writeChildren(FileEntry directory, TreeWriter writer) throws IOException {
+    List<FileEntry> children = FileTrees.listChildren(directory, store);
+    for (FileEntry child : children) {
+      writeEntry(child, writer);
+    }
+    return children.stream().filter(FileEntry::hasDirectory).toList();
+  }
+
+  private void writeEntry(FileEntry entry, TreeWriter writer) throws IOException {
+    if (entry.hasFile()) {
+      writeFile(entry, writer);
+    } else if (entry.getDeleted()) {
+      OverlayMarkers.createWhiteout(writer.clearPath(entry.getPath()));
+    } else {
+      writer.writeEntry(entry, store);
+    }
+  }
+
+  private void writeFile(FileEntry entry, TreeWriter writer) throws IOException {
+    Path copy = copyDirectory.resolve(Digests.toHex(Digests.computeDigest(entry.toByteString())));
+    if (Files.exists(copy) && tryLink(writer.clearPath(entry.getPath()), copy)) {
+      return;
+    }
+    writer.writeEntry(entry, store);
+    Path file = writer.createParents(entry.getPath());
+    if (entry.hasModifiedTimeNs()) {
+      Files.setLastModifiedTime(
+          file, FileTime.from(entry.getModifiedTimeNs(), TimeUnit.NANOSECONDS));
+      tryLink(copy, file);
+    }
+  }
+
+  /** Fails if another thread has created or deleted the copy, or the inode has too many links. */
+  private static boolean tryLink(Path link, Path existing) throws IOException {
+    try {
+      Files.createLink(link, existing);
+      return true;
+    } catch (FileSystemException _) {
+      return false;
+    }
+  }
+}

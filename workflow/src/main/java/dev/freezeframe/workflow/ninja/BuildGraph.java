@@ -1,0 +1,137 @@
+package dev.freezeframe.workflow.ninja;
+
+import dev.freezeframe.workflow.InvalidWorkflowException;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+
+/** The edges of a manifest, linked by their files. */
+public final class BuildGraph {
+  private final Path buildDirectory;
+  private final String manifestPath;
+  private final Map<String, Integer> poolDepths;
+  private final List<String> defaultTargets;
+  private final List<BuildEdge> edges = new ArrayList<>();
+  private final Map<String, BuildEdge> producers = new HashMap<>();
+
+  private BuildGraph(Path buildDirectory, String manifestName, NinjaManifest manifest) {
+    this.buildDirectory = buildDirectory;
+    this.manifestPath = unifyPath(manifestName);
+    this.poolDepths = manifest.poolDepths();
+    this.defaultTargets = unifyPaths(manifest.defaultTargets());
+    manifest.edges().forEach(this::addEdge);
+  }
+
+  /** {@code buildDirectory} must be a real path. */
+  public static BuildGraph loadGraph(Path buildDirectory, String manifestName) throws IOException {
+    return new BuildGraph(
+        buildDirectory, manifestName, ManifestParser.parseManifest(buildDirectory, manifestName));
+  }
+
+  public Path getBuildDirectory() {
+    return buildDirectory;
+  }
+
+  public List<BuildEdge> getEdges() {
+    return edges;
+  }
+
+  /** Returns 0 for a pool without a limit. */
+  public int getPoolDepth(String pool) {
+    return poolDepths.getOrDefault(pool, 0);
+  }
+
+  public Optional<BuildEdge> findProducer(String path) {
+    return Optional.ofNullable(producers.get(path));
+  }
+
+  /** Returns whether {@code edge} regenerates the manifest. */
+  public boolean isManifestProducer(BuildEdge edge) {
+    return !edge.isPhony() && edge.outputs().contains(manifestPath);
+  }
+
+  /** Returns whether a command declares {@code path} as its output. */
+  public boolean isGenerated(String path) {
+    return findProducer(path).filter(producer -> !producer.isPhony()).isPresent();
+  }
+
+  public String unifyPath(String path) {
+    return NinjaPaths.unifyPath(buildDirectory.toString(), path);
+  }
+
+  /**
+   * Returns the paths of the {@code requested} targets or, if there are none, the default targets.
+   */
+  public List<String> resolveTargets(List<String> requested) {
+    if (!requested.isEmpty()) {
+      return requested.stream().map(this::resolveTarget).toList();
+    }
+    if (!defaultTargets.isEmpty()) {
+      return defaultTargets;
+    }
+    Set<String> consumed = new HashSet<>();
+    edges.forEach(edge -> consumed.addAll(edge.listPrerequisites()));
+    List<String> outputs = edges.stream().flatMap(edge -> edge.outputs().stream()).toList();
+    List<String> unconsumed =
+        outputs.stream().filter(output -> !consumed.contains(output)).toList();
+    // If every output is consumed there is a cycle, which sorting the edges reports.
+    return unconsumed.isEmpty() ? outputs : unconsumed;
+  }
+
+  /** As in Ninja, {@code FILE^} names the first output that is made from a file. */
+  private String resolveTarget(String target) {
+    boolean namesConsumer = target.endsWith("^");
+    String path = unifyPath(namesConsumer ? target.substring(0, target.length() - 1) : target);
+    if (!namesConsumer && producers.containsKey(path)) {
+      return path;
+    }
+    return edges.stream()
+        .filter(edge -> edge.listPrerequisites().contains(path))
+        .findFirst()
+        .map(consumer -> namesConsumer ? consumer.getName() : path)
+        .orElseThrow(() -> new InvalidWorkflowException("unknown target \"" + target + "\""));
+  }
+
+  private void addEdge(NinjaEdge statement) {
+    EdgePaths paths = statement.getPaths();
+    List<String> outputs = unifyPaths(paths.listOutputs());
+    List<String> inputs = unifyPaths(paths.listInputs());
+    if (statement.isPhony() && outputs.size() == 1) {
+      // Old versions of CMake write phony edges that depend on themselves, and Ninja accepts them.
+      inputs = inputs.stream().filter(input -> !outputs.contains(input)).toList();
+    }
+    BuildEdge edge =
+        new BuildEdge(
+            edges.size(),
+            statement,
+            outputs,
+            inputs,
+            unifyPaths(paths.orderOnlyInputs()),
+            unifyPaths(paths.validations()));
+    for (String output : outputs) {
+      producers.merge(output, edge, (other, _) -> chooseProducer(output, other, edge));
+    }
+    edges.add(edge);
+  }
+
+  /** To Ninja two spellings are two files, so one may be a phony alias of the other. */
+  private static BuildEdge chooseProducer(String output, BuildEdge earlier, BuildEdge later) {
+    if (later.isPhony() && later.listPrerequisites().isEmpty()) {
+      return earlier;
+    }
+    if (earlier.isPhony() && earlier.listPrerequisites().isEmpty()) {
+      return later;
+    }
+    throw later.statement().createDuplicateOutputError(output, earlier.statement());
+  }
+
+  private List<String> unifyPaths(List<String> paths) {
+    return paths.isEmpty() ? List.of() : paths.stream().map(this::unifyPath).distinct().toList();
+  }
+}
