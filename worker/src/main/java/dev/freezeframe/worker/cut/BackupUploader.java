@@ -29,7 +29,7 @@ final class BackupUploader implements AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(BackupUploader.class);
 
   /** Lets the rest of the cluster freeze first, and spares a short pause the work. */
-  private static final Duration BACKUP_DELAY = Duration.ofMillis(200);
+  private static final Duration BACKUP_DELAY = Duration.ofSeconds(1);
 
   /** Attempts that were recorded within this time of each other share one upload. */
   private static final Duration BATCH_WINDOW = Duration.ofMillis(50);

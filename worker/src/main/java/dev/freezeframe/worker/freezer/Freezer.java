@@ -14,6 +14,11 @@ public interface Freezer extends Closeable {
   /** Returns whether every thread is stopped, and asks those that are not to stop. */
   boolean pollStop() throws IOException;
 
+  /** Returns whether the last poll could only wait for a process to be scheduled. */
+  default boolean isWaitingForCpu() {
+    return false;
+  }
+
   /** Checks cheaply whether a confirmed stop still holds. */
   boolean verifyStop() throws IOException;
 

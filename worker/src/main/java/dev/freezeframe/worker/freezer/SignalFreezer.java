@@ -54,6 +54,8 @@ public final class SignalFreezer implements Freezer {
   /** A process that the last walk found running. Polls check it alone until it has had a CPU. */
   private @Nullable TrackedProcess awaitedProcess;
 
+  private boolean waitingForCpu;
+
   public SignalFreezer(RootSource rootSource, ReadBuffer buffer) {
     this.rootSource = rootSource;
     this.buffer = buffer;
@@ -80,7 +82,9 @@ public final class SignalFreezer implements Freezer {
 
   @Override
   public boolean pollStop() throws IOException {
+    waitingForCpu = false;
     if (awaitedProcess != null && awaitedProcess.repeatStopIfRunnable()) {
+      waitingForCpu = !awaitedProcess.raisePriority();
       return false;
     }
     List<Integer> pids = new ArrayList<>();
@@ -97,6 +101,11 @@ public final class SignalFreezer implements Freezer {
       exitedPids.forEach(this::forgetProcess);
     }
     return true;
+  }
+
+  @Override
+  public boolean isWaitingForCpu() {
+    return waitingForCpu;
   }
 
   @Override

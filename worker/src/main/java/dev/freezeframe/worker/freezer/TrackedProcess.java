@@ -59,6 +59,10 @@ final class TrackedProcess implements AutoCloseable {
     return true;
   }
 
+  boolean raisePriority() {
+    return mainThread.raisePriority();
+  }
+
   /** Observes every thread and sends SIGSTOP if one can still run. */
   Observation advanceStop() throws ErrnoException {
     ProcessStatus status = mainThread.readStatus();
@@ -91,6 +95,7 @@ final class TrackedProcess implements AutoCloseable {
           // The kernel may have left the process's signal to a thread that waits in vfork.
           signaled = true;
           Signal.STOP.sendToThread(pid, entry.getKey());
+          thread.raisePriority();
           return false;
         }
         children.addAll(thread.readChildren());
@@ -124,6 +129,8 @@ final class TrackedProcess implements AutoCloseable {
 
   /** Sends SIGCONT, unless the task itself had stopped this process. */
   void thaw() {
+    mainThread.restorePriority();
+    otherThreads.values().forEach(TrackedThread::restorePriority);
     if (signaled) {
       signaled = false;
       Signal.CONTINUE.sendToProcess(directory);

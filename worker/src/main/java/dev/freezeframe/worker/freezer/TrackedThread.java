@@ -4,6 +4,7 @@ import dev.freezeframe.worker.linux.Descriptor;
 import dev.freezeframe.worker.linux.ErrnoException;
 import dev.freezeframe.worker.linux.ProcessStatus;
 import dev.freezeframe.worker.linux.ReadBuffer;
+import dev.freezeframe.worker.linux.SchedulingPolicy;
 import java.util.List;
 
 /** The procfs files of one thread. */
@@ -12,13 +13,16 @@ final class TrackedThread implements AutoCloseable {
   private static final List<String> VFORK_WAIT_FUNCTIONS =
       List.of("kernel_clone", "wait_for_vfork_done");
 
+  private final int threadId;
   private final ReadBuffer buffer;
   private final CachedFile statusFile;
   private final CachedFile childrenFile;
   private final CachedFile systemCallFile;
   private final CachedFile waitChannelFile;
+  private boolean priorityRaised;
 
   TrackedThread(Descriptor processDirectory, int threadId, ReadBuffer buffer) {
+    this.threadId = threadId;
     this.buffer = buffer;
     String directory = "task/" + threadId;
     statusFile = new CachedFile(processDirectory, directory + "/stat");
@@ -29,6 +33,31 @@ final class TrackedThread implements AutoCloseable {
 
   ProcessStatus readStatus() throws ErrnoException {
     return statusFile.readContent(buffer::readStatus);
+  }
+
+  /**
+   * A thread has to run to act on its stop, which at idle priority can take seconds on a saturated
+   * core. Returns whether this call has changed the priority.
+   */
+  boolean raisePriority() {
+    if (priorityRaised) {
+      return false;
+    }
+    priorityRaised = SchedulingPolicy.NORMAL.tryApply(threadId);
+    return priorityRaised;
+  }
+
+  void restorePriority() {
+    if (priorityRaised) {
+      priorityRaised = false;
+      try {
+        // Proves that the ID still belongs to this thread.
+        readStatus();
+        SchedulingPolicy.IDLE.tryApply(threadId);
+      } catch (ErrnoException _) {
+        // The thread was killed while it was stopped.
+      }
+    }
   }
 
   List<Integer> readChildren() throws ErrnoException {
@@ -53,6 +82,7 @@ final class TrackedThread implements AutoCloseable {
 
   @Override
   public void close() {
+    restorePriority();
     statusFile.close();
     childrenFile.close();
     systemCallFile.close();

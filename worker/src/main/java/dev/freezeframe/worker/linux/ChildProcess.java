@@ -8,7 +8,6 @@ import java.util.function.Consumer;
 
 /** A child of this process. Its PID cannot be reused before {@link #reap}. */
 public final class ChildProcess {
-  private static final int SCHED_IDLE = 5;
 
   private final int pid;
   private final Descriptor pidDescriptor;
@@ -34,9 +33,7 @@ public final class ChildProcess {
    * is ignored, because it costs only latency.
    */
   public void trySetIdlePriority() {
-    try (Arena arena = Arena.ofConfined()) {
-      SystemCall.SCHED_SETSCHEDULER.tryInvoke(pid, SCHED_IDLE, arena.allocate(JAVA_INT).address());
-    }
+    SchedulingPolicy.IDLE.tryApply(pid);
   }
 
   /** Sends SIGKILL, unless the process has been reaped. */

@@ -18,6 +18,7 @@ public final class ReadBuffer {
 
   private static final int FIELDS_BETWEEN_PARENT_AND_THREAD_COUNT = 15;
 
+  private final MemorySegment chunk = Arena.ofAuto().allocate(CHUNK_BYTES);
   private byte[] content = new byte[CHUNK_BYTES];
   private int length;
   private int position;
@@ -81,20 +82,17 @@ public final class ReadBuffer {
   private void loadContent(Descriptor file, long offset) throws ErrnoException {
     length = 0;
     position = 0;
-    try (Arena arena = Arena.ofConfined()) {
-      MemorySegment chunk = arena.allocate(CHUNK_BYTES);
-      int byteCount;
-      do {
-        byteCount =
-            (int)
-                SystemCall.PREAD64.invoke(
-                    file.getNumber(), chunk.address(), CHUNK_BYTES, offset + length);
-        if (length + byteCount > content.length) {
-          content = Arrays.copyOf(content, content.length * 2);
-        }
-        MemorySegment.copy(chunk, JAVA_BYTE, 0, content, length, byteCount);
-        length += byteCount;
-      } while (byteCount >= FULL_CHUNK_BYTES);
-    }
+    int byteCount;
+    do {
+      byteCount =
+          (int)
+              SystemCall.PREAD64.invoke(
+                  file.getNumber(), chunk.address(), CHUNK_BYTES, offset + length);
+      if (length + byteCount > content.length) {
+        content = Arrays.copyOf(content, content.length * 2);
+      }
+      MemorySegment.copy(chunk, JAVA_BYTE, 0, content, length, byteCount);
+      length += byteCount;
+    } while (byteCount >= FULL_CHUNK_BYTES);
   }
 }

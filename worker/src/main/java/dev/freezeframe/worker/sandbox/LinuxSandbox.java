@@ -174,6 +174,10 @@ final class LinuxSandbox implements Sandbox {
     return true;
   }
 
+  boolean isWaitingForCpu() {
+    return freezer.isWaitingForCpu();
+  }
+
   boolean verifyStop() throws IOException {
     if (!isControlledByFreezer() || freezer.verifyStop()) {
       return true;

@@ -19,7 +19,10 @@ final class StopPoller {
   /** The delay as a fraction of the newest stop's age, which bounds the latency that it adds. */
   private static final int AGE_TO_DELAY_RATIO = 4;
 
-  private static final Duration VERIFICATION_INTERVAL = Duration.ofMillis(250);
+  private static final Duration VERIFICATION_INTERVAL = Duration.ofSeconds(1);
+
+  /** This many tasks that wait for a CPU end a round: polling on would only keep it from them. */
+  private static final int MAXIMUM_WAITING_REQUESTS_PER_ROUND = 2;
 
   private final EventLoop loop;
   private final Set<StopRequest> pendingRequests = new LinkedHashSet<>();
@@ -62,10 +65,17 @@ final class StopPoller {
       return;
     }
     nextPollNanos = Long.MAX_VALUE;
+    int waitingCount = 0;
     for (StopRequest request : List.copyOf(pendingRequests)) {
+      pendingRequests.remove(request);
       if (request.pollStop()) {
-        pendingRequests.remove(request);
         confirmedRequests.add(request);
+        continue;
+      }
+      // It goes last, so that the next round begins with those that this one skips.
+      pendingRequests.add(request);
+      if (request.isWaitingForCpu() && ++waitingCount == MAXIMUM_WAITING_REQUESTS_PER_ROUND) {
+        break;
       }
     }
     if (!pendingRequests.isEmpty()) {

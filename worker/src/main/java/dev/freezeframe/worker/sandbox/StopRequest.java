@@ -24,6 +24,10 @@ final class StopRequest {
     this.listener = listener;
   }
 
+  boolean isWaitingForCpu() {
+    return sandbox.isWaitingForCpu();
+  }
+
   boolean isConfirmed() {
     return confirmed;
   }

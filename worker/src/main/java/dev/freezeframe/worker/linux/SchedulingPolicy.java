@@ -1,0 +1,27 @@
+package dev.freezeframe.worker.linux;
+
+import static java.lang.foreign.ValueLayout.JAVA_INT;
+
+import java.lang.foreign.Arena;
+import java.lang.foreign.MemorySegment;
+
+/** The scheduling policies that task threads run under. Children inherit them. */
+public enum SchedulingPolicy {
+  /** SCHED_OTHER. Returning to it takes CAP_SYS_NICE or an RLIMIT_NICE of 20. */
+  NORMAL(0),
+  /** SCHED_IDLE, under which a task never delays the worker. */
+  IDLE(5);
+
+  private static final MemorySegment ZERO_PRIORITY = Arena.global().allocate(JAVA_INT);
+
+  private final int number;
+
+  SchedulingPolicy(int number) {
+    this.number = number;
+  }
+
+  /** Returns false if the thread is gone or the change is not permitted. */
+  public boolean tryApply(int threadId) {
+    return SystemCall.SCHED_SETSCHEDULER.tryInvoke(threadId, number, ZERO_PRIORITY.address()) == 0;
+  }
+}
