@@ -9,7 +9,7 @@ import com.alipay.sofa.jraft.conf.Configuration;
 import com.alipay.sofa.jraft.core.NodeImpl;
 import com.alipay.sofa.jraft.entity.PeerId;
 import com.alipay.sofa.jraft.entity.Task;
-import com.alipay.sofa.jraft.rpc.RpcRequests.TimeoutNowRequest;
+import com.alipay.sofa.jraft.rpc.RpcRequests.RequestVoteRequest;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.List;
@@ -152,22 +152,6 @@ final class Leadership {
     }
   }
 
-  /**
-   * Delivers a TimeoutNow request to the own node. A follower in {@code term} starts an election
-   * without a pre-vote, and a node in an earlier term becomes a follower.
-   */
-  void deliverTimeoutNow(long term) {
-    String ownPeerId = node.getServerId().toString();
-    node.handleTimeoutNowRequest(
-        TimeoutNowRequest.newBuilder()
-            .setGroupId(node.getGroupId())
-            .setServerId(ownPeerId)
-            .setPeerId(ownPeerId)
-            .setTerm(term)
-            .build(),
-        ReplicaServer.createResponder(_ -> {}));
-  }
-
   private CompletableFuture<Boolean> requestReadIndex() {
     var confirmed = new CompletableFuture<Boolean>();
     // The closure's own timeout is disabled because it is never cancelled.
@@ -201,6 +185,19 @@ final class Leadership {
 
   private void stepDown(long term, String reason) {
     LOGGER.atWarn().addKeyValue("term", term).addKeyValue("reason", reason).log("stepping down");
-    context.backgroundExecutor().execute(() -> deliverTimeoutNow(term + 1));
+    // SOFAJRaft has no method for this. A vote request of the next term with an empty log is always
+    // refused, and has no effect if the node has already reached that term.
+    String ownPeerId = node.getServerId().toString();
+    RequestVoteRequest request =
+        RequestVoteRequest.newBuilder()
+            .setGroupId(node.getGroupId())
+            .setServerId(ownPeerId)
+            .setPeerId(ownPeerId)
+            .setTerm(term + 1)
+            .setLastLogTerm(0)
+            .setLastLogIndex(0)
+            .setPreVote(false)
+            .build();
+    context.backgroundExecutor().execute(() -> node.handleRequestVoteRequest(request));
   }
 }

@@ -139,7 +139,7 @@ final class RaftParticipant {
               .queryStatuses(PeerIds.decodeAllMembers(ownStatus), FAILOVER_QUERY_TIMEOUT_MS);
       if (!refreshVoteFilter().isRestricting()
           && FastFailover.shouldCampaign(context.options().id(), ownStatus, replicaId, answers)) {
-        leadership.deliverTimeoutNow(ownStatus.getTerm());
+        startElection(ownStatus.getTerm());
         return;
       }
       Thread.sleep(FAILOVER_QUERY_INTERVAL);
@@ -159,6 +159,19 @@ final class RaftParticipant {
     node.join();
     NodeManager.getInstance().removeAddress(node.getServerId().getEndpoint());
     responseExecutor.shutdown();
+  }
+
+  /** Campaigns without a pre-vote, if this replica is still a follower in {@code term}. */
+  private void startElection(long term) {
+    String ownPeerId = node.getServerId().toString();
+    node.handleTimeoutNowRequest(
+        TimeoutNowRequest.newBuilder()
+            .setGroupId(node.getGroupId())
+            .setServerId(ownPeerId)
+            .setPeerId(ownPeerId)
+            .setTerm(term)
+            .build(),
+        ReplicaServer.createResponder(_ -> {}));
   }
 
   private Message handleVoteRequest(RequestVoteRequest request) throws IOException {
