@@ -1,5 +1,7 @@
 package dev.freezeframe.benchmarks;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.freezeframe.benchmarks.report.Figures;
 import dev.freezeframe.benchmarks.report.RunFigures;
 import dev.freezeframe.benchmarks.run.BenchmarkRun;
@@ -46,6 +48,11 @@ final class BenchmarkContext implements AutoCloseable {
 
   ClusterSize getClusterSize() {
     return ClusterSize.of(client.listNodes().nodes());
+  }
+
+  LocalReplicas getLocalReplicas() {
+    return new LocalReplicas(
+        client, requireNonNull(options.getConfigFile().toAbsolutePath().getParent()));
   }
 
   BenchmarkRun submitWorkload(Workload workload) throws IOException, InterruptedException {

@@ -16,7 +16,8 @@ import picocli.CommandLine.Command;
       NightlyBenchmark.class,
       RestartBenchmark.class,
       FanOutBenchmark.class,
-      SubmitBenchmark.class
+      SubmitBenchmark.class,
+      CoordinatorBenchmark.class
     })
 public final class Main {
   private Main() {}

@@ -8,7 +8,6 @@ import dev.freezeframe.benchmarks.run.ParallelCalls;
 import dev.freezeframe.benchmarks.verification.HeartbeatCheck;
 import dev.freezeframe.benchmarks.workload.LiveWorkloadGenerator;
 import java.io.IOException;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -36,16 +35,7 @@ final class ManyRuns {
   void start(BenchmarkContext context, CommonOptions options)
       throws IOException, InterruptedException {
     LiveWorkloadGenerator generator =
-        new LiveWorkloadGenerator(
-            TASK_COUNT,
-            options.getHeartbeatInterval(),
-            LiveWorkloadGenerator.Traffic.ZIPF,
-            /* messageRate= */ 1,
-            /* zipfExponent= */ 1,
-            /* cpuBurnerShare= */ 0,
-            /* fileWriterShare= */ 0,
-            /* queuedMessageCount= */ 0,
-            /* safepointInterval= */ Duration.ZERO);
+        LiveWorkloadGenerator.createIdle(TASK_COUNT, options.getHeartbeatInterval());
     SplittableRandom random = new SplittableRandom(options.seed);
     List<BenchmarkRun> runs = new ArrayList<>();
     while (runs.size() < runCount) {

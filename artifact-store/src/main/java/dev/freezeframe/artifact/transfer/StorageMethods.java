@@ -20,7 +20,7 @@ import dev.freezeframe.transport.rpc.StreamMethod;
 /** The remote methods of storage and execution. Replies on streams are length-delimited. */
 public final class StorageMethods {
   /** Shows that a worker is alive. */
-  static final RpcMethod<Empty, Empty> PING =
+  public static final RpcMethod<Empty, Empty> PING =
       RpcMethod.of("storage.ping", Empty.parser(), Empty.parser(), COORDINATOR, WORKER);
 
   static final StreamMethod<BlobRequest> GET_BLOBS =
@@ -39,7 +39,7 @@ public final class StorageMethods {
       StreamMethod.of("storage.replicate", ReplicationRequest.parser(), COORDINATOR);
 
   /** Replies with a {@link PinInventory}. */
-  static final StreamMethod<Empty> LIST_PINS =
+  public static final StreamMethod<Empty> LIST_PINS =
       StreamMethod.of("storage.listPins", Empty.parser(), COORDINATOR);
 
   static final StreamMethod<PinInventory> UNPIN =

@@ -144,9 +144,13 @@ public final class BenchmarkRun {
       freezeWindows.add(window);
     }
     if (!freeze.isMiss() || getStatus().state().isPaused()) {
-      client.resumeRun(id, CommandRequest.newBuilder().build());
+      resume();
     }
     return window;
+  }
+
+  public void resume() {
+    client.resumeRun(id, CommandRequest.newBuilder().build());
   }
 
   /** Returns the breakpoint's ID. */

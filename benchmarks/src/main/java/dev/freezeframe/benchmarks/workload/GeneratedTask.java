@@ -76,9 +76,10 @@ public final class GeneratedTask {
     receiver.setFlag(TaskOption.RECEIVES);
   }
 
-  void writeDefinition(ObjectNode definition) {
+  void writeDefinition(ObjectNode definition, List<String> sourcePaths) {
     definition.put("run", formatCommand());
-    ArrayNode inputs = definition.putArray("inputs").add(TaskProgram.FILE_NAME);
+    ArrayNode inputs = definition.putArray("inputs");
+    sourcePaths.forEach(inputs::add);
     producers.forEach(producer -> inputs.add(producer.getDataPath()));
     ArrayNode outputs = definition.putArray("outputs").add(getReportPath());
     if (getOption(TaskOption.OUTPUT_BYTES) > 0) {

@@ -51,6 +51,20 @@ public record LiveWorkloadGenerator(
     }
   }
 
+  /** Returns a generator of tasks that only send one message per second. */
+  public static LiveWorkloadGenerator createIdle(int taskCount, Duration heartbeatInterval) {
+    return new LiveWorkloadGenerator(
+        taskCount,
+        heartbeatInterval,
+        Traffic.ZIPF,
+        /* messageRate= */ 1,
+        /* zipfExponent= */ 1,
+        /* cpuBurnerShare= */ 0,
+        /* fileWriterShare= */ 0,
+        /* queuedMessageCount= */ 0,
+        /* safepointInterval= */ Duration.ZERO);
+  }
+
   public Workload generateWorkload(String name, long seed) {
     RandomGenerator random = new SplittableRandom(seed);
     Workload workload = new Workload(name, heartbeatInterval);

@@ -31,6 +31,7 @@ public final class Workload {
   private final List<GeneratedTask> tasks = new ArrayList<>();
   private final List<GeneratedTask> liveTasks = new ArrayList<>();
   private @Nullable GeneratedTask gate;
+  private List<String> sourcePaths = List.of(TaskProgram.FILE_NAME);
 
   Workload(String name, Duration heartbeatInterval) {
     this.name = name;
@@ -60,6 +61,12 @@ public final class Workload {
     return exitingTask.formatCommand();
   }
 
+  /** Leaves the task program out of the inputs, since simulated workers store no files. */
+  public Workload omitProgram() {
+    sourcePaths = List.of();
+    return this;
+  }
+
   public long sumOption(TaskOption option) {
     return tasks.stream().mapToLong(task -> task.getOption(option)).sum();
   }
@@ -71,7 +78,7 @@ public final class Workload {
     ObjectNode definitions = document.putObject("tasks");
     for (GeneratedTask task : tasks) {
       task.setOption(TaskOption.TASK_COUNT, tasks.size());
-      task.writeDefinition(definitions.putObject(task.getId()));
+      task.writeDefinition(definitions.putObject(task.getId()), sourcePaths);
     }
     Path file = Files.createTempFile(directory, name, ".json");
     mapper.writeValue(file.toFile(), document);

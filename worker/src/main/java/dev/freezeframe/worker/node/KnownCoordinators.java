@@ -32,7 +32,7 @@ public final class KnownCoordinators {
     return List.copyOf(endpoints.values());
   }
 
-  Optional<NodeAddress> findAddress(String coordinator) {
+  public Optional<NodeAddress> findAddress(String coordinator) {
     return Optional.ofNullable(endpoints.get(coordinator)).map(CoordinatorEndpoint::getNodeAddress);
   }
 

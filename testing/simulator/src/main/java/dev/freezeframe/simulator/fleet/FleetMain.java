@@ -22,7 +22,10 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
+import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
+import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -43,14 +46,16 @@ public final class FleetMain implements Callable<Integer> {
       description = "A coordinator's directory, whose key signs the workers' certificates.")
   private Path coordinatorDirectory = Path.of("");
 
-  @Option(names = "--machine", description = "The machine ID, which also prefixes the worker IDs.")
-  private String machine = "simulated";
+  @Option(
+      names = "--id-prefix",
+      description = "The prefix of the worker IDs, which are also the machine IDs.")
+  private String idPrefix = "fleet";
 
   @Option(names = "--advertise", description = "The address that the workers listen on.")
   private String host = "127.0.0.1";
 
-  @Option(names = "--workers", description = "Each needs about seven file descriptors.")
-  private int workerCount = 2_000;
+  @Option(names = "--workers", description = "Each needs about ten file descriptors. At least 2.")
+  private int workerCount = 1_000;
 
   @Option(names = "--slots", description = "The CPU slots of each worker.")
   private int slotCount = 15;
@@ -61,36 +66,52 @@ public final class FleetMain implements Callable<Integer> {
   private int threadCount = 4;
 
   @Option(
-      names = "--endless-tasks",
-      description = "Tasks never end, instead of succeeding at once.")
-  private boolean endlessTasks;
+      names = "--endless-command",
+      description =
+          "A task whose command contains this pattern never ends. Any other succeeds at once.")
+  private Pattern endlessCommand = Pattern.compile("runs_until_stop|sleep infinity");
 
   @Override
   public Integer call() throws IOException, InterruptedException {
+    if (workerCount < 2) {
+      throw new IllegalArgumentException("--workers is " + workerCount + ", expected at least 2");
+    }
     NodeDirectory directory = new NodeDirectory(coordinatorDirectory);
     ClusterConfig cluster = NodeProperties.load(directory).toCoordinatorConfig().cluster();
     CertificateAuthority authority = CertificateAuthority.load(directory);
+    List<Incarnation> incarnations =
+        IntStream.range(0, workerCount).mapToObj(this::createIncarnation).toList();
     List<NettyTransport> transports = new ArrayList<>();
     for (int index = 0; index < workerCount; index++) {
       NodeCredentials credentials =
-          authority.issueCredentials(NodeIdentity.ofWorker(machine + "-" + index), List.of());
+          authority.issueCredentials(
+              NodeIdentity.ofWorker(incarnations.get(index).getWorker()), List.of());
       transports.add(
           index < threadCount
               ? NettyTransport.create(credentials)
               : transports.get(index % threadCount).createOnSameThreads(credentials));
-      startWorker(transports.getLast(), cluster);
+      startWorker(
+          transports.getLast(),
+          cluster,
+          incarnations.get(index),
+          incarnations.get((index + 1) % workerCount));
     }
     Thread.currentThread().join();
     return CommandLine.ExitCode.OK;
   }
 
-  private void startWorker(Transport transport, ClusterConfig cluster) throws IOException {
-    String worker = transport.getIdentity().nodeId();
-    Incarnation incarnation =
-        Incarnation.newBuilder()
-            .setWorker(worker)
-            .setNonce(RandomGenerator.getDefault().nextLong())
-            .build();
+  private Incarnation createIncarnation(int index) {
+    return Incarnation.newBuilder()
+        .setWorker(idPrefix + "-" + index)
+        .setNonce(RandomGenerator.getDefault().nextLong())
+        .build();
+  }
+
+  private void startWorker(
+      Transport transport, ClusterConfig cluster, Incarnation incarnation, Incarnation peer)
+      throws IOException {
+    String worker = incarnation.getWorker();
+    FleetStorage storage = new FleetStorage(transport, incarnation, peer);
     int port = transport.listen(new InetSocketAddress(host, 0));
     WorkerDescriptor registration =
         WorkerDescriptor.newBuilder()
@@ -99,17 +120,19 @@ public final class FleetMain implements Callable<Integer> {
             .setAddress(
                 WorkerAddress.newBuilder()
                     .setWorker(worker)
-                    .setMachine(machine)
+                    .setMachine(worker)
                     .setHost(host)
                     .setPort(port))
             .build();
 
     HaltingControlThread thread = new HaltingControlThread(transport.getControlExecutor());
-    ControlLinks links =
-        new ControlLinks(transport, thread, new KnownCoordinators(cluster.coordinators(), _ -> {}));
+    KnownCoordinators coordinators = new KnownCoordinators(cluster.coordinators(), _ -> {});
+    ControlLinks links = new ControlLinks(transport, thread, coordinators);
+    Consumer<String> onLeader =
+        leader -> coordinators.findAddress(leader).ifPresent(storage::setLeader);
     AttemptPorts.Factory tasks =
-        (_, listener, _) -> {
-          InstantTask task = new InstantTask(listener, endlessTasks);
+        (attempt, listener, _) -> {
+          InstantTask task = new InstantTask(attempt, listener, storage, endlessCommand);
           return new AttemptPorts(task, task);
         };
     thread.execute(
@@ -119,7 +142,7 @@ public final class FleetMain implements Callable<Integer> {
                   registration,
                   cluster.timeouts().leaseDuration(),
                   thread,
-                  links.createPorts(_ -> {}, _ -> {}, _ -> {}),
+                  links.createPorts(_ -> {}, onLeader, _ -> {}),
                   tasks,
                   (breakpoints, _, onSelected) -> onSelected.accept(breakpoints));
           links.start(controller);

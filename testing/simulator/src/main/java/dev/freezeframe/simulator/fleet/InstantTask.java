@@ -1,33 +1,57 @@
 package dev.freezeframe.simulator.fleet;
 
+import dev.freezeframe.protocol.AttemptId;
 import dev.freezeframe.protocol.AttemptResult;
+import dev.freezeframe.protocol.AttemptSpecification;
 import dev.freezeframe.protocol.ChannelSource;
 import dev.freezeframe.protocol.Termination;
 import dev.freezeframe.worker.attempt.TaskEndpoint;
 import dev.freezeframe.worker.attempt.TaskExecution;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.regex.Pattern;
 
-/** A task without processes, files or channels, on which every operation completes at once. */
+/** A task without processes, files or channels. It only fetches its specification. */
 final class InstantTask implements TaskExecution, TaskEndpoint {
+  private final AttemptId attempt;
   private final TaskExecution.Listener listener;
-  private final boolean endless;
+  private final FleetStorage storage;
+  private final Pattern endlessCommand;
+  private volatile AttemptSpecification specification = AttemptSpecification.getDefaultInstance();
+  private Optional<Thread> preparation = Optional.empty();
 
-  InstantTask(TaskExecution.Listener listener, boolean endless) {
+  InstantTask(
+      AttemptId attempt,
+      TaskExecution.Listener listener,
+      FleetStorage storage,
+      Pattern endlessCommand) {
+    this.attempt = attempt;
     this.listener = listener;
-    this.endless = endless;
+    this.storage = storage;
+    this.endlessCommand = endlessCommand;
   }
 
   @Override
   public void prepare(Runnable onPrepared) {
-    onPrepared.run();
+    preparation =
+        Optional.of(
+            Thread.startVirtualThread(
+                () -> {
+                  try {
+                    specification = storage.fetchSpecification(attempt);
+                    onPrepared.run();
+                  } catch (InterruptedException _) {
+                    // The attempt has been destroyed.
+                  }
+                }));
   }
 
   @Override
   public void launch(Runnable onLaunched) {
     onLaunched.run();
-    if (!endless) {
+    if (!endlessCommand.matcher(specification.getCommand()).find()) {
       listener.onTerminated(Termination.newBuilder().setExitCode(0).build());
     }
   }
@@ -47,11 +71,16 @@ final class InstantTask implements TaskExecution, TaskEndpoint {
 
   @Override
   public void save(Termination termination, Consumer<AttemptResult> onSaved) {
-    onSaved.accept(AttemptResult.newBuilder().setTermination(termination).build());
+    onSaved.accept(
+        AttemptResult.newBuilder()
+            .setTermination(termination)
+            .setSaved(storage.createReceipt(attempt, specification.getOutputsList()))
+            .build());
   }
 
   @Override
   public void destroy(Runnable onReaped) {
+    preparation.ifPresent(Thread::interrupt);
     onReaped.run();
   }
 

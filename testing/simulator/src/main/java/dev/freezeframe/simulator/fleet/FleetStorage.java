@@ -1,0 +1,74 @@
+package dev.freezeframe.simulator.fleet;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.freezeframe.artifact.transfer.StorageMethods;
+import dev.freezeframe.artifact.transfer.StorageServer;
+import dev.freezeframe.protocol.AttemptId;
+import dev.freezeframe.protocol.AttemptSpecification;
+import dev.freezeframe.protocol.Bundle;
+import dev.freezeframe.protocol.FileEntry;
+import dev.freezeframe.protocol.Identifiers;
+import dev.freezeframe.protocol.Incarnation;
+import dev.freezeframe.protocol.PinInventory;
+import dev.freezeframe.protocol.SavedBundle;
+import dev.freezeframe.protocol.files.Digests;
+import dev.freezeframe.transport.NodeAddress;
+import dev.freezeframe.transport.Transport;
+import dev.freezeframe.transport.rpc.RpcClient;
+import dev.freezeframe.transport.rpc.RpcException;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.ThreadLocalRandom;
+import org.jspecify.annotations.Nullable;
+
+/** Puts the load of one worker's storage on the coordinator, without storing anything. */
+final class FleetStorage {
+  private static final Duration CALL_TIMEOUT = Duration.ofSeconds(10);
+  private static final Duration RETRY_DELAY = Duration.ofMillis(200);
+  private static final int SHA256_BYTES = 32;
+  private static final int BLOB_BYTES = 100_000;
+
+  private final RpcClient rpc;
+  private final List<Incarnation> holders;
+  private volatile @Nullable NodeAddress leader;
+
+  /** Receipts name {@code incarnation} and {@code peer}, which must be on different machines. */
+  FleetStorage(Transport transport, Incarnation incarnation, Incarnation peer) {
+    rpc = transport.getRpcClient();
+    holders = List.of(incarnation, peer);
+    transport.getRpcServer().registerMethod(StorageMethods.PING, (_, request) -> request);
+    StorageServer.registerHandler(
+        transport.getRpcServer(),
+        StorageMethods.LIST_PINS,
+        (_, _) -> PinInventory.newBuilder().setIncarnation(incarnation).build());
+  }
+
+  void setLeader(NodeAddress leader) {
+    this.leader = leader;
+  }
+
+  /** Retries until the leader answers or the thread is interrupted. */
+  AttemptSpecification fetchSpecification(AttemptId attempt) throws InterruptedException {
+    while (true) {
+      try {
+        return rpc.call(
+            requireNonNull(leader), StorageMethods.GET_SPECIFICATION, attempt, CALL_TIMEOUT);
+      } catch (RpcException _) {
+        Thread.sleep(RETRY_DELAY);
+      }
+    }
+  }
+
+  /** Returns a receipt with a random digest for each of {@code outputPaths}. */
+  SavedBundle createReceipt(AttemptId attempt, List<String> outputPaths) {
+    Bundle.Builder bundle = Bundle.newBuilder().setId(Identifiers.toBundleId(attempt));
+    for (String path : outputPaths) {
+      byte[] sha256 = new byte[SHA256_BYTES];
+      ThreadLocalRandom.current().nextBytes(sha256);
+      bundle.addEntries(
+          FileEntry.newBuilder().setPath(path).setFile(Digests.createDigest(sha256, BLOB_BYTES)));
+    }
+    return SavedBundle.newBuilder().setBundle(bundle).addAllHolders(holders).build();
+  }
+}
