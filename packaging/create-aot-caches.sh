@@ -1,50 +1,68 @@
 #!/usr/bin/env bash
-# Creates the JVM's ahead-of-time caches, one per role, by running a small workflow on a local
-# cluster. The launcher uses them until the jar changes.
+# Creates the JVM's ahead-of-time caches, one per role, by taking a local cluster through a debug
+# cycle. The launcher runs this when the jar or the JDK has changed.
 set -euo pipefail
 
 root=$(realpath -- "$(dirname -- "$0")/..")
-cache_directory=$root/aot
-[[ ! -f $root/pom.xml ]] || cache_directory=$root/cli/target/aot
+# shellcheck source=packaging/find-jdk.sh
+source "$root/packaging/find-jdk.sh"
+# shellcheck source=packaging/find-aot-caches.sh
+source "$root/packaging/find-aot-caches.sh"
 
 run_with_options() {
-  FREEZEFRAME_SKIP_BUILD=1 FREEZEFRAME_JAVA_OPTIONS=$1 timeout --foreground 180 \
-    "$root/freezeframe" "${@:2}" </dev/null >/dev/null
+  FREEZEFRAME_SKIP_BUILD=1 FREEZEFRAME_AOT_CACHES=0 FREEZEFRAME_JAVA_OPTIONS=$1 \
+    timeout --foreground 180 "$root/freezeframe" "${@:2}" </dev/null >/dev/null 9<&-
 }
 
 create_cache() {
   local role=$1 recording=$2/aot.conf
   run_with_options "-XX:AOTMode=create -XX:AOTConfiguration=$recording -XX:AOTCache=$role.aot" "$role"
-  # The rename keeps a concurrent command from mapping a partial file.
-  cp "$role.aot" "$cache_directory/$role.tmp"
-  mv -f "$cache_directory/$role.tmp" "$cache_directory/$role.aot"
+  # The JVM does not verify a cache's content, so a partial file must never have the final name.
+  install -m 644 "$role.aot" "$aot_directory/$role.tmp"
+  sync "$aot_directory/$role.tmp"
+  mv -f "$aot_directory/$role.tmp" "$aot_directory/$role.aot"
 }
 
 stop_cluster() {
-  [[ ! -f cluster/client.json ]] || run_with_options "" local stop --directory cluster
+  if [[ -f cluster/client.json ]]; then
+    run_with_options "" local stop --directory cluster
+    rm cluster/client.json
+  fi
 }
 
-mkdir -p "$cache_directory"
-rm -f "$cache_directory"/*.{aot,tmp}
+# A failure is stamped too, so that it is not repeated by every command.
+finish() {
+  stop_cluster || true
+  cp -p stamp "$aot_directory/stamp"
+  rm -rf "$work_directory"
+}
+
+find_jdk
+find_aot_directory
+mkdir -p "$aot_directory"
+# Excludes concurrent starts, and the launcher's next build, which would replace the jars in use.
+exec 9<"$aot_directory"
+flock 9
+if [[ ${1-} == --if-stale ]] && is_aot_directory_current; then
+  exit
+fi
+
+rm -f "$aot_directory"/{stamp,*.aot,*.tmp}
 work_directory=$(mktemp -d)
 cd "$work_directory"
-trap 'stop_cluster; rm -rf "$work_directory"' EXIT
-
-mkdir workflow
-echo input >workflow/input
-cat >workflow/training.yaml <<'END'
-tasks:
-  first: {run: cp input first, inputs: [input], outputs: [first], sends_to: [second]}
-  second: {run: cp first second, inputs: [first], outputs: [second]}
-END
+echo "$jdk $jdk_version" >stamp
+touch -r "$jar" stamp
+trap finish EXIT
+trap 'echo interrupted >stamp; exit 1' HUP INT TERM
 
 # Each node runs in its own directory, so the relative path gives every JVM its own recording.
-record="-XX:AOTMode=record -XX:AOTConfiguration=aot.conf"
-run_with_options "$record" local start --directory cluster --coordinators 1 --workers 2
-rm -f aot.conf
-run_with_options "$record" run workflow/training.yaml --config cluster/client.json
+run_with_options "-XX:AOTMode=record -XX:AOTConfiguration=aot.conf" train
 stop_cluster
 
-create_cache client .
-create_cache worker cluster/worker-1
+create_cache client . &
+client_job=$!
+create_cache worker cluster/worker-1 &
+worker_job=$!
 create_cache coordinator cluster/coordinator-1
+wait "$client_job"
+wait "$worker_job"

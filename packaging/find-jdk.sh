@@ -5,6 +5,8 @@ is_supported_jdk() {
   [[ -x $1/bin/java && -r $1/release ]] || return 1
   while read -r line; do
     if [[ $line =~ ^JAVA_VERSION=\"([0-9]+) ]]; then
+      # shellcheck disable=SC2034
+      jdk_version=$line
       ((BASH_REMATCH[1] >= 25))
       return
     fi
@@ -12,7 +14,7 @@ is_supported_jdk() {
   return 1
 }
 
-# Sets $jdk to the home directory of a JDK 25 or later, or exits.
+# Sets $jdk to the home directory of a JDK 25 or later and $jdk_version to its version, or exits.
 find_jdk() {
   for jdk in "${JAVA_HOME-}" {/usr/lib/jvm,/usr/java,/opt,~/.jdks,~/.sdkman/candidates/java}/*; do
     if is_supported_jdk "$jdk"; then

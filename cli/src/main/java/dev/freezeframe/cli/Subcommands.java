@@ -37,6 +37,7 @@ import dev.freezeframe.cli.run.WaitCommand;
 import dev.freezeframe.cli.sandbox.BacktraceCommand;
 import dev.freezeframe.cli.sandbox.ExecCommand;
 import dev.freezeframe.cli.token.TokenCommand;
+import dev.freezeframe.cli.training.TrainCommand;
 import dev.freezeframe.cli.ui.UiCommand;
 import java.util.List;
 
@@ -84,6 +85,7 @@ final class Subcommands {
       completion
       ui
       token
+      train
       """
           .lines()
           .toList();
@@ -129,6 +131,7 @@ final class Subcommands {
       case "join-token" -> new JoinTokenCommand();
       case "completion" -> new CompletionCommand();
 
+      case "train" -> new TrainCommand(Main::run);
       case "ui" -> new UiCommand();
       case "token" -> new TokenCommand();
       case "backtrace" -> new BacktraceCommand();

@@ -1,0 +1,105 @@
+package dev.freezeframe.cli.training;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.freezeframe.cli.command.CliCommand;
+import dev.freezeframe.cli.command.CommandContext;
+import dev.freezeframe.cli.command.ExitCode;
+import dev.freezeframe.cli.demo.CommandLineRunner;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import picocli.CommandLine.Command;
+
+/**
+ * {@code freezeframe train}, which {@code packaging/create-aot-caches.sh} runs in an empty
+ * directory. A cache holds what one JVM has used, so all client commands run in this process.
+ */
+@Command(hidden = true, description = "Exercise a local cluster in the current directory.")
+public final class TrainCommand extends CliCommand {
+  private static final String START_SCRIPT =
+      """
+      local start --directory cluster --coordinators 1 --workers 2 --slots 1 --set min-relayed-worker-count=1
+      submit workflow.yaml --paused
+      break r-1 source --at after --once
+      resume r-1
+      wait r-1 --for frozen --timeout 1m
+      resume r-1 --json
+      """;
+
+  private static final String PAUSE_SCRIPT =
+      """
+      pause r-1 --timeout 30s --timing
+      resume r-1
+      """;
+
+  private static final String INSPECTION_SCRIPT =
+      """
+      pause r-1 --timeout 30s --json
+      status r-1
+      status r-1 --json
+      list
+      nodes
+      nodes --json
+      tasks r-1
+      tasks r-1 --json
+      history r-1
+      inspect r-1 left
+      inspect r-1 right --json
+      channels r-1
+      messages r-1 left right
+      messages r-1 right left --json
+      snapshot r-1
+      logs r-1 source
+      logs r-1 left
+      logs r-1 right
+      artifacts r-1
+      download r-1 --output-directory output
+      restart r-1 left --command true
+      restart r-1 right --command true
+      resume r-1
+      wait r-1 --timeout 1m
+      delete r-1
+      --help
+      """;
+
+  private static final int PAUSE_COUNT = 5;
+  private static final long PAUSE_INTERVAL_MILLIS = 200;
+
+  private final CommandLineRunner runner;
+
+  public TrainCommand(CommandLineRunner runner) {
+    this.runner = runner;
+  }
+
+  @Override
+  protected ExitCode execute(CommandContext context) throws IOException, InterruptedException {
+    for (String name : List.of("workflow.yaml", "exchange.py")) {
+      try (InputStream content = requireNonNull(TrainCommand.class.getResourceAsStream(name))) {
+        Files.copy(content, Path.of(name));
+      }
+    }
+    runScript(context, START_SCRIPT);
+    for (int i = 0; i < PAUSE_COUNT; i++) {
+      Thread.sleep(PAUSE_INTERVAL_MILLIS);
+      runScript(context, PAUSE_SCRIPT);
+    }
+    runScript(context, INSPECTION_SCRIPT);
+    return ExitCode.SUCCESS;
+  }
+
+  private void runScript(CommandContext context, String script) throws IOException {
+    for (String line : script.lines().toList()) {
+      int exitCode =
+          runner.run(
+              context.output().getStandardOutput(),
+              context.output().getStandardError(),
+              (line + " --config cluster/client.json").split(" "));
+      if (exitCode != 0) {
+        throw new IOException("'freezeframe %s' exited with code %d".formatted(line, exitCode));
+      }
+    }
+  }
+}
