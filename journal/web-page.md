@@ -20,7 +20,7 @@ The table is filtered, sorted and paged on the server, in 40 to 120 ms. Each pan
 load took before it reloads, so open pages back off from a busy coordinator.
 
 In headless Chromium the map and the first rows were in the document 387 to 859 ms after navigation (ten loads, a shared 32-core
-VM under other load).
+VM under other load). Over 400 frames of a running 30,000-task run, the 99th percentile frame took 17 ms and the slowest 33 ms.
 
 The event stream does not wake up when a freeze begins. Building a status with every live task missing, once for each open
 window, would compete with the acknowledgements on the control thread.

@@ -1,10 +1,7 @@
 package dev.freezeframe.cli.command;
 
-import dev.freezeframe.api.cluster.LeadershipStatus;
 import dev.freezeframe.cli.output.Output;
-import dev.freezeframe.client.ApiCall;
 import dev.freezeframe.client.ClientConfig;
-import dev.freezeframe.client.ClientException;
 import dev.freezeframe.client.FreezeframeClient;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -16,22 +13,6 @@ import java.util.Optional;
  * @param configFile the value of {@code --config} or else of {@code FREEZEFRAME_CONFIG}
  */
 public record CommandContext(Output output, Optional<Path> configFile) {
-  /**
-   * Sends one request in the background. Initializing TLS and JSON takes as long as parsing a large
-   * workflow, so a command that parses first overlaps the two.
-   */
-  public void warmUpClient() {
-    Thread.ofPlatform().daemon().name("client-warm-up").start(this::sendWarmUpRequest);
-  }
-
-  private void sendWarmUpRequest() {
-    try (FreezeframeClient client = connectClient()) {
-      client.getConnection().send(ApiCall.get("/v1/leadership"), LeadershipStatus.class);
-    } catch (CommandException | ClientException _) {
-      // The command's own request reports the failure.
-    }
-  }
-
   /** Returns a client for the configured cluster. The caller closes it. */
   public FreezeframeClient connectClient() {
     try {

@@ -4,6 +4,7 @@ import dev.freezeframe.cli.cluster.ClusterAccess;
 import dev.freezeframe.cli.command.CliCommand;
 import dev.freezeframe.cli.command.CommandContext;
 import dev.freezeframe.cli.command.ExitCode;
+import dev.freezeframe.client.ClientPreloader;
 import dev.freezeframe.client.FreezeframeClient;
 import dev.freezeframe.dap.DapServer;
 import java.io.IOException;
@@ -18,7 +19,7 @@ public final class DapCommand extends CliCommand {
 
   @Override
   protected ExitCode execute(CommandContext context) throws IOException, InterruptedException {
-    context.warmUpClient();
+    ClientPreloader.startPreloading();
     try {
       DapServer.serve(
           System.in,

@@ -10,6 +10,7 @@ import dev.freezeframe.cli.command.CommandContext;
 import dev.freezeframe.cli.command.ExitCode;
 import dev.freezeframe.cli.output.Output;
 import dev.freezeframe.cli.output.StandardStream;
+import dev.freezeframe.client.ClientPreloader;
 import dev.freezeframe.client.submission.WorkflowSubmitter;
 import dev.freezeframe.workflow.Workflow;
 import dev.freezeframe.workflow.WorkflowReader;
@@ -42,7 +43,7 @@ public final class DebugCommand extends CliCommand {
 
   @Override
   protected ExitCode execute(CommandContext context) throws IOException, InterruptedException {
-    context.warmUpClient();
+    ClientPreloader.startPreloading();
     Output output = context.output();
     if (RUN_ID.matcher(target).matches()) {
       try (DebuggerConsole console = openConsole(output);

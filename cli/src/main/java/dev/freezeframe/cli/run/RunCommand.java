@@ -8,6 +8,7 @@ import dev.freezeframe.cli.command.CommandContext;
 import dev.freezeframe.cli.command.ExitCode;
 import dev.freezeframe.cli.command.SubmissionOptions;
 import dev.freezeframe.cli.output.Output;
+import dev.freezeframe.client.ClientPreloader;
 import dev.freezeframe.client.FreezeframeClient;
 import dev.freezeframe.client.storage.DownloadClient;
 import dev.freezeframe.client.storage.DownloadResult;
@@ -46,7 +47,7 @@ public final class RunCommand extends CliCommand {
 
   @Override
   protected ExitCode execute(CommandContext context) throws IOException, InterruptedException {
-    context.warmUpClient();
+    ClientPreloader.startPreloading();
     Workflow workflow = WorkflowReader.read(file);
     Output output = context.output();
     try (ClusterAccess cluster = ClusterAccess.connectOrStart(context)) {

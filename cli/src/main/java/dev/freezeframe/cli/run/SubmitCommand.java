@@ -5,6 +5,7 @@ import dev.freezeframe.cli.command.CliCommand;
 import dev.freezeframe.cli.command.CommandContext;
 import dev.freezeframe.cli.command.ExitCode;
 import dev.freezeframe.cli.command.SubmissionOptions;
+import dev.freezeframe.client.ClientPreloader;
 import dev.freezeframe.client.FreezeframeClient;
 import dev.freezeframe.client.submission.WorkflowSubmitter;
 import dev.freezeframe.client.text.StatusText;
@@ -26,7 +27,7 @@ public final class SubmitCommand extends CliCommand {
 
   @Override
   protected ExitCode execute(CommandContext context) throws IOException, InterruptedException {
-    context.warmUpClient();
+    ClientPreloader.startPreloading();
     Workflow workflow = WorkflowReader.read(file);
     try (FreezeframeClient client = context.connectClient()) {
       RunStatus status =

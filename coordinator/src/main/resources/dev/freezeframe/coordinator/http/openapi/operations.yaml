@@ -161,7 +161,7 @@ operations:
             channels:
               type: array
               items:
-                $ref: "#/components/schemas/ChannelInfo"
+                allOf: [{$ref: "#/components/schemas/ChannelInfo"}]
                 properties:
                   messages: {type: array, items: {$ref: "#/components/schemas/MessageInfo"}}
             unavailable: {type: array, items: {$ref: "#/components/schemas/UnavailablePart"}}
