@@ -1,0 +1,10 @@
+# Bugs found
+
+| Bug | Found by | Fix |
+| --- | --- | --- |
+| An attempt ran twice under one number. A repeated hello was answered with an empty desired state before the session's first frame, so the worker destroyed its attempts and the next frame recreated them. | Simulator, 24 of 10,000 seeds | The empty frame is sent only after the first one. |
+| A run failed early and replicas diverged. The cached set of tasks blocked by a failure kept the successors of a blocked receiver that had finished anyway, which a replica restored from a snapshot did not. | Simulator, 23 of 8,000 seeds | The cache is cleared when a blocked task changes phase. |
+| A run hung. A receiver waited for the closed channel of a failed sender whose log was lost, and only succeeded producers were rerun. | Simulator, 2 of 10,000 seeds | `artifacts_lost` accepts a failed attempt. |
+| Replicas diverged. The same cache went stale when a task stayed failed but lost its closed channels. | Simulator, 1 of 100,000 seeds | The cache is cleared at any change of a failed task. |
+| Replacing a replica failed. The leader began copying while the replacement was still in its start-up guard. | `RaftReplicaTest` | The leader waits until the replacement takes part in Raft. |
+| A deposed leader sometimes deposed its successor, because its request to step down started an election. | Failover measurement on real processes | It steps down through a vote request that cannot be granted. |

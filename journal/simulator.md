@@ -1,0 +1,16 @@
+# What the simulator models
+
+The epoch protocol's failures need two or three events within microseconds, which real processes almost never produce.
+
+**Raft is a model.** SOFAJRaft has its own threads and clocks, so it cannot run from a seed. The model offers only what `RaftReplica`
+guarantees, and `coordinator.raft` is tested separately against those guarantees.
+
+**Each action takes simulated time**, up to 0.1 ms, so a frame can land between two queued actions. The attempt that ran twice
+(see [bugs-found.md](bugs-found.md)) needed exactly that.
+
+**Comparing replicas at the end was too weak.** It needs a replica to restart from a snapshot at the right record: a divergence showed in 1 of 10,000
+seeds, as a confusing epoch violation. Restoring a replica before every record showed it in 23 of 8,000, and later a second cause in 1 of 100,000.
+
+**Injected defects measure coverage.** Messages stripped of their epoch were caught by only 21 of 2,000 seeds, and by none of the 200 that the test tries.
+Random partitions rarely leave a worker two epochs behind while its channels work. A fault that does just that raised it to 38 of 2,000. The other nine defects
+are caught by 9% to 100% of seeds.
