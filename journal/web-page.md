@@ -22,6 +22,10 @@ load took before it reloads, so open pages back off from a busy coordinator.
 In headless Chromium the map and the first rows were in the document 387 to 859 ms after navigation (ten loads, a shared 32-core
 VM under other load). Over 400 frames of a running 30,000-task run, the 99th percentile frame took 17 ms and the slowest 33 ms.
 
+With the browser, `ui` and all five nodes confined to two of those busy cores, it took 898 to 2,155 ms (eleven loads), which misses
+the limit of 1 s in most loads. In the six loads that were split, about half of the time passed before the last of the separate
+script files had arrived, so bundling them is the next thing to try.
+
 The event stream does not wake up when a freeze begins. Building a status with every live task missing, once for each open
 window, would compete with the acknowledgements on the control thread.
 
