@@ -29,7 +29,7 @@ final class CTestTasks {
   /** Stands for the tests that {@code gtest_discover_tests} finds once their program is built. */
   private static final String PLACEHOLDER_SUFFIX = "_NOT_BUILT";
 
-  private record TestCase(String name, Map<String, JsonNode> properties) {
+  record TestCase(String name, Map<String, JsonNode> properties) {
     List<String> listValues(String property) {
       JsonNode values = properties.get(property);
       return values == null ? List.of() : values.valueStream().map(JsonNode::asText).toList();
@@ -52,14 +52,7 @@ final class CTestTasks {
             .addAllDependencies(IntStream.range(0, targetsTask).boxed().toList()));
   }
 
-  static void addTests(
-      WorkflowPlan.Builder plan, Path buildDirectory, String pattern, BuildOptions options)
-      throws IOException, InterruptedException {
-    List<TestCase> tests = listTests(buildDirectory, pattern);
-    if (tests.isEmpty()) {
-      throw new InvalidWorkflowException(
-          "no CTest test in " + buildDirectory + " matches \"" + pattern + "\"");
-    }
+  static void addTests(WorkflowPlan.Builder plan, List<TestCase> tests, BuildOptions options) {
     Set<String> requiredFixtures =
         tests.stream()
             .flatMap(test -> test.listValues("FIXTURES_REQUIRED").stream())
@@ -111,7 +104,7 @@ final class CTestTasks {
     plan.addTasks(task);
   }
 
-  private static List<TestCase> listTests(Path buildDirectory, String pattern)
+  static List<TestCase> listTests(Path buildDirectory, String pattern)
       throws IOException, InterruptedException {
     Process ctest =
         new ProcessBuilder("ctest", "--show-only=json-v1", "--tests-regex", pattern)
@@ -129,6 +122,10 @@ final class CTestTasks {
           .forEach(
               property -> properties.put(property.path("name").asText(), property.path("value")));
       tests.add(new TestCase(test.path("name").asText(), properties));
+    }
+    if (tests.isEmpty()) {
+      throw new InvalidWorkflowException(
+          "no CTest test in " + buildDirectory + " matches \"" + pattern + "\"");
     }
     return tests;
   }

@@ -88,8 +88,12 @@ public final class NinjaBuild implements Closeable {
   public Optional<Submission> planRun(BuildOptions options)
       throws IOException, InterruptedException {
     DirtyEdges dirtyEdges = new DirtyEdges(graph, history, digests, options);
-    if (options.testPattern().isEmpty()
-        && dirtyEdges.getEdges().stream().noneMatch(dirtyEdges::needsTask)) {
+    // Before the scan, because ctest writes a log into the build directory.
+    List<CTestTasks.TestCase> tests =
+        options.testPattern().isPresent()
+            ? CTestTasks.listTests(graph.getBuildDirectory(), options.testPattern().get())
+            : List.of();
+    if (tests.isEmpty() && dirtyEdges.getEdges().stream().noneMatch(dirtyEdges::needsTask)) {
       return Optional.empty();
     }
     ScannedBlobs blobs = new ScannedBlobs();
@@ -104,8 +108,8 @@ public final class NinjaBuild implements Closeable {
     WorkflowPlan.Builder plan =
         new PlanBuilder(graph, dirtyEdges, history, digests, options).buildPlan();
     plan.getSettingsBuilder().setName(graph.getBuildDirectory().toString()).setWorkspace(workspace);
-    if (options.testPattern().isPresent()) {
-      CTestTasks.addTests(plan, graph.getBuildDirectory(), options.testPattern().get(), options);
+    if (!tests.isEmpty()) {
+      CTestTasks.addTests(plan, tests, options);
     }
     return Optional.of(new Submission(plan.build(), blobs));
   }

@@ -62,6 +62,7 @@ class OpenApiIT {
         .filteredOn(entry -> entry.getValue().at("/security/0/token/0").asText().equals("viewer"))
         .extracting(Map.Entry::getKey)
         .filteredOn(route -> !route.startsWith("get "))
-        .containsExactly("post /v1/runs/{run}/download");
+        .containsExactlyInAnyOrder(
+            "post /v1/runs/{run}/download", "post /v1/runs/{run}/build-results");
   }
 }

@@ -9,6 +9,7 @@ import java.util.function.IntPredicate;
  * Splits one manifest file into names, symbols and templates. Every read skips the spaces after it.
  */
 final class ManifestLexer {
+  private static final int REPLACEMENT_CHARACTER = 0xFFFD;
   private static final char END_OF_FILE = '\0';
 
   private final Path file;
@@ -96,10 +97,7 @@ final class ManifestLexer {
     List<Template.Part> parts = new ArrayList<>();
     while (terminators.indexOf(peekCharacter(0)) < 0) {
       if (peekCharacter(0) != '$') {
-        parts.add(
-            new Template.Part(
-                readWhile(character -> character != '$' && terminators.indexOf(character) < 0),
-                false));
+        parts.add(readLiteral(terminators));
       } else if (peekCharacter(1) == '\n') {
         skipSpaces();
       } else {
@@ -108,6 +106,14 @@ final class ManifestLexer {
       }
     }
     return new Template(parts);
+  }
+
+  private Template.Part readLiteral(String terminators) {
+    String literal = readWhile(character -> character != '$' && terminators.indexOf(character) < 0);
+    if (literal.indexOf(REPLACEMENT_CHARACTER) >= 0) {
+      throw getLocation().createError("the line is not valid UTF-8");
+    }
+    return new Template.Part(literal, false);
   }
 
   private Template.Part readEscape() {

@@ -1,5 +1,8 @@
 package dev.freezeframe.workflow.ninja;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.freezeframe.protocol.files.InvalidTreeException;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.InvalidPathException;
@@ -16,6 +19,15 @@ import java.util.regex.Pattern;
 /** Parses a Ninja manifest. Every error names the file, the line and the cause. */
 final class ManifestParser {
   private static final int MAX_INCLUDE_DEPTH = 64;
+
+  /** Files that include each other twice would otherwise take exponential time. */
+  private static final int MAX_INCLUDE_COUNT = 500_000;
+
+  private static final long MAX_FILE_BYTES = 1 << 30;
+
+  /** Bounds the memory of a small manifest whose variables double at each level. */
+  private static final long MAX_EXPANSION_FACTOR = 100;
+
   private static final Pattern POOL_DEPTH = Pattern.compile("[0-9]{1,9}");
 
   private final Path buildDirectory;
@@ -28,6 +40,9 @@ final class ManifestParser {
   private final Map<String, String> knownPaths = new HashMap<>();
 
   private final Map<String, String> knownValues = new HashMap<>();
+
+  private int includeCount;
+  private long expansionBudget = 2L * Template.MAX_EXPANDED_LENGTH;
 
   private ManifestParser(Path buildDirectory) {
     this.buildDirectory = buildDirectory;
@@ -44,7 +59,13 @@ final class ManifestParser {
 
   private void parseFile(String name, FileScope scope, int depth) throws IOException {
     Path file = buildDirectory.resolve(name);
-    ManifestLexer lexer = new ManifestLexer(file, Files.readString(file));
+    long sizeBytes = Files.size(file);
+    if (!Files.isRegularFile(file) || sizeBytes > MAX_FILE_BYTES) {
+      throw new InvalidTreeException(
+          file + " is not a regular file of at most " + MAX_FILE_BYTES + " bytes");
+    }
+    expansionBudget += MAX_EXPANSION_FACTOR * sizeBytes;
+    ManifestLexer lexer = new ManifestLexer(file, new String(Files.readAllBytes(file), UTF_8));
     while (!lexer.isAtEnd()) {
       ManifestLocation location = lexer.getLocation();
       if (lexer.acceptIndentation()) {
@@ -60,7 +81,8 @@ final class ManifestParser {
         case "subninja" -> parseInclude(lexer, new FileScope(scope), depth, location);
         default -> {
           lexer.expectSymbol("=");
-          scope.variables.put(keyword, lexer.readValue().expand(scope::getVariable, location));
+          scope.variables.put(
+              keyword, expandTemplate(lexer.readValue(), scope::getVariable, location));
         }
       }
     }
@@ -75,6 +97,9 @@ final class ManifestParser {
     }
     if (depth == MAX_INCLUDE_DEPTH) {
       throw location.createError("includes form a cycle or nest deeper than " + MAX_INCLUDE_DEPTH);
+    }
+    if (++includeCount > MAX_INCLUDE_COUNT) {
+      throw location.createError("the manifest includes more than " + MAX_INCLUDE_COUNT + " files");
     }
     String name = paths.getFirst().expand(scope::getVariable, location);
     try {
@@ -169,13 +194,15 @@ final class ManifestParser {
                 variables.put(
                     name,
                     knownValues.computeIfAbsent(
-                        template.expand(scope::getVariable, location), value -> value)));
+                        expandTemplate(template, scope::getVariable, location), value -> value)));
     UnaryOperator<String> pathVariables =
         name -> variables.getOrDefault(name, scope.getVariable(name));
     Function<List<Template>, List<String>> expand =
         templates ->
             templates.stream()
-                .map(template -> internPath(template.expand(pathVariables, location), location))
+                .map(
+                    template ->
+                        internPath(expandTemplate(template, pathVariables, location), location))
                 .toList();
     EdgePaths paths =
         new EdgePaths(
@@ -186,6 +213,20 @@ final class ManifestParser {
             expand.apply(orderOnlyInputs),
             expand.apply(validations));
     addEdge(new NinjaEdge(rule, paths, variables, scope, location));
+  }
+
+  /** Expands a value that stays in memory. */
+  private String expandTemplate(
+      Template template, UnaryOperator<String> variables, ManifestLocation location) {
+    String value = template.expand(variables, location);
+    expansionBudget -= value.length();
+    if (expansionBudget < 0) {
+      throw location.createError(
+          "the variables expand to more than "
+              + MAX_EXPANSION_FACTOR
+              + " times the size of the manifest");
+    }
+    return value;
   }
 
   private static List<Template> readPathsAfter(ManifestLexer lexer, String symbol) {

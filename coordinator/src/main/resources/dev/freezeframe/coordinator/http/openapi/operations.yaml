@@ -214,6 +214,11 @@ operations:
     id: listArtifacts
     summary: Lists the saved outputs of current attempts.
     reply: run.ArtifactList
+  POST /v1/runs/{run}/build-results:
+    id: downloadBuildResults
+    summary: Streams the results of a Ninja build that the client lacks, with their files.
+    request: {application/x-protobuf: {schema: {description: A BuildResultRequest.}}}
+    reply: {application/x-protobuf: {schema: {description: Length-delimited DownloadFrame messages.}}}
   POST /v1/runs/{run}/download:
     id: downloadOutputs
     summary: Streams outputs, and fails if a restart supersedes one of them meanwhile.

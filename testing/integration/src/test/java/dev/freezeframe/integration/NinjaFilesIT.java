@@ -1,0 +1,183 @@
+package dev.freezeframe.integration;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
+
+import dev.freezeframe.fixture.CommandRunner;
+import dev.freezeframe.fixture.TestCluster;
+import dev.freezeframe.fixture.TestRun;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
+import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledIf;
+import org.junit.jupiter.api.extension.RegisterExtension;
+
+/** What the tasks of a Ninja build see, and what reaches the build directory. */
+@EnabledIf("dev.freezeframe.integration.NinjaProject#areNamespacesPermitted")
+class NinjaFilesIT {
+  @RegisterExtension
+  static final TestCluster cluster = new TestCluster("--workers", 3, "--slots", 2);
+
+  private final NinjaProject project = new NinjaProject(cluster);
+
+  @Test
+  void undeclaredChangesReachDescendantsAndTheBuildDirectory() throws IOException {
+    checkUndeclaredChanges(project);
+  }
+
+  @Test
+  void undeclaredChangesWorkForAnOrdinaryUser() throws IOException {
+    assumeTrue(System.getProperty("user.name").equals("root"), "all tests run as an ordinary user");
+    assumeTrue(
+        CommandRunner.forProgram("runuser")
+                .run("-u", "nobody", "--", "test", "-r", CommandRunner.findRepositoryRoot())
+                .exitCode()
+            == 0,
+        "the user nobody cannot read the checkout");
+    try (TestCluster unprivileged =
+        new TestCluster("--coordinators", 1, "--workers", 2).runAsUser("nobody").start()) {
+      checkUndeclaredChanges(new NinjaProject(unprivileged));
+    }
+  }
+
+  private static void checkUndeclaredChanges(NinjaProject project) throws IOException {
+    for (String path :
+        List.of("source", "build/obsolete", "build/replaced/old", "build/gone/deep/file")) {
+      project.writeFile(path, "text\n");
+    }
+    project.writeManifest(
+        """
+        build never-created: sh ../source
+          c = rm -r obsolete replaced gone && mkdir replaced empty && cp ../source replaced/new && $
+              ln -s replaced/new link1 && ln -s link1 link2 && cd .. && echo generated > in-source
+        build middle: sh || never-created
+          c = mkdir gone && echo more >> link2
+        build listing: sh || middle
+          c = test ! -e obsolete && (find replaced gone empty; cat link2 ../in-source) > listing
+        build unrelated: sh
+          c = sleep 1; ls obsolete replaced/* > unrelated
+        """);
+    CommandRunner.forProgram("chmod").run("-R", "a+rwX", project.directory()).expectSuccess();
+
+    project.buildTargets();
+
+    assertThat(project.resolveOutput("listing"))
+        .hasContent("replaced\nreplaced/new\ngone\nempty\ntext\nmore\ngenerated");
+    assertThat(project.resolveOutput("unrelated")).hasContent("obsolete\nreplaced/old");
+    assertThat(project.resolveOutput("link2")).isSymbolicLink().hasContent("text\nmore");
+    assertThat(project.resolveOutput("../in-source")).hasContent("generated");
+    assertThat(project.resolveOutput("gone")).isEmptyDirectory();
+    assertThat(project.resolveOutput("obsolete")).doesNotExist();
+    assertThat(project.resolveOutput("replaced/old")).doesNotExist();
+  }
+
+  @Test
+  void handlesThinArchivesLargeResponseFilesAndManyOutputs() throws IOException {
+    String names =
+        IntStream.range(0, 400).mapToObj(index -> "out/" + index).collect(Collectors.joining(" "));
+    project.writeFile("main.c", "int puts(const char *); int main() { puts(\"thin\"); }");
+    project.writeManifest(
+        """
+        build main.o: cc ../main.c
+        build thin.a: sh main.o
+          c = ar rcsT thin.a main.o
+        build app: link thin.a
+        rule create
+          command = touch $out
+        build %1$s: create
+        rule count
+          command = cat $in $out.rsp | wc -c > $out
+          rspfile = $out.rsp
+          rspfile_content = %2$s
+        build deep/size: count %1$s
+        """
+            .formatted(names, "x".repeat(500_000)));
+
+    project.buildTargets();
+
+    assertThat(project.runProgram("app")).isEqualTo("thin\n");
+    assertThat(project.resolveOutput("deep/size")).hasContent("500000");
+    assertThat(project.resolveOutput("deep/size.rsp")).doesNotExist();
+    assertThat(project.resolveOutput("main.o.d")).doesNotExist();
+    assertThat(project.buildTargets()).isEmpty();
+  }
+
+  @Test
+  void tasksSeeTheSubmittedFilesWithTheirTimesAndNotTheOriginals() throws IOException {
+    Files.setLastModifiedTime(
+        project.writeFile("source", "submitted\n"), FileTime.fromMillis(1_000_000));
+    project.writeFile("cluster/ca.pem", "certificate");
+    project.writeFile("cluster/join-token", "token");
+    project.writeManifest(
+        "build copy: sh ../source\n  c = (cat ../source; stat -c %Y ../source; ls ..) > copy\n");
+    TestRun run = project.submitPaused();
+    project.writeFile("source", "edited\n");
+    project.writeFile("added", "");
+
+    project.resumeAndAttach(run);
+
+    assertThat(project.resolveOutput("copy")).hasContent("submitted\n1000\nbuild\nsource");
+    assertThat(run.readArtifact("copy")).startsWith("submitted");
+    assertThat(project.buildTargets("--exclude", project.directory().resolve("added")))
+        .containsExactly("copy");
+    assertThat(project.resolveOutput("copy"))
+        .content()
+        .startsWith("edited")
+        .doesNotContain("added");
+  }
+
+  @Test
+  void keepsALocalEditOfAFileThatATaskRewrote() throws IOException {
+    project.writeFile("source", "submitted");
+    project.writeManifest("build format: sh ../source\n  c = echo formatted > ../source\n");
+    TestRun run = project.submitPaused();
+    Path source = project.writeFile("source", "edited");
+    run.resumeThroughApi();
+
+    assertThat(project.runNinja("--attach", run.id()).expectExitCode(1).stderr())
+        .contains(source.toString());
+    assertThat(source).hasContent("edited");
+  }
+
+  @Test
+  void poolLimitsConcurrencyAndLabelsLimitPlacement() throws IOException {
+    StringBuilder manifest =
+        new StringBuilder(
+            "pool one\n  depth = 1\nlock = " + cluster.createDirectory("pool") + "/lock\n");
+    for (int index = 0; index < 4; index++) {
+      manifest.append(
+          "build t"
+              + index
+              + ": sh\n  pool = one\n  c = mkdir $lock && sleep 0.2 && rmdir $lock\n");
+    }
+    project.writeManifest(manifest.toString());
+    assertThat(project.buildTargets()).hasSize(4);
+
+    TestRun run =
+        new TestRun(
+            cluster,
+            project
+                .runNinja("--detach", "--label", "gcc=99", "t0")
+                .parseJson()
+                .path("run")
+                .asText());
+    assertThat(run.getTask("t0").path("waiting_detail").asText()).contains("gcc=99");
+    run.runCommand("cancel");
+  }
+
+  @Test
+  void refusesWhatItCannotBuildByName() throws IOException {
+    project.writeManifest("build a: sh absent\nbuild dd: sh\nbuild b: sh || dd\n  dyndep = dd\n");
+
+    assertThat(project.runNinja("a").expectExitCode(2).stderr())
+        .contains("build.ninja:9: \"absent\"");
+    assertThat(project.runNinja("b").expectExitCode(2).stderr())
+        .contains("build.ninja:11: \"b\" uses dyndep");
+    assertThat(project.runNinja("c").expectExitCode(2).stderr()).contains("unknown target \"c\"");
+  }
+}

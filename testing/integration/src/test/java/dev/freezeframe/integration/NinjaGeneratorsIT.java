@@ -1,0 +1,150 @@
+package dev.freezeframe.integration;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import dev.freezeframe.fixture.CommandRunner;
+import dev.freezeframe.fixture.TestCluster;
+import dev.freezeframe.fixture.TestRun;
+import java.io.IOException;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledIf;
+import org.junit.jupiter.api.extension.RegisterExtension;
+
+/** Builds that CMake and Meson have generated, compared with {@code ninja}. */
+@EnabledIf("dev.freezeframe.integration.NinjaProject#areNamespacesPermitted")
+class NinjaGeneratorsIT {
+  private static final String CMAKE_LISTS =
+      """
+      cmake_minimum_required(VERSION 3.16)
+      project(answer C)
+      add_custom_command(OUTPUT answer.h COMMAND sh generate.sh ${CMAKE_BINARY_DIR}/answer.h
+                         WORKING_DIRECTORY ${CMAKE_SOURCE_DIR})
+      file(GLOB sources CONFIGURE_DEPENDS lib*.c)
+      add_library(answer SHARED ${sources} answer.h)
+      target_include_directories(answer PRIVATE ${CMAKE_BINARY_DIR})
+      set_target_properties(answer PROPERTIES VERSION 1.2.3 SOVERSION 1)
+      add_executable(app main.c)
+      target_link_libraries(app answer)
+      """;
+
+  @RegisterExtension
+  static final TestCluster cluster = new TestCluster("--workers", 3, "--slots", 2);
+
+  private final NinjaProject project = new NinjaProject(cluster);
+
+  @BeforeEach
+  void writeSources() throws IOException {
+    assumeTrue(
+        CommandRunner.forProgram("sh")
+                .run("-c", "command -v cmake && command -v meson && command -v ninja")
+                .exitCode()
+            == 0,
+        "cmake, meson or ninja is not installed");
+    project.writeFile("my source/generate.sh", "echo '#define ANSWER 42' > \"$1\"");
+    project.writeFile(
+        "my source/library.c", "#include \"answer.h\"\nint get_answer(void) { return ANSWER; }");
+    project.writeFile(
+        "my source/main.c",
+        "#include <stdio.h>\nint get_answer(void); int main() { printf(\"%d\", get_answer()); }");
+  }
+
+  @Test
+  void cmakeBuildIsIdenticalDespiteARestartAndAKilledWorker() throws IOException {
+    configureWithCmake(CMAKE_LISTS);
+    String expected = buildLocallyAndRestore();
+
+    TestRun run = project.runUntilTask("app");
+    cluster.killNode(run.getTask("app").path("worker").asText());
+    cluster.start();
+    run.restartThroughApi("answer.h");
+    project.resumeAndAttach(run);
+
+    assertThat(listChecksums()).isEqualTo(expected);
+    assertThat(project.runProgram("app")).isEqualTo("42");
+    assertThat(project.buildTargets()).isEmpty();
+
+    project.writeFile(
+        "my source/CMakeLists.txt", CMAKE_LISTS + "target_compile_definitions(app PRIVATE X)");
+    assertThat(project.buildTargets())
+        .containsExactlyInAnyOrder("CMakeFiles/app.dir/main.c.o", "app");
+    project.writeFile("my source/library2.c", "int added;");
+    assertThat(project.buildTargets()).contains("CMakeFiles/answer.dir/library2.c.o");
+  }
+
+  @Test
+  void mesonBuildIsIdentical() throws IOException {
+    project.writeFile(
+        "my source/meson.build",
+        """
+        project('answer', 'c')
+        header = custom_target(output: 'answer.h', command: ['sh', files('generate.sh'), '@OUTPUT@'])
+        inner = static_library('inner', 'library.c', header)
+        answer = shared_library('answer', link_whole: inner, version: '1.2.3')
+        executable('app', 'main.c', link_with: answer)
+        """);
+    runScript("meson setup build 'my source'");
+    String expected = buildLocallyAndRestore();
+
+    project.buildTargets();
+
+    assertThat(listChecksums()).isEqualTo(expected);
+    assertThat(project.runProgram("app")).isEqualTo("42");
+    assertThat(project.buildTargets()).isEmpty();
+  }
+
+  @Test
+  void ctestTestsRunAsTasksAfterTheTargets() throws IOException {
+    configureWithCmake(
+        CMAKE_LISTS
+            + """
+        enable_testing()
+        add_test(NAME c++.answer COMMAND app)
+        set_tests_properties(c++.answer PROPERTIES PASS_REGULAR_EXPRESSION 42)
+        add_test(NAME wrong COMMAND app)
+        set_tests_properties(wrong PROPERTIES PASS_REGULAR_EXPRESSION 43 DEPENDS c++.answer)
+        add_test(NAME setup COMMAND mkdir fixture)
+        set_tests_properties(setup PROPERTIES FIXTURES_SETUP data)
+        add_test(NAME reader COMMAND ls fixture)
+        set_tests_properties(reader PROPERTIES FIXTURES_REQUIRED data)
+        """);
+
+    JsonNode status = project.runNinja("--ctest", "-k").expectExitCode(1).parseJson();
+
+    assertThat(status.path("failures").findValuesAsText("task")).containsExactly("ctest/wrong");
+    for (String test : List.of("ctest/c++.answer", "ctest/reader")) {
+      assertThat(cluster.getCli().run("logs", status.path("run").asText(), test).stdout())
+          .contains("100% tests passed");
+    }
+    assertThat(project.buildTargets("--ctest-regex", "answer"))
+        .containsExactlyInAnyOrder("ctest targets", "ctest/c++.answer");
+  }
+
+  private void configureWithCmake(String lists) throws IOException {
+    project.writeFile("my source/CMakeLists.txt", lists);
+    runScript("cmake -G Ninja -DCMAKE_BUILD_TYPE=Debug -S 'my source' -B build");
+  }
+
+  /** Returns the checksums after a build by {@code ninja}. */
+  private String buildLocallyAndRestore() {
+    runScript("cp -a build configured && ninja -C build");
+    String checksums = listChecksums();
+    runScript("rm -r build && mv configured build");
+    return checksums;
+  }
+
+  private String listChecksums() {
+    return runScript(
+        "find build -name '.*ninja*' -prune -o -type f -exec sha256sum {} + -o -printf '%p %l\\n' | sort");
+  }
+
+  private String runScript(String script) {
+    return CommandRunner.forProgram("env")
+        .run("--chdir", project.directory(), "sh", "-c", script)
+        .expectSuccess()
+        .stdout();
+  }
+}

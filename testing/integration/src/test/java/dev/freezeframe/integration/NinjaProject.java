@@ -1,0 +1,97 @@
+package dev.freezeframe.integration;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import dev.freezeframe.fixture.CommandResult;
+import dev.freezeframe.fixture.CommandRunner;
+import dev.freezeframe.fixture.TestCluster;
+import dev.freezeframe.fixture.TestRun;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Set;
+import java.util.stream.Stream;
+
+/** A source directory with a build directory named {@code build} in it. */
+record NinjaProject(TestCluster cluster, Path directory) {
+  private static final String RULES =
+      """
+      rule sh
+        command = $c
+      rule cc
+        command = cc -MD -MF $out.d -I. -c $in -o $out
+        depfile = $out.d
+        deps = gcc
+      rule link
+        command = cc $in -o $out
+      """;
+
+  NinjaProject(TestCluster cluster) {
+    this(cluster, cluster.createDirectory("project"));
+  }
+
+  /** Ninja builds need overlay mounts in a namespace, which many containers forbid. */
+  static boolean areNamespacesPermitted() {
+    return CommandRunner.forProgram("unshare").run("--map-root-user", "--mount", "true").exitCode()
+        == 0;
+  }
+
+  Path getBuildDirectory() {
+    return directory.resolve("build");
+  }
+
+  Path resolveOutput(String path) {
+    return getBuildDirectory().resolve(path);
+  }
+
+  Path writeFile(String path, String content) throws IOException {
+    Path file = directory.resolve(path);
+    Files.createDirectories(file.resolveSibling(""));
+    return Files.writeString(file, content);
+  }
+
+  /**
+   * The edges may use the rules {@code sh}, with the command in {@code c}, {@code cc} and {@code
+   * link}.
+   */
+  void writeManifest(String edges) throws IOException {
+    writeFile("build/build.ninja", RULES + edges);
+  }
+
+  CommandResult runNinja(Object... arguments) {
+    return cluster.runCommand(
+        "ninja",
+        Stream.concat(Stream.of("-C", getBuildDirectory().toString()), Stream.of(arguments))
+            .toArray());
+  }
+
+  /** Builds, and returns the IDs of the run's tasks, or none if there was no work to do. */
+  Set<String> buildTargets(Object... arguments) {
+    JsonNode status = runNinja(arguments).expectSuccess().parseJson();
+    return status.has("run")
+        ? new TestRun(cluster, status.path("run").asText()).listTasks().keySet()
+        : Set.of();
+  }
+
+  TestRun submitPaused() {
+    return new TestRun(
+        cluster, runNinja("--detach", "--paused").expectSuccess().parseJson().path("run").asText());
+  }
+
+  /** Returns a run that is frozen before {@code task} starts. */
+  TestRun runUntilTask(String task) {
+    TestRun run = submitPaused();
+    run.runJson("break", task, "--once");
+    run.resumeThroughApi();
+    run.waitUntilFrozen();
+    return run;
+  }
+
+  void resumeAndAttach(TestRun run) {
+    run.resumeThroughApi();
+    runNinja("--attach", run.id()).expectSuccess();
+  }
+
+  String runProgram(String path) {
+    return CommandRunner.forProgram(resolveOutput(path)).run().expectSuccess().stdout();
+  }
+}
