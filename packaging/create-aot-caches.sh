@@ -56,7 +56,13 @@ trap finish EXIT
 trap 'echo interrupted >stamp; exit 1' HUP INT TERM
 
 # Each node runs in its own directory, so the relative path gives every JVM its own recording.
-run_with_options "-XX:AOTMode=record -XX:AOTConfiguration=aot.conf" train
+record="-XX:AOTMode=record -XX:AOTConfiguration=aot.conf"
+run_with_options "$record" local start --directory cluster --coordinators 1 --workers 3 --slots 1 \
+  --set min-relayed-worker-count=1
+rm -f aot.conf
+# A second name for the coordinator makes the client run its code for several replicas.
+sed -i -E 's#"https://127.0.0.1:([0-9]+)"#&, "https://localhost:\1"#' cluster/client.json
+run_with_options "$record" train
 stop_cluster
 
 create_cache client . &

@@ -24,6 +24,8 @@
       </includes>
       <excludes>
         <exclude>packaging/release.xml</exclude>
+        <exclude>packaging/PrepareLibraries.java</exclude>
+        <exclude>packaging/prepare-libraries.sh</exclude>
       </excludes>
     </fileSet>
   </fileSets>

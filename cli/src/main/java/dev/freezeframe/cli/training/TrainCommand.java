@@ -1,27 +1,31 @@
 package dev.freezeframe.cli.training;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
 import dev.freezeframe.cli.command.CliCommand;
 import dev.freezeframe.cli.command.CommandContext;
 import dev.freezeframe.cli.command.ExitCode;
 import dev.freezeframe.cli.demo.CommandLineRunner;
+import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.stream.Collectors;
 import picocli.CommandLine.Command;
 
 /**
- * {@code freezeframe train}, which {@code packaging/create-aot-caches.sh} runs in an empty
- * directory. A cache holds what one JVM has used, so all client commands run in this process.
+ * {@code freezeframe train}, which {@code packaging/create-aot-caches.sh} runs beside the directory
+ * of a new local cluster. A cache holds what one JVM has used, so all client commands run in this
+ * process.
  */
-@Command(hidden = true, description = "Exercise a local cluster in the current directory.")
+@Command(hidden = true, description = "Exercise the new local cluster in ./cluster.")
 public final class TrainCommand extends CliCommand {
   private static final String START_SCRIPT =
       """
-      local start --directory cluster --coordinators 1 --workers 2 --slots 1 --set min-relayed-worker-count=1
+      validate workflow.yaml
       submit workflow.yaml --paused
       break r-1 source --at after --once
       resume r-1
@@ -37,7 +41,6 @@ public final class TrainCommand extends CliCommand {
 
   private static final String INSPECTION_SCRIPT =
       """
-      pause r-1 --timeout 30s --json
       status r-1
       status r-1 --json
       list
@@ -62,7 +65,29 @@ public final class TrainCommand extends CliCommand {
       resume r-1
       wait r-1 --timeout 1m
       delete r-1
+      run short.yaml --output-directory output
+      local start --directory cluster
       --help
+      """;
+
+  private static final String DEBUGGER_INPUT =
+      """
+      info tasks
+      task left
+      inspect
+      info locals
+      info channels
+      """;
+
+  private static final String EDITOR_REQUESTS =
+      """
+      {"seq":1,"type":"request","command":"initialize","arguments":{"adapterID":"freezeframe"}}
+      {"seq":2,"type":"request","command":"attach","arguments":{"run":"r-1"}}
+      {"seq":3,"type":"request","command":"configurationDone"}
+      {"seq":4,"type":"request","command":"threads"}
+      {"seq":5,"type":"request","command":"stackTrace","arguments":{"threadId":1}}
+      {"seq":6,"type":"request","command":"scopes","arguments":{"frameId":1}}
+      {"seq":7,"type":"request","command":"variables","arguments":{"variablesReference":1}}
       """;
 
   private static final int PAUSE_COUNT = 5;
@@ -76,7 +101,7 @@ public final class TrainCommand extends CliCommand {
 
   @Override
   protected ExitCode execute(CommandContext context) throws IOException, InterruptedException {
-    for (String name : List.of("workflow.yaml", "exchange.py")) {
+    for (String name : List.of("workflow.yaml", "short.yaml", "exchange.py")) {
       try (InputStream content = requireNonNull(TrainCommand.class.getResourceAsStream(name))) {
         Files.copy(content, Path.of(name));
       }
@@ -86,8 +111,23 @@ public final class TrainCommand extends CliCommand {
       Thread.sleep(PAUSE_INTERVAL_MILLIS);
       runScript(context, PAUSE_SCRIPT);
     }
+    runScript(context, "pause r-1 --timeout 30s --json");
+    runWithInput(context, "debug r-1", DEBUGGER_INPUT);
+    runWithInput(
+        context,
+        "dap",
+        EDITOR_REQUESTS
+            .lines()
+            .map(request -> "Content-Length: " + request.length() + "\r\n\r\n" + request)
+            .collect(Collectors.joining()));
     runScript(context, INSPECTION_SCRIPT);
     return ExitCode.SUCCESS;
+  }
+
+  private void runWithInput(CommandContext context, String line, String standardInput)
+      throws IOException {
+    System.setIn(new ByteArrayInputStream(standardInput.getBytes(UTF_8)));
+    runScript(context, line);
   }
 
   private void runScript(CommandContext context, String script) throws IOException {
