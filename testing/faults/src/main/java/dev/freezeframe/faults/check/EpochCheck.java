@@ -98,7 +98,7 @@ final class EpochCheck extends RunCheck {
                 "the final history lacks the accepted %s",
                 command));
     Map<Long, String> unrequested = new TreeMap<>(completion.commandsByEpoch());
-    unrequested.values().removeAll(Set.of("submit", "step_end"));
+    unrequested.values().removeAll(Set.of("submit", "breakpoint", "step_end"));
     run.listEvents(CommandReply.class)
         .forEach(
             reply ->

@@ -15,6 +15,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Stream;
 
@@ -95,6 +96,12 @@ final class SupersessionCheck extends RunCheck {
             execution ->
                 execution.getLifetime().startMs() + run.getClockToleranceMs() < firstRequestMs)
         .forEach(execution -> roots.add(execution.getAttempt()));
+    if (restart.command().task().equals(TaskSpec.SOURCE)) {
+      consumersByAttempt.keySet().stream()
+          .filter(
+              origin -> origin.task().equals(TaskSpec.SOURCE) && origin.number() < restart.epoch())
+          .forEach(roots::add);
+    }
     return Graphs.findReachable(
         roots, attempt -> consumersByAttempt.getOrDefault(attempt, Set.of()));
   }
@@ -116,12 +123,22 @@ final class SupersessionCheck extends RunCheck {
     }
   }
 
+  private Optional<Stamp> findFinalStamp(String producer) {
+    if (!producer.equals(TaskSpec.SOURCE)) {
+      return run.findFinalExecution(producer).map(Execution::stamp);
+    }
+    long lastReplacementEpoch =
+        run.listAcceptedRestarts().stream()
+            .filter(reply -> reply.command().task().equals(producer))
+            .mapToLong(CommandReply::epoch)
+            .max()
+            .orElse(0);
+    return Optional.of(TaskSpec.getSourceStamp(lastReplacementEpoch));
+  }
+
   private void checkFinalInputs(TaskSpec task, Execution execution) {
     List<Stamp> expected =
-        task.producers().stream()
-            .flatMap(producer -> run.findFinalExecution(producer).stream())
-            .map(Execution::stamp)
-            .toList();
+        task.producers().stream().flatMap(producer -> findFinalStamp(producer).stream()).toList();
     List<Stamp> actual =
         execution.listActivities(Activity.Kind.INPUT).stream().map(Activity::peer).toList();
     expectThat(

@@ -26,8 +26,12 @@ public record Stamp(Attempt attempt, long nonce) {
         new Attempt(fields[0], Integer.parseInt(fields[1])), Long.parseLong(fields[2]));
   }
 
-  /** Returns the digest of the artifact that this execution writes. */
   public String computeArtifactDigest(int outputBytes) {
+    return computeDigest(generateArtifact(outputBytes));
+  }
+
+  /** Returns the content of the artifact that this execution writes. */
+  public byte[] generateArtifact(int outputBytes) {
     byte[] header = (this + " " + outputBytes + "\n").getBytes(UTF_8);
     byte[] content = Arrays.copyOf(header, header.length + outputBytes);
     long state = nonce;
@@ -35,7 +39,7 @@ public record Stamp(Attempt attempt, long nonce) {
       state = state * GENERATOR_MULTIPLIER + 1;
       content[index] = (byte) (state >>> 56);
     }
-    return computeDigest(content);
+    return content;
   }
 
   public static String computeDigest(byte[] content) {

@@ -21,6 +21,14 @@ public record TaskSpec(
     int outputBytes) {
   public static final String OUTPUT_DIRECTORY = "out";
 
+  /** Names a source file as if it were a producer. Restarting it replaces the file. */
+  public static final String SOURCE = "source-file";
+
+  /** Returns the stamp of the source file that was submitted or replaced in {@code epoch}. */
+  public static Stamp getSourceStamp(long epoch) {
+    return new Stamp(new Attempt(SOURCE, Math.toIntExact(epoch)), 0);
+  }
+
   public static String getOutputPath(String task) {
     return OUTPUT_DIRECTORY + "/" + task;
   }

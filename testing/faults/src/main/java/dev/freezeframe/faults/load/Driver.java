@@ -56,6 +56,14 @@ public final class Driver implements AutoCloseable {
     this.tick = tick;
     this.workflowDirectory = TemporaryDirectory.create();
     TaskProgram.compile(workflowDirectory.path(), Driver.class);
+    writeSource(TaskSpec.getOutputPath(TaskSpec.SOURCE), 0);
+  }
+
+  /** Writes the source file of {@code epoch} to {@code path}, relative to the workflow files. */
+  Path writeSource(String path, long epoch) throws IOException {
+    Path file = workflowDirectory.path().resolve(path);
+    Files.createDirectories(file.getParent());
+    return Files.write(file, TaskSpec.getSourceStamp(epoch).generateArtifact(0));
   }
 
   public FreezeframeClient getClient() {

@@ -15,7 +15,7 @@ import java.util.concurrent.locks.LockSupport;
 
 /**
  * Records outages on a cluster whose faults the driver does not apply: a machine has one while the
- * cluster lists a worker on it as not ready or with a new pid, or does not answer.
+ * cluster lists a worker on it as unreachable, fenced or with a new pid, or does not answer.
  */
 public final class OutageMonitor implements AutoCloseable {
   private static final Duration POLL_INTERVAL = Duration.ofSeconds(1);
@@ -48,8 +48,8 @@ public final class OutageMonitor implements AutoCloseable {
     for (NodeInfo node : nodes) {
       if (node.role() == NodeInfo.Role.WORKER) {
         NodeInfo previous = Objects.requireNonNullElse(previousWorkers.put(node.id(), node), node);
-        if (node.state() != NodeInfo.State.READY
-            || previous.state() != NodeInfo.State.READY
+        if (!isReachable(node)
+            || !isReachable(previous)
             || !Objects.equals(previous.pid(), node.pid())
             || time.measureLengthMs() > MAX_POLL_GAP_MS) {
           machines.add(node.machine());
@@ -57,6 +57,10 @@ public final class OutageMonitor implements AutoCloseable {
       }
     }
     machines.forEach(machine -> driver.getLog().appendEvent(new Outage(machine, time)));
+  }
+
+  private static boolean isReachable(NodeInfo node) {
+    return node.state() == NodeInfo.State.READY || node.state() == NodeInfo.State.DRAINING;
   }
 
   @Override

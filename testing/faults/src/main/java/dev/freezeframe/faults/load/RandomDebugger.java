@@ -14,6 +14,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
+import java.util.stream.Stream;
 
 /** A client that takes one run through random debug cycles. Several may race on the same run. */
 public final class RandomDebugger {
@@ -33,7 +34,11 @@ public final class RandomDebugger {
     this.random = random;
     this.taskNames =
         run.getTasks().stream()
-            .map(TaskSpec::name)
+            .flatMap(
+                task ->
+                    Stream.concat(
+                        Stream.of(task.name()),
+                        task.producers().stream().filter(TaskSpec.SOURCE::equals)))
             .filter(name -> !name.equals(Workloads.GATE_TASK))
             .toList();
     this.lastStatus = run.readStatus();

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.toMap;
 import static java.util.stream.Collectors.toSet;
 
+import dev.freezeframe.api.breakpoint.BreakpointRequest;
 import dev.freezeframe.api.command.CommandRequest;
 import dev.freezeframe.api.command.RestartResult;
 import dev.freezeframe.api.run.HistoryEntry;
@@ -16,6 +17,7 @@ import dev.freezeframe.api.task.TaskStatus;
 import dev.freezeframe.api.task.WaitReason;
 import dev.freezeframe.client.ClientException;
 import dev.freezeframe.client.FreezeframeClient;
+import dev.freezeframe.client.submission.TaskRestart;
 import dev.freezeframe.faults.check.HistoryChecker;
 import dev.freezeframe.faults.history.Activity;
 import dev.freezeframe.faults.history.Attempt;
@@ -29,6 +31,8 @@ import dev.freezeframe.faults.history.Event.Outcome;
 import dev.freezeframe.faults.history.Event.StatusReply;
 import dev.freezeframe.faults.history.Interval;
 import dev.freezeframe.faults.history.TaskSpec;
+import java.io.IOException;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -37,6 +41,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.Callable;
+import java.util.function.Predicate;
 
 /** Sends commands to one run and records them with their replies. Thread-safe. */
 public final class RecordedRun {
@@ -119,21 +124,71 @@ public final class RecordedRun {
     }
   }
 
-  private RunStatus callCluster(EpochCommand command, Duration timeout) {
+  private RunStatus callCluster(EpochCommand command, Duration timeout)
+      throws IOException, InterruptedException {
     CommandRequest.Builder request =
         CommandRequest.newBuilder()
             .setCommandId(command.id())
             .setExpectedEpoch(command.expectedEpoch())
             .setTimeout(timeout);
-    if (command.kind() == CommandKind.RESTART && command.task().equals(Workloads.GATE_TASK)) {
-      request.setEnv(Map.of("TICK_COUNT", "0"));
-    }
+
     return switch (command.kind()) {
       case PAUSE -> client.pauseRun(id, request.build());
       case RESUME -> client.resumeRun(id, request.build());
-      case RESTART -> client.restartTask(id, request.setTask(command.task()).build());
+      case RESTART -> createRestart(command).send(client, id, request);
       case STEP -> client.stepTask(id, request.setTask(command.task()).build());
     };
+  }
+
+  private TaskRestart createRestart(EpochCommand command) throws IOException {
+    return switch (command.task()) {
+      case Workloads.GATE_TASK ->
+          new TaskRestart(command.task(), null, Map.of("TICK_COUNT", "0"), Map.of(), false);
+      case TaskSpec.SOURCE -> {
+        TaskSpec reader =
+            tasks.stream()
+                .filter(task -> task.producers().contains(TaskSpec.SOURCE))
+                .findFirst()
+                .orElseThrow();
+        Path file = driver.writeSource(command.id(), command.expectedEpoch() + 1);
+        yield new TaskRestart(
+            reader.name(),
+            null,
+            Map.of(),
+            Map.of(TaskSpec.getOutputPath(TaskSpec.SOURCE), file),
+            false);
+      }
+      default -> new TaskRestart(command.task(), null, Map.of(), Map.of(), false);
+    };
+  }
+
+  public void setBreakpoint(String glob, String location) {
+    BreakpointRequest request = BreakpointRequest.of(glob, location);
+    Driver.retryRequest(() -> client.setBreakpoint(id, request));
+  }
+
+  /** Inspects and resumes the run at each breakpoint hit, until it has finished. */
+  public void resumeUntilFinished() throws InterruptedException {
+    while (!waitForStatus(WaitCondition.FROZEN, RecordedRun::lacksOnlyLostAttempts)
+        .state()
+        .isFinished()) {
+      inspectAndResume();
+    }
+  }
+
+  /** The attempts of a restarted worker stay missing until the run is resumed. */
+  private static boolean lacksOnlyLostAttempts(RunStatus status) {
+    return !status.missingTasks().isEmpty()
+        && status.missingTasks().stream()
+            .allMatch(task -> task.reason().equals("worker_restarted"));
+  }
+
+  /** Reads the cut of the paused run and resumes it. Returns the longest queue's length. */
+  public long inspectAndResume() throws InterruptedException {
+    long queueLength = getCutReader().recordCut();
+    waitForHeartbeats();
+    executeCommand(CommandKind.RESUME);
+    return queueLength;
   }
 
   public static boolean isPending(RunStatus status) {
@@ -212,11 +267,15 @@ public final class RecordedRun {
   }
 
   private RunStatus waitForCondition(WaitCondition condition) {
+    return waitForStatus(condition, _ -> false);
+  }
+
+  private RunStatus waitForStatus(WaitCondition condition, Predicate<RunStatus> alternative) {
     return Driver.waitForValue(
         id + " is " + condition,
         () ->
             Optional.of(recordStatus(() -> client.waitForRun(id, condition, REPLY_TIMEOUT)))
-                .filter(status -> condition.endsWait(status.state())));
+                .filter(status -> condition.endsWait(status.state()) || alternative.test(status)));
   }
 
   private void requireState(RunStatus status, RunState expected) {

@@ -33,7 +33,8 @@ public final class Workloads {
       List<String> compiles = createNames("compile-" + group, 2);
       List<String> tests = createNames("test-" + group, 3);
       String report = "report-" + group;
-      compiles.forEach(name -> tasks.add(createBuildTask(name, List.of(), List.of(), 10, random)));
+      List<String> sources = group % 2 == 0 ? List.of(TaskSpec.SOURCE) : List.of();
+      compiles.forEach(name -> tasks.add(createBuildTask(name, sources, List.of(), 10, random)));
       for (int index = 0; index < tests.size(); index++) {
         tasks.add(
             createBuildTask(

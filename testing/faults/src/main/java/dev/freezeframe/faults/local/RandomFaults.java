@@ -21,7 +21,8 @@ final class RandomFaults {
     WIPE_DISK,
     ROLL_BACK_DISK,
     CORRUPT_BLOBS,
-    FILL_DISK
+    FILL_DISK,
+    DRAIN
   }
 
   private enum Target {
@@ -54,6 +55,7 @@ final class RandomFaults {
           new Fault(Action.ROLL_BACK_DISK, Target.LEADER, false),
           new Fault(Action.ROLL_BACK_DISK, Target.FIRST_WORKER, false),
           new Fault(Action.CORRUPT_BLOBS, Target.FIRST_WORKER, false),
+          new Fault(Action.DRAIN, Target.ANY_WORKER, false),
           new Fault(Action.FILL_DISK, Target.LEADER, false),
           new Fault(Action.FILL_DISK, Target.ANY_WORKER, false));
 
@@ -122,6 +124,7 @@ final class RandomFaults {
         machine.getDisk().backUpData();
         machine.signalNode("CONT");
       }
+      case DRAIN -> driver.getClient().startDrain(machine.getName());
       case CORRUPT_BLOBS -> machine.getDisk().corruptBlobs();
       case FILL_DISK -> machine.getDisk().fillFreeSpace();
     }
@@ -141,6 +144,7 @@ final class RandomFaults {
         machine.getDisk().restoreData();
         machine.startNode();
       }
+      case DRAIN -> driver.getClient().undoDrain(machine.getName());
       case CORRUPT_BLOBS -> {}
       case FILL_DISK -> {
         machine.getDisk().releaseFreeSpace();

@@ -91,7 +91,8 @@ final class InterruptedRestartScenario extends Scenario {
       faults.healPartitions();
     }
     if (isPaused) {
-      inspectAndResume(run);
+      run.waitUntilFrozen();
+      run.inspectAndResume();
     }
   }
 

@@ -44,7 +44,9 @@ final class PartialFreezeScenario extends Scenario {
 
     faults.healPartitions();
     Driver.printProgress("healed");
-    long queueLength = inspectAndResume(run);
+    run.waitUntilFrozen();
+    Driver.printProgress("frozen");
+    long queueLength = run.inspectAndResume();
     Driver.printProgress("the longest queue had " + queueLength + " messages");
     run.openGate();
     run.completeRun();

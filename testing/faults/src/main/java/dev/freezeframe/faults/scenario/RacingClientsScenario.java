@@ -41,6 +41,7 @@ final class RacingClientsScenario extends Scenario {
     faults.isolateMachines(chooseMachines(run, "live-*", 1));
     List.of(CommandKind.PAUSE, CommandKind.RESUME, CommandKind.PAUSE).forEach(run::executeCommand);
     faults.healPartitions();
-    inspectAndResume(run);
+    run.waitUntilFrozen();
+    run.inspectAndResume();
   }
 }

@@ -10,7 +10,6 @@ import dev.freezeframe.api.task.TaskInfo;
 import dev.freezeframe.api.task.TaskQuery;
 import dev.freezeframe.api.task.TaskStatus;
 import dev.freezeframe.benchmarks.run.ParallelCalls;
-import dev.freezeframe.faults.history.Event.CommandKind;
 import dev.freezeframe.faults.history.TaskSpec;
 import dev.freezeframe.faults.load.Driver;
 import dev.freezeframe.faults.load.RandomDebugger;
@@ -69,21 +68,10 @@ abstract class Scenario {
 
   final void debugBuild(int groupCount, Random random) throws IOException, InterruptedException {
     RecordedRun run = driver.submitRun(Workloads.createBuild(groupCount, random));
+    run.setBreakpoint("link-0", random.nextBoolean() ? "before" : "after");
     new RandomDebugger(run, driver.getTick(), random).runCycles(CYCLES_PER_BUILD);
+    run.resumeUntilFinished();
     run.completeRun();
-  }
-
-  /**
-   * Waits for the freeze of a paused run, reads its cut and resumes. Returns the longest queue's
-   * length.
-   */
-  static long inspectAndResume(RecordedRun run) throws InterruptedException {
-    run.waitUntilFrozen();
-    Driver.printProgress("frozen");
-    long queueLength = run.getCutReader().recordCut();
-    run.waitForHeartbeats();
-    run.executeCommand(CommandKind.RESUME);
-    return queueLength;
   }
 
   /** Returns the running tasks that match {@code glob}, by machine. */
