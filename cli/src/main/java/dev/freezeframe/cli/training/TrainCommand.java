@@ -49,19 +49,20 @@ public final class TrainCommand extends CliCommand {
       tasks r-1
       tasks r-1 --json
       history r-1
-      inspect r-1 left
-      inspect r-1 right --json
+      inspect r-1 first
+      inspect r-1 second --json
+      inspect r-1 third
       channels r-1
-      messages r-1 left right
-      messages r-1 right left --json
+      messages r-1 first second
+      messages r-1 second third --json
       snapshot r-1
       logs r-1 source
-      logs r-1 left
-      logs r-1 right
+      logs r-1 first
       artifacts r-1
       download r-1 --output-directory output
-      restart r-1 left --command true
-      restart r-1 right --command true
+      restart r-1 first --command true
+      restart r-1 second --command true
+      restart r-1 third --command true
       resume r-1
       wait r-1 --timeout 1m
       delete r-1
@@ -73,7 +74,7 @@ public final class TrainCommand extends CliCommand {
   private static final String DEBUGGER_INPUT =
       """
       info tasks
-      task left
+      task first
       inspect
       info locals
       info channels

@@ -8,7 +8,7 @@ import freezeframe
 
 task = freezeframe.connect()
 for index in range(30_000):
-    task.send(sys.argv[1], bytes(100))
+    task.send_batch(sys.argv[1], [bytes(100)] * 2)
     task.set_state("index", index)
     task.safepoint("sent")
     with contextlib.suppress(TimeoutError):

@@ -1,14 +1,18 @@
-# The two tasks that exchange messages need a whole worker each, so their channels cross the network.
+# Each of the three workers has one slot, so each runs one task of the ring.
 tasks:
   source:
     run: echo started; mkdir tree; cp exchange.py tree; head -c 2000000 /dev/urandom >blob
     inputs: [exchange.py]
     outputs: [tree/, blob]
-  left:
-    run: python3 tree/exchange.py right; sleep 300
+  first:
+    run: python3 tree/exchange.py second; sleep 300
     inputs: [tree/, blob]
-    sends_to: [right]
-  right:
-    run: python3 tree/exchange.py left; sleep 300
+    sends_to: [second]
+  second:
+    run: python3 tree/exchange.py third; sleep 300
     inputs: [tree/, blob]
-    sends_to: [left]
+    sends_to: [third]
+  third:
+    run: python3 tree/exchange.py first; sleep 300
+    inputs: [tree/, blob]
+    sends_to: [first]
