@@ -6,6 +6,7 @@ import dev.freezeframe.coordinator.membership.WorkerSession;
 import dev.freezeframe.coordinator.state.ClusterState;
 import dev.freezeframe.coordinator.state.Placement;
 import dev.freezeframe.coordinator.state.Run;
+import dev.freezeframe.coordinator.state.RunStates;
 import dev.freezeframe.coordinator.state.StateListener;
 import dev.freezeframe.protocol.CoalescedAction;
 import dev.freezeframe.protocol.ControlThread;
@@ -64,7 +65,8 @@ final class DesiredStatePublisher implements StateListener, SessionListener {
                   changeWorker(
                       placement.worker(), run, changes -> changes.addAttempt(task, placement)));
     }
-    if (previous.getPhase() != state.getPhase()) {
+    // The end of a run supersedes every receiver, so none needs to learn about its senders.
+    if (previous.getPhase() != state.getPhase() && !RunStates.isFinished(run.getHeader())) {
       changeAssignedWorker(run, task, changes -> changes.addInboundChannels(task));
       for (int receiver : run.getGraph().getTask(task).getReceiversList()) {
         changeAssignedWorker(run, receiver, changes -> changes.addChannel(task, receiver));

@@ -3,10 +3,9 @@ package dev.freezeframe.coordinator.membership;
 import dev.freezeframe.protocol.WorkerAddress;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
-import java.util.NavigableMap;
-import java.util.TreeMap;
 
 /**
  * Orders workers on a hash ring. A worker's peers are its successors on other machines, so replica
@@ -14,27 +13,32 @@ import java.util.TreeMap;
  * backup is.
  */
 public final class PeerRing {
-  private static final Comparator<String> RING_ORDER =
-      Comparator.comparingLong(PeerRing::computePosition).thenComparing(Comparator.naturalOrder());
+  private record Member(long position, WorkerAddress address) {
+    Member(WorkerAddress address) {
+      this(computePosition(address.getWorker()), address);
+    }
+  }
 
-  private final NavigableMap<String, WorkerAddress> ring = new TreeMap<>(RING_ORDER);
+  private static final Comparator<Member> RING_ORDER =
+      Comparator.comparingLong(Member::position)
+          .thenComparing(member -> member.address().getWorker());
+
+  private final List<Member> ring;
 
   public PeerRing(Collection<WorkerAddress> workers) {
-    workers.forEach(address -> ring.put(address.getWorker(), address));
+    ring = workers.stream().map(Member::new).sorted(RING_ORDER).toList();
   }
 
   /** Returns up to {@code maxCount} peers of {@code worker}, which need not be on the ring. */
   public List<WorkerAddress> findPeers(WorkerAddress worker, int maxCount) {
+    // The index after the worker's own, or else its insertion point.
+    int firstIndex = Math.abs(Collections.binarySearch(ring, new Member(worker), RING_ORDER) + 1);
     List<WorkerAddress> peers = new ArrayList<>();
-    for (var arc :
-        List.of(ring.tailMap(worker.getWorker(), false), ring.headMap(worker.getWorker(), false))) {
-      for (WorkerAddress candidate : arc.values()) {
-        if (peers.size() == maxCount) {
-          return peers;
-        }
-        if (!candidate.getMachine().equals(worker.getMachine())) {
-          peers.add(candidate);
-        }
+    for (int offset = 0; offset < ring.size() && peers.size() < maxCount; offset++) {
+      WorkerAddress candidate = ring.get((firstIndex + offset) % ring.size()).address();
+      if (!candidate.getMachine().equals(worker.getMachine())
+          && !candidate.getWorker().equals(worker.getWorker())) {
+        peers.add(candidate);
       }
     }
     return peers;

@@ -10,8 +10,8 @@ import java.util.Map;
 import java.util.SequencedSet;
 
 /**
- * Divides the workers that have a session into groups, whose oldest member relays directives to the
- * others. A change of membership affects one group only.
+ * Divides workers into groups, whose oldest member relays directives to the others. A change of
+ * membership affects one group only.
  */
 final class RelayGroups {
   private final int maxGroupSize;
@@ -23,6 +23,9 @@ final class RelayGroups {
   }
 
   void addWorker(String worker) {
+    if (groupsByWorker.containsKey(worker)) {
+      return;
+    }
     SequencedSet<String> group =
         groups.stream()
             .filter(candidate -> candidate.size() < maxGroupSize)

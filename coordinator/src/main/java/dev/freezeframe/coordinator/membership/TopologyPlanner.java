@@ -11,9 +11,11 @@ import dev.freezeframe.protocol.Topology;
 import dev.freezeframe.protocol.WorkerAddress;
 import java.time.Duration;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -23,6 +25,9 @@ public final class TopologyPlanner implements SessionListener, StateListener {
 
   /** Planning visits every worker, so changes are gathered while many of them join. */
   private static final Duration PLANNING_DELAY = Duration.ofMillis(100);
+
+  /** How long a new leader leaves the topology as it is while some live worker has no session. */
+  private static final Duration RECONNECTION_TIMEOUT = Duration.ofSeconds(2);
 
   private static final class Member {
     final WorkerSession session;
@@ -40,6 +45,7 @@ public final class TopologyPlanner implements SessionListener, StateListener {
   private final BiConsumer<WorkerSession, Topology> announcements;
   private final CoalescedAction planning;
   private final Map<String, Member> members = new LinkedHashMap<>();
+  private final Set<String> awaitedWorkers = new LinkedHashSet<>();
 
   public TopologyPlanner(
       ClusterState cluster,
@@ -52,11 +58,30 @@ public final class TopologyPlanner implements SessionListener, StateListener {
     this.relayGroups = new RelayGroups(relayGroupSize);
     this.announcements = announcements;
     this.planning = new CoalescedAction(thread, PLANNING_DELAY, this::announceChanges);
+    // Grouping in the order of registration, as the previous leader did, spares the workers a TLS
+    // handshake with a new relay after each failover.
+    cluster
+        .getWorkers()
+        .forEach(
+            (worker, state) -> {
+              if (!state.getFenced()) {
+                awaitedWorkers.add(worker);
+                relayGroups.addWorker(worker);
+              }
+            });
+    thread.schedule(RECONNECTION_TIMEOUT, this::removeAwaitedWorkers);
+  }
+
+  private void removeAwaitedWorkers() {
+    awaitedWorkers.forEach(relayGroups::removeWorker);
+    awaitedWorkers.clear();
+    planning.request();
   }
 
   @Override
   public void onSessionEstablished(WorkerSession session) {
     members.put(session.getWorker(), new Member(session));
+    awaitedWorkers.remove(session.getWorker());
     relayGroups.addWorker(session.getWorker());
     planning.request();
   }
@@ -84,10 +109,13 @@ public final class TopologyPlanner implements SessionListener, StateListener {
     String relay = relayGroups.getRelay(worker);
     boolean connected =
         relay.equals(worker) || relay.equals(requireNonNull(members.get(worker)).connectedRelay);
-    return connected ? Optional.of(relay) : Optional.empty();
+    return connected && !awaitedWorkers.contains(relay) ? Optional.of(relay) : Optional.empty();
   }
 
   private void announceChanges() {
+    if (!awaitedWorkers.isEmpty()) {
+      return;
+    }
     PeerRing ring =
         new PeerRing(
             members.keySet().stream()

@@ -12,9 +12,9 @@ import dev.freezeframe.protocol.RecordBatch;
 import dev.freezeframe.transport.ControlServices;
 import dev.freezeframe.transport.HaltingControlThread;
 import dev.freezeframe.transport.Transport;
+import dev.freezeframe.transport.netty.EventLoops;
 import java.io.Closeable;
 import java.io.IOException;
-import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.function.Consumer;
 
@@ -25,8 +25,7 @@ import java.util.function.Consumer;
 final class ReplicatedCoordinator implements Closeable {
 
   private final ScheduledExecutorService executor =
-      Executors.newSingleThreadScheduledExecutor(
-          Thread.ofPlatform().name("coordinator-control").daemon().factory());
+      EventLoops.createExecutor("coordinator-control");
   private final ControlThread thread = new HaltingControlThread(executor);
   private final WorkerConnections workers = new WorkerConnections(thread);
   private final Coordinator coordinator;

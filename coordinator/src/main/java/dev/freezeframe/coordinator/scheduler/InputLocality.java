@@ -28,7 +28,7 @@ final class InputLocality {
     TaskPlan plan = run.getGraph().getTask(task);
     Map<String, Long> localBytes = new LinkedHashMap<>();
     for (int index = 0;
-        index < Math.min(plan.getDependenciesCount(), MAX_EXAMINED_DEPENDENCIES);
+        index < Math.min(run.getGraph().getDependencyCount(task), MAX_EXAMINED_DEPENDENCIES);
         index++) {
       SavedBundle saved =
           run.getTask(plan.getDependencies(index)).getCurrent().getResult().getSaved();

@@ -5,6 +5,7 @@ import dev.freezeframe.coordinator.state.ClusterState;
 import dev.freezeframe.coordinator.state.RefusalException;
 import dev.freezeframe.coordinator.state.Run;
 import dev.freezeframe.coordinator.state.RunStates;
+import dev.freezeframe.coordinator.state.TaskGraph;
 import dev.freezeframe.protocol.AttemptState;
 import dev.freezeframe.protocol.Breakpoint;
 import dev.freezeframe.protocol.EpochEvent;
@@ -19,7 +20,6 @@ import dev.freezeframe.protocol.RunHeader;
 import dev.freezeframe.protocol.RunSnapshot;
 import dev.freezeframe.protocol.SavedBundle;
 import dev.freezeframe.protocol.TaskState;
-import dev.freezeframe.protocol.WorkflowPlan;
 import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -43,7 +43,7 @@ public final class RunManager {
 
   /** Returns the number of the new run, or of the one that the idempotency key has created. */
   public long applyCreated(RunCreated created, long timeMillis) {
-    WorkflowPlan.Builder plan = cluster.removeStagedPlan(created.getSubmissionId());
+    TaskGraph.Builder plan = cluster.removeStagedPlan(created.getSubmissionId());
     if (!created.getIdempotencyKey().isEmpty()) {
       for (Run run : cluster.getRuns()) {
         RunHeader header = run.getHeader();
@@ -53,18 +53,16 @@ public final class RunManager {
         }
       }
     }
-    if (plan.getTasksCount() != created.getTaskCount()) {
+    if (plan.getTaskCount() != created.getTaskCount()) {
       throw new RefusalException(
           RefusalException.Code.CONFLICT,
-          "only %d of %d tasks were staged"
-              .formatted(plan.getTasksCount(), created.getTaskCount()));
+          "only %d of %d tasks were staged".formatted(plan.getTaskCount(), created.getTaskCount()));
     }
     RunHeader header = createHeader(created, cluster.allocateRunNumber(), timeMillis);
     Run run =
         cluster.addRun(
             RunSnapshot.newBuilder()
                 .setHeader(header)
-                .setPlan(plan.setSettings(created.getSettings()))
                 .addAllTasks(Collections.nCopies(created.getTaskCount(), NEW_TASK))
                 .addHistory(
                     EpochEvent.newBuilder()
@@ -72,7 +70,8 @@ public final class RunManager {
                         .setKind(EpochEvent.Kind.SUBMIT)
                         .setUser(created.getUser())
                         .setTimeMs(timeMillis))
-                .build());
+                .build(),
+            plan.build(created.getSettings()));
     finishIfDone(run, timeMillis);
     return header.getNumber();
   }

@@ -1,16 +1,12 @@
 package dev.freezeframe.coordinator.scheduler;
 
-import static java.util.Objects.requireNonNull;
-
 import dev.freezeframe.coordinator.state.Run;
 import dev.freezeframe.coordinator.state.RunStates;
 import dev.freezeframe.coordinator.state.SnapshotList;
 import dev.freezeframe.coordinator.state.TaskGraph;
 import dev.freezeframe.protocol.ActivityReport;
 import dev.freezeframe.protocol.Requirements;
-import dev.freezeframe.protocol.TaskPlan;
 import dev.freezeframe.protocol.TaskState;
-import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collections;
 import java.util.Comparator;
@@ -29,7 +25,7 @@ final class RunSchedule {
   private final WorkerPool workers;
   private final Comparator<Integer> priorityOrder;
   private final Map<Requirements, ReadyQueue> queues = new LinkedHashMap<>();
-  private final Map<Integer, List<Integer>> channelCycles = new HashMap<>();
+
   private final Map<Integer, Reservation> reservations = new LinkedHashMap<>();
   private final Map<String, Integer> poolOccupancy = new HashMap<>();
   private final SnapshotList<ActivityReport.Activity> activities;
@@ -42,18 +38,14 @@ final class RunSchedule {
     this.workers = workers;
     TaskGraph graph = run.getGraph();
     this.priorityOrder =
-        Comparator.<Integer>comparingLong(task -> -graph.getTask(task).getPriority())
+        Comparator.<Integer>comparingLong(task -> -graph.getPriority(task))
             .thenComparing(Comparator.naturalOrder());
     this.activities =
         new SnapshotList<>(
             Collections.nCopies(graph.getTaskCount(), ActivityReport.Activity.FETCHING_INPUTS));
     this.holdsCpus = RunStates.isRunning(run.getHeader());
     for (int task = 0; task < graph.getTaskCount(); task++) {
-      if (graph.getTask(task).hasChannelCycle()) {
-        channelCycles
-            .computeIfAbsent(graph.getTask(task).getChannelCycle(), _ -> new ArrayList<>())
-            .add(task);
-      }
+
       synchronizeTask(task);
     }
   }
@@ -67,7 +59,7 @@ final class RunSchedule {
   }
 
   Requirements getRequirements(int task) {
-    return run.getGraph().getTask(task).getRequirements();
+    return run.getGraph().getRequirements(task);
   }
 
   /** Brings the task's queue entry and reservation in line with replicated state. */
@@ -191,12 +183,9 @@ final class RunSchedule {
 
   /** Returns the other ready tasks on a cycle of channels with {@code task}. */
   List<Integer> getReadyCyclePeers(int task) {
-    TaskPlan plan = run.getGraph().getTask(task);
-    return plan.hasChannelCycle()
-        ? requireNonNull(channelCycles.get(plan.getChannelCycle())).stream()
-            .filter(peer -> peer != task && isPlaceable(peer))
-            .toList()
-        : List.of();
+    return run.getGraph().getChannelCycle(task).stream()
+        .filter(peer -> peer != task && isPlaceable(peer))
+        .toList();
   }
 
   boolean isPlaceable(int task) {

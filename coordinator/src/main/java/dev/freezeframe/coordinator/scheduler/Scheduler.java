@@ -34,8 +34,11 @@ import java.util.function.Consumer;
  * the longest remaining path, on a worker that holds its inputs if one is free.
  */
 public final class Scheduler implements StateListener, SessionListener {
-  /** Bounds how long one pass keeps other events, such as a pause, off the control thread. */
-  private static final int MAX_PLACEMENTS_PER_PASS = 256;
+  /**
+   * Each assignment causes frames, reports and a completion. Bounding those that await their commit
+   * keeps the control thread's queue short, which a pause has to pass about ten times.
+   */
+  private static final int MAX_UNCOMMITTED_ASSIGNMENTS = 512;
 
   /** Giving back slots visits every attempt, which should not delay the freeze itself. */
   private static final Duration SLOT_RELEASE_DELAY = Duration.ofSeconds(1);
@@ -50,6 +53,12 @@ public final class Scheduler implements StateListener, SessionListener {
   private final CoalescedAction pass;
   private final WorkerPool workers = new WorkerPool();
   private final Map<Run, RunSchedule> schedules = new LinkedHashMap<>();
+
+  /** Placements beyond the limit, since a cycle of channels is placed as a whole. */
+  private final Queue<Runnable> deferredProposals = new ArrayDeque<>();
+
+  /** Includes the deferred proposals. */
+  private int uncommittedCount;
 
   public Scheduler(
       ClusterState cluster, Proposals proposals, Sessions sessions, ControlThread thread) {
@@ -151,14 +160,13 @@ public final class Scheduler implements StateListener, SessionListener {
         candidates.add(new Candidate(schedule, new ArrayDeque<>(schedule.getQueues())));
       }
     }
-    int placementCount = 0;
     while (!candidates.isEmpty() && workers.hasFreeCapacity()) {
+      if (uncommittedCount >= MAX_UNCOMMITTED_ASSIGNMENTS) {
+        return;
+      }
       Candidate candidate = candidates.remove();
       if (!placeFirstTask(candidate.schedule(), candidate.queues().getFirst())) {
         candidate.queues().removeFirst();
-      } else if (++placementCount == MAX_PLACEMENTS_PER_PASS) {
-        pass.request();
-        return;
       }
       if (!candidate.queues().isEmpty()) {
         candidates.add(candidate);
@@ -227,8 +235,24 @@ public final class Scheduler implements StateListener, SessionListener {
         AttemptAssigned.newBuilder()
             .setAttempt(run.getCurrentAttempt(task))
             .setWorker(cluster.getRegistration(worker).getIncarnation());
-    proposals.propose(
-        LogRecord.newBuilder().setRun(run.getId()).setAttemptAssigned(assigned),
-        () -> updateSchedule(run, current -> current.endProposal(task)));
+    Runnable proposal =
+        () ->
+            proposals.propose(
+                LogRecord.newBuilder().setRun(run.getId()).setAttemptAssigned(assigned),
+                () -> endProposal(run, task));
+    if (++uncommittedCount <= MAX_UNCOMMITTED_ASSIGNMENTS) {
+      proposal.run();
+    } else {
+      deferredProposals.add(proposal);
+    }
+  }
+
+  private void endProposal(Run run, int task) {
+    uncommittedCount--;
+    if (!deferredProposals.isEmpty()) {
+      deferredProposals.remove().run();
+    }
+    updateSchedule(run, schedule -> schedule.endProposal(task));
+    pass.request();
   }
 }

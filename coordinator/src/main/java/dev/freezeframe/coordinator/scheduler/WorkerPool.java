@@ -34,6 +34,7 @@ final class WorkerPool {
     long milliCpus;
     long memoryBytes;
     int savingCount;
+    boolean acceptsWork;
 
     long getFreeMilliCpus() {
       return (long) registration.getSlots() * MILLI_CPUS_PER_SLOT - milliCpus;
@@ -68,6 +69,7 @@ final class WorkerPool {
   void updateWorker(WorkerDescriptor registration, boolean acceptsWork) {
     Load load = getLoad(registration.getIncarnation().getWorker());
     load.registration = registration;
+    load.acceptsWork = acceptsWork;
     if (acceptsWork) {
       accepting.add(load);
     } else {
@@ -77,6 +79,9 @@ final class WorkerPool {
   }
 
   void changeUsage(String worker, Usage from, Usage to) {
+    if (from.equals(to)) {
+      return;
+    }
     Load load = getLoad(worker);
     load.milliCpus += to.milliCpus() - from.milliCpus();
     load.memoryBytes += to.memoryBytes() - from.memoryBytes();
@@ -89,7 +94,7 @@ final class WorkerPool {
   }
 
   private void updateAvailability(Load load, boolean hasGrown) {
-    if (accepting.contains(load)
+    if (load.acceptsWork
         && load.getFreeMilliCpus() > 0
         && load.savingCount <= MAX_SAVING_ATTEMPTS_PER_SLOT * load.registration.getSlots()) {
       available.add(load);

@@ -8,7 +8,6 @@ import dev.freezeframe.protocol.TasksStaged;
 import dev.freezeframe.protocol.User;
 import dev.freezeframe.protocol.WorkerDescriptor;
 import dev.freezeframe.protocol.WorkerState;
-import dev.freezeframe.protocol.WorkflowPlan;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
@@ -20,6 +19,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -29,7 +29,7 @@ public final class ClusterState {
   private final Map<String, Run> runs = new LinkedHashMap<>();
   private final Map<String, WorkerState> workers = new LinkedHashMap<>();
   private final Set<String> drainedMachines = new TreeSet<>();
-  private final Map<String, WorkflowPlan.Builder> stagedPlans = new TreeMap<>();
+  private final Map<String, TaskGraph.Builder> stagedPlans = new TreeMap<>();
   private long lastRunNumber;
   private @Nullable Map<String, WorkerState> cachedWorkersView;
 
@@ -50,9 +50,15 @@ public final class ClusterState {
         cluster.getUsersList().stream()
             .collect(Collectors.toUnmodifiableMap(User::getName, user -> user));
     stagedPlans.clear();
-    cluster.getStagedMap().forEach((id, plan) -> stagedPlans.put(id, plan.toBuilder()));
+    cluster
+        .getStagedMap()
+        .forEach(
+            (id, plan) ->
+                stagedPlans.put(id, new TaskGraph.Builder().addTasks(plan.getTasksList())));
     runs.clear();
-    snapshot.runs().forEach(run -> addRun(run.get()));
+    snapshot.runs().stream()
+        .map(Supplier::get)
+        .forEach(run -> addRun(run, new TaskGraph(run.getPlan())));
   }
 
   public StateSnapshot takeSnapshot() {
@@ -63,7 +69,7 @@ public final class ClusterState {
             .addAllWorkers(workers.values())
             .addAllDrainedMachines(drainedMachines)
             .addAllUsers(new TreeMap<>(users).values());
-    stagedPlans.forEach((id, plan) -> cluster.putStaged(id, plan.build()));
+    stagedPlans.forEach((id, plan) -> cluster.putStaged(id, plan.createPlan().build()));
     return new StateSnapshot(
         cluster.build(), runs.values().stream().map(Run::takeSnapshot).toList());
   }
@@ -98,8 +104,9 @@ public final class ClusterState {
     return ++lastRunNumber;
   }
 
-  public Run addRun(RunSnapshot snapshot) {
-    Run run = new Run(snapshot, listeners);
+  /** Adds a run whose plan is that of {@code graph}. */
+  public Run addRun(RunSnapshot snapshot, TaskGraph graph) {
+    Run run = new Run(snapshot, graph, listeners);
     runs.put(run.getId(), run);
     listeners.forEach(listener -> listener.onRunAdded(run));
     return run;
@@ -112,13 +119,13 @@ public final class ClusterState {
 
   public void stageTasks(TasksStaged staged) {
     stagedPlans
-        .computeIfAbsent(staged.getSubmissionId(), _ -> WorkflowPlan.newBuilder())
-        .addAllTasks(staged.getTasksList());
+        .computeIfAbsent(staged.getSubmissionId(), _ -> new TaskGraph.Builder())
+        .addTasks(staged.getTasksList());
   }
 
-  public WorkflowPlan.Builder removeStagedPlan(String submissionId) {
-    WorkflowPlan.Builder plan = stagedPlans.remove(submissionId);
-    return plan != null ? plan : WorkflowPlan.newBuilder();
+  public TaskGraph.Builder removeStagedPlan(String submissionId) {
+    TaskGraph.Builder plan = stagedPlans.remove(submissionId);
+    return plan != null ? plan : new TaskGraph.Builder();
   }
 
   public void discardStagedPlans() {

@@ -11,7 +11,6 @@ import java.util.BitSet;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -48,11 +47,11 @@ public final class Run {
   private RunHeader header;
 
   private final RunProgress progress;
-  private final Map<String, Set<Integer>> tasksByWorker = new LinkedHashMap<>();
+  private final Map<String, WorkerPlacements> placementsByWorker = new LinkedHashMap<>();
   private final BitSet notableTasks = new BitSet();
 
-  Run(RunSnapshot snapshot, List<StateListener> listeners) {
-    this.graph = new TaskGraph(snapshot.getPlan());
+  Run(RunSnapshot snapshot, TaskGraph graph, List<StateListener> listeners) {
+    this.graph = graph;
     this.tasks = new SnapshotList<>(snapshot.getTasksList());
     this.history = new SnapshotList<>(snapshot.getHistoryList());
     this.commandResults = new HashMap<>(snapshot.getCommandResultsMap());
@@ -135,18 +134,18 @@ public final class Run {
     Placement.find(previous)
         .ifPresent(
             placement ->
-                tasksByWorker.computeIfPresent(
+                placementsByWorker.computeIfPresent(
                     placement.worker(),
                     (_, placed) -> {
-                      placed.remove(task);
+                      placed.removePlacement(task);
                       return placed.isEmpty() ? null : placed;
                     }));
     Placement.find(state)
         .ifPresent(
             placement ->
-                tasksByWorker
-                    .computeIfAbsent(placement.worker(), _ -> new LinkedHashSet<>())
-                    .add(task));
+                placementsByWorker
+                    .computeIfAbsent(placement.worker(), _ -> new WorkerPlacements())
+                    .putPlacement(task, placement));
     notableTasks.set(
         task,
         state.getPhase() == TaskState.Phase.FAILED
@@ -203,19 +202,20 @@ public final class Run {
 
   /** Returns the workers that have a {@link Placement} in this run, as a live view. */
   public Set<String> getWorkers() {
-    return Collections.unmodifiableSet(tasksByWorker.keySet());
+    return Collections.unmodifiableSet(placementsByWorker.keySet());
   }
 
-  /** Returns a copy of the worker's placements, by task. */
+  /** Returns a snapshot of the worker's placements, by task. */
   public Map<Integer, Placement> getPlacements(String worker) {
-    Set<Integer> placed = tasksByWorker.getOrDefault(worker, Set.of());
-    Map<Integer, Placement> placements = LinkedHashMap.newLinkedHashMap(placed.size());
-    placed.forEach(task -> placements.put(task, Placement.find(getTask(task)).orElseThrow()));
-    return placements;
+    WorkerPlacements placed = placementsByWorker.get(worker);
+    return placed == null ? Map.of() : placed.takeSnapshot();
   }
 
   public List<Integer> getPlacedTasks() {
-    return tasksByWorker.values().stream().flatMap(Set::stream).sorted().toList();
+    return placementsByWorker.values().stream()
+        .flatMap(placed -> placed.takeSnapshot().keySet().stream())
+        .sorted()
+        .toList();
   }
 
   public Map<TaskState.Phase, Integer> getTaskCounts() {

@@ -67,7 +67,7 @@ final class RunProgress {
   }
 
   boolean haveDependenciesSucceeded(int task) {
-    return succeededDependencyCounts[task] == graph.getTask(task).getDependenciesCount();
+    return succeededDependencyCounts[task] == graph.getDependencyCount(task);
   }
 
   Map<TaskState.Phase, Integer> getCounts() {

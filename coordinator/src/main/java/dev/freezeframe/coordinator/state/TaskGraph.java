@@ -1,12 +1,19 @@
 package dev.freezeframe.coordinator.state;
 
+import static java.util.Objects.requireNonNull;
+
+import dev.freezeframe.protocol.Requirements;
 import dev.freezeframe.protocol.TaskPlan;
 import dev.freezeframe.protocol.WorkflowPlan;
+import dev.freezeframe.protocol.WorkflowSettings;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.Function;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 
 /** An immutable workflow plan with its reverse edges and an index by task name. */
 public final class TaskGraph {
@@ -15,14 +22,72 @@ public final class TaskGraph {
   private final ReverseEdges dependents;
   private final ReverseEdges senders;
 
-  public TaskGraph(WorkflowPlan plan) {
-    this.plan = plan;
-    this.indexesByName = HashMap.newHashMap(plan.getTasksCount());
-    for (int task = 0; task < plan.getTasksCount(); task++) {
-      indexesByName.put(plan.getTasks(task).getName(), task);
+  // Copied from the plan, where reading one of them costs several cache misses.
+  private final int[] dependencyCounts;
+  private final long[] priorities;
+  private final List<Requirements> requirements;
+  private final Map<Integer, List<Integer>> channelCycles;
+
+  /** Indexes tasks as they are staged, so that creating the run does not visit them again. */
+  public static final class Builder {
+    private final List<TaskPlan> tasks = new ArrayList<>();
+    private final Map<String, Integer> indexesByName = new HashMap<>();
+    private final IntStream.Builder dependencyEdges = IntStream.builder();
+    private final IntStream.Builder channelEdges = IntStream.builder();
+    private final IntStream.Builder dependencyCounts = IntStream.builder();
+    private final LongStream.Builder priorities = LongStream.builder();
+    private final List<Requirements> requirements = new ArrayList<>();
+    private final Map<Requirements, Requirements> distinctRequirements = new HashMap<>();
+    private final Map<Integer, List<Integer>> channelCycles = new HashMap<>();
+
+    Builder addTasks(List<TaskPlan> added) {
+      added.forEach(this::addTask);
+      return this;
     }
-    this.dependents = new ReverseEdges(plan.getTasksList(), TaskPlan::getDependenciesList);
-    this.senders = new ReverseEdges(plan.getTasksList(), TaskPlan::getReceiversList);
+
+    private void addTask(TaskPlan task) {
+      int index = tasks.size();
+      tasks.add(task);
+      indexesByName.put(task.getName(), index);
+      task.getDependenciesList().forEach(target -> dependencyEdges.add(index).add(target));
+      task.getReceiversList().forEach(target -> channelEdges.add(index).add(target));
+      dependencyCounts.add(task.getDependenciesCount());
+      priorities.add(task.getPriority());
+      requirements.add(
+          distinctRequirements.computeIfAbsent(task.getRequirements(), first -> first));
+      if (task.hasChannelCycle()) {
+        channelCycles.computeIfAbsent(task.getChannelCycle(), _ -> new ArrayList<>()).add(index);
+      }
+    }
+
+    public int getTaskCount() {
+      return tasks.size();
+    }
+
+    WorkflowPlan.Builder createPlan() {
+      return WorkflowPlan.newBuilder().addAllTasks(tasks);
+    }
+
+    /** Returns the graph, after which this builder must not be used. */
+    public TaskGraph build(WorkflowSettings settings) {
+      return new TaskGraph(createPlan().setSettings(settings).build(), this);
+    }
+  }
+
+  public TaskGraph(WorkflowPlan plan) {
+    this(plan, new Builder().addTasks(plan.getTasksList()));
+  }
+
+  private TaskGraph(WorkflowPlan plan, Builder builder) {
+    this.plan = plan;
+    this.indexesByName = builder.indexesByName;
+    this.dependents =
+        new ReverseEdges(plan.getTasksCount(), builder.dependencyEdges.build().toArray());
+    this.senders = new ReverseEdges(plan.getTasksCount(), builder.channelEdges.build().toArray());
+    this.dependencyCounts = builder.dependencyCounts.build().toArray();
+    this.priorities = builder.priorities.build().toArray();
+    this.requirements = builder.requirements;
+    this.channelCycles = builder.channelCycles;
   }
 
   public WorkflowPlan getPlan() {
@@ -39,6 +104,27 @@ public final class TaskGraph {
 
   public TaskPlan getTask(int task) {
     return plan.getTasks(task);
+  }
+
+  public int getDependencyCount(int task) {
+    return dependencyCounts[task];
+  }
+
+  public long getPriority(int task) {
+    return priorities[task];
+  }
+
+  /** Returns the same instance for all tasks with equal requirements. */
+  public Requirements getRequirements(int task) {
+    return requirements.get(task);
+  }
+
+  /** Returns the tasks on the cycle of channels through {@code task}, if there is one. */
+  public List<Integer> getChannelCycle(int task) {
+    return !channelCycles.isEmpty() && getTask(task).hasChannelCycle()
+        ? Collections.unmodifiableList(
+            requireNonNull(channelCycles.get(getTask(task).getChannelCycle())))
+        : List.of();
   }
 
   /** Returns the index of the named task, or refuses if there is none. */
@@ -66,22 +152,19 @@ public final class TaskGraph {
     private final int[] offsets;
     private final int[] origins;
 
-    ReverseEdges(List<TaskPlan> tasks, Function<TaskPlan, List<Integer>> getTargets) {
-      offsets = new int[tasks.size() + 1];
-      for (TaskPlan task : tasks) {
-        for (int target : getTargets.apply(task)) {
-          offsets[target + 1]++;
-        }
+    /** {@code edges} alternates between an origin and its target. */
+    ReverseEdges(int taskCount, int[] edges) {
+      offsets = new int[taskCount + 1];
+      for (int index = 0; index < edges.length; index += 2) {
+        offsets[edges[index + 1] + 1]++;
       }
-      for (int task = 0; task < tasks.size(); task++) {
+      for (int task = 0; task < taskCount; task++) {
         offsets[task + 1] += offsets[task];
       }
-      origins = new int[offsets[tasks.size()]];
+      origins = new int[offsets[taskCount]];
       int[] nextOffsets = offsets.clone();
-      for (int origin = 0; origin < tasks.size(); origin++) {
-        for (int target : getTargets.apply(tasks.get(origin))) {
-          origins[nextOffsets[target]++] = origin;
-        }
+      for (int index = 0; index < edges.length; index += 2) {
+        origins[nextOffsets[edges[index + 1]]++] = edges[index];
       }
     }
 

@@ -13,12 +13,10 @@ import dev.freezeframe.protocol.LayerRequest;
 import dev.freezeframe.protocol.SavedBundle;
 import dev.freezeframe.protocol.TaskState;
 import dev.freezeframe.protocol.WorkerAddressList;
-import dev.freezeframe.protocol.WorkerState;
 import dev.freezeframe.transport.rpc.RpcErrorCode;
 import dev.freezeframe.transport.rpc.RpcException;
 import dev.freezeframe.transport.rpc.RpcServer;
-import java.util.Map;
-import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 
 /**
  * Tells workers what to execute and where blobs are. It does not confirm leadership: apart from the
@@ -26,9 +24,11 @@ import java.util.concurrent.CompletableFuture;
  */
 final class SpecificationService {
   private final CoordinatorService coordinator;
+  private final RecentRunViews recentViews;
 
   SpecificationService(CoordinatorService coordinator) {
     this.coordinator = coordinator;
+    this.recentViews = new RecentRunViews(coordinator);
   }
 
   void registerMethods(RpcServer server) {
@@ -42,24 +42,27 @@ final class SpecificationService {
   }
 
   private AttemptSpecification getSpecification(AttemptId attempt) throws InterruptedException {
-    CompletableFuture<Map<String, WorkerState>> workers = coordinator.getWorkers();
-    return SpecificationBuilder.buildSpecification(
-        getRunOfAssignedAttempt(attempt), attempt.getTask(), Futures.await(workers));
+    RecentRunViews.Views views = getViewsOfAssignedAttempt(attempt);
+    return SpecificationBuilder.buildSpecification(views.run(), attempt.getTask(), views.workers());
   }
 
   private LayerContent getLayer(LayerRequest request) throws InterruptedException {
-    CompletableFuture<Map<String, WorkerState>> workers = coordinator.getWorkers();
-    AttemptId attempt = request.getAttempt();
-    return new LayerStack(getRunOfAssignedAttempt(attempt), attempt.getTask())
-        .describeLayer(request.getLayerIndex(), Futures.await(workers));
+    RecentRunViews.Views views = getViewsOfAssignedAttempt(request.getAttempt());
+    return new LayerStack(views.run(), request.getAttempt().getTask())
+        .describeLayer(request.getLayerIndex(), views.workers());
   }
 
-  private RunView getRunOfAssignedAttempt(AttemptId attempt) throws InterruptedException {
-    RunView run = getRunOfCurrentAttempt(attempt);
-    if (run.tasks().get(attempt.getTask()).getPhase() != TaskState.Phase.ASSIGNED) {
-      throw createRefusal(attempt, "assigned");
+  private RecentRunViews.Views getViewsOfAssignedAttempt(AttemptId attempt)
+      throws InterruptedException {
+    Predicate<RunView> isAssigned =
+        run ->
+            isCurrent(run, attempt)
+                && run.tasks().get(attempt.getTask()).getPhase() == TaskState.Phase.ASSIGNED;
+    RecentRunViews.Views views = recentViews.getViews(attempt.getRun(), isAssigned);
+    if (!isAssigned.test(views.run())) {
+      throw createRefusal(attempt, isCurrent(views.run(), attempt) ? "assigned" : "current");
     }
-    return run;
+    return views;
   }
 
   private WorkerAddressList locateBundle(AttemptId attempt) throws InterruptedException {
@@ -79,11 +82,15 @@ final class SpecificationService {
 
   private RunView getRunOfCurrentAttempt(AttemptId attempt) throws InterruptedException {
     RunView run = Futures.await(coordinator.getRun(attempt.getRun()));
-    if (Integer.compareUnsigned(attempt.getTask(), run.tasks().size()) >= 0
-        || !run.getCurrentAttempt(attempt.getTask()).equals(attempt)) {
+    if (!isCurrent(run, attempt)) {
       throw createRefusal(attempt, "current");
     }
     return run;
+  }
+
+  private static boolean isCurrent(RunView run, AttemptId attempt) {
+    return run.graph().hasTask(attempt.getTask())
+        && run.getCurrentAttempt(attempt.getTask()).equals(attempt);
   }
 
   private static RefusalException createRefusal(AttemptId attempt, String requiredState) {

@@ -69,7 +69,7 @@ public final class FleetMain implements Callable<Integer> {
       names = "--endless-command",
       description =
           "A task whose command contains this pattern never ends. Any other succeeds at once.")
-  private Pattern endlessCommand = Pattern.compile("runs_until_stop|sleep infinity");
+  private Pattern endlessCommand = Pattern.compile("runs_until_stop");
 
   @Override
   public Integer call() throws IOException, InterruptedException {
