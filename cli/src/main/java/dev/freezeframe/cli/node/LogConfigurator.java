@@ -14,6 +14,7 @@ import ch.qos.logback.core.encoder.Encoder;
 import ch.qos.logback.core.spi.ContextAware;
 import ch.qos.logback.core.spi.ContextAwareBase;
 import ch.qos.logback.core.spi.LifeCycle;
+import dev.freezeframe.coordinator.warmup.ProtocolWarmUp;
 
 /** Sends logs to standard error. Logback finds it as a service, so no XML parser is loaded. */
 public final class LogConfigurator extends ContextAwareBase implements Configurator {
@@ -80,7 +81,8 @@ public final class LogConfigurator extends ContextAwareBase implements Configura
     protected void append(ILoggingEvent event) {
       if (event.getLevel().isGreaterOrEqual(Level.ERROR)) {
         target.doAppend(event);
-      } else {
+      } else if (event.getLevel().isGreaterOrEqual(Level.WARN)
+          || !event.getThreadName().equals(ProtocolWarmUp.THREAD_NAME)) {
         super.append(event);
       }
     }

@@ -12,10 +12,10 @@ import dev.freezeframe.protocol.RelayedDirective;
 import dev.freezeframe.protocol.RunDirective;
 import dev.freezeframe.protocol.RunHeader;
 import java.time.Duration;
-import java.util.ArrayList;
+import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
-import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
@@ -78,7 +78,7 @@ final class DirectiveBroadcaster implements StateListener {
     RunDirective directive = DirectiveTracker.createDirective(run.getHeader());
     boolean useRelays = run.getWorkers().size() >= minRelayedWorkerCount;
     Map<String, RelayedDirective.Builder> framesByRelay = new LinkedHashMap<>();
-    List<WorkerSession> relayed = new ArrayList<>();
+    Deque<WorkerSession> relayed = new ArrayDeque<>();
     for (String worker : run.getWorkers()) {
       sessions
           .findEstablished(worker)
@@ -101,31 +101,43 @@ final class DirectiveBroadcaster implements StateListener {
     }
     framesByRelay.forEach(sessions::sendToRelay);
     if (!relayed.isEmpty()) {
-      scheduleRetransmission(run, directive.getVersion(), relayed, 1);
+      scheduleRetransmission(
+          run, directive.getVersion(), relayed, (int) (relayed.size() * MAX_STRAGGLER_FRACTION), 1);
     }
   }
 
   private void scheduleRetransmission(
-      Run run, long version, List<WorkerSession> relayed, int checkCount) {
+      Run run,
+      long version,
+      Deque<WorkerSession> unanswered,
+      int maxStragglerCount,
+      int checkCount) {
     thread.schedule(
         RETRANSMISSION_CHECK_INTERVAL,
         () -> {
           if (run.getHeader().getDirectiveVersion() != version) {
             return;
           }
-          List<WorkerSession> late =
-              relayed.stream()
-                  .filter(
-                      session ->
-                          run.getWorkers().contains(session.getWorker())
-                              && isAnswerMissing.test(run, session.getWorker()))
-                  .toList();
-          if (checkCount < MAX_CHECK_COUNT
-              && late.size() > relayed.size() * MAX_STRAGGLER_FRACTION) {
-            scheduleRetransmission(run, version, relayed, checkCount + 1);
+          int maxLateCount = checkCount < MAX_CHECK_COUNT ? maxStragglerCount : unanswered.size();
+          removeAnswered(run, unanswered, maxLateCount);
+          if (unanswered.size() > maxLateCount) {
+            scheduleRetransmission(run, version, unanswered, maxStragglerCount, checkCount + 1);
           } else {
-            late.forEach(session -> publisher.sendDirective(session, run));
+            unanswered.forEach(session -> publisher.sendDirective(session, run));
           }
         });
+  }
+
+  /** Stops at more than {@code maxLateCount} late workers, so as not to delay their answers. */
+  private void removeAnswered(Run run, Deque<WorkerSession> unanswered, int maxLateCount) {
+    int lateCount = 0;
+    while (lateCount < unanswered.size() && lateCount <= maxLateCount) {
+      WorkerSession session = unanswered.removeFirst();
+      if (isAnswerMissing.test(run, session.getWorker())
+          && run.getWorkers().contains(session.getWorker())) {
+        unanswered.addLast(session);
+        lateCount++;
+      }
+    }
   }
 }

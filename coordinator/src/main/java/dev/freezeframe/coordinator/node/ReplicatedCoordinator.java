@@ -6,6 +6,7 @@ import dev.freezeframe.coordinator.control.CoordinatorService;
 import dev.freezeframe.coordinator.control.CoordinatorSettings;
 import dev.freezeframe.coordinator.raft.RaftReplica;
 import dev.freezeframe.coordinator.raft.ReplicaOptions;
+import dev.freezeframe.coordinator.warmup.ProtocolWarmUp;
 import dev.freezeframe.protocol.ControlThread;
 import dev.freezeframe.protocol.CoordinatorFrame;
 import dev.freezeframe.protocol.RecordBatch;
@@ -23,14 +24,22 @@ import java.util.function.Consumer;
  * an event loop, so a long action delays neither Raft's heartbeats nor TLS.
  */
 final class ReplicatedCoordinator implements Closeable {
+  /** Enough to load every class. */
+  private static final int START_UP_WARM_UP_WORKER_COUNT = 4;
+
+  /** Compiling the leader's code takes seconds of CPU time, which only a large cluster repays. */
+  private static final int FULL_WARM_UP_WORKER_COUNT = 64;
+
+  private static final int FULL_WARM_UP_ROUND_COUNT = 40;
 
   private final ScheduledExecutorService executor =
       EventLoops.createExecutor("coordinator-control");
   private final ControlThread thread = new HaltingControlThread(executor);
-  private final WorkerConnections workers = new WorkerConnections(thread);
+  private final WorkerConnections workers = new WorkerConnections(thread, this::onWorkerCountGrown);
   private final Coordinator coordinator;
   private final CoordinatorStateMachine stateMachine;
   private final RaftReplica replica;
+  private boolean fullWarmUpStarted;
 
   ReplicatedCoordinator(ReplicaOptions options, CoordinatorSettings settings, Transport transport)
       throws IOException {
@@ -41,6 +50,7 @@ final class ReplicatedCoordinator implements Closeable {
     transport.registerService(
         ControlServices.COORDINATOR, () -> workers.createHandler(coordinator));
     replica.start();
+    ProtocolWarmUp.start(START_UP_WARM_UP_WORKER_COUNT, /* roundCount= */ 1);
   }
 
   CoordinatorService getService() {
@@ -56,6 +66,13 @@ final class ReplicatedCoordinator implements Closeable {
     replica.close();
     // Queued behind the end of leadership, which fails the requests that are still waiting.
     executor.execute(executor::shutdownNow);
+  }
+
+  private void onWorkerCountGrown(int workerCount) {
+    if (workerCount >= FULL_WARM_UP_WORKER_COUNT && !fullWarmUpStarted) {
+      fullWarmUpStarted = true;
+      ProtocolWarmUp.start(FULL_WARM_UP_WORKER_COUNT, FULL_WARM_UP_ROUND_COUNT);
+    }
   }
 
   private void announceMembers() {

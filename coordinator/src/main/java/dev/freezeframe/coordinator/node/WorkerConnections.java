@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.Semaphore;
+import java.util.function.IntConsumer;
 
 /** The newest control connection of each worker, which is named by its certificate. */
 final class WorkerConnections {
@@ -23,14 +24,17 @@ final class WorkerConnections {
   private static final int MAX_QUEUED_FRAMES_PER_WORKER = 4096;
 
   private final ControlThread thread;
+  private final IntConsumer workerCountListener;
 
   /** Confined to the control thread. */
   private final Map<String, FrameConnection> connections = new HashMap<>();
 
   private Optional<CoordinatorFrame> announcement = Optional.empty();
 
-  WorkerConnections(ControlThread thread) {
+  /** Calls {@code workerCountListener} on the control thread whenever a worker connects. */
+  WorkerConnections(ControlThread thread, IntConsumer workerCountListener) {
     this.thread = thread;
+    this.workerCountListener = workerCountListener;
   }
 
   FrameHandler createHandler(Coordinator coordinator) {
@@ -78,6 +82,7 @@ final class WorkerConnections {
             }
             announcement.ifPresent(connection::send);
             coordinator.onWorkerConnected(worker);
+            workerCountListener.accept(connections.size());
           });
     }
 

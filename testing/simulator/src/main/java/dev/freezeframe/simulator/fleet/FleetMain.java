@@ -63,7 +63,7 @@ public final class FleetMain implements Callable<Integer> {
   @Option(
       names = "--threads",
       description = "The number of control threads that the workers share.")
-  private int threadCount = 4;
+  private int threadCount = 8;
 
   @Option(
       names = "--endless-command",
@@ -82,10 +82,14 @@ public final class FleetMain implements Callable<Integer> {
     List<Incarnation> incarnations =
         IntStream.range(0, workerCount).mapToObj(this::createIncarnation).toList();
     List<NettyTransport> transports = new ArrayList<>();
-    for (int index = 0; index < workerCount; index++) {
-      NodeCredentials credentials =
-          authority.issueCredentials(
-              NodeIdentity.ofWorker(incarnations.get(index).getWorker()), List.of());
+    for (NodeCredentials credentials :
+        incarnations.parallelStream()
+            .map(
+                incarnation ->
+                    authority.issueCredentials(
+                        NodeIdentity.ofWorker(incarnation.getWorker()), List.of()))
+            .toList()) {
+      int index = transports.size();
       transports.add(
           index < threadCount
               ? NettyTransport.create(credentials)

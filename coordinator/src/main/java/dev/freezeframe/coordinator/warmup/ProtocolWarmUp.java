@@ -1,0 +1,185 @@
+package dev.freezeframe.coordinator.warmup;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.protobuf.InvalidProtocolBufferException;
+import dev.freezeframe.coordinator.control.Coordinator;
+import dev.freezeframe.coordinator.control.CoordinatorPorts;
+import dev.freezeframe.coordinator.control.CoordinatorService;
+import dev.freezeframe.coordinator.control.CoordinatorSettings;
+import dev.freezeframe.protocol.ControlThread;
+import dev.freezeframe.protocol.CoordinatorFrame;
+import dev.freezeframe.protocol.EpochCommand;
+import dev.freezeframe.protocol.LogRecord;
+import dev.freezeframe.protocol.PauseCommand;
+import dev.freezeframe.protocol.RecordBatch;
+import dev.freezeframe.protocol.RelayTarget;
+import dev.freezeframe.protocol.Requirements;
+import dev.freezeframe.protocol.RestartCommand;
+import dev.freezeframe.protocol.ResumeCommand;
+import dev.freezeframe.protocol.RunCancelled;
+import dev.freezeframe.protocol.RunCreated;
+import dev.freezeframe.protocol.RunDeleted;
+import dev.freezeframe.protocol.TaskPlan;
+import dev.freezeframe.protocol.WorkerFrame;
+import dev.freezeframe.protocol.WorkflowPlan;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Takes a private {@link Coordinator} through debug cycles and failovers, in memory. A follower
+ * never executes the leader's code, so it would otherwise handle a failover in the interpreter.
+ */
+public final class ProtocolWarmUp implements ControlThread, CoordinatorPorts {
+  /** The log events of this thread describe made-up runs and workers. */
+  public static final String THREAD_NAME = "protocol-warm-up";
+
+  private static final Logger LOGGER = LoggerFactory.getLogger(ProtocolWarmUp.class);
+  private static final int TASKS_PER_WORKER = 15;
+  private static final int PAUSES_PER_ROUND = 4;
+  private static final int RELAY_GROUP_SIZE = 4;
+  private static final Duration TIMEOUT = Duration.ofMinutes(1);
+
+  /** Longer timers repeat or end a wait, and never fire here. */
+  private static final Duration MAX_TIMER_DELAY = Duration.ofMillis(100);
+
+  private final Queue<Runnable> actions = new ArrayDeque<>();
+  private final Queue<Runnable> timers = new ArrayDeque<>();
+  private final Map<String, ScriptedWorker> workers = new HashMap<>();
+  private final Coordinator coordinator =
+      new Coordinator(
+          new CoordinatorSettings(TIMEOUT, RELAY_GROUP_SIZE, RELAY_GROUP_SIZE), this, this);
+  private long term;
+
+  ProtocolWarmUp(int workerCount) {
+    for (int index = 0; index < workerCount; index++) {
+      String worker = "worker-" + index;
+      workers.put(worker, new ScriptedWorker(worker, frame -> deliverFrame(worker, frame)));
+      coordinator.onWorkerConnected(worker);
+    }
+  }
+
+  /** Runs {@code roundCount} runs on {@code workerCount} workers, on a thread of its own. */
+  public static void start(int workerCount, int roundCount) {
+    Thread.ofPlatform()
+        .name(THREAD_NAME)
+        .daemon()
+        .uncaughtExceptionHandler((_, cause) -> LOGGER.warn("the protocol warm-up failed", cause))
+        .start(() -> new ProtocolWarmUp(workerCount).runRounds(roundCount));
+  }
+
+  /** Throws {@link IllegalStateException} if a command does not take effect. */
+  void runRounds(int roundCount) {
+    CoordinatorService service = coordinator.getService();
+    startNextTerm();
+    for (int round = 0; round < roundCount; round++) {
+      String run = getResult(service.submit(createPlan(), RunCreated.getDefaultInstance()));
+      for (int pause = 0; pause < PAUSES_PER_ROUND; pause++) {
+        executeCommand(run, EpochCommand.newBuilder().setPause(PauseCommand.getDefaultInstance()));
+        if (pause == 0) {
+          startNextTerm();
+          executeCommand(
+              run, EpochCommand.newBuilder().setRestart(RestartCommand.getDefaultInstance()));
+        }
+        executeCommand(
+            run, EpochCommand.newBuilder().setResume(ResumeCommand.getDefaultInstance()));
+      }
+      LogRecord.Builder record = LogRecord.newBuilder().setRun(run);
+      getResult(service.commit(record.setRunCancelled(RunCancelled.getDefaultInstance()).build()));
+      getResult(service.commit(record.setRunDeleted(RunDeleted.getDefaultInstance()).build()));
+    }
+  }
+
+  private WorkflowPlan createPlan() {
+    WorkflowPlan.Builder plan = WorkflowPlan.newBuilder();
+    for (int task = 0; task < workers.size() * TASKS_PER_WORKER; task++) {
+      plan.addTasks(
+          TaskPlan.newBuilder()
+              .setName("task-" + task)
+              .setRequirements(Requirements.newBuilder().setMilliCpus(1))
+              .addAllReceivers(task == 0 ? List.of() : List.of(task / 2)));
+    }
+    return plan.build();
+  }
+
+  private void startNextTerm() {
+    coordinator.onLeadershipStarted(++term);
+    runUntilIdle();
+  }
+
+  private void executeCommand(String run, EpochCommand.Builder command) {
+    getResult(coordinator.getService().execute(run, command.build(), TIMEOUT));
+  }
+
+  private <T> T getResult(CompletableFuture<T> future) {
+    runUntilIdle();
+    return future.resultNow();
+  }
+
+  private void runUntilIdle() {
+    while (!actions.isEmpty() || !timers.isEmpty()) {
+      (actions.isEmpty() ? timers : actions).remove().run();
+    }
+  }
+
+  private void deliverFrame(String worker, WorkerFrame.Builder frame) {
+    try {
+      WorkerFrame parsed = WorkerFrame.parseFrom(frame.build().toByteArray());
+      execute(() -> coordinator.onWorkerFrame(worker, parsed));
+    } catch (InvalidProtocolBufferException e) {
+      throw new IllegalStateException(e);
+    }
+  }
+
+  @Override
+  public void sendToWorker(String worker, CoordinatorFrame frame) {
+    // Serialization is part of the code to compile.
+    var _ = frame.toByteArray();
+    for (RelayTarget target : frame.getRelayed().getTargetsList()) {
+      requireNonNull(workers.get(target.getWorker()))
+          .answerRelayed(frame.getRelayed().getDirective());
+    }
+    requireNonNull(workers.get(worker)).answerFrame(frame);
+  }
+
+  @Override
+  public void propose(RecordBatch batch) {
+    var _ = batch.toByteArray();
+    execute(() -> coordinator.onCommitted(batch));
+  }
+
+  @Override
+  public void confirmLeadership(Consumer<Boolean> onResult) {
+    execute(() -> onResult.accept(true));
+  }
+
+  @Override
+  public long getWallTimeMillis() {
+    return System.currentTimeMillis();
+  }
+
+  @Override
+  public long getNanoTime() {
+    return System.nanoTime();
+  }
+
+  @Override
+  public void execute(Runnable action) {
+    actions.add(action);
+  }
+
+  @Override
+  public void schedule(Duration delay, Runnable action) {
+    if (delay.compareTo(MAX_TIMER_DELAY) <= 0) {
+      timers.add(action);
+    }
+  }
+}
