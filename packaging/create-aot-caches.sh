@@ -11,7 +11,7 @@ source "$root/packaging/find-aot-caches.sh"
 
 run_with_options() {
   FREEZEFRAME_SKIP_BUILD=1 FREEZEFRAME_AOT_CACHES=0 FREEZEFRAME_JAVA_OPTIONS=$1 \
-    timeout --foreground 180 "$root/freezeframe" "${@:2}" </dev/null >/dev/null 9<&-
+    timeout --foreground 180 release/freezeframe "${@:2}" </dev/null >/dev/null 9<&-
 }
 
 create_cache() {
@@ -33,14 +33,13 @@ stop_cluster() {
 # A failure is stamped too, so that it is not repeated by every command.
 finish() {
   stop_cluster || true
-  cp -p stamp "$aot_directory/stamp"
+  install -p -m 644 stamp "$aot_directory/stamp" || true
   rm -rf "$work_directory"
 }
 
 find_jdk
 find_aot_directory
 mkdir -p "$aot_directory"
-# Excludes concurrent starts, and the launcher's next build, which would replace the jars in use.
 exec 9<"$aot_directory"
 flock 9
 if [[ ${1-} == --if-stale ]] && is_aot_directory_current; then
@@ -54,6 +53,10 @@ echo "$jdk $jdk_version" >stamp
 touch -r "$jar" stamp
 trap finish EXIT
 trap 'echo interrupted >stamp; exit 1' HUP INT TERM
+
+# The training run uses a copy, because a build may replace or delete the jars meanwhile.
+mkdir release
+cp -R --preserve=timestamps "$root"/{freezeframe,packaging} "$jar" "${jar%/*}/lib" release
 
 # Each node runs in its own directory, so the relative path gives every JVM its own recording.
 record="-XX:AOTMode=record -XX:AOTConfiguration=aot.conf"
