@@ -2,11 +2,14 @@ package dev.freezeframe.coordinator.scheduler;
 
 import dev.freezeframe.protocol.Requirements;
 import dev.freezeframe.protocol.WorkerDescriptor;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.SequencedSet;
+import java.util.TreeMap;
 
 /** The free capacity of every worker. Candidates are tried in rotation, which spreads the load. */
 final class WorkerPool {
@@ -66,12 +69,14 @@ final class WorkerPool {
   private final SequencedSet<Load> available = new LinkedHashSet<>();
   private final SequencedSet<Load> grown = new LinkedHashSet<>();
 
+  private boolean hasNewWorkers;
+
   void updateWorker(WorkerDescriptor registration, boolean acceptsWork) {
     Load load = getLoad(registration.getIncarnation().getWorker());
     load.registration = registration;
     load.acceptsWork = acceptsWork;
     if (acceptsWork) {
-      accepting.add(load);
+      hasNewWorkers |= accepting.add(load);
     } else {
       accepting.remove(load);
     }
@@ -125,6 +130,10 @@ final class WorkerPool {
   }
 
   Optional<String> findWorker(Requirements requirements, Scope scope) {
+    if (hasNewWorkers) {
+      hasNewWorkers = false;
+      interleaveMachines(available);
+    }
     SequencedSet<Load> candidates =
         switch (scope) {
           case GROWN -> grown;
@@ -139,6 +148,21 @@ final class WorkerPool {
       }
     }
     return Optional.empty();
+  }
+
+  /**
+   * The workers of one machine join together. In that order it would get all of the most critical
+   * tasks.
+   */
+  private static void interleaveMachines(SequencedSet<Load> candidates) {
+    Map<String, Integer> countsByMachine = new HashMap<>();
+    Map<Integer, List<Load>> rounds = new TreeMap<>();
+    for (Load load : candidates) {
+      int round =
+          countsByMachine.merge(load.registration.getAddress().getMachine(), 1, Integer::sum);
+      rounds.computeIfAbsent(round, _ -> new ArrayList<>()).add(load);
+    }
+    rounds.values().forEach(round -> round.forEach(candidates::addLast));
   }
 
   void forgetGrowth() {

@@ -2,7 +2,6 @@ package dev.freezeframe.worker.linux;
 
 /** Adjusts the JVM's own just-in-time compiler threads. */
 public final class CompilerThreads {
-  private static final int PRIO_PROCESS = 0;
 
   /** A tenth of a normal thread's share of a busy core, and still far more than a task's. */
   private static final int NICE_VALUE = 10;
@@ -20,7 +19,7 @@ public final class CompilerThreads {
     for (int threadId : ProcessTable.listThreadIds(pid)) {
       if (processes.readText(pid, "task/" + threadId + "/comm").contains(" CompilerThre")) {
         // This fails harmlessly if the whole worker already runs at a lower priority.
-        SystemCall.SETPRIORITY.tryInvoke(PRIO_PROCESS, threadId, NICE_VALUE);
+        SystemCall.SETPRIORITY.tryInvoke(SchedulingPolicy.PRIO_PROCESS, threadId, NICE_VALUE);
       }
     }
   }

@@ -94,6 +94,7 @@ public final class EventLoop implements AutoCloseable {
   }
 
   private void runLoop() {
+    SchedulingPolicy.tryFavorCurrentThread();
     try (epoll;
         wakeup) {
       while (running) {

@@ -14,10 +14,26 @@ public enum SchedulingPolicy {
 
   private static final MemorySegment ZERO_PRIORITY = Arena.global().allocate(JAVA_INT);
 
+  /** About nine times the CPU share of a thread that moves messages or blobs. */
+  private static final int FREEZE_PATH_NICE_VALUE = -10;
+
+  static final int PRIO_PROCESS = 0;
+  private static final int SCHED_RESET_ON_FORK = 0x40000000;
+
   private final int number;
 
   SchedulingPolicy(int number) {
     this.number = number;
+  }
+
+  /**
+   * Favors the calling thread, through which every freeze passes, if the worker is permitted to.
+   */
+  public static void tryFavorCurrentThread() {
+    // Threads and processes that this one starts must not inherit the nice value.
+    SystemCall.SCHED_SETSCHEDULER.tryInvoke(
+        0, NORMAL.number | SCHED_RESET_ON_FORK, ZERO_PRIORITY.address());
+    SystemCall.SETPRIORITY.tryInvoke(PRIO_PROCESS, 0, FREEZE_PATH_NICE_VALUE);
   }
 
   /** Returns false if the thread is gone or the change is not permitted. */

@@ -17,6 +17,7 @@ import dev.freezeframe.worker.execution.CelConditionEvaluator;
 import dev.freezeframe.worker.execution.ExecutionService;
 import dev.freezeframe.worker.execution.WorkerStorage;
 import dev.freezeframe.worker.linux.CompilerThreads;
+import dev.freezeframe.worker.linux.SchedulingPolicy;
 import dev.freezeframe.worker.sandbox.LauncherOptions;
 import dev.freezeframe.worker.sandbox.LinuxSandboxLauncher;
 import dev.freezeframe.worker.sandbox.SandboxLauncher;
@@ -111,6 +112,7 @@ public final class WorkerNode implements AutoCloseable {
   }
 
   private void startController(WorkerDescriptor descriptor, WorkerConfig config) {
+    SchedulingPolicy.tryFavorCurrentThread();
     WorkerController controller =
         new WorkerController(
             descriptor,
