@@ -52,8 +52,14 @@ final class StateMachine {
   private void applyRecordWithoutResult(LogRecord record, long timeMillis) {
     switch (record.getKindCase()) {
       case LEADER_STARTED -> cluster.discardStagedPlans();
-      case WORKER_JOINED -> membership.applyJoined(record.getWorkerJoined());
-      case WORKER_FENCED -> membership.applyFenced(record.getWorkerFenced());
+      case WORKER_JOINED -> {
+        membership.applyJoined(record.getWorkerJoined());
+        epochs.endLostSteps(timeMillis);
+      }
+      case WORKER_FENCED -> {
+        membership.applyFenced(record.getWorkerFenced());
+        epochs.endLostSteps(timeMillis);
+      }
       case MACHINE_DRAINED -> cluster.setDrained(record.getMachineDrained());
       case USER_SAVED -> cluster.putUser(record.getUserSaved());
       case TASKS_STAGED -> cluster.stageTasks(record.getTasksStaged());

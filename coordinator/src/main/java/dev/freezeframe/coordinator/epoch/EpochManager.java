@@ -7,6 +7,7 @@ import dev.freezeframe.coordinator.state.ClusterState;
 import dev.freezeframe.coordinator.state.RefusalException;
 import dev.freezeframe.coordinator.state.Run;
 import dev.freezeframe.coordinator.state.RunStates;
+import dev.freezeframe.protocol.AttemptState;
 import dev.freezeframe.protocol.BreakpointHit;
 import dev.freezeframe.protocol.EpochCommand;
 import dev.freezeframe.protocol.EpochEvent;
@@ -78,7 +79,11 @@ public final class EpochManager {
     if (pause.hasTtlMs()) {
       RunHeader header = run.getHeader();
       run.setHeader(
-          header.toBuilder().setPause(header.getPause().toBuilder().setTtlMs(pause.getTtlMs())));
+          header.toBuilder()
+              .setPause(
+                  header.getPause().toBuilder()
+                      .setTtlMs(pause.getTtlMs())
+                      .setTtlCount(header.getPause().getTtlCount() + 1)));
     }
   }
 
@@ -175,6 +180,19 @@ public final class EpochManager {
           run.getCurrentEvent().toBuilder()
               .setKind(EpochEvent.Kind.STEP_END)
               .setTimeMs(timeMillis));
+    }
+  }
+
+  /** Ends each step whose worker has been fenced or restarted, and so will never report its end. */
+  public void endLostSteps(long timeMillis) {
+    for (Run run : cluster.getRuns()) {
+      RunHeader header = run.getHeader();
+      if (header.hasSteppingTask()) {
+        AttemptState attempt = run.getTask(header.getSteppingTask()).getCurrent();
+        if (attempt.hasWorker() && !cluster.isLive(attempt.getWorker())) {
+          applyStepEnded(run, header.getEpoch(), timeMillis);
+        }
+      }
     }
   }
 

@@ -1,5 +1,6 @@
 package dev.freezeframe.coordinator.membership;
 
+import com.google.protobuf.ByteString;
 import dev.freezeframe.coordinator.state.ClusterState;
 import dev.freezeframe.coordinator.state.Proposals;
 import dev.freezeframe.protocol.CoordinatorFrame;
@@ -28,6 +29,9 @@ import java.util.function.BiConsumer;
  * from a dead incarnation therefore cannot displace its successor.
  */
 public final class Sessions {
+  /** Reached only by a worker whose receivers have tens of thousands of senders. */
+  private static final int MAX_FRAGMENT_BYTES = 1 << 20;
+
   private final long term;
   private final ClusterState cluster;
   private final Proposals proposals;
@@ -75,6 +79,22 @@ public final class Sessions {
   }
 
   public void sendDesiredState(WorkerSession session, DesiredState.Builder desired) {
+    if (desired.build().getSerializedSize() <= MAX_FRAGMENT_BYTES) {
+      sendSequenced(session, desired);
+      return;
+    }
+    ByteString bytes = desired.build().toByteString();
+    for (int start = 0; start < bytes.size(); start += MAX_FRAGMENT_BYTES) {
+      int end = Math.min(bytes.size(), start + MAX_FRAGMENT_BYTES);
+      sendSequenced(
+          session,
+          DesiredState.newBuilder()
+              .setFragment(bytes.substring(start, end))
+              .setMoreFragments(end < bytes.size()));
+    }
+  }
+
+  private void sendSequenced(WorkerSession session, DesiredState.Builder desired) {
     desired
         .setSession(session.getId())
         .setIncarnationNonce(session.incarnation.getNonce())

@@ -18,6 +18,9 @@ import java.util.List;
 public final class AttemptManager {
   private static final int REQUIRED_MACHINE_COUNT = 2;
 
+  /** Without a bound, a broken task in a run that is paused often enough would never fail. */
+  private static final int MAX_EXTRA_RETRIES = 5;
+
   private final ClusterState cluster;
   private final RunManager runs;
 
@@ -112,7 +115,7 @@ public final class AttemptManager {
       return true;
     }
     // The task's own clocks ran on during the freeze, which may be what failed it.
-    if (result.getFrozenInMidExecution()) {
+    if (result.getFrozenInMidExecution() && state.getExtraRetries() < MAX_EXTRA_RETRIES) {
       run.setTask(task, state.toBuilder().setExtraRetries(state.getExtraRetries() + 1));
       return true;
     }

@@ -28,6 +28,7 @@ import java.util.stream.Stream;
 /** Applies the records that create, end and delete runs, and those that move their bundles. */
 public final class RunManager {
   private static final long FIRST_EPOCH = 1;
+  private static final int MAX_TASKS_IN_UNFINISHED_RUNS = 3_000_000;
   private static final TaskState NEW_TASK =
       TaskState.newBuilder().setCurrent(AttemptState.newBuilder().setNumber(1)).build();
 
@@ -58,6 +59,7 @@ public final class RunManager {
           RefusalException.Code.CONFLICT,
           "only %d of %d tasks were staged".formatted(plan.getTaskCount(), created.getTaskCount()));
     }
+    checkCapacity(created);
     RunHeader header = createHeader(created, cluster.allocateRunNumber(), timeMillis);
     Run run =
         cluster.addRun(
@@ -74,6 +76,20 @@ public final class RunManager {
             plan.build(created.getSettings()));
     finishIfDone(run, timeMillis);
     return header.getNumber();
+  }
+
+  private void checkCapacity(RunCreated created) {
+    long taskCount =
+        cluster.getRuns().stream()
+            .filter(run -> !RunStates.isFinished(run.getHeader()))
+            .mapToLong(run -> run.getGraph().getTaskCount())
+            .sum();
+    if (taskCount + created.getTaskCount() > MAX_TASKS_IN_UNFINISHED_RUNS) {
+      throw new RefusalException(
+          RefusalException.Code.INVALID_STATE,
+          "unfinished runs have %d tasks, and %d more would exceed the limit of %d"
+              .formatted(taskCount, created.getTaskCount(), MAX_TASKS_IN_UNFINISHED_RUNS));
+    }
   }
 
   private static RunHeader createHeader(RunCreated created, long runNumber, long timeMillis) {

@@ -13,6 +13,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.freezeframe.protocol.EpochCommand;
+import dev.freezeframe.protocol.PauseCommand;
+import dev.freezeframe.protocol.RunHeader;
 import dev.freezeframe.protocol.RunHeader.State;
 import java.time.Duration;
 import java.util.List;
@@ -118,5 +120,25 @@ final class CommandRaceTest {
     scenario.startRun();
     scenario.setSafepointBreakpoint();
     simulation.runFor(Duration.ofMillis(10));
+  }
+
+  @Test
+  void repeatingTheTimeToLiveRestartsItsCountdown() {
+    scenario.addTask(Scenario.computeFor(100));
+    scenario.startRun();
+    for (int count = 0; count < 2; count++) {
+      scenario.executeCommand(
+          Commands.createPause().setPause(PauseCommand.newBuilder().setTtlMs(10_000)));
+      scenario.simulation.runFor(Duration.ofSeconds(7));
+      assertThat(scenario.getHeader().getState()).isEqualTo(RunHeader.State.FROZEN);
+    }
+    scenario.awaitState(RunHeader.State.RUNNING);
+  }
+
+  @Test
+  void desiredStateLargerThanOneFrameArrivesWhole() {
+    scenario.addTask(Scenario.computeFor(1)).setName("n".repeat(3 << 20));
+    scenario.startRun();
+    assertThat(scenario.finishRun()).containsExactly(1);
   }
 }

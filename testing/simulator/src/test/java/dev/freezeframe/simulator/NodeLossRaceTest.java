@@ -88,4 +88,16 @@ final class NodeLossRaceTest {
     assertThat(scenario.finishRun()).containsExactly(1);
     assertThat(scenario.getTask(0).getCurrent().getSaveRound()).isEqualTo(1);
   }
+
+  @Test
+  void stepEndsWhenItsWorkerIsFenced() {
+    scenario.addTask(Scenario.computeFor(100));
+    scenario.startRun();
+    scenario.freezeRun();
+    scenario.isolateWorker(scenario.getWorkerOf(0));
+    scenario.executeCommand(Commands.createStep(0));
+    scenario.simulation.runFor(Scenario.BEYOND_FENCE_TIMEOUT);
+    assertThat(scenario.getMissingTasks()).containsOnlyKeys(0);
+    assertThat(scenario.finishRun()).containsExactly(2);
+  }
 }

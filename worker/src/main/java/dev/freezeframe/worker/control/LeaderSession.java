@@ -1,5 +1,7 @@
 package dev.freezeframe.worker.control;
 
+import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
 import dev.freezeframe.protocol.CoalescedAction;
 import dev.freezeframe.protocol.ControlThread;
 import dev.freezeframe.protocol.DesiredState;
@@ -10,6 +12,7 @@ import dev.freezeframe.protocol.WorkerFrame;
 import dev.freezeframe.protocol.WorkerHello;
 import dev.freezeframe.protocol.WorkerReport;
 import java.util.LinkedHashSet;
+import java.util.Optional;
 import java.util.Set;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -32,6 +35,9 @@ final class LeaderSession {
     ESTABLISHED
   }
 
+  /** A whole desired state, which states everything if it is the session's first. */
+  record Received(DesiredState desired, boolean first) {}
+
   private final WorkerDescriptor registration;
   private final ControlThread thread;
   private final WorkerPorts ports;
@@ -47,6 +53,7 @@ final class LeaderSession {
   private long sentSequence;
   private long receivedSequence;
   private int unansweredHeartbeatCount;
+  private ByteString fragments = ByteString.EMPTY;
 
   LeaderSession(WorkerDescriptor registration, ControlThread thread, WorkerPorts ports) {
     this.registration = registration;
@@ -81,26 +88,42 @@ final class LeaderSession {
     id = offeredId;
     sentSequence = 0;
     receivedSequence = 0;
+    fragments = ByteString.EMPTY;
     unansweredHeartbeatCount = 0;
     ports.setLeader(coordinator);
     sendHello();
   }
 
-  /** Returns whether {@code desired} is the session's next frame. */
-  boolean acceptFrame(long frameTerm, DesiredState desired) {
+  /** Returns the state that {@code desired} completes, if it is the session's next frame. */
+  Optional<Received> acceptFrame(long frameTerm, DesiredState desired) {
     if (!isCurrent(frameTerm, desired.getSession()) || desired.getSequence() <= receivedSequence) {
-      return false;
+      return Optional.empty();
     }
     if (desired.getSequence() > receivedSequence + 1
         || desired.getIncarnationNonce() != registration.getIncarnation().getNonce()) {
       state = State.NONE;
       requestSession(leader);
-      return false;
+      return Optional.empty();
     }
-    state = State.ESTABLISHED;
     receivedSequence++;
     unansweredHeartbeatCount = 0;
-    return true;
+    fragments = fragments.concat(desired.getFragment());
+    if (desired.getMoreFragments()) {
+      return Optional.empty();
+    }
+    boolean first = state == State.GREETED;
+    state = State.ESTABLISHED;
+    return Optional.of(new Received(fragments.isEmpty() ? desired : assembleFragments(), first));
+  }
+
+  private DesiredState assembleFragments() {
+    try {
+      return DesiredState.parseFrom(fragments);
+    } catch (InvalidProtocolBufferException e) {
+      throw new IllegalStateException(leader + " sent malformed fragments", e);
+    } finally {
+      fragments = ByteString.EMPTY;
+    }
   }
 
   boolean isCurrent(long frameTerm, long frameSession) {

@@ -93,11 +93,10 @@ public final class WorkerController {
     switch (frame.getKindCase()) {
       case OFFERED_SESSION ->
           session.onOffer(coordinator, frame.getTerm(), frame.getOfferedSession());
-      case DESIRED -> {
-        if (session.acceptFrame(frame.getTerm(), frame.getDesired())) {
-          applyDesiredState(frame.getDesired());
-        }
-      }
+      case DESIRED ->
+          session
+              .acceptFrame(frame.getTerm(), frame.getDesired())
+              .ifPresent(this::applyDesiredState);
       case RELAYED -> relay.forwardDirective(frame);
       case COORDINATORS, KIND_NOT_SET -> {}
     }
@@ -120,8 +119,9 @@ public final class WorkerController {
     relay.onReport(report);
   }
 
-  private void applyDesiredState(DesiredState desired) {
-    if (desired.getSequence() == 1) {
+  private void applyDesiredState(LeaderSession.Received received) {
+    DesiredState desired = received.desired();
+    if (received.first()) {
       Set<AttemptId> assigned =
           desired.getRunsList().stream()
               .flatMap(update -> update.getAssignmentsList().stream())
