@@ -19,6 +19,7 @@ final class BlobIndex {
 
   private long lastGeneration;
   private long totalBytes;
+  private long evictableBytes;
 
   Optional<Long> findGeneration(Digest digest) {
     return Optional.ofNullable(generations.get(digest));
@@ -28,27 +29,27 @@ final class BlobIndex {
     generations.put(digest, ++lastGeneration);
     totalBytes += digest.getSizeBytes();
     if (!referenceCounts.containsKey(digest)) {
-      evictable.add(digest);
+      markEvictable(digest);
     }
   }
 
   void removeBlob(Digest digest) {
     generations.remove(digest);
     totalBytes -= digest.getSizeBytes();
-    evictable.remove(digest);
+    unmarkEvictable(digest);
   }
 
   /** The blob need not be stored yet. */
   void addReference(Digest digest) {
     referenceCounts.merge(digest, 1, Integer::sum);
-    evictable.remove(digest);
+    unmarkEvictable(digest);
   }
 
   void removeReference(Digest digest) {
     if (referenceCounts.computeIfPresent(digest, (_, count) -> count == 1 ? null : count - 1)
             == null
         && generations.containsKey(digest)) {
-      evictable.add(digest);
+      markEvictable(digest);
     }
   }
 
@@ -66,5 +67,21 @@ final class BlobIndex {
 
   long getTotalBytes() {
     return totalBytes;
+  }
+
+  long getEvictableBytes() {
+    return evictableBytes;
+  }
+
+  private void markEvictable(Digest digest) {
+    if (evictable.add(digest)) {
+      evictableBytes += digest.getSizeBytes();
+    }
+  }
+
+  private void unmarkEvictable(Digest digest) {
+    if (evictable.remove(digest)) {
+      evictableBytes -= digest.getSizeBytes();
+    }
   }
 }

@@ -9,7 +9,6 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
-import java.nio.file.FileStore;
 import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
@@ -37,10 +36,10 @@ public final class BlobStore implements BlobSource {
   private static final int MAX_CACHED_BLOB_COUNT = 30_000;
 
   private static final int MAX_REMEMBERED_VERIFICATIONS = 4096;
-  private static final long MAX_HEADROOM_BYTES = 4L << 30;
+  private static final long MAX_HEADROOM_BYTES = 8L << 30;
 
   private final StoreLayout layout;
-  private final FileStore fileSystem;
+
   private final long quotaBytes;
 
   /** The free space that the cache leaves for the files of running tasks. */
@@ -49,13 +48,17 @@ public final class BlobStore implements BlobSource {
   private final BlobIndex index = new BlobIndex();
   private final Map<Digest, Long> verifiedModificationTimes = new ConcurrentHashMap<>();
   private final AtomicLong temporaryFileCount = new AtomicLong();
+
+  /** What the open outputs have yet to write. */
+  private final AtomicLong unwrittenBytes = new AtomicLong();
+
   private volatile Consumer<Digest> corruptionListener = _ -> {};
 
   private BlobStore(StoreLayout layout, long quotaBytes) throws IOException {
     this.layout = layout;
-    this.fileSystem = Files.getFileStore(layout.root());
+
     this.quotaBytes = quotaBytes;
-    this.headroomBytes = Math.min(fileSystem.getTotalSpace() / 10, MAX_HEADROOM_BYTES);
+    this.headroomBytes = Math.min(layout.root().toFile().getTotalSpace() / 5, MAX_HEADROOM_BYTES);
     layout.scanBlobs().forEach(index::addBlob);
   }
 
@@ -73,6 +76,12 @@ public final class BlobStore implements BlobSource {
         layout
             .getTemporaryDirectory()
             .resolve(Long.toString(temporaryFileCount.incrementAndGet())));
+  }
+
+  /** Creates {@code file} for a blob of {@code sizeBytes}. See {@link #ensureSpace}. */
+  public OutputStream openOutput(TemporaryFile file, long sizeBytes) throws IOException {
+    ensureSpace(sizeBytes);
+    return new BlobOutputStream(file.path(), sizeBytes, unwrittenBytes);
   }
 
   /** Returns whether the blob is stored, without verifying it. */
@@ -164,7 +173,7 @@ public final class BlobStore implements BlobSource {
   /** Evicts cached blobs until {@code incomingBytes} more fit, or none is left. */
   public void evictBlobs(long incomingBytes) throws IOException {
     while (true) {
-      boolean lacksSpace = getFreeBytes() - incomingBytes < headroomBytes;
+      boolean lacksSpace = getFreeBytes() - unwrittenBytes.get() - incomingBytes < headroomBytes;
       Digest victim;
       synchronized (this) {
         boolean exceedsLimit =
@@ -179,8 +188,30 @@ public final class BlobStore implements BlobSource {
     }
   }
 
-  public long getFreeBytes() throws IOException {
-    return fileSystem.getUsableSpace();
+  /**
+   * Evicts cached blobs for {@code sizeBytes}, and throws if they still do not fit. Filling the
+   * disk instead would fail every task that writes to it.
+   */
+  public void ensureSpace(long sizeBytes) throws IOException {
+    evictBlobs(sizeBytes);
+    if (getFreeBytes() - unwrittenBytes.get() < sizeBytes) {
+      throw new FileSystemException(
+          layout.root().toString(), null, "No space left on device for " + sizeBytes + " bytes");
+    }
+  }
+
+  public long getFreeBytes() {
+    return layout.root().toFile().getUsableSpace();
+  }
+
+  /**
+   * Returns the free space after the transfers in progress and the eviction of every cached blob.
+   */
+  public long getAvailableBytes() {
+    long unclaimedBytes = getFreeBytes() - unwrittenBytes.get();
+    synchronized (this) {
+      return unclaimedBytes + index.getEvictableBytes();
+    }
   }
 
   /** Returns the free space below which the store evicts cached blobs. */

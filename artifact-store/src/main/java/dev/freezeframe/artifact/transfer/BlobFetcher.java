@@ -20,6 +20,8 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** Brings blobs from their holders into the local store. Thread-safe. */
 public final class BlobFetcher {
@@ -41,8 +43,18 @@ public final class BlobFetcher {
             .thenComparing(RendezvousOrder.createComparator(self.getWorker()));
   }
 
-  /** Fetches every blob of {@code trees}, one level at a time. See {@link #fetchBlobs}. */
   public void fetchTrees(List<RemoteTree> trees, Reservation reservation)
+      throws IOException, InterruptedException {
+    fetchTrees(trees, Map.of(), reservation);
+  }
+
+  /**
+   * Fetches every blob of {@code trees}, one level at a time. See {@link #fetchBlobs}.
+   *
+   * @param earlierConsumers for some files, a worker to ask before the holders
+   */
+  public void fetchTrees(
+      List<RemoteTree> trees, Map<Digest, WorkerAddress> earlierConsumers, Reservation reservation)
       throws IOException, InterruptedException {
     Map<Digest, List<WorkerAddress>> files = new LinkedHashMap<>();
     for (List<RemoteTree> level = trees; !level.isEmpty(); ) {
@@ -62,7 +74,7 @@ public final class BlobFetcher {
         }
       }
     }
-    fetchBlobs(files, reservation);
+    fetchBlobs(files, earlierConsumers, reservation);
   }
 
   /**
@@ -71,25 +83,39 @@ public final class BlobFetcher {
    */
   public void fetchBlobs(Map<Digest, List<WorkerAddress>> holdersByBlob, Reservation reservation)
       throws IOException, InterruptedException {
-    Map<Digest, List<WorkerAddress>> untriedHolders = new LinkedHashMap<>();
+    fetchBlobs(holdersByBlob, Map.of(), reservation);
+  }
+
+  private void fetchBlobs(
+      Map<Digest, List<WorkerAddress>> holdersByBlob,
+      Map<Digest, WorkerAddress> earlierConsumers,
+      Reservation reservation)
+      throws IOException, InterruptedException {
+    Map<Digest, List<FetchSource>> untriedSources = new LinkedHashMap<>();
     holdersByBlob.forEach(
         (digest, holders) -> {
           reservation.addBlob(digest);
           if (!store.containsBlob(digest)) {
-            untriedHolders.put(digest, sortHolders(holders));
+            untriedSources.put(
+                digest, listSources(holders, Optional.ofNullable(earlierConsumers.get(digest))));
           }
         });
+    store.ensureSpace(
+        untriedSources.keySet().stream()
+            .filter(digest -> findIncoming(digest).isEmpty())
+            .mapToLong(Digest::getSizeBytes)
+            .sum());
     AtomicReference<String> lastFailure = new AtomicReference<>("no other worker holds it");
-    while (!untriedHolders.isEmpty()) {
-      List<FetchBatch> batches = planBatches(untriedHolders);
+    while (!untriedSources.isEmpty()) {
+      List<FetchBatch> batches = planBatches(untriedSources);
       if (batches.isEmpty()) {
         throw new IOException(
             "cannot fetch blob %s: %s"
                 .formatted(
-                    Digests.toHex(untriedHolders.keySet().iterator().next()), lastFailure.get()));
+                    Digests.toHex(untriedSources.keySet().iterator().next()), lastFailure.get()));
       }
       receiveBatches(batches, lastFailure::set);
-      untriedHolders.keySet().removeIf(store::containsBlob);
+      untriedSources.keySet().removeIf(store::containsBlob);
     }
   }
 
@@ -97,47 +123,54 @@ public final class BlobFetcher {
     return receiver.findIncoming(digest);
   }
 
-  private List<WorkerAddress> sortHolders(List<WorkerAddress> holders) {
-    List<WorkerAddress> sorted = new ArrayList<>(holders);
-    sorted.removeIf(holder -> holder.getWorker().equals(self.getWorker()));
-    sorted.sort(holderPreference);
-    return sorted;
+  private List<FetchSource> listSources(
+      List<WorkerAddress> holders, Optional<WorkerAddress> earlierConsumer) {
+    return Stream.concat(
+            earlierConsumer.stream().map(consumer -> new FetchSource(consumer, false)),
+            holders.stream().sorted(holderPreference).map(holder -> new FetchSource(holder, true)))
+        .filter(source -> !source.worker().getWorker().equals(self.getWorker()))
+        .collect(Collectors.toCollection(ArrayList::new));
   }
 
-  /** Assigns each blob to its best untried holder, which then counts as tried. */
-  private List<FetchBatch> planBatches(Map<Digest, List<WorkerAddress>> untriedHolders) {
-    Map<WorkerAddress, List<Digest>> blobsByHolder = new LinkedHashMap<>();
-    untriedHolders.forEach(
-        (digest, holders) -> {
-          if (!holders.isEmpty()) {
-            WorkerAddress holder = client.sortByHealth(holders).getFirst();
-            holders.remove(holder);
-            blobsByHolder.computeIfAbsent(holder, _ -> new ArrayList<>()).add(digest);
+  /** Assigns each blob to its best untried source, which then counts as tried. */
+  private List<FetchBatch> planBatches(Map<Digest, List<FetchSource>> untriedSources) {
+    Map<FetchSource, List<Digest>> blobsBySource = new LinkedHashMap<>();
+    untriedSources.forEach(
+        (digest, sources) -> {
+          if (!sources.isEmpty()) {
+            FetchSource source =
+                sources.stream()
+                    .filter(candidate -> !client.isSuspect(candidate.worker()))
+                    .findFirst()
+                    .orElse(sources.getFirst());
+            sources.remove(source);
+            blobsBySource.computeIfAbsent(source, _ -> new ArrayList<>()).add(digest);
           }
         });
     List<FetchBatch> batches = new ArrayList<>();
-    blobsByHolder.forEach(
-        (holder, digests) -> batches.addAll(FetchBatch.createBatches(holder, digests)));
+    blobsBySource.forEach(
+        (source, digests) -> batches.addAll(FetchBatch.createBatches(source, digests)));
     return batches;
   }
 
   private void receiveBatches(List<FetchBatch> batches, Consumer<String> onFailure)
       throws InterruptedException {
-    Set<WorkerAddress> unreachableHolders = ConcurrentHashMap.newKeySet();
+    Set<WorkerAddress> unreachableWorkers = ConcurrentHashMap.newKeySet();
     ParallelTasks.runAll(
         batches,
         BlobReceiver.MAX_SMALL_BATCH_STREAMS,
         batch -> {
+          WorkerAddress worker = batch.source().worker();
           try {
-            if (!unreachableHolders.contains(batch.holder())) {
+            if (!unreachableWorkers.contains(worker)) {
               receiver.receiveBatch(batch);
             }
           } catch (IOException e) {
             if (e instanceof RpcException) {
-              unreachableHolders.add(batch.holder());
+              unreachableWorkers.add(worker);
             }
             onFailure.accept(
-                "the transfer from " + batch.holder().getWorker() + " failed: " + e.getMessage());
+                "the transfer from " + worker.getWorker() + " failed: " + e.getMessage());
           }
         });
   }

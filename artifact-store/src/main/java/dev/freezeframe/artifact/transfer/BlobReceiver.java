@@ -23,7 +23,9 @@ import org.slf4j.LoggerFactory;
  * Executes fetch batches, with a bounded number of streams and at most one transfer of each blob.
  */
 final class BlobReceiver {
-  static final int MAX_SMALL_BATCH_STREAMS = 8;
+  /** High, because a task with inputs on thousands of workers mostly waits for new connections. */
+  static final int MAX_SMALL_BATCH_STREAMS = 48;
+
   private static final int MAX_LARGE_BLOB_STREAMS = 4;
   private static final int MAX_REDIRECTS = 3;
   private static final Logger LOGGER = LoggerFactory.getLogger(BlobReceiver.class);
@@ -59,7 +61,7 @@ final class BlobReceiver {
       }
       remaining = remaining.stream().filter(digest -> !store.containsBlob(digest)).toList();
       if (!remaining.isEmpty()) {
-        remaining = receiveUnclaimed(new FetchBatch(batch.holder(), remaining));
+        remaining = receiveUnclaimed(new FetchBatch(batch.source(), remaining));
       }
     }
   }
@@ -79,10 +81,12 @@ final class BlobReceiver {
       if (claimed.isEmpty()) {
         return batch.digests();
       }
-      if (batch.hasLargeBlob()) {
-        receiveThroughTree(batch.holder(), claimed);
+      FetchSource source = batch.source();
+      if (batch.hasLargeBlob() && source.isHolder()) {
+        receiveThroughTree(source.worker(), claimed);
       } else {
-        receiveBlobs(batch.holder(), claimed, false);
+        receiveBlobs(
+            source.worker(), claimed, BlobRequest.newBuilder().setAwaitsFetch(!source.isHolder()));
       }
       return batch.digests().stream().filter(digest -> !claimed.containsKey(digest)).toList();
     } finally {
@@ -95,10 +99,14 @@ final class BlobReceiver {
   private void receiveThroughTree(WorkerAddress holder, Map<Digest, IncomingBlob> claimed)
       throws IOException {
     for (int redirectCount = 0; ; redirectCount++) {
-      Optional<WorkerAddress> parent = receiveBlobs(holder, claimed, redirectCount < MAX_REDIRECTS);
+      BlobRequest.Builder request = BlobRequest.newBuilder();
+      if (redirectCount < MAX_REDIRECTS) {
+        request.setRequester(self);
+      }
+      Optional<WorkerAddress> parent = receiveBlobs(holder, claimed, request);
       try {
         if (parent.isPresent()) {
-          receiveBlobs(parent.get(), claimed, false);
+          receiveBlobs(parent.get(), claimed, BlobRequest.newBuilder());
         }
         return;
       } catch (IOException e) {
@@ -118,12 +126,9 @@ final class BlobReceiver {
 
   /** Returns the worker that {@code source} redirects to, if it does. */
   private Optional<WorkerAddress> receiveBlobs(
-      WorkerAddress source, Map<Digest, IncomingBlob> claimed, boolean acceptsRedirect)
+      WorkerAddress source, Map<Digest, IncomingBlob> claimed, BlobRequest.Builder request)
       throws IOException {
-    BlobRequest.Builder request = BlobRequest.newBuilder().addAllDigests(claimed.keySet());
-    if (acceptsRedirect) {
-      request.setRequester(self);
-    }
+    request.addAllDigests(claimed.keySet());
     List<Digest> missing = new ArrayList<>();
     try (PeerStream stream = client.requestBlobs(source, request.build())) {
       for (Map.Entry<Digest, IncomingBlob> blob : claimed.entrySet()) {
@@ -146,9 +151,10 @@ final class BlobReceiver {
   private void storeContent(
       WorkerAddress source, PeerStream stream, Digest digest, IncomingBlob incoming)
       throws IOException {
-    store.evictBlobs(digest.getSizeBytes());
+
     try (TemporaryFile file = store.createTemporaryFile()) {
-      try (OutputStream output = incoming.startWriting(file.path())) {
+      try (OutputStream output =
+          incoming.startWriting(file.path(), store.openOutput(file, digest.getSizeBytes()))) {
         client.receiveBlob(source, stream, digest, output);
       }
       store.installBlob(file, digest);

@@ -14,6 +14,7 @@ import java.io.InputStream;
 import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.Semaphore;
 
@@ -26,6 +27,11 @@ final class BlobSender {
       BlobReply.newBuilder().setContentFollows(true).build();
 
   private static final int SMALL_BUFFER_BYTES = 4096;
+
+  /** How much later than its child in a distribution tree a consumer may begin its own fetch. */
+  private static final Duration FETCH_START_TIMEOUT = Duration.ofMillis(500);
+
+  private static final Duration FETCH_POLL_INTERVAL = Duration.ofMillis(5);
 
   private final BlobStore store;
   private final BlobFetcher fetcher;
@@ -41,9 +47,13 @@ final class BlobSender {
 
   void sendBlobs(BlobRequest request, RpcStream stream) throws IOException, InterruptedException {
     OutputStream output = new BufferedOutputStream(stream.getOutputStream());
+    long fetchDeadlineNanos = System.nanoTime() + FETCH_START_TIMEOUT.toNanos();
     try (Reservation reservation = store.createReservation()) {
       for (Digest digest : request.getDigestsList()) {
         reservation.addBlob(digest);
+        if (request.getAwaitsFetch()) {
+          awaitFetch(digest, fetchDeadlineNanos);
+        }
         if (request.hasRequester()) {
           sendOrRedirect(digest, request.getRequester(), output);
         } else {
@@ -52,6 +62,14 @@ final class BlobSender {
       }
     }
     output.flush();
+  }
+
+  private void awaitFetch(Digest digest, long deadlineNanos) throws InterruptedException {
+    while (fetcher.findIncoming(digest).isEmpty()
+        && !store.containsBlob(digest)
+        && deadlineNanos - System.nanoTime() > 0) {
+      Thread.sleep(FETCH_POLL_INTERVAL);
+    }
   }
 
   private void sendOrRedirect(Digest digest, WorkerAddress requester, OutputStream output)

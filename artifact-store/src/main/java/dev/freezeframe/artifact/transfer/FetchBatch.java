@@ -1,25 +1,24 @@
 package dev.freezeframe.artifact.transfer;
 
 import dev.freezeframe.protocol.Digest;
-import dev.freezeframe.protocol.WorkerAddress;
 import java.util.List;
 import java.util.stream.Gatherers;
 import java.util.stream.Stream;
 
-/** The blobs that one request asks of one holder: one large blob, or many small ones. */
-record FetchBatch(WorkerAddress holder, List<Digest> digests) {
+/** The blobs that one request asks of one worker: one large blob, or many small ones. */
+record FetchBatch(FetchSource source, List<Digest> digests) {
   /** From this size on, a transfer takes longer than the handshake that a redirect costs. */
   private static final long MIN_LARGE_BLOB_BYTES = 512 * 1024;
 
   private static final int MAX_BLOB_COUNT = 256;
 
-  static List<FetchBatch> createBatches(WorkerAddress holder, List<Digest> digests) {
+  static List<FetchBatch> createBatches(FetchSource source, List<Digest> digests) {
     Stream<List<Digest>> large = digests.stream().filter(FetchBatch::isLarge).map(List::of);
     Stream<List<Digest>> small =
         digests.stream()
             .filter(digest -> !isLarge(digest))
             .gather(Gatherers.windowFixed(MAX_BLOB_COUNT));
-    return Stream.concat(large, small).map(batch -> new FetchBatch(holder, batch)).toList();
+    return Stream.concat(large, small).map(batch -> new FetchBatch(source, batch)).toList();
   }
 
   boolean hasLargeBlob() {

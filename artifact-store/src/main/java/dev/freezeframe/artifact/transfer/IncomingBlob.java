@@ -19,16 +19,17 @@ import java.util.concurrent.TimeUnit;
  */
 final class IncomingBlob {
   /** Also breaks a cycle of workers that were redirected to each other. */
-  private static final Duration START_TIMEOUT = Duration.ofSeconds(3);
+  private static final Duration START_TIMEOUT = Duration.ofSeconds(10);
 
   private Optional<Path> partialFile = Optional.empty();
   private long receivedBytes;
   private boolean ended;
 
-  /** Creates {@code file}. Readers can open it from now on. */
-  synchronized OutputStream startWriting(Path file) throws IOException {
-    OutputStream output =
-        new ObservedOutputStream(Files.newOutputStream(file), (_, _, length) -> addBytes(length));
+  /**
+   * Returns a stream that writes to {@code fileOutput}. Readers can open {@code file} from now on.
+   */
+  synchronized OutputStream startWriting(Path file, OutputStream fileOutput) {
+    OutputStream output = new ObservedOutputStream(fileOutput, (_, _, length) -> addBytes(length));
     partialFile = Optional.of(file);
     notifyAll();
     return output;

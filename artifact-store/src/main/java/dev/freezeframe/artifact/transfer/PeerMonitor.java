@@ -2,6 +2,7 @@ package dev.freezeframe.artifact.transfer;
 
 import com.google.protobuf.Empty;
 import com.google.protobuf.MessageLite;
+import dev.freezeframe.protocol.StorageStatus;
 import dev.freezeframe.protocol.WorkerAddress;
 import dev.freezeframe.transport.NodeAddress;
 import dev.freezeframe.transport.rpc.RpcClient;
@@ -9,23 +10,35 @@ import dev.freezeframe.transport.rpc.RpcErrorCode;
 import dev.freezeframe.transport.rpc.RpcException;
 import dev.freezeframe.transport.rpc.StreamMethod;
 import java.time.Duration;
+import java.util.Comparator;
+import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
 
 /**
  * Tells a dead worker from a busy one. A transfer may legitimately stall for a long time behind a
  * disk, so streams have long timeouts, and a stalled stream pings its peer instead. Thread-safe.
  */
 final class PeerMonitor {
-  private static final Duration FIRST_PING_TIMEOUT = Duration.ofSeconds(1);
-  private static final int MAX_TIMEOUT_DOUBLINGS = 3;
+  /** Covers a connection and its handshake between two saturated machines. */
+  private static final Duration FIRST_PING_TIMEOUT = Duration.ofSeconds(5);
+
+  private static final int MAX_TIMEOUT_DOUBLINGS = 2;
+
+  private static final Duration MAX_STATUS_AGE = Duration.ofSeconds(1);
+
+  /** A peer that answers later is ranked by its previous answer. */
+  private static final Duration STATUS_TIMEOUT = Duration.ofMillis(20);
 
   /** For this long after an answer, the pooled connection is presumed to be open. */
   private static final Duration CONNECTED_DURATION = Duration.ofSeconds(5);
 
   private static final Duration SUSPECT_DURATION = Duration.ofSeconds(20);
 
-  private record Contact(long timeNanos, int consecutiveFailures) {
+  private record Contact(long timeNanos, int consecutiveFailures, long availableBytes) {
     boolean isWithin(Duration duration) {
       return System.nanoTime() - timeNanos < duration.toNanos();
     }
@@ -33,6 +46,8 @@ final class PeerMonitor {
 
   private final RpcClient rpc;
   private final Map<String, Contact> lastContacts = new ConcurrentHashMap<>();
+
+  private final Set<WorkerAddress> refreshingPeers = ConcurrentHashMap.newKeySet();
 
   PeerMonitor(RpcClient rpc) {
     this.rpc = rpc;
@@ -56,14 +71,55 @@ final class PeerMonitor {
     Duration timeout =
         FIRST_PING_TIMEOUT.multipliedBy(1L << Math.min(failureCount, MAX_TIMEOUT_DOUBLINGS));
     try {
-      rpc.call(NodeAddress.of(peer), StorageMethods.PING, Empty.getDefaultInstance(), timeout);
-      lastContacts.put(peer.getWorker(), new Contact(System.nanoTime(), 0));
+      StorageStatus status =
+          rpc.call(NodeAddress.of(peer), StorageMethods.PING, Empty.getDefaultInstance(), timeout);
+      lastContacts.put(
+          peer.getWorker(), new Contact(System.nanoTime(), 0, status.getAvailableBytes()));
     } catch (RpcException e) {
       if (e.getCode() != RpcErrorCode.CANCELLED) {
-        lastContacts.put(peer.getWorker(), new Contact(System.nanoTime(), failureCount + 1));
+        lastContacts.put(peer.getWorker(), new Contact(System.nanoTime(), failureCount + 1, 0));
       }
       throw e;
     }
+  }
+
+  /** Returns {@code peers}, those with the most available space first. */
+  List<WorkerAddress> sortBySpace(List<WorkerAddress> peers) {
+    CompletableFuture.allOf(
+            peers.stream()
+                .filter(peer -> !hasRecentStatus(peer) && refreshingPeers.add(peer))
+                .map(
+                    peer ->
+                        CompletableFuture.runAsync(
+                            () -> refreshStatus(peer), Thread::startVirtualThread))
+                .toArray(CompletableFuture<?>[]::new))
+        .completeOnTimeout(null, STATUS_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS)
+        .join();
+    return peers.stream()
+        .map(peer -> Map.entry(getAvailableBytes(peer), peer))
+        .sorted(Map.Entry.comparingByKey(Comparator.reverseOrder()))
+        .map(Map.Entry::getValue)
+        .toList();
+  }
+
+  private void refreshStatus(WorkerAddress peer) {
+    try {
+      pingPeer(peer);
+    } catch (RpcException _) {
+      // The peer is now suspect.
+    } finally {
+      refreshingPeers.remove(peer);
+    }
+  }
+
+  private boolean hasRecentStatus(WorkerAddress peer) {
+    Contact last = lastContacts.get(peer.getWorker());
+    return last != null && last.isWithin(MAX_STATUS_AGE);
+  }
+
+  private long getAvailableBytes(WorkerAddress peer) {
+    Contact last = lastContacts.get(peer.getWorker());
+    return last == null ? 0 : last.availableBytes();
   }
 
   boolean isSuspect(WorkerAddress peer) {

@@ -19,7 +19,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
 /** A buffered stream to a worker, which is cancelled when it stalls and the worker fails a ping. */
 final class PeerStream implements AutoCloseable {
   private static final Executor STALL_CHECK_EXECUTOR =
-      CompletableFuture.delayedExecutor(200, TimeUnit.MILLISECONDS, Thread::startVirtualThread);
+      CompletableFuture.delayedExecutor(500, TimeUnit.MILLISECONDS, Thread::startVirtualThread);
 
   private final RpcStream stream;
   private final WorkerAddress peer;

@@ -28,7 +28,7 @@ import java.util.Collection;
 import java.util.List;
 
 /**
- * Calls the storage of workers. A dead or cut-off worker fails a call in about a second.
+ * Calls the storage of workers. A dead or cut-off worker fails a call in about six seconds.
  * Thread-safe.
  */
 public final class StorageClient {
@@ -52,6 +52,15 @@ public final class StorageClient {
     workers.forEach(worker -> (monitor.isSuspect(worker) ? suspects : sorted).add(worker));
     sorted.addAll(suspects);
     return sorted;
+  }
+
+  /** Returns {@code workers} in the order in which to try them for a new copy. */
+  public List<WorkerAddress> sortBySpace(List<WorkerAddress> workers) {
+    return sortByHealth(monitor.sortBySpace(workers));
+  }
+
+  boolean isSuspect(WorkerAddress worker) {
+    return monitor.isSuspect(worker);
   }
 
   /** Streams one blob to {@code output}, and throws afterwards if it was corrupt. */

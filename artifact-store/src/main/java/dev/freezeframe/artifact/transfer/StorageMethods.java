@@ -12,6 +12,7 @@ import dev.freezeframe.protocol.LayerContent;
 import dev.freezeframe.protocol.LayerRequest;
 import dev.freezeframe.protocol.PinInventory;
 import dev.freezeframe.protocol.ReplicationRequest;
+import dev.freezeframe.protocol.StorageStatus;
 import dev.freezeframe.protocol.TaskLogRequest;
 import dev.freezeframe.protocol.WorkerAddressList;
 import dev.freezeframe.transport.rpc.RpcMethod;
@@ -19,9 +20,9 @@ import dev.freezeframe.transport.rpc.StreamMethod;
 
 /** The remote methods of storage and execution. Replies on streams are length-delimited. */
 public final class StorageMethods {
-  /** Shows that a worker is alive. */
-  public static final RpcMethod<Empty, Empty> PING =
-      RpcMethod.of("storage.ping", Empty.parser(), Empty.parser(), COORDINATOR, WORKER);
+  /** Shows that a worker is alive, and how much it can store. */
+  public static final RpcMethod<Empty, StorageStatus> PING =
+      RpcMethod.of("storage.ping", Empty.parser(), StorageStatus.parser(), COORDINATOR, WORKER);
 
   static final StreamMethod<BlobRequest> GET_BLOBS =
       StreamMethod.of("storage.getBlobs", BlobRequest.parser(), COORDINATOR, WORKER);

@@ -13,6 +13,7 @@ import dev.freezeframe.protocol.FileEntry;
 import dev.freezeframe.protocol.Incarnation;
 import dev.freezeframe.protocol.PutFrame;
 import dev.freezeframe.protocol.ReplicationRequest;
+import dev.freezeframe.protocol.StorageStatus;
 import dev.freezeframe.protocol.files.BlobFrames;
 import dev.freezeframe.protocol.files.FileTrees;
 import dev.freezeframe.transport.rpc.RpcErrorCode;
@@ -23,7 +24,6 @@ import java.io.BufferedInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
-import java.nio.file.Files;
 import java.util.Collection;
 import java.util.List;
 import java.util.stream.Stream;
@@ -50,7 +50,9 @@ public final class StorageServer {
     BlobSender sender = new BlobSender(store, fetcher);
     server.registerStream(
         StorageMethods.GET_BLOBS, (_, request, stream) -> sender.sendBlobs(request, stream));
-    server.registerMethod(StorageMethods.PING, (_, request) -> request);
+    server.registerMethod(
+        StorageMethods.PING,
+        (_, _) -> StorageStatus.newBuilder().setAvailableBytes(store.getAvailableBytes()).build());
     registerHandler(
         server,
         StorageMethods.PUT_BLOBS,
@@ -101,10 +103,10 @@ public final class StorageServer {
 
   private void receiveBlob(PutFrame header, InputStream input, Reservation reservation)
       throws IOException {
-    store.evictBlobs(header.getBlobSizeBytes());
+
     try (TemporaryFile file = store.createTemporaryFile()) {
       Digest digest;
-      try (OutputStream output = Files.newOutputStream(file.path())) {
+      try (OutputStream output = store.openOutput(file, header.getBlobSizeBytes())) {
         digest = BlobFrames.readBlob(header, input, output);
       }
       reservation.addBlob(digest);

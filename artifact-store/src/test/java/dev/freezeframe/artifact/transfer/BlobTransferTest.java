@@ -4,8 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
+import dev.freezeframe.artifact.store.Reservation;
 import dev.freezeframe.protocol.Bundle;
 import dev.freezeframe.protocol.Digest;
+import dev.freezeframe.protocol.FileEntry;
+import dev.freezeframe.protocol.WorkerAddress;
+import dev.freezeframe.protocol.files.BlobFrames;
 import dev.freezeframe.protocol.files.Digests;
 import dev.freezeframe.transport.tls.CertificateAuthority;
 import java.io.IOException;
@@ -14,7 +18,9 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
@@ -125,6 +131,49 @@ class BlobTransferTest {
             node ->
                 assertThat(node.sentBytes.get() / LARGE_BYTES)
                     .isLessThanOrEqualTo(DistributionTrees.FAN_OUT));
+  }
+
+  @Test
+  void asksAnEarlierConsumerFirstAndTheHolderIfThatLacksTheBlob() throws Exception {
+    Bundle bundle = holder.saveTree(writeFile("file", LARGE_BYTES), Optional.empty());
+    Digest digest = bundle.getEntries(0).getFile();
+
+    assertThat(peer.fetchBundle(bundle, Map.of(digest, consumer.address), holder)).isTrue();
+    assertThat(consumer.fetchBundle(bundle, Map.of(digest, peer.address), holder)).isTrue();
+
+    assertThat(nodes).allSatisfy(node -> assertThat(node.blobRequestCount).hasValue(1));
+  }
+
+  @Test
+  void refusesBlobsThatDoNotFitBeforeTransferringThem() throws Exception {
+    Digest oversized = Digests.createDigest(new byte[32], 1L << 60);
+    Bundle bundle =
+        Bundle.newBuilder().addEntries(FileEntry.newBuilder().setFile(oversized)).build();
+
+    assertThatThrownBy(() -> consumer.fetchBundle(bundle, holder))
+        .hasMessageContaining("No space left on device");
+    try (BundleUpload upload = holder.client.startUpload(peer.address)) {
+      BlobFrames.writeHeader(oversized.getSizeBytes(), upload.getOutput());
+      upload.getOutput().flush();
+      assertThatThrownBy(upload::awaitReceipt).hasMessageContaining("No space left on device");
+    }
+  }
+
+  @Test
+  void fetchesFromMoreHoldersThanItKeepsConnectionsTo() throws Exception {
+    Map<Digest, List<WorkerAddress>> holdersByBlob = new HashMap<>();
+    for (int index = 0; index < 100; index++) {
+      StorageNode node = new StorageNode("holder-" + index, AUTHORITY, directory);
+      nodes.add(node);
+      Bundle bundle = node.saveTree(writeFile("file-" + index, 1000), Optional.empty());
+      holdersByBlob.put(bundle.getEntries(0).getFile(), List.of(node.address));
+    }
+
+    try (Reservation reservation = consumer.store.createReservation()) {
+      consumer.fetcher.fetchBlobs(holdersByBlob, reservation);
+    }
+
+    assertThat(holdersByBlob.keySet()).allMatch(consumer.store::containsBlob);
   }
 
   @Test

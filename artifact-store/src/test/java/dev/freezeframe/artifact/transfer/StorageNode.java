@@ -28,6 +28,7 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -39,6 +40,7 @@ final class StorageNode implements RpcServer, Closeable {
   final BlobStore store;
   final PinnedBundles pins;
   final StorageClient client;
+  final BlobFetcher fetcher;
   final WorkerAddress address;
   final AtomicInteger blobRequestCount = new AtomicInteger();
   final AtomicLong sentBytes = new AtomicLong();
@@ -50,7 +52,6 @@ final class StorageNode implements RpcServer, Closeable {
   volatile CompletableFuture<Boolean> pingGate = CompletableFuture.completedFuture(true);
 
   private final Transport transport;
-  private final BlobFetcher fetcher;
 
   StorageNode(String id, CertificateAuthority authority, Path directory) throws IOException {
     transport =
@@ -91,11 +92,18 @@ final class StorageNode implements RpcServer, Closeable {
   /** Fetches the bundle and returns whether all of it is then intact. */
   boolean fetchBundle(Bundle bundle, StorageNode... holders)
       throws IOException, InterruptedException {
+    return fetchBundle(bundle, Map.of(), holders);
+  }
+
+  boolean fetchBundle(
+      Bundle bundle, Map<Digest, WorkerAddress> earlierConsumers, StorageNode... holders)
+      throws IOException, InterruptedException {
     try (Reservation reservation = store.createReservation()) {
       fetcher.fetchTrees(
           List.of(
               new RemoteTree(
                   bundle.getEntries(0), Stream.of(holders).map(holder -> holder.address).toList())),
+          earlierConsumers,
           reservation);
     }
     return containsBundle(bundle);

@@ -12,6 +12,7 @@ import dev.freezeframe.protocol.ActivityReport;
 import dev.freezeframe.protocol.AttemptAssigned;
 import dev.freezeframe.protocol.CoalescedAction;
 import dev.freezeframe.protocol.ControlThread;
+import dev.freezeframe.protocol.LeaseRequest;
 import dev.freezeframe.protocol.LogRecord;
 import dev.freezeframe.protocol.PauseDetails;
 import dev.freezeframe.protocol.Requirements;
@@ -136,6 +137,13 @@ public final class Scheduler implements StateListener, SessionListener {
   @Override
   public void onSessionEnded(WorkerSession session) {
     onWorkerChanged(session.getWorker());
+  }
+
+  @Override
+  public void onLeaseRequested(WorkerSession session, LeaseRequest request) {
+    if (workers.setLowDiskSpace(session.getWorker(), request.getLowDiskSpace())) {
+      pass.request();
+    }
   }
 
   public SchedulingView createView(Run run) {

@@ -68,6 +68,7 @@ final class WorkerPool {
   private final SequencedSet<Load> accepting = new LinkedHashSet<>();
   private final SequencedSet<Load> available = new LinkedHashSet<>();
   private final SequencedSet<Load> grown = new LinkedHashSet<>();
+  private final SequencedSet<Load> lowOnDiskSpace = new LinkedHashSet<>();
 
   private boolean hasNewWorkers;
 
@@ -80,7 +81,32 @@ final class WorkerPool {
     } else {
       accepting.remove(load);
     }
-    updateAvailability(load, true);
+    reconsiderWorkers(load);
+  }
+
+  /** Returns whether that is a change. */
+  boolean setLowDiskSpace(String worker, boolean isLow) {
+    Load load = getLoad(worker);
+    boolean changed = isLow ? lowOnDiskSpace.add(load) : lowOnDiskSpace.remove(load);
+    if (changed) {
+      reconsiderWorkers(load);
+    }
+    return changed;
+  }
+
+  /** Whether a worker that is low on disk space may take a task depends on the other workers. */
+  private void reconsiderWorkers(Load changed) {
+    updateAvailability(changed, true);
+    lowOnDiskSpace.forEach(load -> updateAvailability(load, true));
+  }
+
+  /** A worker that is low on disk space takes only tasks that no other worker could ever run. */
+  private boolean isSuitable(Load load, Requirements requirements, Scope scope) {
+    return load.fits(requirements, scope)
+        && (!lowOnDiskSpace.contains(load)
+            || accepting.stream()
+                .noneMatch(
+                    other -> !lowOnDiskSpace.contains(other) && other.matches(requirements)));
   }
 
   void changeUsage(String worker, Usage from, Usage to) {
@@ -126,7 +152,7 @@ final class WorkerPool {
 
   boolean canTake(String worker, Requirements requirements) {
     Load load = getLoad(worker);
-    return available.contains(load) && load.fits(requirements, Scope.AVAILABLE);
+    return available.contains(load) && isSuitable(load, requirements, Scope.AVAILABLE);
   }
 
   Optional<String> findWorker(Requirements requirements, Scope scope) {
@@ -143,7 +169,7 @@ final class WorkerPool {
     for (int remaining = candidates.size(); remaining > 0; remaining--) {
       Load load = candidates.getFirst();
       candidates.addLast(load);
-      if (load.fits(requirements, scope)) {
+      if (isSuitable(load, requirements, scope)) {
         return Optional.of(load.registration.getIncarnation().getWorker());
       }
     }

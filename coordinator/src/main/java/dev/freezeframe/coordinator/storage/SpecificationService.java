@@ -25,6 +25,7 @@ import java.util.function.Predicate;
 final class SpecificationService {
   private final CoordinatorService coordinator;
   private final RecentRunViews recentViews;
+  private final ConsumerTrees consumerTrees = new ConsumerTrees();
 
   SpecificationService(CoordinatorService coordinator) {
     this.coordinator = coordinator;
@@ -43,7 +44,21 @@ final class SpecificationService {
 
   private AttemptSpecification getSpecification(AttemptId attempt) throws InterruptedException {
     RecentRunViews.Views views = getViewsOfAssignedAttempt(attempt);
-    return SpecificationBuilder.buildSpecification(views.run(), attempt.getTask(), views.workers());
+    RunView run = views.run();
+    Map<String, WorkerState> workers = views.workers();
+    AttemptSpecification specification =
+        SpecificationBuilder.buildSpecification(run, attempt.getTask(), workers);
+    WorkerState consumer =
+        workers.get(run.tasks().get(attempt.getTask()).getCurrent().getWorker().getWorker());
+    return consumer == null
+        ? specification
+        : consumerTrees.addEarlierConsumers(
+            specification,
+            attempt.getRun(),
+            consumer.getRegistration().getAddress(),
+            parent ->
+                workers.containsKey(parent.getWorker())
+                    && !workers.get(parent.getWorker()).getFenced());
   }
 
   private LayerContent getLayer(LayerRequest request) throws InterruptedException {

@@ -70,6 +70,8 @@ final class ClientSession implements FrameHandler {
   public void onOpen(FrameConnection connection) {
     lock.lock();
     try {
+      // Otherwise a slow connection would be the first to be closed, before its first stream.
+      lastUseNanos = System.nanoTime();
       openConnection = connection;
       multiplexer = new StreamMultiplexer(connection);
       connectFinished.signalAll();

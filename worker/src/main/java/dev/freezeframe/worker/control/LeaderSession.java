@@ -48,6 +48,7 @@ final class LeaderSession {
   private State state = State.NONE;
   private String leader = "";
   private String connectedRelay = "";
+  private boolean lowDiskSpace;
   private long term;
   private long id;
   private long sentSequence;
@@ -149,6 +150,11 @@ final class LeaderSession {
     getNextReport().setLeaseRequest(createLeaseRequest());
   }
 
+  void setLowDiskSpace(boolean isLow) {
+    lowDiskSpace = isLow;
+    getNextReport().setLeaseRequest(createLeaseRequest());
+  }
+
   void sendHeartbeat() {
     switch (state) {
       case NONE -> {}
@@ -190,6 +196,7 @@ final class LeaderSession {
     return LeaseRequest.newBuilder()
         .setSentNanos(thread.getNanoTime())
         .setConnectedRelay(connectedRelay)
+        .setLowDiskSpace(lowDiskSpace)
         .build();
   }
 

@@ -102,6 +102,10 @@ public final class WorkerController {
     }
   }
 
+  public void setLowDiskSpace(boolean isLow) {
+    session.setLowDiskSpace(isLow);
+  }
+
   public void onRelayConnected(String relayWorker) {
     session.setConnectedRelay(relayWorker);
   }

@@ -14,7 +14,6 @@ import dev.freezeframe.worker.sandbox.Sandbox;
 import dev.freezeframe.worker.sandbox.SandboxExit;
 import dev.freezeframe.worker.sandbox.SandboxLauncher;
 import java.io.IOException;
-import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HashMap;
@@ -147,10 +146,7 @@ final class AttemptSteps {
   }
 
   private void prepareFiles() throws IOException, InterruptedException {
-    storage.getStore().evictBlobs(0);
-    if (storage.getStore().getFreeBytes() < 2 * FULL_DISK_BYTES) {
-      throw new FileSystemException(directory.toString(), null, "No space left on device");
-    }
+    storage.getStore().ensureSpace(2 * FULL_DISK_BYTES);
     // Fetched again for each try, because repair moves bundles.
     AttemptSpecification fetched = storage.getLeader().getSpecification(attempt);
     if (fetched.hasOverlay()) {
@@ -193,11 +189,9 @@ final class AttemptSteps {
    */
   private boolean isCausedByFullDisk(Termination termination) throws IOException {
     BlobStore store = storage.getStore();
-    long thresholdBytes =
-        Terminations.mentionsFullDisk(termination.getLogTail())
-            ? store.getHeadroomBytes()
-            : FULL_DISK_BYTES;
-    return store.getFreeBytes() < thresholdBytes;
+    return Terminations.mentionsFullDisk(termination.getLogTail())
+        ? storage.getDiskMonitor().isLowOnSpace() || store.getFreeBytes() < store.getHeadroomBytes()
+        : store.getFreeBytes() < FULL_DISK_BYTES;
   }
 
   private Termination describeOutputFailure(Exception failure, Termination exit) {

@@ -15,7 +15,7 @@ import java.io.IOException;
 import java.util.List;
 import java.util.Optional;
 
-/** Saves bundles on this worker and on the first working peer. Thread-safe. */
+/** Saves bundles on this worker and on the working peer that has the most space. Thread-safe. */
 final class BundleSaver {
   /** Adds a bundle's blobs to a sink. It is called again for each peer that is tried. */
   interface BundleContent {
@@ -41,7 +41,7 @@ final class BundleSaver {
   SavedBundle saveReplicated(BundleContent content) throws IOException {
     RpcException failure =
         new RpcException(RpcErrorCode.UNAVAILABLE, "no worker on a second machine is available");
-    for (WorkerAddress peer : client.sortByHealth(peers)) {
+    for (WorkerAddress peer : client.sortBySpace(peers)) {
       try {
         return saveBundle(content, Optional.of(client.startUpload(peer)));
       } catch (RpcException e) {

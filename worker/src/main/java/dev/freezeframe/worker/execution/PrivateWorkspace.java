@@ -7,8 +7,10 @@ import dev.freezeframe.artifact.store.Reservation;
 import dev.freezeframe.artifact.transfer.BlobFetcher;
 import dev.freezeframe.artifact.transfer.RemoteTree;
 import dev.freezeframe.protocol.AttemptSpecification;
+import dev.freezeframe.protocol.Digest;
 import dev.freezeframe.protocol.FileEntry;
 import dev.freezeframe.protocol.InputHandle;
+import dev.freezeframe.protocol.WorkerAddress;
 import dev.freezeframe.protocol.files.BlobSink;
 import dev.freezeframe.protocol.files.FileTrees;
 import dev.freezeframe.protocol.files.InvalidTreeException;
@@ -20,6 +22,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -45,7 +48,12 @@ final class PrivateWorkspace implements Workspace {
     TreeWriter writer = new TreeWriter(Files.createDirectories(directory));
     try (Reservation reservation = store.createReservation()) {
       List<RemoteTree> inputs = new ArrayList<>();
+      Map<Digest, WorkerAddress> earlierConsumers = new HashMap<>();
       for (InputHandle handle : specification.getInputsList()) {
+        if (handle.hasEarlierConsumer()) {
+          earlierConsumers.put(
+              handle.getEntry().getFile(), specification.getWorkers(handle.getEarlierConsumer()));
+        }
         RemoteTree tree =
             new RemoteTree(
                 handle.getEntry(),
@@ -53,7 +61,7 @@ final class PrivateWorkspace implements Workspace {
         inputs.add(
             handle.hasInnerPath() ? findSubtree(tree, handle.getInnerPath(), reservation) : tree);
       }
-      fetcher.fetchTrees(inputs, reservation);
+      fetcher.fetchTrees(inputs, earlierConsumers, reservation);
       for (RemoteTree input : inputs) {
         writer.writeTree(input.entry(), store);
       }

@@ -23,6 +23,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 
 /** One worker's blob store, connected to its peers and to the leader. */
 public final class WorkerStorage implements SavedLogFetcher, Closeable {
@@ -32,6 +33,7 @@ public final class WorkerStorage implements SavedLogFetcher, Closeable {
   private final BundleSaver saver;
   private final LeaderClient leader;
   private final TaskLogs logs;
+  private final DiskMonitor diskMonitor;
   private final LayerCache layers;
 
   private WorkerStorage(
@@ -42,6 +44,7 @@ public final class WorkerStorage implements SavedLogFetcher, Closeable {
     this.store = BlobStore.open(dataDirectory.resolve("blobs"), config.diskQuotaBytes());
     this.pins = new PinnedBundles(store, incarnation, leader::reportDamage);
     this.fetcher = new BlobFetcher(store, client, config.address());
+    this.diskMonitor = new DiskMonitor(store);
     this.saver = new BundleSaver(store, pins, client);
     this.layers = new LayerCache(dataDirectory.resolve("layers"), store, fetcher);
     this.logs = TaskLogs.start(dataDirectory.resolve("task-logs"), store, pins);
@@ -57,6 +60,11 @@ public final class WorkerStorage implements SavedLogFetcher, Closeable {
     StorageServer.registerHandler(
         server, StorageMethods.READ_LOG, (request, _) -> storage.logs.readPage(request));
     return storage;
+  }
+
+  /** Tells {@code listener}, on another thread, when disk space becomes low or sufficient. */
+  public void monitorDiskSpace(Consumer<Boolean> listener) {
+    diskMonitor.start(listener);
   }
 
   /** Does not block. */
@@ -87,9 +95,14 @@ public final class WorkerStorage implements SavedLogFetcher, Closeable {
 
   @Override
   public void close() throws IOException {
+    diskMonitor.close();
     logs.close();
     leader.close();
     pins.close();
+  }
+
+  DiskMonitor getDiskMonitor() {
+    return diskMonitor;
   }
 
   BlobStore getStore() {

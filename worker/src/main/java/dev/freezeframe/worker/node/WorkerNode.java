@@ -123,6 +123,8 @@ public final class WorkerNode implements AutoCloseable {
             new CelConditionEvaluator());
     links.start(controller);
     controller.start();
+    storage.monitorDiskSpace(
+        isLow -> controlThread.execute(() -> controller.setLowDiskSpace(isLow)));
   }
 
   private static WorkerDescriptor createDescriptor(WorkerConfig config) {

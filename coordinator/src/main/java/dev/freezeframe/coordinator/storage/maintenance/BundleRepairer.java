@@ -33,7 +33,7 @@ import org.slf4j.LoggerFactory;
  */
 final class BundleRepairer {
   private static final Logger LOGGER = LoggerFactory.getLogger(BundleRepairer.class);
-  private static final int MAX_CONCURRENT_REPAIRS = 32;
+  private static final int MAX_CONCURRENT_REPAIRS = 128;
 
   /** No repair starts later than this in a pass, so that its plan is recent. */
   private static final Duration MAX_PLAN_AGE = Duration.ofSeconds(5);

@@ -12,6 +12,7 @@ import dev.freezeframe.protocol.Identifiers;
 import dev.freezeframe.protocol.Incarnation;
 import dev.freezeframe.protocol.PinInventory;
 import dev.freezeframe.protocol.SavedBundle;
+import dev.freezeframe.protocol.StorageStatus;
 import dev.freezeframe.protocol.files.Digests;
 import dev.freezeframe.transport.NodeAddress;
 import dev.freezeframe.transport.Transport;
@@ -37,7 +38,9 @@ final class FleetStorage {
   FleetStorage(Transport transport, Incarnation incarnation, Incarnation peer) {
     rpc = transport.getRpcClient();
     holders = List.of(incarnation, peer);
-    transport.getRpcServer().registerMethod(StorageMethods.PING, (_, request) -> request);
+    transport
+        .getRpcServer()
+        .registerMethod(StorageMethods.PING, (_, _) -> StorageStatus.getDefaultInstance());
     StorageServer.registerHandler(
         transport.getRpcServer(),
         StorageMethods.LIST_PINS,

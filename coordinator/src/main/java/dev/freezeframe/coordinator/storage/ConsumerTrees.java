@@ -1,0 +1,82 @@
+package dev.freezeframe.coordinator.storage;
+
+import dev.freezeframe.protocol.AttemptSpecification;
+import dev.freezeframe.protocol.Digest;
+import dev.freezeframe.protocol.InputHandle;
+import dev.freezeframe.protocol.WorkerAddress;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Predicate;
+
+/**
+ * Arranges the consumers of each input file in a tree, in the order in which they ask for their
+ * specifications, so that the holders need no connection to each of them. One worker per machine is
+ * in a binary tree below the holders, and the machine's other workers are its children. A parent is
+ * always an earlier consumer, so there is no cycle. Thread-safe.
+ */
+final class ConsumerTrees {
+  private static final int FAN_OUT = 2;
+
+  /** A task with more inputs fetches the others from their holders, in batches. */
+  private static final int MAX_INPUTS_PER_TASK = 16;
+
+  /** Beyond this, all trees start again, which costs only a few more transfers from holders. */
+  private static final int MAX_MEMBER_COUNT = 100_000;
+
+  private static final class Tree {
+    final List<WorkerAddress> members = new ArrayList<>();
+    final Map<String, Integer> indexByMachine = new HashMap<>();
+  }
+
+  /** Trees are per run, because the consumers of earlier runs may have evicted the file. */
+  private record TreeKey(String run, Digest file) {}
+
+  private final Map<TreeKey, Tree> trees = new HashMap<>();
+  private int memberCount;
+
+  /** Returns {@code specification} with the parents of {@code consumer} that are live. */
+  AttemptSpecification addEarlierConsumers(
+      AttemptSpecification specification,
+      String run,
+      WorkerAddress consumer,
+      Predicate<WorkerAddress> isLive) {
+    AttemptSpecification.Builder result = specification.toBuilder();
+    for (int index = 0; index < Math.min(result.getInputsCount(), MAX_INPUTS_PER_TASK); index++) {
+      InputHandle input = result.getInputs(index);
+      if (!input.getEntry().hasFile()
+          || input.getHoldersList().stream()
+              .anyMatch(
+                  holder -> result.getWorkers(holder).getMachine().equals(consumer.getMachine()))) {
+        continue;
+      }
+      Optional<WorkerAddress> parent =
+          assignParent(new TreeKey(run, input.getEntry().getFile()), consumer).filter(isLive);
+      if (parent.isPresent()) {
+        result.setInputs(index, input.toBuilder().setEarlierConsumer(result.getWorkersCount()));
+        result.addWorkers(parent.get());
+      }
+    }
+    return result.build();
+  }
+
+  private synchronized Optional<WorkerAddress> assignParent(TreeKey key, WorkerAddress consumer) {
+    if (memberCount == MAX_MEMBER_COUNT) {
+      trees.clear();
+      memberCount = 0;
+    }
+    Tree tree = trees.computeIfAbsent(key, _ -> new Tree());
+    int index =
+        tree.indexByMachine.computeIfAbsent(consumer.getMachine(), _ -> tree.members.size());
+    if (index == tree.members.size()) {
+      tree.members.add(consumer);
+      memberCount++;
+    }
+    if (!tree.members.get(index).getWorker().equals(consumer.getWorker())) {
+      return Optional.of(tree.members.get(index));
+    }
+    return index < FAN_OUT ? Optional.empty() : Optional.of(tree.members.get(index / FAN_OUT - 1));
+  }
+}

@@ -1,0 +1,55 @@
+package dev.freezeframe.coordinator.scheduler;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.freezeframe.protocol.Incarnation;
+import dev.freezeframe.protocol.Requirements;
+import dev.freezeframe.protocol.WorkerDescriptor;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+class WorkerPoolTest {
+  private static final Requirements ONE_CPU = Requirements.newBuilder().setMilliCpus(1000).build();
+
+  private final WorkerPool pool = new WorkerPool();
+
+  @BeforeEach
+  void addWorkers() {
+    pool.updateWorker(describeWorker("full"), true);
+    pool.updateWorker(describeWorker("busy"), true);
+    pool.setLowDiskSpace("full", true);
+    pool.changeUsage("busy", WorkerPool.Usage.NONE, new WorkerPool.Usage(1000, 0, 0));
+    pool.forgetGrowth();
+  }
+
+  @Test
+  void skipsAWorkerUntilItHasDiskSpaceAgain() {
+    assertThat(pool.canTake("full", ONE_CPU)).isFalse();
+    assertThat(pool.findWorker(ONE_CPU, WorkerPool.Scope.AVAILABLE)).isEmpty();
+
+    pool.setLowDiskSpace("full", false);
+
+    assertThat(pool.findWorker(ONE_CPU, WorkerPool.Scope.GROWN)).contains("full");
+  }
+
+  @Test
+  void usesItOnceEveryWorkerIsLowOnDiskSpace() {
+    pool.setLowDiskSpace("busy", true);
+
+    assertThat(pool.findWorker(ONE_CPU, WorkerPool.Scope.GROWN)).contains("full");
+  }
+
+  @Test
+  void usesItForATaskThatNoOtherWorkerMatches() {
+    assertThat(pool.canTake("full", ONE_CPU.toBuilder().putLabels("name", "full").build()))
+        .isTrue();
+  }
+
+  private static WorkerDescriptor describeWorker(String worker) {
+    return WorkerDescriptor.newBuilder()
+        .setIncarnation(Incarnation.newBuilder().setWorker(worker))
+        .setSlots(1)
+        .putLabels("name", worker)
+        .build();
+  }
+}

@@ -1,0 +1,74 @@
+package dev.freezeframe.coordinator.storage;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.freezeframe.protocol.AttemptSpecification;
+import dev.freezeframe.protocol.Digest;
+import dev.freezeframe.protocol.FileEntry;
+import dev.freezeframe.protocol.InputHandle;
+import dev.freezeframe.protocol.WorkerAddress;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+class ConsumerTreesTest {
+  private static final AttemptSpecification SPECIFICATION =
+      AttemptSpecification.newBuilder()
+          .addWorkers(createAddress("h1"))
+          .addInputs(
+              InputHandle.newBuilder()
+                  .setEntry(FileEntry.newBuilder().setFile(Digest.newBuilder().setSizeBytes(1)))
+                  .addHolders(0))
+          .build();
+
+  private final ConsumerTrees trees = new ConsumerTrees();
+  private final Set<String> fencedWorkers = new HashSet<>();
+
+  @Test
+  void arrangesMachinesInABinaryTree() {
+    assertThat(assignParents("a1", "b1", "c1", "d1", "e1", "f1", "g1"))
+        .containsExactly("", "", "a1", "a1", "b1", "b1", "c1");
+  }
+
+  @Test
+  void sendsAFileToEachMachineOnce() {
+    assertThat(assignParents("a1", "b1", "c1", "c2", "a2", "h2"))
+        .containsExactly("", "", "a1", "c1", "a1", "");
+  }
+
+  @Test
+  void keepsTheParentOfAConsumerThatAsksAgain() {
+    assertThat(assignParents("a1", "b1", "c1", "a1", "c1")).containsExactly("", "", "a1", "", "a1");
+  }
+
+  @Test
+  void omitsAFencedParent() {
+    fencedWorkers.add("a1");
+
+    assertThat(assignParents("a1", "b1", "c1")).containsOnly("");
+  }
+
+  private List<String> assignParents(String... consumers) {
+    return Stream.of(consumers).map(this::assignParent).toList();
+  }
+
+  private String assignParent(String consumer) {
+    AttemptSpecification specification =
+        trees.addEarlierConsumers(
+            SPECIFICATION,
+            "r-1",
+            createAddress(consumer),
+            parent -> !fencedWorkers.contains(parent.getWorker()));
+    InputHandle input = specification.getInputs(0);
+    return input.hasEarlierConsumer()
+        ? specification.getWorkers(input.getEarlierConsumer()).getWorker()
+        : "";
+  }
+
+  /** The first letter of {@code worker} names its machine. */
+  private static WorkerAddress createAddress(String worker) {
+    return WorkerAddress.newBuilder().setWorker(worker).setMachine(worker.substring(0, 1)).build();
+  }
+}
