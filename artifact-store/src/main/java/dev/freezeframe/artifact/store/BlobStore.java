@@ -14,9 +14,12 @@ import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.nio.file.attribute.PosixFilePermission;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
@@ -136,6 +139,29 @@ public final class BlobStore implements BlobSource {
         corruptionListener.accept(digest);
       }
       throw new MissingBlobException(digest);
+    }
+  }
+
+  /**
+   * Creates a hard link to the blob, through which the caller must let nothing write. Returns false
+   * if the file system refuses it, or if the blob has another link with another mode.
+   */
+  public synchronized boolean tryLinkBlob(Digest digest, Path link, boolean executable)
+      throws IOException {
+    Path file = getBlobFile(digest);
+    Set<PosixFilePermission> mode =
+        PosixFilePermissions.fromString(executable ? "rwxr-xr-x" : "rw-r--r--");
+    try {
+      if (!Files.getPosixFilePermissions(file).equals(mode)) {
+        if (!Files.getAttribute(file, "unix:nlink").equals(1)) {
+          return false;
+        }
+        Files.setPosixFilePermissions(file, mode);
+      }
+      Files.createLink(link, file);
+      return true;
+    } catch (FileSystemException _) {
+      return false;
     }
   }
 

@@ -115,7 +115,10 @@ public final class BlobFetcher {
                     Digests.toHex(untriedSources.keySet().iterator().next()), lastFailure.get()));
       }
       receiveBatches(batches, lastFailure::set);
-      untriedSources.keySet().removeIf(store::containsBlob);
+      for (Digest digest : untriedSources.keySet().stream().filter(store::containsBlob).toList()) {
+        reservation.markVerified(digest);
+        untriedSources.remove(digest);
+      }
     }
   }
 

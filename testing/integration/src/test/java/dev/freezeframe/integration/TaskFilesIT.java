@@ -73,6 +73,36 @@ class TaskFilesIT {
   }
 
   @Test
+  void largeInputsCanBeModifiedMovedAndOutputWithoutChangingTheStore() throws IOException {
+    TestWorkflow workflow = cluster.createWorkflow();
+    workflow
+        .addTask(
+            "producer",
+            "for name in a b c; do head -c 9000000 /dev/urandom > in/files/$name; done; chmod +x in/files/b; sha256sum in/files/* > digests")
+        .outputs("in/files/a", "in/files/b", "in/files/c", "digests");
+    workflow
+        .addTask(
+            "modifier",
+            "test -x in/files/b -a ! -x in/files/a && echo modified > in/files/a && mv in/files/b moved && rmdir out && ln -s in out")
+        .inputs("in/files/a", "in/files/b", "in/files/c")
+        .outputs("moved", "out/files");
+    workflow
+        .addTask(
+            "consumer",
+            "sha256sum -c digests && cmp moved in/files/b && cmp out/files/c in/files/c && grep modified out/files/a && test ! -e out/files/b")
+        .inputs("in/files/a", "in/files/b", "in/files/c", "digests", "moved", "out/files");
+    TestRun run = workflow.submit();
+
+    run.waitUntilSucceeded();
+
+    for (String digest : formatRows(run.readResource("artifacts").path("artifacts"), "sha256")) {
+      assertThat(new StoredBlobs(cluster).listFiles(digest))
+          .isNotEmpty()
+          .allSatisfy(file -> assertThat(file).hasDigest("SHA-256", digest));
+    }
+  }
+
+  @Test
   void unusableOutputsAndInputsFailWithTheirCause() {
     TestWorkflow workflow = cluster.createWorkflow();
     workflow.addTask("missing", "true").outputs("missing");

@@ -57,7 +57,11 @@ final class AttemptSteps {
     this.socketDirectory = new ExposedDirectory("socket", directory.resolve("socket"));
     this.pythonDirectory = pythonDirectory;
     this.workspace =
-        new PrivateWorkspace(directory.resolve("work"), storage.getStore(), storage.getFetcher());
+        new PrivateWorkspace(
+            directory.resolve("work"),
+            storage.getStore(),
+            storage.getFetcher(),
+            launcher.getCapabilities().overlays());
     this.log = storage.getLogs().createLog(attempt);
   }
 

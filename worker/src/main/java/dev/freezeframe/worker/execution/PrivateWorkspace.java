@@ -26,6 +26,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 
 /**
  * A directory with private copies of the declared inputs, from which the declared outputs are
@@ -36,10 +37,15 @@ final class PrivateWorkspace implements Workspace {
   private final BlobStore store;
   private final BlobFetcher fetcher;
 
-  PrivateWorkspace(Path directory, BlobStore store, BlobFetcher fetcher) {
+  private final LinkedInputs linkedInputs;
+  private final boolean supportsOverlays;
+
+  PrivateWorkspace(Path directory, BlobStore store, BlobFetcher fetcher, boolean supportsOverlays) {
     this.directory = directory;
     this.store = store;
     this.fetcher = fetcher;
+    this.linkedInputs = new LinkedInputs(store, directory);
+    this.supportsOverlays = supportsOverlays;
   }
 
   @Override
@@ -62,9 +68,11 @@ final class PrivateWorkspace implements Workspace {
             handle.hasInnerPath() ? findSubtree(tree, handle.getInnerPath(), reservation) : tree);
       }
       fetcher.fetchTrees(inputs, earlierConsumers, reservation);
-      for (RemoteTree input : inputs) {
-        writer.writeTree(input.entry(), store);
-      }
+      writeInputs(
+          inputs.stream().map(RemoteTree::entry).toList(),
+          specification.getOutputsList(),
+          writer,
+          reservation);
     }
     for (String output : specification.getOutputsList()) {
       writer.createParents(output);
@@ -78,7 +86,13 @@ final class PrivateWorkspace implements Workspace {
       Path logFile,
       List<ExposedDirectory> exposedDirectories) {
     return new SandboxSpecification(
-        command, environment, directory, logFile, exposedDirectories, List.of(), Optional.empty());
+        command,
+        environment,
+        directory,
+        logFile,
+        exposedDirectories,
+        linkedInputs.listMounts(),
+        Optional.empty());
   }
 
   @Override
@@ -86,6 +100,11 @@ final class PrivateWorkspace implements Workspace {
     Path realDirectory = directory.toRealPath();
     for (String output : outputs) {
       Path file = directory.resolve(output);
+      Path parent = realDirectory.resolve(output).resolveSibling(".").normalize();
+      if (Files.isDirectory(parent) && !parent.toRealPath().equals(parent)) {
+        // Through a symbolic link, an output can contain inputs.
+        linkedInputs.copyUpFiles();
+      }
       if (!Files.exists(file, NOFOLLOW_LINKS)) {
         throw new InvalidTreeException("the command did not create its output \"" + output + "\"");
       }
@@ -109,6 +128,25 @@ final class PrivateWorkspace implements Workspace {
     // An engineer may have changed the files while a breakpoint held the attempt.
     checkOutputs(outputs);
     return new TreeScanner(sink).scanPaths(directory, outputs);
+  }
+
+  @Override
+  public void releaseSharedFiles() {
+    linkedInputs.releaseBlobs();
+  }
+
+  private void writeInputs(
+      List<FileEntry> inputs, List<String> outputs, TreeWriter writer, Reservation reservation)
+      throws IOException {
+    Set<FileEntry> linkable =
+        supportsOverlays ? LinkedInputs.selectInputs(inputs, outputs) : Set.of();
+    for (FileEntry input : inputs) {
+      if (linkable.contains(input) && linkedInputs.tryLinkFile(input, reservation)) {
+        writer.clearPath(input.getPath());
+      } else {
+        writer.writeTree(input, store);
+      }
+    }
   }
 
   /** Fetches only the directories on the way to {@code path}. */

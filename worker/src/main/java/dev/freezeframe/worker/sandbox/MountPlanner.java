@@ -76,10 +76,14 @@ final class MountPlanner implements AutoCloseable {
     // Sorted, so that a target comes before the targets nested in it.
     Map<Path, Path> overlayByTarget = new TreeMap<>();
     for (OverlayMount overlay : specification.overlays()) {
-      Path stagedOverlay = SANDBOX_ROOT.resolve(".overlay-" + overlayByTarget.size());
       discardVolatileMarker(overlay);
-      table.addFileSystem("overlay", stagedOverlay, formatOverlayOptions(overlay));
-      overlayByTarget.put(overlay.target().normalize(), stagedOverlay);
+      if (overlay.target().equals(specification.hostWorkingDirectory())) {
+        table.addFileSystem("overlay", WORKING_DIRECTORY, formatOverlayOptions(overlay));
+      } else {
+        Path stagedOverlay = SANDBOX_ROOT.resolve(".overlay-" + overlayByTarget.size());
+        table.addFileSystem("overlay", stagedOverlay, formatOverlayOptions(overlay));
+        overlayByTarget.put(overlay.target().normalize(), stagedOverlay);
+      }
     }
     Map<Path, Path> skeletonByDirectory = stageSkeletons(table, overlayByTarget.keySet());
     hidePaths(table);

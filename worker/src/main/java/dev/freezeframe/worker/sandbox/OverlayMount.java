@@ -9,7 +9,8 @@ import java.util.List;
  * @param lowerDirectories read-only layers, topmost first
  * @param upperDirectory receives everything that the task writes below {@code target}
  * @param workDirectory an empty directory on the file system of {@code upperDirectory}
- * @param target an absolute path that need not exist; the overlay hides it if it does
+ * @param target an absolute path that need not exist; the overlay hides it if it does. The host
+ *     working directory stands for the path at which the task sees that directory.
  */
 public record OverlayMount(
     List<Path> lowerDirectories, Path upperDirectory, Path workDirectory, Path target) {

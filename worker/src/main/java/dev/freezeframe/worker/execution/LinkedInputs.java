@@ -1,0 +1,123 @@
+package dev.freezeframe.worker.execution;
+
+import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
+import static java.util.Objects.requireNonNull;
+
+import dev.freezeframe.artifact.store.BlobStore;
+import dev.freezeframe.artifact.store.MissingBlobException;
+import dev.freezeframe.artifact.store.Reservation;
+import dev.freezeframe.protocol.Digest;
+import dev.freezeframe.protocol.FileEntry;
+import dev.freezeframe.protocol.files.FileTrees;
+import dev.freezeframe.protocol.files.TreeWriter;
+import dev.freezeframe.worker.linux.OverlayMarkers;
+import dev.freezeframe.worker.sandbox.OverlayMount;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
+
+/**
+ * Input files as hard links into the blob store. They form the lower layer of an overlay on the
+ * working directory, so the kernel copies a file before a task can modify it.
+ */
+final class LinkedInputs {
+  /** Below this total, copying the inputs costs less than mounting an overlay. */
+  private static final long MIN_TOTAL_BYTES = 8 << 20;
+
+  private final BlobStore store;
+  private final Path workingDirectory;
+  private final Path lowerDirectory;
+  private final Path overlayWorkDirectory;
+  private final TreeWriter lowerWriter;
+
+  /** Evicting a blob that is linked would free no space. */
+  private final Reservation linkedBlobs;
+
+  private final Set<String> linkedPaths = new HashSet<>();
+
+  LinkedInputs(BlobStore store, Path workingDirectory) {
+    this.store = store;
+    this.workingDirectory = workingDirectory;
+    this.lowerDirectory = workingDirectory.resolveSibling("inputs");
+    this.overlayWorkDirectory = workingDirectory.resolveSibling("overlay");
+    this.lowerWriter = new TreeWriter(lowerDirectory);
+    this.linkedBlobs = store.createReservation();
+  }
+
+  /**
+   * Returns the inputs to link. Directories are left out because an overlay cannot rename those of
+   * a lower layer, and files within outputs because outputs are read from the upper layer.
+   */
+  static Set<FileEntry> selectInputs(List<FileEntry> inputs, List<String> outputs) {
+    Set<FileEntry> files =
+        inputs.stream()
+            .filter(FileEntry::hasFile)
+            .filter(
+                input ->
+                    outputs.stream()
+                        .noneMatch(output -> FileTrees.isWithin(input.getPath(), output)))
+            .collect(Collectors.toSet());
+    return files.stream().mapToLong(file -> file.getFile().getSizeBytes()).sum() >= MIN_TOTAL_BYTES
+        ? files
+        : Set.of();
+  }
+
+  /** Verifies {@code input} unless {@code fetched} just did, and returns whether it was linked. */
+  boolean tryLinkFile(FileEntry input, Reservation fetched) throws IOException {
+    Digest digest = input.getFile();
+    if (!fetched.isVerified(digest) && !store.verifyBlob(digest)) {
+      throw new MissingBlobException(digest);
+    }
+    if (linkedPaths.isEmpty()) {
+      Files.createDirectories(lowerDirectory);
+      Files.createDirectories(overlayWorkDirectory);
+    }
+    if (!store.tryLinkBlob(digest, lowerWriter.clearPath(input.getPath()), input.getExecutable())) {
+      return false;
+    }
+    linkedBlobs.addBlob(digest);
+    linkedPaths.add(input.getPath());
+    return true;
+  }
+
+  /** Returns the overlay to mount, if any file is linked. */
+  List<OverlayMount> listMounts() {
+    return linkedPaths.isEmpty()
+        ? List.of()
+        : List.of(
+            new OverlayMount(
+                List.of(lowerDirectory), workingDirectory, overlayWorkDirectory, workingDirectory));
+  }
+
+  /** Copies to the upper layer the inputs that the task has not replaced or deleted. */
+  void copyUpFiles() throws IOException {
+    for (String path : linkedPaths) {
+      Path file = workingDirectory.resolve(path);
+      if (!isMergedDirectory(requireNonNull(file.getParent()))) {
+        continue;
+      }
+      if (!Files.exists(file, NOFOLLOW_LINKS)) {
+        Files.copy(lowerDirectory.resolve(path), file);
+      } else if (OverlayMarkers.isWhiteout(file)) {
+        Files.deleteIfExists(lowerDirectory.resolve(path));
+        Files.delete(file);
+      }
+    }
+    linkedPaths.clear();
+  }
+
+  void releaseBlobs() {
+    linkedBlobs.close();
+  }
+
+  private boolean isMergedDirectory(Path directory) {
+    return directory.equals(workingDirectory)
+        || (isMergedDirectory(requireNonNull(directory.getParent()))
+            && Files.isDirectory(directory, NOFOLLOW_LINKS)
+            && !OverlayMarkers.isOpaque(directory));
+  }
+}
