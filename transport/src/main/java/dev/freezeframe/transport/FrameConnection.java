@@ -1,6 +1,7 @@
 package dev.freezeframe.transport;
 
 import com.google.protobuf.MessageLite;
+import java.nio.ByteBuffer;
 
 /** An ordered sequence of frames in each direction. All methods are thread-safe and never block. */
 public interface FrameConnection extends AutoCloseable {
@@ -22,6 +23,13 @@ public interface FrameConnection extends AutoCloseable {
    * @return false if the frame was dropped because the connection is not open yet or is closed
    */
   boolean send(byte[] frame);
+
+  /** Queues one frame of two parts. It copies them, so the caller may reuse both. */
+  default boolean send(byte[] header, ByteBuffer payload) {
+    byte[] frame = new byte[header.length + payload.remaining()];
+    ByteBuffer.wrap(frame).put(header).put(payload);
+    return send(frame);
+  }
 
   default boolean send(MessageLite message) {
     return send(message.toByteArray());

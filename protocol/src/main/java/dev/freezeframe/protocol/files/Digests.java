@@ -17,7 +17,7 @@ import java.util.function.Supplier;
 /** Computes, verifies and formats SHA-256 digests. */
 public final class Digests {
   /** The buffer size of streaming copies. */
-  public static final int CHUNK_BYTES = 128 * 1024;
+  public static final int CHUNK_BYTES = 256 * 1024;
 
   private static final long TIME_SLICE_NANOS = 2_000_000;
 

@@ -1,5 +1,6 @@
 package dev.freezeframe.transport.netty;
 
+import dev.freezeframe.transport.BulkFrames;
 import dev.freezeframe.transport.FrameConnection;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.ChannelHandlerContext;
@@ -28,7 +29,7 @@ final class FrameDecoder extends ByteToMessageDecoder {
         input.skipBytes(input.readableBytes());
         throw new ProtocolException(describeOversizedFrame(length));
       }
-      frame = new byte[(int) length];
+      frame = BulkFrames.allocateFrame((int) length);
       filledBytes = 0;
     }
     int byteCount = Math.min(input.readableBytes(), frame.length - filledBytes);

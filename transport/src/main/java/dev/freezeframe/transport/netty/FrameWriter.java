@@ -6,6 +6,7 @@ import com.google.protobuf.MessageLite;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
@@ -20,12 +21,19 @@ import java.util.function.Consumer;
  * earlier one from another thread.
  */
 final class FrameWriter {
-  private static final int BATCH_BYTES = 32 << 10;
+  static final int BATCH_BYTES = 32 << 10;
+
+  private sealed interface QueuedFrame {}
+
+  private record HeapFrame(byte[] content) implements QueuedFrame {}
+
+  /** A large frame with its length prefix, which its sender has copied to direct memory. */
+  private record DirectFrame(ByteBuf encoded) implements QueuedFrame {}
 
   private final Channel channel;
   private final Runnable writableListener;
   private final Consumer<Throwable> failureListener;
-  private final Queue<byte[]> queue = new ConcurrentLinkedQueue<>();
+  private final Queue<QueuedFrame> queue = new ConcurrentLinkedQueue<>();
   private final AtomicLong unsentBytes = new AtomicLong();
   private final AtomicBoolean flushScheduled = new AtomicBoolean();
 
@@ -46,7 +54,19 @@ final class FrameWriter {
   }
 
   void enqueueFrame(byte[] frame) {
-    unsentBytes.addAndGet((long) Integer.BYTES + frame.length);
+    enqueueFrame(new HeapFrame(frame), frame.length);
+  }
+
+  void enqueueFrame(byte[] header, ByteBuffer payload) {
+    int frameBytes = header.length + payload.remaining();
+    ByteBuf encoded = channel.alloc().directBuffer(Integer.BYTES + frameBytes);
+    enqueueFrame(
+        new DirectFrame(encoded.writeInt(frameBytes).writeBytes(header).writeBytes(payload)),
+        frameBytes);
+  }
+
+  private void enqueueFrame(QueuedFrame frame, int frameBytes) {
+    unsentBytes.addAndGet((long) Integer.BYTES + frameBytes);
     queue.add(frame);
     if (!flushScheduled.getAndSet(true)) {
       EventLoops.executeUnlessShutDown(channel.eventLoop(), this::flushQueue);
@@ -56,7 +76,12 @@ final class FrameWriter {
   private void flushQueue() {
     flushScheduled.set(false);
     while (!queue.isEmpty()) {
-      writeBatch();
+      if (queue.peek() instanceof DirectFrame(ByteBuf encoded)) {
+        queue.remove();
+        writeBuffer(encoded);
+      } else {
+        writeBatch();
+      }
     }
     channel.flush();
   }
@@ -64,19 +89,24 @@ final class FrameWriter {
   private void writeBatch() {
     List<byte[]> frames = new ArrayList<>();
     int byteCount = 0;
-    while (byteCount < BATCH_BYTES && !queue.isEmpty()) {
-      frames.add(queue.remove());
+    while (byteCount < BATCH_BYTES && queue.peek() instanceof HeapFrame(byte[] content)) {
+      queue.remove();
+      frames.add(content);
       byteCount += Integer.BYTES + frames.getLast().length;
     }
     ByteBuf batch = channel.alloc().directBuffer(byteCount);
     frames.forEach(frame -> batch.writeInt(frame.length).writeBytes(frame));
-    int batchBytes = byteCount;
+    writeBuffer(batch);
+  }
+
+  private void writeBuffer(ByteBuf buffer) {
+    int byteCount = buffer.readableBytes();
     channel
-        .write(batch)
+        .write(buffer)
         .addListener(
             result -> {
               if (result.isSuccess()) {
-                recordSentBytes(batchBytes);
+                recordSentBytes(byteCount);
               } else {
                 failureListener.accept(result.cause());
               }

@@ -12,6 +12,7 @@ import io.netty.channel.EventLoop;
 import io.netty.handler.codec.DecoderException;
 import java.io.EOFException;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -47,19 +48,39 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Fram
 
   @Override
   public boolean send(byte[] frame) {
-    if (frame.length > MAX_FRAME_BYTES) {
-      throw new IllegalArgumentException(FrameDecoder.describeOversizedFrame(frame.length));
+    FrameWriter currentWriter = findWriter(frame.length);
+    if (currentWriter != null) {
+      currentWriter.enqueueFrame(frame);
+    }
+    return currentWriter != null;
+  }
+
+  @Override
+  public boolean send(byte[] header, ByteBuffer payload) {
+    if (payload.remaining() < FrameWriter.BATCH_BYTES) {
+      return FrameConnection.super.send(header, payload);
+    }
+    FrameWriter currentWriter = findWriter(header.length + payload.remaining());
+    if (currentWriter != null) {
+      currentWriter.enqueueFrame(header, payload);
+    }
+    return currentWriter != null;
+  }
+
+  /** Returns the writer, or null if a frame of {@code frameBytes} must be dropped. */
+  private @Nullable FrameWriter findWriter(int frameBytes) {
+    if (frameBytes > MAX_FRAME_BYTES) {
+      throw new IllegalArgumentException(FrameDecoder.describeOversizedFrame(frameBytes));
     }
     FrameWriter currentWriter = writer;
     if (currentWriter == null || closing) {
-      return false;
+      return null;
     }
     if (currentWriter.getUnsentBytes() >= MAX_QUEUED_BYTES) {
       scheduleClose("the send queue exceeds " + MAX_QUEUED_BYTES + " bytes");
-      return false;
+      return null;
     }
-    currentWriter.enqueueFrame(frame);
-    return true;
+    return currentWriter;
   }
 
   @Override

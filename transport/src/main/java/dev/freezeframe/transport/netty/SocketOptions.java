@@ -1,6 +1,7 @@
 package dev.freezeframe.transport.netty;
 
 import dev.freezeframe.transport.TrafficClass;
+import io.netty.channel.AdaptiveRecvByteBufAllocator;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelException;
 import io.netty.channel.epoll.EpollSocketChannelConfig;
@@ -38,6 +39,9 @@ final class SocketOptions {
   private static final int DEFAULT_TIMEOUT_MILLIS = 10_000;
   private static final int DEFAULT_KEEPALIVE_IDLE_SECONDS = 5;
 
+  private static final int MIN_READ_BYTES = 2 << 10;
+  private static final int MAX_READ_BYTES = 256 << 10;
+
   private SocketOptions() {}
 
   static void configureOutbound(Channel channel, TrafficClass trafficClass) {
@@ -58,6 +62,10 @@ final class SocketOptions {
         .setKeepAlive(true)
         .setTcpKeepIdle(DEFAULT_KEEPALIVE_IDLE_SECONDS)
         .setTcpKeepIntvl(1);
+    if (trafficClass == TrafficClass.DATA) {
+      config.setRecvByteBufAllocator(
+          new AdaptiveRecvByteBufAllocator(MIN_READ_BYTES, MIN_READ_BYTES, MAX_READ_BYTES));
+    }
     try {
       if (trafficClass == TrafficClass.CONTROL) {
         // Linear timeouts need the initial slow start to end, and under BBR a loss does not end it.

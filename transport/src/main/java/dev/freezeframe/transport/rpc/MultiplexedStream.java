@@ -1,6 +1,7 @@
 package dev.freezeframe.transport.rpc;
 
 import dev.freezeframe.protocol.RpcClose;
+import dev.freezeframe.transport.BulkFrames;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
@@ -15,10 +16,10 @@ import org.jspecify.annotations.Nullable;
 
 /** One end of a stream. A credit window bounds the bytes that wait for a slow reader. */
 final class MultiplexedStream implements RpcStream {
-  static final int WINDOW_BYTES = 1 << 20;
-  static final int CREDIT_BYTES = WINDOW_BYTES / 4;
+  static final int WINDOW_BYTES = 2 << 20;
+  static final int CREDIT_BYTES = WINDOW_BYTES / 2;
 
-  private static final int MAX_CHUNK_BYTES = 64 << 10;
+  private static final int MAX_CHUNK_BYTES = BulkFrames.FRAME_BYTES - RpcFrame.HEADER_BYTES;
 
   private final StreamMultiplexer multiplexer;
   private final long id;
@@ -142,7 +143,7 @@ final class MultiplexedStream implements RpcStream {
       int byteCount = Math.min(length, chunk.remaining());
       chunk.get(destination, offset, byteCount);
       if (!chunk.hasRemaining()) {
-        receivedChunks.remove();
+        BulkFrames.recycleFrame(receivedChunks.remove().array());
       }
       grantCredit(byteCount);
       return byteCount;
@@ -161,7 +162,7 @@ final class MultiplexedStream implements RpcStream {
   }
 
   private void writeChunk(byte[] source, int offset, int length) throws RpcException {
-    byte[] frame = RpcFrame.encode(RpcFrame.DATA, id, ByteBuffer.wrap(source, offset, length));
+
     lock.lock();
     try {
       timeout.waitUntil(stateChanged, () -> sendWindowBytes >= length || isClosed());
@@ -171,7 +172,8 @@ final class MultiplexedStream implements RpcStream {
         throw new RpcException(RpcErrorCode.FAILED_PRECONDITION, "write after end of stream");
       }
       sendWindowBytes -= length;
-      multiplexer.sendFrame(frame);
+      multiplexer.sendFrame(
+          RpcFrame.encode(RpcFrame.DATA, id), ByteBuffer.wrap(source, offset, length));
     } catch (RpcException e) {
       // Otherwise closing the output would present truncated data to the peer as complete.
       abort(e.getCode(), e.getMessage());

@@ -30,11 +30,7 @@ record RpcFrame(byte type, long streamId, ByteBuffer payload) {
   }
 
   static byte[] encode(byte type, long streamId, byte... payload) {
-    return encode(type, streamId, ByteBuffer.wrap(payload));
-  }
-
-  static byte[] encode(byte type, long streamId, ByteBuffer payload) {
-    byte[] frame = new byte[HEADER_BYTES + payload.remaining()];
+    byte[] frame = new byte[HEADER_BYTES + payload.length];
     ByteBuffer.wrap(frame).put(type).putLong(streamId).put(payload);
     return frame;
   }

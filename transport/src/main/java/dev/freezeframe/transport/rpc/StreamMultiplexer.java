@@ -2,6 +2,7 @@ package dev.freezeframe.transport.rpc;
 
 import dev.freezeframe.transport.FrameConnection;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.util.LinkedHashSet;
 import java.util.Map;
 import java.util.SequencedSet;
@@ -60,6 +61,10 @@ final class StreamMultiplexer {
   /** A dropped frame needs no handling: the connection is closing, which fails every stream. */
   void sendFrame(byte[] frame) {
     connection.send(frame);
+  }
+
+  void sendFrame(byte[] header, ByteBuffer payload) {
+    connection.send(header, payload);
   }
 
   /** Waits, with the lock held, until the connection is writable and earlier writers are done. */
