@@ -29,18 +29,17 @@ public final class BlobFetcher {
   private final StorageClient client;
   private final WorkerAddress self;
   private final BlobReceiver receiver;
-  private final Comparator<WorkerAddress> holderPreference;
+  private final Comparator<WorkerAddress> largeBlobPreference; private final Comparator<WorkerAddress> smallBlobPreference;
 
   public BlobFetcher(BlobStore store, StorageClient client, WorkerAddress self) {
     this.store = store;
     this.client = client;
     this.self = self;
     this.receiver = new BlobReceiver(store, client, self);
-    // A fixed order keeps one worker's connections few. It differs between workers to spread load.
-    this.holderPreference =
-        Comparator.comparing(
-                (WorkerAddress holder) -> !holder.getMachine().equals(self.getMachine()))
-            .thenComparing(RendezvousOrder.createComparator(self.getWorker()));
+    // Sorting is stable, and the first holder is the producer, which has the blob in its page cache.
+this.largeBlobPreference = Comparator.comparing(holder -> !holder.getMachine().equals(self.getMachine()));
+// A fixed order keeps one worker's connections few. It differs between workers to spread load.
+this.smallBlobPreference = largeBlobPreference.thenComparing(RendezvousOrder.createComparator(self.getWorker()));
   }
 
   public void fetchTrees(List<RemoteTree> trees, Reservation reservation)
@@ -97,7 +96,7 @@ public final class BlobFetcher {
           reservation.addBlob(digest);
           if (!store.containsBlob(digest)) {
             untriedSources.put(
-                digest, listSources(holders, Optional.ofNullable(earlierConsumers.get(digest))));
+                digest, listSources(digest, holders, Optional.ofNullable(earlierConsumers.get(digest))));
           }
         });
     store.ensureSpace(
@@ -126,11 +125,10 @@ public final class BlobFetcher {
     return receiver.findIncoming(digest);
   }
 
-  private List<FetchSource> listSources(
-      List<WorkerAddress> holders, Optional<WorkerAddress> earlierConsumer) {
+  private List<FetchSource> listSources(Digest digest, List<WorkerAddress> holders, Optional<WorkerAddress> earlierConsumer) {
     return Stream.concat(
             earlierConsumer.stream().map(consumer -> new FetchSource(consumer, false)),
-            holders.stream().sorted(holderPreference).map(holder -> new FetchSource(holder, true)))
+            holders.stream().sorted(FetchBatch.isLarge(digest) ? largeBlobPreference : smallBlobPreference).map(holder -> new FetchSource(holder, true)))
         .filter(source -> !source.worker().getWorker().equals(self.getWorker()))
         .collect(Collectors.toCollection(ArrayList::new));
   }

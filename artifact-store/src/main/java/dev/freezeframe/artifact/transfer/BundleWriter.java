@@ -1,5 +1,6 @@
 package dev.freezeframe.artifact.transfer;
 
+import dev.freezeframe.artifact.store.PageCache;
 import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
 
 import com.google.protobuf.ByteString;
@@ -54,9 +55,9 @@ public final class BundleWriter implements BlobSink, AutoCloseable {
           tryLink(file, stored)
               ? OutputStream.nullOutputStream()
               : Files.newOutputStream(stored.path())) {
-        digest =
-            Digests.copyAndHash(
-                input, sizeBytes, new ObservedOutputStream(replicaOutput, copy::write));
+        OutputStream bothCopies = new ObservedOutputStream(replicaOutput, copy::write);
+var writeback = new WritebackObserver(store.getPageCache(), stored.path(), PageCache.Advice.WRITE_BACK);
+digest = Digests.copyAndHash(input, sizeBytes, new ObservedOutputStream(bothCopies, writeback));
       }
       digest.writeDelimitedTo(replicaOutput);
       reservation.addBlob(digest);

@@ -25,7 +25,7 @@ record FetchBatch(FetchSource source, List<Digest> digests) {
     return isLarge(digests.getFirst());
   }
 
-  private static boolean isLarge(Digest digest) {
+  static boolean isLarge(Digest digest) {
     return digest.getSizeBytes() >= MIN_LARGE_BLOB_BYTES;
   }
 }

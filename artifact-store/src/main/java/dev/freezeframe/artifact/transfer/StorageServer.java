@@ -1,5 +1,6 @@
 package dev.freezeframe.artifact.transfer;
 
+import dev.freezeframe.artifact.store.PageCache;
 import com.google.protobuf.Empty;
 import com.google.protobuf.MessageLite;
 import dev.freezeframe.artifact.store.BlobStore;
@@ -107,7 +108,9 @@ public final class StorageServer {
     try (TemporaryFile file = store.createTemporaryFile()) {
       Digest digest;
       try (OutputStream output = store.openOutput(file, header.getBlobSizeBytes())) {
-        digest = BlobFrames.readBlob(header, input, output);
+        // Consumers prefer the producer's copy, so a replica would only displace useful pages.
+var writeback = new WritebackObserver(store.getPageCache(), file.path(), PageCache.Advice.WRITE_BACK_AND_DROP);
+digest = BlobFrames.readBlob(header, input, new ObservedOutputStream(output, writeback));
       }
       reservation.addBlob(digest);
       store.installBlob(file, digest);
