@@ -43,7 +43,8 @@ public final class BlobStore implements BlobSource {
 
   private final StoreLayout layout;
 
-  private final long quotaBytes; private final PageCache pageCache;
+  private final long quotaBytes;
+  private final PageCache pageCache;
 
   /** The free space that the cache leaves for the files of running tasks. */
   private final long headroomBytes;
@@ -57,7 +58,8 @@ public final class BlobStore implements BlobSource {
 
   private volatile Consumer<Digest> corruptionListener = _ -> {};
 
-  private BlobStore(StoreLayout layout, long quotaBytes, PageCache pageCache) throws IOException { this.pageCache = pageCache;
+  private BlobStore(StoreLayout layout, long quotaBytes, PageCache pageCache) throws IOException {
+    this.pageCache = pageCache;
     this.layout = layout;
 
     this.quotaBytes = quotaBytes;
@@ -67,11 +69,17 @@ public final class BlobStore implements BlobSource {
 
   /** Opens or creates a store that evicts cached blobs when it exceeds {@code quotaBytes}. */
   public static BlobStore open(Path directory, long quotaBytes) throws IOException {
-    return open(directory, quotaBytes, PageCache.UNMANAGED); }
+    return open(directory, quotaBytes, PageCache.UNMANAGED);
+  }
 
-public static BlobStore open(Path directory, long quotaBytes, PageCache pageCache) throws IOException { return new BlobStore(StoreLayout.open(directory), quotaBytes, pageCache); }
+  public static BlobStore open(Path directory, long quotaBytes, PageCache pageCache)
+      throws IOException {
+    return new BlobStore(StoreLayout.open(directory), quotaBytes, pageCache);
+  }
 
-public PageCache getPageCache() { return pageCache; }
+  public PageCache getPageCache() {
+    return pageCache;
+  }
 
   public Reservation createReservation() {
     return new Reservation(this);

@@ -29,17 +29,21 @@ public final class BlobFetcher {
   private final StorageClient client;
   private final WorkerAddress self;
   private final BlobReceiver receiver;
-  private final Comparator<WorkerAddress> largeBlobPreference; private final Comparator<WorkerAddress> smallBlobPreference;
+  private final Comparator<WorkerAddress> largeBlobPreference;
+  private final Comparator<WorkerAddress> smallBlobPreference;
 
   public BlobFetcher(BlobStore store, StorageClient client, WorkerAddress self) {
     this.store = store;
     this.client = client;
     this.self = self;
     this.receiver = new BlobReceiver(store, client, self);
-    // Sorting is stable, and the first holder is the producer, which has the blob in its page cache.
-this.largeBlobPreference = Comparator.comparing(holder -> !holder.getMachine().equals(self.getMachine()));
-// A fixed order keeps one worker's connections few. It differs between workers to spread load.
-this.smallBlobPreference = largeBlobPreference.thenComparing(RendezvousOrder.createComparator(self.getWorker()));
+    // Sorting is stable, and the first holder is the producer, which has the blob in its page
+    // cache.
+    this.largeBlobPreference =
+        Comparator.comparing(holder -> !holder.getMachine().equals(self.getMachine()));
+    // A fixed order keeps one worker's connections few. It differs between workers to spread load.
+    this.smallBlobPreference =
+        largeBlobPreference.thenComparing(RendezvousOrder.createComparator(self.getWorker()));
   }
 
   public void fetchTrees(List<RemoteTree> trees, Reservation reservation)
@@ -96,7 +100,8 @@ this.smallBlobPreference = largeBlobPreference.thenComparing(RendezvousOrder.cre
           reservation.addBlob(digest);
           if (!store.containsBlob(digest)) {
             untriedSources.put(
-                digest, listSources(digest, holders, Optional.ofNullable(earlierConsumers.get(digest))));
+                digest,
+                listSources(digest, holders, Optional.ofNullable(earlierConsumers.get(digest))));
           }
         });
     store.ensureSpace(
@@ -125,10 +130,13 @@ this.smallBlobPreference = largeBlobPreference.thenComparing(RendezvousOrder.cre
     return receiver.findIncoming(digest);
   }
 
-  private List<FetchSource> listSources(Digest digest, List<WorkerAddress> holders, Optional<WorkerAddress> earlierConsumer) {
+  private List<FetchSource> listSources(
+      Digest digest, List<WorkerAddress> holders, Optional<WorkerAddress> earlierConsumer) {
     return Stream.concat(
             earlierConsumer.stream().map(consumer -> new FetchSource(consumer, false)),
-            holders.stream().sorted(FetchBatch.isLarge(digest) ? largeBlobPreference : smallBlobPreference).map(holder -> new FetchSource(holder, true)))
+            holders.stream()
+                .sorted(FetchBatch.isLarge(digest) ? largeBlobPreference : smallBlobPreference)
+                .map(holder -> new FetchSource(holder, true)))
         .filter(source -> !source.worker().getWorker().equals(self.getWorker()))
         .collect(Collectors.toCollection(ArrayList::new));
   }

@@ -1,10 +1,10 @@
 package dev.freezeframe.artifact.transfer;
 
-import dev.freezeframe.artifact.store.PageCache;
 import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
 
 import com.google.protobuf.ByteString;
 import dev.freezeframe.artifact.store.BlobStore;
+import dev.freezeframe.artifact.store.PageCache;
 import dev.freezeframe.artifact.store.PinnedBundles;
 import dev.freezeframe.artifact.store.Reservation;
 import dev.freezeframe.artifact.store.TemporaryFile;
@@ -56,8 +56,10 @@ public final class BundleWriter implements BlobSink, AutoCloseable {
               ? OutputStream.nullOutputStream()
               : Files.newOutputStream(stored.path())) {
         OutputStream bothCopies = new ObservedOutputStream(replicaOutput, copy::write);
-var writeback = new WritebackObserver(store.getPageCache(), stored.path(), PageCache.Advice.WRITE_BACK);
-digest = Digests.copyAndHash(input, sizeBytes, new ObservedOutputStream(bothCopies, writeback));
+        var writeback =
+            new WritebackObserver(store.getPageCache(), stored.path(), PageCache.Advice.WRITE_BACK);
+        digest =
+            Digests.copyAndHash(input, sizeBytes, new ObservedOutputStream(bothCopies, writeback));
       }
       digest.writeDelimitedTo(replicaOutput);
       reservation.addBlob(digest);

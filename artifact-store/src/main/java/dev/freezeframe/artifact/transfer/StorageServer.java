@@ -1,9 +1,9 @@
 package dev.freezeframe.artifact.transfer;
 
-import dev.freezeframe.artifact.store.PageCache;
 import com.google.protobuf.Empty;
 import com.google.protobuf.MessageLite;
 import dev.freezeframe.artifact.store.BlobStore;
+import dev.freezeframe.artifact.store.PageCache;
 import dev.freezeframe.artifact.store.PinnedBundles;
 import dev.freezeframe.artifact.store.Reservation;
 import dev.freezeframe.artifact.store.TemporaryFile;
@@ -109,8 +109,10 @@ public final class StorageServer {
       Digest digest;
       try (OutputStream output = store.openOutput(file, header.getBlobSizeBytes())) {
         // Consumers prefer the producer's copy, so a replica would only displace useful pages.
-var writeback = new WritebackObserver(store.getPageCache(), file.path(), PageCache.Advice.WRITE_BACK_AND_DROP);
-digest = BlobFrames.readBlob(header, input, new ObservedOutputStream(output, writeback));
+        var writeback =
+            new WritebackObserver(
+                store.getPageCache(), file.path(), PageCache.Advice.WRITE_BACK_AND_DROP);
+        digest = BlobFrames.readBlob(header, input, new ObservedOutputStream(output, writeback));
       }
       reservation.addBlob(digest);
       store.installBlob(file, digest);

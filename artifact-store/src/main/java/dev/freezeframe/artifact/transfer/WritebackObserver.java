@@ -1,19 +1,31 @@
 package dev.freezeframe.artifact.transfer;
 
-import java.io.IOException;
 import dev.freezeframe.artifact.store.PageCache;
+import java.io.IOException;
 import java.nio.file.Path;
+
 /** Overlaps the disk writes of a file with its transfer. */
 final class WritebackObserver implements ObservedOutputStream.Observer {
-private static final long INTERVAL_BYTES = 16 << 20;
+  private static final long INTERVAL_BYTES = 16 << 20;
 
-private final PageCache pageCache; private final Path file; private final PageCache.Advice advice;
-private long transferredBytes; private long advisedBytes;
+  private final PageCache pageCache;
+  private final Path file;
+  private final PageCache.Advice advice;
+  private long transferredBytes;
+  private long advisedBytes;
 
-WritebackObserver(PageCache pageCache, Path file, PageCache.Advice advice) { this.pageCache = pageCache; this.file = file; this.advice = advice; }
+  WritebackObserver(PageCache pageCache, Path file, PageCache.Advice advice) {
+    this.pageCache = pageCache;
+    this.file = file;
+    this.advice = advice;
+  }
 
-@Override public void onWritten(byte[] buffer, int offset, int length) throws IOException {
-transferredBytes += length;
-if (transferredBytes - advisedBytes >= INTERVAL_BYTES) { advisedBytes = transferredBytes; pageCache.applyAdvice(file, advisedBytes, advice); }
-}
+  @Override
+  public void onWritten(byte[] buffer, int offset, int length) throws IOException {
+    transferredBytes += length;
+    if (transferredBytes - advisedBytes >= INTERVAL_BYTES) {
+      advisedBytes = transferredBytes;
+      pageCache.applyAdvice(file, advisedBytes, advice);
+    }
+  }
 }

@@ -20,11 +20,24 @@ import dev.freezeframe.protocol.files.FileTrees;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.stream.Gatherers;
 
 /** Streams selected outputs from their holders to one client, as {@link DownloadFrame}s. */
 final class Download {
+
+  /** Small files are read ahead, because each may need a new connection. */
+  private static final int MAX_PREFETCHED_FILE_BYTES = 256 << 10;
+
+  private static final int MAX_CONCURRENT_PREFETCHES = 16;
+
+  /** An entry to send, with its content if that has been read ahead. */
+  private record PendingEntry(
+      FileEntry entry, List<WorkerAddress> holders, Optional<ByteString> content) {}
 
   private final CoordinatorService coordinator;
   private final StorageClient client;
@@ -59,9 +72,12 @@ final class Download {
       throws IOException, InterruptedException {
     try {
       Map<String, WorkerState> workers = Futures.await(coordinator.getWorkers());
+      List<PendingEntry> entries = new ArrayList<>();
       for (OutputSelection selection : selections) {
-        sendSelection(selection, Holders.resolveAddresses(selection.holders(), workers));
+        entries.add(
+            resolveSelection(selection, Holders.resolveAddresses(selection.holders(), workers)));
       }
+      sendEntries(entries);
       checkAttemptsCurrent(attempts);
       sendFrame(lastFrame);
     } catch (ApiException e) {
@@ -77,7 +93,7 @@ final class Download {
     }
   }
 
-  private void sendSelection(OutputSelection selection, List<WorkerAddress> holders)
+  private PendingEntry resolveSelection(OutputSelection selection, List<WorkerAddress> holders)
       throws IOException {
     BlobSource directories =
         Holders.createBlobSource(client, holders, describeOutput(selection.output()));
@@ -87,19 +103,50 @@ final class Download {
           FileTrees.findChildToward(entry, selection.path(), directories)
               .orElseThrow(() -> OutputSelection.createNotFound(selection.path()));
     }
-    sendTree(entry, holders, directories);
+    return new PendingEntry(entry, holders, Optional.empty());
   }
 
-  private void sendTree(FileEntry entry, List<WorkerAddress> holders, BlobSource directories)
-      throws IOException {
-    if (entry.hasFile()) {
+  private void sendEntries(List<PendingEntry> entries) throws IOException {
+    Iterator<PendingEntry> prefetched =
+        entries.stream()
+            .gather(Gatherers.mapConcurrent(MAX_CONCURRENT_PREFETCHES, this::prefetchContent))
+            .iterator();
+    while (prefetched.hasNext()) {
+      sendTree(prefetched.next());
+    }
+  }
+
+  private PendingEntry prefetchContent(PendingEntry pending) {
+    FileEntry entry = pending.entry();
+    if (!entry.hasFile() || entry.getFile().getSizeBytes() > MAX_PREFETCHED_FILE_BYTES) {
+      return pending;
+    }
+    return new PendingEntry(
+        entry,
+        pending.holders(),
+        Optional.of(
+            Holders.readContent(
+                client, pending.holders(), describeOutput(entry), entry.getFile())));
+  }
+
+  private void sendTree(PendingEntry pending) throws IOException {
+    FileEntry entry = pending.entry();
+    List<WorkerAddress> holders = pending.holders();
+    if (pending.content().isPresent()) {
+      sendFrame(DownloadFrame.newBuilder().setEntry(entry));
+      sendFrame(DownloadFrame.newBuilder().setData(pending.content().get()));
+      sendFrame(DownloadFrame.newBuilder().setFileValid(true));
+    } else if (entry.hasFile()) {
       Holders.callAnyHolder(
           client, holders, describeOutput(entry), holder -> sendFile(entry, holder));
-      return;
-    }
-    sendFrame(DownloadFrame.newBuilder().setEntry(entry));
-    for (FileEntry child : FileTrees.listChildren(entry, directories)) {
-      sendTree(child, holders, directories);
+    } else {
+      sendFrame(DownloadFrame.newBuilder().setEntry(entry));
+      sendEntries(
+          FileTrees.listChildren(
+                  entry, Holders.createBlobSource(client, holders, describeOutput(entry)))
+              .stream()
+              .map(child -> new PendingEntry(child, holders, Optional.empty()))
+              .toList());
     }
   }
 

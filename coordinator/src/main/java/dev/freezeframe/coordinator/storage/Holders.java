@@ -1,13 +1,14 @@
 package dev.freezeframe.coordinator.storage;
 
+import com.google.protobuf.ByteString;
 import dev.freezeframe.api.ErrorCode;
 import dev.freezeframe.artifact.transfer.StorageClient;
 import dev.freezeframe.coordinator.http.ApiException;
+import dev.freezeframe.protocol.Digest;
 import dev.freezeframe.protocol.Incarnation;
 import dev.freezeframe.protocol.WorkerAddress;
 import dev.freezeframe.protocol.WorkerState;
 import dev.freezeframe.protocol.files.BlobSource;
-import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -60,16 +61,19 @@ final class Holders {
   /** Returns a source of blobs that are small enough to hold in memory. */
   static BlobSource createBlobSource(
       StorageClient client, List<WorkerAddress> holders, String subject) {
-    return (digest, output) ->
-        callAnyHolder(
-                client,
-                holders,
-                subject,
-                holder -> {
-                  ByteArrayOutputStream content = new ByteArrayOutputStream();
-                  client.copyBlob(holder, digest, content);
-                  return content;
-                })
-            .writeTo(output);
+    return (digest, output) -> readContent(client, holders, subject, digest).writeTo(output);
+  }
+
+  static ByteString readContent(
+      StorageClient client, List<WorkerAddress> holders, String subject, Digest digest) {
+    return callAnyHolder(
+        client,
+        holders,
+        subject,
+        holder -> {
+          ByteString.Output content = ByteString.newOutput();
+          client.copyBlob(holder, digest, content);
+          return content.toByteString();
+        });
   }
 }

@@ -13,9 +13,11 @@ import dev.freezeframe.protocol.LayerRequest;
 import dev.freezeframe.protocol.SavedBundle;
 import dev.freezeframe.protocol.TaskState;
 import dev.freezeframe.protocol.WorkerAddressList;
+import dev.freezeframe.protocol.WorkerState;
 import dev.freezeframe.transport.rpc.RpcErrorCode;
 import dev.freezeframe.transport.rpc.RpcException;
 import dev.freezeframe.transport.rpc.RpcServer;
+import java.util.Map;
 import java.util.function.Predicate;
 
 /**

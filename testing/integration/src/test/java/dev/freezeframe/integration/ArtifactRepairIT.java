@@ -126,6 +126,27 @@ class ArtifactRepairIT {
     finishAndExpectProducerAttempts(1, 2);
   }
 
+  @Test
+  void namesLostSourcesAsTheReasonForWaiting() throws IOException {
+    finishAndExpectProducerAttempts(1);
+    TestWorkflow workflow = cluster.createWorkflow();
+    workflow.writeSource("source", "content");
+    workflow.addTask("reader", "cat source").inputs("source");
+    TestRun readerRun = workflow.submit("--paused");
+
+    wipeWorkers(blobs.workers().stream().map(ClusterNode::id).toList());
+    readerRun.resumeThroughApi();
+
+    waitUntil(
+        "the task names the sources",
+        () ->
+            readerRun
+                .getTask("reader")
+                .toString()
+                .contains("sources, of which no copy is reachable"));
+    readerRun.runJson("cancel");
+  }
+
   private void finishAndExpectProducerAttempts(Integer... expectedAttempts) {
     probe.openGate("consume");
     run.resumeThroughApi();

@@ -25,6 +25,7 @@ final class FrameWriter {
 
   private sealed interface QueuedFrame {}
 
+  @SuppressWarnings("ArrayRecordComponent") // Frames are never compared.
   private record HeapFrame(byte[] content) implements QueuedFrame {}
 
   /** A large frame with its length prefix, which its sender has copied to direct memory. */

@@ -22,7 +22,9 @@ public final class Descriptor implements AutoCloseable {
   private static final int LOCK_SH = 1;
   private static final int LOCK_EX = 2;
   private static final int LOCK_NB = 4;
-  private static final int POLLIN = 1; private static final int POSIX_FADV_DONTNEED = 4; private static final int SYNC_FILE_RANGE_WRITE = 2;
+  private static final int POLLIN = 1;
+  private static final int POSIX_FADV_DONTNEED = 4;
+  private static final int SYNC_FILE_RANGE_WRITE = 2;
 
   /** How a file is opened. */
   public enum Access {
@@ -135,12 +137,16 @@ public final class Descriptor implements AutoCloseable {
   }
 
   /** Asks the kernel to start writing the dirty pages among the first {@code lengthBytes}. */
-public void startWriteback(long lengthBytes) { SystemCall.SYNC_FILE_RANGE.tryInvoke(getNumber(), 0, lengthBytes, SYNC_FILE_RANGE_WRITE); }
+  public void startWriteback(long lengthBytes) {
+    SystemCall.SYNC_FILE_RANGE.tryInvoke(getNumber(), 0, lengthBytes, SYNC_FILE_RANGE_WRITE);
+  }
 
-/** Like {@link #startWriteback}, and also frees the pages that are clean. */
-public void dropCachedPages(long lengthBytes) { SystemCall.FADVISE64.tryInvoke(getNumber(), 0, lengthBytes, POSIX_FADV_DONTNEED); }
+  /** Like {@link #startWriteback}, and also frees the pages that are clean. */
+  public void dropCachedPages(long lengthBytes) {
+    SystemCall.FADVISE64.tryInvoke(getNumber(), 0, lengthBytes, POSIX_FADV_DONTNEED);
+  }
 
-/** Returns whether this descriptor became readable within {@code timeout}. */
+  /** Returns whether this descriptor became readable within {@code timeout}. */
   public boolean waitUntilReadable(Duration timeout) throws ErrnoException {
     try (Arena arena = Arena.ofConfined()) {
       MemorySegment request = arena.allocateFrom(JAVA_INT, getNumber(), POLLIN);

@@ -9,6 +9,8 @@ import dev.freezeframe.coordinator.state.RunView;
 import dev.freezeframe.protocol.BreakpointHit;
 import dev.freezeframe.protocol.Incarnation;
 import dev.freezeframe.protocol.Requirements;
+import dev.freezeframe.protocol.SavedBundle;
+import dev.freezeframe.protocol.TaskPlan;
 import dev.freezeframe.protocol.TaskState;
 import dev.freezeframe.protocol.WorkerAddress;
 import dev.freezeframe.protocol.WorkerState;
@@ -138,7 +140,7 @@ final class WaitExplainer {
           "a breakpoint at " + BreakpointDocuments.formatLocation(hit.getLocation()));
     }
     return switch (scheduling.activities().get(task)) {
-      case FETCHING_INPUTS -> createWait(WaitReason.INPUTS, "its inputs");
+      case FETCHING_INPUTS -> createWait(WaitReason.INPUTS, describeMissingInputs(task));
       case RECEIVING -> createWait(WaitReason.RECEIVE, "a message");
       case SAVING_OUTPUTS ->
           availableMachineCount < 2
@@ -146,6 +148,21 @@ final class WaitExplainer {
               : createWait(WaitReason.SAVE, "its outputs being saved on two machines");
       case EXECUTING, UNRECOGNIZED -> Optional.empty();
     };
+  }
+
+  private String describeMissingInputs(int task) {
+    TaskPlan plan = run.graph().getTask(task);
+    boolean readsSources =
+        plan.getSourcesCount() > 0 || run.graph().getPlan().getSettings().hasWorkspace();
+    if (readsSources && !run.header().getSourceBundlesList().stream().allMatch(this::isReachable)) {
+      return "the run's sources, of which no copy is reachable; if their workers are lost, cancel the run and submit it again";
+    }
+    return "its inputs";
+  }
+
+  private boolean isReachable(SavedBundle saved) {
+    return saved.getHoldersList().stream()
+        .anyMatch(holder -> cluster.reachableWorkers().contains(holder.getWorker()));
   }
 
   private static String formatRequirements(Requirements requirements) {
