@@ -11,6 +11,7 @@ import dev.freezeframe.cli.command.CommandException;
 import dev.freezeframe.cli.command.ExitCode;
 import dev.freezeframe.cli.command.SubmissionOptions;
 import dev.freezeframe.cli.output.Output;
+import dev.freezeframe.client.ClientPreloader;
 import dev.freezeframe.client.FreezeframeClient;
 import dev.freezeframe.client.ninja.BuildOptions;
 import dev.freezeframe.client.ninja.NinjaBuild;
@@ -109,6 +110,7 @@ public final class NinjaCommand extends CliCommand {
 
   @Override
   protected ExitCode execute(CommandContext context) throws IOException, InterruptedException {
+    ClientPreloader.startPreloading();
     Output output = context.output();
     if (attachedRun != null) {
       if (detach || !targets.isEmpty()) {

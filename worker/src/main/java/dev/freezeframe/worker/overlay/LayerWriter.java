@@ -20,13 +20,13 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
 import java.util.ArrayList;
-import java.util.Collection;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Gatherers;
 
 /**
  * Creates read-only layers. Thread-safe.
@@ -36,7 +36,9 @@ import java.util.concurrent.TimeUnit;
  * cp} and {@code tar} notice.
  */
 final class LayerWriter {
-  private static final int MAX_COPY_THREADS = 4;
+  private static final int MAX_COPY_THREADS =
+      Math.min(8, Runtime.getRuntime().availableProcessors());
+  private static final int FILES_PER_BATCH = 64;
 
   private final Path copyDirectory;
   private final BlobStore store;
@@ -55,10 +57,15 @@ final class LayerWriter {
     try (Reservation reservation = store.createReservation()) {
       fetcher.fetchTrees(trees, reservation);
       TreeWriter writer = new TreeWriter(layer);
+      List<FileEntry> files = new ArrayList<>();
       for (RemoteTree tree : trees) {
-        writeEntry(tree.entry(), writer);
-        writeDescendants(layer, tree.entry());
+        writeExceptFiles(tree.entry(), writer, files);
       }
+      // Beforehand, so that no two threads create the same directory.
+      for (FileEntry file : files) {
+        writer.createParents(file.getPath());
+      }
+      writeFilesInParallel(layer, files);
     }
   }
 
@@ -99,47 +106,41 @@ final class LayerWriter {
     return trees.reversed();
   }
 
-  /** Writes one level of directories at a time, each directory on one thread. */
-  private void writeDescendants(Path layer, FileEntry root)
-      throws IOException, InterruptedException {
-    Collection<FileEntry> level =
-        root.getDirectory().getSizeBytes() > 0 ? List.of(root) : List.of();
-    Queue<IOException> failures = new ConcurrentLinkedQueue<>();
-    while (!level.isEmpty() && failures.isEmpty()) {
-      Queue<FileEntry> nextLevel = new ConcurrentLinkedQueue<>();
-      ParallelTasks.runAll(
-          level,
-          MAX_COPY_THREADS,
-          directory -> {
-            try {
-              nextLevel.addAll(writeChildren(directory, new TreeWriter(layer)));
-            } catch (IOException e) {
-              failures.add(e);
-            }
-          });
-      level = nextLevel;
-    }
-    if (!failures.isEmpty()) {
-      throw failures.remove();
-    }
-  }
-
-  /** Returns the subdirectories, which are still empty. */
-  private List<FileEntry> writeChildren(FileEntry directory, TreeWriter writer) throws IOException {
-    List<FileEntry> children = FileTrees.listChildren(directory, store);
-    for (FileEntry child : children) {
-      writeEntry(child, writer);
-    }
-    return children.stream().filter(FileEntry::hasDirectory).toList();
-  }
-
-  private void writeEntry(FileEntry entry, TreeWriter writer) throws IOException {
+  /**
+   * Writes directories, symbolic links and whiteouts, and adds the regular files to {@code files}.
+   */
+  private void writeExceptFiles(FileEntry entry, TreeWriter writer, List<FileEntry> files)
+      throws IOException {
     if (entry.hasFile()) {
-      writeFile(entry, writer);
+      files.add(entry);
     } else if (entry.getDeleted()) {
       OverlayMarkers.createWhiteout(writer.clearPath(entry.getPath()));
     } else {
       writer.writeEntry(entry, store);
+      for (FileEntry child : FileTrees.listChildren(entry, store)) {
+        writeExceptFiles(child, writer, files);
+      }
+    }
+  }
+
+  private void writeFilesInParallel(Path layer, List<FileEntry> files)
+      throws IOException, InterruptedException {
+    Queue<IOException> failures = new ConcurrentLinkedQueue<>();
+    ParallelTasks.runAll(
+        files.stream().gather(Gatherers.windowFixed(FILES_PER_BATCH)).toList(),
+        MAX_COPY_THREADS,
+        batch -> {
+          TreeWriter writer = new TreeWriter(layer);
+          try {
+            for (FileEntry file : batch) {
+              writeFile(file, writer);
+            }
+          } catch (IOException e) {
+            failures.add(e);
+          }
+        });
+    if (!failures.isEmpty()) {
+      throw failures.remove();
     }
   }
 
