@@ -1,6 +1,7 @@
 # JVM start-up and memory
 
-The goals are `freezeframe status` in 250 ms and a worker under 100 MiB resident. Neither is reached. All figures are from
+The goals are `freezeframe status` in 250 ms and a worker under 100 MiB resident. This is the first round; [jvm-cpu-cost.md](jvm-cpu-cost.md)
+reverses its choices of compiler and of when to create caches. All figures are from
 one shared 32-core VM, and the command timings were taken at a load average of 68 to 134, so they only compare options.
 
 ## Worker

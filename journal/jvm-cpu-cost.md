@@ -1,0 +1,97 @@
+# CPU cost of a cold JVM
+
+## Problem and method
+
+With ten workers and 150 tasks on one core, a freeze took 1 to 4 s because the JVMs saturated the core.
+
+The figures are from a shared 32-core VM at a load average of 30 to 140, so they are CPU times, read per thread from
+`/proc/PID/task/*/schedstat`. Ten local workers with `-XX:ActiveProcessorCount=1` ran `all-live` with 15 tasks and 15 messages per
+second each. "Running" is the 10 s that begin 3 s after all tasks execute. A cycle is a pause and a resume, and includes 0.1 s of
+running. Variants ran side by side, once each unless stated, and differences under 10% are noise.
+
+## Worker
+
+Milliseconds of CPU time per worker, range of three runs. "Before" has no ahead-of-time (AOT) cache. "After" has the weaker cache of a
+machine without Python, whose training run cannot use the task API; with Python the first cycle took 18 ms, 6.6 ms on the control thread.
+
+| | Before | After |
+| --- | --- | --- |
+| Start of the worker | 4,450 to 4,770 | 1,910 to 1,970 |
+| Start of 15 tasks, with handshakes | 1,220 to 1,340 | 860 to 900 |
+| Running, per second | 55 to 58 | 27 to 28 |
+| First cycle; its control thread | 45; 20 | 22 to 29; 8.5 to 9.4 |
+| Next 20 cycles; their control thread | 20 to 21; 5.8 | 14; 3.8 |
+| Idle, per second, about 10 s after the start | 3.3 to 4.3 | 4.7 to 5.3, half of it compilation |
+| Resident; proportional set size, MiB | 120; 89 | 106; 63 |
+
+Each change by itself:
+
+| Change | Effect | Kept |
+| --- | --- | --- |
+| C1 only | Worker start 4,250 to 2,830, cycle 18.7 to 13.3, 12 MiB less | yes |
+| AOT cache trained on a debug cycle | Worker start 3,140 to 2,120, task start 1,190 to 950, control thread in the first cycle 16.5 to 7.0, 22 MiB less proportional | yes |
+| Compile thresholds times 0.25 | Running 46 to 28 with a cache that lacked the task path, worker start 300 more, first cycle 7 more in the compiler | yes |
+| Compile thresholds times 0.1 | Running 28 to 24, but 35 instead of 8 in the compiler during the first cycle | no |
+| No method profiles, Netty leak detection or JFR events; larger `MetaspaceSize` | 3 MiB less; without a cache, class loading had caused a full collection of 50 ms | yes |
+| Compiler thread at nice 10 | Not measured: it changes only wall time, and only on a saturated core | yes |
+| Training with thresholds times 0.05, so that replay compiles the pause path early | None: the first cycle stayed at 7.0 on the control thread | no |
+| Transparent huge pages; Netty with `Unsafe`; smaller C1 inlining limit | Within noise | no |
+| Netty's unpooled allocator | 4 to 6 MiB less (99 MiB with a 6 MiB young generation and less inlining), 7 to 22% more CPU time per blob byte | no |
+| Netty's pooled allocator with small chunks, 6 MiB young generation | 101 MiB, a third more collections during transfers | no |
+| 4 MiB young generation | One of two workers reached 177 MiB during a 1 GB transfer | no |
+
+The goal of 100 MiB is missed by 6 MiB. The cache accounts for 44 MiB of the resident set and `libjvm.so` for 15, mostly shared.
+
+A first pause now loads no class. What remains of its cost is interpretation, which only some hundred synthetic pauses at start-up
+would remove. One mistake: with two live tasks on three training workers, the recorded worker was the idle one, and the first
+cycle was back at 14 ms. Nothing failed, and only the measurement showed it.
+
+### SHA-256 without C2
+
+| Hash, in a JVM of its own | Initialization, ms | 256 MiB, ms |
+| --- | --- | --- |
+| JDK with C2 | 10 | 370 |
+| JDK with C1 only | 0 | 2,770 |
+| Amazon Corretto Crypto Provider | 610, and 14 MiB | 200 |
+
+Corretto's provider would have used up half of the gain at start-up, and its signed jar cannot be cached. Three downcalls to the
+system's `libcrypto.so.3` need no new dependency, and its pages are shared. Saving a 1 GB output on two workers took 12.4 s of CPU
+time that way, against 14.6 s with C2. Certificates are still verified in Java, at about 3 ms per signature.
+
+### Messages
+
+A message at a low rate costs about 1.4 ms of CPU time, against about 45 µs in a burst. The profile is flat: each of the six
+thread wake-ups per message runs slowly, presumably on cold CPU caches. Keeping a pull open for several answers would save one of them.
+It was not built, because the pull after each message tells the sender what was consumed, which keeps payloads out of cut backups.
+
+One channel between Java tasks carried 200,000 single messages at 23,000 to 37,000 per second on new workers. Side by side, C1 only
+reached 24,100 and the old options 26,500. The first 20,000 messages ran at 13,000 to 25,000 per second, and at 16,000 to 30,000
+on warm workers, so most of that is the warm-up of the tasks' own JVMs.
+
+## Command line
+
+`freezeframe status`, means of ten runs:
+
+| Change, cumulative | CPU time, s |
+| --- | --- |
+| No cache | 2.2 |
+| Cache | 1.9 |
+| With `ClientPreloader`; picocli with stack maps, Bouncy Castle unsigned and outside the client's cache | 1.8, against 2.4 side by side |
+| Each alone: one compiler thread; no replay of method profiles; native reflection accessors | 1.5; 1.6; 1.7 |
+| All three | 1.0 |
+| Picocli without Groovy closures and unused converters | 0.9 |
+
+Three alternating rounds gave a wall time of 1.79 to 2.07 s for the second row and 0.44 to 0.57 s for the last, and 0.38 s at a
+load average of 30. `debug` with empty input fell from 1.9 to 0.7 s.
+
+The wrong guess was that the cache held what the training run had loaded. It silently leaves out Java 5 class files (picocli) and
+signed jars, and one reference to Bouncy Castle made every command verify two jars' signatures, for 0.2 s. The build now rewrites
+those jars. A single jar, huge pages, no cache relocation and no bytecode verification gained nothing.
+
+The goal of 250 ms is missed. The rest is interpreted static initializers of TLS, P-256 and Jackson, which no cache of JDK 25 holds.
+
+C1 only would take `submit` of 30,000 tasks from 3.3 to 2.9 s, but a 300 MB upload from 6 to 18 s, so commands that transfer files
+keep C2. Turning off C1's profiling (`-XX:-C1ProfileCalls` and four like it) gained the same without that cost, and was not kept
+because it runs C2 in a rarely tested mode.
+
+Creating the caches takes about 35 s.
