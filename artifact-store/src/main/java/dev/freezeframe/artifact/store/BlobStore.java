@@ -1,5 +1,7 @@
 package dev.freezeframe.artifact.store;
 
+import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
+
 import com.google.protobuf.ByteString;
 import dev.freezeframe.protocol.Digest;
 import dev.freezeframe.protocol.files.BlobSource;
@@ -108,6 +110,24 @@ public final class BlobStore implements BlobSource {
     return layout.getBlobFile(digest);
   }
 
+  /**
+   * Adds another store's file of a blob as a hard link. Returns false if that file is corrupt, gone
+   * or on another file system.
+   */
+  public boolean tryImportBlob(Path source, Digest digest) {
+    try (TemporaryFile link = createTemporaryFile()) {
+      if (!Files.isRegularFile(Files.createLink(link.path(), source), NOFOLLOW_LINKS)) {
+        return false;
+      }
+      copyAndVerifyFile(link.path(), digest, OutputStream.nullOutputStream());
+      installBlob(link, digest);
+      return true;
+    } catch (IOException e) {
+      LOGGER.atDebug().setCause(e).log("cannot link to the blob of another store");
+      return false;
+    }
+  }
+
   /** Moves {@code file}, whose content the caller has hashed, into the store. */
   public void installBlob(TemporaryFile file, Digest digest) throws IOException {
     // An intact file is never replaced, since it may be durable and the new one is not.
@@ -139,11 +159,8 @@ public final class BlobStore implements BlobSource {
   @Override
   public void copyBlob(Digest digest, OutputStream output) throws IOException {
     long generation = findGeneration(digest).orElseThrow(() -> new MissingBlobException(digest));
-    try (FileChannel file = FileChannel.open(getBlobFile(digest))) {
-      if (file.size() != digest.getSizeBytes()) {
-        throw new CorruptBlobException(digest);
-      }
-      Digests.copyAndVerify(Channels.newInputStream(file), digest, output);
+    try {
+      copyAndVerifyFile(getBlobFile(digest), digest, output);
     } catch (CorruptBlobException | NoSuchFileException _) {
       if (deleteBlobIf(digest, () -> findGeneration(digest).equals(Optional.of(generation)))) {
         LOGGER.atWarn().addKeyValue("blob", Digests.toHex(digest)).log("discarded a corrupt blob");
@@ -283,6 +300,16 @@ public final class BlobStore implements BlobSource {
 
   StoreLayout getLayout() {
     return layout;
+  }
+
+  private static void copyAndVerifyFile(Path path, Digest digest, OutputStream output)
+      throws IOException {
+    try (FileChannel file = FileChannel.open(path)) {
+      if (file.size() != digest.getSizeBytes()) {
+        throw new CorruptBlobException(digest);
+      }
+      Digests.copyAndVerify(Channels.newInputStream(file), digest, output);
+    }
   }
 
   private synchronized Optional<Long> findGeneration(Digest digest) {

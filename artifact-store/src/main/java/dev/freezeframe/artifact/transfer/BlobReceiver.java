@@ -9,6 +9,7 @@ import dev.freezeframe.protocol.Digest;
 import dev.freezeframe.protocol.WorkerAddress;
 import java.io.IOException;
 import java.io.OutputStream;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -81,18 +82,28 @@ final class BlobReceiver {
       if (claimed.isEmpty()) {
         return batch.digests();
       }
-      FetchSource source = batch.source();
-      if (batch.hasLargeBlob() && source.isHolder()) {
-        receiveThroughTree(source.worker(), claimed);
-      } else {
-        receiveBlobs(
-            source.worker(), claimed, BlobRequest.newBuilder().setAwaitsFetch(!source.isHolder()));
-      }
+      receiveClaimed(batch, claimed);
       return batch.digests().stream().filter(digest -> !claimed.containsKey(digest)).toList();
     } finally {
       claimed.keySet().forEach(incomingBlobs::remove);
       claimed.values().forEach(IncomingBlob::markEnded);
       permits.release();
+    }
+  }
+
+  private void receiveClaimed(FetchBatch batch, Map<Digest, IncomingBlob> claimed)
+      throws IOException {
+    FetchSource source = batch.source();
+    BlobRequest.Builder request = BlobRequest.newBuilder().setAwaitsFetch(!source.isHolder());
+    if (batch.hasLargeBlob() && source.worker().getMachine().equals(self.getMachine())) {
+      receiveBlobs(source.worker(), claimed, request.setAcceptsPath(true));
+      if (!store.containsBlob(batch.digests().getFirst())) {
+        receiveBlobs(source.worker(), claimed, BlobRequest.newBuilder());
+      }
+    } else if (batch.hasLargeBlob() && source.isHolder()) {
+      receiveThroughTree(source.worker(), claimed);
+    } else {
+      receiveBlobs(source.worker(), claimed, request);
     }
   }
 
@@ -135,6 +146,7 @@ final class BlobReceiver {
         BlobReply reply = stream.readMessage(BlobReply.parser());
         switch (reply.getAnswerCase()) {
           case CONTENT_FOLLOWS -> storeContent(source, stream, blob.getKey(), blob.getValue());
+          case PATH -> store.tryImportBlob(Path.of(reply.getPath()), blob.getKey());
           case ANSWER_NOT_SET -> missing.add(blob.getKey());
           case REDIRECT -> {
             return Optional.of(reply.getRedirect());

@@ -54,7 +54,12 @@ final class BlobSender {
         if (request.getAwaitsFetch()) {
           awaitFetch(digest, fetchDeadlineNanos);
         }
-        if (request.hasRequester()) {
+        if (request.getAcceptsPath() && awaitStored(digest)) {
+          BlobReply.newBuilder()
+              .setPath(store.getBlobFile(digest).toAbsolutePath().toString())
+              .build()
+              .writeDelimitedTo(output);
+        } else if (request.hasRequester()) {
           sendOrRedirect(digest, request.getRequester(), output);
         } else {
           sendBlob(digest, output);
@@ -70,6 +75,19 @@ final class BlobSender {
         && deadlineNanos - System.nanoTime() > 0) {
       Thread.sleep(FETCH_POLL_INTERVAL);
     }
+  }
+
+  /** Waits for a transfer in progress, but not so long that the caller's stream times out. */
+  private boolean awaitStored(Digest digest) throws InterruptedException {
+    long deadlineNanos = System.nanoTime() + StorageClient.READ_TIMEOUT.toNanos() / 2;
+    for (Optional<IncomingBlob> incoming = fetcher.findIncoming(digest);
+        incoming.isPresent() && deadlineNanos - System.nanoTime() > 0;
+        incoming = fetcher.findIncoming(digest)) {
+      incoming.get().awaitEnd(Duration.ofNanos(deadlineNanos - System.nanoTime()));
+      // After a failure, this worker goes on to its next source.
+      awaitFetch(digest, System.nanoTime() + FETCH_START_TIMEOUT.toNanos());
+    }
+    return store.containsBlob(digest);
   }
 
   private void sendOrRedirect(Digest digest, WorkerAddress requester, OutputStream output)

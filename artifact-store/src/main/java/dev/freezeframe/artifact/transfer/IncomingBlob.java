@@ -12,6 +12,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 
 /**
  * A blob that is being fetched. Other fetches wait for it, and other workers can read it as it
@@ -47,14 +48,15 @@ final class IncomingBlob {
     }
   }
 
+  synchronized void awaitEnd(Duration timeout) throws InterruptedException {
+    waitUntil(() -> ended, timeout);
+  }
+
   /**
    * Waits for the transfer to start and opens its file. Empty if it has ended or does not start.
    */
   synchronized Optional<InputStream> openPartialFile() throws IOException, InterruptedException {
-    long deadlineNanos = System.nanoTime() + START_TIMEOUT.toNanos();
-    while (partialFile.isEmpty() && !ended && deadlineNanos - System.nanoTime() > 0) {
-      TimeUnit.NANOSECONDS.timedWait(this, deadlineNanos - System.nanoTime());
-    }
+    waitUntil(() -> partialFile.isPresent() || ended, START_TIMEOUT);
     try {
       return partialFile.isEmpty()
           ? Optional.empty()
@@ -86,6 +88,14 @@ final class IncomingBlob {
       wait();
     }
     return receivedBytes;
+  }
+
+  private synchronized void waitUntil(BooleanSupplier condition, Duration timeout)
+      throws InterruptedException {
+    long deadlineNanos = System.nanoTime() + timeout.toNanos();
+    while (!condition.getAsBoolean() && deadlineNanos - System.nanoTime() > 0) {
+      TimeUnit.NANOSECONDS.timedWait(this, deadlineNanos - System.nanoTime());
+    }
   }
 
   private synchronized void addBytes(int count) {

@@ -145,6 +145,37 @@ class BlobTransferTest {
   }
 
   @Test
+  void sharesTheFileOfAWorkerOnTheSameMachineOnceThatHasReceivedIt() throws Exception {
+    Bundle bundle = holder.saveTree(writeFile("file", LARGE_BYTES), Optional.empty());
+    Digest digest = bundle.getEntries(0).getFile();
+    StorageNode sibling = startNode(consumer.address.getMachine());
+    holder.transferGate = new CompletableFuture<>();
+    startFetches(bundle, List.of(consumer));
+    await().until(() -> holder.sentBytes.get() > 0);
+
+    Future<Boolean> fetch =
+        executor.submit(
+            () -> sibling.fetchBundle(bundle, Map.of(digest, consumer.address), holder));
+    await().until(() -> consumer.blobRequestCount.get() == 1);
+    holder.transferGate.complete(true);
+
+    assertThat(fetch.get()).isTrue();
+    assertThat(
+            Files.isSameFile(sibling.store.getBlobFile(digest), consumer.store.getBlobFile(digest)))
+        .isTrue();
+  }
+
+  @Test
+  void doesNotShareACorruptFile() throws Exception {
+    Bundle bundle = holder.saveTree(writeFile("file", LARGE_BYTES), Optional.of(peer));
+    Digest digest = bundle.getEntries(0).getFile();
+    Files.write(holder.store.getBlobFile(digest), new byte[LARGE_BYTES]);
+
+    assertThat(startNode(holder.address.getMachine()).fetchBundle(bundle, holder, peer)).isTrue();
+    assertThat(holder.store.containsBlob(digest)).isFalse();
+  }
+
+  @Test
   void refusesBlobsThatDoNotFitBeforeTransferringThem() throws Exception {
     Digest oversized = Digests.createDigest(new byte[32], 1L << 60);
     Bundle bundle =
@@ -163,7 +194,7 @@ class BlobTransferTest {
   void fetchesFromMoreHoldersThanItKeepsConnectionsTo() throws Exception {
     Map<Digest, List<WorkerAddress>> holdersByBlob = new HashMap<>();
     for (int index = 0; index < 100; index++) {
-      StorageNode node = new StorageNode("holder-" + index, AUTHORITY, directory);
+      StorageNode node = new StorageNode("holder-" + index, "remote", AUTHORITY, directory);
       nodes.add(node);
       Bundle bundle = node.saveTree(writeFile("file-" + index, 1000), Optional.empty());
       holdersByBlob.put(bundle.getEntries(0).getFile(), List.of(node.address));
@@ -220,7 +251,11 @@ class BlobTransferTest {
   }
 
   private StorageNode startNode() throws IOException {
-    StorageNode node = new StorageNode("worker-" + nodes.size(), AUTHORITY, directory);
+    return startNode("machine-" + nodes.size());
+  }
+
+  private StorageNode startNode(String machine) throws IOException {
+    StorageNode node = new StorageNode("worker-" + nodes.size(), machine, AUTHORITY, directory);
     nodes.add(node);
     // The first TLS handshake of a JVM on a loaded machine can take longer than a ping may.
     await()

@@ -53,14 +53,15 @@ final class StorageNode implements RpcServer, Closeable {
 
   private final Transport transport;
 
-  StorageNode(String id, CertificateAuthority authority, Path directory) throws IOException {
+  StorageNode(String id, String machine, CertificateAuthority authority, Path directory)
+      throws IOException {
     transport =
         NettyTransport.create(authority.issueCredentials(NodeIdentity.ofWorker(id), List.of()));
     int port = transport.listen(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0));
     address =
         WorkerAddress.newBuilder()
             .setWorker(id)
-            .setMachine(id)
+            .setMachine(machine)
             .setHost("127.0.0.1")
             .setPort(port)
             .build();
