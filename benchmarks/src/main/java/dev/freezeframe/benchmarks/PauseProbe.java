@@ -48,8 +48,8 @@ final class PauseProbe implements AutoCloseable {
   }
 
   private void takeSample() {
-    List<Double> samplesMs = samplesMsByPhase.computeIfAbsent(phase, _ -> new ArrayList<>());
-    samplesMs.add(Math.max(run.pause().getSampleMs(), Stopwatch.measureMs(run::resume)));
+    double sampleMs = Math.max(run.pause().getSampleMs(), Stopwatch.measureMs(run::resume));
+    samplesMsByPhase.computeIfAbsent(phase, _ -> new ArrayList<>()).add(sampleMs);
   }
 
   @Override

@@ -26,7 +26,7 @@ final class TlsContexts {
   private final SslContext serverContext;
 
   /** Verifying a certificate takes milliseconds, too long for a control event loop. */
-  private final Executor verificationExecutor = createVerificationExecutor();
+  private static final Executor VERIFICATION_EXECUTOR = createVerificationExecutor();
 
   TlsContexts(NodeCredentials credentials) throws SSLException {
     // OutboundHandshake compares node identities, so host names are not verified.
@@ -57,7 +57,7 @@ final class TlsContexts {
   }
 
   private SslHandler createHandler(SslContext context, Channel channel) {
-    SslHandler handler = context.newHandler(channel.alloc(), verificationExecutor);
+    SslHandler handler = context.newHandler(channel.alloc(), VERIFICATION_EXECUTOR);
     handler.setHandshakeTimeout(HANDSHAKE_TIMEOUT_SECONDS, TimeUnit.SECONDS);
     // Closing must not wait for a peer that has stopped reading. Zero would disable the timeout.
     handler.setCloseNotifyFlushTimeoutMillis(1);
