@@ -8,6 +8,7 @@ import dev.freezeframe.faults.scenario.ScenarioOptions;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Set;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -70,7 +71,7 @@ final class LocalCommand implements Callable<Integer> {
         cluster.waitUntilReady(driver);
         System.out.println("peak worker memory in MiB: " + cluster.readPeakWorkerMemoryMebibytes());
       } finally {
-        hasPassed = Main.printReport(directory.getHistoryDirectory(), CLOCK_TOLERANCE_MS);
+        hasPassed = Main.printReport(directory.getHistoryDirectory(), CLOCK_TOLERANCE_MS, Set.of());
       }
     }
     return hasPassed ? 0 : 1;

@@ -11,6 +11,9 @@ import dev.freezeframe.faults.scenario.ScenarioOptions;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Objects;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -95,14 +98,30 @@ public final class Main {
               paramLabel = "MS",
               defaultValue = "" + HistoryChecker.DEFAULT_CLOCK_TOLERANCE_MS,
               description = "How far a machine's clock may be from the driver's.")
-          long clockToleranceMs)
+          long clockToleranceMs,
+      @Option(
+              names = "--suspended",
+              split = ",",
+              paramLabel = "MACHINE",
+              description =
+                  "Machines that were suspended, watchdog included, until they were fenced.")
+          @Nullable Set<String> suspendedMachines)
       throws IOException {
-    return printReport(historyDirectory, clockToleranceMs) ? 0 : 1;
+    return printReport(
+            historyDirectory,
+            clockToleranceMs,
+            Objects.requireNonNullElse(suspendedMachines, Set.of()))
+        ? 0
+        : 1;
   }
 
   /** Returns whether the history has no violation. */
-  static boolean printReport(Path historyDirectory, long clockToleranceMs) throws IOException {
-    Report report = HistoryChecker.checkHistory(History.read(historyDirectory), clockToleranceMs);
+  static boolean printReport(
+      Path historyDirectory, long clockToleranceMs, Set<String> suspendedMachines)
+      throws IOException {
+    Report report =
+        HistoryChecker.checkHistory(
+            History.read(historyDirectory), clockToleranceMs, suspendedMachines);
     System.out.println(report);
     return report.getViolatedPromises().isEmpty();
   }

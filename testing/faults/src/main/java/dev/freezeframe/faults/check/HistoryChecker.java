@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 
 /** Runs every check on every run of a history. */
 public final class HistoryChecker {
@@ -16,9 +17,10 @@ public final class HistoryChecker {
 
   /**
    * {@code clockToleranceMs} bounds the difference between the driver's anchored clock and any
-   * other machine's, drift included.
+   * other machine's, drift included. {@link Suspensions} explains {@code suspendedMachines}.
    */
-  public static Report checkHistory(History history, long clockToleranceMs) {
+  public static Report checkHistory(
+      History history, long clockToleranceMs, Set<String> suspendedMachines) {
     List<Outage> outages = new ArrayList<>();
     Map<String, List<Event.OfRun>> eventsByRun = new LinkedHashMap<>();
     for (Event event : history.events()) {
@@ -29,12 +31,15 @@ public final class HistoryChecker {
       }
     }
     Report report = new Report();
+    Suspensions suspensions = new Suspensions(suspendedMachines, report);
     eventsByRun.forEach(
         (id, events) ->
             checkRun(
                 new RunRecords(
                     events,
-                    history.executionsByRun().getOrDefault(id, List.of()),
+                    history.executionsByRun().getOrDefault(id, List.of()).stream()
+                        .map(suspensions::removeWakeUp)
+                        .toList(),
                     clockToleranceMs),
                 outages,
                 report));

@@ -5,6 +5,7 @@ import static java.util.stream.Collectors.toMap;
 import static java.util.stream.Collectors.toSet;
 
 import dev.freezeframe.api.breakpoint.BreakpointRequest;
+import dev.freezeframe.api.cluster.NodeInfo;
 import dev.freezeframe.api.command.CommandRequest;
 import dev.freezeframe.api.command.RestartResult;
 import dev.freezeframe.api.run.HistoryEntry;
@@ -169,18 +170,25 @@ public final class RecordedRun {
 
   /** Inspects and resumes the run at each breakpoint hit, until it has finished. */
   public void resumeUntilFinished() throws InterruptedException {
-    while (!waitForStatus(WaitCondition.FROZEN, RecordedRun::lacksOnlyLostAttempts)
-        .state()
-        .isFinished()) {
+    while (!waitForStatus(WaitCondition.FROZEN, this::lacksOnlyLostAttempts).state().isFinished()) {
       inspectAndResume();
     }
   }
 
-  /** The attempts of a restarted worker stay missing until the run is resumed. */
-  private static boolean lacksOnlyLostAttempts(RunStatus status) {
-    return !status.missingTasks().isEmpty()
-        && status.missingTasks().stream()
-            .allMatch(task -> task.reason().equals("worker_restarted"));
+  /** The attempts of a restarted or fenced worker can stay missing until the run is resumed. */
+  private boolean lacksOnlyLostAttempts(RunStatus status) {
+    if (status.missingTasks().isEmpty()) {
+      return false;
+    }
+    Set<String> fencedWorkers =
+        driver.listNodes().stream()
+            .filter(node -> node.state() == NodeInfo.State.FENCED)
+            .map(NodeInfo::id)
+            .collect(toSet());
+    return status.missingTasks().stream()
+        .allMatch(
+            task ->
+                task.reason().equals("worker_restarted") || fencedWorkers.contains(task.worker()));
   }
 
   /** Reads the cut of the paused run and resumes it. Returns the longest queue's length. */

@@ -165,6 +165,26 @@ class HistoryCheckerTest {
   }
 
   @Test
+  void detectsWakeUpOfSupersededAttempt() throws IOException {
+    addWakeUp("");
+    expectViolation(P6_SUPERSEDED_OUTPUTS, "sink#1 executed after sink#2 had started");
+  }
+
+  @Test
+  void acceptsWakeUpOnSuspendedMachine() throws IOException {
+    addWakeUp("");
+    history.suspendedMachines.add("machine-2");
+    expectNoViolation();
+  }
+
+  @Test
+  void detectsDeliveryAfterWakeUpOnSuspendedMachine() throws IOException {
+    addWakeUp("RECEIVED source.2.12 1 2 30000 30001\n");
+    history.suspendedMachines.add("machine-2");
+    expectViolation(P6_SUPERSEDED_OUTPUTS, "sink#1 executed after sink#2 had started");
+  }
+
+  @Test
   void detectsRunThatNeverSucceeds() throws IOException {
     history.events.remove("completion");
     expectViolation(PROGRESS, "the run did not succeed");
@@ -200,6 +220,11 @@ class HistoryCheckerTest {
     history.rerunUnrelatedTask();
     history.events.put("outage", new Outage("machine-2", new Interval(150, 500)));
     expectViolation(PROGRESS, "1 reruns of other");
+  }
+
+  private void addWakeUp(String lines) {
+    history.records.merge(
+        "sink.1.21", "HEARTBEAT -.0.0 20 21 30000 30001\n" + lines, String::concat);
   }
 
   private void expectNoViolation() throws IOException {

@@ -32,6 +32,7 @@ import dev.freezeframe.faults.history.TaskSpec;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -51,6 +52,8 @@ final class SampleHistory {
   private static final int OUTPUT_BYTES = 10;
 
   final Map<String, Event> events = new LinkedHashMap<>();
+
+  final Set<String> suspendedMachines = new HashSet<>();
 
   /** The lines of each record file, by stamp, with times on the driver's clock. */
   final Map<String, String> records = new LinkedHashMap<>();
@@ -175,7 +178,7 @@ final class SampleHistory {
           record.getValue().lines().map(line -> shiftTimes(line, clockShiftMs)).toList());
     }
     return HistoryChecker.checkHistory(
-        History.read(directory), HistoryChecker.DEFAULT_CLOCK_TOLERANCE_MS);
+        History.read(directory), HistoryChecker.DEFAULT_CLOCK_TOLERANCE_MS, suspendedMachines);
   }
 
   private void putCompletion(String otherStamp) {
