@@ -11,8 +11,10 @@ import dev.freezeframe.protocol.FileEntry;
 import dev.freezeframe.protocol.PathList;
 import dev.freezeframe.protocol.WorkflowPlan;
 import dev.freezeframe.protocol.files.BlobSource;
+import dev.freezeframe.protocol.files.FileTrees;
 import dev.freezeframe.protocol.files.ScannedBlobs;
 import dev.freezeframe.workflow.InvalidWorkflowException;
+import dev.freezeframe.workflow.ninja.BuildEdge;
 import dev.freezeframe.workflow.ninja.BuildGraph;
 import java.io.Closeable;
 import java.io.IOException;
@@ -105,6 +107,9 @@ public final class NinjaBuild implements Closeable {
                         .addAllPaths(dirtyEdges.listReusedSources())
                         .build()
                         .toByteString()));
+    dirtyEdges.getEdges().stream()
+        .filter(dirtyEdges::needsTask)
+        .forEach(edge -> checkOutputInsideRoots(edge, workspace.getRootsList()));
     WorkflowPlan.Builder plan =
         new PlanBuilder(graph, dirtyEdges, history, digests, options).buildPlan();
     plan.getSettingsBuilder().setName(graph.getBuildDirectory().toString()).setWorkspace(workspace);
@@ -181,6 +186,20 @@ public final class NinjaBuild implements Closeable {
       workspace.addRoots(scanner.scanRoot(root));
     }
     return workspace;
+  }
+
+  /** Checks only the first output, since the others may be its aliases through a symbolic link. */
+  private static void checkOutputInsideRoots(BuildEdge edge, List<FileEntry> roots) {
+    String output = edge.getName();
+    if (output.startsWith("/")
+        && roots.stream().noneMatch(root -> FileTrees.isWithin(output, root.getPath()))) {
+      throw edge.statement()
+          .getLocation()
+          .createError(
+              "output \""
+                  + output
+                  + "\" would stay on a worker, because it is outside the source and build directories; see --source-directory");
+    }
   }
 
   private void publishResults(List<StagedResult> results, List<FileEntry> sourceOverrides)

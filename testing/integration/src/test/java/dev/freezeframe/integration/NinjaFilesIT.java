@@ -171,13 +171,28 @@ class NinjaFilesIT {
   }
 
   @Test
+  void workerWithoutOverlaysRefusesTheTask() throws IOException {
+    try (TestCluster restricted =
+        new TestCluster("--coordinators", 1, "--workers", 2, "--sandbox", "none").start()) {
+      NinjaProject refused = new NinjaProject(restricted);
+      refused.writeManifest("build out: sh\n  c = touch out\n");
+
+      assertThat(refused.runNinja().expectExitCode(1).stdout()).contains("needs overlay mounts");
+      assertThat(refused.resolveOutput("out")).doesNotExist();
+    }
+  }
+
+  @Test
   void refusesWhatItCannotBuildByName() throws IOException {
-    project.writeManifest("build a: sh absent\nbuild dd: sh\nbuild b: sh || dd\n  dyndep = dd\n");
+    project.writeManifest(
+        "build a: sh absent\nbuild dd: sh\nbuild b: sh || dd\n  dyndep = dd\nbuild /elsewhere/out: sh\n");
 
     assertThat(project.runNinja("a").expectExitCode(2).stderr())
         .contains("build.ninja:9: \"absent\"");
     assertThat(project.runNinja("b").expectExitCode(2).stderr())
         .contains("build.ninja:11: \"b\" uses dyndep");
+    assertThat(project.runNinja("/elsewhere/out").expectExitCode(2).stderr())
+        .contains("would stay on a worker");
     assertThat(project.runNinja("c").expectExitCode(2).stderr()).contains("unknown target \"c\"");
   }
 }
