@@ -18,9 +18,11 @@ import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.attribute.PosixFilePermission;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.util.LinkedHashSet;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.SequencedSet;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
@@ -41,6 +43,7 @@ public final class BlobStore implements BlobSource {
   private static final int MAX_CACHED_BLOB_COUNT = 30_000;
 
   private static final int MAX_REMEMBERED_VERIFICATIONS = 4096;
+  private static final int MAX_REMEMBERED_EVICTIONS = 1024;
   private static final long MAX_HEADROOM_BYTES = 8L << 30;
 
   private final StoreLayout layout;
@@ -53,6 +56,7 @@ public final class BlobStore implements BlobSource {
 
   private final BlobIndex index = new BlobIndex();
   private final Map<Digest, Long> verifiedModificationTimes = new ConcurrentHashMap<>();
+  private final SequencedSet<Digest> evictedBlobs = new LinkedHashSet<>();
   private final AtomicLong temporaryFileCount = new AtomicLong();
 
   /** What the open outputs have yet to write. */
@@ -275,7 +279,21 @@ public final class BlobStore implements BlobSource {
 
   /** Deletes the blob unless it is reserved or pinned. */
   void evictBlob(Digest digest) throws IOException {
-    deleteBlobIf(digest, () -> index.isEvictable(digest));
+    if (deleteBlobIf(digest, () -> index.isEvictable(digest))) {
+      recordEviction(digest);
+    }
+  }
+
+  /** Returns whether the blob is among the latest that were evicted. */
+  public synchronized boolean wasEvicted(Digest digest) {
+    return evictedBlobs.contains(digest);
+  }
+
+  private synchronized void recordEviction(Digest digest) {
+    evictedBlobs.addLast(digest);
+    if (evictedBlobs.size() > MAX_REMEMBERED_EVICTIONS) {
+      evictedBlobs.removeFirst();
+    }
   }
 
   synchronized Reservation reserveAllBlobs() {

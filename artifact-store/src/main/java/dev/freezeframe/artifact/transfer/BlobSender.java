@@ -29,9 +29,9 @@ final class BlobSender {
   private static final int SMALL_BUFFER_BYTES = 4096;
 
   /** How much later than its child in a distribution tree a consumer may begin its own fetch. */
-  private static final Duration FETCH_START_TIMEOUT = Duration.ofMillis(500);
+  private static final Duration FETCH_START_TIMEOUT = Duration.ofSeconds(3);
 
-  private static final Duration FETCH_POLL_INTERVAL = Duration.ofMillis(5);
+  private static final Duration FETCH_POLL_INTERVAL = Duration.ofMillis(10);
 
   private final BlobStore store;
   private final BlobFetcher fetcher;
@@ -71,6 +71,7 @@ final class BlobSender {
 
   private void awaitFetch(Digest digest, long deadlineNanos) throws InterruptedException {
     while (fetcher.findIncoming(digest).isEmpty()
+        && !store.wasEvicted(digest)
         && !store.containsBlob(digest)
         && deadlineNanos - System.nanoTime() > 0) {
       Thread.sleep(FETCH_POLL_INTERVAL);

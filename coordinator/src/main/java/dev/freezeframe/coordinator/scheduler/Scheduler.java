@@ -205,7 +205,7 @@ public final class Scheduler implements StateListener, SessionListener {
     int task = queue.tasks.first();
     Optional<String> worker =
         InputLocality.rankWorkers(schedule.getRun(), task).stream()
-            .filter(holder -> workers.canTake(holder, queue.requirements))
+            .flatMap(holder -> workers.findWorkerNear(holder, queue.requirements).stream())
             .findFirst()
             .or(() -> workers.findWorker(queue.requirements, scope));
     queue.waitingForCapacity = worker.isEmpty();

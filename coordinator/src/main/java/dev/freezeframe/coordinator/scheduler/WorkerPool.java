@@ -9,7 +9,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.SequencedSet;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 
 /** The free capacity of every worker. Candidates are tried in rotation, which spreads the load. */
 final class WorkerPool {
@@ -65,6 +67,7 @@ final class WorkerPool {
   }
 
   private final Map<String, Load> loads = new HashMap<>();
+  private final Map<String, Set<String>> workersByMachine = new HashMap<>();
   private final SequencedSet<Load> accepting = new LinkedHashSet<>();
   private final SequencedSet<Load> available = new LinkedHashSet<>();
   private final SequencedSet<Load> grown = new LinkedHashSet<>();
@@ -75,6 +78,9 @@ final class WorkerPool {
   void updateWorker(WorkerDescriptor registration, boolean acceptsWork) {
     Load load = getLoad(registration.getIncarnation().getWorker());
     load.registration = registration;
+    workersByMachine
+        .computeIfAbsent(registration.getAddress().getMachine(), _ -> new LinkedHashSet<>())
+        .add(registration.getIncarnation().getWorker());
     load.acceptsWork = acceptsWork;
     if (acceptsWork) {
       hasNewWorkers |= accepting.add(load);
@@ -148,6 +154,15 @@ final class WorkerPool {
 
   boolean hasMatchingWorker(Requirements requirements) {
     return accepting.stream().anyMatch(load -> load.matches(requirements));
+  }
+
+  /** Returns {@code holder} or another worker of its machine, which can link to its blobs. */
+  Optional<String> findWorkerNear(String holder, Requirements requirements) {
+    String machine = getLoad(holder).registration.getAddress().getMachine();
+    return Stream.concat(
+            Stream.of(holder), workersByMachine.getOrDefault(machine, Set.of()).stream())
+        .filter(worker -> canTake(worker, requirements))
+        .findFirst();
   }
 
   boolean canTake(String worker, Requirements requirements) {

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.freezeframe.protocol.Incarnation;
 import dev.freezeframe.protocol.Requirements;
+import dev.freezeframe.protocol.WorkerAddress;
 import dev.freezeframe.protocol.WorkerDescriptor;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -43,6 +44,20 @@ class WorkerPoolTest {
   void usesItForATaskThatNoOtherWorkerMatches() {
     assertThat(pool.canTake("full", ONE_CPU.toBuilder().putLabels("name", "full").build()))
         .isTrue();
+  }
+
+  @Test
+  void findsAFreeWorkerOnTheMachineOfABusyHolder() {
+    pool.updateWorker(
+        describeWorker("remote").toBuilder()
+            .setAddress(WorkerAddress.newBuilder().setMachine("other"))
+            .build(),
+        true);
+    assertThat(pool.findWorkerNear("busy", ONE_CPU)).isEmpty();
+
+    pool.updateWorker(describeWorker("local"), true);
+
+    assertThat(pool.findWorkerNear("busy", ONE_CPU)).contains("local");
   }
 
   private static WorkerDescriptor describeWorker(String worker) {
