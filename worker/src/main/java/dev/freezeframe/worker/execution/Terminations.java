@@ -28,7 +28,9 @@ final class Terminations {
           createFailure(Termination.Cause.LOST, "killed because the worker's lease had expired");
       case SandboxExit.SetupFailed(String message) ->
           createFailure(
-              mentionsFullDisk(message) ? Termination.Cause.LOST : Termination.Cause.SETUP_FAILED,
+              mentionsFullDisk(message) || message.contains("Too many open files")
+                  ? Termination.Cause.LOST
+                  : Termination.Cause.SETUP_FAILED,
               message);
     };
   }

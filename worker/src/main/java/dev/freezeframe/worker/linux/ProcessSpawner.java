@@ -39,7 +39,22 @@ public final class ProcessSpawner {
   }
 
   public synchronized ChildProcess spawnProcess(SpawnRequest request) throws IOException {
-    return adoptOrphan(PosixSpawn.spawnProcess(request));
+    int pid = PosixSpawn.spawnProcess(request);
+    try {
+      return adoptOrphan(pid);
+    } catch (ErrnoException e) {
+      Signal.KILL.sendToGroup(pid);
+      reapProcessGroup(pid);
+      throw e;
+    }
+  }
+
+  /** Reaps the children in a killed process group that nobody owns. It needs no descriptor. */
+  public void reapProcessGroup(int groupId) {
+    long reapedPid;
+    do {
+      reapedPid = SystemCall.WAIT4.tryInvoke(-groupId);
+    } while (reapedPid > 0);
   }
 
   /** Takes ownership of a child, so that {@link #listOrphans} neither lists nor reaps it. */

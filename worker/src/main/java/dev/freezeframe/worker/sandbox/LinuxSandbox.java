@@ -213,11 +213,18 @@ final class LinuxSandbox implements Sandbox {
   }
 
   private void finishSetup() throws IOException {
-    SandboxSetup.Result result = setup.collectResult(tag, supervisor.getBuffer());
-    ProcessScope scope =
-        result.init().isPresent()
-            ? new NamespaceScope(supervisor, result.init().get(), tag)
-            : new SubreaperScope(supervisor, orphanTag -> orphanTag == tag);
+    SandboxSetup.Result result;
+    ProcessScope scope;
+    try {
+      result = setup.collectResult(tag, supervisor.getBuffer());
+      scope = createScope(result);
+    } catch (IOException e) {
+      beginExit();
+      finishExit(
+          createSubreaperScope(),
+          new SandboxExit.SetupFailed("Sandbox setup failed: " + e.getMessage()));
+      return;
+    }
     forcedExit = result.failure().map(SandboxExit.SetupFailed::new);
     if (result.main().isEmpty()) {
       beginExit();
@@ -234,6 +241,25 @@ final class LinuxSandbox implements Sandbox {
       main.trySetIdlePriority();
       executeIfPermitted();
     }
+  }
+
+  /** Kills and reaps the processes of {@code result} if it fails. */
+  private ProcessScope createScope(SandboxSetup.Result result) throws IOException {
+    try {
+      return result.init().isPresent()
+          ? new NamespaceScope(supervisor, result.init().get(), tag)
+          : createSubreaperScope();
+    } catch (IOException e) {
+      for (ChildProcess process : result.listProcesses()) {
+        process.kill();
+        process.reap();
+      }
+      throw e;
+    }
+  }
+
+  private ProcessScope createSubreaperScope() {
+    return new SubreaperScope(supervisor, orphanTag -> orphanTag == tag);
   }
 
   private void prepareStop() throws IOException {

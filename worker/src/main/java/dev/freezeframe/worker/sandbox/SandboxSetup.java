@@ -9,7 +9,8 @@ import dev.freezeframe.worker.linux.SpawnRequest;
 import dev.freezeframe.worker.linux.WaitStatus;
 import java.io.IOException;
 import java.util.ArrayList;
-import java.util.HashMap;
+import java.util.Collections;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -33,9 +34,10 @@ final class SandboxSetup implements AutoCloseable {
   }
 
   private final ProcessSpawner spawner;
-  private final Descriptor outputFile = Descriptor.createMemoryFile("setup-output", "");
-  private final Descriptor errorFile = Descriptor.createMemoryFile("setup-errors", "");
-  private final Descriptor.Pipe gate = Descriptor.createPipe();
+  private final List<Descriptor> ownedDescriptors = new ArrayList<>();
+  private final Descriptor outputFile;
+  private final Descriptor errorFile;
+  private final Descriptor.Pipe gate;
   private final ChildProcess script;
 
   /** Starts the script, which gets {@code furtherDescriptors} from number 4. */
@@ -46,10 +48,16 @@ final class SandboxSetup implements AutoCloseable {
       List<Descriptor> furtherDescriptors)
       throws IOException {
     this.spawner = spawner;
-    List<Descriptor> descriptors =
-        new ArrayList<>(List.of(mountTable, outputFile, errorFile, gate.readEnd()));
-    descriptors.addAll(furtherDescriptors);
     try {
+      outputFile = Descriptor.createMemoryFile("setup-output", "");
+      ownedDescriptors.add(outputFile);
+      errorFile = Descriptor.createMemoryFile("setup-errors", "");
+      ownedDescriptors.add(errorFile);
+      gate = Descriptor.createPipe();
+      Collections.addAll(ownedDescriptors, gate.readEnd(), gate.writeEnd());
+      List<Descriptor> descriptors =
+          new ArrayList<>(List.of(mountTable, outputFile, errorFile, gate.readEnd()));
+      descriptors.addAll(furtherDescriptors);
       script =
           spawner.spawnProcess(new SpawnRequest(arguments, descriptors, /* newSession= */ false));
     } catch (IOException e) {
@@ -62,15 +70,12 @@ final class SandboxSetup implements AutoCloseable {
     return script;
   }
 
-  /** Adopts the processes of the script, which must have exited, and gives them {@code tag}. */
+  /**
+   * Adopts the processes of the script, which must have exited, and gives them {@code tag}. If that
+   * fails, for example for lack of descriptors, they are killed and reaped.
+   */
   Result collectResult(long tag, ReadBuffer buffer) throws IOException {
-    Map<String, ChildProcess> processByRole = new HashMap<>();
-    for (String line : buffer.readText(outputFile, 0).lines().toList()) {
-      int separatorIndex = line.indexOf(' ');
-      int pid = Integer.parseInt(line.substring(separatorIndex + 1));
-      processByRole.put(line.substring(0, separatorIndex), spawner.adoptOrphan(pid));
-      ProcessTags.writeTag(pid, tag);
-    }
+    Map<String, ChildProcess> processByRole = adoptProcesses(tag, buffer);
     WaitStatus status = script.reap();
     Optional<String> failure =
         status.isSuccess()
@@ -86,6 +91,28 @@ final class SandboxSetup implements AutoCloseable {
         failure);
   }
 
+  private Map<String, ChildProcess> adoptProcesses(long tag, ReadBuffer buffer) throws IOException {
+    Map<String, ChildProcess> processByRole = new LinkedHashMap<>();
+    try {
+      // In reverse, so that "main" is reaped before "init" after a failure.
+      for (String line : buffer.readText(outputFile, 0).lines().toList().reversed()) {
+        int separatorIndex = line.indexOf(' ');
+        int pid = Integer.parseInt(line.substring(separatorIndex + 1));
+        processByRole.put(line.substring(0, separatorIndex), spawner.adoptOrphan(pid));
+        ProcessTags.writeTag(pid, tag);
+      }
+      return processByRole;
+    } catch (IOException e) {
+      script.killProcessGroup();
+      script.reap();
+      for (ChildProcess process : processByRole.values()) {
+        process.reap();
+      }
+      spawner.reapProcessGroup(script.getPid());
+      throw e;
+    }
+  }
+
   /** Lets the command start. */
   void openGate() throws IOException {
     gate.writeEnd().writeFully(new byte[] {'\n'});
@@ -94,8 +121,6 @@ final class SandboxSetup implements AutoCloseable {
 
   @Override
   public void close() {
-    outputFile.close();
-    errorFile.close();
-    gate.close();
+    ownedDescriptors.forEach(Descriptor::close);
   }
 }

@@ -1,0 +1,97 @@
+package dev.freezeframe.worker.sandbox;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.freezeframe.worker.linux.Descriptor;
+import dev.freezeframe.worker.linux.ErrnoException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/** Sandboxes whose setup ends while the worker has run out of file descriptors. */
+class DescriptorExhaustionTest {
+  /** Runs in a JVM of its own, whose descriptors it can use up. */
+  static final class ExhaustionMain {
+    public static void main(String[] arguments) throws Exception {
+      try (var fixture =
+          new LauncherFixture(Path.of(arguments[0]), LauncherKind.valueOf(arguments[1]))) {
+        // Loading a class from a directory needs a descriptor, unlike loading it from an open jar.
+        fixture
+            .launchTask("true", List.of(), List.of(), Optional.of(Path.of("/missing")))
+            .exit()
+            .get();
+        fixture.launchTask("true").exit().get();
+        Class.forName(ErrnoException.class.getName());
+
+        List<ProcessHandle> initialChildren = ProcessHandle.current().children().toList();
+        int setupFailureCount = 0;
+        for (int index = 0; index < 30 || setupFailureCount == 0; index++) {
+          SandboxExit exit = runTask(fixture, index % 3);
+          if (exit instanceof SandboxExit.SetupFailed(String message)) {
+            assertThat(message).contains("Too many open files");
+            setupFailureCount++;
+          }
+        }
+
+        assertThat(fixture.launchTask("true").exit().get()).isEqualTo(new SandboxExit.Exited(0));
+        assertThat(ProcessHandle.current().children()).isSubsetOf(initialChildren);
+      }
+    }
+
+    private static SandboxExit runTask(LauncherFixture fixture, int freeDescriptorCount)
+        throws Exception {
+      TestTask task = fixture.launchTask("true");
+      List<Descriptor> descriptors = openAllDescriptors();
+      try {
+        descriptors.subList(0, freeDescriptorCount).forEach(Descriptor::close);
+        return task.exit().get(LauncherFixture.TIMEOUT.toSeconds(), TimeUnit.SECONDS);
+      } finally {
+        descriptors.forEach(Descriptor::close);
+      }
+    }
+
+    private static List<Descriptor> openAllDescriptors() {
+      List<Descriptor> descriptors = new ArrayList<>();
+      try {
+        while (true) {
+          descriptors.add(Descriptor.openNullDevice());
+        }
+      } catch (ErrnoException _) {
+        return descriptors;
+      }
+    }
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void everySandboxReportsItsExitAndLeavesNoProcess(LauncherKind kind, @TempDir Path directory)
+      throws Exception {
+    // Skips the test if the machine lacks a feature.
+    new LauncherFixture(directory, kind).close();
+    Path outputFile = directory.resolve("output");
+
+    Process process =
+        new ProcessBuilder(
+                "prlimit",
+                "--nofile=256",
+                System.getProperty("java.home") + "/bin/java",
+                "--enable-native-access=ALL-UNNAMED",
+                "-cp",
+                System.getProperty("java.class.path"),
+                ExhaustionMain.class.getName(),
+                directory.toString(),
+                kind.name())
+            .redirectErrorStream(true)
+            .redirectOutput(outputFile.toFile())
+            .start();
+    process.waitFor(3, TimeUnit.MINUTES);
+
+    assertThat(process.destroyForcibly().waitFor()).as(Files.readString(outputFile)).isZero();
+  }
+}
