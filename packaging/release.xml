@@ -15,6 +15,7 @@
       <outputDirectory/>
       <includes>
         <include>freezeframe</include>
+        <include>CHANGELOG.md</include>
         <include>LICENSE</include>
         <include>README.md</include>
         <include>docs/**</include>
