@@ -87,6 +87,10 @@ public final class BlobStore implements BlobSource {
     return pageCache;
   }
 
+  public synchronized long getTotalBytes() {
+    return index.getTotalBytes();
+  }
+
   public Reservation createReservation() {
     return new Reservation(this);
   }

@@ -5,9 +5,7 @@ import dev.freezeframe.transport.Transport;
 import dev.freezeframe.transport.config.CoordinatorConfig;
 import dev.freezeframe.transport.config.NodeDirectory;
 import dev.freezeframe.transport.config.NodeProperties;
-import dev.freezeframe.transport.join.JoinService;
 import dev.freezeframe.transport.netty.NettyTransport;
-import dev.freezeframe.transport.tls.CertificateAuthority;
 import dev.freezeframe.transport.tls.NodeCredentials;
 import java.io.IOException;
 import picocli.CommandLine.Command;
@@ -21,8 +19,7 @@ public final class CoordinatorCommand extends NodeCommand {
     NodeCredentials credentials =
         loadCredentials(directory, config.getEndpoint().getNodeAddress().identity());
     Transport transport = NettyTransport.create(credentials);
-    new JoinService(CertificateAuthority.load(directory), config.cluster(), config.joinTokenId())
-        .registerMethods(transport.getRpcServer());
+
     transport.listen(config.getBindAddress());
     return CoordinatorNode.start(directory, config, credentials, transport)::close;
   }

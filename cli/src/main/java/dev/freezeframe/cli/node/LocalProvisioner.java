@@ -19,6 +19,10 @@ record LocalProvisioner(
   /** Lets tasks that exchange messages run at the same time on a machine with few CPUs. */
   private static final int MIN_DEFAULT_SLOTS = 4;
 
+  /** Everything that a local cluster keeps in its directory. */
+  private static final String CLUSTER_FILES_GLOB =
+      "{coordinator-[0-9]*,worker-[0-9]*,client.json,join-token,ca.pem,local.lock}";
+
   void createMissingNodes() throws IOException {
     if (!directory.isInitialized()) {
       createCoordinators();
@@ -68,6 +72,7 @@ record LocalProvisioner(
     entries.put(NodeProperties.MACHINE, "machine-" + machineNumber);
     entries.put(NodeProperties.HOST, PortReservations.HOST);
     entries.put(NodeProperties.BIND_HOST, PortReservations.HOST);
+    entries.put(NodeProperties.HIDDEN_SIBLINGS, CLUSTER_FILES_GLOB);
     entries.put(NodeProperties.PORT, ports.reservePorts(1));
     if (options.cgroupDirectory().isPresent()) {
       entries.put(

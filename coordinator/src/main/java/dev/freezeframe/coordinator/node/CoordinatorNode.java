@@ -7,6 +7,7 @@ import dev.freezeframe.coordinator.http.ApiServices;
 import dev.freezeframe.coordinator.http.Authenticator;
 import dev.freezeframe.coordinator.http.RouteGroup;
 import dev.freezeframe.coordinator.http.metrics.ApiMetrics;
+import dev.freezeframe.coordinator.http.metrics.WorkerMetricsRoute;
 import dev.freezeframe.coordinator.http.routes.CoreRoutes;
 import dev.freezeframe.coordinator.http.routes.DebugRoutes;
 import dev.freezeframe.coordinator.http.routes.PauseWarmUp;
@@ -19,6 +20,8 @@ import dev.freezeframe.transport.Transport;
 import dev.freezeframe.transport.config.ClusterTimeouts;
 import dev.freezeframe.transport.config.CoordinatorConfig;
 import dev.freezeframe.transport.config.NodeDirectory;
+import dev.freezeframe.transport.join.JoinService;
+import dev.freezeframe.transport.tls.CertificateAuthority;
 import dev.freezeframe.transport.tls.NodeCredentials;
 import java.io.IOException;
 import java.net.InetSocketAddress;
@@ -58,6 +61,12 @@ public final class CoordinatorNode implements AutoCloseable {
             createReplicaOptions(directory, config), createSettings(config), transport);
     CoordinatorNode node = new CoordinatorNode(coordinator);
     try {
+      new JoinService(
+              CertificateAuthority.load(directory),
+              config.cluster(),
+              config.joinTokenId(),
+              new LiveWorkerLookup(coordinator, transport))
+          .registerMethods(transport.getRpcServer());
       node.startServices(coordinator, config, credentials, transport);
     } catch (IOException | RuntimeException e) {
       node.close();
@@ -92,6 +101,7 @@ public final class CoordinatorNode implements AutoCloseable {
 
     ApiMetrics metrics = new ApiMetrics(service);
     routes.add(metrics);
+    routes.add(new WorkerMetricsRoute(service, transport.getRpcClient()));
     InetSocketAddress httpsAddress =
         new InetSocketAddress(config.bindHost(), config.bindHttpsPort());
     services.push(ApiServer.start(httpsAddress, credentials, api, routes, metrics));

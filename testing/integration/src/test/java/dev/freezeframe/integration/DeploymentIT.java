@@ -2,36 +2,43 @@ package dev.freezeframe.integration;
 
 import static dev.freezeframe.fixture.Polling.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.freezeframe.fixture.ClusterNode;
 import dev.freezeframe.fixture.CommandResult;
+import dev.freezeframe.fixture.Polling;
 import dev.freezeframe.fixture.TestCluster;
 import dev.freezeframe.fixture.TestWorkflow;
 import dev.freezeframe.protocol.files.LocalFiles;
+import dev.freezeframe.transport.NodeIdentity;
 import dev.freezeframe.transport.config.CoordinatorEndpoint;
 import dev.freezeframe.transport.config.NodeDirectory;
 import dev.freezeframe.transport.config.NodeProperties;
+import dev.freezeframe.transport.join.JoinClient;
+import dev.freezeframe.transport.join.JoinToken;
 import java.io.IOException;
+import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 
 /** Creating, joining and restarting nodes. */
 class DeploymentIT {
-  @RegisterExtension
-  static final TestCluster cluster = new TestCluster("--coordinators", 1, "--workers", 2);
+  @RegisterExtension static final TestCluster cluster = new TestCluster("--workers", 2);
 
   @Test
   void workerJoinsWithATokenAndRestartsWithoutIt() throws Exception {
     NodeDirectory directory = new NodeDirectory(cluster.createDirectory("joined"));
-    CoordinatorEndpoint coordinator =
-        NodeProperties.load(getNodeDirectory("coordinator-1")).toCoordinatorConfig().getEndpoint();
+    CoordinatorEndpoint coordinator = loadEndpoint("coordinator-1");
 
     runWorkerUntilRegistered(
         "worker",
         "--directory=" + directory.root(),
         "--join=" + coordinator.host() + ":" + coordinator.nodePort(),
-        "--token-file=" + cluster.getDirectory().resolve("join-token"),
+        "--token-file=" + getJoinTokenFile(),
         "--id=joined",
         "--slots=0",
         // The coordinator's port is certain to be free on another loopback address.
@@ -41,6 +48,44 @@ class DeploymentIT {
     runWorkerUntilRegistered("worker", "--directory=" + directory.root());
 
     assertThat(directory.getAuthorityKeyFile()).doesNotExist();
+  }
+
+  @Test
+  void everyReplicaRefusesTheIdOfALiveWorker() {
+    for (ClusterNode replica : cluster.listCoordinators()) {
+      assertThatThrownBy(() -> joinCluster(replica.id(), getJoinTokenFile(), "worker-2"))
+          .hasMessageContaining("'worker-2' belongs to a live worker");
+    }
+  }
+
+  @Test
+  void replacedJoinTokenIsRefusedAndJoinedWorkersStay() throws Exception {
+    Path oldTokenFile =
+        Files.copy(getJoinTokenFile(), cluster.createDirectory("token").resolve("old"));
+    String tokenId =
+        cluster
+            .runJson(
+                "join-token",
+                "--directory",
+                getNodeDirectory("coordinator-1").root(),
+                "--output",
+                getJoinTokenFile())
+            .required("join_token_id")
+            .asText();
+
+    for (ClusterNode replica : cluster.listCoordinators()) {
+      NodeDirectory directory = getNodeDirectory(replica.id());
+      NodeProperties.load(directory)
+          .withEntries(Map.of(NodeProperties.JOIN_TOKEN_ID, tokenId))
+          .save(directory);
+      cluster.terminateNode(replica.id());
+      cluster.start();
+
+      assertThatThrownBy(() -> joinCluster(replica.id(), oldTokenFile, "new"))
+          .hasMessageContaining("is revoked");
+      assertThat(joinCluster(replica.id(), getJoinTokenFile(), "new"))
+          .isEqualTo(NodeIdentity.ofWorker("new"));
+    }
   }
 
   @Test
@@ -98,6 +143,24 @@ class DeploymentIT {
       worker.destroy();
       worker.waitFor();
     }
+  }
+
+  private static NodeIdentity joinCluster(String replicaId, Path tokenFile, String workerId)
+      throws IOException, InterruptedException {
+    CoordinatorEndpoint replica = loadEndpoint(replicaId);
+    var address = InetSocketAddress.createUnresolved(replica.host(), replica.nodePort());
+    return JoinClient.joinCluster(
+            JoinToken.load(tokenFile), List.of(address), workerId, Polling.TIMEOUT)
+        .credentials()
+        .getIdentity();
+  }
+
+  private static CoordinatorEndpoint loadEndpoint(String replicaId) throws IOException {
+    return NodeProperties.load(getNodeDirectory(replicaId)).toCoordinatorConfig().getEndpoint();
+  }
+
+  private static Path getJoinTokenFile() {
+    return cluster.getDirectory().resolve("join-token");
   }
 
   private static NodeDirectory getNodeDirectory(String nodeId) {

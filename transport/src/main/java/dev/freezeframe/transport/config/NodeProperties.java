@@ -33,6 +33,7 @@ public record NodeProperties(Map<String, String> entries) {
   public static final String DISK_QUOTA_BYTES = "disk-quota-bytes";
   public static final String CGROUP_DIRECTORY = "cgroup-directory";
   public static final String SANDBOX = "sandbox";
+  public static final String HIDDEN_SIBLINGS = "hidden-siblings";
   public static final String LABEL_PREFIX = "label.";
 
   private static final String FORMAT_VERSION = "format-version";
@@ -186,6 +187,7 @@ public record NodeProperties(Map<String, String> entries) {
         reader.takeWithPrefix(LABEL_PREFIX),
         reader.takeOptional(CGROUP_DIRECTORY).map(Path::of),
         sandboxMode,
+        reader.takeOptionalGlob(HIDDEN_SIBLINGS),
         reader.takeNumber(DISK_QUOTA_BYTES, 1, MAX_BYTES));
   }
 

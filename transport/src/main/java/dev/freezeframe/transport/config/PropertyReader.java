@@ -1,10 +1,12 @@
 package dev.freezeframe.transport.config;
 
+import java.nio.file.FileSystems;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.regex.PatternSyntaxException;
 
 /** Consumes configuration entries, so that those left over can be reported as unknown. */
 final class PropertyReader {
@@ -47,6 +49,16 @@ final class PropertyReader {
     return remaining.containsKey(key)
         ? OptionalInt.of((int) takeNumber(key, 1, Integer.MAX_VALUE))
         : OptionalInt.empty();
+  }
+
+  Optional<String> takeOptionalGlob(String key) {
+    Optional<String> glob = takeOptional(key);
+    try {
+      var _ = FileSystems.getDefault().getPathMatcher("glob:" + glob.orElse(""));
+    } catch (PatternSyntaxException e) {
+      throw new IllegalArgumentException("'" + key + "' is not a glob: " + e.getDescription(), e);
+    }
+    return glob;
   }
 
   int takePort(String key) {

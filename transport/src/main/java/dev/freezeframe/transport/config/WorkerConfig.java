@@ -15,6 +15,7 @@ import java.util.Optional;
  * @param labels what task requirements are matched against
  * @param cgroupDirectory a delegated cgroup v2 directory
  * @param sandboxMode {@code auto}, {@code namespaces} or {@code none}
+ * @param hiddenSiblingGlob the names beside the node's directory that tasks cannot read
  * @param diskQuotaBytes the size above which the blob store evicts cached blobs
  */
 public record WorkerConfig(
@@ -27,6 +28,7 @@ public record WorkerConfig(
     Map<String, String> labels,
     Optional<Path> cgroupDirectory,
     String sandboxMode,
+    Optional<String> hiddenSiblingGlob,
     long diskQuotaBytes) {
   public WorkerConfig {
     labels = Map.copyOf(labels);

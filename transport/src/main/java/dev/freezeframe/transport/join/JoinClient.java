@@ -78,8 +78,10 @@ public final class JoinClient {
               "the join token is not for the cluster at " + address.host() + ":" + address.port(),
               e);
         }
-        if (e.getCode() != RpcErrorCode.UNAVAILABLE
-            || System.nanoTime() - startNanos > timeout.toNanos()) {
+        // A starting replica listens before it has registered its methods.
+        boolean retryable =
+            e.getCode() == RpcErrorCode.UNAVAILABLE || e.getCode() == RpcErrorCode.UNKNOWN_METHOD;
+        if (!retryable || System.nanoTime() - startNanos > timeout.toNanos()) {
           throw e;
         }
         LOGGER.atInfo().addKeyValue("cause", e.getMessage()).log("cannot join yet, retrying");

@@ -19,7 +19,7 @@ import java.util.List;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Signs the keys of joining workers. It keeps no state, so any replica answers. */
+/** Signs the keys of joining workers. Any replica answers, while the cluster has a leader. */
 public final class JoinService {
   static final RpcMethod<WorkerJoinRequest, WorkerJoinResponse> METHOD =
       RpcMethod.of(
@@ -27,15 +27,27 @@ public final class JoinService {
 
   private static final Logger LOGGER = LoggerFactory.getLogger(JoinService.class);
 
+  /** Knows which workers are registered and not fenced. */
+  @FunctionalInterface
+  public interface WorkerRegistry {
+    /** Throws {@link RpcErrorCode#UNAVAILABLE} if that cannot be determined now. */
+    boolean isLive(String workerId) throws RpcException, InterruptedException;
+  }
+
   private final CertificateAuthority authority;
   private final ClusterConfig cluster;
   private final String acceptedTokenId;
+  private final WorkerRegistry workers;
 
   public JoinService(
-      CertificateAuthority authority, ClusterConfig cluster, String acceptedTokenId) {
+      CertificateAuthority authority,
+      ClusterConfig cluster,
+      String acceptedTokenId,
+      WorkerRegistry workers) {
     this.authority = authority;
     this.cluster = cluster;
     this.acceptedTokenId = acceptedTokenId;
+    this.workers = workers;
   }
 
   public void registerMethods(RpcServer server) {
@@ -43,10 +55,17 @@ public final class JoinService {
   }
 
   private WorkerJoinResponse admitWorker(NodeIdentity token, WorkerJoinRequest request)
-      throws RpcException {
+      throws RpcException, InterruptedException {
     if (!token.nodeId().equals(acceptedTokenId)) {
       throw new RpcException(
           RpcErrorCode.PERMISSION_DENIED, "join token " + token.nodeId() + " is revoked");
+    }
+    if (workers.isLive(request.getWorker())) {
+      throw new RpcException(
+          RpcErrorCode.FAILED_PRECONDITION,
+          "the ID '"
+              + request.getWorker()
+              + "' belongs to a live worker: choose another --id, or stop that worker and wait until it is fenced");
     }
     try {
       X509Certificate certificate =

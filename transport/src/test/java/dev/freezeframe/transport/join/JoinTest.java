@@ -38,7 +38,7 @@ class JoinTest {
   @BeforeEach
   void startCoordinator() throws IOException {
     Transport coordinator = cluster.createTransport(NodeIdentity.ofCoordinator("coordinator-1"));
-    new JoinService(cluster.getAuthority(), CONFIG, token.getId())
+    new JoinService(cluster.getAuthority(), CONFIG, token.getId(), "worker-1"::equals)
         .registerMethods(coordinator.getRpcServer());
     NodeAddress address = TestCluster.listenOnPort(coordinator, 0);
     coordinatorAddress = InetSocketAddress.createUnresolved(address.host(), address.port());
@@ -75,6 +75,12 @@ class JoinTest {
   void refusesWorkerIdThatContainsARole() {
     assertThatThrownBy(() -> joinCluster(token, "w,OU=COORDINATOR"))
         .hasMessageContaining("must be 1 to 64 letters");
+  }
+
+  @Test
+  void refusesIdOfALiveWorker() {
+    assertThatThrownBy(() -> joinCluster(token, "worker-1"))
+        .hasMessageContaining("belongs to a live worker");
   }
 
   @Test

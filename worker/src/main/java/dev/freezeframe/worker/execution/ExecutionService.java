@@ -79,6 +79,11 @@ public final class ExecutionService implements AttemptPorts.Factory {
     return new AttemptPorts(execution, endpoint.getTaskEndpoint());
   }
 
+  /** Counts the attempts that have not been destroyed. */
+  public int getAttemptCount() {
+    return executions.size();
+  }
+
   /**
    * Returns the sandbox of an attempt that has been launched and not destroyed, even if it has
    * exited.

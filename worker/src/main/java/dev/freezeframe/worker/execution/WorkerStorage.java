@@ -111,7 +111,7 @@ public final class WorkerStorage implements SavedLogFetcher, Closeable {
     return diskMonitor;
   }
 
-  BlobStore getStore() {
+  public BlobStore getStore() {
     return store;
   }
 

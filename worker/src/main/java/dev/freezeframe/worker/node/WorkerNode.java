@@ -64,6 +64,8 @@ public final class WorkerNode implements AutoCloseable {
     storage = WorkerStorage.start(transport, config, incarnation, dataDirectory);
     channels = ChannelService.start(transport, dataDirectory.resolve("channels"), storage);
     execution = ExecutionService.start(storage, launcher, channels, dataDirectory);
+    new MetricsService(execution, storage.getStore(), config.diskQuotaBytes())
+        .registerMethods(transport.getRpcServer());
     new DebugService(execution::findSandbox).registerMethods(transport.getRpcServer());
   }
 
@@ -146,7 +148,7 @@ public final class WorkerNode implements AutoCloseable {
       NodeDirectory directory, WorkerConfig config) {
     return new LauncherOptions(
         directory.getDataDirectory(),
-        List.of(directory.root()),
+        new PrivateFiles(directory.root(), config.hiddenSiblingGlob()),
         config.cgroupDirectory(),
         SandboxMode.valueOf(config.sandboxMode().toUpperCase(Locale.ROOT)));
   }

@@ -1,5 +1,6 @@
 package dev.freezeframe.worker.sandbox;
 
+import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
@@ -13,8 +14,10 @@ import java.util.Optional;
  * @param mode whether sandboxes use namespaces
  */
 public record LauncherOptions(
-    Path dataDirectory, List<Path> hiddenPaths, Optional<Path> cgroupDirectory, SandboxMode mode) {
-  public LauncherOptions {
-    hiddenPaths = List.copyOf(hiddenPaths);
+    Path dataDirectory, HiddenPaths hiddenPaths, Optional<Path> cgroupDirectory, SandboxMode mode) {
+  /** Is asked anew for each sandbox. */
+  @FunctionalInterface
+  public interface HiddenPaths {
+    List<Path> listPaths() throws IOException;
   }
 }

@@ -16,6 +16,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.UUID;
 import java.util.regex.Pattern;
 
@@ -39,7 +40,7 @@ final class MountPlanner implements AutoCloseable {
   record MountPlan(String mountTable, Optional<Path> newRoot) {}
 
   private final Path dataDirectory;
-  private final List<Path> hiddenPaths = new ArrayList<>();
+  private final LauncherOptions.HiddenPaths hiddenPaths;
   private final MountPoints mountPoints;
   private final boolean usesUserNamespace;
   private final Descriptor sandboxRootLock;
@@ -49,11 +50,7 @@ final class MountPlanner implements AutoCloseable {
     this.dataDirectory = options.dataDirectory().toRealPath();
     this.mountPoints = new MountPoints(stateDirectory);
     this.usesUserNamespace = usesUserNamespace;
-    for (Path path : options.hiddenPaths()) {
-      hiddenPaths.add(path.toRealPath());
-    }
-    // Children first, because a hidden directory has no mount points.
-    hiddenPaths.sort(Comparator.reverseOrder());
+    this.hiddenPaths = options.hiddenPaths();
     createSandboxRoot();
     // Deleting the directory would detach every sandbox's mounts; systemd-tmpfiles honors the lock.
     sandboxRootLock = Descriptor.openFile(SANDBOX_ROOT, Descriptor.Access.READ);
@@ -103,11 +100,16 @@ final class MountPlanner implements AutoCloseable {
     return skeletonByDirectory;
   }
 
-  private void hidePaths(MountTable table) {
-    for (Path path : hiddenPaths) {
+  private void hidePaths(MountTable table) throws IOException {
+    // Children first, because a hidden directory has no mount points.
+    Set<Path> realPaths = new TreeSet<>(Comparator.reverseOrder());
+    for (Path path : hiddenPaths.listPaths()) {
+      realPaths.add(path.toRealPath());
+    }
+    for (Path path : realPaths) {
       if (Files.isDirectory(path)) {
         table.addFileSystem("tmpfs", path, "mode=755,size=64k");
-      } else if (Files.exists(path)) {
+      } else {
         table.addBindMount(Path.of("/dev/null"), path);
       }
     }

@@ -36,7 +36,7 @@ public final class LauncherFixture implements AutoCloseable {
         LinuxSandboxLauncher.create(
             new LauncherOptions(
                 dataDirectory,
-                List.of(dataDirectory),
+                () -> List.of(dataDirectory),
                 cgroup,
                 kind.namespaces ? SandboxMode.AUTO : SandboxMode.NONE));
     boolean supported = launcher.getCapabilities().namespaces() == kind.namespaces;

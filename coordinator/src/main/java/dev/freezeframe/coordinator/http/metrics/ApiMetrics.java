@@ -13,6 +13,7 @@ import io.prometheus.metrics.instrumentation.jvm.JvmGarbageCollectorMetrics;
 import io.prometheus.metrics.instrumentation.jvm.JvmMemoryMetrics;
 import io.prometheus.metrics.instrumentation.jvm.ProcessMetrics;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
+import io.prometheus.metrics.model.snapshots.MetricSnapshots;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.time.Duration;
@@ -48,12 +49,13 @@ public final class ApiMetrics implements RequestListener, RouteGroup {
 
   @Override
   public void registerRoutes(Router router) {
-    router.addLocalRoute("GET", "/metrics", User.Role.VIEWER, this::sendMetrics);
+    router.addLocalRoute(
+        "GET", "/metrics", User.Role.VIEWER, exchange -> sendMetrics(exchange, registry.scrape()));
   }
 
-  private void sendMetrics(ApiExchange exchange) throws IOException {
+  static void sendMetrics(ApiExchange exchange, MetricSnapshots metrics) throws IOException {
     ByteArrayOutputStream text = new ByteArrayOutputStream();
-    PrometheusTextFormatWriter.create().write(text, registry.scrape());
+    PrometheusTextFormatWriter.create().write(text, metrics);
     exchange.sendBytes(PrometheusTextFormatWriter.CONTENT_TYPE, text.toByteArray());
   }
 }

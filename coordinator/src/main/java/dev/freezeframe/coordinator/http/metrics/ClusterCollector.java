@@ -90,12 +90,12 @@ record ClusterCollector(CoordinatorService service) implements MultiCollector {
     return gauge.build();
   }
 
-  private static GaugeDataPointSnapshot createPoint(Labels labels, int value) {
-    return GaugeDataPointSnapshot.builder().labels(labels).value(value).build();
+  static GaugeDataPointSnapshot createPoint(Labels labels, long value) {
+    return GaugeDataPointSnapshot.builder().labels(labels).value((double) value).build();
   }
 
   /** Returns empty on a follower, and for a run that has just been deleted. */
-  private static <T> Optional<T> findResult(CompletableFuture<T> future) {
+  static <T> Optional<T> findResult(CompletableFuture<T> future) {
     try {
       return Optional.of(future.join());
     } catch (CompletionException e) {

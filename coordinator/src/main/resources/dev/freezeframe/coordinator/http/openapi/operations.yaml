@@ -287,6 +287,10 @@ operations:
     id: getMetrics
     summary: Returns this replica's metrics in Prometheus's text format.
     reply: {text/plain: {}}
+  GET /metrics/workers:
+    id: getWorkerMetrics
+    summary: Returns each worker's metrics in Prometheus's text format, and nothing on a follower.
+    reply: {text/plain: {}}
   GET /v1/openapi.json:
     id: getOpenApiDocument
     summary: Returns this document.
