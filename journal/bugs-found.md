@@ -8,3 +8,4 @@
 | Replicas diverged. The same cache went stale when a task stayed failed but lost its closed channels. | Simulator, 1 of 100,000 seeds | The cache is cleared at any change of a failed task. |
 | Replacing a replica failed. The leader began copying while the replacement was still in its start-up guard. | `RaftReplicaTest` | The leader waits until the replacement takes part in Raft. |
 | A deposed leader sometimes deposed its successor, because its request to step down started an election. | Failover measurement on real processes | It steps down through a vote request that cannot be granted. |
+| A superseded task executed for an instant after its successor had started. Its machine had been paused, watchdog included, until it was fenced. Nothing of it was delivered. | History checker, on separate machines | None is possible on that machine. The [promises](../docs/concepts/promises.md) state the exception. |

@@ -1,0 +1,51 @@
+# The independent promise check
+
+The simulator runs the protocol classes, but no real process, socket or disk. The check in `testing/faults` covers those. It was
+written from the promises and the user documentation, by a model that wrote none of the product.
+
+## Design
+
+**Records as ranges.** A line per heartbeat would be 9 million lines for 30,000 tasks over five minutes, at one per second. A task
+instead rewrites its last line in place, and starts a new one after a gap of three ticks. A killed attempt still leaves its last
+heartbeat, and the message counts at each freeze stay on record. F1 with 3,000 tasks compresses to 361 kB.
+
+**Namespaces, not proxies.** A TCP proxy acknowledges what it does not forward, and cannot tell which node a loopback connection
+comes from. Routing rules between network namespaces drop real packets in either direction, need no root, and give each node a tmpfs
+that can fill up. A tmpfs says nothing about `fsync`, so power loss is tested only on separate machines.
+
+**Progress by counting causes.** Predicting the exact set of reruns would copy the coordinator's logic into the checker. It bounds
+them instead: one per restart or lost attempt upstream.
+
+## On separate machines
+
+Commit 80debff, default timeouts, the signal freezer. There were 24 virtual machines on a tunnelled network: 3 replicas, 20 one-core
+workers and the driver, which ran `drive random --clients 16 --groups 4` for eight and a half minutes.
+
+| Fault | Count |
+| --- | --- |
+| SIGSTOP of a node for 0.5 to 2.5 s; of a worker for 8 to 19 s | 139; 38 |
+| Wall clock stepped by up to an hour | 116 |
+| SIGKILL of a worker | 29 |
+| Power loss of a replica; of a worker; of all replicas and all workers, one group right after the other | 13; 3; 2 |
+| Partition into two sides; one-way partition (one of each for 20 s) | 6; 7 |
+| Machine paused (one for 22 s) | 7 |
+| Machine destroyed | 1 |
+| Total | 361 |
+
+There were no violations, also at a clock tolerance of 20 ms and without `--suspended`. All 158 runs succeeded. The history has 6,746
+attempts of 4,424 tasks, 909 frozen epochs, 978 complete cuts, 352 restarts, 325,581 messages and 4,776 verified artifacts, and
+compresses to 1.3 MB.
+
+## What went wrong
+
+- **A fenced machine can execute.** In an earlier run, a machine was paused for 22 s with its watchdog. On waking, a superseded task
+  wrote one heartbeat, 1.6 s after its successor had started elsewhere. It sent and received nothing. P6 is about visible outputs and
+  held, but "a fenced worker executes nothing" is false, and no program on that machine can make it true. It is now a stated
+  exception, which the checker grants only to machines that are named.
+- **The driver expected every breakpoint to reach `frozen`.** It waited forever for tasks of a restarted worker (4 of 57 local runs)
+  and of the destroyed machine (2 of the 158 runs above, which went on once an empty worker with the same ID had joined). Staying
+  partially frozen is the specified behavior. The driver now resumes such a run, but only if every missing task is on a restarted or
+  fenced worker.
+- **That earlier run was abandoned.** The restart script took unreaped processes for live nodes, so half of the workers and two
+  replicas stayed down, and 16 of 87 runs never finished. The remaining replica correctly kept waiting for the other two.
+- A worker listens before it has registered its services, so peers briefly see "method is not registered". They retry.
