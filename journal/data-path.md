@@ -52,3 +52,11 @@ nothing.
 The check was 480 tasks and 1.44 GB on 16 workers, two per file system, six of 700 MiB and two of
 300 MiB, with one machine killed. Two workers reported low space and recovered, three fetches were
 refused and retried, two tasks ran again, and the benchmark's checks passed.
+
+## Wide links
+
+A task with 17,000 inputs of 30 kB on eight workers started 5.7 s after its last producer, and its
+worker peaked at 487 MiB. Counting a batch of several MiB as several streams gave 4.5 s, and 427 and
+367 MiB in two runs. The guess that buffers held that memory was wrong: the old generation had grown
+to 271 MiB, of which about a tenth survived a full collection. Frames that are not of the bulk size
+are not recycled, and the collector expands the heap instead of collecting them. That is not fixed.

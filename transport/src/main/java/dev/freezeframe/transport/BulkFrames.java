@@ -12,7 +12,7 @@ public final class BulkFrames {
   /** The largest chunk of a stream, and its header. */
   public static final int FRAME_BYTES = (256 << 10) + 1 + Long.BYTES;
 
-  private static final Queue<byte[]> FREE_FRAMES = new ArrayBlockingQueue<>(16);
+  private static final Queue<byte[]> FREE_FRAMES = new ArrayBlockingQueue<>(48);
 
   private BulkFrames() {}
 

@@ -71,7 +71,8 @@ final class BlobReceiver {
   private List<Digest> receiveUnclaimed(FetchBatch batch) throws IOException, InterruptedException {
     Semaphore permits = batch.hasLargeBlob() ? largeBlobPermits : smallBatchPermits;
     Map<Digest, IncomingBlob> claimed = new LinkedHashMap<>();
-    permits.acquire();
+    int permitCount = batch.getPermitCount();
+    permits.acquire(permitCount);
     try {
       for (Digest digest : batch.digests()) {
         IncomingBlob incoming = new IncomingBlob();
@@ -87,7 +88,7 @@ final class BlobReceiver {
     } finally {
       claimed.keySet().forEach(incomingBlobs::remove);
       claimed.values().forEach(IncomingBlob::markEnded);
-      permits.release();
+      permits.release(permitCount);
     }
   }
 

@@ -11,6 +11,8 @@ record FetchBatch(FetchSource source, List<Digest> digests) {
   private static final long MIN_LARGE_BLOB_BYTES = 512 * 1024;
 
   private static final int MAX_BLOB_COUNT = 256;
+  private static final long BYTES_PER_PERMIT = 1 << 20;
+  private static final int MAX_PERMIT_COUNT = 8;
 
   static List<FetchBatch> createBatches(FetchSource source, List<Digest> digests) {
     Stream<List<Digest>> large = digests.stream().filter(FetchBatch::isLarge).map(List::of);
@@ -19,6 +21,14 @@ record FetchBatch(FetchSource source, List<Digest> digests) {
             .filter(digest -> !isLarge(digest))
             .gather(Gatherers.windowFixed(MAX_BLOB_COUNT));
     return Stream.concat(large, small).map(batch -> new FetchBatch(source, batch)).toList();
+  }
+
+  /**
+   * A batch of small blobs that keeps its stream's window full counts as several, to bound memory.
+   */
+  int getPermitCount() {
+    long sizeBytes = digests.stream().mapToLong(Digest::getSizeBytes).sum();
+    return hasLargeBlob() ? 1 : Math.clamp(sizeBytes / BYTES_PER_PERMIT, 1, MAX_PERMIT_COUNT);
   }
 
   boolean hasLargeBlob() {
