@@ -1,5 +1,6 @@
 package dev.freezeframe.artifact.store;
 
+import java.io.IOException;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.Queue;
@@ -18,7 +19,35 @@ public final class ParallelTasks {
     void runAction(T item) throws InterruptedException;
   }
 
+  /** Handles one item, or fails with an I/O error. */
+  @FunctionalInterface
+  public interface IoAction<T> {
+    void runAction(T item) throws IOException;
+  }
+
   private ParallelTasks() {}
+
+  /** Like {@link #runAll}, but skips the remaining items after a failure, and throws it. */
+  public static <T> void runUntilFailure(
+      Collection<T> items, int maxThreadCount, IoAction<T> action)
+      throws IOException, InterruptedException {
+    Queue<IOException> failures = new ConcurrentLinkedQueue<>();
+    runAll(
+        items,
+        maxThreadCount,
+        item -> {
+          try {
+            if (failures.isEmpty()) {
+              action.runAction(item);
+            }
+          } catch (IOException e) {
+            failures.add(e);
+          }
+        });
+    if (!failures.isEmpty()) {
+      throw failures.remove();
+    }
+  }
 
   /**
    * Returns once every item has been handled. An interruption cancels the actions and waits for

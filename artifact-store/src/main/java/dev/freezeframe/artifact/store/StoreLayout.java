@@ -12,8 +12,6 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
-import java.util.Queue;
-import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
@@ -61,24 +59,12 @@ record StoreLayout(Path root) {
     List<Path> paths =
         Stream.concat(Stream.of(getBlobDirectory()), digests.stream().map(this::getBlobFile))
             .toList();
-    Queue<IOException> failures = new ConcurrentLinkedQueue<>();
+
     try {
-      ParallelTasks.runAll(
-          paths,
-          MAX_CONCURRENT_SYNCS,
-          path -> {
-            try {
-              syncFile(path);
-            } catch (IOException e) {
-              failures.add(e);
-            }
-          });
+      ParallelTasks.runUntilFailure(paths, MAX_CONCURRENT_SYNCS, StoreLayout::syncFile);
     } catch (InterruptedException _) {
       Thread.currentThread().interrupt();
       throw new InterruptedIOException("the sync of blobs was interrupted");
-    }
-    if (!failures.isEmpty()) {
-      throw failures.remove();
     }
   }
 

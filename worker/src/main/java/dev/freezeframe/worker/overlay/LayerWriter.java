@@ -22,9 +22,7 @@ import java.nio.file.attribute.FileTime;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Queue;
 import java.util.Set;
-import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Gatherers;
 
@@ -125,23 +123,15 @@ final class LayerWriter {
 
   private void writeFilesInParallel(Path layer, List<FileEntry> files)
       throws IOException, InterruptedException {
-    Queue<IOException> failures = new ConcurrentLinkedQueue<>();
-    ParallelTasks.runAll(
+    ParallelTasks.runUntilFailure(
         files.stream().gather(Gatherers.windowFixed(FILES_PER_BATCH)).toList(),
         MAX_COPY_THREADS,
         batch -> {
           TreeWriter writer = new TreeWriter(layer);
-          try {
-            for (FileEntry file : batch) {
-              writeFile(file, writer);
-            }
-          } catch (IOException e) {
-            failures.add(e);
+          for (FileEntry file : batch) {
+            writeFile(file, writer);
           }
         });
-    if (!failures.isEmpty()) {
-      throw failures.remove();
-    }
   }
 
   private void writeFile(FileEntry entry, TreeWriter writer) throws IOException {
