@@ -55,6 +55,7 @@ final class StateMachine {
       case WORKER_JOINED -> {
         membership.applyJoined(record.getWorkerJoined());
         epochs.endLostSteps(timeMillis);
+        cluster.getRuns().forEach(run -> runs.finishIfDone(run, timeMillis));
       }
       case WORKER_FENCED -> {
         membership.applyFenced(record.getWorkerFenced());
@@ -66,7 +67,10 @@ final class StateMachine {
       case RUN_CANCELLED ->
           runs.applyCancelled(getRun(record), record.getRunCancelled(), timeMillis);
       case RUN_DELETED -> runs.applyDeleted(getRun(record));
-      case HOLDERS_CHANGED -> runs.applyHoldersChanged(getRun(record), record.getHoldersChanged());
+      case HOLDERS_CHANGED -> {
+        runs.applyHoldersChanged(getRun(record), record.getHoldersChanged());
+        runs.finishIfDone(getRun(record), timeMillis);
+      }
       case FREEZE_COMPLETED_EPOCH ->
           epochs.applyFreezeCompleted(getRun(record), record.getFreezeCompletedEpoch(), timeMillis);
       case FREEZE_REVOKED_EPOCH ->

@@ -20,6 +20,7 @@ import dev.freezeframe.protocol.RunHeader;
 import dev.freezeframe.protocol.RunSnapshot;
 import dev.freezeframe.protocol.SavedBundle;
 import dev.freezeframe.protocol.TaskState;
+import dev.freezeframe.protocol.WorkerState;
 import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -132,9 +133,30 @@ public final class RunManager {
 
   /** Ends a running run in which every task has finished or waits for a failed one. */
   public void finishIfDone(Run run, long timeMillis) {
-    if (RunStates.isRunning(run.getHeader()) && !run.hasUnblockedTasks()) {
+    if (RunStates.isRunning(run.getHeader())
+        && !run.hasUnblockedTasks()
+        && (run.hasFailures() || !hasLostFinalOutput(run))) {
       finishRun(run, timeMillis, "no task can make progress");
     }
+  }
+
+  /** Such a run goes on until a holder returns or repair reruns the producer. */
+  private boolean hasLostFinalOutput(Run run) {
+    for (int task = 0; task < run.getGraph().getTaskCount(); task++) {
+      SavedBundle saved = run.getTask(task).getCurrent().getResult().getSaved();
+      if (run.getGraph().getDependents(task).length == 0
+          && saved.getBundle().getEntriesCount() > 0
+          && saved.getHoldersList().stream()
+              .allMatch(
+                  holder ->
+                      cluster
+                          .findWorker(holder.getWorker())
+                          .map(WorkerState::getFenced)
+                          .orElse(true))) {
+        return true;
+      }
+    }
+    return false;
   }
 
   void finishRun(Run run, long timeMillis, String reason) {
