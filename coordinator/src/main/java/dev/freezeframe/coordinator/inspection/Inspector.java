@@ -71,9 +71,8 @@ public final class Inspector implements MessageRangeFinder {
       return List.of();
     }
     WorkerDirectory workers = getWorkers();
-    List<Integer> readableTasks =
-        listEnds(channels).stream()
-            .filter(tasks::contains)
+    // A range needs the receiver's counter only if the sender is not superseded.
+List<Integer> readableTasks = channels.stream().map(ends -> tasks.contains(ends.getSender()) ? ends.getSender() : ends.getReceiver()).distinct()
             .filter(
                 task ->
                     workers
