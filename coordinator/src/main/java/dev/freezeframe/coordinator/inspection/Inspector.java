@@ -72,7 +72,10 @@ public final class Inspector implements MessageRangeFinder {
     }
     WorkerDirectory workers = getWorkers();
     // A range needs the receiver's counter only if the sender is not superseded.
-List<Integer> readableTasks = channels.stream().map(ends -> tasks.contains(ends.getSender()) ? ends.getSender() : ends.getReceiver()).distinct()
+    List<Integer> readableTasks =
+        channels.stream()
+            .map(ends -> tasks.contains(ends.getSender()) ? ends.getSender() : ends.getReceiver())
+            .distinct()
             .filter(
                 task ->
                     workers

@@ -22,6 +22,9 @@ public final class PooledRpcClient implements RpcClient {
   /** One task may fetch from every other worker, and each TLS connection holds native memory. */
   private static final int MAX_WORKER_CONNECTIONS = 64;
 
+  /** An audit of every worker would otherwise hold one more file descriptor for each of them. */
+  private static final int MAX_COORDINATOR_CONNECTIONS = 4_096;
+
   private final Transport transport;
   private final Executor idleCheckExecutor;
   private final Map<NodeAddress, ClientSession> sessions = new ConcurrentHashMap<>();
@@ -90,14 +93,18 @@ public final class PooledRpcClient implements RpcClient {
       return existing;
     }
     transport.connect(address, RpcDispatcher.SERVICE, created);
-    if (transport.getIdentity().role() == NodeRole.WORKER) {
-      closeExcessConnections();
+    int maxCount =
+        transport.getIdentity().role() == NodeRole.WORKER
+            ? MAX_WORKER_CONNECTIONS
+            : MAX_COORDINATOR_CONNECTIONS;
+    if (sessions.size() > maxCount) {
+      closeExcessConnections(maxCount);
     }
     return created;
   }
 
   /** Closes unused connections, least recently used first. */
-  private void closeExcessConnections() {
+  private void closeExcessConnections(int maxCount) {
     List<ClientSession> candidates =
         sessions.values().stream()
             .map(session -> Map.entry(session.getLastUseNanos(), session))
@@ -105,7 +112,7 @@ public final class PooledRpcClient implements RpcClient {
             .map(Map.Entry::getValue)
             .toList();
     for (ClientSession session : candidates) {
-      if (sessions.size() > MAX_WORKER_CONNECTIONS) {
+      if (sessions.size() > maxCount) {
         session.closeIfUnused();
       }
     }

@@ -17,9 +17,9 @@ import dev.freezeframe.worker.control.WorkerController;
 import dev.freezeframe.worker.node.ControlLinks;
 import dev.freezeframe.worker.node.KnownCoordinators;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.function.Consumer;
@@ -71,6 +71,12 @@ public final class FleetMain implements Callable<Integer> {
           "A task whose command contains this pattern never ends. Any other succeeds at once.")
   private Pattern endlessCommand = Pattern.compile("runs_until_stop");
 
+  @Option(
+      names = "--control-only",
+      description =
+          "Tasks fetch no specification and never end, which saves the leader one file descriptor per worker.")
+  private boolean controlOnly;
+
   @Override
   public Integer call() throws IOException, InterruptedException {
     if (workerCount < 2) {
@@ -81,27 +87,39 @@ public final class FleetMain implements Callable<Integer> {
     CertificateAuthority authority = CertificateAuthority.load(directory);
     List<Incarnation> incarnations =
         IntStream.range(0, workerCount).mapToObj(this::createIncarnation).toList();
-    List<NettyTransport> transports = new ArrayList<>();
-    for (NodeCredentials credentials :
-        incarnations.parallelStream()
-            .map(
-                incarnation ->
-                    authority.issueCredentials(
-                        NodeIdentity.ofWorker(incarnation.getWorker()), List.of()))
-            .toList()) {
-      int index = transports.size();
-      transports.add(
-          index < threadCount
-              ? NettyTransport.create(credentials)
-              : transports.get(index % threadCount).createOnSameThreads(credentials));
-      startWorker(
-          transports.getLast(),
-          cluster,
-          incarnations.get(index),
-          incarnations.get((index + 1) % workerCount));
-    }
+    // Creating a TLS context takes tens of milliseconds, so the threads' workers start in parallel.
+    IntStream.range(0, Math.min(threadCount, workerCount))
+        .parallel()
+        .forEach(
+            threadIndex -> startWorkersOfThread(threadIndex, incarnations, authority, cluster));
     Thread.currentThread().join();
     return CommandLine.ExitCode.OK;
+  }
+
+  private void startWorkersOfThread(
+      int threadIndex,
+      List<Incarnation> incarnations,
+      CertificateAuthority authority,
+      ClusterConfig cluster) {
+    NettyTransport transport = null;
+    try {
+      for (int index = threadIndex; index < workerCount; index += threadCount) {
+        NodeCredentials credentials =
+            authority.issueCredentials(
+                NodeIdentity.ofWorker(incarnations.get(index).getWorker()), List.of());
+        transport =
+            transport == null
+                ? NettyTransport.create(credentials)
+                : transport.createOnSameThreads(credentials);
+        startWorker(
+            transport,
+            cluster,
+            incarnations.get(index),
+            incarnations.get((index + 1) % workerCount));
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 
   private Incarnation createIncarnation(int index) {
@@ -136,7 +154,8 @@ public final class FleetMain implements Callable<Integer> {
         leader -> coordinators.findAddress(leader).ifPresent(storage::setLeader);
     AttemptPorts.Factory tasks =
         (attempt, listener, _) -> {
-          InstantTask task = new InstantTask(attempt, listener, storage, endlessCommand);
+          InstantTask task =
+              new InstantTask(attempt, listener, storage, endlessCommand, controlOnly);
           return new AttemptPorts(task, task);
         };
     thread.execute(

@@ -19,6 +19,7 @@ final class InstantTask implements TaskExecution, TaskEndpoint {
   private final TaskExecution.Listener listener;
   private final FleetStorage storage;
   private final Pattern endlessCommand;
+  private final boolean controlOnly;
   private volatile AttemptSpecification specification = AttemptSpecification.getDefaultInstance();
   private Optional<Thread> preparation = Optional.empty();
 
@@ -26,15 +27,21 @@ final class InstantTask implements TaskExecution, TaskEndpoint {
       AttemptId attempt,
       TaskExecution.Listener listener,
       FleetStorage storage,
-      Pattern endlessCommand) {
+      Pattern endlessCommand,
+      boolean controlOnly) {
     this.attempt = attempt;
     this.listener = listener;
     this.storage = storage;
     this.endlessCommand = endlessCommand;
+    this.controlOnly = controlOnly;
   }
 
   @Override
   public void prepare(Runnable onPrepared) {
+    if (controlOnly) {
+      onPrepared.run();
+      return;
+    }
     preparation =
         Optional.of(
             Thread.startVirtualThread(
@@ -51,7 +58,7 @@ final class InstantTask implements TaskExecution, TaskEndpoint {
   @Override
   public void launch(Runnable onLaunched) {
     onLaunched.run();
-    if (!endlessCommand.matcher(specification.getCommand()).find()) {
+    if (!controlOnly && !endlessCommand.matcher(specification.getCommand()).find()) {
       listener.onTerminated(Termination.newBuilder().setExitCode(0).build());
     }
   }
