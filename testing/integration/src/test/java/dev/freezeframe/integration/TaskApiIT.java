@@ -30,6 +30,9 @@ class TaskApiIT {
     TestRun run = workflow.submit();
     run.waitUntilSucceeded();
 
+    // Both JVMs have the same PID in their namespaces, which must not cause a lock warning.
+    assertThat(run.runJson("logs", "sender").path("log").asText()).isEmpty();
+    assertThat(run.runJson("logs", "receiver").path("log").asText()).isEmpty();
     JsonNode receiver = run.runJson("inspect", "receiver");
     assertThat(receiver.at("/received/sender").asInt()).isEqualTo(MESSAGE_COUNT);
     System.out.printf(

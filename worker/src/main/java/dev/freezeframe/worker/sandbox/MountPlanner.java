@@ -33,6 +33,8 @@ final class MountPlanner implements AutoCloseable {
   static final Path WORKING_DIRECTORY = SANDBOX_ROOT.resolve("work");
 
   private static final Path FILE_SYSTEM_ROOT = Path.of("/");
+  private static final Path JVM_STATISTICS_DIRECTORY =
+      Path.of("/tmp/hsperfdata_" + System.getProperty("user.name"));
   private static final Pattern OVERLAY_SEPARATORS = Pattern.compile("[,:\"\\\\]");
   private static final int MAXIMUM_OPTION_BYTES = 4095;
 
@@ -84,6 +86,7 @@ final class MountPlanner implements AutoCloseable {
     }
     Map<Path, Path> skeletonByDirectory = stageSkeletons(table, overlayByTarget.keySet());
     hidePaths(table);
+    isolateJvmStatistics(table);
     table.addFileSystem("proc", Path.of("/proc"), "nosuid,nodev,noexec");
     attachOverlays(table, overlayByTarget, skeletonByDirectory);
     return new MountPlan(
@@ -112,6 +115,17 @@ final class MountPlanner implements AutoCloseable {
       } else {
         table.addBindMount(Path.of("/dev/null"), path);
       }
+    }
+  }
+
+  /**
+   * Each JVM locks a file that is named after its PID. PIDs repeat across namespaces, and a JVM
+   * that finds its file locked prints a warning to standard output, which may be an artifact.
+   */
+  private static void isolateJvmStatistics(MountTable table) {
+    if (Files.isDirectory(JVM_STATISTICS_DIRECTORY, LinkOption.NOFOLLOW_LINKS)
+        || Files.notExists(JVM_STATISTICS_DIRECTORY, LinkOption.NOFOLLOW_LINKS)) {
+      table.addFileSystem("tmpfs", JVM_STATISTICS_DIRECTORY, "mode=755");
     }
   }
 
