@@ -116,7 +116,10 @@ public final class Inspector implements MessageRangeFinder {
     List<ChannelEnds> channels = ChannelTable.listChannels(graph, tasks);
     Set<Integer> ends = listEnds(channels);
     RunCut cut = readCut(table, getWorkers(), ends);
-    List<UnavailablePart> unavailable = cut.listUnavailableParts(ends);
+    // A task that is missing from the freeze makes the cut incomplete even if it has no channel.
+    Set<Integer> requiredTasks = new LinkedHashSet<>(ends);
+    tasks.stream().filter(table.missingReasons()::containsKey).forEach(requiredTasks::add);
+    List<UnavailablePart> unavailable = cut.listUnavailableParts(requiredTasks);
     boolean live = RunCut.isLive(cut.run());
     return new ChannelList(
         cut.getEpoch(),

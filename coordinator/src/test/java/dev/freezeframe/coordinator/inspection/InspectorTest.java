@@ -114,12 +114,28 @@ class InspectorTest {
   }
 
   @Test
-  void taskMissingFromFreezeIsUnavailableInCutButInspectedLive() throws InterruptedException {
+  void missingTaskWithoutChannelsMakesChannelListIncomplete() throws InterruptedException {
+    plan.getTasksBuilder(0).clearReceivers();
+    plan.getTasksBuilder(1).clearReceivers();
+    addMissingTask(1);
+
+    ChannelList list = inspector.listChannels(RUN, Optional.empty());
+
+    assertThat(list.complete()).isFalse();
+    assertThat(list.unavailable()).extracting(UnavailablePart::task).containsExactly("task-1");
+  }
+
+  private void addMissingTask(int task) {
     missingTasks.add(
         new MissingTask(
-            Identifiers.createAttemptId(RUN, 1, 1),
-            "worker-1",
+            Identifiers.createAttemptId(RUN, task, 1),
+            "worker-" + task,
             MissingAttempt.Reason.NOT_AT_SAFEPOINT));
+  }
+
+  @Test
+  void taskMissingFromFreezeIsUnavailableInCutButInspectedLive() throws InterruptedException {
+    addMissingTask(1);
 
     ChannelList list = inspector.listChannels(RUN, Optional.of("task-1"));
 
