@@ -57,6 +57,17 @@ class MainTest {
   }
 
   @Test
+  void submitReportsInvalidFileBeforeInvalidConfiguration() throws IOException {
+    Path file = Files.writeString(directory.resolve("w.yaml"), "tasks: {a: {}}");
+    assertThat(runCommand("submit", file.toString(), "--config", "missing.json")).isEqualTo(2);
+    assertThat(standardError.toString(UTF_8)).contains("w.yaml:1").doesNotContain("missing.json");
+
+    Files.writeString(file, "tasks: {a: {run: ls}}");
+    assertThat(runCommand("submit", file.toString(), "--config", "missing.json")).isEqualTo(2);
+    assertThat(standardError.toString(UTF_8)).contains("missing.json: no such file");
+  }
+
+  @Test
   void runRefusesInvalidFileAndEscapesItsText() throws IOException {
     Path file = Files.writeString(directory.resolve("w.yaml"), "tasks:\n  \"\\e[2J\": {}");
 

@@ -81,6 +81,21 @@ public final class FreezeframeClient implements AutoCloseable {
             .withServerWait(SUBMIT_WAIT));
   }
 
+  /** Connects to the leader in the background, so that a later request finds an open connection. */
+  public void startConnecting() {
+    Thread.ofPlatform()
+        .name("client-connector")
+        .daemon()
+        .start(
+            () -> {
+              try {
+                new TokenClient(connection).getOwnToken();
+              } catch (ClientException _) {
+                // The next request meets the same failure and reports it.
+              }
+            });
+  }
+
   public RunList listRuns() {
     return connection.send(ApiCall.get("/v1/runs"), RunList.class);
   }

@@ -15,6 +15,7 @@ import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.NoSuchFileException;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.concurrent.CompletionException;
 import picocli.CommandLine;
 
 /** How an exception is shown to the user: an exit code, a message and a JSON document. */
@@ -30,6 +31,8 @@ public record Failure(ExitCode exitCode, String message, Object document) {
           create(ExitCode.INVALID_INPUT, "invalid_workflow", message);
       case InvalidTreeException _ -> forInvalidPath(message);
       case UncheckedIOException e -> fromException(requireNonNull(e.getCause()));
+      case CompletionException e when e.getCause() instanceof Exception cause ->
+          fromException(cause);
       case NoSuchFileException _ -> forInvalidPath(message + ": no such file or directory");
       case AccessDeniedException _ -> forInvalidPath(message + ": permission denied");
       case FileAlreadyExistsException _ -> forInvalidPath(message + ": file exists");

@@ -46,9 +46,11 @@ public final class DebugCommand extends CliCommand {
     ClientPreloader.startPreloading();
     Output output = context.output();
     if (RUN_ID.matcher(target).matches()) {
-      try (DebuggerConsole console = openConsole(output);
-          ClusterAccess cluster = ClusterAccess.connect(context)) {
-        return debugRun(cluster, cluster.getClient().getStatus(target), console, output);
+      try (ClusterAccess cluster = ClusterAccess.connect(context)) {
+        cluster.getClient().startConnecting();
+        try (DebuggerConsole console = openConsole(output)) {
+          return debugRun(cluster, cluster.getClient().getStatus(target), console, output);
+        }
       }
     }
     Workflow workflow = WorkflowReader.read(Path.of(target));

@@ -23,7 +23,9 @@ final class TerminalConsole implements DebuggerConsole {
   private Optional<InputHandler> currentHandler = Optional.empty();
 
   TerminalConsole() throws IOException {
-    terminal = TerminalBuilder.builder().system(true).encoding(UTF_8).build();
+    // Probing for grapheme clusters waits for replies that many terminals never send.
+    terminal =
+        TerminalBuilder.builder().system(true).encoding(UTF_8).graphemeCluster(false).build();
     reader =
         LineReaderBuilder.builder()
             .terminal(terminal)

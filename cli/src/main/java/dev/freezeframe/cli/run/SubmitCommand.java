@@ -13,6 +13,7 @@ import dev.freezeframe.workflow.Workflow;
 import dev.freezeframe.workflow.WorkflowReader;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.concurrent.CompletableFuture;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Parameters;
@@ -28,8 +29,16 @@ public final class SubmitCommand extends CliCommand {
   @Override
   protected ExitCode execute(CommandContext context) throws IOException, InterruptedException {
     ClientPreloader.startPreloading();
+    // Handshakes overlap with parsing, but an invalid file is reported before a missing cluster.
+    CompletableFuture<FreezeframeClient> pendingClient =
+        CompletableFuture.supplyAsync(
+            () -> {
+              FreezeframeClient client = context.connectClient();
+              client.startConnecting();
+              return client;
+            });
     Workflow workflow = WorkflowReader.read(file);
-    try (FreezeframeClient client = context.connectClient()) {
+    try (FreezeframeClient client = pendingClient.join()) {
       RunStatus status =
           WorkflowSubmitter.submitWorkflow(client, workflow, submission.toSubmitOptions());
       context.output().printResult(status, () -> StatusText.formatStatus(status));

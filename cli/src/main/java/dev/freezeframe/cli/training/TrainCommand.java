@@ -10,10 +10,18 @@ import dev.freezeframe.cli.demo.CommandLineRunner;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.OutputStream;
+import java.io.PipedInputStream;
+import java.io.PipedOutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.Collectors;
+import org.jline.reader.LineReader;
+import org.jline.reader.LineReaderBuilder;
+import org.jline.terminal.Size;
+import org.jline.terminal.Terminal;
+import org.jline.terminal.TerminalBuilder;
 import picocli.CommandLine.Command;
 
 /**
@@ -122,7 +130,31 @@ public final class TrainCommand extends CliCommand {
             .map(request -> "Content-Length: " + request.length() + "\r\n\r\n" + request)
             .collect(Collectors.joining()));
     runScript(context, INSPECTION_SCRIPT);
+    exerciseLineEditor();
     return ExitCode.SUCCESS;
+  }
+
+  /** This process has no terminal, so the prompt's line editor runs on a new pseudo-terminal. */
+  private static void exerciseLineEditor() throws IOException {
+    try (PipedOutputStream keys = new PipedOutputStream();
+        Terminal terminal =
+            TerminalBuilder.builder()
+                .system(false)
+                .streams(new PipedInputStream(keys), OutputStream.nullOutputStream())
+                .type("xterm-256color")
+                .size(Size.of(80, 24))
+                .graphemeCluster(false)
+                .build()) {
+      LineReader reader =
+          LineReaderBuilder.builder()
+              .terminal(terminal)
+              .variable(LineReader.HISTORY_FILE, Path.of("history").toAbsolutePath())
+              .build();
+      reader.printAbove("status");
+      keys.write("quit\n".getBytes(UTF_8));
+      keys.flush();
+      reader.readLine("(freezeframe) ");
+    }
   }
 
   private void runWithInput(CommandContext context, String line, String standardInput)
