@@ -12,6 +12,7 @@ import java.time.Duration;
 import java.util.Arrays;
 import java.util.Optional;
 import picocli.CommandLine;
+import picocli.CommandLine.Model.ArgSpec;
 import picocli.CommandLine.ParameterException;
 import picocli.CommandLine.ParseResult;
 import picocli.CommandLine.TypeConversionException;
@@ -48,6 +49,9 @@ public final class CommandDispatcher {
       output.printFailure(failure.message(), failure.document());
       if (e instanceof ParameterException usageError) {
         printUsageHint(usageError);
+      } else if (failure.exitCode().equals(ExitCode.STALE_EPOCH)
+          && commandLine.getCommandSpec().findOption("--epoch") != null) {
+        standardError.println("If the command still applies, repeat it with the current --epoch.");
       }
       return failure.exitCode().value();
     } finally {
@@ -65,6 +69,19 @@ public final class CommandDispatcher {
         .setCaseInsensitiveEnumValuesAllowed(true)
         .setUsageHelpWidth(HELP_WIDTH_COLUMNS)
         .registerConverter(Duration.class, CommandDispatcher::convertDuration);
+    allowLeadingDashInTaskIds(commandLine);
+    commandLine.getSubcommands().values().forEach(CommandDispatcher::allowLeadingDashInTaskIds);
+  }
+
+  /** Applies to commands that require a task ID after the run, so that it needs no {@code --}. */
+  private static void allowLeadingDashInTaskIds(CommandLine command) {
+    if (command.getCommand() instanceof RunScopedCommand
+        && command.getCommandSpec().positionalParameters().stream()
+                .filter(ArgSpec::required)
+                .count()
+            > 1) {
+      command.setUnmatchedOptionsArePositionalParams(true);
+    }
   }
 
   private static Duration convertDuration(String text) {

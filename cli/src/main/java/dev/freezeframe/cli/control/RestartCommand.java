@@ -10,8 +10,11 @@ import dev.freezeframe.cli.command.TaskScopedCommand;
 import dev.freezeframe.cli.output.Output;
 import dev.freezeframe.client.FreezeframeClient;
 import dev.freezeframe.client.text.CommandText;
+import dev.freezeframe.client.text.StatusText;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -35,8 +38,14 @@ public final class RestartCommand extends TaskScopedCommand {
       throws IOException, InterruptedException {
     RunStatus status =
         changes.toRestart(task).send(client, run, epoch.newRequest().setTimeout(timeout));
-    output.printResult(status, () -> CommandText.formatRestart(status));
+    output.printResult(status, () -> formatResult(status));
     boolean pending = requireNonNull(status.restart()).state() == RestartResult.State.PENDING;
     return pending ? ExitCode.TIMED_OUT : ExitCode.SUCCESS;
+  }
+
+  private static List<String> formatResult(RunStatus status) {
+    List<String> lines = new ArrayList<>(CommandText.formatRestart(status));
+    lines.add(StatusText.formatHeadline(status));
+    return lines;
   }
 }

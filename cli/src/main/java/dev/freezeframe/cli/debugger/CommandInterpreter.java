@@ -90,6 +90,9 @@ final class CommandInterpreter implements DebuggerConsole.InputHandler {
       Failure failure =
           Failure.fromException(Thread.interrupted() ? new InterruptedException() : e);
       debugger.printLines(("error: " + failure.message()).lines().toList());
+      if (failure.exitCode().equals(ExitCode.STALE_EPOCH)) {
+        debugger.printLine("The run has changed. Repeat the command if it still applies.");
+      }
       if (firstFailure.equals(ExitCode.SUCCESS)) {
         firstFailure = failure.exitCode();
       }

@@ -81,7 +81,22 @@ public final class LocalCommand {
                   workerOptions.getEntries()));
       Result result = new Result(cluster.getClientConfigFile().toString(), true, nodes);
       context.output().printResult(result, () -> formatResult(result));
+      if (countWorkerMachines(nodes) < 2) {
+        context
+            .output()
+            .printProgress(
+                "warning: saving sources and outputs needs workers with two machine IDs."
+                    + " Run this command again with more --workers and at least 2 --machines.");
+      }
       return ExitCode.SUCCESS;
+    }
+
+    private static long countWorkerMachines(List<NodeInfo> nodes) {
+      return nodes.stream()
+          .filter(node -> node.role() == NodeInfo.Role.WORKER)
+          .map(NodeInfo::machine)
+          .distinct()
+          .count();
     }
 
     private static List<String> formatResult(Result result) {

@@ -9,7 +9,9 @@ import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 
@@ -30,11 +32,26 @@ record LocalProvisioner(
     boolean firstStart = !NodeLock.exists(getFirstReplica());
     int workerCount =
         options.workerCount().orElse(firstStart ? LocalClusterOptions.DEFAULT_WORKER_COUNT : 0);
+    Map<String, Integer> workerCountsByMachine = new LinkedHashMap<>();
+    for (int number = 1; number <= options.machineCount().orElse(workerCount); number++) {
+      workerCountsByMachine.put("machine-" + number, 0);
+    }
     for (int number = 1; number <= workerCount; number++) {
       if (!Files.exists(getWorkerDirectory(number).getConfigFile())) {
-        createWorker(number, workerCount);
+        String leastUsedMachine =
+            Collections.min(workerCountsByMachine.entrySet(), Map.Entry.comparingByValue())
+                .getKey();
+        createWorker(number, workerCount, leastUsedMachine);
       }
+      workerCountsByMachine.computeIfPresent(readMachineId(number), (_, count) -> count + 1);
     }
+  }
+
+  private String readMachineId(int workerNumber) throws IOException {
+    return NodeCommand.parseInput(
+            NodeProperties.load(getWorkerDirectory(workerNumber))::toWorkerConfig)
+        .address()
+        .getMachine();
   }
 
   private void createCoordinators() throws IOException {
@@ -48,13 +65,13 @@ record LocalProvisioner(
     directory.initializeCluster(addresses, entries);
   }
 
-  private void createWorker(int number, int workerCount) throws IOException {
+  private void createWorker(int number, int workerCount, String machineId) throws IOException {
     ClusterConfig cluster =
         NodeCommand.parseInput(NodeProperties.load(getFirstReplica())::toCoordinatorConfig)
             .cluster();
     NodeProperties properties =
         NodeProperties.ofCluster(cluster)
-            .withEntries(createWorkerEntries(number, workerCount))
+            .withEntries(createWorkerEntries(number, workerCount, machineId))
             .withEntries(options.workerEntries());
     NodeCommand.parseInput(properties::toWorkerConfig);
     CertificateAuthority.load(getFirstReplica())
@@ -63,13 +80,13 @@ record LocalProvisioner(
     properties.save(getWorkerDirectory(number));
   }
 
-  private Map<String, Object> createWorkerEntries(int number, int workerCount) throws IOException {
+  private Map<String, Object> createWorkerEntries(int number, int workerCount, String machineId)
+      throws IOException {
     Map<String, Object> entries =
         new HashMap<>(
             WorkerOptions.getDefaultEntries(directory.root(), workerCount, MIN_DEFAULT_SLOTS));
-    int machineNumber = (number - 1) % options.machineCount().orElse(workerCount) + 1;
     entries.put(NodeProperties.ID, getWorkerId(number));
-    entries.put(NodeProperties.MACHINE, "machine-" + machineNumber);
+    entries.put(NodeProperties.MACHINE, machineId);
     entries.put(NodeProperties.HOST, PortReservations.HOST);
     entries.put(NodeProperties.BIND_HOST, PortReservations.HOST);
     entries.put(NodeProperties.HIDDEN_SIBLINGS, CLUSTER_FILES_GLOB);

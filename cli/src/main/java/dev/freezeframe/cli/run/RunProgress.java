@@ -37,6 +37,7 @@ public final class RunProgress {
   /** Returns the final status. */
   public static RunStatus followRun(FreezeframeClient client, String run, Output output) {
     RunProgress progress = new RunProgress(output);
+    StallDetector stalls = new StallDetector(client);
     try (RunEventStream events = client.openEvents(run)) {
       while (true) {
         switch (events.readEvent().orElseThrow()) {
@@ -46,6 +47,7 @@ public final class RunProgress {
             if (status.state().isFinished()) {
               return status;
             }
+            stalls.explainStall(status).forEach(line -> progress.printLines(List.of(line)));
             progress.showStatus(status);
           }
         }

@@ -60,7 +60,6 @@ public final class CommandText {
                     + attempt.worker()));
     lines.addAll(
         Lines.formatSection("Messages", restart.messageRanges(), CommandText::formatRange));
-    lines.add(StatusText.formatHeadline(status));
     return lines;
   }
 

@@ -55,7 +55,8 @@ class DebugPromptIT {
             "U cos",
             "Restart acknowledged: 1 attempt superseded",
             "Tasks: 8 succeeded",
-            "undefined reference");
+            "undefined reference")
+        .doesNotContainPattern("(Run .*\n)\\1");
     assertThat(
             CommandRunner.forProgram(directory.resolve("bin/waveplot"))
                 .run()
@@ -111,7 +112,8 @@ class DebugPromptIT {
       Polling.waitUntil("the prompt has exited", () -> !prompt.isAlive());
 
       assertThat(prompt.exitValue()).isEqualTo(4);
-      assertThat(Files.readString(transcript)).containsPattern("error: .*admin");
+      assertThat(Files.readString(transcript))
+          .containsPattern("error: .*admin.*\n.*Repeat the command");
       assertThat(run.getState()).endsWith("frozen");
     } finally {
       prompt.destroyForcibly();
