@@ -65,7 +65,8 @@ public final class DebugService {
             () ->
                 new RpcException(
                     RpcErrorCode.FAILED_PRECONDITION,
-                    "the task has no sandbox: its command has not started, or its result has been saved"));
+                    "the task has no sandbox: its command has not started, its result has been saved,"
+                        + " or its worker has restarted"));
   }
 
   /** Uses a platform thread, because blocking system calls would pin a virtual one. */
