@@ -2,6 +2,7 @@ package dev.freezeframe.workflow;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.protobuf.MessageLite;
 import dev.freezeframe.protocol.ArtifactInput;
 import dev.freezeframe.protocol.FileEntry;
 import dev.freezeframe.protocol.Requirements;
@@ -60,6 +61,7 @@ public final class PlanVerifier {
     try {
       WorkflowSettings settings = plan.getSettings();
       WorkflowLimits.checkText("the name", settings.getName(), WorkflowLimits.MAX_NAME_BYTES);
+      checkSerializedSize("the settings", settings);
       checkRange("the number of tasks", plan.getTasksCount(), 1, WorkflowLimits.MAX_TASKS);
       settings
           .getPoolDepthsMap()
@@ -77,6 +79,7 @@ public final class PlanVerifier {
     checkEachTask("name", task -> checkName(task.getName(), names));
     checkEachTask("run", task -> checkCommand(task.getCommand()));
     checkEachTask("env", task -> task.getEnvironmentMap().forEach(PlanVerifier::checkVariable));
+    checkEachTask("name", task -> checkSerializedSize("the task", task));
     checkEachTask("timeout", PlanVerifier::checkDurations);
     checkEachTask(
         "retries", task -> checkRange("retries", task.getRetries(), 0, WorkflowLimits.MAX_RETRIES));
@@ -109,6 +112,14 @@ public final class PlanVerifier {
     require(!name.isEmpty(), "the task ID is empty");
     WorkflowLimits.checkText("the task ID", name, WorkflowLimits.MAX_NAME_BYTES);
     require(earlierNames.add(name), "duplicate task");
+  }
+
+  private static void checkSerializedSize(String subject, MessageLite message) {
+    if (message.getSerializedSize() > WorkflowLimits.MAX_SERIALIZED_BYTES) {
+      throw new IllegalArgumentException(
+          "the serialized size of %s exceeds the limit of %d bytes"
+              .formatted(subject, WorkflowLimits.MAX_SERIALIZED_BYTES));
+    }
   }
 
   private static void checkDurations(TaskPlan task) {

@@ -21,6 +21,9 @@ public final class WorkflowLimits {
   /** Linux limits one {@code NAME=value} string to 128 KiB, including its terminator. */
   static final int MAX_VARIABLE_BYTES = (128 << 10) - 1;
 
+  /** A task, or the settings, must fit in one Raft entry, which travels in a frame of 64 MiB. */
+  static final int MAX_SERIALIZED_BYTES = 32 << 20;
+
   static final int MAX_RETRIES = 100;
   static final int MAX_MILLI_CPUS = 4_096_000;
 

@@ -80,6 +80,20 @@ class WorkflowPlannerTest {
   }
 
   @Test
+  void refusesTaskOrSettingsTooLargeForOneLogEntry() {
+    String text = "x".repeat(WorkflowLimits.MAX_SERIALIZED_BYTES);
+    TaskPlan.Builder task = createTask(1);
+    task.getRequirementsBuilder().putLabels("label", text);
+    WorkflowPlan.Builder plan = WorkflowPlan.newBuilder().addTasks(createTask(0));
+    plan.getSettingsBuilder().putPoolDepths(text, 1);
+
+    assertRefused(task, "the serialized size of the task exceeds");
+    assertThatThrownBy(() -> WorkflowPlanner.plan(plan.build()))
+        .isInstanceOf(InvalidWorkflowException.class)
+        .hasMessageContaining("the serialized size of the settings exceeds");
+  }
+
+  @Test
   void agreesWithTransitiveClosureOnRandomGraphs() {
     Map<String, Integer> outcomeCounts = new HashMap<>();
     for (int seed = 0; seed < 3000; seed++) {
