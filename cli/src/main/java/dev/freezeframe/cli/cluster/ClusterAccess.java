@@ -3,6 +3,7 @@ package dev.freezeframe.cli.cluster;
 import dev.freezeframe.cli.command.CommandContext;
 import dev.freezeframe.cli.output.Output;
 import dev.freezeframe.client.FreezeframeClient;
+import dev.freezeframe.protocol.ShellQuoting;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Optional;
@@ -35,7 +36,9 @@ public final class ClusterAccess implements AutoCloseable {
     output.printProgress(
         "No cluster is configured; starting a temporary local one with simulated machine IDs.");
     cluster.start();
-    output.printProgress("For other terminals: export FREEZEFRAME_CONFIG=" + configFile);
+    output.printProgress(
+        "For other terminals: export FREEZEFRAME_CONFIG="
+            + ShellQuoting.quoteWord(configFile.toString()));
     return new ClusterAccess(
         new CommandContext(output, Optional.of(configFile)), Optional.of(cluster));
   }

@@ -6,6 +6,7 @@ import static java.util.stream.Collectors.joining;
 import dev.freezeframe.cli.command.CommandException;
 import dev.freezeframe.cli.command.ExitCode;
 import dev.freezeframe.cli.output.StandardStream;
+import dev.freezeframe.protocol.ShellQuoting;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.PrintStream;
@@ -93,7 +94,7 @@ final class Transcript {
   }
 
   private static String quoteForShell(String word) {
-    return SHELL_SAFE_WORD.matcher(word).matches() ? word : "'" + word.replace("'", "'\\''") + "'";
+    return SHELL_SAFE_WORD.matcher(word).matches() ? word : ShellQuoting.quoteWord(word);
   }
 
   private static String applyStyle(String style, String text) {

@@ -5,6 +5,7 @@ import dev.freezeframe.cli.command.CliCommand;
 import dev.freezeframe.cli.command.CommandContext;
 import dev.freezeframe.cli.command.CommandException;
 import dev.freezeframe.cli.command.ExitCode;
+import dev.freezeframe.protocol.ShellQuoting;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -106,7 +107,7 @@ public final class LocalCommand {
           "The cluster is ready. Coordinators: %d, workers: %d."
               .formatted(result.nodes().size() - workers, workers),
           "Machine IDs are simulated: every replica of an artifact is on this machine's disk.",
-          "export FREEZEFRAME_CONFIG='" + result.clientConfig().replace("'", "'\\''") + "'");
+          "export FREEZEFRAME_CONFIG=" + ShellQuoting.quoteWord(result.clientConfig()));
     }
   }
 

@@ -15,27 +15,20 @@ final class ExecutionClock {
 
   private static final double EXECUTING_SHARE = 0.5;
 
-  private final ControlThread thread;
-  private boolean running;
-  private long startNanos;
-  private long earlierNanos;
+  private final Stopwatch stopwatch;
   private long sampledElapsedNanos;
   private long sampledWaitNanos;
 
   ExecutionClock(ControlThread thread) {
-    this.thread = thread;
+    this.stopwatch = new Stopwatch(thread::getNanoTime);
   }
 
   void setRunning(boolean running) {
-    if (this.running != running) {
-      earlierNanos = getElapsed().toNanos();
-      startNanos = thread.getNanoTime();
-      this.running = running;
-    }
+    stopwatch.setRunning(running);
   }
 
   Duration getElapsed() {
-    return Duration.ofNanos(earlierNanos + (running ? thread.getNanoTime() - startNanos : 0));
+    return Duration.ofNanos(stopwatch.getElapsedNanos());
   }
 
   /** Returns what the task has mostly done since the last sample, if that is clear. */

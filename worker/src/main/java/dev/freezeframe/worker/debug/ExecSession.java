@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.freezeframe.protocol.ExecFrame;
 import dev.freezeframe.protocol.ExecRequest;
+import dev.freezeframe.protocol.ShellQuoting;
 import dev.freezeframe.transport.rpc.DebugMethods;
 import dev.freezeframe.worker.linux.Descriptor;
 import dev.freezeframe.worker.linux.ErrnoException;
@@ -95,18 +96,14 @@ final class ExecSession implements AutoCloseable {
         request.getArgumentsList().isEmpty()
             ? SHELL
             : request.getArgumentsList().stream()
-                .map(ExecSession::quoteWord)
+                .map(ShellQuoting::quoteWord)
                 .collect(Collectors.joining(" "));
     return terminal.isPresent()
         ? "export TERM="
-            + quoteWord(request.getTerminal().getType())
+            + ShellQuoting.quoteWord(request.getTerminal().getType())
             + "; exec \"$(command -pv setsid)\" --ctty "
             + program
         : "exec " + program;
-  }
-
-  private static String quoteWord(String word) {
-    return "'" + word.replace("'", "'\\''") + "'";
   }
 
   private static Thread startTransfer(AttachedCommand command, Transfer transfer) {

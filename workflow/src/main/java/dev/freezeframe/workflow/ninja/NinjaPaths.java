@@ -1,5 +1,6 @@
 package dev.freezeframe.workflow.ninja;
 
+import dev.freezeframe.protocol.ShellQuoting;
 import dev.freezeframe.protocol.files.FileTrees;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -50,6 +51,6 @@ public final class NinjaPaths {
   }
 
   public static String quoteForShell(String path) {
-    return SHELL_SAFE.matcher(path).matches() ? path : "'" + path.replace("'", "'\\''") + "'";
+    return SHELL_SAFE.matcher(path).matches() ? path : ShellQuoting.quoteWord(path);
   }
 }

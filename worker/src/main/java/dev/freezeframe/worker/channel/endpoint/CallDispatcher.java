@@ -1,5 +1,6 @@
 package dev.freezeframe.worker.channel.endpoint;
 
+import dev.freezeframe.worker.attempt.Stopwatch;
 import dev.freezeframe.worker.attempt.TaskEndpoint;
 import dev.freezeframe.worker.attempt.TaskEndpoint.Gate;
 import java.time.Duration;

@@ -1,19 +1,19 @@
-package dev.freezeframe.worker.channel.endpoint;
+package dev.freezeframe.worker.attempt;
 
 import java.util.function.LongSupplier;
 
 /** Sums the periods of a clock during which it is running. */
-final class Stopwatch {
+public final class Stopwatch {
   private final LongSupplier clockNanos;
   private boolean running;
   private long startNanos;
   private long completedNanos;
 
-  Stopwatch(LongSupplier clockNanos) {
+  public Stopwatch(LongSupplier clockNanos) {
     this.clockNanos = clockNanos;
   }
 
-  void setRunning(boolean newRunning) {
+  public void setRunning(boolean newRunning) {
     if (newRunning && !running) {
       startNanos = clockNanos.getAsLong();
     } else if (!newRunning) {
@@ -22,7 +22,7 @@ final class Stopwatch {
     running = newRunning;
   }
 
-  long getElapsedNanos() {
+  public long getElapsedNanos() {
     return completedNanos + (running ? clockNanos.getAsLong() - startNanos : 0);
   }
 }
