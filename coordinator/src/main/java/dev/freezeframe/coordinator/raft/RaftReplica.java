@@ -14,8 +14,6 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
-import java.util.Set;
-import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executors;
 import org.slf4j.Logger;
@@ -108,14 +106,6 @@ public final class RaftReplica implements Closeable {
   /** Reads the newest configuration on this replica's disk, which is empty on an empty disk. */
   public List<CoordinatorEndpoint> getMembers() throws IOException {
     return readMembers().stream().map(context.options()::resolveEndpoint).toList();
-  }
-
-  /** Returns the node IDs of the members that answer within {@code timeout}, and this one's. */
-  public Set<String> findReachableMembers(Duration timeout) throws IOException {
-    Set<String> ids =
-        new TreeSet<>(context.client().queryStatuses(readMembers(), timeout.toMillis()).keySet());
-    ids.add(context.options().id());
-    return ids;
   }
 
   /** Explains to an operator why this replica does not vote freely yet, if it does not. */

@@ -13,7 +13,6 @@ enum SystemCall {
   FCNTL(72, 25),
   FLOCK(73, 32),
   GETPGID(121, 155),
-  GETTID(186, 178),
   IOCTL(16, 29),
   KILL(62, 129),
   LGETXATTR(192, 9),
@@ -53,7 +52,7 @@ enum SystemCall {
       case "aarch64" -> false;
       default ->
           throw new UnsupportedOperationException(
-              "A worker needs x86-64 or AArch64, but os.arch is " + architecture);
+              "a worker needs x86-64 or AArch64, but os.arch is " + architecture);
     };
   }
 
