@@ -22,7 +22,7 @@ import org.slf4j.LoggerFactory;
  * An exception from one means a broken invariant, and the node must stop.
  */
 public final class Coordinator {
-  private static final Logger logger = LoggerFactory.getLogger(Coordinator.class);
+  private static final Logger LOGGER = LoggerFactory.getLogger(Coordinator.class);
 
   private final CoordinatorSettings settings;
   private final ControlThread thread;
@@ -69,7 +69,7 @@ public final class Coordinator {
   /** Starts leading. Every entry of an earlier term must have been applied. */
   public void onLeadershipStarted(long term) {
     onLeadershipStopped();
-    logger.atInfo().addKeyValue("term", term).log("leadership started");
+    LOGGER.atInfo().addKeyValue("term", term).log("leadership started");
     Leader started = new Leader(term, cluster, settings, thread, ports);
     leader = Optional.of(started);
     connectedWorkers.forEach(started.sessions::offerSession);

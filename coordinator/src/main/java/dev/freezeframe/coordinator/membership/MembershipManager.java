@@ -15,7 +15,7 @@ import org.slf4j.LoggerFactory;
 
 /** Applies the records that register and fence workers. */
 public final class MembershipManager {
-  private static final Logger logger = LoggerFactory.getLogger(MembershipManager.class);
+  private static final Logger LOGGER = LoggerFactory.getLogger(MembershipManager.class);
 
   private final ClusterState cluster;
 
@@ -28,14 +28,14 @@ public final class MembershipManager {
     boolean newIncarnation = !cluster.isCurrent(incarnation);
     cluster.putWorker(WorkerState.newBuilder().setRegistration(registration).build());
     if (newIncarnation) {
-      logger.atInfo().addKeyValue("worker", incarnation.getWorker()).log("new incarnation joined");
+      LOGGER.atInfo().addKeyValue("worker", incarnation.getWorker()).log("new incarnation joined");
       releaseLostAttempts(incarnation.getWorker());
     }
   }
 
   public void applyFenced(Incarnation incarnation) {
     if (cluster.isLive(incarnation)) {
-      logger.atWarn().addKeyValue("worker", incarnation.getWorker()).log("fenced: lease expired");
+      LOGGER.atWarn().addKeyValue("worker", incarnation.getWorker()).log("fenced: lease expired");
       cluster.putWorker(
           WorkerState.newBuilder()
               .setRegistration(cluster.getRegistration(incarnation.getWorker()))

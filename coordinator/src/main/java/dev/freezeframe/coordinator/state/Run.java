@@ -37,7 +37,7 @@ import org.slf4j.LoggerFactory;
  * </ul>
  */
 public final class Run {
-  private static final Logger logger = LoggerFactory.getLogger(Run.class);
+  private static final Logger LOGGER = LoggerFactory.getLogger(Run.class);
 
   private final TaskGraph graph;
   private final SnapshotList<TaskState> tasks;
@@ -97,7 +97,7 @@ public final class Run {
   }
 
   private void transition(RunHeader.Builder next, long timeMillis, String reason) {
-    logger
+    LOGGER
         .atInfo()
         .addKeyValue("run", getId())
         .addKeyValue("epoch", next.getEpoch())

@@ -24,7 +24,7 @@ import org.slf4j.LoggerFactory;
  * state. A gap or a closed connection returns it to NONE, and a newer offer to GREETED.
  */
 final class LeaderSession {
-  private static final Logger logger = LoggerFactory.getLogger(LeaderSession.class);
+  private static final Logger LOGGER = LoggerFactory.getLogger(LeaderSession.class);
 
   /** After this many heartbeats without an answer, another replica may be leading. */
   private static final int MAX_UNANSWERED_HEARTBEATS = 2;
@@ -78,7 +78,7 @@ final class LeaderSession {
     if (offeredTerm < term || (offeredTerm == term && offeredId <= id)) {
       return;
     }
-    logger
+    LOGGER
         .atInfo()
         .addKeyValue("leader", coordinator)
         .addKeyValue("term", offeredTerm)

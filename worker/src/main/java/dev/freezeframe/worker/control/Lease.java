@@ -7,7 +7,7 @@ import org.slf4j.LoggerFactory;
 
 /** The time for which the worker may let tasks execute, on its own clock. */
 final class Lease {
-  private static final Logger logger = LoggerFactory.getLogger(Lease.class);
+  private static final Logger LOGGER = LoggerFactory.getLogger(Lease.class);
 
   private final Duration duration;
   private final ControlThread thread;
@@ -50,7 +50,7 @@ final class Lease {
     if (timerPending) {
       thread.schedule(Duration.ofNanos(expiryNanos - thread.getNanoTime()), this::checkExpiry);
     } else {
-      logger.warn("lease expired: stopping all tasks until a leader renews it");
+      LOGGER.warn("lease expired: stopping all tasks until a leader renews it");
       onValidityChanged.run();
     }
   }

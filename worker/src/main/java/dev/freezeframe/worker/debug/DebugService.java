@@ -21,10 +21,10 @@ import java.util.function.Function;
 
 /** Serves {@link DebugMethods}. */
 public final class DebugService {
-  private static final int MAXIMUM_OPERATION_COUNT = 32;
+  private static final int MAX_OPERATION_COUNT = 32;
 
   private final Function<AttemptId, Optional<Sandbox>> sandboxFinder;
-  private final Semaphore operationPermits = new Semaphore(MAXIMUM_OPERATION_COUNT);
+  private final Semaphore operationPermits = new Semaphore(MAX_OPERATION_COUNT);
 
   public DebugService(Function<AttemptId, Optional<Sandbox>> sandboxFinder) {
     this.sandboxFinder = sandboxFinder;
@@ -74,7 +74,7 @@ public final class DebugService {
     if (!operationPermits.tryAcquire()) {
       throw new RpcException(
           RpcErrorCode.RESOURCE_EXHAUSTED,
-          "the worker already serves " + MAXIMUM_OPERATION_COUNT + " exec sessions and backtraces");
+          "the worker already serves " + MAX_OPERATION_COUNT + " exec sessions and backtraces");
     }
     var task = new FutureTask<>(operation);
     Thread.ofPlatform()

@@ -39,7 +39,7 @@ public final class SignalFreezer implements Freezer {
    */
   private static final int WALKS_BEFORE_GROUP_STOP = 6;
 
-  private static final int MAXIMUM_PREPARED_PROCESS_COUNT = 16;
+  private static final int MAX_PREPARED_PROCESS_COUNT = 16;
 
   private final RootSource rootSource;
   private final ReadBuffer buffer;
@@ -65,7 +65,7 @@ public final class SignalFreezer implements Freezer {
   @Override
   public void prepareStop() throws IOException {
     List<Integer> pids = new ArrayList<>(rootSource.listRootPids());
-    for (int index = 0; index < Math.min(pids.size(), MAXIMUM_PREPARED_PROCESS_COUNT); index++) {
+    for (int index = 0; index < Math.min(pids.size(), MAX_PREPARED_PROCESS_COUNT); index++) {
       try {
         pids.addAll(trackProcess(pids.get(index)).openFilesAndListChildren());
       } catch (ErrnoException e) {

@@ -96,7 +96,7 @@ public final class Descriptor implements AutoCloseable {
           SystemCall.OPENAT.tryInvoke(
               directory, arena.allocateFrom(path).address(), access.flags, CREATION_MODE);
       if (result < 0) {
-        throw new ErrnoException("Cannot open " + path, (int) -result);
+        throw new ErrnoException("cannot open " + path, (int) -result);
       }
       return new Descriptor(result);
     }
@@ -108,10 +108,10 @@ public final class Descriptor implements AutoCloseable {
   }
 
   /** Blocks until there are bytes to return, and returns none at the end of the stream. */
-  public byte[] readBytes(int maximumBytes) throws ErrnoException {
+  public byte[] readBytes(int maxBytes) throws ErrnoException {
     try (Arena arena = Arena.ofConfined()) {
-      MemorySegment buffer = arena.allocate(maximumBytes);
-      long result = SystemCall.READ.tryInvoke(getNumber(), buffer.address(), maximumBytes);
+      MemorySegment buffer = arena.allocate(maxBytes);
+      long result = SystemCall.READ.tryInvoke(getNumber(), buffer.address(), maxBytes);
       // A pseudo-terminal reports the end of its stream as EIO.
       long byteCount = result == -ErrnoException.EIO ? 0 : SystemCall.READ.checkResult(result);
       return buffer.asSlice(0, byteCount).toArray(JAVA_BYTE);

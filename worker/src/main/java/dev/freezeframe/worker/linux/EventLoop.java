@@ -27,7 +27,7 @@ public final class EventLoop implements AutoCloseable {
   private static final int EPOLL_CTL_DEL = 2;
   private static final int EPOLLIN = 1;
   private static final int EPOLLET = 1 << 31;
-  private static final int MAXIMUM_EVENT_COUNT = 64;
+  private static final int MAX_EVENT_COUNT = 64;
 
   /** {@code struct epoll_event} is packed on x86-64 only. */
   private static final long EVENT_BYTES = SystemCall.isX86() ? 12 : 16;
@@ -47,7 +47,7 @@ public final class EventLoop implements AutoCloseable {
   private final Map<Integer, Action> exitHandlers = new HashMap<>();
   private final AtomicBoolean needsWakeup = new AtomicBoolean();
   private final MemorySegment events =
-      Arena.ofAuto().allocate(EVENT_BYTES * MAXIMUM_EVENT_COUNT, Long.BYTES);
+      Arena.ofAuto().allocate(EVENT_BYTES * MAX_EVENT_COUNT, Long.BYTES);
   private final MemorySegment timeout = Arena.ofAuto().allocate(JAVA_LONG, 2);
   private final MemorySegment wakeupIncrement = Arena.ofAuto().allocateFrom(JAVA_LONG, 1L);
   private final Descriptor epoll;
@@ -116,7 +116,7 @@ public final class EventLoop implements AutoCloseable {
     needsWakeup.set(true);
     long eventCount =
         SystemCall.EPOLL_PWAIT2.invoke(
-            epoll.getNumber(), events.address(), MAXIMUM_EVENT_COUNT, prepareTimeout().address());
+            epoll.getNumber(), events.address(), MAX_EVENT_COUNT, prepareTimeout().address());
     needsWakeup.set(false);
     for (long index = 0; index < eventCount; index++) {
       int number = events.get(JAVA_INT, index * EVENT_BYTES + EVENT_DATA_OFFSET);

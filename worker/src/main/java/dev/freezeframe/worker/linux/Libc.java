@@ -40,7 +40,7 @@ final class Libc {
         .orElseThrow(
             () ->
                 new UnsupportedOperationException(
-                    "The C library lacks "
+                    "the C library lacks "
                         + name
                         + "; a worker needs Linux with glibc 2.34 or later"));
   }
@@ -62,7 +62,7 @@ final class Libc {
     } catch (RuntimeException | Error e) {
       throw e;
     } catch (Throwable e) {
-      throw new IllegalStateException("A downcall threw a checked exception", e);
+      throw new IllegalStateException("a downcall threw a checked exception", e);
     }
   }
 

@@ -47,7 +47,7 @@ final class PosixSpawn {
                     createStringArray(arena, request.arguments()),
                     createStringArray(arena, ENVIRONMENT));
         if (errno != 0) {
-          throw new ErrnoException("Cannot start " + program, errno);
+          throw new ErrnoException("cannot start " + program, errno);
         }
         return pid.get(JAVA_INT, 0);
       } finally {
@@ -90,7 +90,7 @@ final class PosixSpawn {
     for (int index = 0; index < strings.size(); index++) {
       String string = strings.get(index);
       if (string.indexOf('\0') >= 0) {
-        throw new IOException("A command or an environment variable contains a NUL character");
+        throw new IOException("a command or an environment variable contains a NUL character");
       }
       pointers.setAtIndex(JAVA_LONG, index, arena.allocateFrom(string).address());
     }

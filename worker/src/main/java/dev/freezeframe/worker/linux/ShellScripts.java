@@ -21,7 +21,7 @@ public final class ShellScripts {
           .filter(line -> !line.isEmpty() && !line.startsWith("#"))
           .collect(Collectors.joining("\n"));
     } catch (IOException e) {
-      throw new UncheckedIOException("Cannot read the resource " + name, e);
+      throw new UncheckedIOException("cannot read the resource " + name, e);
     }
   }
 }

@@ -103,7 +103,7 @@ public final class LinuxSandboxLauncher implements SandboxLauncher {
       throws IOException {
     if (!specification.overlays().isEmpty() && !capabilities.overlays()) {
       throw new IOException(
-          "The task needs overlay mounts, which this worker's machine does not permit");
+          "the task needs overlay mounts, which this worker's machine does not permit");
     }
     long tag = tags.allocateTag();
     Optional<CgroupFreezer> cgroup = Optional.empty();
@@ -136,7 +136,7 @@ public final class LinuxSandboxLauncher implements SandboxLauncher {
     try {
       supervisor.feedWatchdog(deadlineNanos);
     } catch (IOException e) {
-      throw new UncheckedIOException("Cannot set the watchdog's timer", e);
+      throw new UncheckedIOException("cannot set the watchdog's timer", e);
     }
   }
 
@@ -155,7 +155,7 @@ public final class LinuxSandboxLauncher implements SandboxLauncher {
         return candidate;
       } catch (IOException e) {
         if (options.mode() == SandboxMode.NAMESPACES) {
-          throw new IOException("This machine does not permit namespaces. " + e.getMessage(), e);
+          throw new IOException("this machine does not permit namespaces: " + e.getMessage(), e);
         }
         LOGGER.warn(
             "Tasks run without namespaces, so they can read the worker's files. {}",

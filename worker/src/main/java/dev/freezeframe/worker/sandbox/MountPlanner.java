@@ -36,7 +36,7 @@ final class MountPlanner implements AutoCloseable {
   private static final Path JVM_STATISTICS_DIRECTORY =
       Path.of("/tmp/hsperfdata_" + System.getProperty("user.name"));
   private static final Pattern OVERLAY_SEPARATORS = Pattern.compile("[,:\"\\\\]");
-  private static final int MAXIMUM_OPTION_BYTES = 4095;
+  private static final int MAX_OPTION_BYTES = 4095;
 
   /** The mounts in fstab format, and the directory that then becomes the root, if any. */
   record MountPlan(String mountTable, Optional<Path> newRoot) {}
@@ -165,10 +165,10 @@ final class MountPlanner implements AutoCloseable {
             + ",workdir="
             + formatLayer(overlay.workDirectory())
             + (usesUserNamespace ? ",userxattr" : "");
-    if (options.getBytes(UTF_8).length > MAXIMUM_OPTION_BYTES) {
+    if (options.getBytes(UTF_8).length > MAX_OPTION_BYTES) {
       throw new IOException(
-          "The paths of the %d layers of overlay %s exceed %d bytes"
-              .formatted(lowerDirectories.size(), overlay.target(), MAXIMUM_OPTION_BYTES));
+          "the paths of the %d layers of overlay %s exceed %d bytes"
+              .formatted(lowerDirectories.size(), overlay.target(), MAX_OPTION_BYTES));
     }
     return options;
   }
@@ -187,7 +187,7 @@ final class MountPlanner implements AutoCloseable {
     String relativePath = dataDirectory.relativize(directory.toRealPath()).toString();
     if (OVERLAY_SEPARATORS.matcher(relativePath).find()) {
       throw new IOException(
-          "The overlay layer " + directory + " contains a comma, colon, quote or backslash");
+          "the overlay layer " + directory + " contains a comma, colon, quote or backslash");
     }
     return relativePath;
   }
@@ -202,7 +202,7 @@ final class MountPlanner implements AutoCloseable {
     } catch (FileAlreadyExistsException e) {
       if (!Files.isDirectory(SANDBOX_ROOT, LinkOption.NOFOLLOW_LINKS)) {
         throw new IOException(
-            "The mount point " + SANDBOX_ROOT + " exists but is not a directory", e);
+            "the mount point " + SANDBOX_ROOT + " exists but is not a directory", e);
       }
     }
   }

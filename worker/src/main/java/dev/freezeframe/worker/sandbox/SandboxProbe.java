@@ -64,7 +64,7 @@ final class SandboxProbe {
       WaitStatus status = command.waitForExit(PROBE_TIMEOUT);
       if (!status.isSuccess()) {
         throw new IOException(
-            "A trial command exited with code "
+            "a trial command exited with code "
                 + status.getExitCode()
                 + ": "
                 + new ReadBuffer().readText(output, 0).strip());

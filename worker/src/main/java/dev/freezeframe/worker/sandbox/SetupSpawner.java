@@ -21,7 +21,7 @@ final class SetupSpawner implements AutoCloseable {
   private static final String SCRIPT = ShellScripts.loadScript(SetupSpawner.class, "setup.sh");
 
   /** The kernel's limit for one argument, less the terminating NUL. */
-  private static final int MAXIMUM_ARGUMENT_BYTES = 128 * 1024 - 1;
+  private static final int MAX_ARGUMENT_BYTES = 128 * 1024 - 1;
 
   /**
    * How {@code setup.sh} gets into the sandbox's namespaces.
@@ -93,7 +93,7 @@ final class SetupSpawner implements AutoCloseable {
       Optional<Path> cgroupProcessList)
       throws IOException {
     String command = specification.command();
-    boolean commandInFile = command.getBytes(UTF_8).length > MAXIMUM_ARGUMENT_BYTES;
+    boolean commandInFile = command.getBytes(UTF_8).length > MAX_ARGUMENT_BYTES;
     List<String> arguments = buildScriptArguments(entry, specification);
     if (usesUserNamespace() && entry.plan().isPresent()) {
       // Mounting needs user ID 0. A nested namespace restores the real IDs and drops capabilities.

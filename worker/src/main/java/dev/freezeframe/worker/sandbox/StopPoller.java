@@ -13,8 +13,8 @@ import java.util.Set;
  * sleeps. So all pending stops are polled in one round, and the delay between rounds grows.
  */
 final class StopPoller {
-  private static final long MINIMUM_POLL_DELAY_NANOS = 500_000;
-  private static final long MAXIMUM_POLL_DELAY_NANOS = 20_000_000;
+  private static final long MIN_POLL_DELAY_NANOS = 500_000;
+  private static final long MAX_POLL_DELAY_NANOS = 20_000_000;
 
   /** The delay as a fraction of the newest stop's age, which bounds the latency that it adds. */
   private static final int AGE_TO_DELAY_RATIO = 4;
@@ -22,7 +22,7 @@ final class StopPoller {
   private static final Duration VERIFICATION_INTERVAL = Duration.ofSeconds(1);
 
   /** This many tasks that wait for a CPU end a round: polling on would only keep it from them. */
-  private static final int MAXIMUM_WAITING_REQUESTS_PER_ROUND = 2;
+  private static final int MAX_WAITING_REQUESTS_PER_ROUND = 2;
 
   private final EventLoop loop;
   private final Set<StopRequest> pendingRequests = new LinkedHashSet<>();
@@ -51,8 +51,8 @@ final class StopPoller {
     long delayNanos =
         Math.clamp(
             (nowNanos - newestRequestNanos) / AGE_TO_DELAY_RATIO,
-            MINIMUM_POLL_DELAY_NANOS,
-            MAXIMUM_POLL_DELAY_NANOS);
+            MIN_POLL_DELAY_NANOS,
+            MAX_POLL_DELAY_NANOS);
     long dueNanos = nowNanos + delayNanos;
     if (dueNanos < nextPollNanos) {
       nextPollNanos = dueNanos;
@@ -74,7 +74,7 @@ final class StopPoller {
       }
       // It goes last, so that the next round begins with those that this one skips.
       pendingRequests.add(request);
-      if (request.isWaitingForCpu() && ++waitingCount == MAXIMUM_WAITING_REQUESTS_PER_ROUND) {
+      if (request.isWaitingForCpu() && ++waitingCount == MAX_WAITING_REQUESTS_PER_ROUND) {
         break;
       }
     }
