@@ -9,3 +9,13 @@
 | Replacing a replica failed. The leader began copying while the replacement was still in its start-up guard. | `RaftReplicaTest` | The leader waits until the replacement takes part in Raft. |
 | A deposed leader sometimes deposed its successor, because its request to step down started an election. | Failover measurement on real processes | It steps down through a vote request that cannot be granted. |
 | A superseded task executed for an instant after its successor had started. Its machine had been paused, watchdog included, until it was fenced. Nothing of it was delivered. | History checker, on separate machines | None is possible on that machine. The [promises](../docs/concepts/promises.md) state the exception. |
+
+## Changes to the fault tests
+
+A model that wrote neither change read both.
+
+- `RecordedRun.lacksOnlyLostAttempts` is as strict as before. It decides only when the driver resumes, and the partial status is still
+  checked. Attempts of a fenced or restarted worker stay missing by design.
+- `check --suspended` changes nothing unless it is given, and the wake-up that it exempts cannot be prevented on that machine. On the
+  named machines it is weaker than it needs to be: it does not require that the attempt was superseded, so a last, short execution
+  after 10 s of a freeze would escape P1. Each wake-up that the report counts therefore has to be examined.
