@@ -29,7 +29,7 @@ import org.slf4j.LoggerFactory;
  */
 final class ReplicaServer implements FrameHandler, AutoCloseable {
   static final FrameService SERVICE =
-      FrameService.of("raft", TrafficClass.CONTROL, NodeRole.COORDINATOR);
+      FrameService.of("raft", TrafficClass.CONSENSUS, NodeRole.COORDINATOR);
 
   private static final Logger LOGGER = LoggerFactory.getLogger(ReplicaServer.class);
   private static final int MAX_QUEUED_APPENDS = 4096;

@@ -86,7 +86,7 @@ class AuthenticationIT {
 
   /** A connection between nodes names its traffic class in one byte before the TLS handshake. */
   @ParameterizedTest
-  @ValueSource(chars = {'C', 'D'})
+  @ValueSource(chars = {'R', 'C', 'D'})
   void everyOtherListenerRequiresAClientCertificate(char trafficClass) throws IOException {
     List<Integer> httpsPorts = config.endpoints().stream().map(URI::getPort).toList();
     for (ClusterNode node : cluster.listNodes()) {

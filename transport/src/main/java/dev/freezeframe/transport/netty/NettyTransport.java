@@ -42,6 +42,7 @@ public final class NettyTransport implements Transport {
   private final TlsContexts tls;
   private final EventLoopGroup controlGroup;
   private final EventLoopGroup dataGroup;
+  private final EventLoopGroup consensusGroup;
   private final EventLoop controlExecutor;
   private final Map<String, InboundHandshake.Registration> services = new ConcurrentHashMap<>();
   private final RpcClient rpcClient = new PooledRpcClient(this);
@@ -56,6 +57,8 @@ public final class NettyTransport implements Transport {
     this.tls = tls;
     this.controlGroup = controlGroup;
     this.dataGroup = dataGroup;
+    consensusGroup =
+        identity.role() == NodeRole.COORDINATOR ? createGroup("consensus-io", 1) : dataGroup;
     controlExecutor = controlGroup.next();
     registerService(RpcDispatcher.SERVICE, rpcDispatcher::createSession);
   }
@@ -109,7 +112,7 @@ public final class NettyTransport implements Transport {
                         .pipeline()
                         .addLast(
                             new TrafficClassPreamble(
-                                dataGroup, NettyTransport.this::acceptChannel));
+                                NettyTransport.this::getGroup, NettyTransport.this::acceptChannel));
                   }
                 })
             .bind(bindAddress)
@@ -152,7 +155,7 @@ public final class NettyTransport implements Transport {
 
   @Override
   public void close() {
-    for (EventLoopGroup group : List.of(controlGroup, dataGroup)) {
+    for (EventLoopGroup group : List.of(controlGroup, dataGroup, consensusGroup)) {
       group
           .shutdownGracefully(0, SHUTDOWN_TIMEOUT_SECONDS, TimeUnit.SECONDS)
           .awaitUninterruptibly(SHUTDOWN_TIMEOUT_SECONDS, TimeUnit.SECONDS);
@@ -168,9 +171,15 @@ public final class NettyTransport implements Transport {
   }
 
   private Dialer createDialer(NodeAddress address, FrameService service) {
-    EventLoopGroup group =
-        service.trafficClass() == TrafficClass.CONTROL ? controlGroup : dataGroup;
-    return new Dialer(group.next(), tls, address, service);
+    return new Dialer(getGroup(service.trafficClass()).next(), tls, address, service);
+  }
+
+  private EventLoopGroup getGroup(TrafficClass trafficClass) {
+    return switch (trafficClass) {
+      case CONSENSUS -> consensusGroup;
+      case CONTROL -> controlGroup;
+      case DATA -> dataGroup;
+    };
   }
 
   private static EventLoopGroup createGroup(String name, int threadCount) {

@@ -47,7 +47,7 @@ final class SocketOptions {
   static void configureOutbound(Channel channel, TrafficClass trafficClass) {
     configureInbound(channel, trafficClass);
     // Only the outbound end reconnects, so the inbound end gains nothing from a short timeout.
-    if (trafficClass == TrafficClass.CONTROL) {
+    if (trafficClass != TrafficClass.DATA) {
       ((EpollSocketChannelConfig) channel.config())
           .setTcpUserTimeout(OUTBOUND_CONTROL_TIMEOUT_MILLIS)
           .setTcpKeepIdle(1);
@@ -67,7 +67,7 @@ final class SocketOptions {
           new AdaptiveRecvByteBufAllocator(MIN_READ_BYTES, MIN_READ_BYTES, MAX_READ_BYTES));
     }
     try {
-      if (trafficClass == TrafficClass.CONTROL) {
+      if (trafficClass != TrafficClass.DATA) {
         // Linear timeouts need the initial slow start to end, and under BBR a loss does not end it.
         config.setOption(TCP_CONGESTION, ByteBuffer.wrap(RENO));
         config.setOption(TCP_THIN_LINEAR_TIMEOUTS, 1);

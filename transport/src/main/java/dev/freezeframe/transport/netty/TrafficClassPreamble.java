@@ -10,26 +10,34 @@ import io.netty.channel.EventLoopGroup;
 import io.netty.channel.SimpleChannelInboundHandler;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
+import java.util.function.Function;
+import java.util.stream.Stream;
 
 /** Reads the first byte of an accepted channel and moves it to the event loops of that class. */
 final class TrafficClassPreamble extends SimpleChannelInboundHandler<ByteBuf> {
-  private static final byte CONTROL = 'C';
-  private static final byte DATA = 'D';
 
-  private final EventLoopGroup dataGroup;
+  private final Function<TrafficClass, EventLoopGroup> groups;
   private final BiConsumer<Channel, TrafficClass> pipelineInitializer;
   private boolean received;
 
   /** The channel must be on a control event loop, with automatic reading disabled. */
   TrafficClassPreamble(
-      EventLoopGroup dataGroup, BiConsumer<Channel, TrafficClass> pipelineInitializer) {
-    this.dataGroup = dataGroup;
+      Function<TrafficClass, EventLoopGroup> groups,
+      BiConsumer<Channel, TrafficClass> pipelineInitializer) {
+    this.groups = groups;
     this.pipelineInitializer = pipelineInitializer;
   }
 
   static ByteBuf encodePreamble(TrafficClass trafficClass) {
-    return Unpooled.wrappedBuffer(
-        new byte[] {trafficClass == TrafficClass.CONTROL ? CONTROL : DATA});
+    return Unpooled.wrappedBuffer(new byte[] {getPreamble(trafficClass)});
+  }
+
+  private static byte getPreamble(TrafficClass trafficClass) {
+    return switch (trafficClass) {
+      case CONSENSUS -> 'R';
+      case CONTROL -> 'C';
+      case DATA -> 'D';
+    };
   }
 
   @Override
@@ -51,8 +59,13 @@ final class TrafficClassPreamble extends SimpleChannelInboundHandler<ByteBuf> {
   @Override
   protected void channelRead0(ChannelHandlerContext context, ByteBuf bytes) {
     byte preamble = bytes.readByte();
+    TrafficClass trafficClass =
+        Stream.of(TrafficClass.values())
+            .filter(candidate -> getPreamble(candidate) == preamble)
+            .findFirst()
+            .orElse(null);
     // Netty reads again without being asked only if the peer has closed the connection.
-    if (received || (preamble != CONTROL && preamble != DATA)) {
+    if (received || trafficClass == null) {
       var _ = context.close();
       return;
     }
@@ -60,16 +73,17 @@ final class TrafficClassPreamble extends SimpleChannelInboundHandler<ByteBuf> {
     // A copy on the heap needs no release if the channel closes during the move.
     ByteBuf remainder = Unpooled.wrappedBuffer(ByteBufUtil.getBytes(bytes));
     Channel channel = context.channel();
-    if (preamble == CONTROL) {
-      startPipeline(channel, TrafficClass.CONTROL, remainder);
+    if (trafficClass == TrafficClass.CONTROL) {
+      startPipeline(channel, trafficClass, remainder);
     } else {
       channel
           .deregister()
           .addListener(
               _ ->
-                  dataGroup
+                  groups
+                      .apply(trafficClass)
                       .register(channel)
-                      .addListener(_ -> startPipeline(channel, TrafficClass.DATA, remainder)));
+                      .addListener(_ -> startPipeline(channel, trafficClass, remainder)));
     }
   }
 

@@ -80,7 +80,7 @@ class NettyTransportTest {
 
   @Test
   void refusesRoleThatTheServiceDoesNotAllow() throws Exception {
-    FrameService raft = FrameService.of("raft", TrafficClass.CONTROL, NodeRole.COORDINATOR);
+    FrameService raft = FrameService.of("raft", TrafficClass.CONSENSUS, NodeRole.COORDINATOR);
     server.registerService(raft, () -> serverEvents);
 
     client.connect(address, raft, clientEvents);
