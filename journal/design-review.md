@@ -34,6 +34,6 @@ declarations and constructors. Searching for the library call at the centre of a
 - `ParallelTasks` uses virtual threads and returns nothing. The benchmarks' `ParallelCalls` uses a fixed pool and returns results.
 - `Tokens` and the history checker each call SHA-256 themselves: `api` depends on no module, and the checker should not trust the
   product's digests.
-- Milliseconds are spelled both `Ms` and `Millis`. Many methods are a bare verb whose noun is their class, such as `Watchdog.feed`.
-  A few class names occur in two modules, such as `RunProgress` and `RetryPolicy`. These renames are still to be done.
+- `transport` still spells milliseconds `Millis` instead of `Ms`. Many methods are a bare verb whose noun is their class, such as
+  `Watchdog.feed`. A few class names occur in two modules, such as `ReplicaClient` and `SessionListener`.
 - `coordinator.http.Futures` also serves `coordinator.storage`, and belongs in a package below both.

@@ -33,7 +33,7 @@ import org.jspecify.annotations.Nullable;
  * directions over HTTP/1.1 and passes every request through several threads.
  */
 final class HttpsConnection implements AutoCloseable {
-  private static final int CONNECT_TIMEOUT_MILLIS = 5_000;
+  private static final int CONNECT_TIMEOUT_MS = 5_000;
   private static final int CHUNK_BYTES = 64 << 10;
 
   /** A larger body waits for 100 Continue, so that a redirect or refusal is not lost in a reset. */
@@ -64,9 +64,9 @@ final class HttpsConnection implements AutoCloseable {
     }
     tcpSocket.setTcpNoDelay(true);
     tcpSocket.setKeepAlive(true);
-    tcpSocket.setSoTimeout(CONNECT_TIMEOUT_MILLIS);
+    tcpSocket.setSoTimeout(CONNECT_TIMEOUT_MS);
     tcpSocket.connect(
-        new InetSocketAddress(endpoint.getHost(), endpoint.getPort()), CONNECT_TIMEOUT_MILLIS);
+        new InetSocketAddress(endpoint.getHost(), endpoint.getPort()), CONNECT_TIMEOUT_MS);
     SSLSocket socket =
         (SSLSocket)
             tlsFactory.createSocket(tcpSocket, endpoint.getHost(), endpoint.getPort(), true);

@@ -94,7 +94,7 @@ final class DebugAdapter implements IDebugProtocolServer {
   public CompletableFuture<Void> launch(Map<String, Object> values) {
     LaunchAttributes attributes = new LaunchAttributes(values);
     attributes.findPath("workflow").ifPresent(this::openWorkflowFile);
-    return perform(
+    return runAction(
         () -> {
           Workflow workflow = WorkflowReader.read(Path.of(attributes.getText("workflow")));
           FreezeframeClient client = connector.connectClient(attributes.findPath("config"), true);
@@ -111,7 +111,7 @@ final class DebugAdapter implements IDebugProtocolServer {
   public CompletableFuture<Void> attach(Map<String, Object> values) {
     LaunchAttributes attributes = new LaunchAttributes(values);
     attributes.findPath("workflow").ifPresent(this::openWorkflowFile);
-    return perform(
+    return runAction(
         () -> {
           FreezeframeClient client = connector.connectClient(attributes.findPath("config"), false);
           beginSession(
@@ -124,7 +124,7 @@ final class DebugAdapter implements IDebugProtocolServer {
 
   @Override
   public CompletableFuture<Void> configurationDone(ConfigurationDoneArguments arguments) {
-    return perform(getDebuggee()::start);
+    return runAction(getDebuggee()::start);
   }
 
   @Override
@@ -190,7 +190,7 @@ final class DebugAdapter implements IDebugProtocolServer {
 
   @Override
   public CompletableFuture<Void> pause(PauseArguments arguments) {
-    return perform(() -> getDebuggee().getSession().pauseRun(null));
+    return runAction(() -> getDebuggee().getSession().pauseRun(null));
   }
 
   @Override
@@ -218,12 +218,12 @@ final class DebugAdapter implements IDebugProtocolServer {
 
   @Override
   public CompletableFuture<Void> restartFrame(RestartFrameArguments arguments) {
-    return perform(() -> getDebuggee().restartTask(getTask(arguments.getFrameId())));
+    return runAction(() -> getDebuggee().restartTask(getTask(arguments.getFrameId())));
   }
 
   @Override
   public CompletableFuture<Void> terminate(TerminateArguments arguments) {
-    return perform(getDebuggee()::cancelRun);
+    return runAction(getDebuggee()::cancelRun);
   }
 
   @Override
@@ -231,7 +231,7 @@ final class DebugAdapter implements IDebugProtocolServer {
     onDisconnect.run();
     Optional<Boolean> terminateDebuggee =
         Optional.ofNullable(arguments).map(DisconnectArguments::getTerminateDebuggee);
-    return perform(() -> endSession(terminateDebuggee));
+    return runAction(() -> endSession(terminateDebuggee));
   }
 
   /** Detaches after an editor has exited without a {@code disconnect} request. */
@@ -265,7 +265,7 @@ final class DebugAdapter implements IDebugProtocolServer {
   }
 
   private CompletableFuture<Void> stepThread(int threadId) {
-    return perform(() -> getDebuggee().getSession().stepTask(getTask(threadId)));
+    return runAction(() -> getDebuggee().getSession().stepTask(getTask(threadId)));
   }
 
   private String getTask(int threadOrFrameId) {
@@ -281,7 +281,7 @@ final class DebugAdapter implements IDebugProtocolServer {
     return CompletableFuture.supplyAsync(query, Thread::startVirtualThread);
   }
 
-  private static CompletableFuture<Void> perform(BlockingAction action) {
+  private static CompletableFuture<Void> runAction(BlockingAction action) {
     try {
       action.run();
       return completedFuture(null);

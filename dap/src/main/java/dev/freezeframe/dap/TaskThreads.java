@@ -99,7 +99,7 @@ final class TaskThreads {
             + ": "
             + StatusText.formatWords(task.state())
             + ", "
-            + Units.formatMillis(task.elapsedMs()));
+            + Units.formatMs(task.elapsedMs()));
     frame.setCanRestart(true);
     source.locateFrame(frame, task.task());
     return frame;

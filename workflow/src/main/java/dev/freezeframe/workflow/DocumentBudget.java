@@ -23,7 +23,7 @@ final class DocumentBudget {
     return new Size(valueCount, characterCount);
   }
 
-  void charge(long addedValues, long addedCharacters, int line) {
+  void addUsage(long addedValues, long addedCharacters, int line) {
     valueCount += addedValues;
     characterCount += addedCharacters;
     if (valueCount > WorkflowLimits.MAX_VALUES || characterCount > WorkflowLimits.MAX_FILE_BYTES) {

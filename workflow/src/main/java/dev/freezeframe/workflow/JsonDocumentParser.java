@@ -51,7 +51,7 @@ final class JsonDocumentParser {
   private Node parseValue(int depth) throws IOException {
     int line = getLine();
     budget.checkDepth(depth, line);
-    budget.charge(1, 0, line);
+    budget.addUsage(1, 0, line);
     return switch (parser.currentToken()) {
       case START_OBJECT -> parseObject(depth, line);
       case START_ARRAY -> parseArray(depth, line);
@@ -65,7 +65,7 @@ final class JsonDocumentParser {
     while (parser.nextToken() != JsonToken.END_OBJECT) {
       String key = parser.currentName();
       int keyLine = getLine();
-      budget.charge(1, 0, keyLine);
+      budget.addUsage(1, 0, keyLine);
       parser.nextToken();
       fields.add(new Node.Field(key, keyLine, parseValue(depth + 1)));
     }

@@ -123,12 +123,11 @@ public final class PlanVerifier {
   }
 
   private static void checkDurations(TaskPlan task) {
-    long maxMillis = Quantities.MAX_DURATION.toMillis();
+    long maxMs = Quantities.MAX_DURATION.toMillis();
     if (task.hasTimeoutMs()) {
-      checkRange("the timeout in milliseconds", task.getTimeoutMs(), 1, maxMillis);
+      checkRange("the timeout in milliseconds", task.getTimeoutMs(), 1, maxMs);
     }
-    checkRange(
-        "the estimated duration in milliseconds", task.getEstimatedDurationMs(), 0, maxMillis);
+    checkRange("the estimated duration in milliseconds", task.getEstimatedDurationMs(), 0, maxMs);
   }
 
   private void checkRequirements(Requirements requirements) {

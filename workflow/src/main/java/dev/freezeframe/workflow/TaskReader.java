@@ -32,8 +32,8 @@ final class TaskReader {
             plan.setCommand(FieldReader.isNull(field.value()) ? "" : reader.readText(field));
         case "outputs" -> plan.addAllOutputs(readOutputs(field));
         case "env" -> plan.putAllEnvironment(reader.readTextMapping(field));
-        case "timeout" -> readMillis(field).ifPresent(plan::setTimeoutMs);
-        case "estimated_duration" -> readMillis(field).ifPresent(plan::setEstimatedDurationMs);
+        case "timeout" -> readMs(field).ifPresent(plan::setTimeoutMs);
+        case "estimated_duration" -> readMs(field).ifPresent(plan::setEstimatedDurationMs);
         case "retries" -> readOptional(field, Quantities::parseCount).ifPresent(plan::setRetries);
         case "resources" -> plan.setRequirements(readRequirements(field));
         case "inputs", "needs", "sends_to" -> {}
@@ -84,7 +84,7 @@ final class TaskReader {
     return (int) milliCpus;
   }
 
-  private Optional<Long> readMillis(Field field) {
+  private Optional<Long> readMs(Field field) {
     return readOptional(field, Quantities::parseDuration).map(Duration::toMillis);
   }
 

@@ -116,7 +116,7 @@ final class YamlDocumentParser {
       return resolveAlias(alias.getAlias(), line);
     }
     DocumentBudget.Size sizeBefore = budget.getUsedSize();
-    budget.charge(1, 0, line);
+    budget.addUsage(1, 0, line);
     Node node =
         switch (event) {
           case ScalarEvent scalar -> parseScalar(scalar, line);
@@ -140,7 +140,7 @@ final class YamlDocumentParser {
               + Diagnostics.quote("*" + anchor.getValue())
               + " has no earlier anchor; quote the value if it is text");
     }
-    budget.charge(value.size().valueCount(), value.size().characterCount(), line);
+    budget.addUsage(value.size().valueCount(), value.size().characterCount(), line);
     return value.node();
   }
 
@@ -151,7 +151,7 @@ final class YamlDocumentParser {
           file, line, "a value that begins with \"!\" is a YAML tag; quote the value");
     }
     String text = event.getValue();
-    budget.charge(0, text.length(), line);
+    budget.addUsage(0, text.length(), line);
     // A block scalar ends at the start of the following line.
     int endLine = event.getEndMark().orElseThrow().getLine() + 1;
     boolean endsAtLineStart = event.getEndMark().orElseThrow().getColumn() == 0;

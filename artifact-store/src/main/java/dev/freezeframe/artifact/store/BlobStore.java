@@ -218,16 +218,16 @@ public final class BlobStore implements BlobSource {
    * Like {@link #verifyBlob}, but cheap enough to precede each read of a range of the blob's file.
    */
   public boolean verifyBlobIfModified(Digest digest) throws IOException {
-    long modifiedMillis = getBlobFile(digest).toFile().lastModified();
-    if (Objects.equals(verifiedModificationTimes.get(digest), modifiedMillis)) {
+    long modifiedMs = getBlobFile(digest).toFile().lastModified();
+    if (Objects.equals(verifiedModificationTimes.get(digest), modifiedMs)) {
       return true;
     }
     boolean intact = verifyBlob(digest);
-    if (intact && modifiedMillis != 0) {
+    if (intact && modifiedMs != 0) {
       if (verifiedModificationTimes.size() >= MAX_REMEMBERED_VERIFICATIONS) {
         verifiedModificationTimes.clear();
       }
-      verifiedModificationTimes.put(digest, modifiedMillis);
+      verifiedModificationTimes.put(digest, modifiedMs);
     }
     return intact;
   }

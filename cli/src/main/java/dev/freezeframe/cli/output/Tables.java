@@ -46,7 +46,7 @@ public final class Tables {
           run.state(),
           run.epoch(),
           run.taskCount(),
-          Units.formatMillis(run.elapsedMs()),
+          Units.formatMs(run.elapsedMs()),
           formatTime(run.submitTime()),
           run.submittedBy(),
           run.pausedBy());
@@ -76,7 +76,7 @@ public final class Tables {
           task.attempt(),
           task.state(),
           task.worker(),
-          task.worker() == null ? null : Units.formatMillis(task.elapsedMs()),
+          task.worker() == null ? null : Units.formatMs(task.elapsedMs()),
           task.waitingDetail() == null ? task.waitingOn() : task.waitingDetail());
     }
     List<String> lines = new ArrayList<>(table.formatLines());
@@ -186,27 +186,27 @@ public final class Tables {
       table.addRow(
           task.task(),
           task.worker(),
-          formatMillis(task.totalMs()),
-          formatMillis(task.networkMs()),
-          formatMillis(task.safepointMs()),
-          formatMillis(task.confirmationMs()),
-          formatMillis(task.recordingMs()));
+          formatMs(task.totalMs()),
+          formatMs(task.networkMs()),
+          formatMs(task.safepointMs()),
+          formatMs(task.confirmationMs()),
+          formatMs(task.recordingMs()));
     }
     List<String> lines = new ArrayList<>();
     lines.add(
         "Freeze time: %s = pause commit %s + acknowledgements %s + frozen commit %s"
             .formatted(
-                formatMillis(timing.totalMs()),
-                formatMillis(timing.pauseCommitMs()),
-                formatMillis(timing.acknowledgementMs()),
-                formatMillis(timing.frozenCommitMs())));
+                formatMs(timing.totalMs()),
+                formatMs(timing.pauseCommitMs()),
+                formatMs(timing.acknowledgementMs()),
+                formatMs(timing.frozenCommitMs())));
     if (!timing.slowestTasks().isEmpty()) {
       lines.addAll(Lines.indent(table.formatLines()));
     }
     return lines;
   }
 
-  private static String formatMillis(double millis) {
+  private static String formatMs(double millis) {
     return String.format(Locale.ROOT, "%.1fms", millis);
   }
 

@@ -56,7 +56,7 @@ public final class RunCommand extends CliCommand {
           WorkflowSubmitter.submitWorkflow(client, workflow, submission.toSubmitOptions()).run();
       output.printProgress(
           "Started run " + run + " with " + Units.formatCount(workflow.getTaskCount(), "task"));
-      RunStatus status = RunProgress.followRun(client, run, output);
+      RunStatus status = ProgressPrinter.followRun(client, run, output);
       if (!downloadDisabled
           && status.state() != RunState.CANCELLED
           && !client.listArtifacts(run).artifacts().isEmpty()) {

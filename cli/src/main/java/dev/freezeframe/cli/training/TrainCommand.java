@@ -100,7 +100,7 @@ public final class TrainCommand extends CliCommand {
       """;
 
   private static final int PAUSE_COUNT = 5;
-  private static final long PAUSE_INTERVAL_MILLIS = 200;
+  private static final long PAUSE_INTERVAL_MS = 200;
 
   private final CommandLineRunner runner;
 
@@ -117,7 +117,7 @@ public final class TrainCommand extends CliCommand {
     }
     runScript(context, START_SCRIPT);
     for (int i = 0; i < PAUSE_COUNT; i++) {
-      Thread.sleep(PAUSE_INTERVAL_MILLIS);
+      Thread.sleep(PAUSE_INTERVAL_MS);
       runScript(context, PAUSE_SCRIPT);
     }
     runScript(context, "pause r-1 --timeout 30s --json");

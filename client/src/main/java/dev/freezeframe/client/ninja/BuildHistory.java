@@ -14,7 +14,7 @@ import java.util.Optional;
 /** The last successful execution of each edge. */
 final class BuildHistory {
   /** {@code fingerprint} is empty if the edge must run again. */
-  record Execution(ByteString fingerprint, List<String> discoveredInputs, long elapsedMillis) {}
+  record Execution(ByteString fingerprint, List<String> discoveredInputs, long elapsedMs) {}
 
   private final Map<String, Execution> executions = new HashMap<>();
 
@@ -56,7 +56,7 @@ final class BuildHistory {
           EdgeRecord.Builder record =
               EdgeRecord.newBuilder()
                   .setFingerprint(execution.fingerprint())
-                  .setElapsedMs(execution.elapsedMillis());
+                  .setElapsedMs(execution.elapsedMs());
           for (String input : execution.discoveredInputs()) {
             record.addDiscoveredInputs(pathIndexes.computeIfAbsent(input, _ -> pathIndexes.size()));
           }

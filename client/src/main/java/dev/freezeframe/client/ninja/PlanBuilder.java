@@ -27,7 +27,7 @@ final class PlanBuilder {
   private static final int MAX_INLINED_DEPENDENCIES = 16;
 
   // Before an edge has run once, the size of its sources stands in for its duration.
-  private static final long BASE_DURATION_MILLIS = 100;
+  private static final long BASE_DURATION_MS = 100;
   private static final long SOURCE_BYTES_PER_MILLI = 50;
 
   /**
@@ -137,8 +137,8 @@ final class PlanBuilder {
             .setEstimatedDurationMs(
                 history
                     .findExecution(edge)
-                    .map(BuildHistory.Execution::elapsedMillis)
-                    .orElse(BASE_DURATION_MILLIS + sourceBytes / SOURCE_BYTES_PER_MILLI));
+                    .map(BuildHistory.Execution::elapsedMs)
+                    .orElse(BASE_DURATION_MS + sourceBytes / SOURCE_BYTES_PER_MILLI));
     String pool = edge.statement().expandVariable("pool");
     if (graph.getPoolDepth(pool) > 0) {
       task.getRequirementsBuilder().setPool(pool);

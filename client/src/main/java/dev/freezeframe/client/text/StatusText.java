@@ -58,7 +58,7 @@ public final class StatusText {
         + ", epoch "
         + status.epoch()
         + ", "
-        + Units.formatMillis(status.elapsedMs())
+        + Units.formatMs(status.elapsedMs())
         + " elapsed";
   }
 
@@ -111,7 +111,7 @@ public final class StatusText {
         + (reason.isEmpty() ? "" : ": " + reason)
         + (status.pauseTtlMs() == null
             ? ""
-            : " (resumes " + Units.formatMillis(status.pauseTtlMs()) + " after the pause)");
+            : " (resumes " + Units.formatMs(status.pauseTtlMs()) + " after the pause)");
   }
 
   private static String formatMissingTask(RunStatus.MissingTask missing) {

@@ -10,7 +10,7 @@ public final class Units {
 
   private Units() {}
 
-  public static String formatMillis(long millis) {
+  public static String formatMs(long millis) {
     Duration duration = Duration.ofMillis(millis);
     if (duration.toSeconds() == 0) {
       return millis + "ms";

@@ -26,5 +26,5 @@ public interface CoordinatorPorts {
   void sendToWorker(String worker, CoordinatorFrame frame);
 
   /** Returns the wall-clock time, which is only ever displayed. */
-  long getWallTimeMillis();
+  long getWallTimeMs();
 }

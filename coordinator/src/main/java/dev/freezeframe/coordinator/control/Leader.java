@@ -44,9 +44,7 @@ final class Leader {
     thread = new TermThread(controlThread);
     proposals =
         new Proposals(
-            term,
-            thread,
-            batch -> ports.propose(batch.setTimeMs(ports.getWallTimeMillis()).build()));
+            term, thread, batch -> ports.propose(batch.setTimeMs(ports.getWallTimeMs()).build()));
     sessions = new Sessions(term, cluster, proposals, ports::sendToWorker);
     freezes = new FreezeTracker(cluster, proposals, thread);
     waiters = new RunWaiters(cluster, thread);

@@ -34,56 +34,54 @@ final class StateMachine {
    *
    * @throws RefusalException if the record does not apply to the current state
    */
-  long applyRecord(LogRecord record, long timeMillis) {
+  long applyRecord(LogRecord record, long timeMs) {
     return switch (record.getKindCase()) {
-      case RUN_CREATED -> runs.applyCreated(record.getRunCreated(), timeMillis);
-      case EPOCH_COMMAND ->
-          epochs.applyCommand(getRun(record), record.getEpochCommand(), timeMillis);
+      case RUN_CREATED -> runs.applyCreated(record.getRunCreated(), timeMs);
+      case EPOCH_COMMAND -> epochs.applyCommand(getRun(record), record.getEpochCommand(), timeMs);
       case BREAKPOINT_SET -> breakpoints.applySet(getRun(record), record.getBreakpointSet());
       case BREAKPOINT_DELETED ->
           breakpoints.applyDeleted(getRun(record), record.getBreakpointDeleted());
       default -> {
-        applyRecordWithoutResult(record, timeMillis);
+        applyRecordWithoutResult(record, timeMs);
         yield 0;
       }
     };
   }
 
-  private void applyRecordWithoutResult(LogRecord record, long timeMillis) {
+  private void applyRecordWithoutResult(LogRecord record, long timeMs) {
     switch (record.getKindCase()) {
       case LEADER_STARTED -> cluster.discardStagedPlans();
       case WORKER_JOINED -> {
         membership.applyJoined(record.getWorkerJoined());
-        epochs.endLostSteps(timeMillis);
-        cluster.getRuns().forEach(run -> runs.finishIfDone(run, timeMillis));
+        epochs.endLostSteps(timeMs);
+        cluster.getRuns().forEach(run -> runs.finishIfDone(run, timeMs));
       }
       case WORKER_FENCED -> {
         membership.applyFenced(record.getWorkerFenced());
-        epochs.endLostSteps(timeMillis);
+        epochs.endLostSteps(timeMs);
       }
       case MACHINE_DRAINED -> cluster.setDrained(record.getMachineDrained());
       case USER_SAVED -> cluster.putUser(record.getUserSaved());
       case TASKS_STAGED -> cluster.stageTasks(record.getTasksStaged());
-      case RUN_CANCELLED ->
-          runs.applyCancelled(getRun(record), record.getRunCancelled(), timeMillis);
+      case RUN_CANCELLED -> runs.applyCancelled(getRun(record), record.getRunCancelled(), timeMs);
       case RUN_DELETED -> runs.applyDeleted(getRun(record));
       case HOLDERS_CHANGED -> {
         runs.applyHoldersChanged(getRun(record), record.getHoldersChanged());
-        runs.finishIfDone(getRun(record), timeMillis);
+        runs.finishIfDone(getRun(record), timeMs);
       }
       case FREEZE_COMPLETED_EPOCH ->
-          epochs.applyFreezeCompleted(getRun(record), record.getFreezeCompletedEpoch(), timeMillis);
+          epochs.applyFreezeCompleted(getRun(record), record.getFreezeCompletedEpoch(), timeMs);
       case FREEZE_REVOKED_EPOCH ->
-          epochs.applyFreezeRevoked(getRun(record), record.getFreezeRevokedEpoch(), timeMillis);
+          epochs.applyFreezeRevoked(getRun(record), record.getFreezeRevokedEpoch(), timeMs);
       case STEP_ENDED_EPOCH ->
-          epochs.applyStepEnded(getRun(record), record.getStepEndedEpoch(), timeMillis);
+          epochs.applyStepEnded(getRun(record), record.getStepEndedEpoch(), timeMs);
       case BREAKPOINT_HIT ->
-          breakpoints.applyHit(getRun(record), record.getBreakpointHit(), timeMillis);
+          breakpoints.applyHit(getRun(record), record.getBreakpointHit(), timeMs);
       case ATTEMPT_ASSIGNED ->
-          attempts.applyAssigned(getRun(record), record.getAttemptAssigned(), timeMillis);
+          attempts.applyAssigned(getRun(record), record.getAttemptAssigned(), timeMs);
       case ATTEMPT_FINISHED -> {
-        attempts.applyFinished(getRun(record), record.getAttemptFinished(), timeMillis);
-        epochs.applyStepEnded(getRun(record), record.getAttemptFinished().getEpoch(), timeMillis);
+        attempts.applyFinished(getRun(record), record.getAttemptFinished(), timeMs);
+        epochs.applyStepEnded(getRun(record), record.getAttemptFinished().getEpoch(), timeMs);
       }
       case ATTEMPT_REAPED -> restarts.applyReaped(getRun(record), record.getAttemptReaped());
       case ARTIFACTS_LOST -> restarts.applyArtifactsLost(getRun(record), record.getArtifactsLost());

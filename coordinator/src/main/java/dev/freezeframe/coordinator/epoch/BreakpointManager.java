@@ -58,7 +58,7 @@ public final class BreakpointManager {
   }
 
   /** Pauses the run, or adds the hit to the pause in progress. */
-  public void applyHit(Run run, BreakpointHit hit, long timeMillis) {
+  public void applyHit(Run run, BreakpointHit hit, long timeMs) {
     run.checkCurrent(hit.getAttempt(), TaskState.Phase.ASSIGNED);
     int task = hit.getAttempt().getTask();
     if (hit.getOrdinal() <= run.getTask(task).getCurrent().getCommittedHitOrdinal()) {
@@ -84,7 +84,7 @@ public final class BreakpointManager {
               .setUser(cause.get().getUser())
               .setReason("breakpoint " + cause.get().getId())
               .setTask(task)
-              .setTimeMs(timeMillis));
+              .setTimeMs(timeMs));
     }
   }
 

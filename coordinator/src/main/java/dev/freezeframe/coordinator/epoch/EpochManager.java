@@ -32,7 +32,7 @@ public final class EpochManager {
   }
 
   /** Returns the epoch that the command was given, now or when its ID was first seen. */
-  public long applyCommand(Run run, EpochCommand command, long timeMillis) {
+  public long applyCommand(Run run, EpochCommand command, long timeMs) {
     return run.applyOnce(
         command.getCommandId(),
         () -> {
@@ -41,7 +41,7 @@ public final class EpochManager {
               EpochEvent.newBuilder()
                   .setUser(command.getUser())
                   .setReason(command.getReason())
-                  .setTimeMs(timeMillis);
+                  .setTimeMs(timeMs);
           switch (command.getKindCase()) {
             case PAUSE -> pauseRun(run, command.getPause(), event);
             case RESUME -> resumeRun(run, event);
@@ -173,39 +173,36 @@ public final class EpochManager {
     run.setHeader(next);
   }
 
-  public void applyStepEnded(Run run, long epoch, long timeMillis) {
+  public void applyStepEnded(Run run, long epoch, long timeMs) {
     if (isInState(run, RunHeader.State.STEPPING, epoch)) {
       beginPausedEpoch(
           run,
-          run.getCurrentEvent().toBuilder()
-              .setKind(EpochEvent.Kind.STEP_END)
-              .setTimeMs(timeMillis));
+          run.getCurrentEvent().toBuilder().setKind(EpochEvent.Kind.STEP_END).setTimeMs(timeMs));
     }
   }
 
   /** Ends each step whose worker has been fenced or restarted, and so will never report its end. */
-  public void endLostSteps(long timeMillis) {
+  public void endLostSteps(long timeMs) {
     for (Run run : cluster.getRuns()) {
       RunHeader header = run.getHeader();
       if (header.hasSteppingTask()) {
         AttemptState attempt = run.getTask(header.getSteppingTask()).getCurrent();
         if (attempt.hasWorker() && !cluster.isLive(attempt.getWorker())) {
-          applyStepEnded(run, header.getEpoch(), timeMillis);
+          applyStepEnded(run, header.getEpoch(), timeMs);
         }
       }
     }
   }
 
-  public void applyFreezeCompleted(Run run, long epoch, long timeMillis) {
+  public void applyFreezeCompleted(Run run, long epoch, long timeMs) {
     if (isInState(run, RunHeader.State.PARTIALLY_FROZEN, epoch)) {
-      run.changeState(RunHeader.State.FROZEN, timeMillis, "every live attempt has acknowledged");
+      run.changeState(RunHeader.State.FROZEN, timeMs, "every live attempt has acknowledged");
     }
   }
 
-  public void applyFreezeRevoked(Run run, long epoch, long timeMillis) {
+  public void applyFreezeRevoked(Run run, long epoch, long timeMs) {
     if (isInState(run, RunHeader.State.FROZEN, epoch)) {
-      run.changeState(
-          RunHeader.State.PARTIALLY_FROZEN, timeMillis, "a task was continued externally");
+      run.changeState(RunHeader.State.PARTIALLY_FROZEN, timeMs, "a task was continued externally");
     }
   }
 

@@ -103,7 +103,7 @@ final class ReplicatedCoordinator implements Closeable {
     }
 
     @Override
-    public long getWallTimeMillis() {
+    public long getWallTimeMs() {
       return System.currentTimeMillis();
     }
   }

@@ -29,7 +29,7 @@ public final class AttemptManager {
     this.runs = runs;
   }
 
-  public void applyAssigned(Run run, AttemptAssigned assigned, long timeMillis) {
+  public void applyAssigned(Run run, AttemptAssigned assigned, long timeMs) {
     int task = assigned.getAttempt().getTask();
     run.checkCurrent(assigned.getAttempt(), TaskState.Phase.PENDING);
     if (!RunStates.mayAdvance(run.getHeader(), task)) {
@@ -42,11 +42,11 @@ public final class AttemptManager {
     TaskState.Builder next = run.getTask(task).toBuilder().setPhase(TaskState.Phase.ASSIGNED);
     next.getCurrentBuilder()
         .setWorker(cluster.getRegistration(assigned.getWorker().getWorker()).getIncarnation())
-        .setAssignedAtRunningTimeMs(RunStates.getRunningTimeMillis(run.getHeader(), timeMillis));
+        .setAssignedAtRunningTimeMs(RunStates.getRunningTimeMs(run.getHeader(), timeMs));
     run.setTask(task, next);
   }
 
-  public void applyFinished(Run run, AttemptFinished finished, long timeMillis) {
+  public void applyFinished(Run run, AttemptFinished finished, long timeMs) {
     int task = finished.getAttempt().getTask();
     run.checkCurrent(finished.getAttempt(), TaskState.Phase.ASSIGNED);
     if (finished.getEpoch() != run.getHeader().getEpoch()
@@ -58,7 +58,7 @@ public final class AttemptManager {
     AttemptResult result = finished.getResult();
     if (result.getTermination().getCause() != Termination.Cause.SUCCESS) {
       storeResult(run, task, TaskState.Phase.FAILED, result);
-      retryOrFail(run, task, result, timeMillis);
+      retryOrFail(run, task, result, timeMs);
     } else if (isDurable(result.getSaved())) {
       storeResult(run, task, TaskState.Phase.SUCCEEDED, result);
     } else {
@@ -67,7 +67,7 @@ public final class AttemptManager {
           attempt ->
               attempt.setSaveRound(Math.max(attempt.getSaveRound(), finished.getSaveRound() + 1)));
     }
-    runs.finishIfDone(run, timeMillis);
+    runs.finishIfDone(run, timeMs);
   }
 
   /** A receipt from an incarnation that has since been replaced may be for a disk that is gone. */
@@ -94,7 +94,7 @@ public final class AttemptManager {
     run.setTask(task, next);
   }
 
-  private void retryOrFail(Run run, int task, AttemptResult result, long timeMillis) {
+  private void retryOrFail(Run run, int task, AttemptResult result, long timeMs) {
     if (takeRetry(run, task, result)) {
       Supersession.supersedeWithConsumers(run, List.of(task), cluster);
       return;
@@ -105,7 +105,7 @@ public final class AttemptManager {
             || policy == FailurePolicy.FAILURE_POLICY_FREEZE;
     // A failure under a step leaves the frozen tasks to the engineer.
     if (stopsRun && RunStates.isRunning(run.getHeader())) {
-      runs.finishRun(run, timeMillis, "task " + task + " failed");
+      runs.finishRun(run, timeMs, "task " + task + " failed");
     }
   }
 

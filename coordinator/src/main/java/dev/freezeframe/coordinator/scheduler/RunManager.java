@@ -44,7 +44,7 @@ public final class RunManager {
   }
 
   /** Returns the number of the new run, or of the one that the idempotency key has created. */
-  public long applyCreated(RunCreated created, long timeMillis) {
+  public long applyCreated(RunCreated created, long timeMs) {
     TaskGraph.Builder plan = cluster.removeStagedPlan(created.getSubmissionId());
     if (!created.getIdempotencyKey().isEmpty()) {
       for (Run run : cluster.getRuns()) {
@@ -61,7 +61,7 @@ public final class RunManager {
           "only %d of %d tasks were staged".formatted(plan.getTaskCount(), created.getTaskCount()));
     }
     checkCapacity(created);
-    RunHeader header = createHeader(created, cluster.allocateRunNumber(), timeMillis);
+    RunHeader header = createHeader(created, cluster.allocateRunNumber(), timeMs);
     Run run =
         cluster.addRun(
             RunSnapshot.newBuilder()
@@ -72,10 +72,10 @@ public final class RunManager {
                         .setEpoch(FIRST_EPOCH)
                         .setKind(EpochEvent.Kind.SUBMIT)
                         .setUser(created.getUser())
-                        .setTimeMs(timeMillis))
+                        .setTimeMs(timeMs))
                 .build(),
             plan.build(created.getSettings()));
-    finishIfDone(run, timeMillis);
+    finishIfDone(run, timeMs);
     return header.getNumber();
   }
 
@@ -93,7 +93,7 @@ public final class RunManager {
     }
   }
 
-  private static RunHeader createHeader(RunCreated created, long runNumber, long timeMillis) {
+  private static RunHeader createHeader(RunCreated created, long runNumber, long timeMs) {
     RunHeader.Builder header =
         RunHeader.newBuilder()
             .setId(formatRunId(runNumber))
@@ -103,8 +103,8 @@ public final class RunManager {
             .setSubmittedBy(created.getUser())
             .setIdempotencyKey(created.getIdempotencyKey())
             .setFailurePolicy(created.getFailurePolicy())
-            .setSubmitTimeMs(timeMillis)
-            .setTransitionTimeMs(timeMillis);
+            .setSubmitTimeMs(timeMs)
+            .setTransitionTimeMs(timeMs);
     if (created.hasSources()) {
       header.addSourceBundles(created.getSources());
     }
@@ -132,11 +132,11 @@ public final class RunManager {
   }
 
   /** Ends a running run in which every task has finished or waits for a failed one. */
-  public void finishIfDone(Run run, long timeMillis) {
+  public void finishIfDone(Run run, long timeMs) {
     if (RunStates.isRunning(run.getHeader())
         && !run.hasUnblockedTasks()
         && (run.hasFailures() || !hasLostFinalOutput(run))) {
-      finishRun(run, timeMillis, "no task can make progress");
+      finishRun(run, timeMs, "no task can make progress");
     }
   }
 
@@ -159,13 +159,13 @@ public final class RunManager {
     return false;
   }
 
-  void finishRun(Run run, long timeMillis, String reason) {
+  void finishRun(Run run, long timeMs, String reason) {
     run.changeState(
-        run.hasFailures() ? RunHeader.State.FAILED : RunHeader.State.SUCCEEDED, timeMillis, reason);
+        run.hasFailures() ? RunHeader.State.FAILED : RunHeader.State.SUCCEEDED, timeMs, reason);
     Supersession.supersedeLiveAttempts(run, cluster);
   }
 
-  public void applyCancelled(Run run, RunCancelled cancelled, long timeMillis) {
+  public void applyCancelled(Run run, RunCancelled cancelled, long timeMs) {
     if (!RunStates.isFinished(run.getHeader())) {
       run.beginEpoch(
           run.getHeader().toBuilder()
@@ -175,7 +175,7 @@ public final class RunManager {
           EpochEvent.newBuilder()
               .setKind(EpochEvent.Kind.CANCEL)
               .setUser(cancelled.getUser())
-              .setTimeMs(timeMillis));
+              .setTimeMs(timeMs));
       Supersession.supersedeLiveAttempts(run, cluster);
     }
   }

@@ -85,26 +85,26 @@ public final class Run {
   public void beginEpoch(RunHeader.Builder next, EpochEvent.Builder event) {
     long epoch = header.getEpoch() + 1;
     history.add(event.setEpoch(epoch).build());
-    transition(
+    applyTransition(
         next.setEpoch(epoch).setDirectiveVersion(header.getDirectiveVersion() + 1),
         event.getTimeMs(),
         event.getKind() + " by " + event.getUser());
   }
 
   /** Enters {@code state} within the current epoch. */
-  public void changeState(RunHeader.State state, long timeMillis, String reason) {
-    transition(header.toBuilder().setState(state), timeMillis, reason);
+  public void changeState(RunHeader.State state, long timeMs, String reason) {
+    applyTransition(header.toBuilder().setState(state), timeMs, reason);
   }
 
-  private void transition(RunHeader.Builder next, long timeMillis, String reason) {
+  private void applyTransition(RunHeader.Builder next, long timeMs, String reason) {
     LOGGER
         .atInfo()
         .addKeyValue("run", getId())
         .addKeyValue("epoch", next.getEpoch())
         .log("{} -> {}: {}", header.getState(), next.getState(), reason);
     setHeader(
-        next.setRunningTimeMs(RunStates.getRunningTimeMillis(header, timeMillis))
-            .setTransitionTimeMs(timeMillis));
+        next.setRunningTimeMs(RunStates.getRunningTimeMs(header, timeMs))
+            .setTransitionTimeMs(timeMs));
   }
 
   public EpochEvent getCurrentEvent() {

@@ -31,10 +31,9 @@ public final class RunStates {
   }
 
   /** Returns how long the run has been running at the wall-clock time, paused time excluded. */
-  public static long getRunningTimeMillis(RunHeader header, long wallTimeMillis) {
-    long currentMillis =
-        isRunning(header) ? Math.max(0, wallTimeMillis - header.getTransitionTimeMs()) : 0;
-    return header.getRunningTimeMs() + currentMillis;
+  public static long getRunningTimeMs(RunHeader header, long wallTimeMs) {
+    long currentMs = isRunning(header) ? Math.max(0, wallTimeMs - header.getTransitionTimeMs()) : 0;
+    return header.getRunningTimeMs() + currentMs;
   }
 
   /** Returns whether an attempt superseded in or before {@code epoch} may still have processes. */

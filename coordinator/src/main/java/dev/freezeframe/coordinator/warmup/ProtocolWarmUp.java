@@ -162,7 +162,7 @@ public final class ProtocolWarmUp implements ControlThread, CoordinatorPorts {
   }
 
   @Override
-  public long getWallTimeMillis() {
+  public long getWallTimeMs() {
     return System.currentTimeMillis();
   }
 

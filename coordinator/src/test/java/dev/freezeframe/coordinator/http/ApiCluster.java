@@ -245,7 +245,7 @@ final class ApiCluster implements AutoCloseable {
     }
 
     @Override
-    public long getWallTimeMillis() {
+    public long getWallTimeMs() {
       return System.currentTimeMillis();
     }
 

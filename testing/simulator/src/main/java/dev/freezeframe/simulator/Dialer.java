@@ -7,7 +7,7 @@ import java.util.function.Supplier;
 
 /** Keeps a connection open from one process to whichever process currently runs a node. */
 final class Dialer<S extends SimulatedNode> {
-  static final int CLOSE_DETECTION_MILLIS = 50;
+  static final int CLOSE_DETECTION_MS = 50;
 
   private static final Duration RETRY_INTERVAL = Duration.ofMillis(100);
 
@@ -42,7 +42,7 @@ final class Dialer<S extends SimulatedNode> {
 
   void stop() {
     stopped = true;
-    link.ifPresent(open -> open.connection().reset(CLOSE_DETECTION_MILLIS));
+    link.ifPresent(open -> open.connection().reset(CLOSE_DETECTION_MS));
     handleClose();
   }
 
@@ -65,7 +65,7 @@ final class Dialer<S extends SimulatedNode> {
     if (link.isPresent()) {
       link = Optional.empty();
       closeHandler.run();
-      client.schedule(simulation.events.drawDuration(CLOSE_DETECTION_MILLIS), this::connect);
+      client.schedule(simulation.events.drawDuration(CLOSE_DETECTION_MS), this::connect);
     }
   }
 }

@@ -65,9 +65,9 @@ final class EventQueue {
     return elements.get(random.nextInt(elements.size()));
   }
 
-  /** Returns a log-uniform duration from a thousandth of {@code maxMillis} up to it. */
-  Duration drawDuration(double maxMillis) {
-    return Duration.ofNanos((long) (maxMillis * 1e6 * StrictMath.pow(1000, -random.nextDouble())));
+  /** Returns a log-uniform duration from a thousandth of {@code maxMs} up to it. */
+  Duration drawDuration(double maxMs) {
+    return Duration.ofNanos((long) (maxMs * 1e6 * StrictMath.pow(1000, -random.nextDouble())));
   }
 
   void enableTrace(Consumer<String> output) {

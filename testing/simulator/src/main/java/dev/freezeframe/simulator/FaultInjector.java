@@ -23,7 +23,7 @@ final class FaultInjector {
   private final Simulation simulation;
   private final EventQueue events;
   private final List<Fault> enabledFaults;
-  private final int maxIntervalMillis;
+  private final int maxIntervalMs;
   private boolean stopped;
 
   FaultInjector(Simulation simulation) {
@@ -31,28 +31,28 @@ final class FaultInjector {
     events = simulation.events;
     enabledFaults =
         Arrays.stream(Fault.values()).filter(_ -> simulation.events.drawBoolean(0.5)).toList();
-    maxIntervalMillis = events.drawElement(List.of(2000, 6000, 15_000));
+    maxIntervalMs = events.drawElement(List.of(2000, 6000, 15_000));
   }
 
   void start() {
     simulation.network.setFaultProbability(events.drawElement(List.of(0.0, 0.0, 0.005, 0.02, 0.1)));
     simulation.setSlowIoProbability(events.drawElement(List.of(0.0, 0.02, 0.2)));
-    simulation.log.setMaxLatencyMillis(events.drawElement(List.of(5, 50, 1000)));
+    simulation.log.setMaxLatencyMs(events.drawElement(List.of(5, 50, 1000)));
     scheduleFault();
   }
 
-  /** Injects nothing further. Every fault ends within {@link Simulation#MAX_FAULT_MILLIS}. */
+  /** Injects nothing further. Every fault ends within {@link Simulation#MAX_FAULT_MS}. */
   void stop() {
     stopped = true;
     simulation.network.heal();
     simulation.network.setFaultProbability(0);
     simulation.setSlowIoProbability(0);
-    simulation.log.setMaxLatencyMillis(5);
+    simulation.log.setMaxLatencyMs(5);
   }
 
   private void scheduleFault() {
     events.schedule(
-        events.drawDuration(maxIntervalMillis),
+        events.drawDuration(maxIntervalMs),
         () -> {
           if (!stopped && !enabledFaults.isEmpty()) {
             injectFault(events.drawElement(enabledFaults));
@@ -66,8 +66,8 @@ final class FaultInjector {
     SimulatedNetwork network = simulation.network;
     Duration duration =
         events.drawBoolean(0.5)
-            ? events.drawDuration(Simulation.MAX_FAULT_MILLIS)
-            : Duration.ofMillis(events.drawInt(0, Simulation.MAX_FAULT_MILLIS));
+            ? events.drawDuration(Simulation.MAX_FAULT_MS)
+            : Duration.ofMillis(events.drawInt(0, Simulation.MAX_FAULT_MS));
     switch (fault) {
       case CRASH -> simulation.crashNode(drawNode(), duration);
       case WIPE_DISK -> {
@@ -87,7 +87,7 @@ final class FaultInjector {
       case DELAY_ONE_WAY -> partitionNode(duration, network::holdFrames);
       case DELAY_EPOCHS -> delayEpochs(duration);
       case RESET_CONNECTIONS ->
-          network.resetConnections(drawNode().getProcess(), Dialer.CLOSE_DETECTION_MILLIS);
+          network.resetConnections(drawNode().getProcess(), Dialer.CLOSE_DETECTION_MS);
       case DEPOSE_LEADER -> simulation.log.deposeLeader(duration);
     }
   }

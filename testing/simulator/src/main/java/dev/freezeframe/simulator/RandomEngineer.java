@@ -12,25 +12,25 @@ import java.util.function.BooleanSupplier;
 
 /** Sends random debugger commands without waiting for earlier ones, often for an outdated epoch. */
 final class RandomEngineer {
-  private static final int MAX_REQUEST_DELAY_MILLIS = 100;
+  private static final int MAX_REQUEST_DELAY_MS = 100;
 
   private final Simulation simulation;
   private final EventQueue events;
   private final String user;
   private final BooleanSupplier active;
-  private final int maxIntervalMillis;
+  private final int maxIntervalMs;
 
   RandomEngineer(Simulation simulation, String user, BooleanSupplier active) {
     this.simulation = simulation;
     this.user = user;
     this.active = active;
     events = simulation.events;
-    maxIntervalMillis = events.drawElement(List.of(1000, 3000, 8000));
+    maxIntervalMs = events.drawElement(List.of(1000, 3000, 8000));
   }
 
   void start() {
     events.schedule(
-        events.drawDuration(maxIntervalMillis),
+        events.drawDuration(maxIntervalMs),
         () -> {
           if (active.getAsBoolean()) {
             sendRequest(simulation.state.getRun(events.drawElement(simulation.state.getRunIds())));
@@ -73,10 +73,10 @@ final class RandomEngineer {
       command.setExpectedEpoch(header.getEpoch());
     }
     Runnable request = () -> simulation.client.execute(header.getId(), command);
-    events.schedule(events.drawDuration(MAX_REQUEST_DELAY_MILLIS), request);
+    events.schedule(events.drawDuration(MAX_REQUEST_DELAY_MS), request);
     if (events.drawBoolean(0.1)) {
       // The reply is lost, so the command is sent again with the same ID.
-      events.schedule(events.drawDuration(Simulation.MAX_FAULT_MILLIS), request);
+      events.schedule(events.drawDuration(Simulation.MAX_FAULT_MS), request);
     }
   }
 

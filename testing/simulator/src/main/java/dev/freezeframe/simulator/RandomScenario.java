@@ -9,8 +9,7 @@ import java.util.function.Consumer;
  */
 final class RandomScenario {
   /** Covers the longest fault, and the retries and elections that follow it. */
-  private static final Duration RECOVERY_PERIOD =
-      Duration.ofMillis(Simulation.MAX_FAULT_MILLIS + 3000);
+  private static final Duration RECOVERY_PERIOD = Duration.ofMillis(Simulation.MAX_FAULT_MS + 3000);
 
   private final long seed;
   private final EventQueue events;
@@ -41,20 +40,20 @@ final class RandomScenario {
   }
 
   private void runWithFaults() {
-    int durationMillis = events.drawInt(2000, 20_000);
+    int durationMs = events.drawInt(2000, 20_000);
     submitRun();
     Property.PROGRESS.check(
         simulation.runUntil(() -> !simulation.state.getRunIds().isEmpty(), RECOVERY_PERIOD),
         () -> "no run was created");
     for (int i = events.drawInt(0, 3); i > 0; i--) {
-      events.schedule(Duration.ofMillis(events.drawInt(0, durationMillis - 1)), this::submitRun);
+      events.schedule(Duration.ofMillis(events.drawInt(0, durationMs - 1)), this::submitRun);
     }
     for (int i = events.drawInt(1, 3); i > 0; i--) {
       new RandomEngineer(simulation, "engineer-" + i, () -> faulty).start();
     }
     var faults = new FaultInjector(simulation);
     faults.start();
-    simulation.runFor(Duration.ofMillis(durationMillis));
+    simulation.runFor(Duration.ofMillis(durationMs));
     faults.stop();
     faulty = false;
   }

@@ -20,7 +20,7 @@ final class RandomWorkload {
   static final String SAFEPOINT_LABEL = "label";
 
   private static final int MAX_TASK_COUNT = 10;
-  private static final int MAX_COMPUTE_MILLIS = 1500;
+  private static final int MAX_COMPUTE_MS = 1500;
   private static final int LARGE_PADDING_BYTES = 50_000;
   private static final Duration TASK_TIMEOUT = Duration.ofSeconds(2);
 
@@ -96,7 +96,7 @@ final class RandomWorkload {
     if (events.drawBoolean(0.8)) {
       program.add(new Instruction.Drain(events.drawInt(1, 3)));
     }
-    program.add(new Instruction.Compute(events.drawDuration(MAX_COMPUTE_MILLIS / 5.0)));
+    program.add(new Instruction.Compute(events.drawDuration(MAX_COMPUTE_MS / 5.0)));
     if (fails) {
       program.add(events.drawInt(0, program.size()), new Instruction.Fail());
     }
@@ -110,7 +110,7 @@ final class RandomWorkload {
           events.drawInt(1, 4),
           events.drawBoolean(0.02) ? LARGE_PADDING_BYTES : 0);
     }
-    Duration duration = events.drawDuration(MAX_COMPUTE_MILLIS);
+    Duration duration = events.drawDuration(MAX_COMPUTE_MS);
     return switch (events.drawInt(0, 3)) {
       case 0 -> new Instruction.Call(new Request.Safepoint(SAFEPOINT_LABEL));
       case 1 -> new Instruction.Call(new Request.Receive(1, OptionalLong.of(duration.toNanos())));

@@ -39,18 +39,18 @@ final class SimulatedConnection {
     return sendFrame(server, client, () -> clientOpen, frame, handler);
   }
 
-  void reset(int maxDetectionMillis) {
+  void reset(int maxDetectionMs) {
     if (!reset) {
       reset = true;
       simulation.events.writeTrace(client.getNodeId(), "loses a connection to", server.getNodeId());
       client.schedule(
-          simulation.events.drawDuration(maxDetectionMillis),
+          simulation.events.drawDuration(maxDetectionMs),
           () -> {
             clientOpen = false;
             clientCloseHandler.run();
           });
       server.schedule(
-          simulation.events.drawDuration(maxDetectionMillis),
+          simulation.events.drawDuration(maxDetectionMs),
           () -> {
             serverOpen = false;
             serverCloseHandler.run();

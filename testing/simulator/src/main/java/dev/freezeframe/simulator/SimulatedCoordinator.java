@@ -106,7 +106,7 @@ final class SimulatedCoordinator implements SimulatedNode, CoordinatorPorts {
   }
 
   @Override
-  public long getWallTimeMillis() {
+  public long getWallTimeMs() {
     // The wall clock jumps at every reading, so nothing can depend on it.
     return simulation.events.drawInt(0, 1_000_000_000);
   }

@@ -22,7 +22,7 @@ final class SimulatedLog {
   private final Queue<RecordBatch> proposed = new ArrayDeque<>();
   private Optional<SimulatedCoordinator> leader = Optional.empty();
   private long term;
-  private int maxLatencyMillis = 5;
+  private int maxLatencyMs = 5;
 
   SimulatedLog(Simulation simulation) {
     this.simulation = simulation;
@@ -37,8 +37,8 @@ final class SimulatedLog {
     return leader;
   }
 
-  void setMaxLatencyMillis(int millis) {
-    maxLatencyMillis = millis;
+  void setMaxLatencyMs(int millis) {
+    maxLatencyMs = millis;
   }
 
   void propose(RecordBatch batch) {
@@ -96,7 +96,7 @@ final class SimulatedLog {
             .toList();
     boolean hasQuorum = responsive.size() > simulation.getCoordinators().size() / 2;
     if (!hasQuorum || leader.filter(responsive::contains).isEmpty()) {
-      deposeLeader(simulation.events.drawDuration(Simulation.MAX_FAULT_MILLIS));
+      deposeLeader(simulation.events.drawDuration(Simulation.MAX_FAULT_MS));
     }
     List<SimulatedCoordinator> candidates =
         responsive.stream().filter(replica -> !replica.isLeading()).toList();
@@ -108,6 +108,6 @@ final class SimulatedLog {
   }
 
   private Duration drawLatency() {
-    return MIN_ROUND_TRIP.plus(simulation.events.drawDuration(maxLatencyMillis));
+    return MIN_ROUND_TRIP.plus(simulation.events.drawDuration(maxLatencyMs));
   }
 }

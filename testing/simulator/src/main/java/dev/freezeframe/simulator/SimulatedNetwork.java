@@ -14,7 +14,7 @@ import java.util.Set;
  */
 final class SimulatedNetwork {
   private static final Duration LATENCY = Duration.ofNanos(200_000);
-  private static final int MAX_EXTRA_DELAY_MILLIS = 4000;
+  private static final int MAX_EXTRA_DELAY_MS = 4000;
 
   private record Direction(String from, String to) {}
 
@@ -63,9 +63,7 @@ final class SimulatedNetwork {
     }
     do {
       events.schedule(
-          events.drawBoolean(faultProbability)
-              ? events.drawDuration(MAX_EXTRA_DELAY_MILLIS)
-              : LATENCY,
+          events.drawBoolean(faultProbability) ? events.drawDuration(MAX_EXTRA_DELAY_MS) : LATENCY,
           delivery);
     } while (events.drawBoolean(faultProbability));
     return true;
@@ -84,10 +82,10 @@ final class SimulatedNetwork {
   }
 
   /** Breaks every connection of {@code process}, which each end notices within the given time. */
-  void resetConnections(SimulatedProcess process, int maxDetectionMillis) {
+  void resetConnections(SimulatedProcess process, int maxDetectionMs) {
     connections.stream()
         .filter(connection -> connection.hasEnd(process))
-        .forEach(connection -> connection.reset(maxDetectionMillis));
+        .forEach(connection -> connection.reset(maxDetectionMs));
   }
 
   private boolean isBlocked(SimulatedProcess from, SimulatedProcess to) {

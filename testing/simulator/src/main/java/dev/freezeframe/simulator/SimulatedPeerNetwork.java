@@ -29,7 +29,7 @@ final class SimulatedPeerNetwork implements PeerNetwork {
               SimulatedConnection connection = link.connection();
               if (!connection.sendToServer(
                   pull, _ -> link.server().getHub().handlePull(new Origin(connection), pull))) {
-                connection.reset(Dialer.CLOSE_DETECTION_MILLIS);
+                connection.reset(Dialer.CLOSE_DETECTION_MS);
               }
             });
   }
@@ -59,7 +59,7 @@ final class SimulatedPeerNetwork implements PeerNetwork {
     public void sendData(ChannelData data) {
       if (!connection.sendToClient(
           simulation.interceptor.interceptChannelData(data), owner.getHub()::handleData)) {
-        connection.reset(Dialer.CLOSE_DETECTION_MILLIS);
+        connection.reset(Dialer.CLOSE_DETECTION_MS);
       }
     }
 

@@ -17,7 +17,7 @@ import java.util.stream.Stream;
  * A task's process. It runs its program whenever it is not stopped, even if its worker is stalled.
  */
 final class SimulatedTask implements TaskConnection {
-  private static final int MAX_WAKE_UP_MILLIS = 5;
+  private static final int MAX_WAKE_UP_MS = 5;
 
   private enum State {
     NOT_STARTED,
@@ -74,7 +74,7 @@ final class SimulatedTask implements TaskConnection {
       enterState(State.EXECUTING);
       if (runnable) {
         runnable = false;
-        wakeUpAfter(simulation.events.drawDuration(MAX_WAKE_UP_MILLIS));
+        wakeUpAfter(simulation.events.drawDuration(MAX_WAKE_UP_MS));
       }
     }
   }
@@ -95,7 +95,7 @@ final class SimulatedTask implements TaskConnection {
     if (!(program.getFirst() instanceof Instruction.Drain) || reply == Reply.Status.END_OF_STREAM) {
       program.removeFirst();
     }
-    wakeUpAfter(simulation.events.drawDuration(MAX_WAKE_UP_MILLIS));
+    wakeUpAfter(simulation.events.drawDuration(MAX_WAKE_UP_MS));
   }
 
   private void enterState(State next) {

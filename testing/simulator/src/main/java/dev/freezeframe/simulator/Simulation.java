@@ -15,7 +15,7 @@ import java.util.stream.Stream;
 /** One simulated cluster: its nodes, the models around them and the checkers that observe it. */
 final class Simulation {
   /** Longer than the fence timeout, so a fault ends on either side of every protocol timeout. */
-  static final int MAX_FAULT_MILLIS = 6000;
+  static final int MAX_FAULT_MS = 6000;
 
   final EventQueue events;
   final ClusterShape shape;
@@ -85,8 +85,7 @@ final class Simulation {
     node.getProcess().kill();
     // After a power loss nothing closes the connections, so peers notice much later.
     network.resetConnections(
-        node.getProcess(),
-        events.drawBoolean(0.3) ? MAX_FAULT_MILLIS : Dialer.CLOSE_DETECTION_MILLIS);
+        node.getProcess(), events.drawBoolean(0.3) ? MAX_FAULT_MS : Dialer.CLOSE_DETECTION_MS);
     if (node instanceof SimulatedWorker worker) {
       worker.killTasks();
       events.schedule(downtime, () -> startWorker(worker.getRegistration().getAddress()));
@@ -101,7 +100,7 @@ final class Simulation {
 
   /** Returns the duration of an operation on a disk or a process. */
   Duration drawIoDelay() {
-    return events.drawDuration(events.drawBoolean(slowIoProbability) ? MAX_FAULT_MILLIS : 20);
+    return events.drawDuration(events.drawBoolean(slowIoProbability) ? MAX_FAULT_MS : 20);
   }
 
   /**

@@ -66,13 +66,13 @@ final class AttemptSteps {
   }
 
   void prepareAttempt() throws IOException, InterruptedException {
-    RetryPolicy retryPolicy = new RetryPolicy(attempt, "prepare inputs");
+    RetryBackoff backoff = new RetryBackoff(attempt, "prepare inputs");
     while (true) {
       try {
         prepareFiles();
         break;
       } catch (IOException e) {
-        retryPolicy.awaitRetry(e);
+        backoff.awaitRetry(e);
       }
     }
     endpoint.open(

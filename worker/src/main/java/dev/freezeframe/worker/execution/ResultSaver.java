@@ -51,12 +51,12 @@ final class ResultSaver {
           .setEndpoint(endpoint.state())
           .build();
     }
-    RetryPolicy retryPolicy = new RetryPolicy(attempt, "save outputs");
+    RetryBackoff backoff = new RetryBackoff(attempt, "save outputs");
     while (true) {
       try {
         return saveOnce(termination);
       } catch (IOException e) {
-        retryPolicy.awaitRetry(e);
+        backoff.awaitRetry(e);
       }
     }
   }

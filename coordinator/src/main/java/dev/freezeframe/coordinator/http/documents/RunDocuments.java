@@ -37,7 +37,7 @@ public final class RunDocuments {
     return run.graph().getTask(task).getName();
   }
 
-  public static RunSummary summarizeRun(RunHeader header, PlanSummary plan, long wallTimeMillis) {
+  public static RunSummary summarizeRun(RunHeader header, PlanSummary plan, long wallTimeMs) {
     return new RunSummary(
         header.getId(),
         plan.name(),
@@ -45,7 +45,7 @@ public final class RunDocuments {
         getState(header),
         header.getSubmittedBy(),
         Instant.ofEpochMilli(header.getSubmitTimeMs()),
-        RunStates.getRunningTimeMillis(header, wallTimeMillis),
+        RunStates.getRunningTimeMs(header, wallTimeMs),
         header.hasPause() ? header.getPause().getUser() : null,
         plan.taskCount());
   }

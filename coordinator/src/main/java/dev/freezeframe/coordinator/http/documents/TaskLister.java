@@ -25,13 +25,13 @@ public final class TaskLister {
   private final RunView run;
   private final TaskStatuses statuses;
   private final WaitExplainer waits;
-  private final long runningTimeMillis;
+  private final long runningTimeMs;
 
-  public TaskLister(RunReport report, ClusterView cluster, long wallTimeMillis) {
+  public TaskLister(RunReport report, ClusterView cluster, long wallTimeMs) {
     this.run = report.run();
     this.statuses = new TaskStatuses(report);
     this.waits = new WaitExplainer(report, cluster);
-    this.runningTimeMillis = RunStates.getRunningTimeMillis(run.header(), wallTimeMillis);
+    this.runningTimeMs = RunStates.getRunningTimeMs(run.header(), wallTimeMs);
   }
 
   public TaskList listTasks(TaskQuery query) {
@@ -87,17 +87,17 @@ public final class TaskLister {
         attempt.getNumber(),
         statuses.getStatus(task),
         attempt.hasWorker() ? attempt.getWorker().getWorker() : null,
-        getElapsedMillis(attempt),
+        getElapsedMs(attempt),
         wait.map(WaitExplainer.Wait::reason).orElse(null),
         wait.map(WaitExplainer.Wait::detail).orElse(null));
   }
 
-  private long getElapsedMillis(AttemptState attempt) {
+  private long getElapsedMs(AttemptState attempt) {
     if (attempt.hasResult()) {
       return attempt.getResult().getElapsedMs();
     }
     return attempt.hasWorker()
-        ? Math.max(0, runningTimeMillis - attempt.getAssignedAtRunningTimeMs())
+        ? Math.max(0, runningTimeMs - attempt.getAssignedAtRunningTimeMs())
         : 0;
   }
 }

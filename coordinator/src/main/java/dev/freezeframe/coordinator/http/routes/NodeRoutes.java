@@ -46,9 +46,9 @@ record NodeRoutes(ApiServices services) implements RouteGroup {
   }
 
   private void waitForLeadership(ApiExchange exchange) throws IOException, InterruptedException {
-    long timeoutMillis =
+    long timeoutMs =
         exchange.findLongParameter("timeout_ms", 0, MAX_LEADERSHIP_WAIT.toMillis()).orElse(0);
-    long deadlineNanos = System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(timeoutMillis);
+    long deadlineNanos = System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(timeoutMs);
     boolean leader = isConfirmedLeader();
     while (!leader && System.nanoTime() - deadlineNanos < 0) {
       Thread.sleep(LEADERSHIP_POLL_INTERVAL);

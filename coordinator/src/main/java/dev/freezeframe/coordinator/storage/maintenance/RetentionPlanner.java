@@ -25,7 +25,7 @@ final class RetentionPlanner {
     this.tooOldTimers = new GraceTimers<>(config.maxAge().dividedBy(CONFIRMATION_DIVISOR));
   }
 
-  Set<String> selectExpiredRuns(List<RunHeader> runs, long wallTimeMillis, long nowNanos) {
+  Set<String> selectExpiredRuns(List<RunHeader> runs, long wallTimeMs, long nowNanos) {
     List<RunHeader> newestFirst =
         runs.stream()
             .filter(RunStates::isFinished)
@@ -34,7 +34,7 @@ final class RetentionPlanner {
             .reversed();
     Set<String> tooOld =
         newestFirst.stream()
-            .filter(run -> wallTimeMillis - run.getTransitionTimeMs() > config.maxAge().toMillis())
+            .filter(run -> wallTimeMs - run.getTransitionTimeMs() > config.maxAge().toMillis())
             .map(RunHeader::getId)
             .collect(Collectors.toSet());
     Set<String> expired = new HashSet<>(tooOldTimers.selectExpired(tooOld, nowNanos));

@@ -60,21 +60,20 @@ class CollectionPlanningTest {
         List.of(
             createRun("frozen", RunHeader.State.FROZEN, 0),
             createRun("finished", RunHeader.State.SUCCEEDED, 0));
-    long lateMillis = 2 * MAX_AGE.toMillis();
+    long lateMs = 2 * MAX_AGE.toMillis();
 
-    assertThat(retention.selectExpiredRuns(runs, lateMillis, 0)).isEmpty();
+    assertThat(retention.selectExpiredRuns(runs, lateMs, 0)).isEmpty();
     assertThat(retention.selectExpiredRuns(runs, 1, Duration.ofMinutes(5).toNanos())).isEmpty();
-    assertThat(retention.selectExpiredRuns(runs, lateMillis, Duration.ofHours(2).toNanos()))
-        .isEmpty();
-    assertThat(retention.selectExpiredRuns(runs, lateMillis, Duration.ofHours(4).toNanos()))
+    assertThat(retention.selectExpiredRuns(runs, lateMs, Duration.ofHours(2).toNanos())).isEmpty();
+    assertThat(retention.selectExpiredRuns(runs, lateMs, Duration.ofHours(4).toNanos()))
         .containsExactly("finished");
   }
 
-  private static RunHeader createRun(String id, RunHeader.State state, long transitionTimeMillis) {
+  private static RunHeader createRun(String id, RunHeader.State state, long transitionTimeMs) {
     return RunHeader.newBuilder()
         .setId(id)
         .setState(state)
-        .setTransitionTimeMs(transitionTimeMillis)
+        .setTransitionTimeMs(transitionTimeMs)
         .build();
   }
 }

@@ -17,8 +17,8 @@ import java.util.function.Consumer;
 final class LogPuller {
   private static final int MAX_PULL_BYTES = 256 << 10;
   private static final Duration CREDIT_TIMEOUT = Duration.ofMillis(500);
-  private static final int MIN_RETRY_DELAY_MILLIS = 10;
-  private static final int MAX_RETRY_DELAY_MILLIS = 1000;
+  private static final int MIN_RETRY_DELAY_MS = 10;
+  private static final int MAX_RETRY_DELAY_MS = 1000;
 
   private enum State {
     /** The buffer is full, the source has no location, or the whole log has been fetched. */
@@ -42,7 +42,7 @@ final class LogPuller {
   private long backlogBytes;
   private int nextRecordBytes;
   private int creditBytes;
-  private int retryDelayMillis = MIN_RETRY_DELAY_MILLIS;
+  private int retryDelayMs = MIN_RETRY_DELAY_MS;
   private OptionalLong closeEpoch = OptionalLong.empty();
 
   /** Creates a puller that starts with {@link #setSource}. */
@@ -146,7 +146,7 @@ final class LogPuller {
     fetchedCount += recordCount;
     backlogBytes = data.getBacklogBytes();
     nextRecordBytes = Math.min(data.getNextRecordBytes(), LogFormat.MAX_RECORD_BYTES);
-    retryDelayMillis = MIN_RETRY_DELAY_MILLIS;
+    retryDelayMs = MIN_RETRY_DELAY_MS;
     if (data.hasCloseEpoch()) {
       closeEpoch = OptionalLong.of(data.getCloseEpoch());
     }
@@ -195,8 +195,8 @@ final class LogPuller {
 
   private void scheduleRetry() {
     enterState(State.AWAITING_RETRY);
-    scheduleUnlessAdvanced(Duration.ofMillis(retryDelayMillis), this::restartPull);
-    retryDelayMillis = Math.min(2 * retryDelayMillis, MAX_RETRY_DELAY_MILLIS);
+    scheduleUnlessAdvanced(Duration.ofMillis(retryDelayMs), this::restartPull);
+    retryDelayMs = Math.min(2 * retryDelayMs, MAX_RETRY_DELAY_MS);
   }
 
   /** Runs {@code action} after {@code delay}, if the pull and the state are still the same. */

@@ -115,7 +115,7 @@ public final class SocketLoop implements ControlThread, AutoCloseable {
     if (burstLength >= MIN_BURST_LENGTH && System.nanoTime() - lastReadyNanos < POLL_NANOS) {
       selector.selectNow(this::serveSocket);
     } else {
-      selector.select(this::serveSocket, getTimeoutMillis());
+      selector.select(this::serveSocket, getTimeoutMs());
     }
   }
 
@@ -126,7 +126,7 @@ public final class SocketLoop implements ControlThread, AutoCloseable {
   }
 
   /** Returns the time until the next timer, rounded up, or 0 to wait indefinitely. */
-  private long getTimeoutMillis() {
+  private long getTimeoutMs() {
     return timers.isEmpty()
         ? 0
         : Math.max(1, Math.ceilDiv(timers.element().dueNanos() - System.nanoTime(), 1_000_000));

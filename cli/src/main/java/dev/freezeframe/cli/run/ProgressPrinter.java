@@ -17,7 +17,7 @@ import java.util.List;
 import java.util.Set;
 
 /** Shows the progress of a run on standard error until it finishes. */
-public final class RunProgress {
+public final class ProgressPrinter {
   /** Without a terminal every update is a new line, so updates are spaced out. */
   private static final Duration LOG_INTERVAL = Duration.ofSeconds(2);
 
@@ -30,13 +30,13 @@ public final class RunProgress {
   private long lastFrozenEpoch = -1;
   private final Set<String> reportedFailures = new HashSet<>();
 
-  private RunProgress(Output output) {
+  private ProgressPrinter(Output output) {
     this.output = output;
   }
 
   /** Returns the final status. */
   public static RunStatus followRun(FreezeframeClient client, String run, Output output) {
-    RunProgress progress = new RunProgress(output);
+    ProgressPrinter progress = new ProgressPrinter(output);
     StallDetector stalls = new StallDetector(client);
     try (RunEventStream events = client.openEvents(run)) {
       while (true) {
@@ -77,7 +77,7 @@ public final class RunProgress {
           "[" + "#".repeat(filled) + ".".repeat(BAR_WIDTH_COLUMNS - filled) + "] " + counts);
     } else if (System.nanoTime() - lastLineNanos >= LOG_INTERVAL.toNanos()) {
       lastLineNanos = System.nanoTime();
-      output.printProgress("[" + Units.formatMillis(status.elapsedMs()) + "] " + counts);
+      output.printProgress("[" + Units.formatMs(status.elapsedMs()) + "] " + counts);
     }
   }
 

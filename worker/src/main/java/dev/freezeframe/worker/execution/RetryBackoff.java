@@ -7,21 +7,21 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Decides after each failure of one step of an attempt whether to repeat the step, and when. */
-final class RetryPolicy {
-  private static final Logger LOGGER = LoggerFactory.getLogger(RetryPolicy.class);
-  private static final long MIN_DELAY_MILLIS = 20;
-  private static final long MAX_DELAY_MILLIS = 1000;
+final class RetryBackoff {
+  private static final Logger LOGGER = LoggerFactory.getLogger(RetryBackoff.class);
+  private static final long MIN_DELAY_MS = 20;
+  private static final long MAX_DELAY_MS = 1000;
 
   /** After this time the attempt is given up, so that another worker can run it. */
-  private static final long FULL_DISK_TIMEOUT_MILLIS = 5000;
+  private static final long FULL_DISK_TIMEOUT_MS = 5000;
 
   private final AttemptId attempt;
   private final String stepName;
-  private long delayMillis = MIN_DELAY_MILLIS;
-  private long fullDiskMillis;
+  private long delayMs = MIN_DELAY_MS;
+  private long fullDiskMs;
   private int failureCount;
 
-  RetryPolicy(AttemptId attempt, String stepName) {
+  RetryBackoff(AttemptId attempt, String stepName) {
     this.attempt = attempt;
     this.stepName = stepName;
   }
@@ -29,13 +29,13 @@ final class RetryPolicy {
   /** Returns when the next try is due, or throws {@code failure}. */
   void awaitRetry(IOException failure) throws IOException, InterruptedException {
     if (!(failure instanceof RpcException) && Terminations.mentionsFullDisk(failure.toString())) {
-      fullDiskMillis += delayMillis;
+      fullDiskMs += delayMs;
     }
-    if (Terminations.isPermanent(failure) || fullDiskMillis > FULL_DISK_TIMEOUT_MILLIS) {
+    if (Terminations.isPermanent(failure) || fullDiskMs > FULL_DISK_TIMEOUT_MS) {
       throw failure;
     }
-    Thread.sleep(delayMillis);
-    delayMillis = Math.min(2 * delayMillis, MAX_DELAY_MILLIS);
+    Thread.sleep(delayMs);
+    delayMs = Math.min(2 * delayMs, MAX_DELAY_MS);
     if (Integer.bitCount(++failureCount) == 1) {
       LOGGER
           .atInfo()
