@@ -50,3 +50,32 @@ undisturbed and once with repeated pauses, one restart and one worker killed wit
   upload fail with a changed file.
 - The differential test's first failure was Ninja's: version 1.11 reports a cycle when a command
   refers to one rule variable twice.
+- With `-Dninja.seeds=20000`, `ManifestPropertyTest` found the commands of 20,000 generated manifests
+  equal to Ninja's, and 400,000 mutated ones either loaded or were refused with file and line. The
+  mutations are random, not guided by coverage.
+
+On 20 one-core workers on separate machines without the sources, zstd was identical (29.0 s, against
+58.0 s for `ninja` on the two-core client). libgit2 built, but the comparison failed on
+`tests/libgit2/.clarcache`, an undeclared cache of its test generator. The first guess was modification
+times, but those are preserved. The file is a pickle in `os.walk` order: without Freezeframe, the same
+tree gives one checksum on ext4 and another on tmpfs, while the generated `clar.suite` stays the same.
+
+## Speed
+
+The figures are in `docs/guides/ninja.md`. The small project is within the required 1.3x. OpenBLAS is
+not: only its third round was, and the median is 1.57x. The host was contended during those rounds
+(218 s of vCPU wait in 308 s), but an earlier cold round on a quiet host also gave 1.54x.
+
+Where the time went in a second cold build on that quiet host, of 64 s:
+
+| Part | Cost |
+| --- | --- |
+| Scan, upload and submission | 5.6 s |
+| First layers, and the serial archive and links at the end | about 5 s each, with most cores idle |
+| Tasks and their sandboxes | 1,267 CPU seconds |
+| Coordinators; workers; client | 130; 121; 27 CPU seconds, together 54 ms per task |
+
+In between, the cores are over 90% busy, so more slots would not help. Profiles show no hot spot: the
+time is spread over JIT compilation, Raft, RPC and file operations. Writing a layer's files on eight
+threads was added afterwards, and its gain was not measured by itself. Not tried: fetching the inputs
+of an archive while its last dependencies still run, and packing the small blobs of an upload.
