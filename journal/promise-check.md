@@ -36,6 +36,20 @@ There were no violations, also at a clock tolerance of 20 ms and without `--susp
 attempts of 4,424 tasks, 909 frozen epochs, 978 complete cuts, 352 restarts, 325,581 messages and 4,776 verified artifacts, and
 compresses to 1.3 MB.
 
+## F1, F2 and F3 at full size
+
+Commit 6121286, with 2,000 workers on 200 one-core machines and a tick of 1 s. Each scenario ran once, and none had a violation.
+
+| | Tasks | Faults and results | Cut counters compared | Messages | Compressed records |
+| --- | --- | --- | --- | --- | --- |
+| F1 | 30,301 | Three machines (30 workers) were isolated. `missing_tasks` named exactly their 450 tasks. The longest queue had 60,009 messages. | 180,000 | 2.3 million | 4.7 MB |
+| F2 | 30,644 in 50 runs | Two clients raced on the run with 30,000 live tasks. In all runs, 1,098 commands were accepted and 204 were stale. | 2,525,820 | 10.0 million | 21.6 MB |
+| F3 | 30,289 | 700 consumers had finished, 700 were running and 600 had not started. The leader was killed in each of four restarts. | 338,800 | 3.4 million | 6.0 MB |
+
+The highest resident memory of any worker was 165 MiB, on a machine that F1 isolated; the median peak was 124 MiB. A kill from outside
+arrives seconds late. That does not matter before the commit or while the restart is pending, because a partition holds those phases
+open, but the other two kills probably came after their phase had ended. The local harness kills without that delay.
+
 ## What went wrong
 
 - **A fenced machine can execute.** In an earlier run, a machine was paused for 22 s with its watchdog. On waking, a superseded task
