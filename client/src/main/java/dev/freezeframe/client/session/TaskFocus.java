@@ -1,5 +1,6 @@
 package dev.freezeframe.client.session;
 
+import dev.freezeframe.api.run.RunState;
 import dev.freezeframe.api.run.RunStatus;
 import dev.freezeframe.api.task.TaskQuery;
 import dev.freezeframe.api.task.TaskStatus;
@@ -32,7 +33,8 @@ public final class TaskFocus {
     }
     status.breakpointHits().forEach(hit -> tasks.add(hit.task()));
     for (TaskStatus state : STATES_BY_RELEVANCE) {
-      if (tasks.size() < limit) {
+      boolean knownEmpty = status.state() == RunState.FROZEN && status.countTasks(state) == 0;
+      if (tasks.size() < limit && !knownEmpty) {
         TaskQuery query =
             TaskQuery.ALL.withState(state).withSort(TaskQuery.Sort.ELAPSED).withPage(0, limit);
         client.listTasks(status.run(), query).tasks().forEach(task -> tasks.add(task.task()));

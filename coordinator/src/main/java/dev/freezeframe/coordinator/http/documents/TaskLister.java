@@ -36,24 +36,31 @@ public final class TaskLister {
 
   public TaskList listTasks(TaskQuery query) {
     String glob = query.glob();
-    Stream<TaskInfo> matches =
+    // Only the tasks on the page are described, since explaining a wait costs more than sorting.
+    Stream<Integer> matches =
         IntStream.range(0, run.tasks().size())
             .filter(task -> query.state() == null || statuses.getStatus(task) == query.state())
             .filter(
                 task -> glob == null || TaskGlob.matches(glob, RunDocuments.getTaskName(run, task)))
-            .mapToObj(this::describeTask)
-            .filter(info -> query.waitingOn() == null || info.waitingOn() == query.waitingOn());
-    List<TaskInfo> sorted =
+            .filter(
+                task ->
+                    query.waitingOn() == null
+                        || describeTask(task).waitingOn() == query.waitingOn())
+            .boxed();
+    List<Integer> sorted =
         switch (query.sort()) {
           case INDEX -> matches.toList();
-          case NAME -> matches.sorted(Comparator.comparing(TaskInfo::task)).toList();
+          case NAME ->
+              matches
+                  .sorted(Comparator.comparing(task -> RunDocuments.getTaskName(run, task)))
+                  .toList();
           case ELAPSED ->
-              matches.sorted(Comparator.comparingLong(TaskInfo::elapsedMs).reversed()).toList();
+              matches.sorted(Comparator.comparingLong(this::getElapsedMs).reversed()).toList();
         };
     return new TaskList(
         run.header().getEpoch(),
         sorted.size(),
-        sorted.stream().skip(query.offset()).limit(query.limit()).toList());
+        sorted.stream().skip(query.offset()).limit(query.limit()).map(this::describeTask).toList());
   }
 
   public TaskNeighbors listNeighbors(String taskName) {
@@ -87,12 +94,13 @@ public final class TaskLister {
         attempt.getNumber(),
         statuses.getStatus(task),
         attempt.hasWorker() ? attempt.getWorker().getWorker() : null,
-        getElapsedMs(attempt),
+        getElapsedMs(task),
         wait.map(WaitExplainer.Wait::reason).orElse(null),
         wait.map(WaitExplainer.Wait::detail).orElse(null));
   }
 
-  private long getElapsedMs(AttemptState attempt) {
+  private long getElapsedMs(int task) {
+    AttemptState attempt = run.tasks().get(task).getCurrent();
     if (attempt.hasResult()) {
       return attempt.getResult().getElapsedMs();
     }
