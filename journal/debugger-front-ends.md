@@ -23,5 +23,18 @@ a second. Disconnecting does not resume, as other adapters do, because a resume 
 Attaching reads only the status, and task lists are paged, so start-up is mostly the JVM's. With 30,000 tasks and a load average of 29
 to 53 on 32 cores, the prompt appeared after 1.2 to 1.7 s while `status` took 0.8 s. The class-loading log showed 0.4 s in JLine, so the
 client now initializes beside it. The adapter listed threads after 1.0 to 1.2 s and the frame after 1.5 to 1.9 s; it parses the workflow file
-in the background, and only the frame's line waits for that. The gain of the first change was not measured at equal load. The target of 1 s
-is not shown.
+in the background, and only the frame's line waits for that. The gain of the first change was not measured at equal load.
+
+A second pass used 30,000 tasks too. The load average varied between 20 and 160, so only the alternating runs isolate one change.
+
+| Change | Measured | Kept |
+| --- | --- | --- |
+| Train JLine on a pseudo-terminal, skip its grapheme probe, connect meanwhile. The scripted training had left 974 classes out of the cache. | Prompt minus `status`: 0.8 s before, 0.3 s after, all three together | Yes |
+| Explain waits only for the tasks on the page, and skip states that a frozen run has no task in | `dap` threads minus `status`: 0.6 s before, 0.2 s after, at half the load | Yes |
+| Six compiler threads instead of two | Reading and serializing the workflow, median of ten alternating runs: 1.9 s against 2.3 s | Yes |
+| Read, link and build tasks in parallel streams | Median of five alternating runs: 2.4 s against 2.3 s | No |
+| Transparent huge pages in the client | Median of five alternating runs: 2.8 s against 1.8 s | No |
+| No optimizing compiler | Half the CPU time and no clear gain in wall time. Large uploads need its intrinsics. | No |
+
+The parallel streams were the obvious guess, because the per-task steps take as long as the YAML parser. That more compiler threads
+helped instead suggests that the code is slow because it is not compiled yet.
