@@ -20,7 +20,7 @@ leader's resident memory was 3.5 GiB for less than 0.5 GiB of live data.
 | Time that the vCPUs waited for their host | 33 s | 384 s | 238 s |
 
 The host was contended in the last two runs, most in the middle one, which therefore understates the code changes and overstates
-the options.
+the options. A later run, with 545 s of waiting, reached only 14,700 completions per second, so that gain is uncertain.
 
 ## Code changes
 
@@ -53,8 +53,14 @@ The first attempt ran the leader out of its 20,000 file descriptors, and it halt
 worker: control, the worker's calls, and its own audit of pins. The last kind is now limited to 4,096, and the measurement omits the second.
 
 In the second attempt, on a machine with a load average above 100, one lost leadership led to three more terms and a freeze of
-20 s. Raft's connections shared four event loops with the workers, so a new leader's 10,000 session offers queued ahead of its
-heartbeats. Raft now has its own event loop.
+20 s. Raft's connections shared four event loops with the workers, so a new leader's 10,000 session offers could queue ahead of its
+heartbeats. Raft now has its own event loop. The next run had no freeze above 1.2 s, but it ran on a quieter machine and without a
+failover, so it does not prove that cause.
+
+## Flat against relayed broadcast
+
+At 2,000 workers the median freeze was 36 ms flat and 35 ms relayed, and p99 was 76 and 132 ms, the latter on a more contended host.
+On loopback the relays compete with the leader for cores, so this cannot choose the default.
 
 ## What remains
 
