@@ -38,7 +38,7 @@ compresses to 1.3 MB.
 
 ## F1, F2 and F3 at full size
 
-Commit 6121286, with 2,000 workers on 200 one-core machines and a tick of 1 s. Each scenario ran once, and none had a violation.
+Commit 6121286, with 2,000 workers on 200 two-core machines and a tick of 1 s. Each scenario ran once, and none had a violation.
 
 | | Tasks | Faults and results | Cut counters compared | Messages | Compressed records |
 | --- | --- | --- | --- | --- | --- |

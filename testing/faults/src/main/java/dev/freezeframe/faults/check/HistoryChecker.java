@@ -37,9 +37,8 @@ public final class HistoryChecker {
             checkRun(
                 new RunRecords(
                     events,
-                    history.executionsByRun().getOrDefault(id, List.of()).stream()
-                        .map(suspensions::removeWakeUp)
-                        .toList(),
+                    suspensions.removeWakeUps(
+                        history.executionsByRun().getOrDefault(id, List.of()), events),
                     clockToleranceMs),
                 outages,
                 report));

@@ -185,6 +185,14 @@ class HistoryCheckerTest {
   }
 
   @Test
+  void detectsWakeUpOfCurrentAttemptDuringFreezeOnSuspendedMachine() throws IOException {
+    history.putStatus("long freeze", 5500, 3, RunState.FROZEN);
+    history.records.merge("sink.2.22", "HEARTBEAT -.0.0 10 10 30000 30000\n", String::concat);
+    history.suspendedMachines.add("machine-2");
+    expectViolation(P1_TRUTHFUL_FREEZE, "sink#2 on machine-2 executed");
+  }
+
+  @Test
   void detectsRunThatNeverSucceeds() throws IOException {
     history.events.remove("completion");
     expectViolation(PROGRESS, "the run did not succeed");
