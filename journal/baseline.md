@@ -23,3 +23,18 @@ A 32-vCPU AMD EPYC virtual machine that ran nothing else; three coordinators, 32
 | Largest worker, peak MiB | 155, 153, 169 | 147, 142, 138 |
 
 The later commit's slowest cycle is worse: one restart took 427 ms. Its cause was not found.
+
+## Separate machines
+
+Three coordinators, and 200 workers on 20 one-core virtual machines, without ahead-of-time caches. The example's debug cycle ran
+there and gave a working binary. Then `all-live --scale 0.1 --pauses 100 --cycles 10`, once:
+
+| Figure | Baseline |
+| --- | --- |
+| Freeze, p50 / p99 | 1,101 / 6,632 ms; the first pause missed its 10 s timeout |
+| Of that, confirming the stops | 993 / 6,474 ms |
+| Whole cycle, p50 / maximum | 1,689 / 8,045 ms |
+| Submit until all 3,000 execute | 60 s |
+
+That run failed its heartbeat check, with clocks that later measured up to 101 ms apart against a tolerance of 50.
+[freeze-at-scale.md](freeze-at-scale.md) goes on from here.
