@@ -19,3 +19,5 @@ A model that wrote neither change read both.
 - `check --suspended` changes nothing unless it is given, and the wake-up that it exempts cannot be prevented on that machine. On the
   named machines it is weaker than it needs to be: it does not require that the attempt was superseded, so a last, short execution
   after 10 s of a freeze would escape P1. Each wake-up that the report counts therefore has to be examined.
+| A request to a leader that lost power waited for its whole read timeout, 75 s for an inspection, although the cluster was back. The connection was never closed, and the client's TCP keepalive has the system's default idle time. | The load driver's log, on separate machines | Open. The request fails with a timeout and can be repeated. |
+| A run's elapsed time was wrong (0 ms, or 42 minutes for a run of seconds) while the replicas' wall clocks jumped. | `list` after the same run | Open. |

@@ -36,6 +36,11 @@ There were no violations, also at a clock tolerance of 20 ms and without `--susp
 attempts of 4,424 tasks, 909 frozen epochs, 978 complete cuts, 352 restarts, 325,581 messages and 4,776 verified artifacts, and
 compresses to 1.3 MB.
 
+The check was repeated on commit 0a3a1c0, with 23 machines and 363 faults of the same kinds, and 16 drains besides. Again there were no
+violations, without `--suspended`. All 173 runs succeeded, with 7,441 attempts of 4,844 tasks, 913 frozen epochs, 373 restarts and 5,172
+verified artifacts. This time the destroyed machine was not replaced. Beside them, 24 Ninja builds of 42 edges were all byte-identical
+to local `ninja`; the history checker does not see those.
+
 ## F1, F2 and F3 at full size
 
 Commit 6121286, with 2,000 workers on 200 two-core machines and a tick of 1 s. Each scenario ran once, and none had a violation.
