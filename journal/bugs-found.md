@@ -9,6 +9,8 @@
 | Replacing a replica failed. The leader began copying while the replacement was still in its start-up guard. | `RaftReplicaTest` | The leader waits until the replacement takes part in Raft. |
 | A deposed leader sometimes deposed its successor, because its request to step down started an election. | Failover measurement on real processes | It steps down through a vote request that cannot be granted. |
 | A superseded task executed for an instant after its successor had started. Its machine had been paused, watchdog included, until it was fenced. Nothing of it was delivered. | History checker, on separate machines | None is possible on that machine. The [promises](../docs/concepts/promises.md) state the exception. |
+| A request to a leader that lost power waited for its whole read timeout, 75 s for an inspection, although the cluster was back. The connection was never closed, and the client's TCP keepalive has the system's default idle time. | The load driver's log, on separate machines | Open. The request fails with a timeout and can be repeated. |
+| A run's elapsed time was wrong (0 ms, or 42 minutes for a run of seconds) while the replicas' wall clocks jumped. | `list` after the same run | Open. |
 
 ## Changes to the fault tests
 
@@ -19,5 +21,4 @@ A model that wrote neither change read both.
 - `check --suspended` changes nothing unless it is given, and the wake-up that it exempts cannot be prevented on that machine. On the
   named machines it is weaker than it needs to be: it does not require that the attempt was superseded, so a last, short execution
   after 10 s of a freeze would escape P1. Each wake-up that the report counts therefore has to be examined.
-| A request to a leader that lost power waited for its whole read timeout, 75 s for an inspection, although the cluster was back. The connection was never closed, and the client's TCP keepalive has the system's default idle time. | The load driver's log, on separate machines | Open. The request fails with a timeout and can be repeated. |
-| A run's elapsed time was wrong (0 ms, or 42 minutes for a run of seconds) while the replicas' wall clocks jumped. | `list` after the same run | Open. |
+  It has since been tightened: the history must show that the attempt had been superseded before the wake-up.
