@@ -9,6 +9,7 @@
 | Replacing a replica failed. The leader began copying while the replacement was still in its start-up guard. | `RaftReplicaTest` | The leader waits until the replacement takes part in Raft. |
 | A deposed leader sometimes deposed its successor, because its request to step down started an election. | Failover measurement on real processes | It steps down through a vote request that cannot be granted. |
 | A superseded task executed for an instant after its successor had started. Its machine had been paused, watchdog included, until it was fenced. Nothing of it was delivered. | History checker, on separate machines | None is possible on that machine. The [promises](../docs/concepts/promises.md) state the exception. |
+| Just after a 9 s partition healed, a frozen run's cut named a reachable worker's parts as unreadable. The leader asked each worker once, on a pooled connection. That connection had probably reached its 10 s TCP timeout; the error was not logged. | `F1PartialFreezeIT`, once in six runs | A reachable worker is asked again on a new connection. |
 | A request to a leader that lost power waited for its whole read timeout, 75 s for an inspection, although the cluster was back. The connection was never closed, and the client's TCP keepalive has the system's default idle time. | The load driver's log, on separate machines | Open. The request fails with a timeout and can be repeated. |
 | A run's elapsed time was wrong (0 ms, or 42 minutes for a run of seconds) while the replicas' wall clocks jumped. | `list` after the same run | Open. |
 

@@ -10,6 +10,7 @@ import dev.freezeframe.protocol.WorkerAddress;
 import dev.freezeframe.transport.NodeAddress;
 import dev.freezeframe.transport.rpc.CutMethods;
 import dev.freezeframe.transport.rpc.RpcClient;
+import dev.freezeframe.transport.rpc.RpcErrorCode;
 import dev.freezeframe.transport.rpc.RpcException;
 import java.time.Duration;
 import java.util.Collection;
@@ -22,10 +23,11 @@ import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Reads parts from many workers in parallel, once, falling back to their backups. */
+/** Reads parts from many workers in parallel, falling back to their backups. */
 final class PartFetcher {
   private static final Logger LOGGER = LoggerFactory.getLogger(PartFetcher.class);
   private static final int MAX_CONCURRENT_WORKERS = 128;
+  private static final int MAX_CALLS_PER_WORKER = 3;
   private static final Duration CALL_TIMEOUT = Duration.ofSeconds(5);
 
   /** How long a reachable worker has before the holders of its backup are asked as well. */
@@ -126,13 +128,27 @@ final class PartFetcher {
 
   private void callWorker(WorkerAddress worker, CutPartsRequest request) {
     try {
-      CutParts response =
-          rpc.call(NodeAddress.of(worker), CutMethods.GET_PARTS, request, CALL_TIMEOUT);
+      CutParts response = requestParts(worker, request);
       for (CutPart part : response.getPartsList()) {
         parts.putIfAbsent(part.getAttempt().getTask(), new FetchedPart(part, worker));
       }
     } catch (RpcException e) {
       LOGGER.debug("cannot read cut parts from {}: {}", worker.getWorker(), e.getMessage());
+    }
+  }
+
+  /** A pooled connection can still fail because of a partition that has just healed. */
+  private CutParts requestParts(WorkerAddress worker, CutPartsRequest request) throws RpcException {
+    for (int callCount = 1; ; callCount++) {
+      try {
+        return rpc.call(NodeAddress.of(worker), CutMethods.GET_PARTS, request, CALL_TIMEOUT);
+      } catch (RpcException e) {
+        if (e.getCode() != RpcErrorCode.UNAVAILABLE
+            || !workers.isReachable(worker)
+            || callCount == MAX_CALLS_PER_WORKER) {
+          throw e;
+        }
+      }
     }
   }
 

@@ -52,6 +52,7 @@ import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.BeforeEach;
@@ -68,6 +69,7 @@ class InspectorTest {
   private final WorkflowPlan.Builder plan = WorkflowPlan.newBuilder();
   private final List<MissingTask> missingTasks = new ArrayList<>();
   private final Set<String> failingWorkers = new HashSet<>();
+  private final Set<String> workersWithBrokenConnection = ConcurrentHashMap.newKeySet();
   private final AtomicLong epoch = new AtomicLong(2);
   private final Inspector inspector = new Inspector(createService(), new FakeWorkers());
   private volatile Runnable onWorkerCalled = () -> {};
@@ -97,6 +99,15 @@ class InspectorTest {
         .hasSize(TASK_COUNT)
         .extracting(ChannelInfo::inFlight)
         .containsOnly(2L);
+  }
+
+  @Test
+  void reconnectsToReachableWorkerWhosePooledConnectionBroke() throws InterruptedException {
+    failingWorkers.addAll(workers.keySet());
+    failingWorkers.remove("worker-1");
+    workersWithBrokenConnection.add("worker-1");
+
+    assertThat(inspector.inspectTask(RUN, "task-1").complete()).isTrue();
   }
 
   @Test
@@ -234,6 +245,9 @@ class InspectorTest {
         NodeAddress address, RpcMethod<Q, R> method, Q request, Duration timeout)
         throws RpcException {
       onWorkerCalled.run();
+      if (workersWithBrokenConnection.remove(address.identity().nodeId())) {
+        throw new RpcException(RpcErrorCode.UNAVAILABLE, "connection timed out");
+      }
       if (failingWorkers.contains(address.identity().nodeId())) {
         throw new RpcException(RpcErrorCode.UNAVAILABLE, "connection refused");
       }
