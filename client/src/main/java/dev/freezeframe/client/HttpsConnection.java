@@ -13,6 +13,7 @@ import java.time.Duration;
 import javax.net.ssl.SSLParameters;
 import javax.net.ssl.SSLSocket;
 import javax.net.ssl.SSLSocketFactory;
+import jdk.net.ExtendedSocketOptions;
 import org.apache.hc.core5.http.ClassicHttpRequest;
 import org.apache.hc.core5.http.ClassicHttpResponse;
 import org.apache.hc.core5.http.HttpException;
@@ -34,6 +35,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class HttpsConnection implements AutoCloseable {
   private static final int CONNECT_TIMEOUT_MS = 5_000;
+  private static final int KEEPALIVE_SECONDS = 5;
   private static final int CHUNK_BYTES = 64 << 10;
 
   /** A larger body waits for 100 Continue, so that a redirect or refusal is not lost in a reset. */
@@ -63,7 +65,10 @@ final class HttpsConnection implements AutoCloseable {
       return;
     }
     tcpSocket.setTcpNoDelay(true);
+    // A leader that loses power never closes the connection, and may be elected again.
     tcpSocket.setKeepAlive(true);
+    tcpSocket.setOption(ExtendedSocketOptions.TCP_KEEPIDLE, KEEPALIVE_SECONDS);
+    tcpSocket.setOption(ExtendedSocketOptions.TCP_KEEPINTERVAL, KEEPALIVE_SECONDS);
     tcpSocket.setSoTimeout(CONNECT_TIMEOUT_MS);
     tcpSocket.connect(
         new InetSocketAddress(endpoint.getHost(), endpoint.getPort()), CONNECT_TIMEOUT_MS);
