@@ -10,7 +10,7 @@
 | A deposed leader sometimes deposed its successor, because its request to step down started an election. | Failover measurement on real processes | It steps down through a vote request that cannot be granted. |
 | A superseded task executed for an instant after its successor had started. Its machine had been paused, watchdog included, until it was fenced. Nothing of it was delivered. | History checker, on separate machines | None is possible on that machine. The [promises](../docs/concepts/promises.md) state the exception. |
 | Just after a 9 s partition healed, a frozen run's cut named a reachable worker's parts as unreadable. The leader asked each worker once, on a pooled connection. That connection had probably reached its 10 s TCP timeout; the error was not logged. | `F1PartialFreezeIT`, once in six runs | A reachable worker is asked again on a new connection. |
-| A request to a leader that lost power waited for its whole read timeout, 75 s for an inspection, although the cluster was back. The connection was never closed, and the client's TCP keepalive has the system's default idle time. | The load driver's log, on separate machines | Open. The request fails with a timeout and can be repeated. |
+| A request to a leader that lost power waited for its whole read timeout, 75 s for an inspection, although the cluster was back. The connection was never closed, and the client's TCP keepalive has the system's default idle time. | The load driver's log, on separate machines | The client sends TCP keepalives after 5 s. This has not been retested with a power loss. |
 | A run's elapsed time was wrong (0 ms, or 42 minutes for a run of seconds) while the replicas' wall clocks jumped. | `list` after the same run | Open. |
 
 ## Changes to the fault tests
@@ -22,4 +22,5 @@ A model that wrote neither change read both.
 - `check --suspended` changes nothing unless it is given, and the wake-up that it exempts cannot be prevented on that machine. On the
   named machines it is weaker than it needs to be: it does not require that the attempt was superseded, so a last, short execution
   after 10 s of a freeze would escape P1. Each wake-up that the report counts therefore has to be examined.
-  It has since been tightened: the history must show that the attempt had been superseded before the wake-up.
+  It has since been tightened: the history must show that the attempt had been superseded before the wake-up. A model that did
+  not write that change read it and accepted it.

@@ -50,3 +50,10 @@ The probe needs 30 / 54 ms on the same machines when they are idle, so 227 ms is
 and the client 6. The rest is ten workers on two cores stopping 150 tasks at once: about 0.3 ms of supervisor CPU per task in one
 profile, on machines that lose 8 to 15% of their time to the host. Next to try: fewer procfs reads per stop, and a gate that closes
 without the lock that the message path holds, which probably explains the p99 of 59 ms before the safepoint.
+
+## The nightly rehearsal
+
+It reused the workers of `all-live`, with 80 slots per core, and that was a mistake. Every ready task was placed at once, so no work
+was left to give to a machine that finished early. For the last eight of its 14 minutes only a few machines were busy; one that was
+examined had 78 runnable tasks on two cores. Input locality probably drew them there, since it prefers a holder as long as that has a
+free slot. The next rehearsal needs as many slots as cores.
