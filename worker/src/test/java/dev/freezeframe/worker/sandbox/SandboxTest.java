@@ -91,9 +91,11 @@ class SandboxTest {
         fixture.launchTask(
             "(setsid sleep 600 &); until [ -e finish ]; do echo >>heartbeat; sleep 0.01; done");
     task.waitForHeartbeat();
-    assertThat(task.sandbox().listProcesses())
-        .filteredOn(process -> process.commandLine().contains("sleep 600"))
-        .hasSizeGreaterThan(1);
+    // The daemon has no command line while it is in exec.
+    LauncherFixture.waitUntil(
+        () ->
+            task.sandbox().listProcesses().stream()
+                .anyMatch(process -> process.commandLine().equals("sleep 600")));
     List<Integer> pids = task.listPids();
     Files.createFile(task.directory().resolve("finish"));
     assertThat(task.waitForOutput()).isEmpty();
