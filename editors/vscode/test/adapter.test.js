@@ -38,7 +38,9 @@ test("a hung link is found, inspected, fixed in the console and resumed", async 
   session.editWorkflow(LINK_COMMAND, "sleep 1000");
   const { run } = runCommand("submit", session.workflow);
   waitUntil("the link hangs", () =>
-    runCommand("inspect", run, "link/app").processes.some(({ command }) => command === "sleep 1000"),
+    runCommand("inspect", run, "link/app").processes.some(
+      ({ command }) => command === "sleep 1000",
+    ),
   );
   await session.sendStartRequest("attach", { run });
   await session.configurationDoneRequest();
@@ -101,7 +103,9 @@ test("all threads are reported stopped only once the freeze is complete", async 
   assert.equal(partial.allThreadsStopped, false);
   const complete = await session.expectEvent("stopped", () => fs.writeFileSync(gate, ""));
   assert.equal(complete.allThreadsStopped, true);
-  assert.deepEqual(await session.readVariables(threadId, "Variables", "totals", "passed"), { 0: "3" });
+  assert.deepEqual(await session.readVariables(threadId, "Variables", "totals", "passed"), {
+    0: "3",
+  });
 
   await session.expectEvent("continued", () => runCommand("resume", run));
   await session.expectEvent("terminated", () => session.terminateRequest({}));

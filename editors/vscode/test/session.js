@@ -83,7 +83,9 @@ class Session extends DebugClient {
 }
 
 function runCommand(...commandArguments) {
-  return JSON.parse(execFileSync(LAUNCHER, [...commandArguments, "--json"], { timeout: TIMEOUT_MS }));
+  return JSON.parse(
+    execFileSync(LAUNCHER, [...commandArguments, "--json"], { timeout: TIMEOUT_MS }),
+  );
 }
 
 function waitUntil(description, condition) {

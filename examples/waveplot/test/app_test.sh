@@ -1,3 +1,4 @@
+# shellcheck shell=sh
 check_equal() {
   if [ "$2" -eq "$3" ]; then echo "PASS $1"; else echo "FAIL $1"; fi
 }

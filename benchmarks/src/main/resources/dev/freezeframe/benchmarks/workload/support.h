@@ -7,14 +7,14 @@
 #include <time.h>
 #include <unistd.h>
 
-#define REQUIRE(condition, ...)                                   \
-  do {                                                            \
-    if (!(condition)) {                                           \
-      int saved_errno = errno;                                    \
-      fprintf(stderr, __VA_ARGS__);                               \
-      fprintf(stderr, " (errno: %s)\n", strerror(saved_errno));   \
-      exit(1);                                                    \
-    }                                                             \
+#define REQUIRE(condition, ...)                                 \
+  do {                                                          \
+    if (!(condition)) {                                         \
+      int saved_errno = errno;                                  \
+      fprintf(stderr, __VA_ARGS__);                             \
+      fprintf(stderr, " (errno: %s)\n", strerror(saved_errno)); \
+      exit(1);                                                  \
+    }                                                           \
   } while (0)
 
 static int64_t read_clock_ms(clockid_t clock) {

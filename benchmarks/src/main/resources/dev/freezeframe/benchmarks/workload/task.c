@@ -36,10 +36,12 @@ static const struct {
   int64_t *value;
 } options[] = {
 #define OPTION(name) {#name, &name}
-    OPTION(task_count),      OPTION(heartbeat_ms),          OPTION(cpu_ms),
-    OPTION(output_bytes),    OPTION(send_interval_us),      OPTION(initial_messages),
-    OPTION(receive_limit),   OPTION(safepoint_interval_ms), OPTION(runs_until_stop),
-    OPTION(receives),        OPTION(burns_cpu),             OPTION(writes_file),
+    OPTION(task_count),       OPTION(heartbeat_ms),
+    OPTION(cpu_ms),           OPTION(output_bytes),
+    OPTION(send_interval_us), OPTION(initial_messages),
+    OPTION(receive_limit),    OPTION(safepoint_interval_ms),
+    OPTION(runs_until_stop),  OPTION(receives),
+    OPTION(burns_cpu),        OPTION(writes_file),
 };
 
 static struct channel *channels;
@@ -83,10 +85,14 @@ static void parse_argument(char *argument) {
   struct channel *channel = find_channel(argument);
   if (!channel) channel = &channels[channel_count++];
   channel->receiver = argument;
-  if (strcmp(name, "periodic") == 0) channel->periodic = true;
-  else if (strcmp(name, "echo") == 0) channel->echoes = true;
-  else if (strcmp(name, "stop") == 0) channel->forwards_stop = true;
-  else REQUIRE(0, "unknown option %s", name);
+  if (strcmp(name, "periodic") == 0)
+    channel->periodic = true;
+  else if (strcmp(name, "echo") == 0)
+    channel->echoes = true;
+  else if (strcmp(name, "stop") == 0)
+    channel->forwards_stop = true;
+  else
+    REQUIRE(0, "unknown option %s", name);
 }
 
 /* Writes the type and the fields as unsigned LEB128 integers. */
@@ -247,8 +253,8 @@ static bool read_messages(int connection) {
     uint64_t expected = ++received_count_by_sender[parse_task_index(sender)];
     uint64_t actual = take_integer(4);
     REQUIRE(size == PAYLOAD_BYTES && actual == expected,
-            "expected message %" PRIu64 " from %s, got %" PRIu64 " with %zu bytes", expected, sender,
-            actual, size);
+            "expected message %" PRIu64 " from %s, got %" PRIu64 " with %zu bytes", expected,
+            sender, actual, size);
     frame_offset += size - 4;
     struct channel *channel = find_channel(sender);
     if (channel && channel->echoes && !stop_received) channel->pending_count++;
@@ -275,7 +281,8 @@ static int64_t run_timers(void) {
   int64_t timeout_ms = heartbeat_ms;
   if (send_interval_us) {
     if (previous_ms == 0) send_delay_us = generate_random() % send_interval_us;
-    for (send_delay_us -= elapsed_ms * 1000; send_delay_us <= 0; send_delay_us += send_interval_us) {
+    for (send_delay_us -= elapsed_ms * 1000; send_delay_us <= 0;
+         send_delay_us += send_interval_us) {
       queue_periodic_message();
     }
     timeout_ms = MIN(timeout_ms, (send_delay_us + 999) / 1000);
@@ -301,8 +308,9 @@ static bool is_active(void) {
  * stopped, even if the worker withholds a reply.
  */
 static void run_event_loop(void) {
-  struct pollfd connections[] = {{channel_count ? connect_to_worker(MODE_PREEMPTIVE) : -1, POLLIN, 0},
-                                 {receives ? connect_to_worker(MODE_PREEMPTIVE) : -1, POLLIN, 0}};
+  struct pollfd connections[] = {
+      {channel_count ? connect_to_worker(MODE_PREEMPTIVE) : -1, POLLIN, 0},
+      {receives ? connect_to_worker(MODE_PREEMPTIVE) : -1, POLLIN, 0}};
   struct pollfd *outbound = &connections[0], *inbound = &connections[1];
   bool send_pending = false, receive_pending = false, stream_open = receives;
   for (;;) {

@@ -1,3 +1,4 @@
+# shellcheck shell=sh
 # Forks the processes of a sandbox, prints their PIDs and exits. That makes them children of the
 # worker, their subreaper, which so gets the command's exact wait status with no process in between.
 #
@@ -25,6 +26,6 @@ fi
 cd "$3" || exit
 shift 3
 
-{ read -r line <&3 && exec "$@" <&6 >&7 2>&8 3<&- 4<&- 5>&- 6<&- 7>&- 8>&-; } &
+{ read -r _ <&3 && exec "$@" <&6 >&7 2>&8 3<&- 4<&- 5>&- 6<&- 7>&- 8>&-; } &
 echo "main $!"
 echo "$!" >&5

@@ -1,3 +1,4 @@
+# shellcheck shell=sh
 # Kills a worker's executing sandboxes at its deadline, and all of them when it dies.
 #
 # $1            a regular expression that matches the tag of any sandbox of the worker
@@ -16,19 +17,23 @@ kill_group() {
 # scan finds nothing new. A killed process cannot fork.
 kill_tagged() {
   previous=
-  while files=$(echo [0-9]*/limits | xargs grep -l -e "$1"); [ "$files" != "$previous" ]; do
+  while
+    files=$(echo [0-9]*/limits | xargs grep -l -e "$1")
+    [ "$files" != "$previous" ]
+  do
     for file in $files; do
+      # shellcheck disable=SC2086 # Each field of the status becomes one argument.
       read -r status <"${file%limits}stat" && kill_group ${status##*) }
     done
     previous=$files
   done
 }
 
-cd /proc && read -r line || exit
+cd /proc && read -r _ || exit
 
 exec 6<&0
 {
-  while read -r line <&6; do :; done
+  while read -r _ <&6; do :; done
   kill_tagged "$1"
   kill -KILL 0
 } &

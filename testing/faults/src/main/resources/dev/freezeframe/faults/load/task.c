@@ -72,10 +72,10 @@ static void record_activity(struct activity *activity, int64_t number, int64_t n
   activity->last_number = number;
   activity->last_ms = now_ms;
   char line[LINE_BYTES];
-  int length = snprintf(line, sizeof line, "%s %s.%u.%u %" PRId64 " %" PRId64 " %" PRId64 " %" PRId64,
-                        activity->kind, activity->peer.task, activity->peer.attempt,
-                        activity->peer.nonce, activity->first_number, number, activity->first_ms,
-                        now_ms);
+  int length =
+      snprintf(line, sizeof line, "%s %s.%u.%u %" PRId64 " %" PRId64 " %" PRId64 " %" PRId64,
+               activity->kind, activity->peer.task, activity->peer.attempt, activity->peer.nonce,
+               activity->first_number, number, activity->first_ms, now_ms);
   REQUIRE(length < LINE_BYTES, "a record line has %d bytes", length);
   memset(line + length, ' ', LINE_BYTES - length);
   line[LINE_BYTES - 1] = '\n';
@@ -106,9 +106,9 @@ static void read_input(const char *producer) {
   REQUIRE(file, "cannot open %s", path);
   struct stamp stamp = {.task = "-"};
   long size_bytes = 0;
-  bool is_intact =
-      fscanf(file, "%31[a-z0-9-].%u.%u %ld", stamp.task, &stamp.attempt, &stamp.nonce, &size_bytes) == 4 &&
-      getc(file) == '\n' && strcmp(stamp.task, producer) == 0;
+  bool is_intact = fscanf(file, "%31[a-z0-9-].%u.%u %ld", stamp.task, &stamp.attempt, &stamp.nonce,
+                          &size_bytes) == 4 &&
+                   getc(file) == '\n' && strcmp(stamp.task, producer) == 0;
   for (uint64_t state = stamp.nonce; is_intact && size_bytes > 0; size_bytes--) {
     is_intact = getc(file) == generate_byte(&state);
   }
