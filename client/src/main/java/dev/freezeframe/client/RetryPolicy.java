@@ -135,8 +135,9 @@ final class RetryPolicy {
     boolean noOtherOpinion = !tokenMayBeValid && failuresByEndpoint.size() == endpoints.size();
     if (endpointsRefusingToken.containsAll(endpoints)
         || (!endpointsRefusingToken.isEmpty() && (noOtherOpinion || timedOut))) {
+      // An attempt whose reply was lost may itself have replaced the token.
       throw new ClientException(
-          Kind.UNAUTHORIZED,
+          mayHaveTakenEffect ? Kind.OUTCOME_UNKNOWN : Kind.UNAUTHORIZED,
           ApiError.of(ErrorCode.UNAUTHENTICATED, "the token is unknown or has been revoked"));
     }
     if (timedOut) {
