@@ -17,7 +17,7 @@ by reading. No path was found on which applying a record throws.
 | After a task fails under `step`, a resumed run with `--on-failure stop` behaves as with `continue`. | Open. |
 | A receiver can be placed while its sender waits for a dependency, and keep memory that the sender needs. The run then hangs. | Open. |
 | Fenced workers stay in replicated state, which grows with each new worker ID. | Open. |
-| A worker whose report exceeds 64 MiB halts. | Open. |
+| A worker whose report exceeds 64 MiB halts. | One result is bounded: a list of outputs over 32 MiB fails its task. That alone is not enough, because a new session repeats all results in one report, and 65 tasks with 1 MiB of variables each exceed a frame. Such a report is sent in fragments, paced by the connection, whose send queue would otherwise overflow in every session. |
 
 ## Structure
 

@@ -85,6 +85,11 @@ public final class PlanVerifier {
         "retries", task -> checkRange("retries", task.getRetries(), 0, WorkflowLimits.MAX_RETRIES));
     checkEachTask("resources", task -> checkRequirements(task.getRequirements()));
     checkEachTask("needs", task -> checkIndexes("a dependency index", task.getDependenciesList()));
+    checkEachTask(
+        "sends_to",
+        task ->
+            checkRange(
+                "the receiver count", task.getReceiversCount(), 0, WorkflowLimits.MAX_RECEIVERS));
     checkEachTask("sends_to", task -> checkIndexes("a receiver index", task.getReceiversList()));
     if (!plan.getSettings().hasWorkspace()) {
       checkEachTask("outputs", task -> task.getOutputsList().forEach(PlanVerifier::checkPath));

@@ -8,6 +8,7 @@ import dev.freezeframe.protocol.FileEntry;
 import dev.freezeframe.protocol.TaskPlan;
 import dev.freezeframe.protocol.WorkflowPlan;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -88,6 +89,9 @@ class WorkflowPlannerTest {
     plan.getSettingsBuilder().putPoolDepths(text, 1);
 
     assertRefused(task, "the serialized size of the task exceeds");
+    assertRefused(
+        createTask(1).addAllReceivers(Collections.nCopies(WorkflowLimits.MAX_RECEIVERS + 1, 0)),
+        "the receiver count is 100001");
     assertThatThrownBy(() -> WorkflowPlanner.plan(plan.build()))
         .isInstanceOf(InvalidWorkflowException.class)
         .hasMessageContaining("the serialized size of the settings exceeds");

@@ -7,6 +7,7 @@ import dev.freezeframe.protocol.CoordinatorList;
 import dev.freezeframe.protocol.WorkerFrame;
 import dev.freezeframe.transport.FrameConnection;
 import dev.freezeframe.transport.FrameHandler;
+import dev.freezeframe.transport.WorkerFrameAssembler;
 import dev.freezeframe.transport.config.CoordinatorEndpoint;
 import java.io.IOException;
 import java.util.HashMap;
@@ -65,6 +66,7 @@ final class WorkerConnections {
 
   private final class Handler implements FrameHandler {
     private final Coordinator coordinator;
+    private final WorkerFrameAssembler assembler = new WorkerFrameAssembler();
     private final Semaphore queueCapacity = new Semaphore(MAX_QUEUED_FRAMES_PER_WORKER);
 
     Handler(Coordinator coordinator) {
@@ -88,18 +90,21 @@ final class WorkerConnections {
 
     @Override
     public void onFrame(FrameConnection connection, byte[] bytes) throws IOException {
+      Optional<WorkerFrame> frame = assembler.parseFrame(bytes);
+      if (frame.isEmpty()) {
+        return;
+      }
       String worker = connection.getPeer().nodeId();
       if (!queueCapacity.tryAcquire()) {
         throw new IOException(
             "worker %s has more than %d unprocessed frames"
                 .formatted(worker, MAX_QUEUED_FRAMES_PER_WORKER));
       }
-      WorkerFrame frame = WorkerFrame.parseFrom(bytes);
       thread.execute(
           () -> {
             queueCapacity.release();
             if (connection.equals(connections.get(worker))) {
-              coordinator.onWorkerFrame(worker, frame);
+              coordinator.onWorkerFrame(worker, frame.get());
             }
           });
     }

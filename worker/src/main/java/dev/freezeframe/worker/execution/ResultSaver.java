@@ -9,6 +9,7 @@ import dev.freezeframe.protocol.Identifiers;
 import dev.freezeframe.protocol.OutboundState;
 import dev.freezeframe.protocol.Termination;
 import dev.freezeframe.protocol.files.BlobSink;
+import dev.freezeframe.protocol.files.InvalidTreeException;
 import dev.freezeframe.transport.rpc.RpcException;
 import dev.freezeframe.worker.channel.AttemptEndpoint;
 import java.io.IOException;
@@ -19,6 +20,9 @@ import java.util.Optional;
 
 /** Stores the outputs and logs of one terminated attempt. */
 final class ResultSaver {
+  /** A result must fit in one Raft entry, which travels in a frame of 64 MiB. */
+  private static final int MAX_OUTPUT_LIST_MIB = 32;
+
   private final AttemptId attempt;
   private final BundleSaver saver;
   private final TaskLog log;
@@ -79,6 +83,7 @@ final class ResultSaver {
     Bundle.Builder bundle = Bundle.newBuilder().setId(Identifiers.toBundleId(attempt));
     if (outputs.isPresent()) {
       bundle.addAllEntries(outputs.get().collectOutputs(sink));
+      checkOutputListSize(bundle.build());
     }
     if (log.getSizeBytes() > 0) {
       result.setLog(sink.addFile(log.getFile(), log.getSizeBytes()));
@@ -94,5 +99,14 @@ final class ResultSaver {
     }
     result.setEndpoint(state);
     return bundle.build();
+  }
+
+  private static void checkOutputListSize(Bundle bundle) throws InvalidTreeException {
+    if (bundle.getSerializedSize() > MAX_OUTPUT_LIST_MIB << 20) {
+      throw new InvalidTreeException(
+          "the list of the task's %d outputs takes %d bytes, which exceeds the limit of %d MiB"
+              .formatted(
+                  bundle.getEntriesCount(), bundle.getSerializedSize(), MAX_OUTPUT_LIST_MIB));
+    }
   }
 }

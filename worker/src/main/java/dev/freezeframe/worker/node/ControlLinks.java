@@ -14,6 +14,7 @@ import dev.freezeframe.transport.FrameHandler;
 import dev.freezeframe.transport.HaltingControlThread;
 import dev.freezeframe.transport.NodeAddress;
 import dev.freezeframe.transport.Transport;
+import dev.freezeframe.transport.WorkerFrameSender;
 import dev.freezeframe.transport.config.CoordinatorEndpoint;
 import dev.freezeframe.worker.control.WorkerController;
 import dev.freezeframe.worker.control.WorkerPorts;
@@ -22,6 +23,7 @@ import java.net.ProtocolException;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
@@ -35,6 +37,7 @@ public final class ControlLinks {
   private final HaltingControlThread thread;
   private final KnownCoordinators knownCoordinators;
   private final Map<String, FrameConnection> coordinators = new HashMap<>();
+  private final Map<String, WorkerFrameSender> coordinatorSenders = new HashMap<>();
   private final Map<String, FrameConnection> children = new HashMap<>();
   private WorkerAddress relayAddress = WorkerAddress.getDefaultInstance();
   private @Nullable FrameConnection relay;
@@ -78,7 +81,7 @@ public final class ControlLinks {
     return new WorkerPorts() {
       @Override
       public void sendToCoordinator(String coordinator, WorkerFrame frame) {
-        sendIfPresent(coordinators.get(coordinator), frame);
+        findSender(coordinator).ifPresent(sender -> sender.sendFrame(frame));
       }
 
       @Override
@@ -125,6 +128,10 @@ public final class ControlLinks {
             : null;
   }
 
+  private Optional<WorkerFrameSender> findSender(String coordinator) {
+    return Optional.ofNullable(coordinatorSenders.get(coordinator));
+  }
+
   private static void sendIfPresent(@Nullable FrameConnection connection, MessageLite message) {
     if (connection != null) {
       connection.send(message);
@@ -138,7 +145,13 @@ public final class ControlLinks {
   private final class CoordinatorHandler implements FrameHandler {
     @Override
     public void onOpen(FrameConnection connection) {
+      coordinatorSenders.put(connection.getPeer().nodeId(), new WorkerFrameSender(connection));
       deliverEvent(target -> target.onCoordinatorConnected(connection.getPeer().nodeId()));
+    }
+
+    @Override
+    public void onWritable(FrameConnection connection) {
+      findSender(connection.getPeer().nodeId()).ifPresent(WorkerFrameSender::sendPendingFrames);
     }
 
     @Override
@@ -154,6 +167,7 @@ public final class ControlLinks {
 
     @Override
     public void onClosed(FrameConnection connection, IOException cause) {
+      coordinatorSenders.remove(connection.getPeer().nodeId());
       knownCoordinators.recordDisconnect(connection.getPeer().nodeId());
       deliverEvent(target -> target.onCoordinatorDisconnected(connection.getPeer().nodeId()));
     }
