@@ -1,5 +1,7 @@
 package dev.freezeframe.artifact.transfer;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.freezeframe.artifact.store.BlobStore;
 import dev.freezeframe.artifact.store.ParallelTasks;
 import dev.freezeframe.artifact.store.Reservation;
@@ -11,6 +13,7 @@ import dev.freezeframe.protocol.files.FileTrees;
 import dev.freezeframe.transport.rpc.RpcException;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -94,21 +97,51 @@ public final class BlobFetcher {
       Map<Digest, WorkerAddress> earlierConsumers,
       Reservation reservation)
       throws IOException, InterruptedException {
-    Map<Digest, List<FetchSource>> untriedSources = new LinkedHashMap<>();
-    holdersByBlob.forEach(
-        (digest, holders) -> {
-          reservation.addBlob(digest);
-          if (!store.containsBlob(digest)) {
-            untriedSources.put(
-                digest,
-                listSources(digest, holders, Optional.ofNullable(earlierConsumers.get(digest))));
-          }
-        });
+    holdersByBlob.keySet().forEach(reservation::addBlob);
+    List<Digest> missing = listMissing(holdersByBlob.keySet());
     store.ensureSpace(
-        untriedSources.keySet().stream()
-            .filter(digest -> findIncoming(digest).isEmpty())
-            .mapToLong(Digest::getSizeBytes)
-            .sum());
+        FetchBatch.sumSizes(
+            missing.stream().filter(digest -> findIncoming(digest).isEmpty()).toList()));
+    receiveThroughProxies(missing, holdersByBlob);
+    Map<Digest, List<FetchSource>> sources = new LinkedHashMap<>();
+    for (Digest digest : listMissing(missing)) {
+      sources.put(
+          digest,
+          listSources(
+              digest,
+              requireNonNull(holdersByBlob.get(digest)),
+              Optional.ofNullable(earlierConsumers.get(digest))));
+    }
+    receiveFromSources(sources);
+    missing.forEach(reservation::markVerified);
+  }
+
+  private List<Digest> listMissing(Collection<Digest> digests) {
+    return digests.stream().filter(digest -> !store.containsBlob(digest)).toList();
+  }
+
+  /** Ignores failures, because the holders of what is still missing are then asked directly. */
+  private void receiveThroughProxies(
+      List<Digest> digests, Map<Digest, List<WorkerAddress>> holdersByBlob)
+      throws InterruptedException {
+    Map<Digest, WorkerAddress> holderByBlob = new LinkedHashMap<>();
+    for (Digest digest : digests) {
+      if (!FetchBatch.isLarge(digest)) {
+        requireNonNull(holdersByBlob.get(digest)).stream()
+            .filter(holder -> !client.isSuspect(holder))
+            .min(smallBlobPreference)
+            .ifPresent(holder -> holderByBlob.put(digest, holder));
+      }
+    }
+    List<FetchBatch> batches = BlobProxy.planBatches(holderByBlob);
+    if (!batches.isEmpty()) {
+      client.connectInBackground(batches.stream().map(batch -> batch.source().worker()).toList());
+      receiveBatches(batches, _ -> {});
+    }
+  }
+
+  private void receiveFromSources(Map<Digest, List<FetchSource>> untriedSources)
+      throws IOException, InterruptedException {
     AtomicReference<String> lastFailure = new AtomicReference<>("no other worker holds it");
     while (!untriedSources.isEmpty()) {
       List<FetchBatch> batches = planBatches(untriedSources);
@@ -119,11 +152,12 @@ public final class BlobFetcher {
                     Digests.toHex(untriedSources.keySet().iterator().next()), lastFailure.get()));
       }
       receiveBatches(batches, lastFailure::set);
-      for (Digest digest : untriedSources.keySet().stream().filter(store::containsBlob).toList()) {
-        reservation.markVerified(digest);
-        untriedSources.remove(digest);
-      }
+      untriedSources.keySet().removeIf(store::containsBlob);
     }
+  }
+
+  StorageClient getClient() {
+    return client;
   }
 
   Optional<IncomingBlob> findIncoming(Digest digest) {
@@ -133,10 +167,10 @@ public final class BlobFetcher {
   private List<FetchSource> listSources(
       Digest digest, List<WorkerAddress> holders, Optional<WorkerAddress> earlierConsumer) {
     return Stream.concat(
-            earlierConsumer.stream().map(consumer -> new FetchSource(consumer, false)),
+            earlierConsumer.stream().<FetchSource>map(FetchSource.EarlierConsumer::new),
             holders.stream()
                 .sorted(FetchBatch.isLarge(digest) ? largeBlobPreference : smallBlobPreference)
-                .map(holder -> new FetchSource(holder, true)))
+                .map(FetchSource.Holder::new))
         .filter(source -> !source.worker().getWorker().equals(self.getWorker()))
         .collect(Collectors.toCollection(ArrayList::new));
   }

@@ -95,13 +95,19 @@ final class BlobReceiver {
   private void receiveClaimed(FetchBatch batch, Map<Digest, IncomingBlob> claimed)
       throws IOException {
     FetchSource source = batch.source();
-    BlobRequest.Builder request = BlobRequest.newBuilder().setAwaitsFetch(!source.isHolder());
-    if (batch.hasLargeBlob() && source.worker().getMachine().equals(self.getMachine())) {
+    BlobRequest.Builder request =
+        BlobRequest.newBuilder().setAwaitsFetch(source instanceof FetchSource.EarlierConsumer);
+    if (source instanceof FetchSource.Proxy proxy) {
+      receiveBlobs(
+          proxy.worker(),
+          claimed,
+          request.addAllProxiedRanges(BlobProxy.listRanges(claimed.keySet(), proxy)));
+    } else if (batch.hasLargeBlob() && source.worker().getMachine().equals(self.getMachine())) {
       receiveBlobs(source.worker(), claimed, request.setAcceptsPath(true));
       if (!store.containsBlob(batch.digests().getFirst())) {
         receiveBlobs(source.worker(), claimed, BlobRequest.newBuilder());
       }
-    } else if (batch.hasLargeBlob() && source.isHolder()) {
+    } else if (batch.hasLargeBlob() && source instanceof FetchSource.Holder) {
       receiveThroughTree(source.worker(), claimed);
     } else {
       receiveBlobs(source.worker(), claimed, request);

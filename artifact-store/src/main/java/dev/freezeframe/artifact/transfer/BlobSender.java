@@ -8,10 +8,8 @@ import dev.freezeframe.protocol.Digest;
 import dev.freezeframe.protocol.WorkerAddress;
 import dev.freezeframe.protocol.files.Digests;
 import dev.freezeframe.transport.rpc.RpcStream;
-import java.io.BufferedOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
-import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -35,6 +33,7 @@ final class BlobSender {
 
   private final BlobStore store;
   private final BlobFetcher fetcher;
+  private final BlobProxy proxy;
   private final DistributionTrees trees = new DistributionTrees();
 
   /** Thousands of workers may ask at once, and the heap has no room for a large buffer for each. */
@@ -43,10 +42,33 @@ final class BlobSender {
   BlobSender(BlobStore store, BlobFetcher fetcher) {
     this.store = store;
     this.fetcher = fetcher;
+    this.proxy = new BlobProxy(fetcher.getClient());
   }
 
   void sendBlobs(BlobRequest request, RpcStream stream) throws IOException, InterruptedException {
-    OutputStream output = new BufferedOutputStream(stream.getOutputStream());
+    boolean usesLargeBuffer =
+        FetchBatch.sumSizes(request.getDigestsList()) > SMALL_BUFFER_BYTES
+            && largeBufferPermits.tryAcquire();
+    byte[] buffer =
+        usesLargeBuffer ? Digests.CHUNK_BUFFERS.acquireArray() : new byte[SMALL_BUFFER_BYTES];
+    try {
+      var output = new ChunkedOutputStream(stream.getOutputStream(), buffer);
+      if (request.getProxiedRangesCount() > 0) {
+        proxy.forwardBlobs(request, output);
+      } else {
+        sendOwnBlobs(request, output);
+      }
+      output.flush();
+    } finally {
+      if (usesLargeBuffer) {
+        Digests.CHUNK_BUFFERS.releaseArray(buffer);
+        largeBufferPermits.release();
+      }
+    }
+  }
+
+  private void sendOwnBlobs(BlobRequest request, ChunkedOutputStream output)
+      throws IOException, InterruptedException {
     long fetchDeadlineNanos = System.nanoTime() + FETCH_START_TIMEOUT.toNanos();
     try (Reservation reservation = store.createReservation()) {
       for (Digest digest : request.getDigestsList()) {
@@ -66,7 +88,6 @@ final class BlobSender {
         }
       }
     }
-    output.flush();
   }
 
   private void awaitFetch(Digest digest, long deadlineNanos) throws InterruptedException {
@@ -91,7 +112,7 @@ final class BlobSender {
     return store.containsBlob(digest);
   }
 
-  private void sendOrRedirect(Digest digest, WorkerAddress requester, OutputStream output)
+  private void sendOrRedirect(Digest digest, WorkerAddress requester, ChunkedOutputStream output)
       throws IOException, InterruptedException {
     Optional<WorkerAddress> parent = trees.assignParent(digest, requester);
     if (parent.isPresent()) {
@@ -105,14 +126,14 @@ final class BlobSender {
     }
   }
 
-  private void sendBlob(Digest digest, OutputStream output)
+  private void sendBlob(Digest digest, ChunkedOutputStream output)
       throws IOException, InterruptedException {
     if (!sendIncoming(digest, output) && !sendStored(digest, output)) {
       BlobReply.getDefaultInstance().writeDelimitedTo(output);
     }
   }
 
-  private boolean sendIncoming(Digest digest, OutputStream output)
+  private boolean sendIncoming(Digest digest, ChunkedOutputStream output)
       throws IOException, InterruptedException {
     Optional<IncomingBlob> incoming =
         fetcher.findIncoming(digest).filter(_ -> !store.containsBlob(digest));
@@ -128,7 +149,7 @@ final class BlobSender {
     }
   }
 
-  private boolean sendStored(Digest digest, OutputStream output) throws IOException {
+  private boolean sendStored(Digest digest, ChunkedOutputStream output) throws IOException {
     Path file = store.getBlobFile(digest);
     // Verification discards a blob whose file has been truncated or deleted.
     if (!store.containsBlob(digest)
@@ -137,18 +158,13 @@ final class BlobSender {
       return false;
     }
     CONTENT_FOLLOWS.writeDelimitedTo(output);
-    boolean usesLargeBuffer = largeBufferPermits.tryAcquire();
+    if (FetchBatch.isLarge(digest)) {
+      // Aligns the frames with the chunks that the receiver writes and forwards.
+      output.flush();
+    }
     try (InputStream input = Files.newInputStream(file)) {
-      Digests.copyBytes(
-          input,
-          digest.getSizeBytes(),
-          output,
-          usesLargeBuffer ? Digests.CHUNK_BYTES : SMALL_BUFFER_BYTES);
+      output.copyFrom(input, digest.getSizeBytes());
       return true;
-    } finally {
-      if (usesLargeBuffer) {
-        largeBufferPermits.release();
-      }
     }
   }
 }

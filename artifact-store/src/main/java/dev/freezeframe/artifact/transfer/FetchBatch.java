@@ -1,6 +1,8 @@
 package dev.freezeframe.artifact.transfer;
 
 import dev.freezeframe.protocol.Digest;
+import dev.freezeframe.protocol.files.Digests;
+import java.util.Collection;
 import java.util.List;
 import java.util.stream.Gatherers;
 import java.util.stream.Stream;
@@ -11,8 +13,8 @@ record FetchBatch(FetchSource source, List<Digest> digests) {
   private static final long MIN_LARGE_BLOB_BYTES = 512 * 1024;
 
   private static final int MAX_BLOB_COUNT = 256;
-  private static final long BYTES_PER_PERMIT = 1 << 20;
-  private static final int MAX_PERMIT_COUNT = 8;
+  private static final long BYTES_PER_PERMIT = Digests.CHUNK_BYTES;
+  private static final int MAX_PERMIT_COUNT = 6;
 
   static List<FetchBatch> createBatches(FetchSource source, List<Digest> digests) {
     Stream<List<Digest>> large = digests.stream().filter(FetchBatch::isLarge).map(List::of);
@@ -27,8 +29,13 @@ record FetchBatch(FetchSource source, List<Digest> digests) {
    * A batch of small blobs that keeps its stream's window full counts as several, to bound memory.
    */
   int getPermitCount() {
-    long sizeBytes = digests.stream().mapToLong(Digest::getSizeBytes).sum();
-    return hasLargeBlob() ? 1 : Math.clamp(sizeBytes / BYTES_PER_PERMIT, 1, MAX_PERMIT_COUNT);
+    return hasLargeBlob()
+        ? 1
+        : Math.clamp(sumSizes(digests) / BYTES_PER_PERMIT, 1, MAX_PERMIT_COUNT);
+  }
+
+  static long sumSizes(Collection<Digest> digests) {
+    return digests.stream().mapToLong(Digest::getSizeBytes).sum();
   }
 
   boolean hasLargeBlob() {

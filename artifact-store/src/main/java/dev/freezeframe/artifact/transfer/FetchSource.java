@@ -1,10 +1,20 @@
 package dev.freezeframe.artifact.transfer;
 
+import dev.freezeframe.protocol.Digest;
 import dev.freezeframe.protocol.WorkerAddress;
+import java.util.Map;
 
-/**
- * A worker to ask for a blob.
- *
- * @param isHolder false for an earlier consumer, which has the blob only in its cache, if at all
- */
-record FetchSource(WorkerAddress worker, boolean isHolder) {}
+/** A worker to ask for a blob. */
+sealed interface FetchSource {
+  WorkerAddress worker();
+
+  /** Has pinned the blob. */
+  record Holder(WorkerAddress worker) implements FetchSource {}
+
+  /** Has the blob only in its cache, if at all, or is about to fetch it. */
+  record EarlierConsumer(WorkerAddress worker) implements FetchSource {}
+
+  /** Forwards each blob from its holder. See {@link BlobProxy}. */
+  record Proxy(WorkerAddress worker, Map<Digest, WorkerAddress> holderByBlob)
+      implements FetchSource {}
+}

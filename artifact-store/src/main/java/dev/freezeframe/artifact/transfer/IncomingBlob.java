@@ -1,6 +1,5 @@
 package dev.freezeframe.artifact.transfer;
 
-import dev.freezeframe.protocol.files.Digests;
 import dev.freezeframe.transport.rpc.RpcErrorCode;
 import dev.freezeframe.transport.rpc.RpcException;
 import java.io.IOException;
@@ -68,12 +67,12 @@ final class IncomingBlob {
   }
 
   /** Copies {@code sizeBytes} from the result of {@link #openPartialFile} as they arrive. */
-  void copyAsReceived(InputStream file, long sizeBytes, OutputStream output)
+  void copyAsReceived(InputStream file, long sizeBytes, ChunkedOutputStream output)
       throws IOException, InterruptedException {
     for (long copiedBytes = 0; copiedBytes < sizeBytes; ) {
       output.flush();
       long availableBytes = awaitMoreThan(copiedBytes);
-      Digests.copyBytes(file, availableBytes - copiedBytes, output);
+      output.copyFrom(file, availableBytes - copiedBytes);
       copiedBytes = availableBytes;
     }
   }

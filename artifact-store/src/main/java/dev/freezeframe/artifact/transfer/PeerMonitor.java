@@ -10,6 +10,7 @@ import dev.freezeframe.transport.rpc.RpcErrorCode;
 import dev.freezeframe.transport.rpc.RpcException;
 import dev.freezeframe.transport.rpc.StreamMethod;
 import java.time.Duration;
+import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -85,14 +86,7 @@ final class PeerMonitor {
 
   /** Returns {@code peers}, those with the most available space first. */
   List<WorkerAddress> sortBySpace(List<WorkerAddress> peers) {
-    CompletableFuture.allOf(
-            peers.stream()
-                .filter(peer -> !hasRecentStatus(peer) && refreshingPeers.add(peer))
-                .map(
-                    peer ->
-                        CompletableFuture.runAsync(
-                            () -> refreshStatus(peer), Thread::startVirtualThread))
-                .toArray(CompletableFuture<?>[]::new))
+    refreshStatuses(peers)
         .completeOnTimeout(null, STATUS_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS)
         .join();
     return peers.stream()
@@ -102,11 +96,29 @@ final class PeerMonitor {
         .toList();
   }
 
-  private void refreshStatus(WorkerAddress peer) {
+  /** Pings in the background those of {@code peers} whose status is out of date. */
+  CompletableFuture<Void> refreshStatuses(Collection<WorkerAddress> peers) {
+    return CompletableFuture.allOf(
+        peers.stream()
+            .filter(peer -> !hasRecentStatus(peer) && refreshingPeers.add(peer))
+            .map(
+                peer ->
+                    CompletableFuture.runAsync(
+                        () -> refreshStatus(peer), Thread::startVirtualThread))
+            .toArray(CompletableFuture<?>[]::new));
+  }
+
+  void tryPingPeer(WorkerAddress peer) {
     try {
       pingPeer(peer);
     } catch (RpcException _) {
       // The peer is now suspect.
+    }
+  }
+
+  private void refreshStatus(WorkerAddress peer) {
+    try {
+      tryPingPeer(peer);
     } finally {
       refreshingPeers.remove(peer);
     }

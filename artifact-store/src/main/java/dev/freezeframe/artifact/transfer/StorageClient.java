@@ -4,6 +4,7 @@ import com.google.protobuf.Empty;
 import com.google.protobuf.MessageLite;
 import com.google.protobuf.Parser;
 import dev.freezeframe.artifact.store.MissingBlobException;
+import dev.freezeframe.artifact.store.ParallelTasks;
 import dev.freezeframe.protocol.BlobReply;
 import dev.freezeframe.protocol.BlobRequest;
 import dev.freezeframe.protocol.Bundle;
@@ -39,6 +40,8 @@ public final class StorageClient {
 
   private static final Duration REPLICATION_TIMEOUT = Duration.ofHours(1);
 
+  private static final int MAX_CONCURRENT_HANDSHAKES = 48;
+
   private final PeerMonitor monitor;
 
   public StorageClient(RpcClient rpc) {
@@ -57,6 +60,16 @@ public final class StorageClient {
   /** Returns {@code workers} in the order in which to try them for a new copy. */
   public List<WorkerAddress> sortBySpace(List<WorkerAddress> workers) {
     return sortByHealth(monitor.sortBySpace(workers));
+  }
+
+  /** Connects to many workers at once. Those that do not answer are suspect afterwards. */
+  void connectToWorkers(Collection<WorkerAddress> workers) throws InterruptedException {
+    ParallelTasks.runAll(workers, MAX_CONCURRENT_HANDSHAKES, monitor::tryPingPeer);
+  }
+
+  /** Like {@link #connectToWorkers}, but returns at once. */
+  void connectInBackground(Collection<WorkerAddress> workers) {
+    var _ = monitor.refreshStatuses(workers.stream().limit(MAX_CONCURRENT_HANDSHAKES).toList());
   }
 
   boolean isSuspect(WorkerAddress worker) {

@@ -37,6 +37,7 @@ import org.junit.jupiter.api.io.TempDir;
 @Timeout(50)
 class BlobTransferTest {
   private static final CertificateAuthority AUTHORITY = CertificateAuthority.create("test");
+  private static final int SMALL_BYTES = 100_000;
   private static final int LARGE_BYTES = 3 << 20;
 
   @TempDir Path directory;
@@ -191,20 +192,41 @@ class BlobTransferTest {
   }
 
   @Test
-  void fetchesFromMoreHoldersThanItKeepsConnectionsTo() throws Exception {
-    Map<Digest, List<WorkerAddress>> holdersByBlob = new HashMap<>();
-    for (int index = 0; index < 100; index++) {
-      StorageNode node = new StorageNode("holder-" + index, "remote", AUTHORITY, directory);
-      nodes.add(node);
-      Bundle bundle = node.saveTree(writeFile("file-" + index, 1000), Optional.empty());
-      holdersByBlob.put(bundle.getEntries(0).getFile(), List.of(node.address));
-    }
+  void fetchesFromManyHoldersThroughProxies() throws Exception {
+    Map<Digest, List<WorkerAddress>> holdersByBlob = saveOnNewHolders(100);
 
     try (Reservation reservation = consumer.store.createReservation()) {
       consumer.fetcher.fetchBlobs(holdersByBlob, reservation);
     }
 
     assertThat(holdersByBlob.keySet()).allMatch(consumer.store::containsBlob);
+    // A proxy receives the consumer's request and its own.
+    assertThat(nodes).filteredOn(node -> node.blobRequestCount.get() == 2).hasSize(10);
+  }
+
+  @Test
+  void asksHoldersDirectlyIfAProxyOrItsHoldersFail() throws Exception {
+    Map<Digest, List<WorkerAddress>> holdersByBlob = saveOnNewHolders(50);
+    try (Reservation reservation = peer.store.createReservation()) {
+      peer.fetcher.fetchBlobs(holdersByBlob, reservation);
+    }
+    holdersByBlob.replaceAll((_, holders) -> List.of(holders.getFirst(), peer.address));
+    List<StorageNode> holders = List.copyOf(nodes.subList(3, nodes.size()));
+    // It prefers the holders on its own machine to the peer.
+    StorageNode sibling = startNode(holders.getFirst().address.getMachine());
+    for (int index = 0; index < holders.size(); index += 3) {
+      holders.get(index).close();
+      StorageNode corrupt = holders.get(index + 1);
+      Files.write(
+          corrupt.store.getBlobFile(corrupt.pins.listBlobs("bundle").getFirst()),
+          new byte[SMALL_BYTES]);
+    }
+
+    try (Reservation reservation = sibling.store.createReservation()) {
+      sibling.fetcher.fetchBlobs(holdersByBlob, reservation);
+    }
+
+    assertThat(holder.client.findMissing(sibling.address, holdersByBlob.keySet())).isEmpty();
   }
 
   @Test
@@ -242,6 +264,17 @@ class BlobTransferTest {
         new CompletableFuture<Boolean>().completeOnTimeout(true, 2, TimeUnit.SECONDS);
 
     assertThat(consumer.fetchBundle(bundle, holder)).isTrue();
+  }
+
+  private Map<Digest, List<WorkerAddress>> saveOnNewHolders(int holderCount) throws IOException {
+    Map<Digest, List<WorkerAddress>> holdersByBlob = new HashMap<>();
+    for (int index = 0; index < holderCount; index++) {
+      StorageNode node = new StorageNode("holder-" + index, "remote", AUTHORITY, directory);
+      nodes.add(node);
+      Bundle bundle = node.saveTree(writeFile("file-" + index, SMALL_BYTES), Optional.empty());
+      holdersByBlob.put(bundle.getEntries(0).getFile(), List.of(node.address));
+    }
+    return holdersByBlob;
   }
 
   private List<Future<Boolean>> startFetches(Bundle bundle, List<StorageNode> consumers) {

@@ -19,6 +19,12 @@ public final class Digests {
   /** The buffer size of streaming copies. */
   public static final int CHUNK_BYTES = 256 * 1024;
 
+  /** The buffers of streaming copies. */
+  public static final ArrayPool CHUNK_BUFFERS = new ArrayPool(CHUNK_BYTES, 48);
+
+  /** A smaller copy allocates its buffer, since any number of those may run at once. */
+  private static final int MIN_POOLED_COPY_BYTES = 16 << 10;
+
   private static final long TIME_SLICE_NANOS = 2_000_000;
 
   /** The launcher sets the property when it disables the optimizing compiler. */
@@ -60,15 +66,19 @@ public final class Digests {
   /** Copies exactly {@code sizeBytes}, or throws {@link EOFException}. */
   public static void copyBytes(InputStream input, long sizeBytes, OutputStream output)
       throws IOException {
-    copyBytes(input, sizeBytes, output, CHUNK_BYTES);
+    byte[] buffer =
+        sizeBytes < MIN_POOLED_COPY_BYTES
+            ? new byte[Math.clamp(sizeBytes, 0, CHUNK_BYTES)]
+            : CHUNK_BUFFERS.acquireArray();
+    copyBytes(input, sizeBytes, output, buffer);
+    // Not after a failure, when an asynchronous write may still refer to the buffer.
+    CHUNK_BUFFERS.releaseArray(buffer);
   }
 
-  /** Copies exactly {@code sizeBytes} through a buffer of at most {@code bufferBytes}. */
   // Virtual threads are not preempted, so without yielding a large copy would starve the others.
   @SuppressWarnings("ThreadPriorityCheck")
-  public static void copyBytes(
-      InputStream input, long sizeBytes, OutputStream output, int bufferBytes) throws IOException {
-    byte[] buffer = new byte[Math.clamp(sizeBytes, 0, bufferBytes)];
+  private static void copyBytes(
+      InputStream input, long sizeBytes, OutputStream output, byte[] buffer) throws IOException {
     long lastYieldNanos = System.nanoTime();
     for (long remainingBytes = sizeBytes; remainingBytes > 0; ) {
       int count = input.readNBytes(buffer, 0, (int) Math.min(buffer.length, remainingBytes));
