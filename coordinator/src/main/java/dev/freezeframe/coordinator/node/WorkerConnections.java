@@ -14,6 +14,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.Executor;
 import java.util.concurrent.Semaphore;
 import java.util.function.IntConsumer;
 
@@ -24,7 +25,10 @@ final class WorkerConnections {
    */
   private static final int MAX_QUEUED_FRAMES_PER_WORKER = 4096;
 
-  private final ControlThread thread;
+  /** A slice takes a few milliseconds, and its records share one log entry. */
+  private static final int MAX_EVENTS_PER_SLICE = 128;
+
+  private final Executor thread;
   private final IntConsumer workerCountListener;
 
   /** Confined to the control thread. */
@@ -34,7 +38,7 @@ final class WorkerConnections {
 
   /** Calls {@code workerCountListener} on the control thread whenever a worker connects. */
   WorkerConnections(ControlThread thread, IntConsumer workerCountListener) {
-    this.thread = thread;
+    this.thread = new SlicedExecutor(thread, MAX_EVENTS_PER_SLICE);
     this.workerCountListener = workerCountListener;
   }
 
