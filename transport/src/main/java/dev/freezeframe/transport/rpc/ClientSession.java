@@ -110,11 +110,13 @@ final class ClientSession implements FrameHandler {
     return lastUseNanos;
   }
 
-  /** Closes the connection if it is open and has no stream, and returns whether it did. */
+  /** Closes the connection unless it is retained or has a stream, and returns whether it did. */
   boolean closeIfUnused() {
     lock.lock();
     try {
-      if (openConnection == null || requireNonNull(multiplexer).getStreamCount() > 0) {
+      if (openConnection == null
+          || pool.isRetained(address)
+          || requireNonNull(multiplexer).getStreamCount() > 0) {
         return false;
       }
       expired = true;

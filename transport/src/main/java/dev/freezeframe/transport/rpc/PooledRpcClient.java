@@ -13,7 +13,9 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 /** An {@link RpcClient} with one connection per peer, opened on demand and closed when idle. */
 public final class PooledRpcClient implements RpcClient {
@@ -25,9 +27,15 @@ public final class PooledRpcClient implements RpcClient {
   /** An audit of every worker would otherwise hold one more file descriptor for each of them. */
   private static final int MAX_COORDINATOR_CONNECTIONS = 4_096;
 
+  /** Keeps the handshakes of all workers out of a failover, and apart from each other. */
+  private static final long MIN_EAGER_CONNECT_DELAY_MS = 1_500;
+
+  private static final long MAX_EAGER_CONNECT_DELAY_MS = 6_000;
+
   private final Transport transport;
   private final Executor idleCheckExecutor;
   private final Map<NodeAddress, ClientSession> sessions = new ConcurrentHashMap<>();
+  private volatile @Nullable NodeAddress retainedAddress;
 
   public PooledRpcClient(Transport transport) {
     this(transport, IDLE_CHECK_INTERVAL);
@@ -60,6 +68,25 @@ public final class PooledRpcClient implements RpcClient {
       NodeAddress address, StreamMethod<Q> method, Q request, Duration idleTimeout)
       throws RpcException {
     return startStream(address, request, WaitTimeout.forEachWait(method.name(), idleTimeout));
+  }
+
+  @Override
+  public void retainConnection(NodeAddress address) {
+    retainedAddress = address;
+    long delayMs =
+        ThreadLocalRandom.current()
+            .nextLong(MIN_EAGER_CONNECT_DELAY_MS, MAX_EAGER_CONNECT_DELAY_MS);
+    CompletableFuture.delayedExecutor(delayMs, TimeUnit.MILLISECONDS, Thread::startVirtualThread)
+        .execute(
+            () -> {
+              if (isRetained(address)) {
+                getSession(address);
+              }
+            });
+  }
+
+  boolean isRetained(NodeAddress address) {
+    return address.equals(retainedAddress);
   }
 
   void scheduleIdleCheck(Runnable check) {

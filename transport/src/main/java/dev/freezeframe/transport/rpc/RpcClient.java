@@ -18,4 +18,10 @@ public interface RpcClient {
   <Q extends MessageLite> RpcStream openStream(
       NodeAddress address, StreamMethod<Q> method, Q request, Duration idleTimeout)
       throws RpcException;
+
+  /**
+   * Connects to {@code address} within seconds, and keeps that connection open while it is idle,
+   * until this method is called with another address. Does not block.
+   */
+  void retainConnection(NodeAddress address);
 }

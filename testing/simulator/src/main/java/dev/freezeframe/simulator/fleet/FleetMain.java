@@ -151,7 +151,11 @@ public final class FleetMain implements Callable<Integer> {
     KnownCoordinators coordinators = new KnownCoordinators(cluster.coordinators(), _ -> {});
     ControlLinks links = new ControlLinks(transport, thread, coordinators);
     Consumer<String> onLeader =
-        leader -> coordinators.findAddress(leader).ifPresent(storage::setLeader);
+        leader -> {
+          if (!controlOnly) {
+            coordinators.findAddress(leader).ifPresent(storage::setLeader);
+          }
+        };
     AttemptPorts.Factory tasks =
         (attempt, listener, _) -> {
           InstantTask task =
