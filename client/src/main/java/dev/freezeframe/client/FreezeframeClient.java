@@ -17,12 +17,17 @@ import dev.freezeframe.api.task.TaskList;
 import dev.freezeframe.api.task.TaskNeighbors;
 import dev.freezeframe.api.task.TaskQuery;
 import dev.freezeframe.protocol.WorkflowPlan;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.io.OutputStream;
+import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.UUID;
+import java.util.zip.Deflater;
+import java.util.zip.GZIPOutputStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -35,6 +40,7 @@ public final class FreezeframeClient implements AutoCloseable {
   public static final Duration DEFAULT_FAILOVER_TIMEOUT = Duration.ofSeconds(15);
 
   private static final Duration MAX_POLL_DURATION = Duration.ofSeconds(30);
+  private static final int COMPRESSION_BUFFER_BYTES = 1 << 16;
   private static final Duration SUBMIT_WAIT = Duration.ofMinutes(2);
 
   private final ClusterConnection connection;
@@ -77,8 +83,24 @@ public final class FreezeframeClient implements AutoCloseable {
                     .filter(key -> !key.isEmpty())
                     .orElseGet(() -> UUID.randomUUID().toString()))
             .withQuery("sources", sources)
-            .withBody("application/x-protobuf", plan.toByteArray())
+            .withBody("application/gzip", compressPlan(plan))
             .withServerWait(SUBMIT_WAIT));
+  }
+
+  /** Compression is native code, whereas a new JVM needs 50 ms per megabyte for TLS. */
+  private static byte[] compressPlan(WorkflowPlan plan) {
+    ByteArrayOutputStream compressed = new ByteArrayOutputStream();
+    try (OutputStream output =
+        new GZIPOutputStream(compressed, COMPRESSION_BUFFER_BYTES) {
+          {
+            def.setLevel(Deflater.BEST_SPEED);
+          }
+        }) {
+      output.write(plan.toByteArray());
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    return compressed.toByteArray();
   }
 
   /** Connects to the leader in the background, so that a later request finds an open connection. */

@@ -7,13 +7,17 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.freezeframe.api.Json;
 import dev.freezeframe.transport.tls.PemFiles;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.security.KeyStore;
 import java.util.List;
 import java.util.Locale;
+import java.util.zip.GZIPOutputStream;
 import org.eclipse.jetty.util.ssl.SslContextFactory;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
@@ -24,6 +28,8 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 /** Checks statuses, headers and JSON names through the JDK's HTTP client instead of our own. */
 class WireFormatTest {
+  private static final String GZIP = "application/gzip";
+
   @AutoClose private static final ApiCluster cluster = new ApiCluster();
   @AutoClose private static HttpClient http;
 
@@ -181,5 +187,48 @@ class WireFormatTest {
             sendRequest(0, method, "/v1/runs/" + run + path, ADMIN_TOKEN, body), expectedStatus);
 
     assertThat(error.path("message").asText()).contains(expectedMessage);
+  }
+
+  @Test
+  void planIsAcceptedWithAndWithoutCompression() throws Exception {
+    byte[] plan = ApiCluster.createPlan(ApiCluster.createTask("a")).toByteArray();
+
+    assertThat(postPlan("application/x-protobuf", plan).statusCode()).isEqualTo(200);
+    assertThat(postPlan(GZIP, compressBytes(plan)).statusCode()).isEqualTo(200);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "1, 400, more than the 1 bytes",
+    "2000, 400, Corrupt GZIP trailer",
+    "-1, 413, states 4294967295 bytes"
+  })
+  void wrongUncompressedSizeIsRefused(int statedBytes, int expectedStatus, String expectedMessage)
+      throws Exception {
+    byte[] body = compressBytes(new byte[1000]);
+    ByteBuffer.wrap(body)
+        .order(ByteOrder.LITTLE_ENDIAN)
+        .putInt(body.length - Integer.BYTES, statedBytes);
+
+    assertThat(parseReply(postPlan(GZIP, body), expectedStatus).path("message").asText())
+        .contains(expectedMessage);
+  }
+
+  private static HttpResponse<String> postPlan(String mediaType, byte[] body) throws Exception {
+    return http.send(
+        HttpRequest.newBuilder(cluster.getProxy(0).getUri().resolve("/v1/runs"))
+            .header("Authorization", "Bearer " + ADMIN_TOKEN)
+            .header("Content-Type", mediaType)
+            .POST(HttpRequest.BodyPublishers.ofByteArray(body))
+            .build(),
+        HttpResponse.BodyHandlers.ofString());
+  }
+
+  private static byte[] compressBytes(byte[] content) throws IOException {
+    ByteArrayOutputStream compressed = new ByteArrayOutputStream();
+    try (GZIPOutputStream output = new GZIPOutputStream(compressed)) {
+      output.write(content);
+    }
+    return compressed.toByteArray();
   }
 }

@@ -24,7 +24,9 @@ operations:
       on_failure: {enum: [stop, continue, hold, freeze], default: stop}
       idempotency_key: {description: A second submission by this user with the same key returns the first run.}
       sources: {description: The ID of the upload that holds the plan's sources.}
-    request: {application/x-protobuf: {schema: {description: A WorkflowPlan.}}}
+    request:
+      application/x-protobuf: {schema: {description: A WorkflowPlan.}}
+      application/gzip: {schema: {description: A WorkflowPlan in one gzip member.}}
     reply: run.RunStatus
   GET /v1/runs:
     id: listRuns
