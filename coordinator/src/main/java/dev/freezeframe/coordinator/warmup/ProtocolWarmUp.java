@@ -3,6 +3,8 @@ package dev.freezeframe.coordinator.warmup;
 import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.InvalidProtocolBufferException;
+import com.google.protobuf.MessageLite;
+import com.google.protobuf.Parser;
 import dev.freezeframe.coordinator.control.Coordinator;
 import dev.freezeframe.coordinator.control.CoordinatorPorts;
 import dev.freezeframe.coordinator.control.CoordinatorService;
@@ -14,19 +16,17 @@ import dev.freezeframe.protocol.LogRecord;
 import dev.freezeframe.protocol.PauseCommand;
 import dev.freezeframe.protocol.RecordBatch;
 import dev.freezeframe.protocol.RelayTarget;
-import dev.freezeframe.protocol.Requirements;
 import dev.freezeframe.protocol.RestartCommand;
 import dev.freezeframe.protocol.ResumeCommand;
 import dev.freezeframe.protocol.RunCancelled;
 import dev.freezeframe.protocol.RunCreated;
 import dev.freezeframe.protocol.RunDeleted;
-import dev.freezeframe.protocol.TaskPlan;
 import dev.freezeframe.protocol.WorkerFrame;
 import dev.freezeframe.protocol.WorkflowPlan;
+import dev.freezeframe.workflow.WorkflowPlanner;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
@@ -62,7 +62,10 @@ public final class ProtocolWarmUp implements ControlThread, CoordinatorPorts {
   ProtocolWarmUp(int workerCount) {
     for (int index = 0; index < workerCount; index++) {
       String worker = "worker-" + index;
-      workers.put(worker, new ScriptedWorker(worker, frame -> deliverFrame(worker, frame)));
+      workers.put(
+          worker,
+          new ScriptedWorker(
+              worker, "worker-" + (index + 1) % workerCount, frame -> deliverFrame(worker, frame)));
       coordinator.onWorkerConnected(worker);
     }
   }
@@ -99,15 +102,9 @@ public final class ProtocolWarmUp implements ControlThread, CoordinatorPorts {
   }
 
   private WorkflowPlan createPlan() {
-    WorkflowPlan.Builder plan = WorkflowPlan.newBuilder();
-    for (int task = 0; task < workers.size() * TASKS_PER_WORKER; task++) {
-      plan.addTasks(
-          TaskPlan.newBuilder()
-              .setName("task-" + task)
-              .setRequirements(Requirements.newBuilder().setMilliCpus(1))
-              .addAllReceivers(task == 0 ? List.of() : List.of(task / 2)));
-    }
-    return plan.build();
+    return WorkflowPlanner.plan(
+        reparseMessage(
+            ScriptedPlan.createPlan(workers.size() * TASKS_PER_WORKER), WorkflowPlan.parser()));
   }
 
   private void startNextTerm() {
@@ -131,9 +128,13 @@ public final class ProtocolWarmUp implements ControlThread, CoordinatorPorts {
   }
 
   private void deliverFrame(String worker, WorkerFrame.Builder frame) {
+    WorkerFrame parsed = reparseMessage(frame.build(), WorkerFrame.parser());
+    execute(() -> coordinator.onWorkerFrame(worker, parsed));
+  }
+
+  private static <T extends MessageLite> T reparseMessage(T message, Parser<T> parser) {
     try {
-      WorkerFrame parsed = WorkerFrame.parseFrom(frame.build().toByteArray());
-      execute(() -> coordinator.onWorkerFrame(worker, parsed));
+      return parser.parseFrom(message.toByteArray());
     } catch (InvalidProtocolBufferException e) {
       throw new IllegalStateException(e);
     }
@@ -152,8 +153,7 @@ public final class ProtocolWarmUp implements ControlThread, CoordinatorPorts {
 
   @Override
   public void propose(RecordBatch batch) {
-    var _ = batch.toByteArray();
-    execute(() -> coordinator.onCommitted(batch));
+    execute(() -> coordinator.onCommitted(reparseMessage(batch, RecordBatch.parser())));
   }
 
   @Override

@@ -6,14 +6,17 @@ import dev.freezeframe.protocol.Assignment;
 import dev.freezeframe.protocol.AttemptFinished;
 import dev.freezeframe.protocol.AttemptId;
 import dev.freezeframe.protocol.AttemptResult;
+import dev.freezeframe.protocol.Bundle;
 import dev.freezeframe.protocol.CoordinatorFrame;
 import dev.freezeframe.protocol.DesiredState;
 import dev.freezeframe.protocol.EpochReport;
+import dev.freezeframe.protocol.Identifiers;
 import dev.freezeframe.protocol.Incarnation;
 import dev.freezeframe.protocol.LeaseRequest;
 import dev.freezeframe.protocol.RelayedReports;
 import dev.freezeframe.protocol.RunDirective;
 import dev.freezeframe.protocol.RunUpdate;
+import dev.freezeframe.protocol.SavedBundle;
 import dev.freezeframe.protocol.Termination;
 import dev.freezeframe.protocol.WorkerAddress;
 import dev.freezeframe.protocol.WorkerDescriptor;
@@ -24,18 +27,17 @@ import java.util.LinkedHashSet;
 import java.util.Set;
 import java.util.function.Consumer;
 
-/** Answers every frame at once, for one run at a time. Every third task succeeds immediately. */
+/** Answers every frame at once, for one run at a time. */
 final class ScriptedWorker {
-  private static final int FINISHING_TASK_INTERVAL = 3;
-  private static final AttemptResult SUCCESS =
-      AttemptResult.newBuilder().setTermination(Termination.newBuilder().setExitCode(0)).build();
 
   private final WorkerDescriptor registration;
+  private final Incarnation replicaHolder;
   private final Consumer<WorkerFrame.Builder> leader;
   private final Set<AttemptId> liveAttempts = new LinkedHashSet<>();
   private long reportRevision;
 
-  ScriptedWorker(String id, Consumer<WorkerFrame.Builder> leader) {
+  ScriptedWorker(String id, String replicaHolderId, Consumer<WorkerFrame.Builder> leader) {
+    this.replicaHolder = Incarnation.newBuilder().setWorker(replicaHolderId).setNonce(1).build();
     this.leader = leader;
     this.registration =
         WorkerDescriptor.newBuilder()
@@ -94,9 +96,16 @@ final class ScriptedWorker {
     AttemptId attempt = assignment.getAttempt();
     if (assignment.getDisposition() == Assignment.Disposition.REAP) {
       report.addReaped(attempt);
-    } else if (attempt.getTask() % FINISHING_TASK_INTERVAL == 1) {
+    } else if (ScriptedPlan.isFinishingTask(attempt.getTask())) {
+      report
+          .addActivitiesBuilder()
+          .setAttempt(attempt)
+          .setActivity(ActivityReport.Activity.SAVING_OUTPUTS);
       report.addFinished(
-          AttemptFinished.newBuilder().setAttempt(attempt).setEpoch(epoch).setResult(SUCCESS));
+          AttemptFinished.newBuilder()
+              .setAttempt(attempt)
+              .setEpoch(epoch)
+              .setResult(createResult(attempt)));
     } else {
       liveAttempts.add(attempt);
       report.addActivities(
@@ -104,6 +113,20 @@ final class ScriptedWorker {
               .setAttempt(attempt)
               .setActivity(ActivityReport.Activity.EXECUTING));
     }
+  }
+
+  private AttemptResult.Builder createResult(AttemptId attempt) {
+    Bundle.Builder bundle =
+        Bundle.newBuilder()
+            .setId(Identifiers.toBundleId(attempt))
+            .addEntries(ScriptedPlan.createFile(ScriptedPlan.formatOutputPath(attempt.getTask())));
+    return AttemptResult.newBuilder()
+        .setTermination(Termination.newBuilder().setExitCode(0))
+        .setSaved(
+            SavedBundle.newBuilder()
+                .setBundle(bundle)
+                .addHolders(registration.getIncarnation())
+                .addHolders(replicaHolder));
   }
 
   private EpochReport.Builder createEpochReport(RunDirective directive) {
