@@ -1,9 +1,7 @@
 package dev.freezeframe.coordinator.control;
 
 import dev.freezeframe.coordinator.restart.RestartManager;
-import dev.freezeframe.coordinator.scheduler.RunManager;
 import dev.freezeframe.coordinator.state.ClusterState;
-import dev.freezeframe.coordinator.state.Proposals;
 import dev.freezeframe.coordinator.state.RefusalException;
 import dev.freezeframe.coordinator.state.Run;
 import dev.freezeframe.coordinator.state.RunView;
@@ -14,13 +12,10 @@ import dev.freezeframe.protocol.LogRecord;
 import dev.freezeframe.protocol.RestartCommand;
 import dev.freezeframe.protocol.RunCreated;
 import dev.freezeframe.protocol.RunHeader;
-import dev.freezeframe.protocol.TaskPlan;
-import dev.freezeframe.protocol.TasksStaged;
 import dev.freezeframe.protocol.User;
 import dev.freezeframe.protocol.WorkerState;
 import dev.freezeframe.protocol.WorkflowPlan;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -35,7 +30,6 @@ final class ControlThreadService implements CoordinatorService {
   private final ControlThread thread;
   private final CoordinatorPorts ports;
   private final Supplier<Optional<Leader>> currentLeader;
-  private long lastSubmissionId;
 
   ControlThreadService(
       ClusterState cluster,
@@ -82,52 +76,13 @@ final class ControlThreadService implements CoordinatorService {
 
   @Override
   public CompletableFuture<String> submit(WorkflowPlan plan, RunCreated options) {
-    List<List<TaskPlan>> chunks = splitTasks(plan);
-    return awaitLeader(
-        leader -> {
-          // Unique among the staged plans, since each term begins by discarding those of earlier
-          // ones.
-          String submissionId = Long.toString(++lastSubmissionId);
-          CompletableFuture<Long> staged = CompletableFuture.completedFuture(0L);
-          for (List<TaskPlan> chunk : chunks) {
-            // One chunk at a time, so that other records are committed in between.
-            staged =
-                staged.thenCompose(
-                    _ ->
-                        leader.proposals.commit(
-                            LogRecord.newBuilder()
-                                .setTasksStaged(
-                                    TasksStaged.newBuilder()
-                                        .setSubmissionId(submissionId)
-                                        .addAllTasks(chunk))
-                                .build()));
-          }
-          RunCreated.Builder created =
-              options.toBuilder()
-                  .setSubmissionId(submissionId)
-                  .setTaskCount(plan.getTasksCount())
-                  .setSettings(plan.getSettings());
-          return staged
-              .thenCompose(
-                  _ ->
-                      leader.proposals.commit(
-                          LogRecord.newBuilder().setRunCreated(created).build()))
-              .thenApply(RunManager::formatRunId);
-        });
-  }
-
-  private static List<List<TaskPlan>> splitTasks(WorkflowPlan plan) {
-    List<List<TaskPlan>> chunks = new ArrayList<>();
-    int chunkBytes = 0;
-    for (TaskPlan task : plan.getTasksList()) {
-      if (chunks.isEmpty() || chunkBytes >= Proposals.TARGET_BATCH_BYTES) {
-        chunks.add(new ArrayList<>());
-        chunkBytes = 0;
-      }
-      chunks.getLast().add(task);
-      chunkBytes += task.getSerializedSize();
-    }
-    return chunks;
+    Submissions.ChunkedPlan chunks = Submissions.splitPlan(plan);
+    RunCreated created =
+        options.toBuilder()
+            .setTaskCount(plan.getTasksCount())
+            .setSettings(plan.getSettings())
+            .build();
+    return awaitLeader(leader -> leader.submissions.submitRun(chunks, created));
   }
 
   @Override

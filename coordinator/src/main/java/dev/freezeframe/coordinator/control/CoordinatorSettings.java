@@ -8,11 +8,33 @@ import java.time.Duration;
  * @param fenceTimeout the lease duration plus the watchdog's grace period and the drift margin
  * @param relayGroupSize how many workers share one relay, the relay included
  * @param minRelayedWorkerCount a run on fewer workers gets its directives by flat broadcast
+ * @param pacedFramesPerInterval see {@link DesiredStatePublisher}
+ * @param maxUnfinishedPlanBytes the limit on the serialized plans of all unfinished runs
  */
 public record CoordinatorSettings(
-    Duration fenceTimeout, int relayGroupSize, int minRelayedWorkerCount) {
+    Duration fenceTimeout,
+    int relayGroupSize,
+    int minRelayedWorkerCount,
+    int pacedFramesPerInterval,
+    long maxUnfinishedPlanBytes) {
   public static final int DEFAULT_RELAY_GROUP_SIZE = 16;
   public static final int DEFAULT_MIN_RELAYED_WORKER_COUNT = 256;
+
+  /** About 20,000 frames per second, which is what a virtual machine can send. */
+  public static final int DEFAULT_PACED_FRAMES_PER_INTERVAL = 64;
+
+  /** A run takes several times its serialized plan in memory, and finished runs are kept too. */
+  public static final long DEFAULT_MAX_UNFINISHED_PLAN_BYTES =
+      Math.min(1L << 30, Runtime.getRuntime().maxMemory() / 8);
+
+  public CoordinatorSettings(Duration fenceTimeout, int relayGroupSize, int minRelayedWorkerCount) {
+    this(
+        fenceTimeout,
+        relayGroupSize,
+        minRelayedWorkerCount,
+        DEFAULT_PACED_FRAMES_PER_INTERVAL,
+        DEFAULT_MAX_UNFINISHED_PLAN_BYTES);
+  }
 
   public CoordinatorSettings(Duration fenceTimeout) {
     this(fenceTimeout, DEFAULT_RELAY_GROUP_SIZE, DEFAULT_MIN_RELAYED_WORKER_COUNT);

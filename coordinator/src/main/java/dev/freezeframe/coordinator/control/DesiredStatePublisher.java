@@ -1,5 +1,7 @@
 package dev.freezeframe.coordinator.control;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.freezeframe.coordinator.membership.SessionListener;
 import dev.freezeframe.coordinator.membership.Sessions;
 import dev.freezeframe.coordinator.membership.WorkerSession;
@@ -14,16 +16,26 @@ import dev.freezeframe.protocol.DesiredState;
 import dev.freezeframe.protocol.LeaseRequest;
 import dev.freezeframe.protocol.TaskState;
 import dev.freezeframe.protocol.Topology;
+import java.time.Duration;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.SequencedMap;
+import java.util.Set;
 import java.util.function.Consumer;
 
 /**
  * Tells each worker what has changed for it, in one frame for all the records applied together.
  * Only committed state is ever sent.
+ *
+ * <p>Directives, leases and the first frame of a session leave at once, with everything else that
+ * is pending for that worker. Other frames are paced. A burst of assignments therefore fills no
+ * queue that a pause has to pass, and each worker gets its share of the burst in few frames.
  */
 final class DesiredStatePublisher implements StateListener, SessionListener {
+  private static final Duration PACING_INTERVAL = Duration.ofMillis(3);
+
   private static final class PendingFrame {
     final DesiredState.Builder desired = DesiredState.newBuilder();
     final Map<Run, RunChanges> runs = new LinkedHashMap<>();
@@ -32,18 +44,33 @@ final class DesiredStatePublisher implements StateListener, SessionListener {
   private final ClusterState cluster;
   private final Sessions sessions;
   private final CoalescedAction flush;
-  private final Map<WorkerSession, PendingFrame> pendingFrames = new LinkedHashMap<>();
+  private final CoalescedAction budgetRefill;
+  private final SequencedMap<WorkerSession, PendingFrame> pendingFrames = new LinkedHashMap<>();
+  private final Set<WorkerSession> urgentSessions = new LinkedHashSet<>();
 
-  DesiredStatePublisher(ClusterState cluster, Sessions sessions, ControlThread thread) {
+  /** How many more paced frames the current interval permits. */
+  private int frameBudget;
+
+  DesiredStatePublisher(
+      ClusterState cluster, Sessions sessions, ControlThread thread, int pacedFramesPerInterval) {
     this.cluster = cluster;
     this.sessions = sessions;
+    this.frameBudget = pacedFramesPerInterval;
     this.flush = new CoalescedAction(thread, this::sendPendingFrames);
+    this.budgetRefill =
+        new CoalescedAction(
+            thread,
+            PACING_INTERVAL,
+            () -> {
+              frameBudget = pacedFramesPerInterval;
+              flush.request();
+            });
   }
 
   @Override
   public void onSessionEstablished(WorkerSession session) {
     // The first frame states everything, so it is sent even if that is nothing.
-    getPendingFrame(session);
+    getUrgentFrame(session);
     for (Run run : cluster.getRuns()) {
       run.getPlacements(session.getWorker())
           .forEach(
@@ -87,6 +114,10 @@ final class DesiredStatePublisher implements StateListener, SessionListener {
 
   void sendDirective(WorkerSession session, Run run) {
     getChanges(session, run);
+    // No request waits for the last directive, which comes with the reaping of every live attempt.
+    if (!RunStates.isFinished(run.getHeader())) {
+      urgentSessions.add(session);
+    }
   }
 
   /** Returns whether changes to the run have yet to be sent. They will carry its directive. */
@@ -97,7 +128,7 @@ final class DesiredStatePublisher implements StateListener, SessionListener {
 
   /** The grant shares the session's sequence, so a worker that holds it has reconciled. */
   void sendLease(WorkerSession session, LeaseRequest request) {
-    getPendingFrame(session).desired.setLeaseStartNanos(request.getSentNanos());
+    getUrgentFrame(session).desired.setLeaseStartNanos(request.getSentNanos());
   }
 
   void sendTopology(WorkerSession session, Topology topology) {
@@ -113,20 +144,27 @@ final class DesiredStatePublisher implements StateListener, SessionListener {
     return pendingFrames.computeIfAbsent(session, _ -> new PendingFrame());
   }
 
+  private PendingFrame getUrgentFrame(WorkerSession session) {
+    urgentSessions.add(session);
+    return getPendingFrame(session);
+  }
+
   private void sendPendingFrames() {
-    pendingFrames.forEach(
-        (session, frame) -> {
-          if (session.isEstablished()) {
-            frame
-                .runs
-                .values()
-                .forEach(
-                    changes ->
-                        frame.desired.addRuns(
-                            changes.createUpdate(session.getIncarnation(), cluster)));
-            sessions.sendDesiredState(session, frame.desired);
-          }
-        });
-    pendingFrames.clear();
+    urgentSessions.forEach(this::sendFrame);
+    urgentSessions.clear();
+    for (; frameBudget > 0 && !pendingFrames.isEmpty(); frameBudget--) {
+      budgetRefill.request();
+      sendFrame(pendingFrames.firstEntry().getKey());
+    }
+  }
+
+  private void sendFrame(WorkerSession session) {
+    PendingFrame frame = requireNonNull(pendingFrames.remove(session));
+    if (session.isEstablished()) {
+      for (RunChanges changes : frame.runs.values()) {
+        frame.desired.addRuns(changes.createUpdate(session.getIncarnation(), cluster));
+      }
+      sessions.sendDesiredState(session, frame.desired);
+    }
   }
 }

@@ -28,6 +28,7 @@ final class Leader {
   final DirectiveTracker directives = new DirectiveTracker();
   final FreezeTracker freezes;
   final RunWaiters waiters;
+  final Submissions submissions;
 
   private final ClusterState cluster;
   private final TermThread thread;
@@ -48,8 +49,10 @@ final class Leader {
     sessions = new Sessions(term, cluster, proposals, ports::sendToWorker);
     freezes = new FreezeTracker(cluster, proposals, thread);
     waiters = new RunWaiters(cluster, thread);
+    submissions = new Submissions(cluster, proposals, settings.maxUnfinishedPlanBytes());
     scheduler = new Scheduler(cluster, proposals, sessions, thread);
-    var publisher = new DesiredStatePublisher(cluster, sessions, thread);
+    var publisher =
+        new DesiredStatePublisher(cluster, sessions, thread, settings.pacedFramesPerInterval());
     leases =
         new Leases(
             cluster,

@@ -24,6 +24,7 @@ import dev.freezeframe.protocol.WorkerState;
 import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.Optional;
 import java.util.stream.Stream;
 
 /** Applies the records that create, end and delete runs, and those that move their bundles. */
@@ -46,14 +47,9 @@ public final class RunManager {
   /** Returns the number of the new run, or of the one that the idempotency key has created. */
   public long applyCreated(RunCreated created, long timeMs) {
     TaskGraph.Builder plan = cluster.removeStagedPlan(created.getSubmissionId());
-    if (!created.getIdempotencyKey().isEmpty()) {
-      for (Run run : cluster.getRuns()) {
-        RunHeader header = run.getHeader();
-        if (header.getIdempotencyKey().equals(created.getIdempotencyKey())
-            && header.getSubmittedBy().equals(created.getUser())) {
-          return header.getNumber();
-        }
-      }
+    Optional<RunHeader> earlier = findEarlierSubmission(cluster, created);
+    if (earlier.isPresent()) {
+      return earlier.get().getNumber();
     }
     if (plan.getTaskCount() != created.getTaskCount()) {
       throw new RefusalException(
@@ -77,6 +73,20 @@ public final class RunManager {
             plan.build(created.getSettings()));
     finishIfDone(run, timeMs);
     return header.getNumber();
+  }
+
+  /** Returns the run that the same user has submitted with the same non-empty idempotency key. */
+  public static Optional<RunHeader> findEarlierSubmission(
+      ClusterState cluster, RunCreated created) {
+    return created.getIdempotencyKey().isEmpty()
+        ? Optional.empty()
+        : cluster.getRuns().stream()
+            .map(Run::getHeader)
+            .filter(
+                header ->
+                    header.getIdempotencyKey().equals(created.getIdempotencyKey())
+                        && header.getSubmittedBy().equals(created.getUser()))
+            .findFirst();
   }
 
   private void checkCapacity(RunCreated created) {

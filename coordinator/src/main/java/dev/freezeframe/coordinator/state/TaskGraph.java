@@ -18,6 +18,7 @@ import java.util.stream.LongStream;
 /** An immutable workflow plan with its reverse edges and an index by task name. */
 public final class TaskGraph {
   private final WorkflowPlan plan;
+  private final long planBytes;
   private final Map<String, Integer> indexesByName;
   private final ReverseEdges dependents;
   private final ReverseEdges senders;
@@ -39,6 +40,7 @@ public final class TaskGraph {
     private final List<Requirements> requirements = new ArrayList<>();
     private final Map<Requirements, Requirements> distinctRequirements = new HashMap<>();
     private final Map<Integer, List<Integer>> channelCycles = new HashMap<>();
+    private long taskBytes;
 
     Builder addTasks(List<TaskPlan> added) {
       added.forEach(this::addTask);
@@ -48,6 +50,7 @@ public final class TaskGraph {
     private void addTask(TaskPlan task) {
       int index = tasks.size();
       tasks.add(task);
+      taskBytes += task.getSerializedSize();
       indexesByName.put(task.getName(), index);
       task.getDependenciesList().forEach(target -> dependencyEdges.add(index).add(target));
       task.getReceiversList().forEach(target -> channelEdges.add(index).add(target));
@@ -80,6 +83,7 @@ public final class TaskGraph {
 
   private TaskGraph(WorkflowPlan plan, Builder builder) {
     this.plan = plan;
+    this.planBytes = plan.getSettings().getSerializedSize() + builder.taskBytes;
     this.indexesByName = builder.indexesByName;
     this.dependents =
         new ReverseEdges(plan.getTasksCount(), builder.dependencyEdges.build().toArray());
@@ -92,6 +96,11 @@ public final class TaskGraph {
 
   public WorkflowPlan getPlan() {
     return plan;
+  }
+
+  /** Returns the serialized size of the settings plus that of each task. */
+  public long getPlanBytes() {
+    return planBytes;
   }
 
   public int getTaskCount() {

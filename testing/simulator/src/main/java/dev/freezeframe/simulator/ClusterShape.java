@@ -25,6 +25,11 @@ record ClusterShape(int workerCount, int machineCount, int slotCount, boolean re
 
   CoordinatorSettings createSettings() {
     return new CoordinatorSettings(
-        FENCE_TIMEOUT, RELAY_GROUP_SIZE, relayed ? 1 : Integer.MAX_VALUE);
+        FENCE_TIMEOUT,
+        RELAY_GROUP_SIZE,
+        relayed ? 1 : Integer.MAX_VALUE,
+        // Otherwise so few workers would never be paced.
+        /* pacedFramesPerInterval= */ 1,
+        CoordinatorSettings.DEFAULT_MAX_UNFINISHED_PLAN_BYTES);
   }
 }

@@ -1,0 +1,114 @@
+package dev.freezeframe.coordinator.control;
+
+import dev.freezeframe.coordinator.scheduler.RunManager;
+import dev.freezeframe.coordinator.state.ClusterState;
+import dev.freezeframe.coordinator.state.Proposals;
+import dev.freezeframe.coordinator.state.RefusalException;
+import dev.freezeframe.coordinator.state.RunStates;
+import dev.freezeframe.protocol.LogRecord;
+import dev.freezeframe.protocol.RunCreated;
+import dev.freezeframe.protocol.TaskPlan;
+import dev.freezeframe.protocol.TasksStaged;
+import dev.freezeframe.protocol.WorkflowPlan;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Admits plans and commits them in chunks, between which the records of other runs are committed.
+ */
+final class Submissions {
+  /** Overlaps transfer, fsync and parsing. A pause waits behind at most this many chunks. */
+  private static final int MAX_UNCOMMITTED_CHUNKS = 3;
+
+  private final ClusterState cluster;
+  private final Proposals proposals;
+  private final long maxUnfinishedPlanBytes;
+
+  /** Unique among the staged plans, since each term begins by discarding those of earlier ones. */
+  private long lastSubmissionId;
+
+  /** The size of the admitted plans whose runs do not exist yet. */
+  private long admittedBytes;
+
+  Submissions(ClusterState cluster, Proposals proposals, long maxUnfinishedPlanBytes) {
+    this.cluster = cluster;
+    this.proposals = proposals;
+    this.maxUnfinishedPlanBytes = maxUnfinishedPlanBytes;
+  }
+
+  /**
+   * A plan in chunks of about one log entry, with its size as in {@link TaskGraph#getPlanBytes}.
+   */
+  record ChunkedPlan(List<List<TaskPlan>> chunks, long sizeBytes) {}
+
+  /** Visits every task, so the control thread does not call it. */
+  static ChunkedPlan splitPlan(WorkflowPlan plan) {
+    List<List<TaskPlan>> chunks = new ArrayList<>();
+    long sizeBytes = plan.getSettings().getSerializedSize();
+    int chunkBytes = 0;
+    for (TaskPlan task : plan.getTasksList()) {
+      if (chunks.isEmpty() || chunkBytes >= Proposals.TARGET_BATCH_BYTES) {
+        chunks.add(new ArrayList<>());
+        chunkBytes = 0;
+      }
+      chunks.getLast().add(task);
+      chunkBytes += task.getSerializedSize();
+      sizeBytes += task.getSerializedSize();
+    }
+    return new ChunkedPlan(chunks, sizeBytes);
+  }
+
+  /** Returns the ID of the run. */
+  CompletableFuture<String> submitRun(ChunkedPlan plan, RunCreated created) {
+    if (RunManager.findEarlierSubmission(cluster, created).isEmpty()) {
+      checkCapacity(plan.sizeBytes());
+    }
+    String submissionId = Long.toString(++lastSubmissionId);
+    List<LogRecord> records = new ArrayList<>();
+    for (List<TaskPlan> chunk : plan.chunks()) {
+      records.add(
+          LogRecord.newBuilder()
+              .setTasksStaged(
+                  TasksStaged.newBuilder().setSubmissionId(submissionId).addAllTasks(chunk))
+              .build());
+    }
+    records.add(
+        LogRecord.newBuilder()
+            .setRunCreated(created.toBuilder().setSubmissionId(submissionId))
+            .build());
+    admittedBytes += plan.sizeBytes();
+    return commitInOrder(records)
+        .whenComplete((_, _) -> admittedBytes -= plan.sizeBytes())
+        .thenApply(RunManager::formatRunId);
+  }
+
+  /** Only the leader checks this limit, since it depends on the replica's heap size. */
+  private void checkCapacity(long planBytes) {
+    long usedBytes =
+        admittedBytes
+            + cluster.getRuns().stream()
+                .filter(run -> !RunStates.isFinished(run.getHeader()))
+                .mapToLong(run -> run.getGraph().getPlanBytes())
+                .sum();
+    if (usedBytes + planBytes > maxUnfinishedPlanBytes) {
+      throw new RefusalException(
+          RefusalException.Code.INVALID_STATE,
+          "the plans of unfinished runs have %d bytes, and %d more would exceed the limit of %d"
+              .formatted(usedBytes, planBytes, maxUnfinishedPlanBytes));
+    }
+  }
+
+  /** Returns the result of the last record. */
+  private CompletableFuture<Long> commitInOrder(List<LogRecord> records) {
+    List<CompletableFuture<Long>> results = new ArrayList<>();
+    for (LogRecord record : records) {
+      int awaitedIndex = results.size() - MAX_UNCOMMITTED_CHUNKS;
+      results.add(
+          awaitedIndex < 0
+              ? proposals.commit(record)
+              : results.get(awaitedIndex).thenCompose(_ -> proposals.commit(record)));
+    }
+    return results.getLast();
+  }
+}
