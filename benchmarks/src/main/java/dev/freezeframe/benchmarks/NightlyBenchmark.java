@@ -3,6 +3,7 @@ package dev.freezeframe.benchmarks;
 import dev.freezeframe.benchmarks.report.Figures;
 import dev.freezeframe.benchmarks.report.LowerBound;
 import dev.freezeframe.benchmarks.report.RunFigures;
+import dev.freezeframe.benchmarks.report.Timeline;
 import dev.freezeframe.benchmarks.run.BenchmarkRun;
 import dev.freezeframe.benchmarks.run.DebugCycle;
 import dev.freezeframe.benchmarks.run.Freeze;
@@ -11,10 +12,12 @@ import dev.freezeframe.benchmarks.run.VerifiedRun;
 import dev.freezeframe.benchmarks.workload.NightlyWorkloadGenerator;
 import dev.freezeframe.benchmarks.workload.Workload;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -41,6 +44,14 @@ final class NightlyBenchmark extends Benchmark {
       description = "The mean time from a resume until the next pause.")
   private long intervalMs = 1_000;
 
+  @Option(
+      names = "--duration-estimates",
+      description = "Gives each task an estimated_duration with an error of about 20%%.")
+  private boolean estimatesDurations;
+
+  @Option(names = "--timeline-file", description = "Writes each task's times there, as CSV.")
+  private @Nullable Path timelineFile;
+
   @Mixin private final HardwareOptions hardware = new HardwareOptions();
 
   @Mixin private final ManyRuns manyRuns = new ManyRuns();
@@ -54,7 +65,12 @@ final class NightlyBenchmark extends Benchmark {
                 timeScale,
                 options.getHeartbeatInterval())
             .generateWorkload(options.seed);
-    LowerBound bound = LowerBound.compute(workload, hardware.getHardware(context.getClusterSize()));
+    LowerBound.Hardware capacity = hardware.getHardware(context.getClusterSize());
+    if (estimatesDurations) {
+      workload.addDurationEstimates(
+          capacity.networkBytesPerSecond(), new SplittableRandom(options.seed).split());
+    }
+    LowerBound bound = LowerBound.compute(workload, capacity);
     Progress.printLine(bound.toString());
     manyRuns.start(context, options);
 
@@ -72,6 +88,9 @@ final class NightlyBenchmark extends Benchmark {
     VerifiedRun verified = context.completeMainRun(run, figures);
     figures.putCount(
         "submit_to_first_start_ms", verified.getFirstStartTimeMs() - run.getSubmitTimeMs());
+    if (timelineFile != null) {
+      Timeline.writeFile(timelineFile, run, verified);
+    }
   }
 
   private static void debugLink(BenchmarkRun run, Figures section) throws InterruptedException {

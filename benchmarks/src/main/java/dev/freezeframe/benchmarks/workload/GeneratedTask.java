@@ -2,12 +2,14 @@ package dev.freezeframe.benchmarks.workload;
 
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Optional;
 
 /** One task of a {@link Workload}, which runs the task program. */
 public final class GeneratedTask {
@@ -19,6 +21,7 @@ public final class GeneratedTask {
   private final List<GeneratedTask> producers = new ArrayList<>();
   private final List<Channel> channels = new ArrayList<>();
   private double cpuCount = 1;
+  private Optional<Duration> estimatedDuration = Optional.empty();
 
   GeneratedTask(String kind, int index) {
     this.index = index;
@@ -48,6 +51,14 @@ public final class GeneratedTask {
   /** Returns the tasks whose data this one reads. Each has a lower index. */
   public List<GeneratedTask> getProducers() {
     return Collections.unmodifiableList(producers);
+  }
+
+  public long sumInputBytes() {
+    return producers.stream().mapToLong(task -> task.getOption(TaskOption.OUTPUT_BYTES)).sum();
+  }
+
+  void setEstimatedDuration(Duration duration) {
+    estimatedDuration = Optional.of(duration);
   }
 
   void setOption(TaskOption option, long value) {
@@ -88,6 +99,8 @@ public final class GeneratedTask {
     ArrayNode receivers = definition.putArray("sends_to");
     channels.stream().map(channel -> channel.receiver().id).distinct().forEach(receivers::add);
     definition.putObject("resources").put("cpus", cpuCount);
+    estimatedDuration.ifPresent(
+        duration -> definition.put("estimated_duration", duration.toMillis() + "ms"));
   }
 
   String formatCommand() {

@@ -10,6 +10,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
+import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,6 +26,7 @@ public final class Workload {
   public static final double IDLE_CPU_COUNT = 0.01;
 
   private static final int STOP_TREE_FAN_OUT = 16;
+  private static final double ESTIMATE_ERROR_SIGMA = 0.2;
 
   private final String name;
   private final Duration heartbeatInterval;
@@ -65,6 +67,20 @@ public final class Workload {
   public Workload omitProgram() {
     sourcePaths = List.of();
     return this;
+  }
+
+  /**
+   * Gives each task the {@code estimated_duration} that an earlier build could have supplied: its
+   * CPU time and the time to transfer its data, with a lognormal error.
+   */
+  public void addDurationEstimates(double networkBytesPerSecond, RandomGenerator random) {
+    for (GeneratedTask task : tasks) {
+      long byteCount = task.sumInputBytes() + task.getOption(TaskOption.OUTPUT_BYTES);
+      double durationMs =
+          task.getOption(TaskOption.CPU_MS) + 1e3 * byteCount / networkBytesPerSecond;
+      double errorFactor = Math.exp(random.nextGaussian(0, ESTIMATE_ERROR_SIGMA));
+      task.setEstimatedDuration(Duration.ofMillis(1 + Math.round(durationMs * errorFactor)));
+    }
   }
 
   public long sumOption(TaskOption option) {
