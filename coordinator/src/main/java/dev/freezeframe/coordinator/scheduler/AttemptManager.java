@@ -21,6 +21,9 @@ public final class AttemptManager {
   /** Without a bound, a broken task in a run that is paused often enough would never fail. */
   private static final int MAX_EXTRA_RETRIES = 5;
 
+  /** Without a bound, a task whose output fits on no disk would be retried forever. */
+  private static final int MAX_FULL_DISK_RETRIES = 10;
+
   private final ClusterState cluster;
   private final RunManager runs;
 
@@ -109,10 +112,17 @@ public final class AttemptManager {
     }
   }
 
+  private static long countFullDisks(TaskState state) {
+    return state.getEarlierList().reversed().stream()
+        .takeWhile(attempt -> attempt.getResult().getTermination().getDiskFull())
+        .count();
+  }
+
   private static boolean takeRetry(Run run, int task, AttemptResult result) {
     TaskState state = run.getTask(task);
     if (result.getTermination().getCause() == Termination.Cause.LOST) {
-      return true;
+      return !result.getTermination().getDiskFull()
+          || countFullDisks(state) < MAX_FULL_DISK_RETRIES;
     }
     // The task's own clocks ran on during the freeze, which may be what failed it.
     if (result.getFrozenInMidExecution() && state.getExtraRetries() < MAX_EXTRA_RETRIES) {

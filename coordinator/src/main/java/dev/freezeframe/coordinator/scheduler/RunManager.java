@@ -154,19 +154,17 @@ public final class RunManager {
   private boolean hasLostFinalOutput(Run run) {
     for (int task = 0; task < run.getGraph().getTaskCount(); task++) {
       SavedBundle saved = run.getTask(task).getCurrent().getResult().getSaved();
-      if (run.getGraph().getDependents(task).length == 0
-          && saved.getBundle().getEntriesCount() > 0
-          && saved.getHoldersList().stream()
-              .allMatch(
-                  holder ->
-                      cluster
-                          .findWorker(holder.getWorker())
-                          .map(WorkerState::getFenced)
-                          .orElse(true))) {
+      if (saved.getBundle().getEntriesCount() > 0
+          && saved.getHoldersList().stream().allMatch(this::isFenced)
+          && run.getGraph().hasFinalOutput(task, saved.getBundle().getEntriesList())) {
         return true;
       }
     }
     return false;
+  }
+
+  private boolean isFenced(Incarnation holder) {
+    return cluster.findWorker(holder.getWorker()).map(WorkerState::getFenced).orElse(true);
   }
 
   void finishRun(Run run, long timeMs, String reason) {

@@ -46,7 +46,8 @@ final class WorkerPool {
     }
 
     boolean matches(Requirements requirements) {
-      return requirements.getMemoryBytes() <= registration.getMemoryBytes()
+      return registration.getSlots() > 0
+          && requirements.getMemoryBytes() <= registration.getMemoryBytes()
           && (requirements.getLabelsCount() == 0
               || registration
                   .getLabelsMap()

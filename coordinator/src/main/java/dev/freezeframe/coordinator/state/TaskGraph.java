@@ -2,6 +2,8 @@ package dev.freezeframe.coordinator.state;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.freezeframe.protocol.ArtifactInput;
+import dev.freezeframe.protocol.FileEntry;
 import dev.freezeframe.protocol.Requirements;
 import dev.freezeframe.protocol.TaskPlan;
 import dev.freezeframe.protocol.WorkflowPlan;
@@ -12,8 +14,11 @@ import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 
 /** An immutable workflow plan with its reverse edges and an index by task name. */
 public final class TaskGraph {
@@ -149,6 +154,26 @@ public final class TaskGraph {
   /** Returns the tasks that depend directly on {@code task}. */
   public int[] getDependents(int task) {
     return dependents.getOrigins(task);
+  }
+
+  /** Returns whether one of the producer's {@code outputs} is a result of the whole run. */
+  public boolean hasFinalOutput(int producer, List<FileEntry> outputs) {
+    // Every output of a Ninja build belongs in the build directory.
+    Set<String> consumedPaths =
+        plan.getSettings().hasWorkspace()
+            ? Set.of()
+            : Arrays.stream(getDependents(producer))
+                .boxed()
+                .flatMap(dependent -> getInputPaths(dependent, producer))
+                .collect(Collectors.toSet());
+    return outputs.stream().anyMatch(output -> !consumedPaths.contains(output.getPath()));
+  }
+
+  /** Returns the paths of the outputs of {@code producer} that {@code consumer} reads. */
+  public Stream<String> getInputPaths(int consumer, int producer) {
+    return getTask(consumer).getArtifactInputsList().stream()
+        .filter(input -> input.getProducer() == producer)
+        .map(ArtifactInput::getPath);
   }
 
   /** Returns the tasks that have a channel to {@code task}. */

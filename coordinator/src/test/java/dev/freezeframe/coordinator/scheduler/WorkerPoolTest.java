@@ -60,6 +60,15 @@ class WorkerPoolTest {
     assertThat(pool.findWorkerNear("busy", ONE_CPU)).contains("local");
   }
 
+  @Test
+  void neverOvercommitsAWorkerWithoutSlots() {
+    pool.updateWorker(describeWorker("storage").toBuilder().setSlots(0).build(), true);
+    Requirements requirements = ONE_CPU.toBuilder().putLabels("name", "storage").build();
+
+    assertThat(pool.findWorker(requirements, WorkerPool.Scope.OVERCOMMITTED)).isEmpty();
+    assertThat(pool.hasMatchingWorker(requirements)).isFalse();
+  }
+
   private static WorkerDescriptor describeWorker(String worker) {
     return WorkerDescriptor.newBuilder()
         .setIncarnation(Incarnation.newBuilder().setWorker(worker))

@@ -25,6 +25,8 @@ class LostFinalOutputIT {
     TaskProbe probe = cluster.createProbe();
     TestWorkflow workflow = cluster.createWorkflow();
     workflow.addTask("final", "printf $FREEZEFRAME_ATTEMPT > data").outputs("data");
+    // A dependent that does not read the output leaves it final.
+    workflow.addTask("dependent", "true").needs("final");
     workflow.addTask("last", probe.createCommand("wait_for_gate finish"));
     TestRun run = workflow.submit();
     run.waitForTaskState("final", "succeeded");

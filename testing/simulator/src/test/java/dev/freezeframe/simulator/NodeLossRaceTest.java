@@ -4,10 +4,14 @@ import static dev.freezeframe.simulator.Scenario.BEYOND_FENCE_TIMEOUT;
 import static dev.freezeframe.simulator.Scenario.computeFor;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.freezeframe.protocol.AttemptResult;
 import dev.freezeframe.protocol.RunHeader;
 import dev.freezeframe.protocol.TaskState;
+import dev.freezeframe.protocol.Termination;
+import dev.freezeframe.worker.attempt.TaskExecution;
 import dev.freezeframe.worker.channel.endpoint.Request;
 import java.time.Duration;
+import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 
 final class NodeLossRaceTest {
@@ -75,6 +79,35 @@ final class NodeLossRaceTest {
     simulation.getWorkers().forEach(worker -> simulation.disks.wipeDisk(worker.getId()));
     scenario.awaitState(RunHeader.State.FAILED);
     assertThat(scenario.getTask(2).getPhase()).isEqualTo(TaskState.Phase.SUCCEEDED);
+  }
+
+  @Test
+  void taskThatFillsEveryDiskFails() {
+    Scenario fullDisks =
+        new Scenario(
+            new ClusterShape(4, 4, 1, false),
+            new Interceptor() {
+              @Override
+              public TaskExecution decorateExecution(TaskExecution execution) {
+                return new ForwardingExecution(execution) {
+                  @Override
+                  public void save(Termination termination, Consumer<AttemptResult> onSaved) {
+                    super.save(
+                        termination.toBuilder()
+                            .setCause(Termination.Cause.LOST)
+                            .setDiskFull(true)
+                            .build(),
+                        onSaved);
+                  }
+                };
+              }
+            });
+    fullDisks.addTask(new Instruction.Fail());
+    fullDisks.startRun();
+
+    fullDisks.awaitState(RunHeader.State.FAILED);
+
+    assertThat(fullDisks.getAttemptNumbers()).containsExactly(11);
   }
 
   @Test

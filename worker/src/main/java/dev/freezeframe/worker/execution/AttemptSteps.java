@@ -102,7 +102,11 @@ final class AttemptSteps {
       storage.getLogs().completeLog(log);
       Termination termination = addLogExcerpt(reported);
       if (isCausedByFullDisk(termination)) {
-        return Terminations.createFailure(Termination.Cause.LOST, "the worker's disk is full");
+        return termination.toBuilder()
+            .setCause(Termination.Cause.LOST)
+            .setMessage("the worker's disk is full")
+            .setDiskFull(true)
+            .build();
       }
       if (Terminations.isSuccess(termination)) {
         workspace.checkOutputs(specification.getOutputsList());

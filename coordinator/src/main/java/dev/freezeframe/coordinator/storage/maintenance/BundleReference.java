@@ -2,10 +2,8 @@ package dev.freezeframe.coordinator.storage.maintenance;
 
 import dev.freezeframe.coordinator.state.RunStates;
 import dev.freezeframe.coordinator.state.RunView;
-import dev.freezeframe.protocol.ArtifactInput;
 import dev.freezeframe.protocol.AttemptId;
 import dev.freezeframe.protocol.AttemptState;
-import dev.freezeframe.protocol.FileEntry;
 import dev.freezeframe.protocol.HoldersChanged;
 import dev.freezeframe.protocol.Identifiers;
 import dev.freezeframe.protocol.Incarnation;
@@ -13,6 +11,7 @@ import dev.freezeframe.protocol.LogRecord;
 import dev.freezeframe.protocol.SavedBundle;
 import dev.freezeframe.protocol.TaskState;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Predicate;
@@ -78,22 +77,11 @@ public record BundleReference(RunView run, Optional<AttemptId> attempt, SavedBun
   }
 
   private boolean hasNeededOutput(int producer) {
-    List<FileEntry> finalOutputs = new ArrayList<>(saved.getBundle().getEntriesList());
-    if (run.graph().getPlan().getSettings().hasWorkspace()) {
-      // Every output of a Ninja build belongs in the build directory.
-      return !finalOutputs.isEmpty();
-    }
-    for (int dependent : run.graph().getDependents(producer)) {
-      for (ArtifactInput input : run.graph().getTask(dependent).getArtifactInputsList()) {
-        if (input.getProducer() == producer) {
-          if (isUnfinished(dependent)) {
-            return true;
-          }
-          finalOutputs.removeIf(output -> output.getPath().equals(input.getPath()));
-        }
-      }
-    }
-    return !finalOutputs.isEmpty();
+    return run.graph().hasFinalOutput(producer, saved.getBundle().getEntriesList())
+        || Arrays.stream(run.graph().getDependents(producer))
+            .filter(this::isUnfinished)
+            .anyMatch(
+                dependent -> run.graph().getInputPaths(dependent, producer).findAny().isPresent());
   }
 
   private boolean hasNeededChannelLog(int sender) {
