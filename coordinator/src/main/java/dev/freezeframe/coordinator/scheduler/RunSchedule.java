@@ -76,9 +76,9 @@ final class RunSchedule {
     if (run.isReady(task)) {
       queues
           .computeIfAbsent(
-              getRequirements(task), requirements -> new ReadyQueue(requirements, priorityOrder))
-          .tasks
-          .add(task);
+              getRequirements(task),
+              requirements -> new ReadyQueue(requirements, run.getGraph()::getPriority))
+          .addTask(task, InputLocality.rankMachines(run, task, workers));
     } else {
       dequeueTask(task);
     }
@@ -86,7 +86,7 @@ final class RunSchedule {
 
   private void dequeueTask(int task) {
     ReadyQueue queue = queues.get(getRequirements(task));
-    if (queue != null && queue.tasks.remove(task) && queue.tasks.isEmpty()) {
+    if (queue != null && queue.removeTask(task) && queue.isEmpty()) {
       queues.remove(queue.requirements);
     }
   }
@@ -171,7 +171,7 @@ final class RunSchedule {
   /** Returns the queues, ordered by the priority of their first tasks. */
   List<ReadyQueue> getQueues() {
     return queues.values().stream()
-        .sorted(Comparator.comparing(queue -> queue.tasks.first(), priorityOrder))
+        .sorted(Comparator.comparing(ReadyQueue::getFirstTask, priorityOrder))
         .toList();
   }
 

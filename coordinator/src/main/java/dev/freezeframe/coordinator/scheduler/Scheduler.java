@@ -32,7 +32,8 @@ import java.util.function.Consumer;
 
 /**
  * Proposes assignments. The run that uses the fewest CPUs goes first, and within it the task with
- * the longest remaining path, on a worker that holds its inputs if one is free.
+ * the longest remaining path, on a machine that holds its inputs if one is free. A machine may take
+ * a somewhat less urgent task instead, if it holds that task's inputs.
  */
 public final class Scheduler implements StateListener, SessionListener {
   /**
@@ -199,17 +200,23 @@ public final class Scheduler implements StateListener, SessionListener {
     WorkerPool.Scope scope =
         queue.waitingForCapacity ? WorkerPool.Scope.GROWN : WorkerPool.Scope.AVAILABLE;
     queue.waitingForCapacity = false;
-    if (queue.tasks.isEmpty() || schedule.isPoolFull(queue.requirements)) {
+    if (queue.isEmpty() || schedule.isPoolFull(queue.requirements)) {
       return false;
     }
-    int task = queue.tasks.first();
-    Optional<String> worker =
-        InputLocality.rankWorkers(schedule.getRun(), task).stream()
-            .flatMap(holder -> workers.findWorkerNear(holder, queue.requirements).stream())
-            .findFirst()
-            .or(() -> workers.findWorker(queue.requirements, scope));
+    int firstTask = queue.getFirstTask();
+    for (InputLocality locality :
+        InputLocality.rankMachines(schedule.getRun(), firstTask, workers)) {
+      Optional<String> holder = workers.findWorkerOn(locality.machine(), queue.requirements);
+      if (holder.isPresent()) {
+        return placeWithCyclePeers(schedule, firstTask, holder.get());
+      }
+    }
+    // In a busy cluster a task's holders are rarely free, so the free worker chooses the task.
+    Optional<String> worker = workers.findWorker(queue.requirements, scope);
     queue.waitingForCapacity = worker.isEmpty();
-    return worker.isPresent() && placeWithCyclePeers(schedule, task, worker.get());
+    return worker.isPresent()
+        && placeWithCyclePeers(
+            schedule, queue.chooseTask(workers.getMachine(worker.get())), worker.get());
   }
 
   /** Tasks on a cycle of channels wait for each other, so all of them are placed or none. */

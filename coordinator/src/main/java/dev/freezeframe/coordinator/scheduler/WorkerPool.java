@@ -11,7 +11,6 @@ import java.util.Optional;
 import java.util.SequencedSet;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.stream.Stream;
 
 /** The free capacity of every worker. Candidates are tried in rotation, which spreads the load. */
 final class WorkerPool {
@@ -157,11 +156,12 @@ final class WorkerPool {
     return accepting.stream().anyMatch(load -> load.matches(requirements));
   }
 
-  /** Returns {@code holder} or another worker of its machine, which can link to its blobs. */
-  Optional<String> findWorkerNear(String holder, Requirements requirements) {
-    String machine = getLoad(holder).registration.getAddress().getMachine();
-    return Stream.concat(
-            Stream.of(holder), workersByMachine.getOrDefault(machine, Set.of()).stream())
+  String getMachine(String worker) {
+    return getLoad(worker).registration.getAddress().getMachine();
+  }
+
+  Optional<String> findWorkerOn(String machine, Requirements requirements) {
+    return workersByMachine.getOrDefault(machine, Set.of()).stream()
         .filter(worker -> canTake(worker, requirements))
         .findFirst();
   }

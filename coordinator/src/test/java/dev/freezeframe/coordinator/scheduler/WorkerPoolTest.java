@@ -53,11 +53,11 @@ class WorkerPoolTest {
             .setAddress(WorkerAddress.newBuilder().setMachine("other"))
             .build(),
         true);
-    assertThat(pool.findWorkerNear("busy", ONE_CPU)).isEmpty();
+    assertThat(pool.findWorkerOn(pool.getMachine("busy"), ONE_CPU)).isEmpty();
 
     pool.updateWorker(describeWorker("local"), true);
 
-    assertThat(pool.findWorkerNear("busy", ONE_CPU)).contains("local");
+    assertThat(pool.findWorkerOn(pool.getMachine("busy"), ONE_CPU)).contains("local");
   }
 
   @Test
