@@ -67,7 +67,7 @@ public final class WorkerController {
             thread,
             ports,
             () -> runs.values().forEach(WorkerRun::reconcileAttempts));
-    this.relay = new Relay(thread, this::sendToChild, session::sendFrame);
+    this.relay = new Relay(incarnation.getWorker(), thread, this::sendToChild, session::sendFrame);
   }
 
   /** Starts the heartbeat. */
@@ -154,7 +154,7 @@ public final class WorkerController {
 
   private void sendToChild(String child, CoordinatorFrame frame) {
     if (child.equals(incarnation.getWorker())) {
-      // Queued, so that the other children are served before this worker stops its own tasks.
+      // Queued behind the writes to the other children.
       thread.execute(() -> receiveRelayed(new RelayedFrame(frame, WorkerRun.Route.WITH_CHILDREN)));
     } else {
       ports.sendToChild(child, frame);

@@ -11,6 +11,7 @@ import dev.freezeframe.protocol.RunDirective;
 import dev.freezeframe.protocol.WorkerFrame;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -27,6 +28,9 @@ public final class Relay {
 
   private record Child(String run, String worker) {}
 
+  /** The other children are served before this worker stops its own tasks. */
+  private final Comparator<RelayTarget> ownTargetLast;
+
   private final BiConsumer<String, CoordinatorFrame> children;
   private final Consumer<WorkerFrame> leader;
   private final CoalescedAction delayedForwarding;
@@ -34,9 +38,11 @@ public final class Relay {
   private final List<EpochReport> reports = new ArrayList<>();
 
   public Relay(
+      String worker,
       ControlThread thread,
       BiConsumer<String, CoordinatorFrame> children,
       Consumer<WorkerFrame> leader) {
+    this.ownTargetLast = Comparator.comparing(target -> target.getWorker().equals(worker));
     this.children = children;
     this.leader = leader;
     this.delayedForwarding = new CoalescedAction(thread, MAX_GATHERING_DELAY, this::forwardReports);
@@ -46,7 +52,8 @@ public final class Relay {
     RunDirective directive = frame.getRelayed().getDirective();
     // A child that never answered an earlier directive must not delay this one's reports.
     awaitedChildren.clear();
-    for (RelayTarget target : frame.getRelayed().getTargetsList()) {
+    for (RelayTarget target :
+        frame.getRelayed().getTargetsList().stream().sorted(ownTargetLast).toList()) {
       awaitedChildren.add(new Child(directive.getRun(), target.getWorker()));
       children.accept(
           target.getWorker(),
