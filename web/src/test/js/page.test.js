@@ -171,6 +171,7 @@ task = freezeframe.connect()
 text = os.environ["FREEZEFRAME_TASK"]
 print(text, "\\x1b[2J\\u202e", flush=True)
 task.set_state("note", "<b>bold</b>")
+task.set_state("checksum", 2**63 + 1)
 task.send("report", text.encode())
 task.send("report", b"\\xff\\x00")
 task.safepoint("sent")`;
@@ -186,6 +187,7 @@ task.safepoint("sent")`;
     await getSection(page, "Held at a breakpoint").getByRole("link", { name: markup }).click();
     await getSection(page, "Log").getByText(`${markup} \\u001b[2J\\u202e`).waitFor();
     await getSection(page, "Variables").getByText('"<b>bold</b>"').waitFor();
+    await getSection(page, "Variables").getByText("9223372036854775809").waitFor();
     const channels = await openTab(page, "Channels");
     await channels.getByText("Consistent cut of epoch 3").waitFor();
     await getButton(page, "Messages").click();

@@ -68,6 +68,24 @@ class MainTest {
   }
 
   @Test
+  void runRefusesAnUnusableOutputDirectoryBeforeItSubmits() throws IOException {
+    Path file =
+        Files.writeString(directory.resolve("w.yaml"), "tasks: {a: {run: ls, outputs: [x]}}");
+
+    int exitCode =
+        runCommand(
+            "run",
+            file.toString(),
+            "--output-directory",
+            file + "/out",
+            "--config",
+            "missing.json");
+
+    assertThat(exitCode).isEqualTo(2);
+    assertThat(standardError.toString(UTF_8)).contains(file + " is not a writable directory");
+  }
+
+  @Test
   void runRefusesInvalidFileAndEscapesItsText() throws IOException {
     Path file = Files.writeString(directory.resolve("w.yaml"), "tasks:\n  \"\\e[2J\": {}");
 

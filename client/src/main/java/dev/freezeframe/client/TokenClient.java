@@ -21,10 +21,17 @@ public final class TokenClient {
    */
   public String createToken(String name, UserRole role, boolean replace) {
     String token = Tokens.generateToken();
+    registerToken(name, role, token, replace);
+    return token;
+  }
+
+  /**
+   * Like {@link #createToken}, for a caller that needs the token even if the outcome is unknown.
+   */
+  public void registerToken(String name, UserRole role, String token, boolean replace) {
     connection.send(
         ApiCall.put("/v1/tokens/{name}", name)
             .withJson(new TokenRequest(role, Tokens.hashToken(token), replace)));
-    return token;
   }
 
   public TokenList listTokens() {

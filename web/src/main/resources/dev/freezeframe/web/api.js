@@ -27,7 +27,7 @@ export async function requestJson(url, options = {}) {
       ? error
       : new Error("Cannot reach the cluster. Is `freezeframe ui` still running?");
   });
-  const document = await response.json();
+  const document = parseJson(await response.text());
   if (!response.ok) {
     throw new ApiError(document);
   }
@@ -37,4 +37,19 @@ export async function requestJson(url, options = {}) {
 /** @param {unknown} error */
 export function describeError(error) {
   return error instanceof Error ? error.message : String(error);
+}
+
+/**
+ * Keeps the digits of an integer that a `number` would round, such as a task's 64-bit checksum.
+ * @param {string} text
+ */
+function parseJson(text) {
+  // TypeScript does not declare `rawJSON` or the reviver's context, and older browsers lack both.
+  const json = /** @type {any} */ (JSON);
+  /** @type {(key: string, value: unknown, context: {source: string}) => unknown} */
+  const keepDigits = (_, value, context) =>
+    typeof value === "number" && Math.abs(value) > Number.MAX_SAFE_INTEGER
+      ? json.rawJSON(context.source)
+      : value;
+  return json.rawJSON && /\d{16}/.test(text) ? json.parse(text, keepDigits) : json.parse(text);
 }

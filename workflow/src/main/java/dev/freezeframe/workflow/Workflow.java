@@ -39,6 +39,10 @@ public final class Workflow {
     return tasks.size();
   }
 
+  public boolean hasOutputs() {
+    return tasks.stream().anyMatch(task -> task.plan().getOutputsCount() > 0);
+  }
+
   /** Returns the distinct files and directories that tasks read from beside the workflow file. */
   public List<String> getSourcePaths() {
     Set<String> paths = new LinkedHashSet<>();

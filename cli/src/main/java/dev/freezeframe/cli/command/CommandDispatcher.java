@@ -3,6 +3,7 @@ package dev.freezeframe.cli.command;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.freezeframe.cli.output.Output;
+import dev.freezeframe.cli.output.StandardStream;
 import dev.freezeframe.workflow.Quantities;
 import java.io.IOException;
 import java.io.PrintStream;
@@ -43,21 +44,36 @@ public final class CommandDispatcher {
     try {
       ParseResult parsed = commandLine.parseArgs(arguments);
       Integer helpExitCode = CommandLine.executeHelpRequest(parsed);
-      return helpExitCode != null ? helpExitCode : execute(parsed, output).value();
-    } catch (IOException | InterruptedException | RuntimeException e) {
-      Failure failure = Failure.fromException(e);
-      output.printFailure(failure.message(), failure.document());
-      if (e instanceof ParameterException usageError) {
-        printUsageHint(usageError);
-      } else if (failure.exitCode().equals(ExitCode.STALE_EPOCH)
-          && commandLine.getCommandSpec().findOption("--epoch") != null) {
-        standardError.println("If the command still applies, repeat it with the current --epoch.");
+      int exitCode = helpExitCode != null ? helpExitCode : execute(parsed, output).value();
+      if (!isPipeBroken()) {
+        output.checkStandardOutput();
       }
-      return failure.exitCode().value();
+      return exitCode;
+    } catch (IOException | InterruptedException | RuntimeException e) {
+      return reportFailure(e, commandLine, output).value();
     } finally {
       standardOutput.flush();
       standardError.flush();
     }
+  }
+
+  private ExitCode reportFailure(Exception exception, CommandLine commandLine, Output output) {
+    Failure failure = Failure.fromException(exception);
+    if (!(exception instanceof IOException && isPipeBroken())) {
+      output.printFailure(failure.message(), failure.document());
+    }
+    if (exception instanceof ParameterException usageError) {
+      printUsageHint(usageError);
+    } else if (failure.exitCode().equals(ExitCode.STALE_EPOCH)
+        && commandLine.getCommandSpec().findOption("--epoch") != null) {
+      standardError.println("If the command still applies, repeat it with the current --epoch.");
+    }
+    return failure.exitCode();
+  }
+
+  /** A reader such as {@code head} exits on purpose, which needs no error message. */
+  private boolean isPipeBroken() {
+    return standardOutput.checkError() && StandardStream.OUTPUT.isPipe();
   }
 
   private void configure(CommandLine commandLine) {

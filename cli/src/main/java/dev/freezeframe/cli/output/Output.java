@@ -2,6 +2,9 @@ package dev.freezeframe.cli.output;
 
 import dev.freezeframe.api.Json;
 import dev.freezeframe.client.text.TerminalText;
+import java.io.BufferedOutputStream;
+import java.io.IOException;
+import java.io.OutputStream;
 import java.io.PrintStream;
 import java.util.List;
 import java.util.function.Supplier;
@@ -56,6 +59,24 @@ public final class Output {
   /** Returns standard output, for bytes that must pass through unchanged. */
   public PrintStream getStandardOutput() {
     return standardOutput;
+  }
+
+  /** Returns standard output for a copy that may never end, and so must stop at a failed flush. */
+  public OutputStream getCheckedStandardOutput() {
+    return new BufferedOutputStream(standardOutput) {
+      @Override
+      public synchronized void flush() throws IOException {
+        super.flush();
+        checkStandardOutput();
+      }
+    };
+  }
+
+  /** Throws if a write has failed, which a {@link PrintStream} only records. */
+  public void checkStandardOutput() throws IOException {
+    if (standardOutput.checkError()) {
+      throw new IOException("cannot write to standard output, so the output is incomplete");
+    }
   }
 
   /** Returns standard error, for bytes that must pass through unchanged. */

@@ -4,7 +4,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 
-/** Tells whether a standard stream of this process is a terminal. */
+/** Tells what kind of file a standard stream of this process is. */
 public enum StandardStream {
   INPUT("/dev/fd/0"),
   OUTPUT("/dev/fd/1"),
@@ -12,6 +12,7 @@ public enum StandardStream {
 
   private static final int FILE_TYPE_MASK = 0xF000;
   private static final int CHARACTER_DEVICE = 0x2000;
+  private static final int FIFO = 0x1000;
 
   private final String devicePath;
 
@@ -22,8 +23,7 @@ public enum StandardStream {
   /** Unlike {@code System.console()}, this tests one stream alone. */
   public boolean isTerminal() {
     try {
-      int mode = (Integer) Files.getAttribute(Path.of(devicePath), "unix:mode");
-      return (mode & FILE_TYPE_MASK) == CHARACTER_DEVICE
+      return readFileType() == CHARACTER_DEVICE
           && !Files.isSameFile(Path.of(devicePath), Path.of("/dev/null"));
     } catch (IOException _) {
       return false;
@@ -32,5 +32,17 @@ public enum StandardStream {
 
   public boolean supportsEscapeSequences() {
     return isTerminal() && !"dumb".equals(System.getenv("TERM"));
+  }
+
+  public boolean isPipe() {
+    try {
+      return readFileType() == FIFO;
+    } catch (IOException _) {
+      return false;
+    }
+  }
+
+  private int readFileType() throws IOException {
+    return (Integer) Files.getAttribute(Path.of(devicePath), "unix:mode") & FILE_TYPE_MASK;
   }
 }

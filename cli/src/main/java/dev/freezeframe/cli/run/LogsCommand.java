@@ -42,7 +42,7 @@ public final class LogsCommand extends TaskScopedCommand {
         copyLog(client, escaped);
       }
     } else {
-      copyLog(client, output.getStandardOutput());
+      copyLog(client, output.getCheckedStandardOutput());
     }
     return ExitCode.SUCCESS;
   }

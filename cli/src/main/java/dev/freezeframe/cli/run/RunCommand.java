@@ -1,10 +1,13 @@
 package dev.freezeframe.cli.run;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.freezeframe.api.run.RunState;
 import dev.freezeframe.api.run.RunStatus;
 import dev.freezeframe.cli.cluster.ClusterAccess;
 import dev.freezeframe.cli.command.CliCommand;
 import dev.freezeframe.cli.command.CommandContext;
+import dev.freezeframe.cli.command.CommandException;
 import dev.freezeframe.cli.command.ExitCode;
 import dev.freezeframe.cli.command.SubmissionOptions;
 import dev.freezeframe.cli.output.Output;
@@ -19,6 +22,8 @@ import dev.freezeframe.client.text.Units;
 import dev.freezeframe.workflow.Workflow;
 import dev.freezeframe.workflow.WorkflowReader;
 import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.LinkOption;
 import java.nio.file.Path;
 import java.util.List;
 import picocli.CommandLine.Command;
@@ -49,6 +54,9 @@ public final class RunCommand extends CliCommand {
   protected ExitCode execute(CommandContext context) throws IOException, InterruptedException {
     ClientPreloader.startPreloading();
     Workflow workflow = WorkflowReader.read(file);
+    if (!downloadDisabled && workflow.hasOutputs()) {
+      checkOutputDirectory();
+    }
     Output output = context.output();
     try (ClusterAccess cluster = ClusterAccess.connectOrStart(context)) {
       FreezeframeClient client = cluster.getClient();
@@ -67,6 +75,18 @@ public final class RunCommand extends CliCommand {
       }
       output.printResult(status, () -> StatusText.formatStatus(status));
       return ExitCode.forState(status.state(), RunState.SUCCEEDED);
+    }
+  }
+
+  /** A temporary cluster is deleted with all outputs if the download at the end fails. */
+  private void checkOutputDirectory() {
+    Path existing = outputDirectory.toAbsolutePath();
+    while (!Files.exists(existing, LinkOption.NOFOLLOW_LINKS)) {
+      existing = requireNonNull(existing.getParent());
+    }
+    if (!Files.isDirectory(existing) || !Files.isWritable(existing)) {
+      throw CommandException.forInvalidInput(
+          existing + " is not a writable directory; choose another --output-directory");
     }
   }
 }

@@ -50,7 +50,7 @@ public final class ExecCommand extends TaskScopedCommand {
       return new ExitCode(
           output.isJson()
               ? printAsJson(command, output)
-              : command.waitForExit(output.getStandardOutput(), output.getStandardError()));
+              : command.waitForExit(output.getCheckedStandardOutput(), output.getStandardError()));
     }
   }
 
@@ -72,7 +72,7 @@ public final class ExecCommand extends TaskScopedCommand {
               command.resizeTerminal(
                   terminal.getSize().getRows(), terminal.getSize().getColumns()));
       forwardStandardInput(command, output);
-      return command.waitForExit(output.getStandardOutput(), output.getStandardError());
+      return command.waitForExit(output.getCheckedStandardOutput(), output.getStandardError());
     }
   }
 

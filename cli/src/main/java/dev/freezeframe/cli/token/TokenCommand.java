@@ -2,6 +2,7 @@ package dev.freezeframe.cli.token;
 
 import dev.freezeframe.api.cluster.TokenInfo;
 import dev.freezeframe.api.cluster.TokenList;
+import dev.freezeframe.api.cluster.Tokens;
 import dev.freezeframe.api.cluster.UserRole;
 import dev.freezeframe.cli.command.CliCommand;
 import dev.freezeframe.cli.command.ClientCommand;
@@ -10,6 +11,7 @@ import dev.freezeframe.cli.command.ExitCode;
 import dev.freezeframe.cli.output.Output;
 import dev.freezeframe.cli.output.Table;
 import dev.freezeframe.client.ClientConfig;
+import dev.freezeframe.client.ClientException;
 import dev.freezeframe.client.FreezeframeClient;
 import dev.freezeframe.client.TokenClient;
 import dev.freezeframe.protocol.files.ConfigFiles;
@@ -39,6 +41,7 @@ public final class TokenCommand {
     return table.formatLines();
   }
 
+  /** Prints the token after a failure too, if it may have replaced the last admin token. */
   @Command(name = "create", description = "Create a user's token. It cannot be shown again later.")
   static final class CreateToken extends CliCommand {
     @Parameters(
@@ -66,13 +69,19 @@ public final class TokenCommand {
 
     @Override
     protected ExitCode execute(CommandContext context) throws IOException {
+      String token = Tokens.generateToken();
       try (FreezeframeClient client = context.connectClient()) {
-        String token = new TokenClient(client.getConnection()).createToken(name, role, replace);
-        if (outputFile == null) {
+        new TokenClient(client.getConnection()).registerToken(name, role, token, replace);
+      } catch (ClientException e) {
+        if (e.getKind() == ClientException.Kind.OUTCOME_UNKNOWN) {
           printToken(context.output(), token);
-        } else {
-          writeConfig(context, token, outputFile);
         }
+        throw e;
+      }
+      if (outputFile == null) {
+        printToken(context.output(), token);
+      } else {
+        writeConfig(context, token, outputFile);
       }
       return ExitCode.SUCCESS;
     }
@@ -82,7 +91,7 @@ public final class TokenCommand {
         ConfigFiles.writePrivateFile(
             file, ClientConfig.load(context.configFile().orElseThrow()).withToken(token).toJson());
       } catch (IOException e) {
-        // This is the only copy, and it may have replaced the last admin token.
+
         printToken(context.output(), token);
         throw e;
       }

@@ -90,7 +90,8 @@ public final class TaskProbe {
     if (variables.containsKey(expression)) {
       return Optional.of(variables.get(expression));
     }
-    String pointer = "/" + expression.replace("]", "").replaceAll("[.\\[]", "/");
+    String escaped = expression.replace("~", "~0").replace("/", "~1");
+    String pointer = "/" + escaped.replace("]", "").replaceAll("[.\\[]", "/");
     return Json.getMapper().createObjectNode().<JsonNode>setAll(variables).at(pointer).asOptional();
   }
 

@@ -3,6 +3,7 @@ package dev.freezeframe.integration;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.freezeframe.fixture.CommandResult;
+import dev.freezeframe.fixture.CommandRunner;
 import dev.freezeframe.fixture.Polling;
 import dev.freezeframe.fixture.TestCluster;
 import dev.freezeframe.fixture.TestRun;
@@ -42,6 +43,54 @@ class CommandLineIT {
 
     assertThat(run.runCommand("resume", "--epoch", 7).expectExitCode(4).stderr())
         .contains("current --epoch");
+  }
+
+  @Test
+  void streamingCommandsEndWhenTheReaderOfTheirOutputExits() {
+    TestWorkflow workflow = cluster.createWorkflow();
+    workflow.addTask("loop", "while sleep 0.1; do echo line; done");
+    TestRun run = workflow.submit();
+    CommandRunner pipeline =
+        cluster
+            .getCli()
+            .withWrapper("sh", "-c", "\"$@\" | head -n 1", "sh")
+            .withTimeout(Polling.TIMEOUT);
+
+    assertThat(pipeline.run("logs", run.id(), "loop", "--follow").stdout()).isEqualTo("line\n");
+    assertThat(pipeline.run("exec", run.id(), "loop", "--", "yes").stdout()).isEqualTo("y\n");
+    run.runJson("cancel");
+  }
+
+  @Test
+  void printFindsAFieldWhoseNameContainsASlash() {
+    TestWorkflow workflow = cluster.createWorkflow();
+    workflow
+        .addTask("report", "python3 -c \"$PROGRAM\"")
+        .env(
+            "PROGRAM",
+            """
+        import freezeframe
+        task = freezeframe.connect()
+        task.set_state("results", {"test/app": 2**70, "test": {"app": 0}})
+        task.safepoint("published")
+        """);
+    TestRun run = workflow.submit("--paused");
+    run.runJson("break", "report", "--at", "safepoint:published");
+    run.resume();
+    run.waitUntilFrozen();
+
+    CommandResult session =
+        cluster.getCli().runWithInput("print results.test/app\nkill\n", "debug", run.id());
+
+    assertThat(session.stdout()).contains("results.test/app = 1180591620717411303424");
+  }
+
+  @Test
+  void commandFailsIfItsOutputDoesNotFitOnTheDisk() {
+    CommandResult result =
+        cluster.getCli().withWrapper("sh", "-c", "\"$@\" > /dev/full", "sh").run("nodes");
+
+    assertThat(result.expectExitCode(1).stderr()).contains("cannot write to standard output");
   }
 
   @Test
