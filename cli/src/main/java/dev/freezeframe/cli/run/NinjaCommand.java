@@ -64,7 +64,9 @@ public final class NinjaCommand extends CliCommand {
   @Option(names = "--rebuild", description = "Also run the edges that are up to date.")
   boolean rebuild;
 
-  @Option(names = "--ctest", description = "Run each CTest test as a task after the targets.")
+  @Option(
+      names = "--ctest",
+      description = "Run each CTest test as a task after the targets that it needs.")
   boolean runsTests;
 
   @Option(

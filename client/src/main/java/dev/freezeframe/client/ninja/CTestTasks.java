@@ -1,132 +1,148 @@
 package dev.freezeframe.client.ninja;
 
-import com.fasterxml.jackson.databind.JsonNode;
-import dev.freezeframe.api.Json;
 import dev.freezeframe.protocol.TaskPlan;
 import dev.freezeframe.protocol.WorkflowPlan;
-import dev.freezeframe.workflow.InvalidWorkflowException;
 import dev.freezeframe.workflow.ninja.NinjaPaths;
-import java.io.IOException;
-import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashMap;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
- * Adds one task for each CTest test. The task runs {@code ctest} itself, so the test's properties
- * and fixtures apply. CTest does not record which files a test reads, so tests follow all targets.
+ * Adds one task for each of the {@link CTestGroups}, after the producers of its {@link
+ * CTestInputs}. The task runs {@code ctest} itself, so the properties and fixtures of its tests
+ * apply.
  */
 final class CTestTasks {
   private static final String SERIAL_POOL = "ctest serial";
 
-  /** Stands for the tests that {@code gtest_discover_tests} finds once their program is built. */
-  private static final String PLACEHOLDER_SUFFIX = "_NOT_BUILT";
-
-  record TestCase(String name, Map<String, JsonNode> properties) {
-    List<String> listValues(String property) {
-      JsonNode values = properties.get(property);
-      return values == null ? List.of() : values.valueStream().map(JsonNode::asText).toList();
-    }
-  }
-
-  private final WorkflowPlan.Builder plan;
+  private final CTestInputs inputs;
+  private final PlanBuilder builder;
   private final BuildOptions options;
-  private final Map<String, TestCase> pendingTests = new LinkedHashMap<>();
+  private final WorkflowPlan.Builder plan;
+  private final int edgeTaskCount;
+  private final Map<String, List<CTestCase>> pendingGroupsByTest = new HashMap<>();
   private final Map<String, Integer> tasksByTest = new HashMap<>();
-  private final int targetsTask;
+  private final Map<String, Collection<Integer>> joinedTasksByName = new HashMap<>();
 
-  private CTestTasks(WorkflowPlan.Builder plan, BuildOptions options) {
-    this.plan = plan;
+  private CTestTasks(
+      List<CTestCase> tests, CTestInputs inputs, PlanBuilder builder, BuildOptions options) {
+    this.inputs = inputs;
+    this.builder = builder;
     this.options = options;
-    this.targetsTask = plan.getTasksCount();
-    plan.addTasks(
-        options
-            .createPhonyTask("ctest targets")
-            .addAllDependencies(IntStream.range(0, targetsTask).boxed().toList()));
+    this.plan =
+        builder.buildPlan(
+            tests.stream()
+                .flatMap(test -> inputs.findNamedPaths(test).stream())
+                .flatMap(Set::stream)
+                .distinct()
+                .flatMap(inputs::listOutputs)
+                .toList());
+    this.edgeTaskCount = plan.getTasksCount();
   }
 
-  static void addTests(WorkflowPlan.Builder plan, List<TestCase> tests, BuildOptions options) {
-    Set<String> requiredFixtures =
-        tests.stream()
-            .flatMap(test -> test.listValues("FIXTURES_REQUIRED").stream())
-            .collect(Collectors.toSet());
-    CTestTasks tasks = new CTestTasks(plan, options);
-    for (TestCase test : tests) {
-      // CTest runs a fixture's setup and cleanup in the sandbox of each test that requires it.
-      if (Stream.of("FIXTURES_SETUP", "FIXTURES_CLEANUP")
-          .flatMap(property -> test.listValues(property).stream())
-          .noneMatch(requiredFixtures::contains)) {
-        tasks.pendingTests.put(test.name(), test);
-      }
+  /** Returns the plan of {@code builder} with the tasks of {@code tests}. */
+  static WorkflowPlan.Builder buildPlan(
+      List<CTestCase> tests, CTestInputs inputs, PlanBuilder builder, BuildOptions options) {
+    CTestTasks tasks = new CTestTasks(tests, inputs, builder, options);
+    for (List<CTestCase> group : CTestGroups.groupTests(tests)) {
+      group.forEach(test -> tasks.pendingGroupsByTest.put(test.name(), group));
     }
-    tests.forEach(test -> tasks.addTest(test.name()));
+    tests.forEach(test -> tasks.addGroupOf(test.name()));
+    return tasks.plan;
   }
 
-  /** Adds a pending test after the tests on which it depends. */
-  private void addTest(String name) {
-    TestCase test = pendingTests.remove(name);
-    if (test == null) {
+  /** Adds a pending group after the groups on which it depends. */
+  private void addGroupOf(String testName) {
+    List<CTestCase> group = pendingGroupsByTest.get(testName);
+    if (group == null) {
       return;
     }
-    if (name.endsWith(PLACEHOLDER_SUFFIX)) {
-      throw new InvalidWorkflowException(
-          "the tests of \""
-              + name
-              + "\" are discovered during the build; build once without --ctest first");
+    group.forEach(test -> pendingGroupsByTest.remove(test.name()));
+    Set<Integer> dependencies = new TreeSet<>();
+    for (CTestCase test : group) {
+      dependencies.addAll(resolveInputs(test));
+      for (String earlierTest : test.listValues("DEPENDS")) {
+        addGroupOf(earlierTest);
+        Optional.ofNullable(tasksByTest.get(earlierTest)).ifPresent(dependencies::add);
+      }
     }
-    test.listValues("DEPENDS").forEach(this::addTest);
-    String exactPattern = "^" + name.replaceAll("[\\\\^$.|?*+()\\[\\]]", "\\\\$0") + "$";
     TaskPlan.Builder task =
         options
-            .createTask(
-                "ctest/" + name,
-                "ctest --output-on-failure --tests-regex " + NinjaPaths.quoteForShell(exactPattern))
-            .addDependencies(targetsTask)
-            .addAllDependencies(
-                test.listValues("DEPENDS").stream()
-                    .distinct()
-                    .map(tasksByTest::get)
-                    .filter(Objects::nonNull)
-                    .toList());
-    if (test.properties().containsKey("RUN_SERIAL")
-        || test.properties().containsKey("RESOURCE_LOCK")) {
+            .createTask(formatTaskName(group), formatCommand(group))
+            .addAllDependencies(dependencies);
+    if (group.stream().anyMatch(CTestTasks::isSerial)) {
       task.getRequirementsBuilder().setPool(SERIAL_POOL);
       plan.getSettingsBuilder().putPoolDepths(SERIAL_POOL, 1);
     }
-    tasksByTest.put(name, plan.getTasksCount());
+    group.forEach(test -> tasksByTest.put(test.name(), plan.getTasksCount()));
     plan.addTasks(task);
   }
 
-  static List<TestCase> listTests(Path buildDirectory, String pattern)
-      throws IOException, InterruptedException {
-    Process ctest =
-        new ProcessBuilder("ctest", "--show-only=json-v1", "--tests-regex", pattern)
-            .directory(buildDirectory.toFile())
-            .redirectError(ProcessBuilder.Redirect.INHERIT)
-            .start();
-    byte[] listing = ctest.getInputStream().readAllBytes();
-    if (ctest.waitFor() != 0) {
-      throw new IOException("cannot list the tests: ctest exited with code " + ctest.exitValue());
+  private Collection<Integer> resolveInputs(CTestCase test) {
+    Optional<Set<String>> paths = inputs.findNamedPaths(test);
+    if (paths.isEmpty()) {
+      return joinTasks("ctest targets", IntStream.range(0, edgeTaskCount).boxed());
     }
-    List<TestCase> tests = new ArrayList<>();
-    for (JsonNode test : Json.getMapper().readTree(listing).path("tests")) {
-      Map<String, JsonNode> properties = new HashMap<>();
-      test.path("properties")
-          .forEach(
-              property -> properties.put(property.path("name").asText(), property.path("value")));
-      tests.add(new TestCase(test.path("name").asText(), properties));
+    List<Integer> dependencies = new ArrayList<>();
+    for (String path : paths.get()) {
+      dependencies.addAll(
+          joinTasks(
+              "ctest targets in " + path,
+              inputs
+                  .listOutputs(path)
+                  .flatMap(output -> builder.getDependencies(output).stream())));
     }
-    if (tests.isEmpty()) {
-      throw new InvalidWorkflowException(
-          "no CTest test in " + buildDirectory + " matches \"" + pattern + "\"");
-    }
-    return tests;
+    return dependencies;
+  }
+
+  /**
+   * Returns at most one task that follows {@code tasks}, so the plan does not repeat them for each
+   * test.
+   */
+  private Collection<Integer> joinTasks(String name, Stream<Integer> tasks) {
+    return joinedTasksByName.computeIfAbsent(
+        name,
+        _ -> {
+          List<Integer> distinctTasks = tasks.distinct().sorted().toList();
+          if (distinctTasks.size() <= 1) {
+            return distinctTasks;
+          }
+          plan.addTasks(options.createPhonyTask(name).addAllDependencies(distinctTasks));
+          return List.of(plan.getTasksCount() - 1);
+        });
+  }
+
+  private static boolean isSerial(CTestCase test) {
+    return test.listValues("RUN_SERIAL").contains("true")
+        || !test.listValues("RESOURCE_LOCK").isEmpty();
+  }
+
+  private static String formatTaskName(List<CTestCase> group) {
+    return "ctest/"
+        + group.stream()
+            .filter(test -> test.listManagedFixtures().isEmpty())
+            .findFirst()
+            .orElse(group.getFirst())
+            .name();
+  }
+
+  private static String formatCommand(List<CTestCase> group) {
+    String pattern =
+        group.stream()
+            .map(test -> "^" + test.name().replaceAll("[\\\\^$.|?*+()\\[\\]]", "\\\\$0") + "$")
+            .collect(Collectors.joining("|"));
+    // A pattern that is too long for CTest matches nothing, which must not count as a success.
+    return "ctest --output-on-failure "
+        + (group.size() > 1 ? "--no-tests=error " : "")
+        + "--tests-regex "
+        + NinjaPaths.quoteForShell(pattern);
   }
 }

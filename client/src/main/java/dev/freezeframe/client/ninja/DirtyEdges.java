@@ -30,7 +30,12 @@ final class DirtyEdges {
   /** By edge index, the status that the edge forces on its consumers. */
   private final Status[] consumerStatuses;
 
-  DirtyEdges(BuildGraph graph, BuildHistory history, FileDigests digests, BuildOptions options) {
+  DirtyEdges(
+      BuildGraph graph,
+      BuildHistory history,
+      FileDigests digests,
+      BuildOptions options,
+      List<String> targets) {
     this.graph = graph;
     this.history = history;
     this.options = options;
@@ -38,7 +43,7 @@ final class DirtyEdges {
     this.edges =
         EdgeSorter.sortEdges(
             graph,
-            graph.resolveTargets(options.targets()),
+            targets,
             edge -> options.rebuild() ? List.of() : history.getDiscoveredInputs(edge));
     this.statuses = new Status[graph.getEdges().size()];
     this.consumerStatuses = new Status[statuses.length];

@@ -89,12 +89,18 @@ public final class NinjaBuild implements Closeable {
   /** Returns nothing if the targets are up to date and no tests are requested. */
   public Optional<Submission> planRun(BuildOptions options)
       throws IOException, InterruptedException {
-    DirtyEdges dirtyEdges = new DirtyEdges(graph, history, digests, options);
+
     // Before the scan, because ctest writes a log into the build directory.
-    List<CTestTasks.TestCase> tests =
+    List<CTestCase> tests =
         options.testPattern().isPresent()
-            ? CTestTasks.listTests(graph.getBuildDirectory(), options.testPattern().get())
+            ? CTestListing.listTests(graph.getBuildDirectory(), options.testPattern().get())
             : List.of();
+    Optional<CTestInputs> testInputs = options.testPattern().map(_ -> new CTestInputs(graph));
+    List<String> targets = new ArrayList<>(graph.resolveTargets(options.targets()));
+    for (CTestCase test : tests) {
+      testInputs.flatMap(inputs -> inputs.findExecutable(test)).ifPresent(targets::add);
+    }
+    DirtyEdges dirtyEdges = new DirtyEdges(graph, history, digests, options, targets);
     if (tests.isEmpty() && dirtyEdges.getEdges().stream().noneMatch(dirtyEdges::needsTask)) {
       return Optional.empty();
     }
@@ -110,12 +116,13 @@ public final class NinjaBuild implements Closeable {
     dirtyEdges.getEdges().stream()
         .filter(dirtyEdges::needsTask)
         .forEach(edge -> checkOutputInsideRoots(edge, workspace.getRootsList()));
+    PlanBuilder builder = new PlanBuilder(graph, dirtyEdges, history, digests, options);
     WorkflowPlan.Builder plan =
-        new PlanBuilder(graph, dirtyEdges, history, digests, options).buildPlan();
+        testInputs.isPresent()
+            ? CTestTasks.buildPlan(tests, testInputs.get(), builder, options)
+            : builder.buildPlan(List.of());
     plan.getSettingsBuilder().setName(graph.getBuildDirectory().toString()).setWorkspace(workspace);
-    if (!tests.isEmpty()) {
-      CTestTasks.addTests(plan, tests, options);
-    }
+
     return Optional.of(new Submission(plan.build(), blobs));
   }
 

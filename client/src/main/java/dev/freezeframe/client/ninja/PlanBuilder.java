@@ -16,6 +16,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.Consumer;
 
 /**
  * Creates one task for each edge that may have to run.
@@ -59,8 +60,9 @@ final class PlanBuilder {
     this.options = options;
   }
 
-  WorkflowPlan.Builder buildPlan() {
-    BitSet relevantEdges = findEdgesThatLeadToTasks();
+  /** {@code laterInputs} are the paths for which the caller will call {@link #getDependencies}. */
+  WorkflowPlan.Builder buildPlan(List<String> laterInputs) {
+    BitSet relevantEdges = findEdgesThatLeadToTasks(laterInputs);
     for (BuildEdge edge : dirtyEdges.getEdges()) {
       if (relevantEdges.get(edge.index())) {
         addEdge(edge, collectPrerequisites(edge));
@@ -69,15 +71,20 @@ final class PlanBuilder {
     return plan;
   }
 
-  private BitSet findEdgesThatLeadToTasks() {
+  /** Returns the tasks that a reader of {@code path} must follow. */
+  Set<Integer> getDependencies(String path) {
+    return resolvePath(path).dependencies();
+  }
+
+  private BitSet findEdgesThatLeadToTasks(List<String> laterInputs) {
     BitSet relevant = new BitSet();
+    Consumer<String> addProducer =
+        path -> graph.findProducer(path).ifPresent(producer -> relevant.set(producer.index()));
+    laterInputs.forEach(addProducer);
     for (BuildEdge edge : dirtyEdges.getEdges().reversed()) {
       if (dirtyEdges.needsTask(edge) || relevant.get(edge.index())) {
         relevant.set(edge.index());
-        edge.listPrerequisites()
-            .forEach(
-                path ->
-                    graph.findProducer(path).ifPresent(producer -> relevant.set(producer.index())));
+        edge.listPrerequisites().forEach(addProducer);
       }
     }
     return relevant;

@@ -119,8 +119,70 @@ class NinjaGeneratorsIT {
       assertThat(cluster.getCli().run("logs", status.path("run").asText(), test).stdout())
           .contains("100% tests passed");
     }
-    assertThat(project.buildTargets("--ctest-regex", "answer"))
-        .containsExactlyInAnyOrder("ctest targets", "ctest/c++.answer");
+    assertThat(project.buildTargets("--ctest-regex", "answer")).containsExactly("ctest/c++.answer");
+  }
+
+  @Test
+  void ctestTestsWaitOnlyForTheTargetsThatTheyName() throws IOException {
+    project.writeFile("my source/nested/CMakeLists.txt", "add_test(NAME nested COMMAND app)");
+    configureWithCmake(
+        CMAKE_LISTS
+            + """
+        add_custom_command(OUTPUT plugins/broken COMMAND false)
+        add_custom_command(OUTPUT data COMMAND touch data)
+        add_custom_target(generated ALL DEPENDS plugins/broken data)
+        add_executable(excluded EXCLUDE_FROM_ALL main.c)
+        target_link_libraries(excluded answer)
+        enable_testing()
+        add_subdirectory(nested)
+        add_test(NAME executable COMMAND excluded)
+        add_test(NAME argument COMMAND ${CMAKE_COMMAND} -E compare_files data data)
+        add_test(NAME option COMMAND app --plugin=plugins/broken)
+        add_test(NAME property COMMAND app)
+        set_tests_properties(property PROPERTIES ENVIRONMENT PLUGINS=/lib:${CMAKE_BINARY_DIR}/plugins)
+        add_test(NAME script COMMAND sh -c true)
+        add_test(NAME dependent COMMAND app)
+        set_tests_properties(dependent PROPERTIES DEPENDS option)
+        add_test(NAME setup COMMAND ls plugins/broken)
+        set_tests_properties(setup PROPERTIES FIXTURES_SETUP plugin)
+        add_test(NAME fixture COMMAND app)
+        set_tests_properties(fixture PROPERTIES FIXTURES_REQUIRED plugin)
+        """);
+
+    JsonNode status = project.runNinja("--ctest", "-k").expectExitCode(1).parseJson();
+
+    assertThat(status.path("failures").findValuesAsText("task")).containsExactly("plugins/broken");
+    assertThat(new TestRun(cluster, status.path("run").asText()).listTasks().values())
+        .filteredOn(task -> task.path("state").asText().equals("succeeded"))
+        .map(task -> task.path("task").asText())
+        .filteredOn(name -> name.startsWith("ctest/"))
+        .containsExactlyInAnyOrder("ctest/executable", "ctest/argument", "ctest/nested");
+  }
+
+  @Test
+  void ctestFixtureIsSetUpOnceForAllOfItsTests() throws IOException {
+    configureWithCmake(
+        CMAKE_LISTS
+            + """
+        enable_testing()
+        add_test(NAME setup COMMAND mkdir fixture)
+        add_test(NAME writer COMMAND touch fixture/first)
+        add_test(NAME between COMMAND mv fixture/first fixture/second)
+        add_test(NAME reader COMMAND mv fixture/second result)
+        add_test(NAME cleanup COMMAND rmdir fixture)
+        set_tests_properties(setup PROPERTIES FIXTURES_SETUP data)
+        set_tests_properties(writer PROPERTIES FIXTURES_REQUIRED data)
+        set_tests_properties(between PROPERTIES DEPENDS writer)
+        set_tests_properties(reader PROPERTIES FIXTURES_REQUIRED data DEPENDS between)
+        set_tests_properties(cleanup PROPERTIES FIXTURES_CLEANUP data)
+        """);
+
+    assertThat(project.buildTargets("--ctest"))
+        .filteredOn(name -> name.startsWith("ctest"))
+        .containsExactly("ctest/writer");
+
+    assertThat(project.resolveOutput("result")).exists();
+    assertThat(project.resolveOutput("fixture")).doesNotExist();
   }
 
   private void configureWithCmake(String lists) throws IOException {

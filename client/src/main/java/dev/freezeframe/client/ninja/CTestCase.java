@@ -1,0 +1,30 @@
+package dev.freezeframe.client.ninja;
+
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.stream.Stream;
+
+/**
+ * One test of CTest.
+ *
+ * @param properties each value is a list, as in CMake
+ * @param definition empty if the test's command could not be determined
+ */
+record CTestCase(
+    String name, Map<String, List<String>> properties, Optional<Definition> definition) {
+  /** A call of {@code add_test} in {@code directory}, which is the default working directory. */
+  record Definition(Path directory, List<String> command) {}
+
+  List<String> listValues(String property) {
+    return properties.getOrDefault(property, List.of());
+  }
+
+  /** Returns the fixtures that this test sets up or cleans up. */
+  List<String> listManagedFixtures() {
+    return Stream.concat(
+            listValues("FIXTURES_SETUP").stream(), listValues("FIXTURES_CLEANUP").stream())
+        .toList();
+  }
+}
