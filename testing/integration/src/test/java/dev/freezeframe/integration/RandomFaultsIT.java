@@ -13,11 +13,14 @@ class RandomFaultsIT {
             "random",
             "--seed=1",
             "--coordinators=5",
-            "--workers=3",
+            "--workers=4",
             "--lease-ms=5000",
             "--disk-mib=256");
 
     assertThat(figures.get("restarts acknowledged")).isPositive();
     assertThat(figures.get("messages read in flight")).isPositive();
+    assertThat(figures.get("undeclared outputs verified")).isPositive();
+    assertThat(figures.get("artifacts located after a drain")).isPositive();
+    assertThat(figures.get("bytes collected after a deletion")).isPositive();
   }
 }

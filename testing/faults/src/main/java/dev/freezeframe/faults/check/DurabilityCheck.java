@@ -4,6 +4,7 @@ import dev.freezeframe.faults.history.Activity;
 import dev.freezeframe.faults.history.Attempt;
 import dev.freezeframe.faults.history.Event.Artifact;
 import dev.freezeframe.faults.history.Event.Completion;
+import dev.freezeframe.faults.history.Event.HolderReply;
 import dev.freezeframe.faults.history.Execution;
 import dev.freezeframe.faults.history.TaskSpec;
 
@@ -22,6 +23,15 @@ final class DurabilityCheck extends RunCheck {
         .flatMap(reply -> reply.artifacts().stream())
         .distinct()
         .forEach(this::checkArtifact);
+    run.listEvents(HolderReply.class).stream()
+        .flatMap(reply -> reply.holders().stream())
+        .forEach(
+            holders ->
+                expectThat(
+                    holders.machines().size() >= 2,
+                    "the artifact of %s was listed only on %s",
+                    holders.attempt(),
+                    holders.machines()));
     for (Execution execution : run.listExecutions()) {
       expectThat(
           execution.listActivities(Activity.Kind.CORRUPT_INPUT).isEmpty(),

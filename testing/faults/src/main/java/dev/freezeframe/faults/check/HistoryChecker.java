@@ -1,13 +1,20 @@
 package dev.freezeframe.faults.check;
 
 import dev.freezeframe.faults.history.Event;
+import dev.freezeframe.faults.history.Event.CommandKind;
+import dev.freezeframe.faults.history.Event.CommandReply;
+import dev.freezeframe.faults.history.Event.Drain;
+import dev.freezeframe.faults.history.Event.EpochCommand;
 import dev.freezeframe.faults.history.Event.Outage;
+import dev.freezeframe.faults.history.Event.RunListing;
 import dev.freezeframe.faults.history.History;
+import dev.freezeframe.faults.history.TaskSpec;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Predicate;
 
 /** Runs every check on every run of a history. */
 public final class HistoryChecker {
@@ -21,11 +28,14 @@ public final class HistoryChecker {
    */
   public static Report checkHistory(
       History history, long clockToleranceMs, Set<String> suspendedMachines) {
-    List<Outage> outages = new ArrayList<>();
+    ClusterEvents cluster =
+        new ClusterEvents(new ArrayList<>(), new ArrayList<>(), new ArrayList<>());
     Map<String, List<Event.OfRun>> eventsByRun = new LinkedHashMap<>();
     for (Event event : history.events()) {
       switch (event) {
-        case Outage outage -> outages.add(outage);
+        case Outage outage -> cluster.outages().add(outage);
+        case Drain drain -> cluster.drains().add(drain);
+        case RunListing listing -> cluster.runListings().add(listing);
         case Event.OfRun runEvent ->
             eventsByRun.computeIfAbsent(runEvent.run(), _ -> new ArrayList<>()).add(runEvent);
       }
@@ -40,8 +50,9 @@ public final class HistoryChecker {
                     suspensions.removeWakeUps(
                         history.executionsByRun().getOrDefault(id, List.of()), events),
                     clockToleranceMs),
-                outages,
+                cluster,
                 report));
+    DrainCheck.checkStates(cluster.drains(), report);
     for (String countName : List.of(FreezeCheck.FROZEN_COUNT, CutCheck.COMPARED_COUNT)) {
       if (report.getCount(countName) == 0) {
         report.addViolation(Promise.PROGRESS, "all runs", "there are no %s", countName);
@@ -50,8 +61,8 @@ public final class HistoryChecker {
     return report;
   }
 
-  private static void checkRun(RunRecords run, List<Outage> outages, Report report) {
-    RerunCauses causes = new RerunCauses(run, outages);
+  private static void checkRun(RunRecords run, ClusterEvents cluster, Report report) {
+    RerunCauses causes = new RerunCauses(run, cluster.outages());
     List.of(
             new FreezeCheck(run, report),
             new CutCheck(run, report),
@@ -59,10 +70,29 @@ public final class HistoryChecker {
             new DeliveryCheck(run, report),
             new DurabilityCheck(run, causes, report),
             new SupersessionCheck(run, report),
+            new ProvenanceCheck(run, report),
+            new DrainCheck(run, cluster.drains(), report),
+            new DeletionCheck(run, cluster.runListings(), report),
             new ProgressCheck(run, causes, report))
         .forEach(RunCheck::checkRun);
     report.addCount("runs", 1);
     report.addCount("tasks", run.getSubmission().tasks().size());
     report.addCount("attempts executed", run.listExecutions().size());
+    String kind = run.getSubmission().ninja() ? "ninja" : "workflow";
+    report.addCount(kind + " runs", 1);
+    report.addCount(
+        kind + " steps", countAcceptedCommands(run, command -> command.kind() == CommandKind.STEP));
+    report.addCount(
+        kind + " sources replaced",
+        countAcceptedCommands(run, command -> TaskSpec.isSource(command.task())));
+  }
+
+  private static long countAcceptedCommands(RunRecords run, Predicate<EpochCommand> filter) {
+    return run.listEvents(CommandReply.class).stream()
+        .filter(CommandReply::isAccepted)
+        .map(CommandReply::command)
+        .filter(filter)
+        .distinct()
+        .count();
   }
 }

@@ -68,7 +68,7 @@ final class ProgressCheck extends RunCheck {
         restart);
     for (Attempt attempt : replies.getFirst().superseded()) {
       expectThat(
-          causes.findUpstreamTasks(attempt.task()).contains(restart.task()),
+          causes.maySupersede(replies.getFirst(), attempt),
           "the restart of %s superseded the unrelated %s",
           restart.task(),
           attempt);

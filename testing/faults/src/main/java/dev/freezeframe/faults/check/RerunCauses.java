@@ -3,7 +3,6 @@ package dev.freezeframe.faults.check;
 import static java.util.stream.Collectors.toSet;
 
 import dev.freezeframe.faults.history.Attempt;
-import dev.freezeframe.faults.history.Event.Artifact;
 import dev.freezeframe.faults.history.Event.CommandReply;
 import dev.freezeframe.faults.history.Event.Completion;
 import dev.freezeframe.faults.history.Event.EpochCommand;
@@ -29,7 +28,7 @@ final class RerunCauses {
   private final Map<String, Long> causeCountsByTask = new HashMap<>();
   private final Set<EpochCommand> restarts;
   private final Set<Attempt> supersededByRestart;
-  private final Set<Attempt> savedAttempts;
+  private final Map<Attempt, Long> savedMsByAttempt;
 
   RerunCauses(RunRecords run, List<Outage> allOutages) {
     this.run = run;
@@ -46,11 +45,7 @@ final class RerunCauses {
         run.listAcceptedRestarts().stream()
             .flatMap(reply -> reply.superseded().stream())
             .collect(toSet());
-    savedAttempts =
-        run.listArtifactReplies().stream()
-            .flatMap(reply -> reply.artifacts().stream())
-            .map(Artifact::attempt)
-            .collect(toSet());
+    savedMsByAttempt = run.computeSavedTimes();
     for (TaskSpec task : run.getSubmission().tasks()) {
       getPredecessors(task.name()).addAll(task.producers());
       task.receivers().forEach(receiver -> getPredecessors(receiver).add(task.name()));
@@ -61,8 +56,27 @@ final class RerunCauses {
     return supersededByRestart.contains(attempt);
   }
 
+  boolean maySupersede(CommandReply restart, Attempt attempt) {
+    return isDownstream(restart, attempt.task()) || isPresumedReader(restart, attempt);
+  }
+
+  private boolean isDownstream(CommandReply restart, String task) {
+    return findUpstreamTasks(task).contains(restart.command().task());
+  }
+
+  /** An edge counts as a reader of every source unless its saved depfile can be read. */
+  private boolean isPresumedReader(CommandReply restart, Attempt attempt) {
+    if (!run.getSubmission().ninja() || !TaskSpec.isSource(restart.command().task())) {
+      return false;
+    }
+    Interval time = new Interval(run.findFirstRequestMs(restart.command()), restart.time().endMs());
+    return !run.getTask(attempt.task()).hasDepfile()
+        || savedMsByAttempt.getOrDefault(attempt, RunRecords.END_OF_TIME_MS) > time.startMs()
+        || outages.stream().anyMatch(outage -> outage.time().overlaps(time));
+  }
+
   /** Returns {@code task} and the tasks that have a path of artifacts and channels to it. */
-  Set<String> findUpstreamTasks(String task) {
+  private Set<String> findUpstreamTasks(String task) {
     return Graphs.findReachable(List.of(task), this::getPredecessors);
   }
 
@@ -86,13 +100,28 @@ final class RerunCauses {
 
   private long countOwnCauses(String task) {
     return restarts.stream().filter(restart -> restart.task().equals(task)).count()
+        + countPresumedReads(task)
         + IntStream.rangeClosed(1, countReruns(task))
             .filter(number -> mayHaveBeenLost(new Attempt(task, number)))
             .count();
   }
 
+  private long countPresumedReads(String task) {
+    return run.listAcceptedRestarts().stream()
+        .filter(restart -> !isDownstream(restart, task))
+        .filter(
+            restart ->
+                restart.superseded().stream()
+                    .anyMatch(
+                        attempt ->
+                            attempt.task().equals(task) && isPresumedReader(restart, attempt)))
+        .map(CommandReply::command)
+        .distinct()
+        .count();
+  }
+
   private boolean mayHaveBeenLost(Attempt attempt) {
-    if (savedAttempts.contains(attempt) || isSupersededByRestart(attempt)) {
+    if (savedMsByAttempt.containsKey(attempt) || isSupersededByRestart(attempt)) {
       return false;
     }
     // An attempt that was lost before it started leaves no record of its machine.

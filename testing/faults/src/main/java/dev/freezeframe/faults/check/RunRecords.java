@@ -81,6 +81,36 @@ final class RunRecords {
         .toList();
   }
 
+  long findFirstRequestMs(EpochCommand command) {
+    return commands.stream()
+        .filter(reply -> reply.command().equals(command))
+        .mapToLong(reply -> reply.time().startMs())
+        .min()
+        .orElseThrow();
+  }
+
+  /** Returns when a client first saw the output of each attempt. */
+  Map<Attempt, Long> computeSavedTimes() {
+    Map<Attempt, Long> savedMsByAttempt = new HashMap<>();
+    for (ArtifactReply reply : listArtifactReplies()) {
+      reply
+          .artifacts()
+          .forEach(
+              artifact ->
+                  savedMsByAttempt.merge(artifact.attempt(), reply.time().endMs(), Math::min));
+    }
+    return savedMsByAttempt;
+  }
+
+  /** Returns whether the run succeeded with exactly {@code artifacts}, in any order. */
+  boolean hasFinalArtifacts(List<Artifact> artifacts) {
+    return listEvents(Completion.class).stream()
+        .anyMatch(
+            end ->
+                end.artifacts().size() == artifacts.size()
+                    && artifacts.containsAll(end.artifacts()));
+  }
+
   /** Returns every listing and download, the final one included. */
   List<ArtifactReply> listArtifactReplies() {
     return Stream.concat(

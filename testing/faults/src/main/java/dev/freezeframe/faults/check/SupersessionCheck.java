@@ -7,7 +7,6 @@ import dev.freezeframe.faults.history.Attempt;
 import dev.freezeframe.faults.history.Event.CommandReply;
 import dev.freezeframe.faults.history.Event.Outcome;
 import dev.freezeframe.faults.history.Execution;
-import dev.freezeframe.faults.history.Stamp;
 import dev.freezeframe.faults.history.TaskSpec;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -15,7 +14,6 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Stream;
 
@@ -51,9 +49,6 @@ final class SupersessionCheck extends RunCheck {
     report.addCount(
         "restarts acknowledged", restarts.stream().map(CommandReply::command).distinct().count());
     executionsByTask.values().forEach(this::checkSuccession);
-    for (TaskSpec task : run.getSubmission().tasks()) {
-      run.findFinalExecution(task.name()).ifPresent(execution -> checkFinalInputs(task, execution));
-    }
   }
 
   private void checkRestart(CommandReply restart) {
@@ -85,21 +80,18 @@ final class SupersessionCheck extends RunCheck {
   /** Extends the reply's list by what the tasks' own records show must be superseded. */
   private Set<Attempt> computeSuperseded(CommandReply restart) {
     List<Attempt> roots = new ArrayList<>(restart.superseded());
-    long firstRequestMs =
-        run.listEvents(CommandReply.class).stream()
-            .filter(reply -> reply.command().equals(restart.command()))
-            .mapToLong(reply -> reply.time().startMs())
-            .min()
-            .orElseThrow();
+    long firstRequestMs = run.findFirstRequestMs(restart.command());
     executionsByTask.getOrDefault(restart.command().task(), List.of()).stream()
         .filter(
             execution ->
                 execution.getLifetime().startMs() + run.getClockToleranceMs() < firstRequestMs)
         .forEach(execution -> roots.add(execution.getAttempt()));
-    if (restart.command().task().equals(TaskSpec.SOURCE)) {
+    if (TaskSpec.isSource(restart.command().task())) {
       consumersByAttempt.keySet().stream()
           .filter(
-              origin -> origin.task().equals(TaskSpec.SOURCE) && origin.number() < restart.epoch())
+              origin ->
+                  origin.task().equals(restart.command().task())
+                      && origin.number() < restart.epoch())
           .forEach(roots::add);
     }
     return Graphs.findReachable(
@@ -121,31 +113,5 @@ final class SupersessionCheck extends RunCheck {
           previous.getAttempt(),
           next.getAttempt());
     }
-  }
-
-  private Optional<Stamp> findFinalStamp(String producer) {
-    if (!producer.equals(TaskSpec.SOURCE)) {
-      return run.findFinalExecution(producer).map(Execution::stamp);
-    }
-    long lastReplacementEpoch =
-        run.listAcceptedRestarts().stream()
-            .filter(reply -> reply.command().task().equals(producer))
-            .mapToLong(CommandReply::epoch)
-            .max()
-            .orElse(0);
-    return Optional.of(TaskSpec.getSourceStamp(lastReplacementEpoch));
-  }
-
-  private void checkFinalInputs(TaskSpec task, Execution execution) {
-    List<Stamp> expected =
-        task.producers().stream().flatMap(producer -> findFinalStamp(producer).stream()).toList();
-    List<Stamp> actual =
-        execution.listActivities(Activity.Kind.INPUT).stream().map(Activity::peer).toList();
-    expectThat(
-        actual.equals(expected),
-        "the final %s read %s, expected %s",
-        execution.getAttempt(),
-        actual,
-        expected);
   }
 }

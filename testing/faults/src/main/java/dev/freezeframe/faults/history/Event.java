@@ -1,6 +1,7 @@
 package dev.freezeframe.faults.history;
 
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import dev.freezeframe.api.cluster.DrainStatus;
 import dev.freezeframe.api.inspection.ChannelInfo;
 import dev.freezeframe.api.inspection.ChannelList;
 import dev.freezeframe.api.run.RunState;
@@ -19,8 +20,20 @@ public sealed interface Event {
   /** A time in which the tasks of a machine may have been lost. */
   record Outage(String machine, Interval time) implements Event {}
 
-  /** An acknowledged submission. */
-  record Submission(String run, Interval time, long tickMs, List<TaskSpec> tasks)
+  /**
+   * The last status of a drain.
+   *
+   * @param requestMs when that status was requested
+   * @param time from its reply until the request to undo the drain
+   */
+  record Drain(String machine, DrainStatus.State state, long requestMs, Interval time)
+      implements Event {}
+
+  /** The IDs of all runs of the cluster. */
+  record RunListing(Interval time, Set<String> runs) implements Event {}
+
+  /** An acknowledged submission, of a workflow file or by {@code freezeframe ninja}. */
+  record Submission(String run, Interval time, long tickMs, boolean ninja, List<TaskSpec> tasks)
       implements OfRun {}
 
   /** A status, whether it was requested or came in the reply to a command. */
@@ -81,6 +94,30 @@ public sealed interface Event {
 
   /** Artifacts that were listed as saved, or downloaded. */
   record ArtifactReply(String run, Interval time, List<Artifact> artifacts) implements OfRun {}
+
+  /** The machines that hold the output of an attempt. */
+  record Holders(Attempt attempt, Set<String> machines) {}
+
+  /** Where a listing located the saved artifacts. */
+  record HolderReply(String run, Interval time, List<Holders> holders) implements OfRun {}
+
+  /**
+   * The undeclared copies of outputs that {@code freezeframe ninja} left in the build directory.
+   */
+  record UndeclaredOutputs(String run, List<Artifact> artifacts) implements OfRun {}
+
+  /** The reply to {@code delete}. */
+  record DeletionReply(String run, Interval time, boolean accepted) implements OfRun {}
+
+  /**
+   * The effect of deleting a run on an otherwise idle cluster.
+   *
+   * @param artifacts all outputs, as downloaded just before the deletion
+   * @param minStoredBytes a lower bound on the size of all their copies
+   * @param freedBytes by how much the workers' blob stores shrank
+   */
+  record BlobCollection(String run, List<Artifact> artifacts, long minStoredBytes, long freedBytes)
+      implements OfRun {}
 
   /**
    * The end of a run that succeeded.

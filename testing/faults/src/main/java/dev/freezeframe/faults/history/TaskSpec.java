@@ -4,7 +4,7 @@ import java.util.List;
 
 /**
  * One task of a workload. It reads its inputs, sends one message per tick to each receiver,
- * receives until the end of the stream and writes {@code out/NAME}.
+ * receives until the end of the stream and writes its output.
  *
  * @param producers the tasks whose outputs it reads
  * @param tickCount a message from a task whose name begins with {@code release} ends the ticks
@@ -19,17 +19,25 @@ public record TaskSpec(
     int batchSize,
     boolean cooperative,
     int outputBytes) {
-  public static final String OUTPUT_DIRECTORY = "out";
-
-  /** Names a source file as if it were a producer. Restarting it replaces the file. */
+  /**
+   * Begins the name of a source file, which is listed as a producer. Restarting it replaces the
+   * file.
+   */
   public static final String SOURCE = "source-file";
 
-  /** Returns the stamp of the source file that was submitted or replaced in {@code epoch}. */
-  public static Stamp getSourceStamp(long epoch) {
-    return new Stamp(new Attempt(SOURCE, Math.toIntExact(epoch)), 0);
+  public static boolean isSource(String producer) {
+    return producer.startsWith(SOURCE);
   }
 
-  public static String getOutputPath(String task) {
-    return OUTPUT_DIRECTORY + "/" + task;
+  /** Returns the stamp of {@code source} as replaced in {@code epoch}, or as submitted for 0. */
+  public static Stamp getSourceStamp(String source, long epoch) {
+    return new Stamp(new Attempt(source, Math.toIntExact(epoch)), 0);
+  }
+
+  /**
+   * Returns whether the task names its sources in a depfile when it is an edge of a Ninja build.
+   */
+  public boolean hasDepfile() {
+    return !name.startsWith("link");
   }
 }

@@ -2,45 +2,57 @@ package dev.freezeframe.faults.load;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.freezeframe.api.run.ArtifactInfo;
 import dev.freezeframe.client.ClientException;
 import dev.freezeframe.client.storage.DownloadClient;
 import dev.freezeframe.faults.history.Attempt;
 import dev.freezeframe.faults.history.ClockAnchor;
 import dev.freezeframe.faults.history.Event.Artifact;
 import dev.freezeframe.faults.history.Event.ArtifactReply;
+import dev.freezeframe.faults.history.Event.HolderReply;
+import dev.freezeframe.faults.history.Event.Holders;
 import dev.freezeframe.faults.history.Interval;
 import dev.freezeframe.faults.history.Stamp;
-import dev.freezeframe.faults.history.TaskSpec;
 import dev.freezeframe.fixture.TemporaryDirectory;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /** Lists, downloads and records the artifacts of one run. */
 public final class ArtifactReader {
   private final Driver driver;
   private final String run;
+  private final FileLayout layout;
 
-  ArtifactReader(Driver driver, String run) {
+  ArtifactReader(Driver driver, String run, FileLayout layout) {
     this.driver = driver;
     this.run = run;
+    this.layout = layout;
   }
 
   /** Records the saved artifacts and returns them. */
   public List<Artifact> recordListing() {
     long startMs = ClockAnchor.readMonotonicMs();
-    List<Artifact> artifacts =
-        Driver.retryRequest(() -> driver.getClient().listArtifacts(run)).artifacts().stream()
-            .map(
-                artifact ->
-                    new Artifact(
-                        new Attempt(artifact.task(), artifact.attempt()),
-                        Stamp.shortenDigest(artifact.sha256())))
-            .toList();
-    driver.getLog().appendEvent(new ArtifactReply(run, Interval.since(startMs), artifacts));
+    List<ArtifactInfo> listing =
+        Driver.retryRequest(() -> driver.getClient().listArtifacts(run)).artifacts();
+    Interval time = Interval.since(startMs);
+    List<Artifact> artifacts = new ArrayList<>();
+    List<Holders> holders = new ArrayList<>();
+    for (ArtifactInfo artifact : listing) {
+      if (artifact.type() == ArtifactInfo.Type.FILE
+          && !artifact.path().endsWith(NinjaManifest.DEPFILE_SUFFIX)) {
+        Attempt attempt = new Attempt(artifact.task(), artifact.attempt());
+        artifacts.add(new Artifact(attempt, Stamp.shortenDigest(artifact.sha256())));
+        holders.add(new Holders(attempt, Set.copyOf(artifact.machines())));
+      }
+    }
+    driver.getLog().appendEvent(new ArtifactReply(run, time, artifacts));
+    driver.getLog().appendEvent(new HolderReply(run, time, holders));
     return artifacts;
   }
 
@@ -48,7 +60,7 @@ public final class ArtifactReader {
   public void recordDownload(String task) throws IOException {
     long startMs = ClockAnchor.readMonotonicMs();
     try {
-      List<Artifact> artifacts = downloadArtifacts(List.of(TaskSpec.getOutputPath(task)));
+      List<Artifact> artifacts = downloadArtifacts(List.of(layout.getPath(task)));
       driver.getLog().appendEvent(new ArtifactReply(run, Interval.since(startMs), artifacts));
     } catch (ClientException e) {
       if (e.getKind() != ClientException.Kind.REFUSED) {
@@ -58,21 +70,35 @@ public final class ArtifactReader {
     }
   }
 
-  /** Downloads {@code paths}, or all outputs if it is empty. Each file names its own attempt. */
-  List<Artifact> downloadArtifacts(List<String> paths) throws IOException {
-    List<Artifact> artifacts = new ArrayList<>();
+  List<Artifact> downloadAllArtifacts() throws IOException {
+    return downloadArtifacts(List.of());
+  }
+
+  private List<Artifact> downloadArtifacts(List<String> paths) throws IOException {
     try (TemporaryDirectory directory = TemporaryDirectory.create()) {
       new DownloadClient(driver.getClient().getConnection())
           .downloadOutputs(run, paths, directory.path());
-      try (Stream<Path> files = Files.list(directory.path().resolve(TaskSpec.OUTPUT_DIRECTORY))) {
-        for (Path file : files.sorted().toList()) {
-          byte[] content = Files.readAllBytes(file);
-          Stamp stamp = Stamp.parse(new String(content, UTF_8).split(" ", 2)[0]);
-          artifacts.add(
-              new Artifact(
-                  new Attempt(file.getFileName().toString(), stamp.attempt().number()),
-                  Stamp.computeDigest(content)));
-        }
+      return readArtifacts(directory.path().resolve(layout.outputPrefix), _ -> true);
+    }
+  }
+
+  /** A file's name begins with its task, and its content names the attempt. */
+  static List<Artifact> readArtifacts(Path directory, Predicate<String> fileNameFilter)
+      throws IOException {
+    List<Artifact> artifacts = new ArrayList<>();
+    try (Stream<Path> files = Files.list(directory)) {
+      for (String name :
+          files
+              .map(file -> file.getFileName().toString())
+              .filter(fileNameFilter)
+              .sorted()
+              .toList()) {
+        byte[] content = Files.readAllBytes(directory.resolve(name));
+        Stamp stamp = Stamp.parse(new String(content, UTF_8).split(" ", 2)[0]);
+        artifacts.add(
+            new Artifact(
+                new Attempt(name.split("\\.", 2)[0], stamp.attempt().number()),
+                Stamp.computeDigest(content)));
       }
     }
     return artifacts;

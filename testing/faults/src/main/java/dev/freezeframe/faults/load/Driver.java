@@ -1,10 +1,13 @@
 package dev.freezeframe.faults.load;
 
+import static java.util.stream.Collectors.toSet;
+
 import dev.freezeframe.api.ErrorCode;
 import dev.freezeframe.api.Json;
 import dev.freezeframe.api.cluster.NodeInfo;
 import dev.freezeframe.api.run.OnFailure;
 import dev.freezeframe.api.run.RunStatus;
+import dev.freezeframe.api.run.RunSummary;
 import dev.freezeframe.api.run.SubmitOptions;
 import dev.freezeframe.benchmarks.workload.TaskProgram;
 import dev.freezeframe.client.ClientConfig;
@@ -12,10 +15,12 @@ import dev.freezeframe.client.ClientException;
 import dev.freezeframe.client.FreezeframeClient;
 import dev.freezeframe.client.submission.WorkflowSubmitter;
 import dev.freezeframe.faults.history.ClockAnchor;
+import dev.freezeframe.faults.history.Event.RunListing;
 import dev.freezeframe.faults.history.Event.Submission;
 import dev.freezeframe.faults.history.EventLog;
 import dev.freezeframe.faults.history.Interval;
 import dev.freezeframe.faults.history.TaskSpec;
+import dev.freezeframe.fixture.CommandRunner;
 import dev.freezeframe.fixture.Polling;
 import dev.freezeframe.fixture.TemporaryDirectory;
 import dev.freezeframe.workflow.Workflow;
@@ -29,8 +34,10 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.Callable;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Stream;
 
 /** Submits workloads to a cluster, and holds what their clients share. Thread-safe. */
@@ -41,29 +48,48 @@ public final class Driver implements AutoCloseable {
   private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
   private static final double TASK_CPU_COUNT = 0.01;
 
+  private final Path clientConfigFile;
   private final FreezeframeClient client;
   private final EventLog log;
   private final Path recordDirectory;
   private final Duration tick;
   private final TemporaryDirectory workflowDirectory;
+  private final Set<RecordedRun> undeletedRuns = ConcurrentHashMap.newKeySet();
 
   /** {@code recordDirectory} must have been prepared at the same path on every machine. */
   public Driver(Path clientConfigFile, Path recordDirectory, Duration tick)
       throws IOException, InterruptedException {
+    this.clientConfigFile = clientConfigFile;
     this.client = FreezeframeClient.connect(ClientConfig.load(clientConfigFile));
     this.log = new EventLog(recordDirectory);
     this.recordDirectory = recordDirectory.toAbsolutePath();
     this.tick = tick;
     this.workflowDirectory = TemporaryDirectory.create();
     TaskProgram.compile(workflowDirectory.path(), Driver.class);
-    writeSource(TaskSpec.getOutputPath(TaskSpec.SOURCE), 0);
+    writeSource(resolveFile(FileLayout.WORKFLOW.getPath(TaskSpec.SOURCE)), TaskSpec.SOURCE, 0);
   }
 
-  /** Writes the source file of {@code epoch} to {@code path}, relative to the workflow files. */
-  Path writeSource(String path, long epoch) throws IOException {
-    Path file = workflowDirectory.path().resolve(path);
+  /** Resolves {@code path} against the temporary directory of the workflow files. */
+  Path resolveFile(String path) {
+    return workflowDirectory.path().resolve(path);
+  }
+
+  /** Writes the content that {@code source} has from {@code epoch} on to {@code file}. */
+  static void writeSource(Path file, String source, long epoch) throws IOException {
     Files.createDirectories(file.getParent());
-    return Files.write(file, TaskSpec.getSourceStamp(epoch).generateArtifact(0));
+    Files.write(file, TaskSpec.getSourceStamp(source, epoch).generateArtifact(0));
+  }
+
+  void copyTaskProgram(Path directory) throws IOException {
+    Files.copy(resolveFile("task"), directory.resolve("task"));
+  }
+
+  CommandRunner createLauncher() {
+    return CommandRunner.forFreezeframe().withEnvironment("FREEZEFRAME_CONFIG", clientConfigFile);
+  }
+
+  Set<RecordedRun> getUndeletedRuns() {
+    return undeletedRuns;
   }
 
   public FreezeframeClient getClient() {
@@ -85,7 +111,7 @@ public final class Driver implements AutoCloseable {
 
   public RecordedRun submitRun(List<TaskSpec> tasks) throws IOException, InterruptedException {
     String name = "faults-" + UUID.randomUUID();
-    Path file = workflowDirectory.path().resolve(name + ".json");
+    Path file = resolveFile(name + ".json");
     Map<String, Object> definitions = new LinkedHashMap<>();
     tasks.forEach(task -> definitions.put(task.name(), createDefinition(task)));
     Workflow workflow =
@@ -94,29 +120,53 @@ public final class Driver implements AutoCloseable {
     long startMs = ClockAnchor.readMonotonicMs();
     RunStatus status =
         retryRequest(() -> WorkflowSubmitter.submitWorkflow(client, workflow, options));
-    log.appendEvent(new Submission(status.run(), Interval.since(startMs), tick.toMillis(), tasks));
-    return new RecordedRun(this, status.run(), tasks);
+    return recordSubmission(status.run(), startMs, tasks, FileLayout.WORKFLOW);
+  }
+
+  RecordedRun recordSubmission(String id, long startMs, List<TaskSpec> tasks, FileLayout layout) {
+    log.appendEvent(
+        new Submission(
+            id, Interval.since(startMs), tick.toMillis(), layout == FileLayout.NINJA, tasks));
+    RecordedRun run = new RecordedRun(this, id, tasks, layout);
+    undeletedRuns.add(run);
+    return run;
   }
 
   private Map<String, Object> createDefinition(TaskSpec task) {
     return Map.of(
         "run", "exec ./task",
         "inputs",
-            Stream.concat(Stream.of("task"), task.producers().stream().map(TaskSpec::getOutputPath))
+            Stream.concat(
+                    Stream.of("task"), task.producers().stream().map(FileLayout.WORKFLOW::getPath))
                 .toList(),
-        "outputs", TaskSpec.getOutputPath(task.name()),
+        "outputs", FileLayout.WORKFLOW.getPath(task.name()),
         "sends_to", task.receivers(),
         "resources", Map.of("cpus", TASK_CPU_COUNT),
-        "env",
-            Map.of(
-                "RECORD_DIRECTORY", recordDirectory.toString(),
-                "PRODUCERS", String.join(" ", task.producers()),
-                "RECEIVERS", String.join(" ", task.receivers()),
-                "TICK_MS", tick.toMillis(),
-                "TICK_COUNT", task.tickCount(),
-                "BATCH_SIZE", task.batchSize(),
-                "COOPERATIVE", task.cooperative(),
-                "OUTPUT_BYTES", task.outputBytes()));
+        "env", createEnvironment(task, FileLayout.WORKFLOW));
+  }
+
+  Map<String, Object> createEnvironment(TaskSpec task, FileLayout layout) {
+    return Map.ofEntries(
+        Map.entry("RECORD_DIRECTORY", recordDirectory.toString()),
+        Map.entry("PRODUCERS", String.join(" ", task.producers())),
+        Map.entry("RECEIVERS", String.join(" ", task.receivers())),
+        Map.entry("TICK_MS", tick.toMillis()),
+        Map.entry("TICK_COUNT", task.tickCount()),
+        Map.entry("BATCH_SIZE", task.batchSize()),
+        Map.entry("COOPERATIVE", task.cooperative()),
+        Map.entry("OUTPUT_BYTES", task.outputBytes()),
+        Map.entry("OUTPUT_PREFIX", layout.outputPrefix),
+        Map.entry("SOURCE_PREFIX", layout.sourcePrefix),
+        Map.entry("COPY_PREFIX", layout.copyPrefix));
+  }
+
+  List<RunSummary> recordRunListing() {
+    long startMs = ClockAnchor.readMonotonicMs();
+    List<RunSummary> runs = retryRequest(client::listRuns).runs();
+    log.appendEvent(
+        new RunListing(
+            Interval.since(startMs), runs.stream().map(RunSummary::run).collect(toSet())));
+    return runs;
   }
 
   public List<NodeInfo> listNodes() {

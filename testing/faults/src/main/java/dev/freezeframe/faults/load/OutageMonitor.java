@@ -59,7 +59,7 @@ public final class OutageMonitor implements AutoCloseable {
     machines.forEach(machine -> driver.getLog().appendEvent(new Outage(machine, time)));
   }
 
-  private static boolean isReachable(NodeInfo node) {
+  public static boolean isReachable(NodeInfo node) {
     return node.state() == NodeInfo.State.READY || node.state() == NodeInfo.State.DRAINING;
   }
 

@@ -38,7 +38,7 @@ public final class RandomDebugger {
                 task ->
                     Stream.concat(
                         Stream.of(task.name()),
-                        task.producers().stream().filter(TaskSpec.SOURCE::equals)))
+                        task.producers().stream().filter(TaskSpec::isSource)))
             .filter(name -> !name.equals(Workloads.GATE_TASK))
             .toList();
     this.lastStatus = run.readStatus();

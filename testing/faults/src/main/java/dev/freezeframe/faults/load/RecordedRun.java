@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.toMap;
 import static java.util.stream.Collectors.toSet;
 
+import dev.freezeframe.api.ErrorCode;
 import dev.freezeframe.api.breakpoint.BreakpointRequest;
 import dev.freezeframe.api.cluster.NodeInfo;
 import dev.freezeframe.api.command.CommandRequest;
@@ -27,6 +28,7 @@ import dev.freezeframe.faults.history.Event.Artifact;
 import dev.freezeframe.faults.history.Event.CommandKind;
 import dev.freezeframe.faults.history.Event.CommandReply;
 import dev.freezeframe.faults.history.Event.Completion;
+import dev.freezeframe.faults.history.Event.DeletionReply;
 import dev.freezeframe.faults.history.Event.EpochCommand;
 import dev.freezeframe.faults.history.Event.Outcome;
 import dev.freezeframe.faults.history.Event.StatusReply;
@@ -52,12 +54,18 @@ public final class RecordedRun {
   private final FreezeframeClient client;
   private final String id;
   private final List<TaskSpec> tasks;
+  private final FileLayout layout;
 
-  RecordedRun(Driver driver, String id, List<TaskSpec> tasks) {
+  RecordedRun(Driver driver, String id, List<TaskSpec> tasks, FileLayout layout) {
     this.driver = driver;
     this.client = driver.getClient();
     this.id = id;
     this.tasks = tasks;
+    this.layout = layout;
+  }
+
+  String getId() {
+    return id;
   }
 
   public List<TaskSpec> getTasks() {
@@ -69,7 +77,7 @@ public final class RecordedRun {
   }
 
   public ArtifactReader getArtifactReader() {
-    return new ArtifactReader(driver, id);
+    return new ArtifactReader(driver, id, layout);
   }
 
   public List<TaskInfo> listTasks(TaskQuery query) {
@@ -142,25 +150,18 @@ public final class RecordedRun {
   }
 
   private TaskRestart createRestart(EpochCommand command) throws IOException {
-    return switch (command.task()) {
-      case Workloads.GATE_TASK ->
-          new TaskRestart(command.task(), null, Map.of("TICK_COUNT", "0"), Map.of(), false);
-      case TaskSpec.SOURCE -> {
-        TaskSpec reader =
-            tasks.stream()
-                .filter(task -> task.producers().contains(TaskSpec.SOURCE))
-                .findFirst()
-                .orElseThrow();
-        Path file = driver.writeSource(command.id(), command.expectedEpoch() + 1);
-        yield new TaskRestart(
-            reader.name(),
-            null,
-            Map.of(),
-            Map.of(TaskSpec.getOutputPath(TaskSpec.SOURCE), file),
-            false);
-      }
-      default -> new TaskRestart(command.task(), null, Map.of(), Map.of(), false);
-    };
+    String name = command.task();
+    if (!TaskSpec.isSource(name)) {
+      Map<String, String> environment =
+          name.equals(Workloads.GATE_TASK) ? Map.of("TICK_COUNT", "0") : Map.of();
+      return new TaskRestart(name, null, environment, Map.of(), false);
+    }
+    TaskSpec reader =
+        tasks.stream().filter(task -> task.producers().contains(name)).findFirst().orElseThrow();
+    Path file = driver.resolveFile(command.id());
+    Driver.writeSource(file, name, command.expectedEpoch() + 1);
+    return new TaskRestart(
+        reader.name(), null, Map.of(), Map.of(layout.getPath(name), file), false);
   }
 
   public void setBreakpoint(String glob, String location) {
@@ -168,9 +169,13 @@ public final class RecordedRun {
     Driver.retryRequest(() -> client.setBreakpoint(id, request));
   }
 
-  /** Inspects and resumes the run at each breakpoint hit, until it has finished. */
+  /**
+   * Tries to delete the run, inspects it and resumes it at each breakpoint hit, until it has
+   * finished.
+   */
   public void resumeUntilFinished() throws InterruptedException {
     while (!waitForStatus(WaitCondition.FROZEN, this::lacksOnlyLostAttempts).state().isFinished()) {
+      requestDeletion();
       inspectAndResume();
     }
   }
@@ -250,27 +255,39 @@ public final class RecordedRun {
 
   /** Waits for the run's success, records its artifacts and epochs, and deletes it. */
   public void completeRun() {
+    recordCompletion(getArtifactReader()::downloadAllArtifacts);
+    // Blob collection then runs beside the remaining runs, which share the task program's blob.
+    requestDeletion();
+  }
+
+  void recordCompletion(Callable<List<Artifact>> readOutputs) {
     RunStatus status = waitForCondition(WaitCondition.FINISHED);
     requireState(status, RunState.SUCCEEDED);
     long startMs = ClockAnchor.readMonotonicMs();
-    List<Artifact> artifacts =
-        Driver.retryRequest(() -> getArtifactReader().downloadArtifacts(List.of()));
+    List<Artifact> artifacts = Driver.retryRequest(readOutputs);
     Map<Long, String> commandsByEpoch =
         Driver.retryRequest(() -> client.getHistory(id)).history().stream()
             .collect(toMap(HistoryEntry::epoch, HistoryEntry::command));
     long runCount =
-        Driver.retryRequest(client::listRuns).runs().stream()
-            .filter(run -> run.name().equals(status.name()))
-            .count();
+        driver.recordRunListing().stream().filter(run -> run.name().equals(status.name())).count();
     driver
         .getLog()
         .appendEvent(
             new Completion(id, Interval.since(startMs), commandsByEpoch, runCount, artifacts));
+  }
+
+  void requestDeletion() {
+    long startMs = ClockAnchor.readMonotonicMs();
+    boolean isDeleted = true;
     try {
-      // Blob collection then runs beside the remaining runs, which share the task program's blob.
-      client.deleteRun(id);
+      Driver.retryRequest(() -> client.deleteRun(id));
     } catch (ClientException e) {
-      Driver.printProgress(id + " was not deleted: " + e.getMessage());
+      // A try whose reply was lost may have deleted the run.
+      isDeleted = e.getError().hasCode(ErrorCode.NOT_FOUND);
+    }
+    driver.getLog().appendEvent(new DeletionReply(id, Interval.since(startMs), isDeleted));
+    if (isDeleted) {
+      driver.getUndeletedRuns().remove(this);
     }
   }
 

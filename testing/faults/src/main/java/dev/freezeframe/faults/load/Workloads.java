@@ -15,11 +15,14 @@ public final class Workloads {
 
   public static final int UNTIL_RELEASED = Integer.MAX_VALUE;
 
+  static final List<String> HEADERS = createNames(TaskSpec.SOURCE, 2);
+
   private static final int RING_SIZE = 10;
   private static final int RING_BATCH_SIZE = 500;
   private static final int RELEASE_FAN_OUT = 100;
   private static final int SMALL_OUTPUT_BYTES = 100;
   private static final int MAX_OUTPUT_BYTES_LOG2 = 20;
+  private static final int LARGE_OUTPUT_COUNT = 16;
 
   private Workloads() {}
 
@@ -54,6 +57,43 @@ public final class Workloads {
               random));
     }
     return tasks;
+  }
+
+  /**
+   * Returns groups of a generator, three compiles that read its output and some of the headers, an
+   * archive and a link. Each link also reads the first group's archive, and some read a header.
+   */
+  public static List<TaskSpec> createNinjaBuild(int groupCount, Random random) {
+    List<TaskSpec> tasks = new ArrayList<>();
+    for (int group = 0; group < groupCount; group++) {
+      String generator = "generate-" + group;
+      List<String> compiles = createNames("compile-" + group, 3);
+      String archive = "archive-" + group;
+      tasks.add(createBuildTask(generator, List.of(), List.of(), 6, random));
+      for (String name : compiles) {
+        tasks.add(
+            createBuildTask(name, addHeaders(Stream.of(generator), random), List.of(), 20, random));
+      }
+      tasks.add(createBuildTask(archive, compiles, List.of(), 20, random));
+      Stream<String> linkInputs =
+          Stream.concat(compiles.stream(), Stream.of(generator, archive, "archive-0")).distinct();
+      tasks.add(
+          createBuildTask("link-" + group, addHeaders(linkInputs, random), List.of(), 20, random));
+    }
+    return tasks;
+  }
+
+  private static List<String> addHeaders(Stream<String> producers, Random random) {
+    return Stream.concat(producers, HEADERS.stream().filter(_ -> random.nextBoolean())).toList();
+  }
+
+  /** Returns independent tasks that each write an output of the largest size and exit. */
+  static List<TaskSpec> createLargeOutputs() {
+    return createNames("package", LARGE_OUTPUT_COUNT).stream()
+        .map(
+            name ->
+                new TaskSpec(name, List.of(), List.of(), 0, 1, false, 1 << MAX_OUTPUT_BYTES_LOG2))
+        .toList();
   }
 
   private static TaskSpec createBuildTask(

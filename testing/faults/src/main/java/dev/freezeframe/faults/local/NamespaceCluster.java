@@ -3,9 +3,9 @@ package dev.freezeframe.faults.local;
 import static java.util.stream.Collectors.joining;
 import static java.util.stream.Collectors.toSet;
 
-import dev.freezeframe.api.cluster.NodeInfo;
 import dev.freezeframe.faults.history.ClockAnchor;
 import dev.freezeframe.faults.load.Driver;
+import dev.freezeframe.faults.load.OutageMonitor;
 import dev.freezeframe.faults.load.Workloads;
 import dev.freezeframe.fixture.CommandRunner;
 import java.io.IOException;
@@ -86,7 +86,7 @@ public final class NamespaceCluster {
           Set<Long> pids =
               listMachines().stream().map(machine -> machine.getProcess().pid()).collect(toSet());
           return driver.listNodes().stream()
-                  .filter(node -> node.state() == NodeInfo.State.READY && pids.contains(node.pid()))
+                  .filter(node -> OutageMonitor.isReachable(node) && pids.contains(node.pid()))
                   .count()
               == pids.size();
         });

@@ -21,8 +21,7 @@ final class RandomFaults {
     WIPE_DISK,
     ROLL_BACK_DISK,
     CORRUPT_BLOBS,
-    FILL_DISK,
-    DRAIN
+    FILL_DISK
   }
 
   private enum Target {
@@ -55,7 +54,6 @@ final class RandomFaults {
           new Fault(Action.ROLL_BACK_DISK, Target.LEADER, false),
           new Fault(Action.ROLL_BACK_DISK, Target.FIRST_WORKER, false),
           new Fault(Action.CORRUPT_BLOBS, Target.FIRST_WORKER, false),
-          new Fault(Action.DRAIN, Target.ANY_WORKER, false),
           new Fault(Action.FILL_DISK, Target.LEADER, false),
           new Fault(Action.FILL_DISK, Target.ANY_WORKER, false));
 
@@ -124,7 +122,6 @@ final class RandomFaults {
         machine.getDisk().backUpData();
         machine.signalNode("CONT");
       }
-      case DRAIN -> driver.getClient().startDrain(machine.getName());
       case CORRUPT_BLOBS -> machine.getDisk().corruptBlobs();
       case FILL_DISK -> machine.getDisk().fillFreeSpace();
     }
@@ -144,7 +141,6 @@ final class RandomFaults {
         machine.getDisk().restoreData();
         machine.startNode();
       }
-      case DRAIN -> driver.getClient().undoDrain(machine.getName());
       case CORRUPT_BLOBS -> {}
       case FILL_DISK -> {
         machine.getDisk().releaseFreeSpace();

@@ -68,10 +68,15 @@ abstract class Scenario {
 
   final void debugBuild(int groupCount, Random random) throws IOException, InterruptedException {
     RecordedRun run = driver.submitRun(Workloads.createBuild(groupCount, random));
+    debugUntilFinished(run, random);
+    run.completeRun();
+  }
+
+  final void debugUntilFinished(RecordedRun run, Random random)
+      throws IOException, InterruptedException {
     run.setBreakpoint("link-0", random.nextBoolean() ? "before" : "after");
     new RandomDebugger(run, driver.getTick(), random).runCycles(CYCLES_PER_BUILD);
     run.resumeUntilFinished();
-    run.completeRun();
   }
 
   /** Returns the running tasks that match {@code glob}, by machine. */

@@ -28,10 +28,15 @@ public final class ScenarioOptions {
 
   @Option(
       names = "--clients",
-      description = "random: the number of runs that are debugged at once.")
+      description = "random: the number of workflow runs that are debugged at once.")
   int clientCount = 3;
 
-  @Option(names = "--groups", description = "random: the groups of seven tasks in each run.")
+  @Option(
+      names = "--ninja-clients",
+      description = "random: the number of Ninja builds that are debugged at once.")
+  int ninjaClientCount = 1;
+
+  @Option(names = "--groups", description = "random: the groups of six or seven tasks in each run.")
   int groupCount = 2;
 
   @Option(

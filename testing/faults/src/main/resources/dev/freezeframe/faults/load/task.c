@@ -1,8 +1,9 @@
-/* The program that every task of the fault workloads runs. TaskSpec.java describes its
- * environment, Activity.java its record file and Stamp.java its messages and output. */
+/* The program that every task of the fault workloads runs. TaskSpec.java and FileLayout.java
+ * describe its environment, Activity.java its record file and Stamp.java its messages and output. */
 #include "support.h"
 
 #include <fcntl.h>
+#include <glob.h>
 #include <inttypes.h>
 #include <limits.h>
 #include <stdbool.h>
@@ -36,10 +37,11 @@ struct activity {
   int line_number; /* From 1, or 0 before the first write. */
 };
 
-static struct stamp self;
+static struct stamp self, inputs[MAX_PEER_COUNT];
+static const char *copy_prefix;
 static struct activity heartbeats = {.kind = "HEARTBEAT", .peer.task = "-"};
 static struct activity receivers[MAX_PEER_COUNT], senders[MAX_PEER_COUNT];
-static int receiver_count, sender_count, line_count;
+static int input_count, receiver_count, sender_count, line_count;
 static int record_directory, record_file, connection;
 static int64_t tick_ms, batch_size;
 static bool is_cooperative, is_released, is_end_of_stream;
@@ -72,10 +74,10 @@ static void record_activity(struct activity *activity, int64_t number, int64_t n
   activity->last_number = number;
   activity->last_ms = now_ms;
   char line[LINE_BYTES];
-  int length =
-      snprintf(line, sizeof line, "%s %s.%u.%u %" PRId64 " %" PRId64 " %" PRId64 " %" PRId64,
-               activity->kind, activity->peer.task, activity->peer.attempt, activity->peer.nonce,
-               activity->first_number, number, activity->first_ms, now_ms);
+  int length = snprintf(line, sizeof line, "%s %s.%u.%u %" PRId64 " %" PRId64 " %" PRId64 " %" PRId64,
+                        activity->kind, activity->peer.task, activity->peer.attempt,
+                        activity->peer.nonce, activity->first_number, number, activity->first_ms,
+                        now_ms);
   REQUIRE(length < LINE_BYTES, "a record line has %d bytes", length);
   memset(line + length, ' ', LINE_BYTES - length);
   line[LINE_BYTES - 1] = '\n';
@@ -99,31 +101,78 @@ static uint8_t generate_byte(uint64_t *state) {
   return *state >> 56;
 }
 
-static void read_input(const char *producer) {
-  char path[PATH_MAX];
-  snprintf(path, sizeof path, "out/%s", producer);
+/* Returns whether `path` is an intact output of `producer`, and sets `stamp` to its origin. */
+static bool read_artifact(const char *path, const char *producer, struct stamp *stamp) {
+  *stamp = (struct stamp){.task = "-"};
   FILE *file = fopen(path, "r");
-  REQUIRE(file, "cannot open %s", path);
-  struct stamp stamp = {.task = "-"};
+  /* Exiting would hide a missing input behind the extra retry of an attempt that was frozen. */
+  if (!file) return false;
   long size_bytes = 0;
-  bool is_intact = fscanf(file, "%31[a-z0-9-].%u.%u %ld", stamp.task, &stamp.attempt, &stamp.nonce,
-                          &size_bytes) == 4 &&
-                   getc(file) == '\n' && strcmp(stamp.task, producer) == 0;
-  for (uint64_t state = stamp.nonce; is_intact && size_bytes > 0; size_bytes--) {
+  bool is_intact =
+      fscanf(file, "%31[a-z0-9-].%u.%u %ld", stamp->task, &stamp->attempt, &stamp->nonce, &size_bytes) == 4 &&
+      getc(file) == '\n' && strcmp(stamp->task, producer) == 0;
+  for (uint64_t state = stamp->nonce; is_intact && size_bytes > 0; size_bytes--) {
     is_intact = getc(file) == generate_byte(&state);
   }
-  record_once(is_intact && getc(file) == EOF ? "INPUT" : "CORRUPT_INPUT", stamp);
+  is_intact &= getc(file) == EOF;
   fclose(file);
+  return is_intact;
 }
 
-static void write_output(long size_bytes) {
+/* Each attempt's copy has a path of its own, so a later attempt does not hide a superseded one. */
+static bool is_only_copy(const struct stamp *expected) {
+  char pattern[PATH_MAX];
+  snprintf(pattern, sizeof pattern, "%s%s.*", copy_prefix, expected->task);
+  glob_t copies;
+  struct stamp actual;
+  bool is_expected = glob(pattern, 0, NULL, &copies) == 0 && copies.gl_pathc == 1 &&
+                     read_artifact(copies.gl_pathv[0], expected->task, &actual) &&
+                     memcmp(&actual, expected, sizeof actual) == 0;
+  globfree(&copies);
+  return is_expected;
+}
+
+static bool read_input(const char *producer, struct stamp *stamp) {
   char path[PATH_MAX];
-  snprintf(path, sizeof path, "out/%s", self.task);
+  bool is_source = strstr(producer, "source-file") == producer;
+  snprintf(path, sizeof path, "%s%s", get_variable(is_source ? "SOURCE_PREFIX" : "OUTPUT_PREFIX"), producer);
+  return read_artifact(path, producer, stamp) && (is_source || !*copy_prefix || is_only_copy(stamp));
+}
+
+static void record_input(const char *producer) {
+  REQUIRE(input_count < MAX_PEER_COUNT, "more than %d PRODUCERS", MAX_PEER_COUNT);
+  struct stamp *stamp = &inputs[input_count++];
+  bool is_intact = read_input(producer, stamp);
+  record_once(is_intact ? "INPUT" : "CORRUPT_INPUT", *stamp);
+  if (!is_intact) input_count--;
+}
+
+/* A worker may share files between attempts, but no input may change while an attempt is live. */
+static void verify_inputs_unchanged(void) {
+  for (int index = 0; index < input_count; index++) {
+    struct stamp stamp;
+    if (!read_input(inputs[index].task, &stamp) || memcmp(&stamp, &inputs[index], sizeof stamp) != 0) {
+      record_once("CORRUPT_INPUT", stamp);
+    }
+  }
+}
+
+static void write_artifact(const char *path, long size_bytes) {
   FILE *file = fopen(path, "w");
   REQUIRE(file, "cannot create %s", path);
   fprintf(file, "%s.%u.%u %ld\n", self.task, self.attempt, self.nonce, size_bytes);
   for (uint64_t state = self.nonce; size_bytes > 0; size_bytes--) putc(generate_byte(&state), file);
   REQUIRE(!ferror(file) && fclose(file) == 0, "cannot write %s", path);
+}
+
+static void write_outputs(long size_bytes) {
+  char path[PATH_MAX];
+  snprintf(path, sizeof path, "%s%s", get_variable("OUTPUT_PREFIX"), self.task);
+  write_artifact(path, size_bytes);
+  if (!*copy_prefix) return;
+  REQUIRE(mkdir(copy_prefix, 0777) == 0 || errno == EEXIST, "cannot create %s", copy_prefix);
+  snprintf(path, sizeof path, "%s%s.%u.%u", copy_prefix, self.task, self.attempt, self.nonce);
+  write_artifact(path, size_bytes);
 }
 
 /* Records before the call, so that the record covers every message that may have been sent. */
@@ -232,9 +281,10 @@ int main(void) {
   tick_ms = atol(get_variable("TICK_MS"));
   batch_size = atol(get_variable("BATCH_SIZE"));
   is_cooperative = strcmp(get_variable("COOPERATIVE"), "true") == 0;
+  copy_prefix = get_variable("COPY_PREFIX");
   open_record();
   record_heartbeat();
-  visit_words(get_variable("PRODUCERS"), read_input);
+  visit_words(get_variable("PRODUCERS"), record_input);
   visit_words(get_variable("RECEIVERS"), add_receiver);
   connection = connect_to_worker(is_cooperative ? MODE_COOPERATIVE : MODE_PREEMPTIVE);
 
@@ -248,7 +298,8 @@ int main(void) {
   }
   while (!is_end_of_stream) receive_messages(tick_ms);
 
-  write_output(atol(get_variable("OUTPUT_BYTES")));
+  verify_inputs_unchanged();
+  write_outputs(atol(get_variable("OUTPUT_BYTES")));
   record_heartbeat();
   return 0;
 }

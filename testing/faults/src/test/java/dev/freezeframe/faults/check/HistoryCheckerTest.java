@@ -7,23 +7,21 @@ import static dev.freezeframe.faults.check.Promise.P4_EXACTLY_ONCE;
 import static dev.freezeframe.faults.check.Promise.P5_DURABLE_ARTIFACTS;
 import static dev.freezeframe.faults.check.Promise.P6_SUPERSEDED_OUTPUTS;
 import static dev.freezeframe.faults.check.Promise.PROGRESS;
-import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.freezeframe.api.run.RunState;
 import dev.freezeframe.faults.history.Attempt;
 import dev.freezeframe.faults.history.Event.CommandKind;
+import dev.freezeframe.faults.history.Event.CommandReply;
+import dev.freezeframe.faults.history.Event.EpochCommand;
 import dev.freezeframe.faults.history.Event.Outage;
 import dev.freezeframe.faults.history.Event.Outcome;
 import dev.freezeframe.faults.history.Interval;
 import java.io.IOException;
-import java.nio.file.Path;
+import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
 
 /** Breaks a correct history in one way per test, and expects the checker to name the defect. */
-class HistoryCheckerTest {
-  private final SampleHistory history = new SampleHistory();
-  @TempDir Path directory;
+class HistoryCheckerTest extends SampleHistoryFixture {
 
   @Test
   void acceptsCorrectHistory() throws IOException {
@@ -68,6 +66,26 @@ class HistoryCheckerTest {
     history.replaceText("sink.1.21", "100 950", "100 1500");
     history.putStatus("frozen", 900, 1, RunState.PARTIALLY_FROZEN, new Attempt("source", 1));
     expectViolation(P1_TRUTHFUL_FREEZE, "sink#1 on machine-2 executed");
+  }
+
+  @Test
+  void acceptsHeartbeatOfSteppedTask() throws IOException {
+    addStep("sink");
+    expectNoViolation();
+  }
+
+  @Test
+  void detectsHeartbeatDuringStepOfAnotherTask() throws IOException {
+    addStep("source");
+    expectViolation(P1_TRUTHFUL_FREEZE, "sink#1 on machine-2 executed");
+  }
+
+  @Test
+  void detectsHeartbeatAfterEndOfStep() throws IOException {
+    addStep("sink");
+    history.putStatus("end of step", 1300, 2, RunState.FROZEN);
+    expectViolation(
+        P1_TRUTHFUL_FREEZE, "sink#1 on machine-2 executed during " + new Interval(1350, 1600));
   }
 
   @Test
@@ -137,6 +155,18 @@ class HistoryCheckerTest {
     history.events.put("outage", new Outage("machine-1", new Interval(3200, 3500)));
     history.rerunUnrelatedTask();
     expectViolation(P5_DURABLE_ARTIFACTS, "the saved artifact of other#1 was lost");
+  }
+
+  @Test
+  void detectsArtifactThatIsListedOnOneMachine() throws IOException {
+    history.putHolders(3000, "machine-1");
+    expectViolation(P5_DURABLE_ARTIFACTS, "source#1 was listed only on [machine-1]");
+  }
+
+  @Test
+  void detectsCorruptInput() throws IOException {
+    history.appendLine("link.1.31", "CORRUPT_INPUT source.2.12 1 1 4900 4900");
+    expectViolation(P5_DURABLE_ARTIFACTS, "link#1 read a corrupt input");
   }
 
   @Test
@@ -230,18 +260,26 @@ class HistoryCheckerTest {
     expectViolation(PROGRESS, "1 reruns of other");
   }
 
+  /** Lets {@code sink} execute in the freeze, after a step of {@code task} that got no reply. */
+  private void addStep(String task) {
+    history.replaceText(
+        "sink.1.21",
+        "HEARTBEAT -.0.0 10 19",
+        "HEARTBEAT -.0.0 10 14 1350 1600\nHEARTBEAT -.0.0 15 19");
+    EpochCommand step = new EpochCommand(CommandKind.STEP, "step", 1, task);
+    history.events.put(
+        "step",
+        new CommandReply(
+            SampleHistory.RUN,
+            SampleHistory.createInterval(1300),
+            step,
+            Outcome.UNKNOWN,
+            1,
+            List.of()));
+  }
+
   private void addWakeUp(String lines) {
     history.records.merge(
         "sink.1.21", "HEARTBEAT -.0.0 20 21 30000 30001\n" + lines, String::concat);
-  }
-
-  private void expectNoViolation() throws IOException {
-    Report report = history.checkHistory(directory);
-    assertThat(report.getViolatedPromises()).as("%s", report).isEmpty();
-  }
-
-  private void expectViolation(Promise promise, String text) throws IOException {
-    assertThat(history.checkHistory(directory).toString().lines())
-        .anyMatch(line -> line.startsWith(promise.name()) && line.contains(text));
   }
 }

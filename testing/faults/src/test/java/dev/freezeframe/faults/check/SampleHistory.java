@@ -19,6 +19,8 @@ import dev.freezeframe.faults.history.Event.CommandReply;
 import dev.freezeframe.faults.history.Event.Completion;
 import dev.freezeframe.faults.history.Event.CutReply;
 import dev.freezeframe.faults.history.Event.EpochCommand;
+import dev.freezeframe.faults.history.Event.HolderReply;
+import dev.freezeframe.faults.history.Event.Holders;
 import dev.freezeframe.faults.history.Event.Outcome;
 import dev.freezeframe.faults.history.Event.PayloadRange;
 import dev.freezeframe.faults.history.Event.QueueReply;
@@ -58,6 +60,8 @@ final class SampleHistory {
   /** The lines of each record file, by stamp, with times on the driver's clock. */
   final Map<String, String> records = new LinkedHashMap<>();
 
+  private String restartedTask = "source";
+
   SampleHistory() {
     records.put(
         "source.1.11",
@@ -80,17 +84,7 @@ final class SampleHistory {
     records.put("link.1.31", "HEARTBEAT -.0.0 1 2 4800 4900\nINPUT source.2.12 1 1 4800 4800\n");
     records.put("other.1.41", "HEARTBEAT -.0.0 1 2 100 200\n");
 
-    events.put(
-        "submission",
-        new Submission(
-            RUN,
-            createInterval(0),
-            TICK_MS,
-            List.of(
-                createTask("source", List.of(), List.of("sink")),
-                    createTask("sink", List.of(), List.of()),
-                createTask("link", List.of("source"), List.of()),
-                    createTask("other", List.of(), List.of()))));
+    putSubmission(false, List.of());
     putCommand("pause", 900, PAUSE, 0, Outcome.ACKNOWLEDGED, 1);
     putStatus("frozen", 900, 1, RunState.FROZEN);
     putCut("cut", 5, 3);
@@ -99,6 +93,35 @@ final class SampleHistory {
     putListing(3000, "source.1.11");
     putRestart(Outcome.ACKNOWLEDGED, "source", "sink");
     putCompletion("other.1.41");
+  }
+
+  /** {@code sourceFiles} are read by the task {@code source}. */
+  void putSubmission(boolean isNinja, List<String> sourceFiles) {
+    events.put(
+        "submission",
+        new Submission(
+            RUN,
+            createInterval(0),
+            TICK_MS,
+            isNinja,
+            List.of(
+                createTask("source", sourceFiles, List.of("sink")),
+                createTask("sink", List.of(), List.of()),
+                createTask("link", List.of("source"), List.of()),
+                createTask("other", List.of(), List.of()))));
+  }
+
+  /** Makes the run a Ninja build whose restart replaces a header that only {@code source} reads. */
+  void replaceHeader() {
+    putSubmission(true, List.of(TaskSpec.SOURCE));
+    appendLine("source.1.11", "INPUT source-file.0.0 1 1 100 100");
+    appendLine("source.2.12", "INPUT source-file.3.0 1 1 4200 4200");
+    restartedTask = TaskSpec.SOURCE;
+    putRestart(Outcome.ACKNOWLEDGED, "source", "sink");
+  }
+
+  void appendLine(String stamp, String line) {
+    records.merge(stamp, line + "\n", String::concat);
   }
 
   void replaceText(String stamp, String oldText, String newText) {
@@ -125,7 +148,7 @@ final class SampleHistory {
         new CommandReply(
             RUN,
             createInterval(4000),
-            new EpochCommand(RESTART, "restart", 2, "source"),
+            new EpochCommand(RESTART, "restart", 2, restartedTask),
             outcome,
             3,
             Stream.of(supersededTasks).map(task -> new Attempt(task, 1)).toList()));
@@ -155,6 +178,16 @@ final class SampleHistory {
 
   void putListing(long startMs, String stamp) {
     events.put("listing", new ArtifactReply(RUN, createInterval(startMs), createArtifacts(stamp)));
+  }
+
+  /** Locates the output of the first attempt of {@code source}. */
+  void putHolders(long startMs, String... machines) {
+    events.put(
+        "holders",
+        new HolderReply(
+            RUN,
+            createInterval(startMs),
+            List.of(new Holders(new Attempt("source", 1), Set.of(machines)))));
   }
 
   /** Lets a second attempt of the unrelated task produce its final output. */
@@ -208,7 +241,7 @@ final class SampleHistory {
     return String.join(" ", fields);
   }
 
-  private static Interval createInterval(long startMs) {
+  static Interval createInterval(long startMs) {
     return new Interval(startMs, startMs + 100);
   }
 
@@ -220,7 +253,7 @@ final class SampleHistory {
     return new ChannelInfo("source", 1, "sink", 1, sent, received, sent - received);
   }
 
-  private static List<Artifact> createArtifacts(String... stamps) {
+  static List<Artifact> createArtifacts(String... stamps) {
     return Stream.of(stamps)
         .map(Stamp::parse)
         .map(stamp -> new Artifact(stamp.attempt(), stamp.computeArtifactDigest(OUTPUT_BYTES)))

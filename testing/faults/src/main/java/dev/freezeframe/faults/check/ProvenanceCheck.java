@@ -1,0 +1,81 @@
+package dev.freezeframe.faults.check;
+
+import static java.util.stream.Collectors.groupingBy;
+
+import dev.freezeframe.faults.history.Activity;
+import dev.freezeframe.faults.history.Event.CommandReply;
+import dev.freezeframe.faults.history.Event.UndeclaredOutputs;
+import dev.freezeframe.faults.history.Execution;
+import dev.freezeframe.faults.history.Stamp;
+import dev.freezeframe.faults.history.TaskSpec;
+import java.util.List;
+import java.util.Optional;
+
+/** P6: no output mixes two versions of an input, and final outputs come from final inputs. */
+final class ProvenanceCheck extends RunCheck {
+  ProvenanceCheck(RunRecords run, Report report) {
+    super(Promise.P6_SUPERSEDED_OUTPUTS, run, report);
+  }
+
+  @Override
+  void checkRun() {
+    run.listExecutions().forEach(this::checkVersions);
+    for (TaskSpec task : run.getSubmission().tasks()) {
+      run.findFinalExecution(task.name()).ifPresent(execution -> checkFinalInputs(task, execution));
+    }
+    for (UndeclaredOutputs outputs : run.listEvents(UndeclaredOutputs.class)) {
+      expectThat(
+          run.hasFinalArtifacts(outputs.artifacts()),
+          "the undeclared outputs in the build directory are %s, expected those of the final attempts",
+          outputs.artifacts());
+      report.addCount("undeclared outputs verified", outputs.artifacts().size());
+    }
+  }
+
+  /** Applies to every attempt, since a client can download an output before it is superseded. */
+  private void checkVersions(Execution execution) {
+    Graphs.findReachable(listInputs(execution), this::findInputs).stream()
+        .collect(groupingBy(stamp -> stamp.attempt().task()))
+        .forEach(
+            (producer, versions) ->
+                expectThat(
+                    versions.size() == 1,
+                    "%s mixes versions of %s: %s",
+                    execution.getAttempt(),
+                    producer,
+                    versions));
+  }
+
+  private void checkFinalInputs(TaskSpec task, Execution execution) {
+    List<Stamp> expected =
+        task.producers().stream().flatMap(producer -> findFinalStamp(producer).stream()).toList();
+    List<Stamp> actual = listInputs(execution);
+    expectThat(
+        actual.equals(expected),
+        "the final %s read %s, expected %s",
+        execution.getAttempt(),
+        actual,
+        expected);
+  }
+
+  private Optional<Stamp> findFinalStamp(String producer) {
+    if (!TaskSpec.isSource(producer)) {
+      return run.findFinalExecution(producer).map(Execution::stamp);
+    }
+    long lastReplacementEpoch =
+        run.listAcceptedRestarts().stream()
+            .filter(reply -> reply.command().task().equals(producer))
+            .mapToLong(CommandReply::epoch)
+            .max()
+            .orElse(0);
+    return Optional.of(TaskSpec.getSourceStamp(producer, lastReplacementEpoch));
+  }
+
+  private List<Stamp> findInputs(Stamp stamp) {
+    return run.findExecution(stamp.attempt()).map(ProvenanceCheck::listInputs).orElse(List.of());
+  }
+
+  private static List<Stamp> listInputs(Execution execution) {
+    return execution.listActivities(Activity.Kind.INPUT).stream().map(Activity::peer).toList();
+  }
+}

@@ -1,0 +1,26 @@
+package dev.freezeframe.faults.load;
+
+import dev.freezeframe.faults.history.TaskSpec;
+
+/** Where the task program finds its files, relative to its working directory. */
+enum FileLayout {
+  WORKFLOW("out/", "out/", ""),
+  NINJA("", "../include/", "generated/");
+
+  final String outputPrefix;
+  final String sourcePrefix;
+
+  /** Precedes the stamp in the path of an output's undeclared copy. Empty if there is no copy. */
+  final String copyPrefix;
+
+  FileLayout(String outputPrefix, String sourcePrefix, String copyPrefix) {
+    this.outputPrefix = outputPrefix;
+    this.sourcePrefix = sourcePrefix;
+    this.copyPrefix = copyPrefix;
+  }
+
+  /** Returns the path of a source, or of a task's declared output. */
+  String getPath(String producer) {
+    return (TaskSpec.isSource(producer) ? sourcePrefix : outputPrefix) + producer;
+  }
+}

@@ -1,0 +1,124 @@
+package dev.freezeframe.faults.load;
+
+import static java.util.stream.Collectors.toSet;
+
+import dev.freezeframe.api.run.RunSummary;
+import dev.freezeframe.benchmarks.run.ParallelCalls;
+import dev.freezeframe.faults.history.ClockAnchor;
+import dev.freezeframe.faults.history.Event.UndeclaredOutputs;
+import dev.freezeframe.faults.history.TaskSpec;
+import dev.freezeframe.fixture.CommandResult;
+import dev.freezeframe.fixture.CommandRunner;
+import dev.freezeframe.fixture.TemporaryDirectory;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.Random;
+import java.util.Set;
+import java.util.UUID;
+import java.util.concurrent.FutureTask;
+import java.util.stream.Stream;
+
+/**
+ * Builds a generated project with {@code freezeframe ninja}. The command runs while the build is
+ * debugged, so it downloads results that restarts then supersede.
+ */
+public final class NinjaClient implements AutoCloseable {
+  private static final int UNREACHABLE_EXIT_CODE = 5;
+  private static final Duration BUILD_TIMEOUT = Duration.ofMinutes(10);
+
+  private final Driver driver;
+  private final TemporaryDirectory project = TemporaryDirectory.create();
+  private final Path buildDirectory;
+  private final CommandRunner launcher;
+
+  /** Has the epoch in which the command saw the run succeed. */
+  private final FutureTask<Long> build;
+
+  public NinjaClient(Driver driver) throws IOException {
+    this.driver = driver;
+    buildDirectory = Files.createDirectory(project.path().resolve("build")).toRealPath();
+    launcher = driver.createLauncher().withTimeout(BUILD_TIMEOUT);
+    build =
+        new FutureTask<>(
+            () ->
+                runNinja(
+                    "--paused",
+                    "--idempotency-key=" + UUID.randomUUID(),
+                    "--source-directory=" + project.path()));
+  }
+
+  /** Starts the command, and returns its run, which is paused. */
+  public RecordedRun startBuild(List<TaskSpec> tasks, Random random) throws IOException {
+    driver.copyTaskProgram(project.path());
+    for (String header : Workloads.HEADERS) {
+      Driver.writeSource(
+          buildDirectory.resolve(FileLayout.NINJA.getPath(header)).normalize(), header, 0);
+    }
+    Files.writeString(
+        buildDirectory.resolve("build.ninja"),
+        new NinjaManifest(driver, tasks).formatManifest(random));
+    long startMs = ClockAnchor.readMonotonicMs();
+    Thread.ofPlatform().daemon().start(build);
+    String id = Driver.waitForValue("the run of " + buildDirectory, this::findRun);
+    return driver.recordSubmission(id, startMs, tasks, FileLayout.NINJA);
+  }
+
+  private Optional<String> findRun() throws InterruptedException {
+    if (build.isDone()) {
+      throw new IllegalStateException(
+          "the paused build ended in epoch " + ParallelCalls.getResult(build));
+    }
+    return Driver.retryRequest(driver.getClient()::listRuns).runs().stream()
+        .filter(run -> run.name().equals(buildDirectory.toString()))
+        .map(RunSummary::run)
+        .findFirst();
+  }
+
+  /** Records what the command wrote for the finished {@code run}, and deletes the run. */
+  public void completeBuild(RecordedRun run) throws IOException, InterruptedException {
+    Path copyDirectory = buildDirectory.resolve(FileLayout.NINJA.copyPrefix);
+    if (ParallelCalls.getResult(build) != run.readStatus().epoch()) {
+      // The command exited before the last restart, so the copies that it wrote were current.
+      new TemporaryDirectory(copyDirectory).close();
+      runNinja("--attach=" + run.getId());
+    }
+
+    Set<String> taskNames = run.getTasks().stream().map(TaskSpec::name).collect(toSet());
+    run.recordCompletion(() -> ArtifactReader.readArtifacts(buildDirectory, taskNames::contains));
+    driver
+        .getLog()
+        .appendEvent(
+            new UndeclaredOutputs(
+                run.getId(), ArtifactReader.readArtifacts(copyDirectory, _ -> true)));
+    run.requestDeletion();
+  }
+
+  /** Repeats the command while the cluster is unreachable. Returns the run's last epoch. */
+  private long runNinja(String... options) {
+    Object[] arguments =
+        Stream.concat(
+                Stream.of("ninja", "--json", "-C", buildDirectory.toString()), Stream.of(options))
+            .toArray();
+    return Driver.waitForValue(
+        "the outputs in " + buildDirectory,
+        () -> {
+          CommandResult result = launcher.run(arguments);
+          if (result.exitCode() == UNREACHABLE_EXIT_CODE) {
+            Driver.printProgress(
+                "retrying ninja: " + result.stderr().lines().reduce("", (_, last) -> last));
+            return Optional.empty();
+          }
+          return Optional.of(result.expectSuccess().parseJson().required("epoch").asLong());
+        });
+  }
+
+  @Override
+  public void close() {
+    build.cancel(true);
+    project.close();
+  }
+}
