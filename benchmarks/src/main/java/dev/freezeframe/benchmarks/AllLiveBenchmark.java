@@ -53,7 +53,7 @@ final class AllLiveBenchmark extends Benchmark {
   @Option(
       names = "--interval-ms",
       description = "The mean time from a resume until the next pause.")
-  private long intervalMs = 250;
+  private long intervalMs = 100;
 
   @Option(names = "--traffic", description = "zipf or flink_cut.")
   private LiveWorkloadGenerator.Traffic traffic = LiveWorkloadGenerator.Traffic.ZIPF;
@@ -150,6 +150,7 @@ final class AllLiveBenchmark extends Benchmark {
       }
       sleepRandomInterval(random);
     }
+    RunFigures.putSlowestFreezes(section.getSection("slowest"), freezes);
   }
 
   private void sleepRandomInterval(RandomGenerator random) throws InterruptedException {

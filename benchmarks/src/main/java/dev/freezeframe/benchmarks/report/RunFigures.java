@@ -3,19 +3,22 @@ package dev.freezeframe.benchmarks.report;
 import static java.util.Objects.requireNonNull;
 
 import dev.freezeframe.api.run.FreezeTimingInfo;
-import dev.freezeframe.api.run.RunStatus;
 import dev.freezeframe.benchmarks.run.BenchmarkRun;
 import dev.freezeframe.benchmarks.run.DebugCycle;
 import dev.freezeframe.benchmarks.run.Freeze;
 import dev.freezeframe.benchmarks.run.VerifiedRun;
 import dev.freezeframe.benchmarks.workload.TaskOption;
 import dev.freezeframe.benchmarks.workload.Workload;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
 
 /** The figures that several benchmarks have in common. */
 public final class RunFigures {
+  /** Reaches the p99 of 1,000 samples. */
+  private static final int SLOWEST_FREEZE_COUNT = 11;
+
   private RunFigures() {}
 
   public static void putFreezes(Figures figures, List<Freeze> freezes) {
@@ -24,12 +27,20 @@ public final class RunFigures {
     putFreezeSplit(figures, freezes);
   }
 
+  /** Adds the slowest freezes one by one, since percentiles of parts do not explain a tail. */
+  public static void putSlowestFreezes(Figures figures, List<Freeze> freezes) {
+    freezes.stream()
+        .sorted(Comparator.comparingDouble(Freeze::getSampleMs).reversed())
+        .limit(SLOWEST_FREEZE_COUNT)
+        .forEachOrdered(
+            freeze ->
+                figures.putText("pause_" + (freezes.indexOf(freeze) + 1), freeze.describeTiming()));
+  }
+
   /** Adds the leader's account of where the time went, and that of each freeze's slowest task. */
   public static void putFreezeSplit(Figures figures, List<Freeze> freezes) {
     List<FreezeTimingInfo> timings =
-        freezes.stream()
-            .flatMap(freeze -> freeze.frozenStatus().map(RunStatus::freezeTiming).stream())
-            .toList();
+        freezes.stream().flatMap(freeze -> freeze.findTiming().stream()).toList();
     Figures split = figures.getSection("split");
     split.putDistribution("leader_total_ms", timings, FreezeTimingInfo::totalMs);
     split.putDistribution("pause_commit_ms", timings, FreezeTimingInfo::pauseCommitMs);

@@ -1,5 +1,6 @@
 package dev.freezeframe.benchmarks.run;
 
+import dev.freezeframe.api.run.FreezeTimingInfo;
 import dev.freezeframe.api.run.RunStatus;
 import java.util.Optional;
 
@@ -14,6 +15,30 @@ public record Freeze(double latencyMs, long replyTimeMs, Optional<RunStatus> fro
   /** Returns the latency, or infinity for a miss. */
   public double getSampleMs() {
     return isMiss() ? Double.POSITIVE_INFINITY : latencyMs;
+  }
+
+  public Optional<FreezeTimingInfo> findTiming() {
+    return frozenStatus.map(RunStatus::freezeTiming);
+  }
+
+  /** Returns one line with the latency and its parts, in milliseconds. */
+  public String describeTiming() {
+    return "%.0f ms".formatted(getSampleMs()) + findTiming().map(Freeze::describeParts).orElse("");
+  }
+
+  private static String describeParts(FreezeTimingInfo timing) {
+    return ": commits %.0f and %.0f".formatted(timing.pauseCommitMs(), timing.frozenCommitMs())
+        + timing.slowestTasks().stream().findFirst().map(Freeze::describeTask).orElse("");
+  }
+
+  private static String describeTask(FreezeTimingInfo.SlowTask task) {
+    return "; %s: network %.0f, safepoint %.0f, confirmation %.0f, recording %.0f"
+        .formatted(
+            task.worker(),
+            task.networkMs(),
+            task.safepointMs(),
+            task.confirmationMs(),
+            task.recordingMs());
   }
 
   public boolean isMiss() {
