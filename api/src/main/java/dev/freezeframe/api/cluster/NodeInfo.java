@@ -23,6 +23,11 @@ public record NodeInfo(
     @Nullable Integer slots,
     Map<String, String> labels,
     @Nullable String detail) {
+  public NodeInfo withDetail(String detail) {
+    return new NodeInfo(
+        id, role, state, leader, machine, pid, version, address, slots, labels, detail);
+  }
+
   /** The kind of a node. */
   public enum Role {
     COORDINATOR,

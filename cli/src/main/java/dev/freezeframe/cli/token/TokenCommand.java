@@ -16,6 +16,7 @@ import dev.freezeframe.client.FreezeframeClient;
 import dev.freezeframe.client.TokenClient;
 import dev.freezeframe.protocol.files.ConfigFiles;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -61,7 +62,8 @@ public final class TokenCommand {
     @Option(
         names = "--output",
         paramLabel = "FILE",
-        description = "Write a client.json for the user instead of printing the token.")
+        description =
+            "Write a client.json, and the CA certificate beside it, instead of printing the token.")
     private @Nullable Path outputFile;
 
     private record Result(
@@ -87,9 +89,15 @@ public final class TokenCommand {
     }
 
     private void writeConfig(CommandContext context, String token, Path file) throws IOException {
+      String certificateName =
+          String.valueOf(file.getFileName()).replaceFirst("\\.json$", "") + "-ca.pem";
+      Path certificateFile = file.resolveSibling(certificateName);
       try {
+        ClientConfig own = ClientConfig.load(context.configFile().orElseThrow());
+        ConfigFiles.writePublicFile(certificateFile, Files.readString(own.caCertificate()));
+        // With a relative path, the two files work on any machine.
         ConfigFiles.writePrivateFile(
-            file, ClientConfig.load(context.configFile().orElseThrow()).withToken(token).toJson());
+            file, new ClientConfig(own.endpoints(), token, Path.of(certificateName)).toJson());
       } catch (IOException e) {
 
         printToken(context.output(), token);
@@ -98,7 +106,8 @@ public final class TokenCommand {
       context
           .output()
           .printResult(
-              new Result(name, role, null, file.toString()), () -> List.of("Wrote " + file));
+              new Result(name, role, null, file.toString()),
+              () -> List.of("Wrote " + file + " and " + certificateFile));
     }
 
     private void printToken(Output output, String token) {

@@ -89,6 +89,7 @@ public final class CoordinatorNode implements AutoCloseable {
             new Authenticator(config.adminTokenSha256(), service));
     StorageService storage = StorageService.start(transport, service, config);
     services.push(storage);
+    services.push(LeadershipDrainer.start(config.getEndpoint().host(), service, api.replicas()));
 
     Inspector inspector = new Inspector(service, transport.getRpcClient());
 

@@ -143,15 +143,4 @@ class RunRoutesTest {
         .isEqualTo(DrainStatus.State.ACTIVE);
     assertRefused("no node is on machine", () -> client.startDrain("machine-2"));
   }
-
-  @Test
-  void drainMovesLeadershipToAMachineThatIsNotDrained() {
-    client.startDrain("host-1");
-    client.startDrain("host-0");
-
-    assertThat(client.listNodes().nodes())
-        .filteredOn(NodeInfo::leader)
-        .extracting(NodeInfo::machine)
-        .containsExactly("host-2");
-  }
 }

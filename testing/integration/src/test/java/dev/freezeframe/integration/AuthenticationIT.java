@@ -84,6 +84,23 @@ class AuthenticationIT {
     assertThat(cluster.runCommand("list", "--config", configFile).exitCode()).isEqualTo(6);
   }
 
+  @Test
+  void filesOfANewUserWorkInAnotherDirectoryUntilRevoked() throws IOException {
+    Path outputDirectory = cluster.createDirectory("issued");
+    cluster
+        .getCli()
+        .run("token", "create", "alice", "--output", outputDirectory.resolve("alice.json"))
+        .expectSuccess();
+    Path userDirectory = Files.move(outputDirectory, outputDirectory.resolveSibling("alice"));
+    Path configFile = userDirectory.resolve("alice.json");
+
+    assertThat(ClientConfig.load(configFile).caCertificate())
+        .isEqualTo(userDirectory.resolve("alice-ca.pem"));
+    cluster.runCommand("list", "--config", configFile).expectSuccess();
+    cluster.getCli().run("token", "revoke", "alice").expectSuccess();
+    cluster.runCommand("list", "--config", configFile).expectExitCode(6);
+  }
+
   /** A connection between nodes names its traffic class in one byte before the TLS handshake. */
   @ParameterizedTest
   @ValueSource(chars = {'R', 'C', 'D'})

@@ -70,6 +70,16 @@ class MonitoringIT {
 
     cluster.killNode("worker-2");
     assertThat(scrapeWorker("worker-2")).isEqualTo(Map.of("up", 0.0, "slots", 3.0));
+
+    cluster.getClient().startDrain("machine-2");
+    assertThat(cluster.getClient().getConnection().send(ApiCall.get("/metrics")))
+        .asString(UTF_8)
+        .as("a drained machine that is down raises no alert")
+        .contains(
+            "freezeframe_workers{state=\"draining\"} 1",
+            "freezeframe_workers{state=\"unreachable\"} 0",
+            "freezeframe_workers{state=\"fenced\"} 0");
+    cluster.runJson("drain", "machine-2", "--undo");
     cluster.start();
   }
 

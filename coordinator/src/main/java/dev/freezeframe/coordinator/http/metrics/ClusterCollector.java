@@ -12,6 +12,7 @@ import dev.freezeframe.coordinator.http.documents.TaskStatuses;
 import dev.freezeframe.coordinator.state.RefusalException;
 import dev.freezeframe.coordinator.state.RunStates;
 import dev.freezeframe.protocol.Release;
+import dev.freezeframe.protocol.WorkerState;
 import io.prometheus.metrics.model.registry.MultiCollector;
 import io.prometheus.metrics.model.snapshots.GaugeSnapshot;
 import io.prometheus.metrics.model.snapshots.GaugeSnapshot.GaugeDataPointSnapshot;
@@ -52,7 +53,7 @@ record ClusterCollector(CoordinatorService service) implements MultiCollector {
                         NodeInfo.State.values(),
                         countOccurrences(
                             cluster.workers().values().stream()
-                                .map(worker -> NodeDocuments.getWorkerState(worker, cluster)))))
+                                .map(worker -> getMonitoredState(worker, cluster)))))
                 .metricSnapshot(
                     createGauge(
                         "freezeframe_runs",
@@ -66,6 +67,13 @@ record ClusterCollector(CoordinatorService service) implements MultiCollector {
                         TaskStatus.values(),
                         countTasks(cluster))));
     return metrics.build();
+  }
+
+  /** A drained machine is expected to go down, perhaps for good, which must raise no alert. */
+  private static NodeInfo.State getMonitoredState(WorkerState worker, ClusterView cluster) {
+    return cluster.drainedMachines().contains(worker.getRegistration().getAddress().getMachine())
+        ? NodeInfo.State.DRAINING
+        : NodeDocuments.getWorkerState(worker, cluster);
   }
 
   private Map<TaskStatus, Integer> countTasks(ClusterView cluster) {

@@ -15,7 +15,6 @@ import dev.freezeframe.protocol.MachineDrained;
 import dev.freezeframe.protocol.User;
 import java.io.IOException;
 import java.util.List;
-import java.util.Optional;
 
 /** Takes a machine out of use and reports what still depends on it. */
 record DrainRoutes(ApiServices services) implements RouteGroup {
@@ -27,15 +26,17 @@ record DrainRoutes(ApiServices services) implements RouteGroup {
         TEMPLATE,
         User.Role.VIEWER,
         exchange -> exchange.sendJson(describeDrain(findMachine(exchange))));
-    router.put(TEMPLATE, User.Role.ADMIN, this::startDrain);
+    router.put(
+        TEMPLATE,
+        User.Role.ADMIN,
+        exchange -> exchange.sendJson(commitDrain(findMachine(exchange), true)));
     router.delete(
         TEMPLATE,
         User.Role.ADMIN,
         exchange -> exchange.sendJson(commitDrain(findMachine(exchange), false)));
   }
 
-  private record Machine(
-      String id, boolean hostsLeader, Optional<NodeInfo> readyReplicaElsewhere) {}
+  private record Machine(String id, boolean hostsLeader) {}
 
   private Machine findMachine(ApiExchange exchange) throws IOException, InterruptedException {
     String id = exchange.getPathParameter("machine");
@@ -49,21 +50,7 @@ record DrainRoutes(ApiServices services) implements RouteGroup {
     }
     return new Machine(
         id,
-        replicas.stream().anyMatch(replica -> replica.leader() && replica.machine().equals(id)),
-        replicas.stream()
-            .filter(
-                replica -> replica.state() == NodeInfo.State.READY && !replica.machine().equals(id))
-            .filter(replica -> !cluster.drainedMachines().contains(replica.machine()))
-            .findFirst());
-  }
-
-  private void startDrain(ApiExchange exchange) throws IOException, InterruptedException {
-    Machine machine = findMachine(exchange);
-    DrainStatus status = commitDrain(machine, true);
-    if (machine.hostsLeader() && machine.readyReplicaElsewhere().isPresent()) {
-      services.replicas().transferLeadership(machine.readyReplicaElsewhere().get().id());
-    }
-    exchange.sendJson(status);
+        replicas.stream().anyMatch(replica -> replica.leader() && replica.machine().equals(id)));
   }
 
   private DrainStatus commitDrain(Machine machine, boolean drained) throws InterruptedException {

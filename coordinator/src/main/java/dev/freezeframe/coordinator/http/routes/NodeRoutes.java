@@ -42,7 +42,20 @@ record NodeRoutes(ApiServices services) implements RouteGroup {
         cluster.workers().values().stream()
             .map(worker -> NodeDocuments.describeWorker(worker, cluster))
             .sorted(ID_ORDER);
-    exchange.sendJson(new NodeList(Stream.concat(replicas.stream(), workers).toList()));
+    exchange.sendJson(
+        new NodeList(
+            Stream.concat(replicas.stream(), workers)
+                .map(node -> markIfDrained(node, cluster))
+                .toList()));
+  }
+
+  /** Only the state of a reachable worker shows a drain. */
+  private static NodeInfo markIfDrained(NodeInfo node, ClusterView cluster) {
+    return cluster.drainedMachines().contains(node.machine())
+            && node.state() != NodeInfo.State.DRAINING
+            && node.detail() == null
+        ? node.withDetail("drained")
+        : node;
   }
 
   private void waitForLeadership(ApiExchange exchange) throws IOException, InterruptedException {

@@ -1,0 +1,92 @@
+package dev.freezeframe.coordinator.node;
+
+import dev.freezeframe.api.cluster.NodeInfo;
+import dev.freezeframe.coordinator.control.ClusterView;
+import dev.freezeframe.coordinator.control.CoordinatorService;
+import dev.freezeframe.coordinator.http.Futures;
+import dev.freezeframe.coordinator.http.ReplicaDirectory;
+import dev.freezeframe.coordinator.state.RefusalException;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.Optional;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Transfers leadership away whenever this replica leads on a drained machine. One transfer at the
+ * start of a drain is not enough: no other replica may be ready then, or this one may be reelected.
+ */
+final class LeadershipDrainer implements AutoCloseable {
+  private static final Logger LOGGER = LoggerFactory.getLogger(LeadershipDrainer.class);
+  private static final Duration CHECK_INTERVAL = Duration.ofSeconds(1);
+
+  /** The leader commits nothing during a transfer, which times out if the successor lags. */
+  private static final Duration RETRY_DELAY = Duration.ofSeconds(3);
+
+  private final String machine;
+  private final CoordinatorService coordinator;
+  private final ReplicaDirectory replicas;
+  private final Thread thread =
+      Thread.ofVirtual().name("leadership-drainer").unstarted(this::runWhileOpen);
+
+  private LeadershipDrainer(
+      String machine, CoordinatorService coordinator, ReplicaDirectory replicas) {
+    this.machine = machine;
+    this.coordinator = coordinator;
+    this.replicas = replicas;
+  }
+
+  static LeadershipDrainer start(
+      String machine, CoordinatorService coordinator, ReplicaDirectory replicas) {
+    LeadershipDrainer drainer = new LeadershipDrainer(machine, coordinator, replicas);
+    drainer.thread.start();
+    return drainer;
+  }
+
+  @Override
+  public void close() {
+    thread.interrupt();
+  }
+
+  private void runWhileOpen() {
+    try {
+      while (true) {
+        Thread.sleep(CHECK_INTERVAL);
+        if (replicas.isLeader()) {
+          transferLeadershipIfDrained();
+        }
+      }
+    } catch (InterruptedException _) {
+      // The coordinator is stopping.
+    }
+  }
+
+  private void transferLeadershipIfDrained() throws InterruptedException {
+    try {
+      Optional<NodeInfo> successor = findSuccessor(Futures.await(coordinator.getCluster()));
+      if (successor.isPresent()) {
+        LOGGER
+            .atInfo()
+            .addKeyValue("successor", successor.get().id())
+            .log("transferring leadership from a drained machine");
+        replicas.transferLeadership(successor.get().id());
+        Thread.sleep(RETRY_DELAY);
+      }
+    } catch (RefusalException _) {
+      // This replica no longer leads.
+    } catch (IOException | RuntimeException e) {
+      LOGGER.warn("the transfer of leadership failed and will be repeated", e);
+    }
+  }
+
+  private Optional<NodeInfo> findSuccessor(ClusterView cluster)
+      throws IOException, InterruptedException {
+    if (!cluster.drainedMachines().contains(machine)) {
+      return Optional.empty();
+    }
+    return replicas.listReplicas().stream()
+        .filter(replica -> replica.state() == NodeInfo.State.READY)
+        .filter(replica -> !cluster.drainedMachines().contains(replica.machine()))
+        .findFirst();
+  }
+}
