@@ -1,5 +1,6 @@
 /* The program that every task of the fault workloads runs. TaskSpec.java and FileLayout.java
- * describe its environment, Activity.java its record file and Stamp.java its messages and output. */
+ * describe its environment, Activity.java its record file and Stamp.java its messages and output.
+ */
 #include "support.h"
 
 #include <fcntl.h>
@@ -74,10 +75,10 @@ static void record_activity(struct activity *activity, int64_t number, int64_t n
   activity->last_number = number;
   activity->last_ms = now_ms;
   char line[LINE_BYTES];
-  int length = snprintf(line, sizeof line, "%s %s.%u.%u %" PRId64 " %" PRId64 " %" PRId64 " %" PRId64,
-                        activity->kind, activity->peer.task, activity->peer.attempt,
-                        activity->peer.nonce, activity->first_number, number, activity->first_ms,
-                        now_ms);
+  int length =
+      snprintf(line, sizeof line, "%s %s.%u.%u %" PRId64 " %" PRId64 " %" PRId64 " %" PRId64,
+               activity->kind, activity->peer.task, activity->peer.attempt, activity->peer.nonce,
+               activity->first_number, number, activity->first_ms, now_ms);
   REQUIRE(length < LINE_BYTES, "a record line has %d bytes", length);
   memset(line + length, ' ', LINE_BYTES - length);
   line[LINE_BYTES - 1] = '\n';
@@ -108,9 +109,9 @@ static bool read_artifact(const char *path, const char *producer, struct stamp *
   /* Exiting would hide a missing input behind the extra retry of an attempt that was frozen. */
   if (!file) return false;
   long size_bytes = 0;
-  bool is_intact =
-      fscanf(file, "%31[a-z0-9-].%u.%u %ld", stamp->task, &stamp->attempt, &stamp->nonce, &size_bytes) == 4 &&
-      getc(file) == '\n' && strcmp(stamp->task, producer) == 0;
+  bool is_intact = fscanf(file, "%31[a-z0-9-].%u.%u %ld", stamp->task, &stamp->attempt,
+                          &stamp->nonce, &size_bytes) == 4 &&
+                   getc(file) == '\n' && strcmp(stamp->task, producer) == 0;
   for (uint64_t state = stamp->nonce; is_intact && size_bytes > 0; size_bytes--) {
     is_intact = getc(file) == generate_byte(&state);
   }
@@ -135,8 +136,10 @@ static bool is_only_copy(const struct stamp *expected) {
 static bool read_input(const char *producer, struct stamp *stamp) {
   char path[PATH_MAX];
   bool is_source = strstr(producer, "source-file") == producer;
-  snprintf(path, sizeof path, "%s%s", get_variable(is_source ? "SOURCE_PREFIX" : "OUTPUT_PREFIX"), producer);
-  return read_artifact(path, producer, stamp) && (is_source || !*copy_prefix || is_only_copy(stamp));
+  snprintf(path, sizeof path, "%s%s", get_variable(is_source ? "SOURCE_PREFIX" : "OUTPUT_PREFIX"),
+           producer);
+  return read_artifact(path, producer, stamp) &&
+         (is_source || !*copy_prefix || is_only_copy(stamp));
 }
 
 static void record_input(const char *producer) {
@@ -151,7 +154,8 @@ static void record_input(const char *producer) {
 static void verify_inputs_unchanged(void) {
   for (int index = 0; index < input_count; index++) {
     struct stamp stamp;
-    if (!read_input(inputs[index].task, &stamp) || memcmp(&stamp, &inputs[index], sizeof stamp) != 0) {
+    if (!read_input(inputs[index].task, &stamp) ||
+        memcmp(&stamp, &inputs[index], sizeof stamp) != 0) {
       record_once("CORRUPT_INPUT", stamp);
     }
   }
