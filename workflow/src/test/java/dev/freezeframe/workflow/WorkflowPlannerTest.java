@@ -34,6 +34,22 @@ class WorkflowPlannerTest {
   }
 
   @Test
+  void marksOnlyTasksOnTheLongestPathsAsCritical() {
+    TaskPlan.Builder[] tasks = new TaskPlan.Builder[200];
+    Arrays.setAll(tasks, index -> createTask(index).setEstimatedDurationMs(1000));
+    assertThat(planTasks(tasks).getTasksList()).noneMatch(TaskPlan::getCritical);
+
+    tasks[3].setEstimatedDurationMs(2000);
+    tasks[7].setEstimatedDurationMs(60_000);
+    tasks[9].addDependencies(7);
+
+    assertThat(planTasks(tasks).getTasksList())
+        .filteredOn(TaskPlan::getCritical)
+        .extracting(TaskPlan::getName)
+        .containsExactly("task-7", "task-9");
+  }
+
+  @Test
   void plansLongChainWithoutRecursion() {
     int taskCount = 100_000;
     TaskPlan.Builder[] tasks = new TaskPlan.Builder[taskCount];

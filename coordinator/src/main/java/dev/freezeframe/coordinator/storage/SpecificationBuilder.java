@@ -40,6 +40,7 @@ final class SpecificationBuilder {
     TaskOverride override = run.tasks().get(task).getOverride();
     specification
         .setTaskName(plan.getName())
+        .setCritical(plan.getCritical())
         .setCommand(override.hasCommand() ? override.getCommand() : plan.getCommand())
         .putAllEnvironment(plan.getEnvironmentMap())
         .putAllEnvironment(override.getEnvironmentMap())

@@ -9,6 +9,7 @@ import dev.freezeframe.protocol.Termination;
 import dev.freezeframe.protocol.files.InvalidTreeException;
 import dev.freezeframe.protocol.files.LocalFiles;
 import dev.freezeframe.worker.channel.AttemptEndpoint;
+import dev.freezeframe.worker.linux.SchedulingPolicy;
 import dev.freezeframe.worker.sandbox.ExposedDirectory;
 import dev.freezeframe.worker.sandbox.Sandbox;
 import dev.freezeframe.worker.sandbox.SandboxExit;
@@ -89,7 +90,8 @@ final class AttemptSteps {
                 specification.getCommand(),
                 createEnvironment(),
                 log.getFile(),
-                List.of(socketDirectory, pythonDirectory)),
+                List.of(socketDirectory, pythonDirectory),
+                specification.getCritical() ? SchedulingPolicy.BATCH : SchedulingPolicy.IDLE),
             exitListener);
     endpoint.markLaunched(sandbox::listProcesses);
     return sandbox;

@@ -12,6 +12,7 @@ import dev.freezeframe.protocol.OverlaySpecification;
 import dev.freezeframe.protocol.files.BlobSink;
 import dev.freezeframe.protocol.files.InvalidTreeException;
 import dev.freezeframe.protocol.files.TreeScanner;
+import dev.freezeframe.worker.linux.SchedulingPolicy;
 import dev.freezeframe.worker.overlay.LayerLayout;
 import dev.freezeframe.worker.overlay.UpperLayer;
 import dev.freezeframe.worker.sandbox.ExposedDirectory;
@@ -92,7 +93,8 @@ final class OverlayWorkspace implements Workspace {
       String command,
       Map<String, String> environment,
       Path logFile,
-      List<ExposedDirectory> exposedDirectories) {
+      List<ExposedDirectory> exposedDirectories,
+      SchedulingPolicy policy) {
     List<OverlayMount> mounts =
         layout.getRoots().stream()
             .map(
@@ -110,7 +112,8 @@ final class OverlayWorkspace implements Workspace {
         logFile,
         exposedDirectories,
         mounts,
-        Optional.of(layout.getBuildDirectory()));
+        Optional.of(layout.getBuildDirectory()),
+        policy);
   }
 
   /** Ninja does not require a command to create its outputs. */

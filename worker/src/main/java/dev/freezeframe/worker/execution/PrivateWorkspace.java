@@ -16,6 +16,7 @@ import dev.freezeframe.protocol.files.FileTrees;
 import dev.freezeframe.protocol.files.InvalidTreeException;
 import dev.freezeframe.protocol.files.TreeScanner;
 import dev.freezeframe.protocol.files.TreeWriter;
+import dev.freezeframe.worker.linux.SchedulingPolicy;
 import dev.freezeframe.worker.sandbox.ExposedDirectory;
 import dev.freezeframe.worker.sandbox.SandboxSpecification;
 import java.io.IOException;
@@ -84,7 +85,8 @@ final class PrivateWorkspace implements Workspace {
       String command,
       Map<String, String> environment,
       Path logFile,
-      List<ExposedDirectory> exposedDirectories) {
+      List<ExposedDirectory> exposedDirectories,
+      SchedulingPolicy policy) {
     return new SandboxSpecification(
         command,
         environment,
@@ -92,7 +94,8 @@ final class PrivateWorkspace implements Workspace {
         logFile,
         exposedDirectories,
         linkedInputs.listMounts(),
-        Optional.empty());
+        Optional.empty(),
+        policy);
   }
 
   @Override

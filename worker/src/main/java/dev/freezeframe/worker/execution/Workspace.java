@@ -3,6 +3,7 @@ package dev.freezeframe.worker.execution;
 import dev.freezeframe.protocol.AttemptSpecification;
 import dev.freezeframe.protocol.FileEntry;
 import dev.freezeframe.protocol.files.BlobSink;
+import dev.freezeframe.worker.linux.SchedulingPolicy;
 import dev.freezeframe.worker.sandbox.ExposedDirectory;
 import dev.freezeframe.worker.sandbox.SandboxSpecification;
 import java.io.IOException;
@@ -23,7 +24,8 @@ interface Workspace {
       String command,
       Map<String, String> environment,
       Path logFile,
-      List<ExposedDirectory> exposedDirectories);
+      List<ExposedDirectory> exposedDirectories,
+      SchedulingPolicy policy);
 
   /**
    * Throws {@code InvalidTreeException} if a command that exited with 0 lacks a required output.

@@ -40,7 +40,7 @@ final class TrackedThread implements AutoCloseable {
    * core. Returns whether this call has changed the priority.
    */
   boolean raisePriority() {
-    if (priorityRaised) {
+    if (priorityRaised || !SchedulingPolicy.IDLE.isAppliedTo(threadId)) {
       return false;
     }
     priorityRaised = SchedulingPolicy.NORMAL.tryApply(threadId);

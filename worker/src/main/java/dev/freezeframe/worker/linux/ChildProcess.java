@@ -28,12 +28,9 @@ public final class ChildProcess {
     return pidDescriptor;
   }
 
-  /**
-   * Makes the process and its future descendants yield the CPU to every ordinary process. A refusal
-   * is ignored, because it costs only latency.
-   */
-  public void trySetIdlePriority() {
-    SchedulingPolicy.IDLE.tryApply(pid);
+  /** Future descendants inherit the policy. A refusal is ignored, because it costs only latency. */
+  public void trySetPolicy(SchedulingPolicy policy) {
+    policy.tryApply(pid);
   }
 
   /** Sends SIGKILL, unless the process has been reaped. */

@@ -9,6 +9,8 @@ import java.lang.foreign.MemorySegment;
 public enum SchedulingPolicy {
   /** SCHED_OTHER. Returning to it takes CAP_SYS_NICE or an RLIMIT_NICE of 20. */
   NORMAL(0),
+  /** SCHED_BATCH, which has a normal share of the CPU but preempts no thread on waking. */
+  BATCH(3),
   /** SCHED_IDLE, under which a task never delays the worker. */
   IDLE(5);
 
@@ -34,6 +36,10 @@ public enum SchedulingPolicy {
     SystemCall.SCHED_SETSCHEDULER.tryInvoke(
         0, NORMAL.number | SCHED_RESET_ON_FORK, ZERO_PRIORITY.address());
     SystemCall.SETPRIORITY.tryInvoke(PRIO_PROCESS, 0, FREEZE_PATH_NICE_VALUE);
+  }
+
+  public boolean isAppliedTo(int threadId) {
+    return SystemCall.SCHED_GETSCHEDULER.tryInvoke(threadId) == number;
   }
 
   /** Returns false if the thread is gone or the change is not permitted. */

@@ -6,6 +6,7 @@ import dev.freezeframe.worker.freezer.SignalFreezer;
 import dev.freezeframe.worker.linux.ChildProcess;
 import dev.freezeframe.worker.linux.ProcessTable;
 import dev.freezeframe.worker.linux.ReadBuffer;
+import dev.freezeframe.worker.linux.SchedulingPolicy;
 import dev.freezeframe.worker.linux.WaitStatus;
 import java.io.Closeable;
 import java.io.IOException;
@@ -45,6 +46,7 @@ final class LinuxSandbox implements Sandbox {
   private final CommandAttacher attacher;
   private final long tag;
   private final SandboxSetup setup;
+  private final SchedulingPolicy policy;
   private final Freezer freezer;
   private final TracingHold tracingHold;
   private final Consumer<SandboxExit> exitListener;
@@ -66,12 +68,14 @@ final class LinuxSandbox implements Sandbox {
       CommandAttacher attacher,
       long tag,
       SandboxSetup setup,
+      SchedulingPolicy policy,
       Optional<CgroupFreezer> cgroupFreezer,
       Consumer<SandboxExit> exitListener) {
     this.supervisor = supervisor;
     this.attacher = attacher;
     this.tag = tag;
     this.setup = setup;
+    this.policy = policy;
     this.exitListener = exitListener;
     ReadBuffer buffer = supervisor.getBuffer();
     freezer =
@@ -238,7 +242,7 @@ final class LinuxSandbox implements Sandbox {
     if (killRequested || forcedExit.isPresent()) {
       killProcesses();
     } else {
-      main.trySetIdlePriority();
+      main.trySetPolicy(policy);
       executeIfPermitted();
     }
   }

@@ -119,7 +119,9 @@ public final class LinuxSandboxLauncher implements SandboxLauncher {
               new StandardStreams(input, log, log),
               cgroup.map(CgroupFreezer::getProcessListFile));
       var attacher = new CommandAttacher(setupSpawner, tags, specification);
-      var sandbox = new LinuxSandbox(supervisor, attacher, tag, setup, cgroup, exitListener);
+      var sandbox =
+          new LinuxSandbox(
+              supervisor, attacher, tag, setup, specification.policy(), cgroup, exitListener);
       supervisor.getLoop().submitAction(() -> supervisor.addSandbox(sandbox));
       return sandbox;
     } catch (IOException e) {

@@ -3,6 +3,7 @@ package dev.freezeframe.worker.sandbox;
 import dev.freezeframe.worker.linux.Descriptor;
 import dev.freezeframe.worker.linux.ProcessTags;
 import dev.freezeframe.worker.linux.ReadBuffer;
+import dev.freezeframe.worker.linux.SchedulingPolicy;
 import dev.freezeframe.worker.linux.WaitStatus;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -80,6 +81,7 @@ final class SandboxProbe {
         Path.of("/dev/null"),
         List.of(),
         overlays,
-        overlays.stream().findFirst().map(OverlayMount::target));
+        overlays.stream().findFirst().map(OverlayMount::target),
+        SchedulingPolicy.IDLE);
   }
 }

@@ -1,5 +1,6 @@
 package dev.freezeframe.worker.sandbox;
 
+import dev.freezeframe.worker.linux.SchedulingPolicy;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
@@ -24,7 +25,8 @@ public record SandboxSpecification(
     Path logFile,
     List<ExposedDirectory> exposedDirectories,
     List<OverlayMount> overlays,
-    Optional<Path> taskWorkingDirectory) {
+    Optional<Path> taskWorkingDirectory,
+    SchedulingPolicy policy) {
   public SandboxSpecification {
     environment = Map.copyOf(environment);
     exposedDirectories = List.copyOf(exposedDirectories);
@@ -39,6 +41,7 @@ public record SandboxSpecification(
         logFile,
         exposedDirectories,
         overlays,
-        taskWorkingDirectory);
+        taskWorkingDirectory,
+        policy);
   }
 }

@@ -5,6 +5,7 @@ import static org.awaitility.Awaitility.await;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import dev.freezeframe.worker.linux.ProcessTable;
+import dev.freezeframe.worker.linux.SchedulingPolicy;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -27,6 +28,7 @@ public final class LauncherFixture implements AutoCloseable {
   final Path dataDirectory;
   final SandboxLauncher launcher;
   private final Optional<Path> cgroup;
+  SchedulingPolicy policy = SchedulingPolicy.IDLE;
 
   public LauncherFixture(Path directory, LauncherKind kind) throws IOException {
     dataDirectory =
@@ -88,7 +90,8 @@ public final class LauncherFixture implements AutoCloseable {
             directory.resolve("log"),
             exposed,
             overlays,
-            taskDirectory);
+            taskDirectory,
+            policy);
     return new TestTask(launcher.launch(specification, exit::complete), directory, exit);
   }
 

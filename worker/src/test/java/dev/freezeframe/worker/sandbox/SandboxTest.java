@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
+import dev.freezeframe.worker.linux.SchedulingPolicy;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -72,6 +73,13 @@ class SandboxTest {
     assertThat(fixture.launchTask("id -u; chrt -p $$").waitForOutput())
         .startsWith(Files.getAttribute(directory, "unix:uid") + "\n")
         .contains("SCHED_IDLE");
+  }
+
+  @Test
+  void runsUnderTheSpecifiedPolicy() throws Exception {
+    fixture.policy = SchedulingPolicy.BATCH;
+
+    assertThat(fixture.launchTask("chrt -p $$").waitForOutput()).contains("SCHED_BATCH");
   }
 
   @Test
