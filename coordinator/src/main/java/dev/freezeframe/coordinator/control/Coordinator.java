@@ -64,6 +64,7 @@ public final class Coordinator {
         result.completeExceptionally(refusal);
       }
     }
+    cluster.finishBatch(batch);
   }
 
   /** Starts leading. Every entry of an earlier term must have been applied. */

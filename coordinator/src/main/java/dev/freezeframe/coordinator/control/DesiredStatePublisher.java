@@ -72,12 +72,16 @@ final class DesiredStatePublisher implements StateListener, SessionListener {
     // The first frame states everything, so it is sent even if that is nothing.
     getUrgentFrame(session);
     for (Run run : cluster.getRuns()) {
+      // Channel sources are most of the bytes that a new leader sends before a freeze can complete.
+      boolean needsSources = run.mayHaveTaskChangesAfter(session.getInitialAppliedBatch());
       run.getPlacements(session.getWorker())
           .forEach(
               (task, placement) -> {
                 RunChanges changes = getChanges(session, run);
                 changes.addAttempt(task, placement);
-                changes.addInboundChannels(task);
+                if (needsSources) {
+                  changes.addInboundChannels(task);
+                }
               });
     }
   }
@@ -164,7 +168,7 @@ final class DesiredStatePublisher implements StateListener, SessionListener {
       for (RunChanges changes : frame.runs.values()) {
         frame.desired.addRuns(changes.createUpdate(session.getIncarnation(), cluster));
       }
-      sessions.sendDesiredState(session, frame.desired);
+      sessions.sendDesiredState(session, frame.desired.setAppliedBatch(cluster.getAppliedBatch()));
     }
   }
 }

@@ -156,6 +156,7 @@ public final class Sessions {
         && mayJoin(session.getWorker(), registration)) {
       session.state = WorkerSession.State.JOINING;
       session.incarnation = registration.getIncarnation();
+      session.initialAppliedBatch = hello.getAppliedBatch();
       // Committed even if nothing changes, which orders the session after a fence in flight.
       proposals.propose(
           LogRecord.newBuilder().setWorkerJoined(registration),

@@ -1,5 +1,6 @@
 package dev.freezeframe.coordinator.membership;
 
+import dev.freezeframe.protocol.BatchId;
 import dev.freezeframe.protocol.Incarnation;
 import dev.freezeframe.protocol.RelayTarget;
 
@@ -21,6 +22,7 @@ public final class WorkerSession {
   private final long id;
   State state = State.OFFERED;
   Incarnation incarnation = Incarnation.getDefaultInstance();
+  BatchId initialAppliedBatch = BatchId.getDefaultInstance();
   long sentSequence;
   long receivedSequence;
 
@@ -39,6 +41,11 @@ public final class WorkerSession {
 
   public Incarnation getIncarnation() {
     return incarnation;
+  }
+
+  /** Returns the last batch whose effect the worker had applied when it sent its hello. */
+  public BatchId getInitialAppliedBatch() {
+    return initialAppliedBatch;
   }
 
   public boolean isEstablished() {

@@ -1,8 +1,10 @@
 package dev.freezeframe.coordinator.state;
 
+import dev.freezeframe.protocol.BatchId;
 import dev.freezeframe.protocol.ClusterSnapshot;
 import dev.freezeframe.protocol.Incarnation;
 import dev.freezeframe.protocol.MachineDrained;
+import dev.freezeframe.protocol.RecordBatch;
 import dev.freezeframe.protocol.RunSnapshot;
 import dev.freezeframe.protocol.TasksStaged;
 import dev.freezeframe.protocol.User;
@@ -31,6 +33,7 @@ public final class ClusterState {
   private final Set<String> drainedMachines = new TreeSet<>();
   private final Map<String, TaskGraph.Builder> stagedPlans = new TreeMap<>();
   private long lastRunNumber;
+  private BatchId appliedBatch = BatchId.getDefaultInstance();
   private @Nullable Map<String, WorkerState> cachedWorkersView;
 
   /** Volatile because every HTTP request is authenticated on its own thread. */
@@ -72,6 +75,17 @@ public final class ClusterState {
     stagedPlans.forEach((id, plan) -> cluster.putStaged(id, plan.createPlan().build()));
     return new StateSnapshot(
         cluster.build(), runs.values().stream().map(Run::takeSnapshot).toList());
+  }
+
+  /** Records that every record of {@code batch} has been applied. */
+  public void finishBatch(RecordBatch batch) {
+    appliedBatch =
+        BatchId.newBuilder().setTerm(batch.getTerm()).setSequence(batch.getSequence()).build();
+    runs.values().forEach(run -> run.finishBatch(appliedBatch));
+  }
+
+  public BatchId getAppliedBatch() {
+    return appliedBatch;
   }
 
   public void addListener(StateListener listener) {

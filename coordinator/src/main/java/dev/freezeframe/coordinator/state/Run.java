@@ -2,6 +2,7 @@ package dev.freezeframe.coordinator.state;
 
 import dev.freezeframe.protocol.AttemptId;
 import dev.freezeframe.protocol.AttemptState;
+import dev.freezeframe.protocol.BatchId;
 import dev.freezeframe.protocol.EpochEvent;
 import dev.freezeframe.protocol.Identifiers;
 import dev.freezeframe.protocol.RunHeader;
@@ -9,6 +10,7 @@ import dev.freezeframe.protocol.RunSnapshot;
 import dev.freezeframe.protocol.TaskState;
 import java.util.BitSet;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -38,6 +40,8 @@ import org.slf4j.LoggerFactory;
  */
 public final class Run {
   private static final Logger LOGGER = LoggerFactory.getLogger(Run.class);
+  private static final Comparator<BatchId> LOG_ORDER =
+      Comparator.comparingLong(BatchId::getTerm).thenComparingLong(BatchId::getSequence);
 
   private final TaskGraph graph;
   private final SnapshotList<TaskState> tasks;
@@ -49,6 +53,11 @@ public final class Run {
   private final RunProgress progress;
   private final Map<String, WorkerPlacements> placementsByWorker = new LinkedHashMap<>();
   private final BitSet notableTasks = new BitSet();
+
+  /** Also set for a restored run, whose snapshot does not say when its tasks last changed. */
+  private boolean tasksChangedInBatch = true;
+
+  private BatchId lastTaskChange = BatchId.getDefaultInstance();
 
   Run(RunSnapshot snapshot, TaskGraph graph, List<StateListener> listeners) {
     this.graph = graph;
@@ -117,11 +126,24 @@ public final class Run {
 
   public void setTask(int task, TaskState.Builder next) {
     TaskState previous = tasks.set(task, next.build());
+    tasksChangedInBatch = true;
     indexTask(
         task,
         previous,
         dependent -> listeners.forEach(listener -> listener.onReadinessChanged(this, dependent)));
     listeners.forEach(listener -> listener.onTaskChanged(this, task, previous));
+  }
+
+  void finishBatch(BatchId batch) {
+    if (tasksChangedInBatch) {
+      tasksChangedInBatch = false;
+      lastTaskChange = batch;
+    }
+  }
+
+  /** Returns false only if every task is as it was once {@code batch} had been applied. */
+  public boolean mayHaveTaskChangesAfter(BatchId batch) {
+    return tasksChangedInBatch || LOG_ORDER.compare(lastTaskChange, batch) > 0;
   }
 
   public void updateAttempt(int task, UnaryOperator<AttemptState.Builder> update) {

@@ -32,6 +32,7 @@ final class AttemptHistory {
   /** The last epoch in which the attempt was allowed to execute. */
   long executionEpoch;
 
+  int sourceUpdateCount;
   boolean succeeded;
   boolean continuedExternally;
 

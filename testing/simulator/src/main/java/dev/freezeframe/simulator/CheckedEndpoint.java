@@ -45,6 +45,7 @@ final class CheckedEndpoint implements TaskEndpoint {
 
   @Override
   public void updateSource(ChannelSource source) {
+    attempt.history.sourceUpdateCount++;
     attempt.endpoint.updateSource(source);
   }
 

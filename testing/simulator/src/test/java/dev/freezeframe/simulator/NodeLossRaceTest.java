@@ -111,6 +111,36 @@ final class NodeLossRaceTest {
   }
 
   @Test
+  void newLeaderDoesNotRepeatUnchangedSources() {
+    scenario.addTask(Scenario.CONNECT, computeFor(10), Scenario.sendTo(1)).addReceivers(1);
+    scenario.addTask(Scenario.CONNECT, Scenario.DRAIN);
+    scenario.startRun();
+    int updateCount = scenario.getAttempt(1).history.sourceUpdateCount;
+
+    simulation.crashNode(simulation.log.getLeader().orElseThrow(), Duration.ofMinutes(1));
+    scenario.freezeRun();
+
+    assertThat(scenario.getAttempt(1).history.sourceUpdateCount).isEqualTo(updateCount);
+    assertThat(scenario.finishRun()).containsExactly(1, 1);
+  }
+
+  @Test
+  void newLeaderSendsSourceThatWorkerMissed() {
+    scenario.addTask(Scenario.CONNECT, computeFor(10), Scenario.sendTo(1)).addReceivers(1);
+    scenario.addTask(Scenario.CONNECT, Scenario.DRAIN);
+    scenario.startRun();
+    scenario.freezeRun();
+    scenario.blockDirectives(scenario.getWorkerOf(1));
+    scenario.executeCommand(Commands.createRestart(0));
+    scenario.sendCommand(Commands.createResume());
+    scenario.waitUntil(() -> scenario.getTask(0).getPhase() == TaskState.Phase.ASSIGNED);
+
+    simulation.crashNode(simulation.log.getLeader().orElseThrow(), Duration.ofMinutes(1));
+
+    assertThat(scenario.finishRun()).containsExactly(2, 1);
+  }
+
+  @Test
   void receiptOfRestartedHolderIsRefused() {
     scenario.addTask(computeFor(1));
     scenario.startRun();

@@ -2,6 +2,7 @@ package dev.freezeframe.worker.control;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
+import dev.freezeframe.protocol.BatchId;
 import dev.freezeframe.protocol.CoalescedAction;
 import dev.freezeframe.protocol.ControlThread;
 import dev.freezeframe.protocol.DesiredState;
@@ -55,6 +56,7 @@ final class LeaderSession {
   private long receivedSequence;
   private int unansweredHeartbeatCount;
   private ByteString fragments = ByteString.EMPTY;
+  private BatchId appliedBatch = BatchId.getDefaultInstance();
 
   LeaderSession(WorkerDescriptor registration, ControlThread thread, WorkerPorts ports) {
     this.registration = registration;
@@ -114,7 +116,9 @@ final class LeaderSession {
     }
     boolean first = state == State.GREETED;
     state = State.ESTABLISHED;
-    return Optional.of(new Received(fragments.isEmpty() ? desired : assembleFragments(), first));
+    DesiredState whole = fragments.isEmpty() ? desired : assembleFragments();
+    appliedBatch = whole.getAppliedBatch();
+    return Optional.of(new Received(whole, first));
   }
 
   private DesiredState assembleFragments() {
@@ -188,6 +192,7 @@ final class LeaderSession {
                     .setTerm(term)
                     .setSession(id)
                     .setRegistration(registration)
+                    .setAppliedBatch(appliedBatch)
                     .setLeaseRequest(createLeaseRequest()))
             .build());
   }
