@@ -22,7 +22,7 @@ interface DebuggerConsole extends AutoCloseable {
   void printLines(List<String> lines);
 
   /** Runs a process that has the console to itself. */
-  void runForeground(List<String> command) throws IOException, InterruptedException;
+  void runForeground(ProcessBuilder process) throws IOException, InterruptedException;
 
   @Override
   void close() throws IOException;

@@ -37,7 +37,7 @@ final class ScriptConsole implements DebuggerConsole {
   }
 
   @Override
-  public void runForeground(List<String> command) {
+  public void runForeground(ProcessBuilder process) {
     throw CommandException.forInvalidInput(
         "an interactive shell needs a terminal; in a script use 'shell COMMAND'");
   }

@@ -2,6 +2,7 @@ package dev.freezeframe.cli.debugger;
 
 import dev.freezeframe.api.inspection.TaskInspection;
 import dev.freezeframe.cli.command.AttemptOption;
+import dev.freezeframe.cli.command.LauncherScript;
 import dev.freezeframe.client.session.TaskProbe;
 import dev.freezeframe.client.text.InspectionText;
 import java.io.IOException;
@@ -89,16 +90,15 @@ final class TaskInspectionCommands {
   private void runShell(PromptArguments arguments) throws IOException, InterruptedException {
     String task = debugger.resolveTask(Optional.empty());
     if (arguments.text().isEmpty()) {
-      console.runForeground(createExecCommand(task));
+      console.runForeground(createExecProcess(task));
     } else {
       debugger.printLines(probe.runShellCommand(task, arguments.text()));
     }
   }
 
   /** A process of its own leaves no thread behind that would read the next command's input. */
-  private List<String> createExecCommand(String task) {
-    String launcher = System.getProperty("freezeframe.launcher", "freezeframe");
-    return List.of(
-        launcher, "exec", "--config=" + debugger.getConfigFile(), "--", debugger.getRun(), task);
+  private ProcessBuilder createExecProcess(String task) throws IOException {
+    return LauncherScript.createProcessBuilder(
+        "exec", "--config=" + debugger.getConfigFile(), "--", debugger.getRun(), task);
   }
 }

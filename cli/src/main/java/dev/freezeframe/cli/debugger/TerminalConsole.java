@@ -67,11 +67,8 @@ final class TerminalConsole implements DebuggerConsole {
   }
 
   @Override
-  public void runForeground(List<String> command) throws IOException, InterruptedException {
-    ProcessBuilder builder = new ProcessBuilder(command).inheritIO();
-    // A build would replace the jars under this process.
-    builder.environment().put("FREEZEFRAME_SKIP_BUILD", "1");
-    builder.start().waitFor();
+  public void runForeground(ProcessBuilder process) throws IOException, InterruptedException {
+    process.inheritIO().start().waitFor();
   }
 
   @Override

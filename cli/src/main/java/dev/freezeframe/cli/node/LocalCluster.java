@@ -103,7 +103,7 @@ public final class LocalCluster {
     try (FreezeframeClient client =
         FreezeframeClient.connect(
             ClientConfig.load(getClientConfigFile()), Duration.ofSeconds(2))) {
-      String obstacle;
+      String waitReason;
       do {
         checkProcessesAlive(processes);
         try {
@@ -117,9 +117,9 @@ public final class LocalCluster {
           if (pendingIds.isEmpty()) {
             return nodes;
           }
-          obstacle = "waiting for " + String.join(", ", pendingIds);
+          waitReason = "waiting for " + String.join(", ", pendingIds);
         } catch (ClientException e) {
-          obstacle = e.getMessage();
+          waitReason = e.getMessage();
         }
         Thread.sleep(POLL_INTERVAL);
       } while (System.nanoTime() - deadlineNanos < 0);
@@ -127,7 +127,7 @@ public final class LocalCluster {
           ExitCode.TIMED_OUT,
           "not_ready",
           "the cluster in %s is not ready after %d s: %s"
-              .formatted(directory.root(), timeout.toSeconds(), obstacle));
+              .formatted(directory.root(), timeout.toSeconds(), waitReason));
     }
   }
 

@@ -1,5 +1,6 @@
 package dev.freezeframe.cli.node;
 
+import dev.freezeframe.cli.command.LauncherScript;
 import dev.freezeframe.transport.config.NodeDirectory;
 import java.io.File;
 import java.io.IOException;
@@ -16,7 +17,6 @@ import java.util.Optional;
  * @param role {@code coordinator} or {@code worker}, which is also the command that runs it
  */
 record LocalNode(String id, String role, NodeDirectory directory) {
-  private static final String LAUNCHER_PROPERTY = "freezeframe.launcher";
   private static final int LOG_TAIL_LINE_COUNT = 20;
 
   Optional<ProcessHandle> findProcess() throws IOException {
@@ -25,18 +25,13 @@ record LocalNode(String id, String role, NodeDirectory directory) {
 
   /** Starts the node in its own session, so it outlives the terminal that started it. */
   ProcessHandle startProcess() throws IOException {
-    String launcher = System.getProperty(LAUNCHER_PROPERTY);
-    if (launcher == null) {
-      throw new IOException(
-          "the system property " + LAUNCHER_PROPERTY + " must name the freezeframe script");
-    }
     ProcessBuilder builder =
-        new ProcessBuilder("setsid", launcher, role, "--directory", directory.root().toString())
+        LauncherScript.createProcessBuilder(role, "--directory", directory.root().toString())
             .directory(directory.root().toFile())
             .redirectInput(new File("/dev/null"))
             .redirectOutput(Redirect.appendTo(getLogFile().toFile()))
             .redirectErrorStream(true);
-    builder.environment().put("FREEZEFRAME_SKIP_BUILD", "1");
+    builder.command().addFirst("setsid");
     return builder.start().toHandle();
   }
 

@@ -186,28 +186,28 @@ public final class Tables {
       table.addRow(
           task.task(),
           task.worker(),
-          formatMs(task.totalMs()),
-          formatMs(task.networkMs()),
-          formatMs(task.safepointMs()),
-          formatMs(task.confirmationMs()),
-          formatMs(task.recordingMs()));
+          formatFractionalMs(task.totalMs()),
+          formatFractionalMs(task.networkMs()),
+          formatFractionalMs(task.safepointMs()),
+          formatFractionalMs(task.confirmationMs()),
+          formatFractionalMs(task.recordingMs()));
     }
     List<String> lines = new ArrayList<>();
     lines.add(
         "Freeze time: %s = pause commit %s + acknowledgements %s + frozen commit %s"
             .formatted(
-                formatMs(timing.totalMs()),
-                formatMs(timing.pauseCommitMs()),
-                formatMs(timing.acknowledgementMs()),
-                formatMs(timing.frozenCommitMs())));
+                formatFractionalMs(timing.totalMs()),
+                formatFractionalMs(timing.pauseCommitMs()),
+                formatFractionalMs(timing.acknowledgementMs()),
+                formatFractionalMs(timing.frozenCommitMs())));
     if (!timing.slowestTasks().isEmpty()) {
       lines.addAll(Lines.indent(table.formatLines()));
     }
     return lines;
   }
 
-  private static String formatMs(double millis) {
-    return String.format(Locale.ROOT, "%.1fms", millis);
+  private static String formatFractionalMs(double durationMs) {
+    return String.format(Locale.ROOT, "%.1fms", durationMs);
   }
 
   private static String formatTime(Instant time) {

@@ -65,7 +65,7 @@ public final class ExecCommand extends TaskScopedCommand {
                 terminal.getType(),
                 terminal.getSize().getRows(),
                 terminal.getSize().getColumns())) {
-      passKeysThrough(terminal);
+      disableLocalLineDiscipline(terminal);
       terminal.handle(
           Terminal.Signal.WINCH,
           _ ->
@@ -77,7 +77,7 @@ public final class ExecCommand extends TaskScopedCommand {
   }
 
   /** Leaves echo, line editing, Ctrl-C and newline translation to the remote terminal. */
-  private static void passKeysThrough(Terminal terminal) {
+  private static void disableLocalLineDiscipline(Terminal terminal) {
     terminal.enterRawMode();
     Attributes attributes = terminal.getAttributes();
     attributes.setLocalFlag(Attributes.LocalFlag.ISIG, false);

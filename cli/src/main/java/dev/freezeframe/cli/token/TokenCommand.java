@@ -99,7 +99,6 @@ public final class TokenCommand {
         ConfigFiles.writePrivateFile(
             file, new ClientConfig(own.endpoints(), token, Path.of(certificateName)).toJson());
       } catch (IOException e) {
-
         printToken(context.output(), token);
         throw e;
       }
