@@ -1,4 +1,5 @@
 const assert = require("node:assert/strict");
+const { execFileSync } = require("node:child_process");
 const fs = require("node:fs");
 const { test } = require("node:test");
 const { Session, runCommand, waitUntil } = require("./session");
@@ -111,3 +112,49 @@ test("all threads are reported stopped only once the freeze is complete", async 
   await session.expectEvent("terminated", () => session.terminateRequest({}));
   assert.match(session.consoleText, /resume by admin/);
 });
+
+test("a fix that was saved before attaching is applied", async (context) => {
+  const session = await Session.open(context);
+  const { run } = runCommand("submit", session.workflow, "--on-failure", "freeze");
+  runCommand("wait", run, "--for", "frozen");
+  session.editWorkflow('LIBS: ""', "LIBS: -lm");
+  await session.sendStartRequest("attach", { run });
+  const { threadId } = await session.expectEvent("stopped", () =>
+    session.configurationDoneRequest(),
+  );
+
+  await session.expectEvent("stopped", () => session.restartFrameRequest({ frameId: threadId }));
+
+  assert.equal((await session.readVariables(threadId, "Environment")).LIBS, "-lm");
+  assert.match(await session.finishAndRunBinary(threadId), PLOT);
+});
+
+test(
+  "a frame is shown before the workflow file has been read",
+  { timeout: 90_000 },
+  async (context) => {
+    const session = await Session.open(context, { supportsInvalidatedEvent: true });
+    const { run } = runCommand("submit", session.workflow, "--paused");
+    const fifo = `${session.directory}/slow.yaml`;
+    execFileSync("mkfifo", [fifo]);
+    // A FIFO that is open for writing blocks the adapter's read until it is closed.
+    const writer = fs.openSync(fifo, "r+");
+    await session.sendStartRequest("attach", { run, workflow: fifo });
+    const { threadId } = await session.expectEvent("stopped", () =>
+      session.configurationDoneRequest(),
+    );
+    const readFrame = async () =>
+      (await session.stackTraceRequest({ threadId })).body.stackFrames[0];
+
+    assert.equal((await readFrame()).source, undefined);
+    await session.expectEvent("invalidated", () => {
+      fs.writeSync(writer, fs.readFileSync(session.workflow));
+      fs.rmSync(fifo);
+      fs.copyFileSync(session.workflow, fifo);
+      fs.closeSync(writer);
+    });
+    const frame = await readFrame();
+    assert.equal(frame.line, session.findLine(`${frame.name.split(" ")[0]}:`));
+    await session.expectEvent("terminated", () => session.terminateRequest({}));
+  },
+);

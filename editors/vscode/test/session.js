@@ -11,7 +11,7 @@ const TIMEOUT_MS = 90_000;
 
 class Session extends DebugClient {
   /** Starts an adapter and copies the example project. Both are removed after the test. */
-  static async open(testContext) {
+  static async open(testContext, capabilities = {}) {
     const session = new Session(LAUNCHER, "dap", "freezeframe");
     session.directory = fs.mkdtempSync(path.join(os.tmpdir(), "freezeframe-dap-"));
     session.workflow = path.join(session.directory, "workflow.yaml");
@@ -23,7 +23,7 @@ class Session extends DebugClient {
       await session.stop();
       fs.rmSync(session.directory, { recursive: true });
     });
-    await session.initializeRequest();
+    await session.initializeRequest({ adapterID: "freezeframe", ...capabilities });
     return session;
   }
 

@@ -77,6 +77,10 @@ final class DebugAdapter implements IDebugProtocolServer {
   @Override
   public CompletableFuture<Capabilities> initialize(InitializeRequestArguments arguments) {
     source.setFirstLineNumber(requireNonNullElse(arguments.getLinesStartAt1(), true) ? 1 : 0);
+    if (requireNonNullElse(arguments.getSupportsInvalidatedEvent(), false)) {
+      // On the session thread, the event follows the response that it invalidates.
+      source.setFrameInvalidator(() -> sessionThread.execute(editor::invalidateFrames));
+    }
     Capabilities capabilities = new Capabilities();
     capabilities.setSupportsConfigurationDoneRequest(true);
     capabilities.setSupportsConditionalBreakpoints(true);

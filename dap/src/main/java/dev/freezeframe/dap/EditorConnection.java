@@ -4,6 +4,8 @@ import static java.util.Objects.requireNonNull;
 
 import dev.freezeframe.client.text.TerminalText;
 import java.util.List;
+import org.eclipse.lsp4j.debug.InvalidatedAreas;
+import org.eclipse.lsp4j.debug.InvalidatedEventArguments;
 import org.eclipse.lsp4j.debug.OutputEventArguments;
 import org.eclipse.lsp4j.debug.OutputEventArgumentsCategory;
 import org.eclipse.lsp4j.debug.services.IDebugProtocolClient;
@@ -28,5 +30,12 @@ final class EditorConnection {
     event.setCategory(OutputEventArgumentsCategory.CONSOLE);
     event.setOutput(TerminalText.escapeLines(lines) + "\n");
     getClient().output(event);
+  }
+
+  /** Makes the editor request its stack frames again. */
+  void invalidateFrames() {
+    InvalidatedEventArguments event = new InvalidatedEventArguments();
+    event.setAreas(new String[] {InvalidatedAreas.STACKS});
+    getClient().invalidated(event);
   }
 }

@@ -1,6 +1,8 @@
 package dev.freezeframe.dap;
 
+import dev.freezeframe.api.inspection.TaskInspection;
 import dev.freezeframe.client.session.DebugSession;
+import dev.freezeframe.client.session.TaskProbe;
 import dev.freezeframe.client.submission.TaskRestart;
 import dev.freezeframe.workflow.TaskOutline;
 import java.io.IOException;
@@ -18,7 +20,14 @@ final class StagedChanges {
   private final Map<String, Path> sources = new HashMap<>();
 
   /** The definitions that earlier restarts took from the workflow file. */
-  private final Map<String, TaskOutline> appliedOutlines = new HashMap<>();
+  private final Map<String, Definition> appliedDefinitions = new HashMap<>();
+
+  /** The parts of a task that a restart can change. */
+  private record Definition(String command, Map<String, String> environment) {
+    static Definition of(TaskOutline outline) {
+      return new Definition(outline.command(), outline.environment());
+    }
+  }
 
   StagedChanges(WorkflowSource source) {
     this.source = source;
@@ -51,15 +60,13 @@ final class StagedChanges {
   /** Applies the task's edits in the workflow file, and the staged values over them. */
   synchronized void restartTask(DebugSession session, String task)
       throws IOException, InterruptedException {
-    Optional<TaskOutline> applied =
-        Optional.ofNullable(appliedOutlines.get(task)).or(() -> source.findOriginalTask(task));
-    Optional<TaskOutline> saved = source.readSavedTask(task);
+    Optional<Definition> saved = source.readSavedTask(task).map(Definition::of);
     String command = null;
     Map<String, String> environment = new HashMap<>();
-    if (applied.isPresent() && saved.isPresent()) {
-      command =
-          saved.get().command().equals(applied.get().command()) ? null : saved.get().command();
-      environment = findChangedVariables(applied.get(), saved.get());
+    if (saved.isPresent()) {
+      Definition applied = findAppliedDefinition(session, task).orElse(saved.get());
+      command = saved.get().command().equals(applied.command()) ? null : saved.get().command();
+      environment = findChangedVariables(applied, saved.get());
     }
     environment.putAll(environmentsByTask.getOrDefault(task, Map.of()));
     session.restartTask(
@@ -70,13 +77,31 @@ final class StagedChanges {
             Map.copyOf(sources),
             false));
 
-    saved.ifPresent(outline -> appliedOutlines.put(task, outline));
+    saved.ifPresent(definition -> appliedDefinitions.put(task, definition));
     commandsByTask.remove(task);
     environmentsByTask.remove(task);
     sources.clear();
   }
 
-  private static Map<String, String> findChangedVariables(TaskOutline applied, TaskOutline saved) {
+  /**
+   * Returns the definition with which the saved one is compared. That of the run reveals an edit
+   * that preceded the session, but if it includes an override, the comparison would undo that
+   * override.
+   */
+  private Optional<Definition> findAppliedDefinition(DebugSession session, String task) {
+    if (appliedDefinitions.containsKey(task)) {
+      return Optional.of(appliedDefinitions.get(task));
+    }
+    if (session.getLatestStatus().overrides().stream()
+        .anyMatch(override -> task.equals(override.task()))) {
+      return source.findOriginalTask(task).map(Definition::of);
+    }
+    TaskInspection submitted =
+        new TaskProbe(session.getClient(), session.getRun()).inspectTask(task);
+    return Optional.of(new Definition(submitted.command(), submitted.env()));
+  }
+
+  private static Map<String, String> findChangedVariables(Definition applied, Definition saved) {
     for (String name : applied.environment().keySet()) {
       if (!saved.environment().containsKey(name)) {
         throw new IllegalArgumentException(

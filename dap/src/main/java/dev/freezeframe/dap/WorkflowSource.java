@@ -20,12 +20,21 @@ final class WorkflowSource {
   private Optional<Path> file = Optional.empty();
   private CompletableFuture<Void> firstLoad = CompletableFuture.completedFuture(null);
   private int firstLineNumber = 1;
+  private Optional<Runnable> frameInvalidator = Optional.empty();
+  private boolean invalidationScheduled;
   private Optional<FileTime> parsedModificationTime = Optional.empty();
   private Map<String, TaskOutline> originalOutlines = Map.of();
   private Map<String, TaskOutline> outlines = Map.of();
 
   void setFirstLineNumber(int firstLineNumber) {
     this.firstLineNumber = firstLineNumber;
+  }
+
+  /**
+   * Lets frames omit their line until the file has been read, and then runs {@code invalidator}.
+   */
+  void setFrameInvalidator(Runnable invalidator) {
+    frameInvalidator = Optional.of(invalidator);
   }
 
   /** Reads the file in the background, so that a large one does not delay the first stop. */
@@ -70,6 +79,10 @@ final class WorkflowSource {
   }
 
   void locateFrame(StackFrame frame, String task) {
+    if (frameInvalidator.isPresent() && !firstLoad.isDone()) {
+      scheduleInvalidation(frameInvalidator.get());
+      return;
+    }
     TaskOutline outline = getLastValidOutlines().get(task);
     if (outline != null) {
       Source source = new Source();
@@ -78,6 +91,13 @@ final class WorkflowSource {
       frame.setSource(source);
       frame.setLine(getEditorLine(outline));
       frame.setColumn(1);
+    }
+  }
+
+  private void scheduleInvalidation(Runnable invalidator) {
+    if (!invalidationScheduled) {
+      invalidationScheduled = true;
+      var _ = firstLoad.thenRun(invalidator);
     }
   }
 
