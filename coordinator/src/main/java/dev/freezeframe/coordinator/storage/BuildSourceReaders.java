@@ -56,10 +56,7 @@ final class BuildSourceReaders {
   List<FileEntry> resolveSources(List<FileEntry> entries) throws IOException {
     List<FileEntry> resolved = new ArrayList<>();
     for (FileEntry entry : entries) {
-      if (!entry.hasFile()) {
-        throw ApiException.createInvalidRequest(
-            "the replacement of \"" + entry.getPath() + "\" must be a regular file");
-      }
+
       String path = locateSource(entry.getPath());
       checkReplaceable(path);
       resolved.add(entry.toBuilder().setPath(path).build());

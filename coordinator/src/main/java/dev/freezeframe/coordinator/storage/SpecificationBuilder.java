@@ -64,8 +64,9 @@ final class SpecificationBuilder {
     EdgePlan edge = run.graph().getTask(task).getEdge();
     TaskState state = run.tasks().get(task);
     boolean joinsOnly = edge.getPhony() && !state.getOverride().hasCommand();
-    // A later attempt may be a restart, which must run the command.
-    boolean skippable = joinsOnly || (edge.getUpToDate() && state.getCurrent().getNumber() == 1);
+    // A restart must run the command. That of a pending task leaves only its override.
+    boolean mayBeRestarted = state.getCurrent().getNumber() > 1 || state.hasOverride();
+    boolean skippable = joinsOnly || (edge.getUpToDate() && !mayBeRestarted);
     if (skippable
         && run.graph().getTask(task).getArtifactInputsList().stream().noneMatch(this::hasChanged)) {
       specification.setSkipped(true).setCommand("true").clearOutputs();

@@ -159,6 +159,7 @@ final class UploadService implements SourceUploads {
         Holders.createBlobSource(client, holders, "the upload")
             .readDirectory(manifest)
             .getEntriesList();
+    entries.forEach(UploadService::checkRegularFile);
     List<Integer> readers;
     if (run.graph().getPlan().getSettings().hasWorkspace()) {
       BuildSourceReaders build =
@@ -187,6 +188,7 @@ final class UploadService implements SourceUploads {
       if (plan.getOutputsList().stream().anyMatch(output -> FileTrees.isWithin(path, output))) {
         throw createOutputRefusal(path, plan);
       }
+      checkNoSourceInside(path, plan);
       if (SpecificationBuilder.readsSource(plan, path)) {
         readers.add(task);
       }
@@ -196,6 +198,25 @@ final class UploadService implements SourceUploads {
           ErrorCode.INVALID_REQUEST, "no task of the run has the source \"" + path + "\"");
     }
     return readers;
+  }
+
+  private static void checkRegularFile(FileEntry replacement) {
+    if (!replacement.hasFile()) {
+      throw ApiException.createInvalidRequest(
+          "the replacement of \"" + replacement.getPath() + "\" must be a regular file");
+    }
+  }
+
+  /** Such a task is no reader of {@code path}, so it would keep its old source. */
+  private static void checkNoSourceInside(String path, TaskPlan plan) {
+    String prefix = path + "/";
+    for (FileEntry source : plan.getSourcesList()) {
+      if (source.getPath().startsWith(prefix)) {
+        throw ApiException.createInvalidRequest(
+            "\"%s\" is a directory; replace a file in it, such as \"%s\""
+                .formatted(path, source.getPath()));
+      }
+    }
   }
 
   static ApiException createOutputRefusal(String path, TaskPlan producer) {

@@ -139,6 +139,26 @@ class NinjaRebuildIT {
   }
 
   @Test
+  void restartRunsTheNewCommandOfAPendingEdgeThatIsUpToDate() throws IOException {
+    project.writeManifest(
+        """
+        build always: phony
+        build version: sh always
+          c = [ -e version ] || echo original > version
+          restat = 1
+        build copy: sh version
+          c = cp version copy
+        """);
+    project.buildTargets();
+    TestRun run = project.submitPaused();
+
+    run.runJson("restart", "copy", "--command", "echo patched > copy");
+    project.resumeAndAttach(run);
+
+    assertThat(project.resolveOutput("copy")).hasContent("patched");
+  }
+
+  @Test
   void failedTaskCanBeInspectedAtItsOriginalPath() throws IOException {
     project.writeManifest(
         "build input: sh\n  c = echo in > input\nbuild out: sh input\n  c = echo partial > out; false\n");

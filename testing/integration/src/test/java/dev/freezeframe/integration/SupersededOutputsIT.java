@@ -110,6 +110,23 @@ class SupersededOutputsIT {
   }
 
   @Test
+  void refusesAReplacementThatWouldLeaveATaskWithAnOldSource() {
+    Path header = workflow.writeSource("include/value.h", "original");
+    workflow.addTask("reads-directory", "true").inputs("include");
+    workflow.addTask("reads-file", "true").inputs("include/value.h");
+    TestRun run = workflow.submit("--paused");
+
+    CommandResult byDirectory =
+        run.runCommand("restart", "reads-directory", "--source", "include=" + header.getParent());
+    CommandResult byFile =
+        run.runCommand("restart", "reads-directory", "--source", "include=" + header);
+    run.runJson("cancel");
+
+    assertThat(byDirectory.expectExitCode(2).stderr()).contains("must be a regular file");
+    assertThat(byFile.expectExitCode(2).stderr()).contains("include/value.h");
+  }
+
+  @Test
   void dryRunListsTheSupersededAttemptsAndChangesNothing() {
     TestRun run = submitAndWaitForConsumers();
     JsonNode epoch = run.getStatus().required("epoch");
