@@ -35,7 +35,11 @@ import org.jspecify.annotations.Nullable;
  */
 final class HttpsConnection implements AutoCloseable {
   private static final int CONNECT_TIMEOUT_MS = 5_000;
-  private static final int KEEPALIVE_SECONDS = 5;
+  private static final int KEEPALIVE_SECONDS = 1;
+
+  /** A rebooted machine resets the first probe. Mere silence must not end an exec session soon. */
+  private static final int MAX_KEEPALIVE_PROBE_COUNT = 50;
+
   private static final int CHUNK_BYTES = 64 << 10;
 
   /** A larger body waits for 100 Continue, so that a redirect or refusal is not lost in a reset. */
@@ -69,6 +73,7 @@ final class HttpsConnection implements AutoCloseable {
     tcpSocket.setKeepAlive(true);
     tcpSocket.setOption(ExtendedSocketOptions.TCP_KEEPIDLE, KEEPALIVE_SECONDS);
     tcpSocket.setOption(ExtendedSocketOptions.TCP_KEEPINTERVAL, KEEPALIVE_SECONDS);
+    tcpSocket.setOption(ExtendedSocketOptions.TCP_KEEPCOUNT, MAX_KEEPALIVE_PROBE_COUNT);
     tcpSocket.setSoTimeout(CONNECT_TIMEOUT_MS);
     tcpSocket.connect(
         new InetSocketAddress(endpoint.getHost(), endpoint.getPort()), CONNECT_TIMEOUT_MS);
