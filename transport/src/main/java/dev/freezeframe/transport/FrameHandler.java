@@ -1,9 +1,18 @@
 package dev.freezeframe.transport;
 
 import java.io.IOException;
+import java.time.Duration;
 
 /** Receives a connection's events in order, on its event loop. No method may block. */
 public interface FrameHandler {
+  /**
+   * Returns how long a persistent connection waits between connecting and its TLS handshake. When a
+   * partition ends, a delay leaves the CPU to the handshakes that a freeze is waiting for.
+   */
+  default Duration getHandshakeDelay() {
+    return Duration.ZERO;
+  }
+
   /** Called once both ends are authenticated, before any frame. The connection is writable. */
   default void onOpen(FrameConnection connection) {}
 

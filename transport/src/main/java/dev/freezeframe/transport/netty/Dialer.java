@@ -14,6 +14,7 @@ import io.netty.channel.epoll.EpollSocketChannel;
 import io.netty.util.NetUtil;
 import io.netty.util.concurrent.Future;
 import io.netty.util.concurrent.Promise;
+import java.io.EOFException;
 import java.net.InetAddress;
 import java.net.UnknownHostException;
 
@@ -61,6 +62,10 @@ record Dialer(EventLoop eventLoop, TlsContexts tls, NodeAddress address, FrameSe
   }
 
   void startHandshake(Channel channel, NettyConnection connection) {
+    if (!channel.isActive()) {
+      connection.fail(new EOFException("connection closed before its handshake"));
+      return;
+    }
     try {
       channel.pipeline().addLast("connection", connection);
       SocketOptions.configureOutbound(channel, service.trafficClass());
@@ -69,7 +74,7 @@ record Dialer(EventLoop eventLoop, TlsContexts tls, NodeAddress address, FrameSe
           .addListener(ChannelFutureListener.CLOSE_ON_FAILURE);
       channel
           .pipeline()
-          .addBefore("connection", "tls", tls.createClientHandler(channel))
+          .addBefore("connection", "tls", tls.createClientHandler(channel, service.trafficClass()))
           .addBefore("connection", "decoder", new FrameDecoder())
           .addBefore("connection", "handshake", new OutboundHandshake(service, connection));
     } catch (RuntimeException e) {

@@ -121,6 +121,11 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Fram
     fail(cause instanceof DecoderException && cause.getCause() != null ? cause.getCause() : cause);
   }
 
+  /** Returns whether sent bytes have timed out repeatedly. Runs on the event loop. */
+  boolean isRetransmitting() {
+    return channel != null && channel.isActive() && SocketOptions.isRetransmitting(channel);
+  }
+
   /** Completes the handshake. Runs on the event loop. */
   void open() {
     if (!closing) {

@@ -3,6 +3,7 @@ package dev.freezeframe.transport.netty;
 import dev.freezeframe.transport.FrameConnection;
 import dev.freezeframe.transport.FrameHandler;
 import dev.freezeframe.transport.NodeIdentity;
+import dev.freezeframe.transport.TrafficClass;
 import io.netty.channel.Channel;
 import io.netty.util.concurrent.Future;
 import java.io.IOException;
@@ -19,6 +20,11 @@ import org.slf4j.spi.LoggingEventBuilder;
  * <p>The kernel repeats a lost SYN only after a second. TCP attempts therefore overlap: a new one
  * starts at each retry interval and the first to succeed is used. A healed partition is noticed
  * within one interval, and a round trip longer than the interval still connects.
+ *
+ * <p>Attempts also start while an open control connection is retransmitting. If the first one
+ * succeeds, the network was only slow and the connection stays. If a later one overtakes it,
+ * packets were lost for so long that the peer's retransmissions have backed off, and it is
+ * replaced.
  */
 final class PersistentConnection implements FrameConnection, FrameHandler {
   private static final Logger LOGGER = LoggerFactory.getLogger(PersistentConnection.class);
@@ -26,18 +32,33 @@ final class PersistentConnection implements FrameConnection, FrameHandler {
   private static final int CONNECT_TIMEOUT_MILLIS = 2_000;
   private static final int RETRY_INTERVAL_MILLIS = 200;
 
+  /** Ends before the kernel repeats the SYN, whose success would hide the loss of the first. */
+  private static final int PROBE_TIMEOUT_MILLIS = 900;
+
   /** A failed handshake costs the peer CPU time, so each one doubles the interval, this often. */
   private static final int MAX_BACKOFF_EXPONENT = 3;
+
+  /**
+   * Data connections also back off while the peer is unreachable. A machine has hundreds of them,
+   * whose handshakes would otherwise all compete with a freeze at the end of a partition.
+   */
+  private static final int DATA_ATTEMPTS_PER_BACKOFF_STEP = 2;
+
+  /** Between one and two heartbeat intervals, so that a healthy connection is never examined. */
+  static final long SILENCE_THRESHOLD_NANOS = TimeUnit.MILLISECONDS.toNanos(1_500);
 
   private final Dialer dialer;
   private final FrameHandler handler;
   private volatile @Nullable NettyConnection current;
   private volatile boolean closed;
+  private volatile long lastReceiveNanos;
 
   // Confined to the event loop.
   private boolean open;
   private boolean retryScheduled;
-  private int backoffExponent;
+  private boolean retransmitting;
+  private long attemptCount;
+  private int failedHandshakeCount;
   private @Nullable Class<?> loggedFailureType;
 
   private PersistentConnection(Dialer dialer, FrameHandler handler) {
@@ -59,7 +80,13 @@ final class PersistentConnection implements FrameConnection, FrameHandler {
   @Override
   public boolean send(byte[] frame) {
     NettyConnection connection = current;
-    return connection != null && connection.send(frame);
+    if (connection == null) {
+      return false;
+    }
+    if (!isDataConnection() && System.nanoTime() - lastReceiveNanos > SILENCE_THRESHOLD_NANOS) {
+      EventLoops.executeUnlessShutDown(dialer.eventLoop(), this::checkRetransmissions);
+    }
+    return connection.send(frame);
   }
 
   @Override
@@ -83,7 +110,9 @@ final class PersistentConnection implements FrameConnection, FrameHandler {
   @Override
   public void onOpen(FrameConnection connection) {
     open = true;
-    backoffExponent = 0;
+    lastReceiveNanos = System.nanoTime();
+    attemptCount = 0;
+    failedHandshakeCount = 0;
     if (loggedFailureType != null) {
       loggedFailureType = null;
       createLogEvent().log("connection established");
@@ -93,6 +122,8 @@ final class PersistentConnection implements FrameConnection, FrameHandler {
 
   @Override
   public void onFrame(FrameConnection connection, byte[] frame) throws IOException {
+    lastReceiveNanos = System.nanoTime();
+    retransmitting = false;
     handler.onFrame(connection, frame);
   }
 
@@ -104,47 +135,87 @@ final class PersistentConnection implements FrameConnection, FrameHandler {
   @Override
   public void onClosed(FrameConnection connection, IOException cause) {
     current = null;
+    retransmitting = false;
     logFailure(cause);
     scheduleRetry();
     if (open) {
       open = false;
       handler.onClosed(connection, cause);
     } else {
-      backoffExponent = Math.min(backoffExponent + 1, MAX_BACKOFF_EXPONENT);
+      failedHandshakeCount++;
     }
   }
 
+  private boolean isDataConnection() {
+    return dialer.service().trafficClass() == TrafficClass.DATA;
+  }
+
   private boolean needsConnection() {
-    return current == null && !closed && !dialer.eventLoop().isShuttingDown();
+    return (current == null || retransmitting) && !closed && !dialer.eventLoop().isShuttingDown();
+  }
+
+  private void checkRetransmissions() {
+    NettyConnection connection = current;
+    if (open && !retransmitting && connection != null && connection.isRetransmitting()) {
+      retransmitting = true;
+      attemptCount = 0;
+      startAttempt();
+    }
   }
 
   private void startAttempt() {
-    retryScheduled = false;
     if (needsConnection()) {
-      Future<Channel> socket = dialer.openSocket(CONNECT_TIMEOUT_MILLIS);
-      socket.addListener(_ -> completeAttempt(socket));
+      attemptCount++;
+      boolean isProbe = retransmitting && attemptCount == 1;
+      Future<Channel> socket =
+          dialer.openSocket(isProbe ? PROBE_TIMEOUT_MILLIS : CONNECT_TIMEOUT_MILLIS);
+      socket.addListener(_ -> completeAttempt(socket, isProbe));
       scheduleRetry();
     }
   }
 
-  private void completeAttempt(Future<Channel> socket) {
+  private void completeAttempt(Future<Channel> socket, boolean isProbe) {
     if (!socket.isSuccess()) {
       logFailure(socket.cause());
-    } else if (needsConnection()) {
-      NettyConnection connection = dialer.createConnection(this);
-      current = connection;
-      dialer.startHandshake(socket.getNow(), connection);
-    } else {
+    } else if (!needsConnection() || (retransmitting && isProbe)) {
+      retransmitting = false;
       var _ = socket.getNow().close();
+    } else {
+      adoptSocket(socket.getNow());
     }
+  }
+
+  private void adoptSocket(Channel socket) {
+    NettyConnection replaced = current;
+    if (replaced != null) {
+      replaced.fail(new IOException("connection replaced after packet loss"));
+    }
+    NettyConnection connection = dialer.createConnection(this);
+    current = connection;
+    var _ =
+        dialer
+            .eventLoop()
+            .schedule(
+                () -> dialer.startHandshake(socket, connection),
+                handler.getHandshakeDelay().toNanos(),
+                TimeUnit.NANOSECONDS);
+  }
+
+  private void retryAttempt() {
+    retryScheduled = false;
+    startAttempt();
   }
 
   private void scheduleRetry() {
     if (!retryScheduled && needsConnection()) {
       retryScheduled = true;
-      int intervalMillis = RETRY_INTERVAL_MILLIS << backoffExponent;
+      long backoffExponent =
+          Math.max(
+              failedHandshakeCount,
+              isDataConnection() ? attemptCount / DATA_ATTEMPTS_PER_BACKOFF_STEP : 0);
+      int intervalMillis = RETRY_INTERVAL_MILLIS << Math.min(backoffExponent, MAX_BACKOFF_EXPONENT);
       int delayMillis = ThreadLocalRandom.current().nextInt(intervalMillis / 2, intervalMillis);
-      var _ = dialer.eventLoop().schedule(this::startAttempt, delayMillis, TimeUnit.MILLISECONDS);
+      var _ = dialer.eventLoop().schedule(this::retryAttempt, delayMillis, TimeUnit.MILLISECONDS);
     }
   }
 

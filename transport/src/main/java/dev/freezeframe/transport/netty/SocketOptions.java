@@ -4,6 +4,7 @@ import dev.freezeframe.transport.TrafficClass;
 import io.netty.channel.AdaptiveRecvByteBufAllocator;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelException;
+import io.netty.channel.epoll.EpollSocketChannel;
 import io.netty.channel.epoll.EpollSocketChannelConfig;
 import io.netty.channel.unix.IntegerUnixChannelOption;
 import io.netty.channel.unix.RawUnixChannelOption;
@@ -42,7 +43,14 @@ final class SocketOptions {
   private static final int MIN_READ_BYTES = 2 << 10;
   private static final int MAX_READ_BYTES = 256 << 10;
 
+  /** Rules out a single lost packet. */
+  private static final int MIN_RETRANSMISSION_COUNT = 2;
+
   private SocketOptions() {}
+
+  static boolean isRetransmitting(Channel channel) {
+    return ((EpollSocketChannel) channel).tcpInfo().retransmits() >= MIN_RETRANSMISSION_COUNT;
+  }
 
   static void configureOutbound(Channel channel, TrafficClass trafficClass) {
     configureInbound(channel, trafficClass);

@@ -1,6 +1,7 @@
 package dev.freezeframe.transport.netty;
 
 import dev.freezeframe.transport.NodeIdentity;
+import dev.freezeframe.transport.TrafficClass;
 import dev.freezeframe.transport.tls.CertificateSubjects;
 import dev.freezeframe.transport.tls.NodeCredentials;
 import io.netty.channel.Channel;
@@ -9,6 +10,7 @@ import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslHandler;
 import io.netty.handler.ssl.SslProvider;
+import io.netty.util.concurrent.ImmediateExecutor;
 import java.security.cert.X509Certificate;
 import java.util.concurrent.Executor;
 import java.util.concurrent.LinkedBlockingQueue;
@@ -43,12 +45,17 @@ final class TlsContexts {
             credentials);
   }
 
-  SslHandler createClientHandler(Channel channel) {
-    return createHandler(clientContext, channel);
+  SslHandler createClientHandler(Channel channel, TrafficClass trafficClass) {
+    // A worker has few outbound control connections, and a freeze may be waiting for one. On the
+    // executor it would queue behind data connections, at a lower scheduling priority.
+    return createHandler(
+        clientContext,
+        channel,
+        trafficClass == TrafficClass.CONTROL ? ImmediateExecutor.INSTANCE : VERIFICATION_EXECUTOR);
   }
 
   SslHandler createServerHandler(Channel channel) {
-    return createHandler(serverContext, channel);
+    return createHandler(serverContext, channel, VERIFICATION_EXECUTOR);
   }
 
   static NodeIdentity getPeerIdentity(Channel channel) throws SSLException {
@@ -56,8 +63,9 @@ final class TlsContexts {
     return CertificateSubjects.parseIdentity((X509Certificate) session.getPeerCertificates()[0]);
   }
 
-  private SslHandler createHandler(SslContext context, Channel channel) {
-    SslHandler handler = context.newHandler(channel.alloc(), VERIFICATION_EXECUTOR);
+  private SslHandler createHandler(
+      SslContext context, Channel channel, Executor verificationExecutor) {
+    SslHandler handler = context.newHandler(channel.alloc(), verificationExecutor);
     handler.setHandshakeTimeout(HANDSHAKE_TIMEOUT_SECONDS, TimeUnit.SECONDS);
     // Closing must not wait for a peer that has stopped reading. Zero would disable the timeout.
     handler.setCloseNotifyFlushTimeoutMillis(1);

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.freezeframe.protocol.ConnectionRequest;
 import dev.freezeframe.transport.FrameConnection;
-import dev.freezeframe.transport.FrameHandler;
 import dev.freezeframe.transport.FrameService;
 import dev.freezeframe.transport.NodeAddress;
 import dev.freezeframe.transport.NodeIdentity;
@@ -22,8 +21,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
-import java.util.concurrent.BlockingQueue;
-import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.Semaphore;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
@@ -200,34 +197,5 @@ class NettyTransportTest {
     Semaphore semaphore = new Semaphore(0);
     server.getControlExecutor().execute(semaphore::acquireUninterruptibly);
     return semaphore;
-  }
-
-  private static final class RecordingHandler implements FrameHandler {
-    final BlockingQueue<FrameConnection> opened = new LinkedBlockingQueue<>();
-    final BlockingQueue<Thread> threads = new LinkedBlockingQueue<>();
-    final BlockingQueue<byte[]> frames = new LinkedBlockingQueue<>();
-    final BlockingQueue<IOException> closed = new LinkedBlockingQueue<>();
-    final Semaphore writable = new Semaphore(0);
-
-    @Override
-    public void onOpen(FrameConnection connection) {
-      threads.add(Thread.currentThread());
-      opened.add(connection);
-    }
-
-    @Override
-    public void onFrame(FrameConnection connection, byte[] frame) {
-      frames.add(frame);
-    }
-
-    @Override
-    public void onWritable(FrameConnection connection) {
-      writable.release();
-    }
-
-    @Override
-    public void onClosed(FrameConnection connection, IOException cause) {
-      closed.add(cause);
-    }
   }
 }

@@ -32,6 +32,8 @@ final class PeerConnections implements PeerNetwork, AutoCloseable {
   /** Keeps an unused connection, since a collector's next sender is often on the same worker. */
   private static final Duration IDLE_TIMEOUT = Duration.ofSeconds(30);
 
+  private static final Duration RECONNECT_HANDSHAKE_DELAY = Duration.ofMillis(500);
+
   private final Transport transport;
   private final SocketLoop loop;
   private final ChannelHub hub;
@@ -89,6 +91,7 @@ final class PeerConnections implements PeerNetwork, AutoCloseable {
     final WorkerAddress worker;
     final FrameConnection connection;
     long pullCount;
+    private boolean everOpened;
 
     OutgoingConnection(WorkerAddress worker) {
       this.worker = worker;
@@ -96,7 +99,13 @@ final class PeerConnections implements PeerNetwork, AutoCloseable {
     }
 
     @Override
+    public Duration getHandshakeDelay() {
+      return everOpened ? RECONNECT_HANDSHAKE_DELAY : Duration.ZERO;
+    }
+
+    @Override
     public void onOpen(FrameConnection opened) {
+      everOpened = true;
       hub.handleConnected(worker);
     }
 

@@ -20,6 +20,7 @@ import dev.freezeframe.worker.control.WorkerController;
 import dev.freezeframe.worker.control.WorkerPorts;
 import java.io.IOException;
 import java.net.ProtocolException;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -33,6 +34,11 @@ import org.jspecify.annotations.Nullable;
  * whose relay it is. It is confined to the control thread, which is also their event loop.
  */
 public final class ControlLinks {
+  /** Short, because a follower may have become the leader during the partition. */
+  private static final Duration FOLLOWER_HANDSHAKE_DELAY = Duration.ofMillis(300);
+
+  private static final Duration RELAY_HANDSHAKE_DELAY = Duration.ofMillis(500);
+
   private final Transport transport;
   private final HaltingControlThread thread;
   private final KnownCoordinators knownCoordinators;
@@ -40,6 +46,7 @@ public final class ControlLinks {
   private final Map<String, WorkerFrameSender> coordinatorSenders = new HashMap<>();
   private final Map<String, FrameConnection> children = new HashMap<>();
   private WorkerAddress relayAddress = WorkerAddress.getDefaultInstance();
+  private Optional<String> lastLeader = Optional.empty();
   private @Nullable FrameConnection relay;
   private @Nullable WorkerController controller;
 
@@ -71,7 +78,7 @@ public final class ControlLinks {
               transport.connectPersistently(
                   endpoint.getNodeAddress(),
                   ControlServices.COORDINATOR,
-                  new CoordinatorHandler()));
+                  new CoordinatorHandler(endpoint.id())));
     }
   }
 
@@ -102,6 +109,7 @@ public final class ControlLinks {
 
       @Override
       public void setLeader(String coordinator) {
+        lastLeader = Optional.of(coordinator);
         onLeader.accept(coordinator);
       }
 
@@ -143,37 +151,54 @@ public final class ControlLinks {
   }
 
   private final class CoordinatorHandler implements FrameHandler {
+    private final String coordinator;
+
+    CoordinatorHandler(String coordinator) {
+      this.coordinator = coordinator;
+    }
+
+    @Override
+    public Duration getHandshakeDelay() {
+      return lastLeader.map(coordinator::equals).orElse(true)
+          ? Duration.ZERO
+          : FOLLOWER_HANDSHAKE_DELAY;
+    }
+
     @Override
     public void onOpen(FrameConnection connection) {
-      coordinatorSenders.put(connection.getPeer().nodeId(), new WorkerFrameSender(connection));
-      deliverEvent(target -> target.onCoordinatorConnected(connection.getPeer().nodeId()));
+      coordinatorSenders.put(coordinator, new WorkerFrameSender(connection));
+      deliverEvent(target -> target.onCoordinatorConnected(coordinator));
     }
 
     @Override
     public void onWritable(FrameConnection connection) {
-      findSender(connection.getPeer().nodeId()).ifPresent(WorkerFrameSender::sendPendingFrames);
+      findSender(coordinator).ifPresent(WorkerFrameSender::sendPendingFrames);
     }
 
     @Override
     public void onFrame(FrameConnection connection, byte[] bytes) throws IOException {
       CoordinatorFrame frame = CoordinatorFrame.parseFrom(bytes);
       if (frame.hasCoordinators()) {
-        knownCoordinators.recordAnnouncement(
-            connection.getPeer().nodeId(), frame.getCoordinators());
+        knownCoordinators.recordAnnouncement(coordinator, frame.getCoordinators());
       } else {
-        deliverEvent(target -> target.onCoordinatorFrame(connection.getPeer().nodeId(), frame));
+        deliverEvent(target -> target.onCoordinatorFrame(coordinator, frame));
       }
     }
 
     @Override
     public void onClosed(FrameConnection connection, IOException cause) {
-      coordinatorSenders.remove(connection.getPeer().nodeId());
-      knownCoordinators.recordDisconnect(connection.getPeer().nodeId());
-      deliverEvent(target -> target.onCoordinatorDisconnected(connection.getPeer().nodeId()));
+      coordinatorSenders.remove(coordinator);
+      knownCoordinators.recordDisconnect(coordinator);
+      deliverEvent(target -> target.onCoordinatorDisconnected(coordinator));
     }
   }
 
   private final class RelayHandler implements FrameHandler {
+    @Override
+    public Duration getHandshakeDelay() {
+      return RELAY_HANDSHAKE_DELAY;
+    }
+
     @Override
     public void onOpen(FrameConnection connection) {
       deliverEvent(target -> target.onRelayConnected(connection.getPeer().nodeId()));
