@@ -3,7 +3,9 @@ package dev.freezeframe.faults;
 import dev.freezeframe.faults.check.HistoryChecker;
 import dev.freezeframe.faults.check.Report;
 import dev.freezeframe.faults.history.ClockAnchor;
+import dev.freezeframe.faults.history.Event.DiskLoss;
 import dev.freezeframe.faults.history.History;
+import dev.freezeframe.faults.history.Interval;
 import dev.freezeframe.faults.load.Driver;
 import dev.freezeframe.faults.load.OutageMonitor;
 import dev.freezeframe.faults.scenario.PromptedFaults;
@@ -75,11 +77,23 @@ public final class Main {
               paramLabel = "DIRECTORY",
               description = "The prepared record directory.")
           Path recordDirectory,
+      @Option(
+              names = "--wiped",
+              paramLabel = "MACHINE",
+              description = "The one machine whose workers' disks will be wiped or rolled back.")
+          @Nullable String wipedMachine,
       @Mixin ScenarioOptions scenario)
       throws IOException, InterruptedException {
     try (Driver driver =
             new Driver(clientConfigFile, recordDirectory, Duration.ofMillis(scenario.tickMs));
         OutageMonitor _ = new OutageMonitor(driver)) {
+      if (wipedMachine != null) {
+        driver
+            .getLog()
+            .appendEvent(
+                new DiskLoss(
+                    wipedMachine, new Interval(ClockAnchor.readMonotonicMs(), Long.MAX_VALUE)));
+      }
       scenario.runScenario(driver, new PromptedFaults());
     }
     Driver.printProgress("the scenario has ended");

@@ -1,9 +1,37 @@
 package dev.freezeframe.faults.check;
 
+import dev.freezeframe.faults.history.Event.DiskLoss;
 import dev.freezeframe.faults.history.Event.Drain;
+import dev.freezeframe.faults.history.Event.HolderReply;
+import dev.freezeframe.faults.history.Event.Holders;
 import dev.freezeframe.faults.history.Event.Outage;
 import dev.freezeframe.faults.history.Event.RunListing;
+import dev.freezeframe.faults.history.Interval;
 import java.util.List;
 
 /** The events of a history that belong to no single run. */
-record ClusterEvents(List<Outage> outages, List<Drain> drains, List<RunListing> runListings) {}
+record ClusterEvents(
+    List<Outage> outages,
+    List<DiskLoss> diskLosses,
+    List<Drain> drains,
+    List<RunListing> runListings) {
+  /**
+   * Returns whether a machine that {@code holders} lacks lost its disk between the attempt's end
+   * and the listing.
+   */
+  boolean mayHaveLostCopy(RunRecords run, HolderReply listing, Holders holders) {
+    return run.findExecution(holders.attempt()).stream()
+        .map(
+            execution ->
+                new Interval(
+                    execution.getLifetime().endMs() - run.getClockToleranceMs(),
+                    listing.time().endMs()))
+        .anyMatch(
+            saved ->
+                diskLosses.stream()
+                    .anyMatch(
+                        loss ->
+                            !holders.machines().contains(loss.machine())
+                                && loss.time().overlaps(saved)));
+  }
+}

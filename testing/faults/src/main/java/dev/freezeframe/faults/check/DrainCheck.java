@@ -12,12 +12,12 @@ import java.util.Map;
 
 /** A drained machine can be switched off: no result and no second copy depends on it. */
 final class DrainCheck extends RunCheck {
-  private final List<Drain> drains;
+  private final ClusterEvents cluster;
   private final Map<Attempt, Long> savedMsByAttempt;
 
-  DrainCheck(RunRecords run, List<Drain> drains, Report report) {
+  DrainCheck(RunRecords run, ClusterEvents cluster, Report report) {
     super(Promise.DRAIN, run, report);
-    this.drains = drains;
+    this.cluster = cluster;
     this.savedMsByAttempt = run.computeSavedTimes();
   }
 
@@ -34,7 +34,7 @@ final class DrainCheck extends RunCheck {
 
   @Override
   void checkRun() {
-    for (Drain drain : drains) {
+    for (Drain drain : cluster.drains()) {
       if (drain.state() == DrainStatus.State.DRAINED) {
         checkExecutions(drain);
         run.listEvents(HolderReply.class).stream()
@@ -42,8 +42,8 @@ final class DrainCheck extends RunCheck {
                 reply ->
                     drain.time().contains(reply.time().startMs())
                         && drain.time().contains(reply.time().endMs()))
-            .flatMap(reply -> reply.holders().stream())
-            .forEach(holders -> checkHolders(drain, holders));
+            .forEach(
+                reply -> reply.holders().forEach(holders -> checkHolders(drain, reply, holders)));
       }
     }
   }
@@ -66,12 +66,18 @@ final class DrainCheck extends RunCheck {
     }
   }
 
-  private void checkHolders(Drain drain, Holders holders) {
+  private void checkHolders(Drain drain, HolderReply listing, Holders holders) {
     if (savedMsByAttempt.getOrDefault(holders.attempt(), RunRecords.END_OF_TIME_MS)
         < drain.requestMs()) {
+      // One of the two new copies can be lost after the drained machine has ceased to be a holder.
+      int minCount =
+          !holders.machines().contains(drain.machine())
+                  && cluster.mayHaveLostCopy(run, listing, holders)
+              ? 1
+              : 2;
       expectThat(
           holders.machines().stream().filter(machine -> !machine.equals(drain.machine())).count()
-              >= 2,
+              >= minCount,
           "%s was drained, but the artifact of %s was only on %s",
           drain.machine(),
           holders.attempt(),

@@ -5,15 +5,18 @@ import dev.freezeframe.faults.history.Attempt;
 import dev.freezeframe.faults.history.Event.Artifact;
 import dev.freezeframe.faults.history.Event.Completion;
 import dev.freezeframe.faults.history.Event.HolderReply;
+import dev.freezeframe.faults.history.Event.Holders;
 import dev.freezeframe.faults.history.Execution;
 import dev.freezeframe.faults.history.TaskSpec;
 
 /** P5: a saved artifact has its producer's bytes, and is not recomputed without a cause. */
 final class DurabilityCheck extends RunCheck {
+  private final ClusterEvents cluster;
   private final RerunCauses causes;
 
-  DurabilityCheck(RunRecords run, RerunCauses causes, Report report) {
+  DurabilityCheck(RunRecords run, ClusterEvents cluster, RerunCauses causes, Report report) {
     super(Promise.P5_DURABLE_ARTIFACTS, run, report);
+    this.cluster = cluster;
     this.causes = causes;
   }
 
@@ -23,15 +26,7 @@ final class DurabilityCheck extends RunCheck {
         .flatMap(reply -> reply.artifacts().stream())
         .distinct()
         .forEach(this::checkArtifact);
-    run.listEvents(HolderReply.class).stream()
-        .flatMap(reply -> reply.holders().stream())
-        .forEach(
-            holders ->
-                expectThat(
-                    holders.machines().size() >= 2,
-                    "the artifact of %s was listed only on %s",
-                    holders.attempt(),
-                    holders.machines()));
+    run.listEvents(HolderReply.class).forEach(this::checkHolders);
     for (Execution execution : run.listExecutions()) {
       expectThat(
           execution.listActivities(Activity.Kind.CORRUPT_INPUT).isEmpty(),
@@ -45,6 +40,17 @@ final class DurabilityCheck extends RunCheck {
             "the final download lacks the output of %s",
             task.name());
       }
+    }
+  }
+
+  private void checkHolders(HolderReply listing) {
+    for (Holders holders : listing.holders()) {
+      int minCount = cluster.mayHaveLostCopy(run, listing, holders) ? 1 : 2;
+      expectThat(
+          holders.machines().size() >= minCount,
+          "the artifact of %s was listed only on %s",
+          holders.attempt(),
+          holders.machines());
     }
   }
 

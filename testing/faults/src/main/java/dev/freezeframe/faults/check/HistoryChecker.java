@@ -3,6 +3,7 @@ package dev.freezeframe.faults.check;
 import dev.freezeframe.faults.history.Event;
 import dev.freezeframe.faults.history.Event.CommandKind;
 import dev.freezeframe.faults.history.Event.CommandReply;
+import dev.freezeframe.faults.history.Event.DiskLoss;
 import dev.freezeframe.faults.history.Event.Drain;
 import dev.freezeframe.faults.history.Event.EpochCommand;
 import dev.freezeframe.faults.history.Event.Outage;
@@ -29,11 +30,13 @@ public final class HistoryChecker {
   public static Report checkHistory(
       History history, long clockToleranceMs, Set<String> suspendedMachines) {
     ClusterEvents cluster =
-        new ClusterEvents(new ArrayList<>(), new ArrayList<>(), new ArrayList<>());
+        new ClusterEvents(
+            new ArrayList<>(), new ArrayList<>(), new ArrayList<>(), new ArrayList<>());
     Map<String, List<Event.OfRun>> eventsByRun = new LinkedHashMap<>();
     for (Event event : history.events()) {
       switch (event) {
         case Outage outage -> cluster.outages().add(outage);
+        case DiskLoss loss -> cluster.diskLosses().add(loss);
         case Drain drain -> cluster.drains().add(drain);
         case RunListing listing -> cluster.runListings().add(listing);
         case Event.OfRun runEvent ->
@@ -68,10 +71,10 @@ public final class HistoryChecker {
             new CutCheck(run, report),
             new EpochCheck(run, report),
             new DeliveryCheck(run, report),
-            new DurabilityCheck(run, causes, report),
+            new DurabilityCheck(run, cluster, causes, report),
             new SupersessionCheck(run, report),
             new ProvenanceCheck(run, report),
-            new DrainCheck(run, cluster.drains(), report),
+            new DrainCheck(run, cluster, report),
             new DeletionCheck(run, cluster.runListings(), report),
             new ProgressCheck(run, causes, report))
         .forEach(RunCheck::checkRun);

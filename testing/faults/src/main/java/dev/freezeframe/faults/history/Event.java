@@ -20,6 +20,9 @@ public sealed interface Event {
   /** A time in which the tasks of a machine may have been lost. */
   record Outage(String machine, Interval time) implements Event {}
 
+  /** A time in which the disk of a machine may have been wiped or rolled back. */
+  record DiskLoss(String machine, Interval time) implements Event {}
+
   /**
    * The last status of a drain.
    *

@@ -3,6 +3,7 @@ package dev.freezeframe.faults.history;
 import com.fasterxml.jackson.databind.MappingIterator;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import dev.freezeframe.api.Json;
+import dev.freezeframe.faults.history.Event.DiskLoss;
 import dev.freezeframe.faults.history.Event.Drain;
 import dev.freezeframe.faults.history.Event.Outage;
 import dev.freezeframe.faults.history.Event.RunListing;
@@ -30,7 +31,7 @@ public final class EventLog implements AutoCloseable {
 
   private static ObjectMapper createMapper() {
     ObjectMapper mapper = Json.getMapper().copy();
-    mapper.registerSubtypes(Outage.class, Drain.class, RunListing.class);
+    mapper.registerSubtypes(Outage.class, DiskLoss.class, Drain.class, RunListing.class);
     mapper.registerSubtypes(Event.OfRun.class.getPermittedSubclasses());
     return mapper;
   }

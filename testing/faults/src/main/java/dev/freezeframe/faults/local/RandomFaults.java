@@ -1,6 +1,7 @@
 package dev.freezeframe.faults.local;
 
 import dev.freezeframe.faults.history.ClockAnchor;
+import dev.freezeframe.faults.history.Event.DiskLoss;
 import dev.freezeframe.faults.history.Event.Outage;
 import dev.freezeframe.faults.history.Interval;
 import dev.freezeframe.faults.load.Driver;
@@ -92,9 +93,12 @@ final class RandomFaults {
       endFault(fault.action(), machine);
     }
     cluster.waitUntilReady(driver);
-    machines.forEach(
-        machine ->
-            driver.getLog().appendEvent(new Outage(machine.getName(), Interval.since(startMs))));
+    for (Machine machine : machines) {
+      driver.getLog().appendEvent(new Outage(machine.getName(), Interval.since(startMs)));
+      if (fault.target() == Target.FIRST_WORKER && fault.action() != Action.CORRUPT_BLOBS) {
+        driver.getLog().appendEvent(new DiskLoss(machine.getName(), Interval.since(startMs)));
+      }
+    }
   }
 
   private List<Machine> chooseMachines(Target target) {

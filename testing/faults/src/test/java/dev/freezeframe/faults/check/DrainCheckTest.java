@@ -3,6 +3,7 @@ package dev.freezeframe.faults.check;
 import static dev.freezeframe.faults.check.Promise.DRAIN;
 
 import dev.freezeframe.api.cluster.DrainStatus;
+import dev.freezeframe.faults.history.Event.DiskLoss;
 import dev.freezeframe.faults.history.Event.Drain;
 import dev.freezeframe.faults.history.Interval;
 import java.io.IOException;
@@ -19,6 +20,14 @@ class DrainCheckTest extends SampleHistoryFixture {
   @Test
   void detectsArtifactThatNeedsDrainedMachine() throws IOException {
     putDrain(DrainStatus.State.DRAINED, 3900);
+    history.putHolders(3500, "machine-1", "machine-2");
+    expectViolation(DRAIN, "the artifact of source#1 was only on");
+  }
+
+  @Test
+  void detectsDrainThatCountedCopyOnLostDisk() throws IOException {
+    putDrain(DrainStatus.State.DRAINED, 3900);
+    history.events.put("loss", new DiskLoss("machine-3", new Interval(2600, 2700)));
     history.putHolders(3500, "machine-1", "machine-2");
     expectViolation(DRAIN, "the artifact of source#1 was only on");
   }

@@ -12,6 +12,7 @@ import dev.freezeframe.api.run.RunState;
 import dev.freezeframe.faults.history.Attempt;
 import dev.freezeframe.faults.history.Event.CommandKind;
 import dev.freezeframe.faults.history.Event.CommandReply;
+import dev.freezeframe.faults.history.Event.DiskLoss;
 import dev.freezeframe.faults.history.Event.EpochCommand;
 import dev.freezeframe.faults.history.Event.Outage;
 import dev.freezeframe.faults.history.Event.Outcome;
@@ -160,6 +161,20 @@ class HistoryCheckerTest extends SampleHistoryFixture {
   @Test
   void detectsArtifactThatIsListedOnOneMachine() throws IOException {
     history.putHolders(3000, "machine-1");
+    expectViolation(P5_DURABLE_ARTIFACTS, "source#1 was listed only on [machine-1]");
+  }
+
+  @Test
+  void acceptsOneListedMachineAfterLossOfAnotherDisk() throws IOException {
+    history.putHolders(3000, "machine-1");
+    history.events.put("loss", new DiskLoss("machine-2", new Interval(2600, 2700)));
+    expectNoViolation();
+  }
+
+  @Test
+  void detectsOneListedMachineIfDiskWasLostBeforeSave() throws IOException {
+    history.putHolders(3000, "machine-1");
+    history.events.put("loss", new DiskLoss("machine-2", new Interval(200, 300)));
     expectViolation(P5_DURABLE_ARTIFACTS, "source#1 was listed only on [machine-1]");
   }
 
