@@ -20,6 +20,7 @@ final class TaskLog {
   private final Path file;
   private ByteString tail = ByteString.EMPTY;
   private long removedBytes;
+  private boolean complete;
 
   TaskLog(Path file) {
     this.file = file;
@@ -36,7 +37,7 @@ final class TaskLog {
 
   /** Truncates the file to its head. Processes write in append mode, so they continue there. */
   synchronized void enforceLimit() throws IOException {
-    if (getSizeBytes() <= MAX_HEAD_BYTES) {
+    if (complete || getSizeBytes() <= MAX_HEAD_BYTES) {
       return;
     }
     try (RandomAccessFile log = new RandomAccessFile(file.toFile(), "rw")) {
@@ -53,6 +54,7 @@ final class TaskLog {
   /** Appends the tail, once every process is gone. */
   synchronized void appendTail() throws IOException {
     enforceLimit();
+    complete = true;
     if (removedBytes > tail.size()) {
       String notice =
           "\n[freezeframe: the log exceeds %d MiB; at least %d bytes are omitted here]\n"

@@ -77,6 +77,8 @@ class TaskLogsTest {
     assertThat(log.getSizeBytes()).isEqualTo(TaskLog.MAX_HEAD_BYTES);
     Files.writeString(log.getFile(), "undefined symbol\n", StandardOpenOption.APPEND);
     logs.completeLog(log);
+    // The limiter may still hold the log in its copy of the growing logs.
+    log.enforceLimit();
     assertThat(log.readExcerpt()).isEqualTo("error: undefined symbol\n");
     logs.archiveLog(log);
 
