@@ -38,3 +38,14 @@ A second pass used 30,000 tasks too. The load average varied between 20 and 160,
 
 The parallel streams were the obvious guess, because the per-task steps take as long as the YAML parser. That more compiler threads
 helped instead suggests that the code is slow because it is not compiled yet.
+
+A third pass stopped the first frame from waiting for the workflow file. The adapter returns the frame without its line, and sends
+`invalidated` once the file is parsed. An editor that does not announce support for that event still waits. This was not tried in
+VS Code itself. The times run from the start of the process to the first variables, for a paused run of 30,000 tasks on one coordinator
+and two workers, in nine alternating runs at a load average of 21 to 24 on 32 cores.
+
+| Adapter | Median | Range |
+| --- | --- | --- |
+| Waits for the 4.6 MB workflow file | 1,063 ms | 1,011 to 1,271 ms |
+| Does not wait | 653 ms | 536 to 1,201 ms |
+| Has no workflow file | 649 ms | 552 to 740 ms |
