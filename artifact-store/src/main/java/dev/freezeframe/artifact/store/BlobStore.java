@@ -19,6 +19,7 @@ import java.nio.file.StandardCopyOption;
 import java.nio.file.attribute.PosixFilePermission;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
@@ -44,12 +45,13 @@ public final class BlobStore implements BlobSource {
 
   private static final int MAX_REMEMBERED_VERIFICATIONS = 4096;
   private static final int MAX_REMEMBERED_EVICTIONS = 1024;
+  private static final long MIN_PREALLOCATED_BYTES = 4 << 20;
   private static final long MAX_HEADROOM_BYTES = 8L << 30;
 
   private final StoreLayout layout;
 
   private final long quotaBytes;
-  private final PageCache pageCache;
+  private final FileAdvisor fileAdvisor;
 
   /** The free space that the cache leaves for the files of running tasks. */
   private final long headroomBytes;
@@ -59,13 +61,17 @@ public final class BlobStore implements BlobSource {
   private final SequencedSet<Digest> evictedBlobs = new LinkedHashSet<>();
   private final AtomicLong temporaryFileCount = new AtomicLong();
 
-  /** What the open outputs have yet to write. */
-  private final AtomicLong unwrittenBytes = new AtomicLong();
+  /** What the transfers in progress have yet to write. */
+  private final AtomicLong incomingBytes = new AtomicLong();
+
+  /** The part of {@link #incomingBytes} that the file system has not allocated. */
+  private final AtomicLong unallocatedBytes = new AtomicLong();
 
   private volatile Consumer<Digest> corruptionListener = _ -> {};
 
-  private BlobStore(StoreLayout layout, long quotaBytes, PageCache pageCache) throws IOException {
-    this.pageCache = pageCache;
+  private BlobStore(StoreLayout layout, long quotaBytes, FileAdvisor fileAdvisor)
+      throws IOException {
+    this.fileAdvisor = fileAdvisor;
     this.layout = layout;
 
     this.quotaBytes = quotaBytes;
@@ -75,16 +81,16 @@ public final class BlobStore implements BlobSource {
 
   /** Opens or creates a store that evicts cached blobs when it exceeds {@code quotaBytes}. */
   public static BlobStore open(Path directory, long quotaBytes) throws IOException {
-    return open(directory, quotaBytes, PageCache.UNMANAGED);
+    return open(directory, quotaBytes, FileAdvisor.NONE);
   }
 
-  public static BlobStore open(Path directory, long quotaBytes, PageCache pageCache)
+  public static BlobStore open(Path directory, long quotaBytes, FileAdvisor fileAdvisor)
       throws IOException {
-    return new BlobStore(StoreLayout.open(directory), quotaBytes, pageCache);
+    return new BlobStore(StoreLayout.open(directory), quotaBytes, fileAdvisor);
   }
 
-  public PageCache getPageCache() {
-    return pageCache;
+  public FileAdvisor getFileAdvisor() {
+    return fileAdvisor;
   }
 
   public synchronized long getTotalBytes() {
@@ -102,10 +108,22 @@ public final class BlobStore implements BlobSource {
             .resolve(Long.toString(temporaryFileCount.incrementAndGet())));
   }
 
-  /** Creates {@code file} for a blob of {@code sizeBytes}. See {@link #ensureSpace}. */
-  public OutputStream openOutput(TemporaryFile file, long sizeBytes) throws IOException {
+  /**
+   * Creates {@code file} for a blob of {@code sizeBytes}. See {@link #ensureSpace}. A large file is
+   * preallocated, so that other workers on the file system see its space as taken.
+   */
+  public SpaceClaim allocateFile(TemporaryFile file, long sizeBytes) throws IOException {
     ensureSpace(sizeBytes);
-    return new BlobOutputStream(file.path(), sizeBytes, unwrittenBytes);
+    Files.createFile(file.path());
+    boolean allocated =
+        sizeBytes >= MIN_PREALLOCATED_BYTES && fileAdvisor.tryPreallocate(file.path(), sizeBytes);
+    return new SpaceClaim(
+        sizeBytes, allocated ? List.of(incomingBytes) : List.of(incomingBytes, unallocatedBytes));
+  }
+
+  /** Returns what the transfers in progress have yet to write. */
+  public long getIncomingBytes() {
+    return incomingBytes.get();
   }
 
   /** Returns whether the blob is stored, without verifying it. */
@@ -232,14 +250,14 @@ public final class BlobStore implements BlobSource {
     return intact;
   }
 
-  /** Evicts cached blobs until {@code incomingBytes} more fit, or none is left. */
-  public void evictBlobs(long incomingBytes) throws IOException {
+  /** Evicts cached blobs until {@code sizeBytes} more fit, or none is left. */
+  public void evictBlobs(long sizeBytes) throws IOException {
     while (true) {
-      boolean lacksSpace = getFreeBytes() - unwrittenBytes.get() - incomingBytes < headroomBytes;
+      boolean lacksSpace = getFreeBytes() - unallocatedBytes.get() - sizeBytes < headroomBytes;
       Digest victim;
       synchronized (this) {
         boolean exceedsLimit =
-            index.getTotalBytes() + incomingBytes > quotaBytes
+            index.getTotalBytes() + sizeBytes > quotaBytes
                 || index.getEvictableCount() > MAX_CACHED_BLOB_COUNT;
         if (index.getEvictableCount() == 0 || !(lacksSpace || exceedsLimit)) {
           return;
@@ -256,7 +274,7 @@ public final class BlobStore implements BlobSource {
    */
   public void ensureSpace(long sizeBytes) throws IOException {
     evictBlobs(sizeBytes);
-    if (getFreeBytes() - unwrittenBytes.get() < sizeBytes) {
+    if (getFreeBytes() - unallocatedBytes.get() < sizeBytes) {
       throw new FileSystemException(
           layout.root().toString(), null, "No space left on device for " + sizeBytes + " bytes");
     }
@@ -270,7 +288,7 @@ public final class BlobStore implements BlobSource {
    * Returns the free space after the transfers in progress and the eviction of every cached blob.
    */
   public long getAvailableBytes() {
-    long unclaimedBytes = getFreeBytes() - unwrittenBytes.get();
+    long unclaimedBytes = getFreeBytes() - unallocatedBytes.get();
     synchronized (this) {
       return unclaimedBytes + index.getEvictableBytes();
     }

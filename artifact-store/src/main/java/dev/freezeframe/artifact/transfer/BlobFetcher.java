@@ -23,8 +23,6 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
-import java.util.stream.Collectors;
-import java.util.stream.Stream;
 
 /** Brings blobs from their holders into the local store. Thread-safe. */
 public final class BlobFetcher {
@@ -57,10 +55,12 @@ public final class BlobFetcher {
   /**
    * Fetches every blob of {@code trees}, one level at a time. See {@link #fetchBlobs}.
    *
-   * @param earlierConsumers for some files, a worker to ask before the holders
+   * @param earlierConsumers for some files, workers to ask before the holders
    */
   public void fetchTrees(
-      List<RemoteTree> trees, Map<Digest, WorkerAddress> earlierConsumers, Reservation reservation)
+      List<RemoteTree> trees,
+      Map<Digest, List<WorkerAddress>> earlierConsumers,
+      Reservation reservation)
       throws IOException, InterruptedException {
     Map<Digest, List<WorkerAddress>> files = new LinkedHashMap<>();
     for (List<RemoteTree> level = trees; !level.isEmpty(); ) {
@@ -94,7 +94,7 @@ public final class BlobFetcher {
 
   private void fetchBlobs(
       Map<Digest, List<WorkerAddress>> holdersByBlob,
-      Map<Digest, WorkerAddress> earlierConsumers,
+      Map<Digest, List<WorkerAddress>> earlierConsumers,
       Reservation reservation)
       throws IOException, InterruptedException {
     holdersByBlob.keySet().forEach(reservation::addBlob);
@@ -110,7 +110,7 @@ public final class BlobFetcher {
           listSources(
               digest,
               requireNonNull(holdersByBlob.get(digest)),
-              Optional.ofNullable(earlierConsumers.get(digest))));
+              earlierConsumers.getOrDefault(digest, List.of())));
     }
     receiveFromSources(sources);
     missing.forEach(reservation::markVerified);
@@ -165,14 +165,28 @@ public final class BlobFetcher {
   }
 
   private List<FetchSource> listSources(
-      Digest digest, List<WorkerAddress> holders, Optional<WorkerAddress> earlierConsumer) {
-    return Stream.concat(
-            earlierConsumer.stream().<FetchSource>map(FetchSource.EarlierConsumer::new),
-            holders.stream()
-                .sorted(FetchBatch.isLarge(digest) ? largeBlobPreference : smallBlobPreference)
-                .map(FetchSource.Holder::new))
-        .filter(source -> !source.worker().getWorker().equals(self.getWorker()))
-        .collect(Collectors.toCollection(ArrayList::new));
+      Digest digest, List<WorkerAddress> holders, List<WorkerAddress> earlierConsumers) {
+    List<FetchSource> sources = new ArrayList<>();
+    if (shouldStripe(digest, earlierConsumers)) {
+      sources.add(new FetchSource.Striped(client.sortByHealth(earlierConsumers), false));
+    } else if (!earlierConsumers.isEmpty()) {
+      sources.add(new FetchSource.EarlierConsumer(earlierConsumers.getFirst()));
+    }
+    if (shouldStripe(digest, holders)) {
+      sources.add(new FetchSource.Striped(holders, true));
+    }
+    holders.stream()
+        .sorted(FetchBatch.isLarge(digest) ? largeBlobPreference : smallBlobPreference)
+        .map(FetchSource.Holder::new)
+        .forEach(sources::add);
+    sources.removeIf(source -> source.worker().getWorker().equals(self.getWorker()));
+    return sources;
+  }
+
+  private boolean shouldStripe(Digest digest, List<WorkerAddress> workers) {
+    return digest.getSizeBytes() >= StripedDownload.MIN_BLOB_BYTES
+        && workers.size() > 1
+        && workers.stream().noneMatch(worker -> worker.getMachine().equals(self.getMachine()));
   }
 
   /** Assigns each blob to its best untried source, which then counts as tried. */
@@ -193,6 +207,13 @@ public final class BlobFetcher {
     List<FetchBatch> batches = new ArrayList<>();
     blobsBySource.forEach(
         (source, digests) -> batches.addAll(FetchBatch.createBatches(source, digests)));
+    // The largest blob would otherwise be left to transfer alone at the end.
+    batches.sort(
+        Comparator.comparingLong(
+            batch ->
+                batch.hasLargeBlob()
+                    ? -batch.digests().getFirst().getSizeBytes()
+                    : Long.MIN_VALUE));
     return batches;
   }
 

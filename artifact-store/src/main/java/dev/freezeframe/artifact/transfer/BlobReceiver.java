@@ -2,6 +2,7 @@ package dev.freezeframe.artifact.transfer;
 
 import dev.freezeframe.artifact.store.BlobStore;
 import dev.freezeframe.artifact.store.MissingBlobException;
+import dev.freezeframe.artifact.store.SpaceClaim;
 import dev.freezeframe.artifact.store.TemporaryFile;
 import dev.freezeframe.protocol.BlobReply;
 import dev.freezeframe.protocol.BlobRequest;
@@ -9,7 +10,9 @@ import dev.freezeframe.protocol.Digest;
 import dev.freezeframe.protocol.WorkerAddress;
 import java.io.IOException;
 import java.io.OutputStream;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -102,6 +105,8 @@ final class BlobReceiver {
           proxy.worker(),
           claimed,
           request.addAllProxiedRanges(BlobProxy.listRanges(claimed.keySet(), proxy)));
+    } else if (source instanceof FetchSource.Striped sources) {
+      receiveStriped(sources, claimed);
     } else if (batch.hasLargeBlob() && source.worker().getMachine().equals(self.getMachine())) {
       receiveBlobs(source.worker(), claimed, request.setAcceptsPath(true));
       if (!store.containsBlob(batch.digests().getFirst())) {
@@ -111,6 +116,28 @@ final class BlobReceiver {
       receiveThroughTree(source.worker(), claimed);
     } else {
       receiveBlobs(source.worker(), claimed, request);
+    }
+  }
+
+  private void receiveStriped(FetchSource.Striped sources, Map<Digest, IncomingBlob> claimed)
+      throws IOException {
+    for (Map.Entry<Digest, IncomingBlob> blob : claimed.entrySet()) {
+      Digest digest = blob.getKey();
+      try (TemporaryFile file = store.createTemporaryFile();
+          SpaceClaim claim = store.allocateFile(file, digest.getSizeBytes())) {
+        blob.getValue().startWriting(file.path());
+        new StripedDownload(
+                client,
+                digest,
+                sources,
+                file.path(),
+                byteCount -> {
+                  claim.recordWrite(byteCount);
+                  blob.getValue().addBytes(byteCount);
+                })
+            .downloadAndVerify();
+        store.installBlob(file, digest);
+      }
     }
   }
 
@@ -172,9 +199,15 @@ final class BlobReceiver {
       throws IOException {
 
     try (TemporaryFile file = store.createTemporaryFile()) {
-      try (OutputStream output =
-          incoming.startWriting(file.path(), store.openOutput(file, digest.getSizeBytes()))) {
-        client.receiveBlob(source, stream, digest, output);
+      try (SpaceClaim claim = store.allocateFile(file, digest.getSizeBytes());
+          OutputStream output = Files.newOutputStream(file.path(), StandardOpenOption.WRITE)) {
+        incoming.startWriting(file.path());
+        ObservedOutputStream.Observer progress =
+            (_, _, length) -> {
+              claim.recordWrite(length);
+              incoming.addBytes(length);
+            };
+        client.receiveBlob(source, stream, digest, new ObservedOutputStream(output, progress));
       }
       store.installBlob(file, digest);
     }

@@ -5,12 +5,19 @@ import dev.freezeframe.artifact.store.Reservation;
 import dev.freezeframe.protocol.BlobReply;
 import dev.freezeframe.protocol.BlobRequest;
 import dev.freezeframe.protocol.Digest;
+import dev.freezeframe.protocol.RangeRequest;
 import dev.freezeframe.protocol.WorkerAddress;
 import dev.freezeframe.protocol.files.Digests;
+import dev.freezeframe.transport.rpc.RpcErrorCode;
+import dev.freezeframe.transport.rpc.RpcException;
 import dev.freezeframe.transport.rpc.RpcStream;
+import java.io.EOFException;
 import java.io.IOException;
 import java.io.InputStream;
+import java.nio.channels.Channels;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Optional;
@@ -31,6 +38,10 @@ final class BlobSender {
 
   private static final Duration FETCH_POLL_INTERVAL = Duration.ofMillis(10);
 
+  private interface ReplyWriter {
+    void writeReply(ChunkedOutputStream output) throws IOException, InterruptedException;
+  }
+
   private final BlobStore store;
   private final BlobFetcher fetcher;
   private final BlobProxy proxy;
@@ -46,18 +57,52 @@ final class BlobSender {
   }
 
   void sendBlobs(BlobRequest request, RpcStream stream) throws IOException, InterruptedException {
-    boolean usesLargeBuffer =
-        FetchBatch.sumSizes(request.getDigestsList()) > SMALL_BUFFER_BYTES
-            && largeBufferPermits.tryAcquire();
+    sendReply(
+        stream,
+        FetchBatch.sumSizes(request.getDigestsList()),
+        output -> {
+          if (request.getProxiedRangesCount() > 0) {
+            proxy.forwardBlobs(request, output);
+          } else {
+            sendOwnBlobs(request, output);
+          }
+        });
+  }
+
+  /**
+   * A holder refuses a blob that is in demand, so that further consumers form a distribution tree.
+   */
+  void sendRanges(RangeRequest request, RpcStream stream) throws IOException, InterruptedException {
+    Digest digest = request.getDigest();
+    if (request.getAwaitsFetch()) {
+      awaitFetch(digest, System.nanoTime() + FETCH_START_TIMEOUT.toNanos());
+    } else if (!trees.tryBeginDirectTransfer(digest)) {
+      throw new RpcException(
+          RpcErrorCode.RESOURCE_EXHAUSTED, "the blob has too many concurrent readers");
+    }
+    try (RangeSender sender = RangeSender.open(store, digest, fetcher.findIncoming(digest))) {
+      sendReply(
+          stream,
+          digest.getSizeBytes(),
+          output -> sender.answerRequests(stream.getInputStream(), output));
+    } catch (NoSuchFileException | EOFException e) {
+      throw new RpcException(
+          RpcErrorCode.FAILED_PRECONDITION, "the blob is missing or truncated", e);
+    } finally {
+      if (!request.getAwaitsFetch()) {
+        trees.endDirectTransfer(digest);
+      }
+    }
+  }
+
+  private void sendReply(RpcStream stream, long sizeBytes, ReplyWriter writer)
+      throws IOException, InterruptedException {
+    boolean usesLargeBuffer = sizeBytes > SMALL_BUFFER_BYTES && largeBufferPermits.tryAcquire();
     byte[] buffer =
         usesLargeBuffer ? Digests.CHUNK_BUFFERS.acquireArray() : new byte[SMALL_BUFFER_BYTES];
     try {
       var output = new ChunkedOutputStream(stream.getOutputStream(), buffer);
-      if (request.getProxiedRangesCount() > 0) {
-        proxy.forwardBlobs(request, output);
-      } else {
-        sendOwnBlobs(request, output);
-      }
+      writer.writeReply(output);
       output.flush();
     } finally {
       if (usesLargeBuffer) {
@@ -137,12 +182,12 @@ final class BlobSender {
       throws IOException, InterruptedException {
     Optional<IncomingBlob> incoming =
         fetcher.findIncoming(digest).filter(_ -> !store.containsBlob(digest));
-    Optional<InputStream> partialFile =
+    Optional<FileChannel> partialFile =
         incoming.isPresent() ? incoming.get().openPartialFile() : Optional.empty();
     if (partialFile.isEmpty()) {
       return false;
     }
-    try (InputStream input = partialFile.get()) {
+    try (InputStream input = Channels.newInputStream(partialFile.get())) {
       CONTENT_FOLLOWS.writeDelimitedTo(output);
       incoming.orElseThrow().copyAsReceived(input, digest.getSizeBytes(), output);
       return true;

@@ -4,7 +4,7 @@ import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
 
 import com.google.protobuf.ByteString;
 import dev.freezeframe.artifact.store.BlobStore;
-import dev.freezeframe.artifact.store.PageCache;
+import dev.freezeframe.artifact.store.FileAdvisor;
 import dev.freezeframe.artifact.store.PinnedBundles;
 import dev.freezeframe.artifact.store.Reservation;
 import dev.freezeframe.artifact.store.TemporaryFile;
@@ -57,7 +57,8 @@ public final class BundleWriter implements BlobSink, AutoCloseable {
               : Files.newOutputStream(stored.path())) {
         OutputStream bothCopies = new ObservedOutputStream(replicaOutput, copy::write);
         var writeback =
-            new WritebackObserver(store.getPageCache(), stored.path(), PageCache.Advice.WRITE_BACK);
+            new WritebackObserver(
+                store.getFileAdvisor(), stored.path(), FileAdvisor.Advice.WRITE_BACK);
         digest =
             Digests.copyAndHash(input, sizeBytes, new ObservedOutputStream(bothCopies, writeback));
       }

@@ -50,6 +50,16 @@ final class DistributionTrees {
     return parent;
   }
 
+  /** Counts a transfer that takes no children, unless the holder's fan-out is used up. */
+  synchronized boolean tryBeginDirectTransfer(Digest digest) {
+    Tree tree = trees.computeIfAbsent(digest, _ -> new Tree());
+    if (tree.directTransferCount >= FAN_OUT) {
+      return false;
+    }
+    tree.directTransferCount++;
+    return true;
+  }
+
   synchronized void endDirectTransfer(Digest digest) {
     trees.computeIfPresent(digest, (_, tree) -> --tree.directTransferCount == 0 ? null : tree);
   }

@@ -2,6 +2,7 @@ package dev.freezeframe.artifact.transfer;
 
 import dev.freezeframe.protocol.Digest;
 import dev.freezeframe.protocol.WorkerAddress;
+import java.util.List;
 import java.util.Map;
 
 /** A worker to ask for a blob. */
@@ -10,6 +11,18 @@ sealed interface FetchSource {
 
   /** Has pinned the blob. */
   record Holder(WorkerAddress worker) implements FetchSource {}
+
+  /**
+   * Several workers, each of which sends a part of the blob. See {@link StripedDownload}.
+   *
+   * @param areHolders false for earlier consumers
+   */
+  record Striped(List<WorkerAddress> workers, boolean areHolders) implements FetchSource {
+    @Override
+    public WorkerAddress worker() {
+      return workers.getFirst();
+    }
+  }
 
   /** Has the blob only in its cache, if at all, or is about to fetch it. */
   record EarlierConsumer(WorkerAddress worker) implements FetchSource {}

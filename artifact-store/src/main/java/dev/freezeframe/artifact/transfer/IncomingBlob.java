@@ -4,8 +4,7 @@ import dev.freezeframe.transport.rpc.RpcErrorCode;
 import dev.freezeframe.transport.rpc.RpcException;
 import java.io.IOException;
 import java.io.InputStream;
-import java.io.OutputStream;
-import java.nio.file.Files;
+import java.nio.channels.FileChannel;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -25,14 +24,16 @@ final class IncomingBlob {
   private long receivedBytes;
   private boolean ended;
 
-  /**
-   * Returns a stream that writes to {@code fileOutput}. Readers can open {@code file} from now on.
-   */
-  synchronized OutputStream startWriting(Path file, OutputStream fileOutput) {
-    OutputStream output = new ObservedOutputStream(fileOutput, (_, _, length) -> addBytes(length));
+  /** Readers can open {@code file} from now on. */
+  synchronized void startWriting(Path file) {
     partialFile = Optional.of(file);
     notifyAll();
-    return output;
+  }
+
+  /** Extends the prefix of the file that has been written. */
+  synchronized void addBytes(long byteCount) {
+    receivedBytes += byteCount;
+    notifyAll();
   }
 
   /** Ends the fetch, after the blob has been installed or the transfer has failed. */
@@ -54,12 +55,12 @@ final class IncomingBlob {
   /**
    * Waits for the transfer to start and opens its file. Empty if it has ended or does not start.
    */
-  synchronized Optional<InputStream> openPartialFile() throws IOException, InterruptedException {
+  synchronized Optional<FileChannel> openPartialFile() throws IOException, InterruptedException {
     waitUntil(() -> partialFile.isPresent() || ended, START_TIMEOUT);
     try {
       return partialFile.isEmpty()
           ? Optional.empty()
-          : Optional.of(Files.newInputStream(partialFile.get()));
+          : Optional.of(FileChannel.open(partialFile.get()));
     } catch (NoSuchFileException _) {
       awaitEnd();
       return Optional.empty();
@@ -77,8 +78,8 @@ final class IncomingBlob {
     }
   }
 
-  private synchronized long awaitMoreThan(long sizeBytes)
-      throws RpcException, InterruptedException {
+  /** Returns the length of the prefix that has been written, once it exceeds {@code sizeBytes}. */
+  synchronized long awaitMoreThan(long sizeBytes) throws RpcException, InterruptedException {
     while (receivedBytes <= sizeBytes) {
       if (ended) {
         throw new RpcException(
@@ -95,10 +96,5 @@ final class IncomingBlob {
     while (!condition.getAsBoolean() && deadlineNanos - System.nanoTime() > 0) {
       TimeUnit.NANOSECONDS.timedWait(this, deadlineNanos - System.nanoTime());
     }
-  }
-
-  private synchronized void addBytes(int count) {
-    receivedBytes += count;
-    notifyAll();
   }
 }

@@ -14,10 +14,14 @@ import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
 
 /**
  * Tells a dead worker from a busy one. A transfer may legitimately stall for a long time behind a
@@ -34,12 +38,15 @@ final class PeerMonitor {
   /** A peer that answers later is ranked by its previous answer. */
   private static final Duration STATUS_TIMEOUT = Duration.ofMillis(20);
 
+  /** Before a large upload, which takes seconds, a better peer is worth a longer wait. */
+  private static final Duration LOAD_TIMEOUT = Duration.ofMillis(150);
+
   /** For this long after an answer, the pooled connection is presumed to be open. */
   private static final Duration CONNECTED_DURATION = Duration.ofSeconds(5);
 
   private static final Duration SUSPECT_DURATION = Duration.ofSeconds(20);
 
-  private record Contact(long timeNanos, int consecutiveFailures, long availableBytes) {
+  private record Contact(long timeNanos, int consecutiveFailures, StorageStatus status) {
     boolean isWithin(Duration duration) {
       return System.nanoTime() - timeNanos < duration.toNanos();
     }
@@ -74,11 +81,12 @@ final class PeerMonitor {
     try {
       StorageStatus status =
           rpc.call(NodeAddress.of(peer), StorageMethods.PING, Empty.getDefaultInstance(), timeout);
-      lastContacts.put(
-          peer.getWorker(), new Contact(System.nanoTime(), 0, status.getAvailableBytes()));
+      lastContacts.put(peer.getWorker(), new Contact(System.nanoTime(), 0, status));
     } catch (RpcException e) {
       if (e.getCode() != RpcErrorCode.CANCELLED) {
-        lastContacts.put(peer.getWorker(), new Contact(System.nanoTime(), failureCount + 1, 0));
+        lastContacts.put(
+            peer.getWorker(),
+            new Contact(System.nanoTime(), failureCount + 1, StorageStatus.getDefaultInstance()));
       }
       throw e;
     }
@@ -89,23 +97,61 @@ final class PeerMonitor {
     refreshStatuses(peers)
         .completeOnTimeout(null, STATUS_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS)
         .join();
+    return sortByKnownSpace(peers);
+  }
+
+  private List<WorkerAddress> sortByKnownSpace(List<WorkerAddress> peers) {
     return peers.stream()
-        .map(peer -> Map.entry(getAvailableBytes(peer), peer))
+        .map(peer -> Map.entry(getStatus(peer).getAvailableBytes(), peer))
         .sorted(Map.Entry.comparingByKey(Comparator.reverseOrder()))
         .map(Map.Entry::getValue)
         .toList();
   }
 
-  /** Pings in the background those of {@code peers} whose status is out of date. */
-  CompletableFuture<Void> refreshStatuses(Collection<WorkerAddress> peers) {
+  /**
+   * Orders {@code peers} for an upload of {@code sizeBytes}: those with room for it by their
+   * incoming bytes and then by how soon they answer, which reflects the load of their whole
+   * machine.
+   */
+  List<WorkerAddress> sortByLoad(List<WorkerAddress> peers, long sizeBytes) {
+    Queue<Map.Entry<Long, WorkerAddress>> answers = new ConcurrentLinkedQueue<>();
+    CompletableFuture<Boolean> idlePeerFound = new CompletableFuture<>();
+    Consumer<WorkerAddress> queryPeer =
+        peer -> {
+          tryPingPeer(peer);
+          StorageStatus status = getStatus(peer);
+          if (status.getAvailableBytes() - sizeBytes > status.getHeadroomBytes()) {
+            answers.add(Map.entry(status.getIncomingBytes(), peer));
+            if (status.getIncomingBytes() == 0) {
+              idlePeerFound.complete(true);
+            }
+          }
+        };
+    CompletableFuture.anyOf(
+            idlePeerFound, runForEach(peers.stream().filter(peer -> !isSuspect(peer)), queryPeer))
+        .completeOnTimeout(false, LOAD_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS)
+        .join();
+    List<WorkerAddress> ranked =
+        answers.stream().sorted(Map.Entry.comparingByKey()).map(Map.Entry::getValue).toList();
+    return Stream.concat(ranked.stream(), sortByKnownSpace(peers).stream()).distinct().toList();
+  }
+
+  private static CompletableFuture<Void> runForEach(
+      Stream<WorkerAddress> peers, Consumer<WorkerAddress> action) {
     return CompletableFuture.allOf(
-        peers.stream()
-            .filter(peer -> !hasRecentStatus(peer) && refreshingPeers.add(peer))
+        peers
             .map(
                 peer ->
                     CompletableFuture.runAsync(
-                        () -> refreshStatus(peer), Thread::startVirtualThread))
+                        () -> action.accept(peer), Thread::startVirtualThread))
             .toArray(CompletableFuture<?>[]::new));
+  }
+
+  /** Pings in the background those of {@code peers} whose status is out of date. */
+  CompletableFuture<Void> refreshStatuses(Collection<WorkerAddress> peers) {
+    return runForEach(
+        peers.stream().filter(peer -> !hasRecentStatus(peer) && refreshingPeers.add(peer)),
+        this::refreshStatus);
   }
 
   void tryPingPeer(WorkerAddress peer) {
@@ -129,9 +175,9 @@ final class PeerMonitor {
     return last != null && last.isWithin(MAX_STATUS_AGE);
   }
 
-  private long getAvailableBytes(WorkerAddress peer) {
+  private StorageStatus getStatus(WorkerAddress peer) {
     Contact last = lastContacts.get(peer.getWorker());
-    return last == null ? 0 : last.availableBytes();
+    return last == null ? StorageStatus.getDefaultInstance() : last.status();
   }
 
   boolean isSuspect(WorkerAddress peer) {

@@ -12,6 +12,7 @@ import dev.freezeframe.protocol.Digest;
 import dev.freezeframe.protocol.DigestList;
 import dev.freezeframe.protocol.Incarnation;
 import dev.freezeframe.protocol.PinInventory;
+import dev.freezeframe.protocol.RangeRequest;
 import dev.freezeframe.protocol.ReplicationRequest;
 import dev.freezeframe.protocol.TaskLogPage;
 import dev.freezeframe.protocol.TaskLogRequest;
@@ -40,6 +41,7 @@ public final class StorageClient {
 
   private static final Duration REPLICATION_TIMEOUT = Duration.ofHours(1);
 
+  private static final long MIN_LARGE_UPLOAD_BYTES = 16 << 20;
   private static final int MAX_CONCURRENT_HANDSHAKES = 48;
 
   private final PeerMonitor monitor;
@@ -57,9 +59,12 @@ public final class StorageClient {
     return sorted;
   }
 
-  /** Returns {@code workers} in the order in which to try them for a new copy. */
-  public List<WorkerAddress> sortBySpace(List<WorkerAddress> workers) {
-    return sortByHealth(monitor.sortBySpace(workers));
+  /** Returns {@code workers} in the order in which to try them for a copy of {@code sizeBytes}. */
+  public List<WorkerAddress> sortForUpload(List<WorkerAddress> workers, long sizeBytes) {
+    return sortByHealth(
+        sizeBytes < MIN_LARGE_UPLOAD_BYTES
+            ? monitor.sortBySpace(workers)
+            : monitor.sortByLoad(workers, sizeBytes));
   }
 
   /** Connects to many workers at once. Those that do not answer are suspect afterwards. */
@@ -130,6 +135,10 @@ public final class StorageClient {
 
   PeerStream requestBlobs(WorkerAddress holder, BlobRequest request) throws RpcException {
     return monitor.openStream(holder, StorageMethods.GET_BLOBS, request, READ_TIMEOUT);
+  }
+
+  PeerStream requestRanges(WorkerAddress source, RangeRequest request) throws RpcException {
+    return monitor.openStream(source, StorageMethods.GET_RANGES, request, READ_TIMEOUT);
   }
 
   void receiveBlob(WorkerAddress holder, PeerStream stream, Digest digest, OutputStream output)

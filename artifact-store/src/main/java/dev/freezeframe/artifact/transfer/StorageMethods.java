@@ -11,6 +11,7 @@ import dev.freezeframe.protocol.DigestList;
 import dev.freezeframe.protocol.LayerContent;
 import dev.freezeframe.protocol.LayerRequest;
 import dev.freezeframe.protocol.PinInventory;
+import dev.freezeframe.protocol.RangeRequest;
 import dev.freezeframe.protocol.ReplicationRequest;
 import dev.freezeframe.protocol.StorageStatus;
 import dev.freezeframe.protocol.TaskLogRequest;
@@ -26,6 +27,10 @@ public final class StorageMethods {
 
   static final StreamMethod<BlobRequest> GET_BLOBS =
       StreamMethod.of("storage.getBlobs", BlobRequest.parser(), COORDINATOR, WORKER);
+
+  /** Carries {@link dev.freezeframe.protocol.ByteRange}s of one blob. */
+  static final StreamMethod<RangeRequest> GET_RANGES =
+      StreamMethod.of("storage.getRanges", RangeRequest.parser(), WORKER);
 
   /** Carries {@link PutFrame}s. */
   static final StreamMethod<Empty> PUT_BLOBS =

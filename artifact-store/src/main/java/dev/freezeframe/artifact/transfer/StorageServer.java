@@ -3,9 +3,10 @@ package dev.freezeframe.artifact.transfer;
 import com.google.protobuf.Empty;
 import com.google.protobuf.MessageLite;
 import dev.freezeframe.artifact.store.BlobStore;
-import dev.freezeframe.artifact.store.PageCache;
+import dev.freezeframe.artifact.store.FileAdvisor;
 import dev.freezeframe.artifact.store.PinnedBundles;
 import dev.freezeframe.artifact.store.Reservation;
+import dev.freezeframe.artifact.store.SpaceClaim;
 import dev.freezeframe.artifact.store.TemporaryFile;
 import dev.freezeframe.protocol.Bundle;
 import dev.freezeframe.protocol.Digest;
@@ -25,12 +26,18 @@ import java.io.BufferedInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.util.Collection;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.Stream;
 
 /** Serves a worker's blobs and pins to other nodes. */
 public final class StorageServer {
+  private static final long MIN_DIRECT_WRITE_BYTES = 16 << 20;
+
   private final BlobStore store;
   private final PinnedBundles pins;
   private final BlobFetcher fetcher;
@@ -51,9 +58,16 @@ public final class StorageServer {
     BlobSender sender = new BlobSender(store, fetcher);
     server.registerStream(
         StorageMethods.GET_BLOBS, (_, request, stream) -> sender.sendBlobs(request, stream));
+    server.registerStream(
+        StorageMethods.GET_RANGES, (_, request, stream) -> sender.sendRanges(request, stream));
     server.registerMethod(
         StorageMethods.PING,
-        (_, _) -> StorageStatus.newBuilder().setAvailableBytes(store.getAvailableBytes()).build());
+        (_, _) ->
+            StorageStatus.newBuilder()
+                .setAvailableBytes(store.getAvailableBytes())
+                .setHeadroomBytes(store.getHeadroomBytes())
+                .setIncomingBytes(store.getIncomingBytes())
+                .build());
     registerHandler(
         server,
         StorageMethods.PUT_BLOBS,
@@ -107,16 +121,29 @@ public final class StorageServer {
 
     try (TemporaryFile file = store.createTemporaryFile()) {
       Digest digest;
-      try (OutputStream output = store.openOutput(file, header.getBlobSizeBytes())) {
-        // Consumers prefer the producer's copy, so a replica would only displace useful pages.
-        var writeback =
-            new WritebackObserver(
-                store.getPageCache(), file.path(), PageCache.Advice.WRITE_BACK_AND_DROP);
-        digest = BlobFrames.readBlob(header, input, new ObservedOutputStream(output, writeback));
+      try (SpaceClaim claim = store.allocateFile(file, header.getBlobSizeBytes());
+          OutputStream output = openReplica(file.path(), header.getBlobSizeBytes())) {
+        digest =
+            BlobFrames.readBlob(
+                header,
+                input,
+                new ObservedOutputStream(output, (_, _, length) -> claim.recordWrite(length)));
       }
       reservation.addBlob(digest);
       store.installBlob(file, digest);
     }
+  }
+
+  /** Keeps a large replica out of the page cache, where it would displace more useful pages. */
+  private OutputStream openReplica(Path file, long sizeBytes) throws IOException {
+    FileAdvisor advisor = store.getFileAdvisor();
+    Optional<OutputStream> direct =
+        sizeBytes < MIN_DIRECT_WRITE_BYTES ? Optional.empty() : advisor.tryOpenDirectOutput(file);
+    return direct.isPresent()
+        ? direct.get()
+        : new ObservedOutputStream(
+            Files.newOutputStream(file, StandardOpenOption.WRITE),
+            new WritebackObserver(advisor, file, FileAdvisor.Advice.WRITE_BACK_AND_DROP));
   }
 
   private DigestList findMissing(Collection<Digest> digests) throws IOException {

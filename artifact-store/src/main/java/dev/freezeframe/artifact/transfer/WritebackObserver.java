@@ -1,6 +1,6 @@
 package dev.freezeframe.artifact.transfer;
 
-import dev.freezeframe.artifact.store.PageCache;
+import dev.freezeframe.artifact.store.FileAdvisor;
 import java.io.IOException;
 import java.nio.file.Path;
 
@@ -8,14 +8,14 @@ import java.nio.file.Path;
 final class WritebackObserver implements ObservedOutputStream.Observer {
   private static final long INTERVAL_BYTES = 16 << 20;
 
-  private final PageCache pageCache;
+  private final FileAdvisor fileAdvisor;
   private final Path file;
-  private final PageCache.Advice advice;
+  private final FileAdvisor.Advice advice;
   private long transferredBytes;
   private long advisedBytes;
 
-  WritebackObserver(PageCache pageCache, Path file, PageCache.Advice advice) {
-    this.pageCache = pageCache;
+  WritebackObserver(FileAdvisor fileAdvisor, Path file, FileAdvisor.Advice advice) {
+    this.fileAdvisor = fileAdvisor;
     this.file = file;
     this.advice = advice;
   }
@@ -25,7 +25,7 @@ final class WritebackObserver implements ObservedOutputStream.Observer {
     transferredBytes += length;
     if (transferredBytes - advisedBytes >= INTERVAL_BYTES) {
       advisedBytes = transferredBytes;
-      pageCache.applyAdvice(file, advisedBytes, advice);
+      fileAdvisor.applyAdvice(file, advisedBytes, advice);
     }
   }
 }

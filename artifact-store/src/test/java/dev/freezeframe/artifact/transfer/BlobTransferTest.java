@@ -37,6 +37,7 @@ import org.junit.jupiter.api.io.TempDir;
 @Timeout(50)
 class BlobTransferTest {
   private static final CertificateAuthority AUTHORITY = CertificateAuthority.create("test");
+  private static final int STRIPED_BYTES = (int) StripedDownload.MIN_BLOB_BYTES + 12_345;
   private static final int SMALL_BYTES = 100_000;
   private static final int LARGE_BYTES = 3 << 20;
 
@@ -139,8 +140,10 @@ class BlobTransferTest {
     Bundle bundle = holder.saveTree(writeFile("file", LARGE_BYTES), Optional.empty());
     Digest digest = bundle.getEntries(0).getFile();
 
-    assertThat(peer.fetchBundle(bundle, Map.of(digest, consumer.address), holder)).isTrue();
-    assertThat(consumer.fetchBundle(bundle, Map.of(digest, peer.address), holder)).isTrue();
+    assertThat(peer.fetchBundle(bundle, Map.of(digest, List.of(consumer.address)), holder))
+        .isTrue();
+    assertThat(consumer.fetchBundle(bundle, Map.of(digest, List.of(peer.address)), holder))
+        .isTrue();
 
     assertThat(nodes).allSatisfy(node -> assertThat(node.blobRequestCount).hasValue(1));
   }
@@ -156,7 +159,7 @@ class BlobTransferTest {
 
     Future<Boolean> fetch =
         executor.submit(
-            () -> sibling.fetchBundle(bundle, Map.of(digest, consumer.address), holder));
+            () -> sibling.fetchBundle(bundle, Map.of(digest, List.of(consumer.address)), holder));
     await().until(() -> consumer.blobRequestCount.get() == 1);
     holder.transferGate.complete(true);
 
@@ -164,6 +167,87 @@ class BlobTransferTest {
     assertThat(
             Files.isSameFile(sibling.store.getBlobFile(digest), consumer.store.getBlobFile(digest)))
         .isTrue();
+  }
+
+  @Test
+  void fetchesMostStripesFromTheFasterHolder() throws Exception {
+    Bundle bundle = holder.saveTree(writeFile("file", STRIPED_BYTES), Optional.of(peer));
+    holder.transferGate = new CompletableFuture<>();
+    peer.transferGate = new CompletableFuture<>();
+
+    Future<Boolean> fetch = executor.submit(() -> consumer.fetchBundle(bundle, holder, peer));
+    await().until(() -> holder.sentBytes.get() >= Digests.CHUNK_BYTES);
+    peer.transferGate.complete(true);
+    await().until(() -> peer.sentBytes.get() > STRIPED_BYTES * 3 / 4);
+    holder.transferGate.complete(true);
+
+    assertThat(fetch.get()).isTrue();
+    assertThat(holder.sentBytes).hasValueLessThan(STRIPED_BYTES / 3);
+  }
+
+  @Test
+  void asksEachHolderAloneAfterCorruptStripes() throws Exception {
+    Bundle bundle = holder.saveTree(writeFile("file", STRIPED_BYTES), Optional.of(peer));
+    Digest digest = bundle.getEntries(0).getFile();
+    Files.write(holder.store.getBlobFile(digest), new byte[STRIPED_BYTES]);
+    peer.transferGate = new CompletableFuture<>();
+
+    Future<Boolean> fetch = executor.submit(() -> consumer.fetchBundle(bundle, holder, peer));
+    await().until(() -> holder.sentBytes.get() >= Digests.CHUNK_BYTES);
+    peer.transferGate.complete(true);
+
+    assertThat(fetch.get()).isTrue();
+    assertThat(holder.store.containsBlob(digest)).isFalse();
+  }
+
+  @Test
+  void completesAStripedFetchWhoseHolderStops() throws Exception {
+    Bundle bundle = holder.saveTree(writeFile("file", STRIPED_BYTES), Optional.of(peer));
+    holder.transferGate = new CompletableFuture<>();
+    peer.transferGate = holder.transferGate;
+
+    Future<Boolean> fetch = executor.submit(() -> consumer.fetchBundle(bundle, holder, peer));
+    await().until(() -> holder.sentBytes.get() >= Digests.CHUNK_BYTES);
+    holder.close();
+
+    assertThat(fetch.get()).isTrue();
+    assertThat(consumer.store.getIncomingBytes()).isZero();
+  }
+
+  @Test
+  void fetchesStripesFromAnEarlierConsumerThatIsStillReceiving() throws Exception {
+    Bundle bundle = holder.saveTree(writeFile("file", STRIPED_BYTES), Optional.empty());
+    var earlierConsumers =
+        Map.of(bundle.getEntries(0).getFile(), List.of(startNode().address, peer.address));
+    holder.transferGate = new CompletableFuture<>();
+    startFetches(bundle, List.of(peer));
+    await().until(() -> holder.sentBytes.get() > 0);
+
+    Future<Boolean> fetch =
+        executor.submit(() -> consumer.fetchBundle(bundle, earlierConsumers, holder));
+    await().until(() -> consumer.store.getIncomingBytes() > 0);
+    holder.transferGate.complete(true);
+
+    assertThat(fetch.get()).isTrue();
+    assertThat(holder.blobRequestCount).hasValue(1);
+  }
+
+  @Test
+  void prefersAPeerThatIsNotReceivingForALargeUpload() throws Exception {
+    try (BundleUpload upload = consumer.client.startUpload(peer.address)) {
+      BlobFrames.writeHeader(LARGE_BYTES, upload.getOutput());
+      upload.getOutput().flush();
+      await().until(() -> peer.store.getIncomingBytes() == LARGE_BYTES);
+
+      await()
+          .untilAsserted(
+              () ->
+                  assertThat(
+                          holder.client.sortForUpload(
+                              List.of(peer.address, consumer.address), STRIPED_BYTES))
+                      .containsExactly(consumer.address, peer.address));
+    }
+    await().until(() -> peer.store.getIncomingBytes() == 0);
   }
 
   @Test

@@ -97,7 +97,7 @@ final class StorageNode implements RpcServer, Closeable {
   }
 
   boolean fetchBundle(
-      Bundle bundle, Map<Digest, WorkerAddress> earlierConsumers, StorageNode... holders)
+      Bundle bundle, Map<Digest, List<WorkerAddress>> earlierConsumers, StorageNode... holders)
       throws IOException, InterruptedException {
     try (Reservation reservation = store.createReservation()) {
       fetcher.fetchTrees(

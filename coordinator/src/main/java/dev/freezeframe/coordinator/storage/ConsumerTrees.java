@@ -1,5 +1,6 @@
 package dev.freezeframe.coordinator.storage;
 
+import dev.freezeframe.artifact.transfer.StripedDownload;
 import dev.freezeframe.protocol.AttemptSpecification;
 import dev.freezeframe.protocol.Digest;
 import dev.freezeframe.protocol.InputHandle;
@@ -8,14 +9,15 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 
 /**
  * Arranges the consumers of each input file in a tree, in the order in which they ask for their
  * specifications, so that the holders need no connection to each of them. One worker per machine is
- * in a binary tree below the holders, and the machine's other workers are its children. A parent is
- * always an earlier consumer, so there is no cycle. Thread-safe.
+ * in a binary tree below the holders, and the machine's other workers are its children. For a large
+ * file it has up to two further parents, so that one slow link does not limit a whole subtree. A
+ * parent is always an earlier consumer, so there is no cycle. Thread-safe.
  */
 final class ConsumerTrees {
   private static final int FAN_OUT = 2;
@@ -52,17 +54,19 @@ final class ConsumerTrees {
                   holder -> result.getWorkers(holder).getMachine().equals(consumer.getMachine()))) {
         continue;
       }
-      Optional<WorkerAddress> parent =
-          assignParent(new TreeKey(run, input.getEntry().getFile()), consumer).filter(isLive);
-      if (parent.isPresent()) {
-        result.setInputs(index, input.toBuilder().setEarlierConsumer(result.getWorkersCount()));
-        result.addWorkers(parent.get());
+      InputHandle.Builder handle = input.toBuilder();
+      for (WorkerAddress parent :
+          assignParents(new TreeKey(run, input.getEntry().getFile()), consumer)) {
+        if (isLive.test(parent)) {
+          result.setInputs(index, handle.addEarlierConsumers(result.getWorkersCount()));
+          result.addWorkers(parent);
+        }
       }
     }
     return result.build();
   }
 
-  private synchronized Optional<WorkerAddress> assignParent(TreeKey key, WorkerAddress consumer) {
+  private synchronized List<WorkerAddress> assignParents(TreeKey key, WorkerAddress consumer) {
     if (memberCount == MAX_MEMBER_COUNT) {
       trees.clear();
       memberCount = 0;
@@ -75,8 +79,16 @@ final class ConsumerTrees {
       memberCount++;
     }
     if (!tree.members.get(index).getWorker().equals(consumer.getWorker())) {
-      return Optional.of(tree.members.get(index));
+      return List.of(tree.members.get(index));
     }
-    return index < FAN_OUT ? Optional.empty() : Optional.of(tree.members.get(index / FAN_OUT - 1));
+    if (index < FAN_OUT) {
+      return List.of();
+    }
+    // The further parents are later members, many of which are leaves and would send nothing.
+    return Stream.of(index / FAN_OUT - 1, index * 2 / 3, index * 5 / 6)
+        .limit(key.file().getSizeBytes() < StripedDownload.MIN_BLOB_BYTES ? 1 : Long.MAX_VALUE)
+        .distinct()
+        .map(tree.members::get)
+        .toList();
   }
 }

@@ -2,6 +2,7 @@ package dev.freezeframe.coordinator.storage;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.freezeframe.artifact.transfer.StripedDownload;
 import dev.freezeframe.protocol.AttemptSpecification;
 import dev.freezeframe.protocol.Digest;
 import dev.freezeframe.protocol.FileEntry;
@@ -10,18 +11,18 @@ import dev.freezeframe.protocol.WorkerAddress;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class ConsumerTreesTest {
-  private static final AttemptSpecification SPECIFICATION =
+  private final AttemptSpecification.Builder template =
       AttemptSpecification.newBuilder()
           .addWorkers(createAddress("h1"))
           .addInputs(
               InputHandle.newBuilder()
                   .setEntry(FileEntry.newBuilder().setFile(Digest.newBuilder().setSizeBytes(1)))
-                  .addHolders(0))
-          .build();
+                  .addHolders(0));
 
   private final ConsumerTrees trees = new ConsumerTrees();
   private final Set<String> fencedWorkers = new HashSet<>();
@@ -30,6 +31,18 @@ class ConsumerTreesTest {
   void arrangesMachinesInABinaryTree() {
     assertThat(assignParents("a1", "b1", "c1", "d1", "e1", "f1", "g1"))
         .containsExactly("", "", "a1", "a1", "b1", "b1", "c1");
+  }
+
+  @Test
+  void assignsSeveralParentsForALargeFile() {
+    template
+        .getInputsBuilder(0)
+        .getEntryBuilder()
+        .getFileBuilder()
+        .setSizeBytes(StripedDownload.MIN_BLOB_BYTES);
+
+    assertThat(assignParents("a1", "b1", "c1", "d1", "e1", "e2"))
+        .containsExactly("", "", "a1 b1", "a1 c1", "b1 c1 d1", "e1");
   }
 
   @Test
@@ -57,14 +70,14 @@ class ConsumerTreesTest {
   private String assignParent(String consumer) {
     AttemptSpecification specification =
         trees.addEarlierConsumers(
-            SPECIFICATION,
+            template.build(),
             "r-1",
             createAddress(consumer),
             parent -> !fencedWorkers.contains(parent.getWorker()));
     InputHandle input = specification.getInputs(0);
-    return input.hasEarlierConsumer()
-        ? specification.getWorkers(input.getEarlierConsumer()).getWorker()
-        : "";
+    return input.getEarlierConsumersList().stream()
+        .map(index -> specification.getWorkers(index).getWorker())
+        .collect(Collectors.joining(" "));
   }
 
   /** The first letter of {@code worker} names its machine. */

@@ -10,6 +10,7 @@ import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.Objects;
 import java.util.Queue;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.locks.Condition;
 import java.util.concurrent.locks.Lock;
 import org.jspecify.annotations.Nullable;
@@ -20,6 +21,11 @@ final class MultiplexedStream implements RpcStream {
   static final int CREDIT_BYTES = WINDOW_BYTES / 2;
 
   private static final int MAX_CHUNK_BYTES = BulkFrames.FRAME_BYTES - RpcFrame.HEADER_BYTES;
+
+  private static final int MAX_EXTRA_CREDITS = 6;
+
+  /** What all streams of the process together may add to their receive windows. */
+  private static final Semaphore EXTRA_CREDITS = new Semaphore(14);
 
   private final StreamMultiplexer multiplexer;
   private final long id;
@@ -34,6 +40,7 @@ final class MultiplexedStream implements RpcStream {
   private long sendWindowBytes = WINDOW_BYTES;
   private int receiveWindowBytes = WINDOW_BYTES;
   private int uncreditedBytes;
+  private int extraCreditCount;
   private boolean inputEnded;
   private boolean outputEnded;
   private @Nullable RpcClose closeReason;
@@ -63,6 +70,8 @@ final class MultiplexedStream implements RpcStream {
       // Input that is discarded must not look like input that has ended.
       inputEnded &= receivedChunks.isEmpty();
       receivedChunks.clear();
+      EXTRA_CREDITS.release(extraCreditCount);
+      extraCreditCount = 0;
       abort(RpcErrorCode.CANCELLED, "stream closed");
     } finally {
       lock.unlock();
@@ -156,9 +165,20 @@ final class MultiplexedStream implements RpcStream {
     uncreditedBytes += consumedBytes;
     while (uncreditedBytes >= CREDIT_BYTES && !isClosed()) {
       uncreditedBytes -= CREDIT_BYTES;
-      receiveWindowBytes += CREDIT_BYTES;
-      multiplexer.sendFrame(RpcFrame.encode(RpcFrame.CREDIT, id));
+      sendCredit();
+      // A reader that has run out of bytes may be limited by the window and the round trip.
+      if (receivedChunks.isEmpty()
+          && extraCreditCount < MAX_EXTRA_CREDITS
+          && EXTRA_CREDITS.tryAcquire()) {
+        extraCreditCount++;
+        sendCredit();
+      }
     }
+  }
+
+  private void sendCredit() {
+    receiveWindowBytes += CREDIT_BYTES;
+    multiplexer.sendFrame(RpcFrame.encode(RpcFrame.CREDIT, id));
   }
 
   private void writeChunk(byte[] source, int offset, int length) throws RpcException {

@@ -131,7 +131,7 @@ final class AttemptSteps {
               : Optional.empty();
       AttemptResult result =
           new ResultSaver(attempt, storage.getSaver(), log, endpoint.seal(), collector)
-              .saveResult(termination);
+              .saveResult(termination, workspace.estimateOutputBytes(outputs));
       return result.toBuilder().setSkipped(specification.getSkipped()).build();
     } catch (IOException | RuntimeException e) {
       return saveResult(

@@ -15,7 +15,9 @@ import java.io.IOException;
 import java.util.List;
 import java.util.Optional;
 
-/** Saves bundles on this worker and on the working peer that has the most space. Thread-safe. */
+/**
+ * Saves bundles on this worker and on a working peer that has space and little load. Thread-safe.
+ */
 final class BundleSaver {
   /** Adds a bundle's blobs to a sink. It is called again for each peer that is tried. */
   interface BundleContent {
@@ -38,10 +40,10 @@ final class BundleSaver {
   }
 
   /** Tries each peer once, and throws {@link RpcException} if none stores the bundle. */
-  SavedBundle saveReplicated(BundleContent content) throws IOException {
+  SavedBundle saveReplicated(BundleContent content, long estimatedBytes) throws IOException {
     RpcException failure =
         new RpcException(RpcErrorCode.UNAVAILABLE, "no worker on a second machine is available");
-    for (WorkerAddress peer : client.sortBySpace(peers)) {
+    for (WorkerAddress peer : client.sortForUpload(peers, estimatedBytes)) {
       try {
         return saveBundle(content, Optional.of(client.startUpload(peer)));
       } catch (RpcException e) {

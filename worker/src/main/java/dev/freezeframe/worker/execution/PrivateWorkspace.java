@@ -55,11 +55,12 @@ final class PrivateWorkspace implements Workspace {
     TreeWriter writer = new TreeWriter(Files.createDirectories(directory));
     try (Reservation reservation = store.createReservation()) {
       List<RemoteTree> inputs = new ArrayList<>();
-      Map<Digest, WorkerAddress> earlierConsumers = new HashMap<>();
+      Map<Digest, List<WorkerAddress>> earlierConsumers = new HashMap<>();
       for (InputHandle handle : specification.getInputsList()) {
-        if (handle.hasEarlierConsumer()) {
+        if (handle.getEarlierConsumersCount() > 0) {
           earlierConsumers.put(
-              handle.getEntry().getFile(), specification.getWorkers(handle.getEarlierConsumer()));
+              handle.getEntry().getFile(),
+              handle.getEarlierConsumersList().stream().map(specification::getWorkers).toList());
         }
         RemoteTree tree =
             new RemoteTree(
@@ -124,6 +125,11 @@ final class PrivateWorkspace implements Workspace {
   @Override
   public boolean hasOutputs(List<String> outputs) {
     return !outputs.isEmpty();
+  }
+
+  @Override
+  public long estimateOutputBytes(List<String> outputs) {
+    return outputs.stream().mapToLong(output -> directory.resolve(output).toFile().length()).sum();
   }
 
   @Override

@@ -48,7 +48,8 @@ final class ResultSaver {
   }
 
   /** Retries until a success is on two machines, or a failure on at least one. */
-  AttemptResult saveResult(Termination termination) throws IOException, InterruptedException {
+  AttemptResult saveResult(Termination termination, long estimatedOutputBytes)
+      throws IOException, InterruptedException {
     if (outputs.isEmpty() && log.getSizeBytes() == 0 && endpoint.logFiles().isEmpty()) {
       return AttemptResult.newBuilder()
           .setTermination(termination)
@@ -58,18 +59,19 @@ final class ResultSaver {
     RetryBackoff backoff = new RetryBackoff(attempt, "save outputs");
     while (true) {
       try {
-        return saveOnce(termination);
+        return saveOnce(termination, estimatedOutputBytes);
       } catch (IOException e) {
         backoff.awaitRetry(e);
       }
     }
   }
 
-  private AttemptResult saveOnce(Termination termination) throws IOException {
+  private AttemptResult saveOnce(Termination termination, long estimatedOutputBytes)
+      throws IOException {
     AttemptResult.Builder result = AttemptResult.newBuilder().setTermination(termination);
     BundleSaver.BundleContent content = sink -> addBlobs(sink, result);
     try {
-      return result.setSaved(saver.saveReplicated(content)).build();
+      return result.setSaved(saver.saveReplicated(content, estimatedOutputBytes)).build();
     } catch (RpcException e) {
       if (Terminations.isSuccess(termination)) {
         throw e;

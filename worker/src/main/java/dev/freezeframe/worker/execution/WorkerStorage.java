@@ -1,7 +1,6 @@
 package dev.freezeframe.worker.execution;
 
 import dev.freezeframe.artifact.store.BlobStore;
-import dev.freezeframe.artifact.store.PageCache;
 import dev.freezeframe.artifact.store.PinnedBundles;
 import dev.freezeframe.artifact.store.Reservation;
 import dev.freezeframe.artifact.transfer.BlobFetcher;
@@ -18,7 +17,6 @@ import dev.freezeframe.transport.Transport;
 import dev.freezeframe.transport.config.WorkerConfig;
 import dev.freezeframe.transport.rpc.RpcServer;
 import dev.freezeframe.worker.channel.log.SavedLogFetcher;
-import dev.freezeframe.worker.linux.Descriptor;
 import dev.freezeframe.worker.overlay.LayerCache;
 import java.io.Closeable;
 import java.io.IOException;
@@ -45,9 +43,7 @@ public final class WorkerStorage implements SavedLogFetcher, Closeable {
     this.leader = new LeaderClient(transport.getRpcClient());
     this.store =
         BlobStore.open(
-            dataDirectory.resolve("blobs"),
-            config.diskQuotaBytes(),
-            WorkerStorage::applyPageAdvice);
+            dataDirectory.resolve("blobs"), config.diskQuotaBytes(), new LinuxFileAdvisor());
     this.pins = new PinnedBundles(store, incarnation, leader::reportDamage);
     this.fetcher = new BlobFetcher(store, client, config.address());
     this.diskMonitor = new DiskMonitor(store);
@@ -133,15 +129,5 @@ public final class WorkerStorage implements SavedLogFetcher, Closeable {
 
   TaskLogs getLogs() {
     return logs;
-  }
-
-  private static void applyPageAdvice(Path file, long lengthBytes, PageCache.Advice advice)
-      throws IOException {
-    try (Descriptor descriptor = Descriptor.openFile(file, Descriptor.Access.READ)) {
-      switch (advice) {
-        case WRITE_BACK -> descriptor.startWriteback(lengthBytes);
-        case WRITE_BACK_AND_DROP -> descriptor.dropCachedPages(lengthBytes);
-      }
-    }
   }
 }

@@ -35,6 +35,13 @@ interface Workspace {
   /** Returns whether {@link #collectOutputs} would return any entry. */
   boolean hasOutputs(List<String> outputs) throws IOException;
 
+  /**
+   * Returns a cheap lower bound on the size of the outputs, which guides the choice of a replica.
+   */
+  default long estimateOutputBytes(List<String> outputs) {
+    return 0;
+  }
+
   /** Releases the files that are shared with other attempts, once no process is left. */
   default void releaseSharedFiles() {}
 

@@ -23,6 +23,7 @@ public final class Descriptor implements AutoCloseable {
   private static final int LOCK_EX = 2;
   private static final int LOCK_NB = 4;
   private static final int POLLIN = 1;
+  private static final int FALLOC_FL_KEEP_SIZE = 1;
   private static final int POSIX_FADV_DONTNEED = 4;
   private static final int SYNC_FILE_RANGE_WRITE = 2;
 
@@ -32,6 +33,8 @@ public final class Descriptor implements AutoCloseable {
     READ(0),
     /** {@code O_WRONLY}. */
     WRITE(0x1),
+    /** {@code O_WRONLY | O_DIRECT}. */
+    WRITE_DIRECT(SystemCall.isX86() ? 0x4001 : 0x10001),
     /** {@code O_RDWR | O_NOCTTY}. */
     READ_WRITE(0x102),
     /** {@code O_WRONLY | O_CREAT | O_APPEND}. */
@@ -134,6 +137,11 @@ public final class Descriptor implements AutoCloseable {
       SystemCall.PWRITE64.invoke(
           getNumber(), arena.allocateFrom(JAVA_BYTE, bytes).address(), bytes.length, offset);
     }
+  }
+
+  /** Allocates blocks without changing the file's size, and returns whether that succeeded. */
+  public boolean tryPreallocate(long lengthBytes) {
+    return SystemCall.FALLOCATE.tryInvoke(getNumber(), FALLOC_FL_KEEP_SIZE, 0, lengthBytes) == 0;
   }
 
   /** Asks the kernel to start writing the dirty pages among the first {@code lengthBytes}. */

@@ -1,0 +1,33 @@
+package dev.freezeframe.artifact.store;
+
+import java.io.IOException;
+import java.io.OutputStream;
+import java.nio.file.Path;
+import java.util.Optional;
+
+/** File operations that the JDK lacks. They affect speed and space only, never durability. */
+public interface FileAdvisor {
+  /** Gives no advice. */
+  FileAdvisor NONE = (_, _, _) -> {};
+
+  /** What the kernel should do with the pages. */
+  enum Advice {
+    /** Start to write them, so that a later sync has little left to wait for. */
+    WRITE_BACK,
+    /** Start to write them, and free those that have been written. */
+    WRITE_BACK_AND_DROP
+  }
+
+  /** Applies {@code advice} to the first {@code lengthBytes} of {@code file}. */
+  void applyAdvice(Path file, long lengthBytes, Advice advice) throws IOException;
+
+  /** Allocates the blocks of an empty file, and returns whether the file system did so. */
+  default boolean tryPreallocate(Path file, long sizeBytes) throws IOException {
+    return false;
+  }
+
+  /** Opens an empty file for writes that bypass the page cache, if that is possible now. */
+  default Optional<OutputStream> tryOpenDirectOutput(Path file) {
+    return Optional.empty();
+  }
+}

@@ -1,0 +1,26 @@
+package dev.freezeframe.artifact.store;
+
+import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
+
+/** The bytes of one blob that a transfer has yet to write. Thread-safe. */
+public final class SpaceClaim implements AutoCloseable {
+  private final List<AtomicLong> totals;
+  private long remainingBytes;
+
+  /** Keeps the remaining bytes added to each of {@code totals}. */
+  SpaceClaim(long sizeBytes, List<AtomicLong> totals) {
+    this.totals = totals;
+    recordWrite(-sizeBytes);
+  }
+
+  public synchronized void recordWrite(long byteCount) {
+    remainingBytes -= byteCount;
+    totals.forEach(total -> total.addAndGet(-byteCount));
+  }
+
+  @Override
+  public synchronized void close() {
+    recordWrite(remainingBytes);
+  }
+}
