@@ -19,6 +19,15 @@ final class DocumentBudget {
     this.file = file;
   }
 
+  /** Returns one of {@code shareCount} budgets that together stay within the limits. */
+  static DocumentBudget createShare(Path file, long shareCount) {
+    DocumentBudget share = new DocumentBudget(file);
+    share.valueCount = WorkflowLimits.MAX_VALUES - WorkflowLimits.MAX_VALUES / shareCount;
+    share.characterCount =
+        WorkflowLimits.MAX_FILE_BYTES - WorkflowLimits.MAX_FILE_BYTES / shareCount;
+    return share;
+  }
+
   Size getUsedSize() {
     return new Size(valueCount, characterCount);
   }

@@ -76,40 +76,52 @@ public final class PlanVerifier {
 
   private void checkTasks() {
     Set<String> names = HashSet.newHashSet(plan.getTasksCount());
-    checkEachTask("name", task -> checkName(task.getName(), names));
-    checkEachTask("run", task -> checkCommand(task.getCommand()));
-    checkEachTask("env", task -> task.getEnvironmentMap().forEach(PlanVerifier::checkVariable));
-    checkEachTask("name", task -> checkSerializedSize("the task", task));
-    checkEachTask("timeout", PlanVerifier::checkDurations);
-    checkEachTask(
-        "retries", task -> checkRange("retries", task.getRetries(), 0, WorkflowLimits.MAX_RETRIES));
-    checkEachTask("resources", task -> checkRequirements(task.getRequirements()));
-    checkEachTask("needs", task -> checkIndexes("a dependency index", task.getDependenciesList()));
-    checkEachTask(
+    for (int index = 0; index < plan.getTasksCount(); index++) {
+      checkKey(index, "name", task -> checkName(task.getName(), names));
+    }
+    ParallelRanges.forEachTask(plan.getTasksCount(), this::checkTask);
+  }
+
+  private void checkTask(int index) {
+    checkKey(index, "run", task -> checkCommand(task.getCommand()));
+    checkKey(index, "env", task -> task.getEnvironmentMap().forEach(PlanVerifier::checkVariable));
+    checkKey(index, "name", task -> checkSerializedSize("the task", task));
+    checkKey(index, "timeout", PlanVerifier::checkDurations);
+    checkKey(
+        index,
+        "retries",
+        task -> checkRange("retries", task.getRetries(), 0, WorkflowLimits.MAX_RETRIES));
+    checkKey(index, "resources", task -> checkRequirements(task.getRequirements()));
+    checkKey(
+        index, "needs", task -> checkIndexes("a dependency index", task.getDependenciesList()));
+    checkKey(
+        index,
         "sends_to",
         task ->
             checkRange(
                 "the receiver count", task.getReceiversCount(), 0, WorkflowLimits.MAX_RECEIVERS));
-    checkEachTask("sends_to", task -> checkIndexes("a receiver index", task.getReceiversList()));
+    checkKey(index, "sends_to", task -> checkIndexes("a receiver index", task.getReceiversList()));
     if (!plan.getSettings().hasWorkspace()) {
-      checkEachTask("outputs", task -> task.getOutputsList().forEach(PlanVerifier::checkPath));
+      checkKey(index, "outputs", task -> task.getOutputsList().forEach(PlanVerifier::checkPath));
     }
   }
 
   private void checkFileFlow() {
-    checkEachTask("inputs", PlanVerifier::checkSources);
     OutputIndex outputs = new OutputIndex(plan.getTasksList());
-    checkEachTask("inputs", task -> checkArtifactInputs(task, outputs));
+    ParallelRanges.forEachTask(
+        plan.getTasksCount(),
+        index -> {
+          checkKey(index, "inputs", PlanVerifier::checkSources);
+          checkKey(index, "inputs", task -> checkArtifactInputs(task, outputs));
+        });
   }
 
-  private void checkEachTask(String key, Consumer<TaskPlan> check) {
-    for (int index = 0; index < plan.getTasksCount(); index++) {
-      TaskPlan task = plan.getTasks(index);
-      try {
-        check.accept(task);
-      } catch (IllegalArgumentException e) {
-        throw new InvalidTaskException(index, task.getName(), key, requireNonNull(e.getMessage()));
-      }
+  private void checkKey(int index, String key, Consumer<TaskPlan> check) {
+    TaskPlan task = plan.getTasks(index);
+    try {
+      check.accept(task);
+    } catch (IllegalArgumentException e) {
+      throw new InvalidTaskException(index, task.getName(), key, requireNonNull(e.getMessage()));
     }
   }
 

@@ -1,6 +1,7 @@
 package dev.freezeframe.workflow;
 
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.LinkOption;
 import java.nio.file.Path;
@@ -9,15 +10,19 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** The directory of a workflow file. It caches lookups, since many tasks share their sources. */
+/**
+ * The directory of a workflow file. It caches lookups, since many tasks share their sources.
+ * Thread-safe.
+ */
 final class SourceDirectory {
   private final Path directory;
   private final Map<String, List<String>> outputsByAncestor = new HashMap<>();
-  private final Map<String, List<String>> existingOutputsByAncestor = new HashMap<>();
-  private final Map<String, Boolean> existenceByPath = new HashMap<>();
+  private final Map<String, List<String>> existingOutputsByAncestor = new ConcurrentHashMap<>();
+  private final Map<String, Boolean> existenceByPath = new ConcurrentHashMap<>();
   private @Nullable List<String> children;
 
   SourceDirectory(Path directory, Set<String> outputs) {
@@ -51,10 +56,12 @@ final class SourceDirectory {
             path, _ -> outputs.stream().filter(this::exists).toList());
   }
 
-  List<String> listChildren() throws IOException {
+  synchronized List<String> listChildren() {
     if (children == null) {
       try (Stream<Path> entries = Files.list(directory)) {
         children = entries.map(entry -> entry.getFileName().toString()).sorted().toList();
+      } catch (IOException e) {
+        throw new UncheckedIOException(e);
       }
     }
     return children;

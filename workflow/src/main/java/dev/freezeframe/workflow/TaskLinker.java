@@ -2,7 +2,6 @@ package dev.freezeframe.workflow;
 
 import dev.freezeframe.protocol.ArtifactInput;
 import dev.freezeframe.protocol.TaskPlan;
-import java.io.IOException;
 import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -33,7 +32,8 @@ final class TaskLinker {
     sourceDirectory = new SourceDirectory(directory, outputs.getPaths());
   }
 
-  LinkedTask linkTask(int index) throws IOException {
+  /** Thread-safe. */
+  LinkedTask linkTask(int index) {
     TaskDefinition task = definitions.get(index);
     Set<String> artifactPaths = new LinkedHashSet<>();
     Map<String, Node.Scalar> sources = new LinkedHashMap<>();

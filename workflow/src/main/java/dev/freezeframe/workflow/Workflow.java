@@ -56,15 +56,23 @@ public final class Workflow {
     for (FileEntry entry : sources) {
       entriesByPath.put(entry.getPath(), entry);
     }
-    WorkflowPlan.Builder plan = WorkflowPlan.newBuilder().setSettings(settings);
-    for (LinkedTask task : tasks) {
-      TaskPlan.Builder taskPlan = task.plan().toBuilder();
-      for (String path : task.sourcePaths()) {
-        taskPlan.addSources(requireNonNull(entriesByPath.get(path), path));
-      }
-      plan.addTasks(taskPlan);
+    return WorkflowPlan.newBuilder()
+        .setSettings(settings)
+        .addAllTasks(
+            ParallelRanges.mapTasks(
+                tasks.size(), index -> addSources(tasks.get(index), entriesByPath)))
+        .build();
+  }
+
+  private static TaskPlan addSources(LinkedTask task, Map<String, FileEntry> entriesByPath) {
+    TaskPlan.Builder builder = task.plan().toBuilder();
+    for (String path : task.sourcePaths()) {
+      builder.addSources(requireNonNull(entriesByPath.get(path), path));
     }
-    return plan.build();
+    TaskPlan plan = builder.build();
+    // The size is cached, which takes half of the serialization off the calling thread.
+    var _ = plan.getSerializedSize();
+    return plan;
   }
 
   /** Applies the coordinator's checks here, where an error can be given a line. */

@@ -2,6 +2,7 @@ package dev.freezeframe.workflow;
 
 import dev.freezeframe.protocol.TaskPlan;
 import dev.freezeframe.protocol.WorkflowPlan;
+import java.util.List;
 
 /** Verifies a submitted plan and fills in the fields that the scheduler reads. */
 public final class WorkflowPlanner {
@@ -23,20 +24,26 @@ public final class WorkflowPlanner {
       componentSizes[component]++;
     }
 
-    WorkflowPlan.Builder planned = submitted.toBuilder();
-    for (int index = 0; index < submitted.getTasksCount(); index++) {
-      TaskPlan.Builder task = submitted.getTasks(index).toBuilder();
-      task.setPriority(paths.getPriority(index))
-          .setCritical(paths.isCritical(index))
-          .clearChannelCycle();
-      if (componentSizes[channelComponents[index]] > 1) {
-        task.setChannelCycle(channelComponents[index]);
-      }
-      if (task.getRequirements().getMilliCpus() == 0) {
-        task.setRequirements(task.getRequirements().toBuilder().setMilliCpus(DEFAULT_MILLI_CPUS));
-      }
-      planned.setTasks(index, task);
-    }
-    return planned.build();
+    List<TaskPlan> tasks =
+        ParallelRanges.mapTasks(
+            submitted.getTasksCount(),
+            index -> {
+              TaskPlan.Builder task = submitted.getTasks(index).toBuilder();
+              task.setPriority(paths.getPriority(index))
+                  .setCritical(paths.isCritical(index))
+                  .clearChannelCycle();
+              if (componentSizes[channelComponents[index]] > 1) {
+                task.setChannelCycle(channelComponents[index]);
+              }
+              if (task.getRequirements().getMilliCpus() == 0) {
+                task.setRequirements(
+                    task.getRequirements().toBuilder().setMilliCpus(DEFAULT_MILLI_CPUS));
+              }
+              return task.build();
+            });
+    return WorkflowPlan.newBuilder()
+        .setSettings(submitted.getSettings())
+        .addAllTasks(tasks)
+        .build();
   }
 }

@@ -8,9 +8,9 @@ import dev.freezeframe.workflow.Node.Field;
 import dev.freezeframe.workflow.TaskLinker.LinkedTask;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -63,13 +63,16 @@ public final class WorkflowReader {
       return reader.readWorkflow();
     } catch (InvalidTaskException e) {
       throw new InvalidWorkflowException(file, reader.findLine(e), e.getMessage());
+    } catch (UncheckedIOException e) {
+      throw requireNonNull(e.getCause());
     }
   }
 
   /** Returns an outline of each task, without resolving inputs or references to other tasks. */
   public static List<TaskOutline> readOutlines(Path file) throws IOException {
     WorkflowReader reader = new WorkflowReader(file);
-    return reader.taskFields.stream().map(reader::readOutline).toList();
+    return ParallelRanges.mapTasks(
+        reader.taskFields.size(), index -> reader.readOutline(reader.taskFields.get(index)));
   }
 
   private TaskOutline readOutline(Field task) {
@@ -93,7 +96,8 @@ public final class WorkflowReader {
     checkFileSize(file, content.length);
     return file.toString().toLowerCase(Locale.ROOT).endsWith(".json")
         ? JsonDocumentParser.parse(file, content)
-        : YamlDocumentParser.parse(file, content);
+        : ParallelYamlParser.tryParse(file, content)
+            .orElseGet(() -> YamlDocumentParser.parse(file, content));
   }
 
   private static void checkFileSize(Path file, long sizeBytes) {
@@ -105,16 +109,15 @@ public final class WorkflowReader {
     }
   }
 
-  private Workflow readWorkflow() throws IOException {
+  private Workflow readWorkflow() {
     WorkflowSettings settings = readSettings();
+    TaskReader taskReader = new TaskReader(reader);
     List<TaskDefinition> definitions =
-        taskFields.stream().map(new TaskReader(reader)::readTask).toList();
+        ParallelRanges.mapTasks(
+            taskFields.size(), index -> taskReader.readTask(taskFields.get(index)));
     Path directory = requireNonNull(file.toAbsolutePath().getParent());
     TaskLinker linker = new TaskLinker(reader, directory, definitions);
-    List<LinkedTask> tasks = new ArrayList<>(definitions.size());
-    for (int index = 0; index < definitions.size(); index++) {
-      tasks.add(linker.linkTask(index));
-    }
+    List<LinkedTask> tasks = ParallelRanges.mapTasks(definitions.size(), linker::linkTask);
     Workflow workflow = new Workflow(directory, settings, tasks);
     workflow.verify();
     return workflow;

@@ -8,7 +8,9 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
+import java.util.function.IntUnaryOperator;
 import org.snakeyaml.engine.v2.api.LoadSettings;
 import org.snakeyaml.engine.v2.api.YamlUnicodeReader;
 import org.snakeyaml.engine.v2.common.Anchor;
@@ -34,18 +36,26 @@ final class YamlDocumentParser {
 
   private static final int MAX_REFILL_COUNT = 64;
 
+  /** The depth of the mapping from task IDs to tasks. */
+  private static final int TASKS_DEPTH = 2;
+
   private record AnchoredValue(Node node, DocumentBudget.Size size) {}
 
   private final Path file;
   private final StreamReader reader;
   private final Parser parser;
   private final DocumentBudget budget;
+  private final IntUnaryOperator toFileLine;
   private final Map<Anchor, AnchoredValue> anchors = new HashMap<>();
 
   /** The last line of the most recent scalar or alias. */
   private int lastContentLine = 1;
 
-  private YamlDocumentParser(Path file, byte[] content) {
+  /** An anchor was redefined or tasks were merged, either of which can change distant tasks. */
+  private boolean affectsOtherChunks;
+
+  private YamlDocumentParser(
+      Path file, byte[] content, DocumentBudget budget, IntUnaryOperator toFileLine) {
     LoadSettings settings =
         LoadSettings.builder()
             .setCodePointLimit(WorkflowLimits.MAX_FILE_BYTES)
@@ -55,11 +65,13 @@ final class YamlDocumentParser {
     this.reader =
         new StreamReader(settings, new YamlUnicodeReader(new ByteArrayInputStream(content)));
     this.parser = new ParserImpl(settings, reader);
-    this.budget = new DocumentBudget(file);
+    this.budget = budget;
+    this.toFileLine = toFileLine;
   }
 
   static Node parse(Path file, byte[] content) {
-    YamlDocumentParser document = new YamlDocumentParser(file, content);
+    YamlDocumentParser document =
+        new YamlDocumentParser(file, content, new DocumentBudget(file), line -> line);
     try {
       return document.parseStream();
     } catch (MarkedYamlEngineException e) {
@@ -72,6 +84,20 @@ final class YamlDocumentParser {
               : e.getMessage();
       throw new InvalidWorkflowException(
           file, document.reader.getLine() + 1, "invalid YAML on or after this line: " + cause);
+    }
+  }
+
+  /**
+   * Parses a chunk for {@link ParallelYamlParser}, unless it is invalid or affects other chunks.
+   */
+  static Optional<Node> tryParseChunk(
+      Path file, byte[] content, DocumentBudget budget, IntUnaryOperator toFileLine) {
+    YamlDocumentParser document = new YamlDocumentParser(file, content, budget, toFileLine);
+    try {
+      Node root = document.parseStream();
+      return document.affectsOtherChunks ? Optional.empty() : Optional.of(root);
+    } catch (YamlEngineException | InvalidWorkflowException _) {
+      return Optional.empty();
     }
   }
 
@@ -109,7 +135,7 @@ final class YamlDocumentParser {
 
   private Node parseValue(int depth) {
     NodeEvent event = (NodeEvent) parser.next();
-    int line = event.getStartMark().orElseThrow().getLine() + 1;
+    int line = toFileLine.applyAsInt(event.getStartMark().orElseThrow().getLine() + 1);
     budget.checkDepth(depth, line);
     lastContentLine = line;
     if (event instanceof AliasEvent alias) {
@@ -125,7 +151,8 @@ final class YamlDocumentParser {
         };
     if (event.getAnchor().isPresent()) {
       DocumentBudget.Size size = budget.getUsedSize().subtract(sizeBefore);
-      anchors.put(event.getAnchor().get(), new AnchoredValue(node, size));
+      affectsOtherChunks |=
+          anchors.put(event.getAnchor().get(), new AnchoredValue(node, size)) != null;
     }
     return node;
   }
@@ -153,7 +180,7 @@ final class YamlDocumentParser {
     String text = event.getValue();
     budget.addUsage(0, text.length(), line);
     // A block scalar ends at the start of the following line.
-    int endLine = event.getEndMark().orElseThrow().getLine() + 1;
+    int endLine = toFileLine.applyAsInt(event.getEndMark().orElseThrow().getLine() + 1);
     boolean endsAtLineStart = event.getEndMark().orElseThrow().getColumn() == 0;
     lastContentLine = Math.max(line, endsAtLineStart ? endLine - 1 : endLine);
     boolean isNull = event.isPlain() && text.length() <= 4 && NULL_SPELLINGS.contains(text);
@@ -180,6 +207,7 @@ final class YamlDocumentParser {
       int keyLine = lastContentLine;
       Node value = parseValue(depth + 1);
       if (key.text().equals(MERGE_KEY)) {
+        affectsOtherChunks |= depth <= TASKS_DEPTH;
         mergedValues.addAll(value instanceof Node.Sequence list ? list.items() : List.of(value));
       } else {
         fields.add(new Node.Field(key.text(), keyLine, value));
