@@ -19,9 +19,9 @@ import dev.freezeframe.protocol.Topology;
 import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
-import java.util.List;
 import java.util.Map;
 import java.util.SequencedMap;
+import java.util.SequencedSet;
 import java.util.Set;
 import java.util.function.Consumer;
 
@@ -31,14 +31,22 @@ import java.util.function.Consumer;
  *
  * <p>Directives, leases and the first frame of a session leave at once, with everything else that
  * is pending for that worker. Other frames are paced. A burst of assignments therefore fills no
- * queue that a pause has to pass, and each worker gets its share of the burst in few frames.
+ * queue that a pause has to pass, and each worker gets its share of the burst in few frames. A
+ * frame that only removes finished attempts goes last, since it can usually be saved.
  */
 final class DesiredStatePublisher implements StateListener, SessionListener {
   private static final Duration PACING_INTERVAL = Duration.ofMillis(3);
 
+  /** What a frame of removals takes from the budget, where any other paced frame takes 1. */
+  private static final int REMOVAL_FRAME_COST = 16;
+
   private static final class PendingFrame {
     final DesiredState.Builder desired = DesiredState.newBuilder();
     final Map<Run, RunChanges> runs = new LinkedHashMap<>();
+
+    RunChanges getChanges(Run run) {
+      return runs.computeIfAbsent(run, RunChanges::new);
+    }
   }
 
   private final ClusterState cluster;
@@ -46,6 +54,10 @@ final class DesiredStatePublisher implements StateListener, SessionListener {
   private final CoalescedAction flush;
   private final CoalescedAction budgetRefill;
   private final SequencedMap<WorkerSession, PendingFrame> pendingFrames = new LinkedHashMap<>();
+
+  /** The sessions whose pending frames have more than removals. */
+  private final SequencedSet<WorkerSession> updatedSessions = new LinkedHashSet<>();
+
   private final Set<WorkerSession> urgentSessions = new LinkedHashSet<>();
 
   /** How many more paced frames the current interval permits. */
@@ -89,13 +101,19 @@ final class DesiredStatePublisher implements StateListener, SessionListener {
   @Override
   public void onTaskChanged(Run run, int task, TaskState previous) {
     TaskState state = run.getTask(task);
-    for (TaskState version : List.of(previous, state)) {
-      Placement.find(version)
-          .ifPresent(
-              placement ->
-                  changeWorker(
-                      placement.worker(), run, changes -> changes.addAttempt(task, placement)));
-    }
+
+    Placement.find(previous)
+        .ifPresent(
+            former ->
+                sessions
+                    .findEstablished(former.worker())
+                    .ifPresent(
+                        session ->
+                            getPendingFrame(session).getChanges(run).addAttempt(task, former)));
+    Placement.find(state)
+        .ifPresent(
+            current ->
+                changeWorker(current.worker(), run, changes -> changes.addAttempt(task, current)));
     // The end of a run supersedes every receiver, so none needs to learn about its senders.
     if (previous.getPhase() != state.getPhase() && !RunStates.isFinished(run.getHeader())) {
       changeAssignedWorker(run, task, changes -> changes.addInboundChannels(task));
@@ -136,11 +154,13 @@ final class DesiredStatePublisher implements StateListener, SessionListener {
   }
 
   void sendTopology(WorkerSession session, Topology topology) {
+    updatedSessions.add(session);
     getPendingFrame(session).desired.setTopology(topology);
   }
 
   private RunChanges getChanges(WorkerSession session, Run run) {
-    return getPendingFrame(session).runs.computeIfAbsent(run, RunChanges::new);
+    updatedSessions.add(session);
+    return getPendingFrame(session).getChanges(run);
   }
 
   private PendingFrame getPendingFrame(WorkerSession session) {
@@ -156,14 +176,21 @@ final class DesiredStatePublisher implements StateListener, SessionListener {
   private void sendPendingFrames() {
     urgentSessions.forEach(this::sendFrame);
     urgentSessions.clear();
-    for (; frameBudget > 0 && !pendingFrames.isEmpty(); frameBudget--) {
+    while (frameBudget > 0 && !pendingFrames.isEmpty()) {
       budgetRefill.request();
-      sendFrame(pendingFrames.firstEntry().getKey());
+      if (updatedSessions.isEmpty()) {
+        frameBudget -= REMOVAL_FRAME_COST;
+        sendFrame(pendingFrames.firstEntry().getKey());
+      } else {
+        frameBudget--;
+        sendFrame(updatedSessions.getFirst());
+      }
     }
   }
 
   private void sendFrame(WorkerSession session) {
     PendingFrame frame = requireNonNull(pendingFrames.remove(session));
+    updatedSessions.remove(session);
     if (session.isEstablished()) {
       for (RunChanges changes : frame.runs.values()) {
         frame.desired.addRuns(changes.createUpdate(session.getIncarnation(), cluster));
