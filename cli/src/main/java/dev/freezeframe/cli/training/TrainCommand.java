@@ -17,6 +17,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.jline.reader.LineReader;
 import org.jline.reader.LineReaderBuilder;
 import org.jline.terminal.Size;
@@ -99,6 +100,9 @@ public final class TrainCommand extends CliCommand {
       {"seq":7,"type":"request","command":"variables","arguments":{"variablesReference":1}}
       """;
 
+  /** Enough for the JVM to compile the code that runs once per task. */
+  private static final int LARGE_TASK_COUNT = 8_000;
+
   private static final int PAUSE_COUNT = 5;
   private static final long PAUSE_INTERVAL_MS = 200;
 
@@ -130,8 +134,22 @@ public final class TrainCommand extends CliCommand {
             .map(request -> "Content-Length: " + request.length() + "\r\n\r\n" + request)
             .collect(Collectors.joining()));
     runScript(context, INSPECTION_SCRIPT);
+    writeLargeWorkflow(Path.of("large.yaml"));
+    runScript(context, "submit large.yaml --paused");
     exerciseLineEditor();
     return ExitCode.SUCCESS;
+  }
+
+  private static void writeLargeWorkflow(Path file) throws IOException {
+
+    Files.writeString(
+        file,
+        IntStream.range(1, LARGE_TASK_COUNT)
+            .mapToObj(
+                task ->
+                    "  t%1$d: {run: 'true', inputs: [exchange.py, o/%2$d], outputs: [o/%1$d], resources: {cpus: 1}}%n"
+                        .formatted(task, task / 2))
+            .collect(Collectors.joining("", "tasks:\n  t0: {run: 'true', outputs: [o/0]}\n", "")));
   }
 
   /** This process has no terminal, so the prompt's line editor runs on a new pseudo-terminal. */
