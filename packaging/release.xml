@@ -24,6 +24,7 @@
         <include>sdk/python/src/freezeframe/*.*</include>
       </includes>
       <excludes>
+        <exclude>packaging/build-tool.sh</exclude>
         <exclude>packaging/release.xml</exclude>
         <exclude>packaging/PrepareLibraries.java</exclude>
         <exclude>packaging/prepare-libraries.sh</exclude>
