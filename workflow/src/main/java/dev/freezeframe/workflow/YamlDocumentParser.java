@@ -1,5 +1,7 @@
 package dev.freezeframe.workflow;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import java.io.ByteArrayInputStream;
 import java.nio.charset.CharacterCodingException;
 import java.nio.file.Path;
@@ -76,7 +78,8 @@ final class YamlDocumentParser {
       return document.parseStream();
     } catch (MarkedYamlEngineException e) {
       int line = e.getProblemMark().orElseThrow().getLine() + 1;
-      throw new InvalidWorkflowException(file, line, describeSyntaxError(e));
+      throw new InvalidWorkflowException(
+          file, line, describeSyntaxError(e) + describeNoBreakSpace(content, line));
     } catch (YamlEngineException e) {
       String cause =
           e.getCause() instanceof CharacterCodingException
@@ -108,6 +111,20 @@ final class YamlDocumentParser {
             .map(mark -> " (" + error.getContext() + " on line " + (mark.getLine() + 1) + ")")
             .orElse("");
     return "invalid YAML: " + error.getProblem() + context;
+  }
+
+  /** Text from a web page often has this character, which YAML does not treat as a separator. */
+  private static String describeNoBreakSpace(byte[] content, int errorLine) {
+    // After "key:" it makes the parser fail only on the following line.
+    int firstLine = Math.max(1, errorLine - 1);
+    List<String> lines =
+        new String(content, UTF_8).lines().limit(errorLine).skip(firstLine - 1L).toList();
+    for (int index = 0; index < lines.size(); index++) {
+      if (lines.get(index).contains("\u00a0")) {
+        return "; line " + (firstLine + index) + " contains a no-break space (U+00A0)";
+      }
+    }
+    return "";
   }
 
   /** Returns the only document. An empty one, as after a trailing {@code ---}, is ignored. */

@@ -60,6 +60,12 @@ class InvalidWorkflowTest {
   }
 
   @Test
+  void namesANoBreakSpaceAfterAKey() throws IOException {
+    assertRefused(
+        "w.yaml", "name:\u00a0w\ntasks: {a: {run: x}}", 2, "line 1 contains a no-break space");
+  }
+
+  @Test
   void showsCycleThroughFiles() throws IOException {
     String yaml =
         """
