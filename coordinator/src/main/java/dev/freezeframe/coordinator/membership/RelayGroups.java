@@ -8,24 +8,67 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.SequencedSet;
+import java.util.Set;
 
 /**
- * Divides workers into groups, whose oldest member relays directives to the others. A change of
- * membership affects one group only.
+ * Divides workers into groups, whose oldest member relays directives to the others.
+ *
+ * <p>A machine with several workers has groups of its own, so that its slowness does not delay the
+ * directives of other machines. See journal/freeze-latency.md. All other workers share groups.
  */
 final class RelayGroups {
+  /** Smaller groups would cost the leader too many frames. */
+  private static final int MIN_MACHINE_GROUP_SIZE = 4;
+
+  private static final class Machine {
+    final Set<String> workers = new LinkedHashSet<>();
+
+    /** Empty until the machine has had enough workers. */
+    final List<SequencedSet<String>> groups = new ArrayList<>();
+  }
+
+  private record Member(String machine, SequencedSet<String> group) {}
+
   private final int maxGroupSize;
-  private final Map<String, SequencedSet<String>> groupsByWorker = new HashMap<>();
-  private final List<SequencedSet<String>> groups = new ArrayList<>();
+  private final Map<String, Member> members = new HashMap<>();
+  private final Map<String, Machine> machines = new HashMap<>();
+  private final List<SequencedSet<String>> sharedGroups = new ArrayList<>();
 
   RelayGroups(int maxGroupSize) {
     this.maxGroupSize = maxGroupSize;
   }
 
-  void addWorker(String worker) {
-    if (groupsByWorker.containsKey(worker)) {
+  void addWorker(String worker, String machineId) {
+    if (members.containsKey(worker)) {
       return;
     }
+    Machine machine = machines.computeIfAbsent(machineId, _ -> new Machine());
+    machine.workers.add(worker);
+    if (!machine.groups.isEmpty()) {
+      assignGroup(worker, machineId, machine.groups);
+    } else if (machine.workers.size() < MIN_MACHINE_GROUP_SIZE) {
+      assignGroup(worker, machineId, sharedGroups);
+    } else {
+      machine.workers.forEach(moved -> assignGroup(moved, machineId, machine.groups));
+    }
+  }
+
+  void removeWorker(String worker) {
+    Member member = requireNonNull(members.remove(worker));
+    member.group().remove(worker);
+    Set<String> machineWorkers = requireNonNull(machines.get(member.machine())).workers;
+    machineWorkers.remove(worker);
+    if (machineWorkers.isEmpty()) {
+      machines.remove(member.machine());
+    }
+  }
+
+  String getRelay(String worker) {
+    return requireNonNull(members.get(worker)).group().getFirst();
+  }
+
+  /** Moves the worker to the first of {@code groups} that is not full, or to a new one. */
+  private void assignGroup(String worker, String machineId, List<SequencedSet<String>> groups) {
     SequencedSet<String> group =
         groups.stream()
             .filter(candidate -> candidate.size() < maxGroupSize)
@@ -36,14 +79,9 @@ final class RelayGroups {
       groups.add(group);
     }
     group.add(worker);
-    groupsByWorker.put(worker, group);
-  }
-
-  void removeWorker(String worker) {
-    requireNonNull(groupsByWorker.remove(worker)).remove(worker);
-  }
-
-  String getRelay(String worker) {
-    return requireNonNull(groupsByWorker.get(worker)).getFirst();
+    Member previous = members.put(worker, new Member(machineId, group));
+    if (previous != null) {
+      previous.group().remove(worker);
+    }
   }
 }

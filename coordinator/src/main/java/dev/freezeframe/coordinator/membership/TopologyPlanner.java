@@ -66,7 +66,7 @@ public final class TopologyPlanner implements SessionListener, StateListener {
             (worker, state) -> {
               if (!state.getFenced()) {
                 awaitedWorkers.add(worker);
-                relayGroups.addWorker(worker);
+                relayGroups.addWorker(worker, getAddress(worker).getMachine());
               }
             });
     thread.schedule(RECONNECTION_TIMEOUT, this::removeAwaitedWorkers);
@@ -82,7 +82,7 @@ public final class TopologyPlanner implements SessionListener, StateListener {
   public void onSessionEstablished(WorkerSession session) {
     members.put(session.getWorker(), new Member(session));
     awaitedWorkers.remove(session.getWorker());
-    relayGroups.addWorker(session.getWorker());
+    relayGroups.addWorker(session.getWorker(), getAddress(session.getWorker()).getMachine());
     planning.request();
   }
 

@@ -23,8 +23,11 @@ import java.util.function.Consumer;
  * no state that matters: the leader asks a late worker directly.
  */
 public final class Relay {
-  /** How long a report waits for its siblings, to save the leader a frame for each. */
-  private static final Duration MAX_GATHERING_DELAY = Duration.ofMillis(5);
+  /**
+   * How long a report waits for its siblings, to save the leader a frame for each. The workers of a
+   * busy machine finish about this far apart.
+   */
+  private static final Duration MAX_GATHERING_DELAY = Duration.ofMillis(20);
 
   private record Child(String run, String worker) {}
 
