@@ -11,17 +11,10 @@ import dev.freezeframe.transport.rpc.RpcException;
 import dev.freezeframe.transport.rpc.StreamMethod;
 import java.time.Duration;
 import java.util.Collection;
-import java.util.Comparator;
-import java.util.List;
 import java.util.Map;
-import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.ConcurrentLinkedQueue;
-import java.util.concurrent.TimeUnit;
-import java.util.function.Consumer;
-import java.util.stream.Stream;
 
 /**
  * Tells a dead worker from a busy one. A transfer may legitimately stall for a long time behind a
@@ -34,12 +27,6 @@ final class PeerMonitor {
   private static final int MAX_TIMEOUT_DOUBLINGS = 2;
 
   private static final Duration MAX_STATUS_AGE = Duration.ofSeconds(1);
-
-  /** A peer that answers later is ranked by its previous answer. */
-  private static final Duration STATUS_TIMEOUT = Duration.ofMillis(20);
-
-  /** Before a large upload, which takes seconds, a better peer is worth a longer wait. */
-  private static final Duration LOAD_TIMEOUT = Duration.ofMillis(150);
 
   /** For this long after an answer, the pooled connection is presumed to be open. */
   private static final Duration CONNECTED_DURATION = Duration.ofSeconds(5);
@@ -92,66 +79,16 @@ final class PeerMonitor {
     }
   }
 
-  /** Returns {@code peers}, those with the most available space first. */
-  List<WorkerAddress> sortBySpace(List<WorkerAddress> peers) {
-    refreshStatuses(peers)
-        .completeOnTimeout(null, STATUS_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS)
-        .join();
-    return sortByKnownSpace(peers);
-  }
-
-  private List<WorkerAddress> sortByKnownSpace(List<WorkerAddress> peers) {
-    return peers.stream()
-        .map(peer -> Map.entry(getStatus(peer).getAvailableBytes(), peer))
-        .sorted(Map.Entry.comparingByKey(Comparator.reverseOrder()))
-        .map(Map.Entry::getValue)
-        .toList();
-  }
-
-  /**
-   * Orders {@code peers} for an upload of {@code sizeBytes}: those with room for it by their
-   * incoming bytes and then by how soon they answer, which reflects the load of their whole
-   * machine.
-   */
-  List<WorkerAddress> sortByLoad(List<WorkerAddress> peers, long sizeBytes) {
-    Queue<Map.Entry<Long, WorkerAddress>> answers = new ConcurrentLinkedQueue<>();
-    CompletableFuture<Boolean> idlePeerFound = new CompletableFuture<>();
-    Consumer<WorkerAddress> queryPeer =
-        peer -> {
-          tryPingPeer(peer);
-          StorageStatus status = getStatus(peer);
-          if (status.getAvailableBytes() - sizeBytes > status.getHeadroomBytes()) {
-            answers.add(Map.entry(status.getIncomingBytes(), peer));
-            if (status.getIncomingBytes() == 0) {
-              idlePeerFound.complete(true);
-            }
-          }
-        };
-    CompletableFuture.anyOf(
-            idlePeerFound, runForEach(peers.stream().filter(peer -> !isSuspect(peer)), queryPeer))
-        .completeOnTimeout(false, LOAD_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS)
-        .join();
-    List<WorkerAddress> ranked =
-        answers.stream().sorted(Map.Entry.comparingByKey()).map(Map.Entry::getValue).toList();
-    return Stream.concat(ranked.stream(), sortByKnownSpace(peers).stream()).distinct().toList();
-  }
-
-  private static CompletableFuture<Void> runForEach(
-      Stream<WorkerAddress> peers, Consumer<WorkerAddress> action) {
+  /** Pings in the background those of {@code peers} whose status is out of date. */
+  CompletableFuture<Void> refreshStatuses(Collection<WorkerAddress> peers) {
     return CompletableFuture.allOf(
-        peers
+        peers.stream()
+            .filter(peer -> !hasRecentStatus(peer) && refreshingPeers.add(peer))
             .map(
                 peer ->
                     CompletableFuture.runAsync(
-                        () -> action.accept(peer), Thread::startVirtualThread))
+                        () -> refreshStatus(peer), Thread::startVirtualThread))
             .toArray(CompletableFuture<?>[]::new));
-  }
-
-  /** Pings in the background those of {@code peers} whose status is out of date. */
-  CompletableFuture<Void> refreshStatuses(Collection<WorkerAddress> peers) {
-    return runForEach(
-        peers.stream().filter(peer -> !hasRecentStatus(peer) && refreshingPeers.add(peer)),
-        this::refreshStatus);
   }
 
   void tryPingPeer(WorkerAddress peer) {
@@ -175,7 +112,8 @@ final class PeerMonitor {
     return last != null && last.isWithin(MAX_STATUS_AGE);
   }
 
-  private StorageStatus getStatus(WorkerAddress peer) {
+  /** Returns the peer's last answer, or an empty status if its last ping failed. */
+  StorageStatus getStatus(WorkerAddress peer) {
     Contact last = lastContacts.get(peer.getWorker());
     return last == null ? StorageStatus.getDefaultInstance() : last.status();
   }

@@ -41,7 +41,6 @@ public final class StorageClient {
 
   private static final Duration REPLICATION_TIMEOUT = Duration.ofHours(1);
 
-  private static final long MIN_LARGE_UPLOAD_BYTES = 16 << 20;
   private static final int MAX_CONCURRENT_HANDSHAKES = 48;
 
   private final PeerMonitor monitor;
@@ -59,12 +58,8 @@ public final class StorageClient {
     return sorted;
   }
 
-  /** Returns {@code workers} in the order in which to try them for a copy of {@code sizeBytes}. */
-  public List<WorkerAddress> sortForUpload(List<WorkerAddress> workers, long sizeBytes) {
-    return sortByHealth(
-        sizeBytes < MIN_LARGE_UPLOAD_BYTES
-            ? monitor.sortBySpace(workers)
-            : monitor.sortByLoad(workers, sizeBytes));
+  PeerMonitor getMonitor() {
+    return monitor;
   }
 
   /** Connects to many workers at once. Those that do not answer are suspect afterwards. */

@@ -3,6 +3,7 @@ package dev.freezeframe.artifact.transfer;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import dev.freezeframe.artifact.store.Reservation;
 import dev.freezeframe.protocol.Bundle;
@@ -233,19 +234,25 @@ class BlobTransferTest {
   }
 
   @Test
-  void prefersAPeerThatIsNotReceivingForALargeUpload() throws Exception {
-    try (BundleUpload upload = consumer.client.startUpload(peer.address)) {
-      BlobFrames.writeHeader(LARGE_BYTES, upload.getOutput());
-      upload.getOutput().flush();
-      await().until(() -> peer.store.getIncomingBytes() == LARGE_BYTES);
+  void ranksPeersForALargeUploadByRateAndLoad() throws Exception {
+    assumeTrue(
+        peer.store.getAvailableBytes() > 3 * peer.store.getHeadroomBytes(),
+        "peers with little space are ranked by space alone");
+    ReplicaSelector selector = new ReplicaSelector(holder.client);
+    StorageNode slow = startNode();
+    List<WorkerAddress> peers = List.of(slow.address, peer.address, consumer.address);
+    selector.recordUpload(slow.address, STRIPED_BYTES, Duration.ofSeconds(9));
+    selector.recordUpload(peer.address, STRIPED_BYTES, Duration.ofSeconds(4));
+    selector.recordUpload(consumer.address, STRIPED_BYTES, Duration.ofSeconds(5));
 
-      await()
-          .untilAsserted(
-              () ->
-                  assertThat(
-                          holder.client.sortForUpload(
-                              List.of(peer.address, consumer.address), STRIPED_BYTES))
-                      .containsExactly(consumer.address, peer.address));
+    try (BundleUpload upload = consumer.client.startUpload(peer.address)) {
+      BlobFrames.writeHeader(STRIPED_BYTES, upload.getOutput());
+      upload.getOutput().flush();
+      await().until(() -> peer.store.getIncomingBytes() == STRIPED_BYTES);
+      holder.client.connectToWorkers(peers);
+
+      assertThat(selector.rankPeers(peers, STRIPED_BYTES))
+          .containsExactly(consumer.address, peer.address, slow.address);
     }
     await().until(() -> peer.store.getIncomingBytes() == 0);
   }

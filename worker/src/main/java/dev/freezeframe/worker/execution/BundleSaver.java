@@ -4,6 +4,7 @@ import dev.freezeframe.artifact.store.BlobStore;
 import dev.freezeframe.artifact.store.PinnedBundles;
 import dev.freezeframe.artifact.transfer.BundleUpload;
 import dev.freezeframe.artifact.transfer.BundleWriter;
+import dev.freezeframe.artifact.transfer.ReplicaSelector;
 import dev.freezeframe.artifact.transfer.StorageClient;
 import dev.freezeframe.protocol.Bundle;
 import dev.freezeframe.protocol.SavedBundle;
@@ -12,6 +13,7 @@ import dev.freezeframe.protocol.files.BlobSink;
 import dev.freezeframe.transport.rpc.RpcErrorCode;
 import dev.freezeframe.transport.rpc.RpcException;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 
@@ -27,12 +29,14 @@ final class BundleSaver {
   private final BlobStore store;
   private final PinnedBundles pins;
   private final StorageClient client;
+  private final ReplicaSelector selector;
   private volatile List<WorkerAddress> peers = List.of();
 
   BundleSaver(BlobStore store, PinnedBundles pins, StorageClient client) {
     this.store = store;
     this.pins = pins;
     this.client = client;
+    this.selector = new ReplicaSelector(client);
   }
 
   void setPeers(List<WorkerAddress> peers) {
@@ -43,9 +47,14 @@ final class BundleSaver {
   SavedBundle saveReplicated(BundleContent content, long estimatedBytes) throws IOException {
     RpcException failure =
         new RpcException(RpcErrorCode.UNAVAILABLE, "no worker on a second machine is available");
-    for (WorkerAddress peer : client.sortForUpload(peers, estimatedBytes)) {
+    for (WorkerAddress peer : selector.rankPeers(peers, estimatedBytes)) {
       try {
-        return saveBundle(content, Optional.of(client.startUpload(peer)));
+        BundleUpload upload = client.startUpload(peer);
+        long startNanos = System.nanoTime();
+        SavedBundle saved = saveBundle(content, Optional.of(upload));
+        selector.recordUpload(
+            peer, estimatedBytes, Duration.ofNanos(System.nanoTime() - startNanos));
+        return saved;
       } catch (RpcException e) {
         failure = e;
       }

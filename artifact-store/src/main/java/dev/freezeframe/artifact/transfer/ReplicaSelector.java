@@ -1,0 +1,97 @@
+package dev.freezeframe.artifact.transfer;
+
+import dev.freezeframe.protocol.StorageStatus;
+import dev.freezeframe.protocol.WorkerAddress;
+import java.time.Duration;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.DoubleStream;
+
+/** Chooses the peer for a bundle's second copy. Thread-safe. */
+public final class ReplicaSelector {
+  /** A smaller upload says little about a link, and goes to the peer with the most space. */
+  private static final long MIN_LARGE_UPLOAD_BYTES = 16 << 20;
+
+  /** A larger upload is too costly to be sent to a peer only to measure its rate. */
+  private static final long MAX_PROBE_BYTES = 256 << 20;
+
+  /** After this time a slow peer is measured again. */
+  private static final Duration MAX_RATE_AGE = Duration.ofMinutes(3);
+
+  // A peer that answers later is ranked by its previous answer.
+  private static final long MIN_STATUS_TIMEOUT_MS = 20;
+  private static final long MAX_STATUS_TIMEOUT_MS = 250;
+  private static final long UPLOAD_BYTES_PER_TIMEOUT_MS = 2 << 20;
+
+  private record Rate(double bytesPerNano, long measuredNanos) {}
+
+  private record Candidate(WorkerAddress peer, double estimatedNanos, long availableBytes) {}
+
+  private final StorageClient client;
+  private final Map<WorkerAddress, Rate> uploadRates = new ConcurrentHashMap<>();
+
+  public ReplicaSelector(StorageClient client) {
+    this.client = client;
+  }
+
+  /** Returns {@code peers} in the order in which to try them for {@code sizeBytes}. */
+  public List<WorkerAddress> rankPeers(List<WorkerAddress> peers, long sizeBytes) {
+    long timeoutMs =
+        Math.clamp(
+            sizeBytes / UPLOAD_BYTES_PER_TIMEOUT_MS, MIN_STATUS_TIMEOUT_MS, MAX_STATUS_TIMEOUT_MS);
+    client
+        .getMonitor()
+        .refreshStatuses(peers)
+        .completeOnTimeout(null, timeoutMs, TimeUnit.MILLISECONDS)
+        .join();
+    uploadRates
+        .values()
+        .removeIf(rate -> System.nanoTime() - rate.measuredNanos() > MAX_RATE_AGE.toNanos());
+    return client.sortByHealth(
+        peers.stream()
+            .map(peer -> createCandidate(peer, sizeBytes))
+            .sorted(
+                Comparator.comparingDouble(Candidate::estimatedNanos)
+                    .thenComparing(Candidate::availableBytes, Comparator.reverseOrder()))
+            .map(Candidate::peer)
+            .toList());
+  }
+
+  public void recordUpload(WorkerAddress peer, long sizeBytes, Duration duration) {
+    if (sizeBytes >= MIN_LARGE_UPLOAD_BYTES) {
+      uploadRates.merge(
+          peer,
+          new Rate((double) sizeBytes / duration.toNanos(), System.nanoTime()),
+          (previous, latest) ->
+              new Rate(
+                  (previous.bytesPerNano() + latest.bytesPerNano()) / 2, latest.measuredNanos()));
+    }
+  }
+
+  private Candidate createCandidate(WorkerAddress peer, long sizeBytes) {
+    StorageStatus status = client.getMonitor().getStatus(peer);
+    long availableBytes = status.getAvailableBytes();
+    if (sizeBytes < MIN_LARGE_UPLOAD_BYTES
+        || availableBytes - sizeBytes < 2 * status.getHeadroomBytes()) {
+      return new Candidate(peer, Double.POSITIVE_INFINITY, availableBytes);
+    }
+    // The peer's other transfers compete for at most as long as this one lasts.
+    long competingBytes = Math.min(status.getIncomingBytes(), sizeBytes);
+    return new Candidate(
+        peer, (sizeBytes + competingBytes / 2.0) / estimateRate(peer, sizeBytes), availableBytes);
+  }
+
+  private double estimateRate(WorkerAddress peer, long sizeBytes) {
+    Rate measured = uploadRates.get(peer);
+    if (measured != null) {
+      return measured.bytesPerNano();
+    }
+    DoubleStream others = uploadRates.values().stream().mapToDouble(Rate::bytesPerNano);
+    return sizeBytes <= MAX_PROBE_BYTES
+        ? Math.nextUp(others.max().orElse(1))
+        : others.average().orElse(1);
+  }
+}
