@@ -3,6 +3,7 @@ package dev.freezeframe.coordinator.http.documents;
 import dev.freezeframe.api.cluster.DrainStatus;
 import dev.freezeframe.coordinator.control.ClusterView;
 import dev.freezeframe.coordinator.state.RunView;
+import dev.freezeframe.coordinator.storage.maintenance.BundleReference;
 import dev.freezeframe.protocol.AttemptState;
 import dev.freezeframe.protocol.Incarnation;
 import dev.freezeframe.protocol.SavedBundle;
@@ -17,7 +18,9 @@ public record DrainProgress(String machine, ClusterView cluster) {
   public DrainStatus describeDrain(List<RunView> runs, boolean hostsLeader) {
     List<DrainStatus.LiveTask> tasks = runs.stream().flatMap(this::listLiveTasks).toList();
     int bundleCount =
-        (int) runs.stream().flatMap(DrainProgress::listBundles).filter(this::needsMove).count();
+        runs.stream()
+            .mapToInt(run -> BundleReference.listBundles(run, this::needsMove).size())
+            .sum();
     DrainStatus.State state = DrainStatus.State.ACTIVE;
     if (cluster.drainedMachines().contains(machine)) {
       state =
@@ -43,14 +46,6 @@ public record DrainProgress(String machine, ClusterView cluster) {
                   attempt.getNumber(),
                   attempt.getWorker().getWorker());
             });
-  }
-
-  private static Stream<SavedBundle> listBundles(RunView run) {
-    return Stream.concat(
-        run.header().getSourceBundlesList().stream(),
-        run.tasks().stream()
-            .filter(task -> task.getPhase() == TaskState.Phase.SUCCEEDED)
-            .map(task -> task.getCurrent().getResult().getSaved()));
   }
 
   private boolean needsMove(SavedBundle saved) {

@@ -29,7 +29,7 @@ public record BundleReference(RunView run, Optional<AttemptId> attempt, SavedBun
     return attempts;
   }
 
-  static List<BundleReference> listBundles(RunView run, Predicate<SavedBundle> filter) {
+  public static List<BundleReference> listBundles(RunView run, Predicate<SavedBundle> filter) {
     List<BundleReference> references = new ArrayList<>();
     run.header().getSourceBundlesList().stream()
         .filter(filter)
