@@ -48,26 +48,13 @@ public record DrainProgress(String machine, ClusterView cluster) {
             });
   }
 
+  /** Repair removes a drained holder only once two intact copies elsewhere are reachable. */
   private boolean needsMove(SavedBundle saved) {
-    return saved.getHoldersList().stream().anyMatch(this::isOnMachine)
-        && saved.getHoldersList().stream()
-                .map(this::getWorker)
-                .filter(worker -> !worker.getFenced())
-                .map(worker -> worker.getRegistration().getAddress().getMachine())
-                .filter(
-                    other -> !cluster.drainedMachines().contains(other) && !other.equals(machine))
-                .distinct()
-                .count()
-            < 2;
+    return saved.getHoldersList().stream().anyMatch(this::isOnMachine);
   }
 
   private boolean isOnMachine(Incarnation incarnation) {
-    return getWorker(incarnation).getRegistration().getAddress().getMachine().equals(machine);
-  }
-
-  /** Treats a worker that joined after the cluster view was taken as unavailable. */
-  private WorkerState getWorker(Incarnation incarnation) {
     WorkerState worker = cluster.workers().get(incarnation.getWorker());
-    return worker != null ? worker : WorkerState.newBuilder().setFenced(true).build();
+    return worker != null && worker.getRegistration().getAddress().getMachine().equals(machine);
   }
 }

@@ -14,24 +14,51 @@ import dev.freezeframe.protocol.TaskPlan;
 import dev.freezeframe.protocol.TaskState;
 import dev.freezeframe.protocol.WorkerState;
 import dev.freezeframe.protocol.WorkflowPlan;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class DrainProgressTest {
   @Test
   void waitsForTheLogsOfFailedAndSupersededAttempts() {
-    WorkerState.Builder worker = WorkerState.newBuilder();
-    worker.getRegistrationBuilder().getAddressBuilder().setMachine("drained");
-    ClusterView cluster =
-        new ClusterView(
-            Map.of("worker", worker.build()), Set.of("worker"), Set.of("drained"), List.of());
+    DrainStatus status = describeDrain("drained");
+
+    assertThat(status.state()).isEqualTo(DrainStatus.State.DRAINING);
+    assertThat(status.bundleCount()).isEqualTo(2);
+  }
+
+  @Test
+  void waitsUntilRepairHasRemovedTheHolder() {
+    assertThat(describeDrain("drained", "first", "unreachable").state())
+        .isEqualTo(DrainStatus.State.DRAINING);
+    assertThat(describeDrain("first", "second").state()).isEqualTo(DrainStatus.State.DRAINED);
+  }
+
+  /** Each worker is on the machine of the same name. */
+  private static ClusterView createCluster() {
+    Map<String, WorkerState> workers = new HashMap<>();
+    for (String name : List.of("drained", "first", "second", "unreachable")) {
+      WorkerState.Builder worker = WorkerState.newBuilder();
+      worker.getRegistrationBuilder().getAddressBuilder().setMachine(name);
+      workers.put(name, worker.build());
+    }
+    return new ClusterView(
+        workers, Set.of("drained", "first", "second"), Set.of("drained"), List.of());
+  }
+
+  /** The run has one failed and one superseded attempt, whose logs {@code holders} have. */
+  private static DrainStatus describeDrain(String... holders) {
     AttemptState.Builder attempt = AttemptState.newBuilder();
     attempt
         .getResultBuilder()
         .getSavedBuilder()
-        .addHolders(Incarnation.newBuilder().setWorker("worker"))
+        .addAllHolders(
+            Stream.of(holders)
+                .map(holder -> Incarnation.newBuilder().setWorker(holder).build())
+                .toList())
         .getBundleBuilder()
         .addBlobs(Digest.getDefaultInstance());
     TaskState task =
@@ -44,9 +71,6 @@ class DrainProgressTest {
         new TaskGraph(WorkflowPlan.newBuilder().addTasks(TaskPlan.getDefaultInstance()).build());
     RunView run = new RunView(RunHeader.getDefaultInstance(), graph, List.of(task), List.of());
 
-    DrainStatus status = new DrainProgress("drained", cluster).describeDrain(List.of(run), false);
-
-    assertThat(status.state()).isEqualTo(DrainStatus.State.DRAINING);
-    assertThat(status.bundleCount()).isEqualTo(2);
+    return new DrainProgress("drained", createCluster()).describeDrain(List.of(run), false);
   }
 }
