@@ -34,7 +34,6 @@ public final class ChannelService implements AttemptEndpoint.Factory, AutoClosea
     this.logs = logs;
     this.peers = new PeerConnections(transport, loop, logs);
     this.cuts = cuts;
-    peers.getHub().warmUp();
   }
 
   /**

@@ -77,6 +77,8 @@ final class TrackedProcess implements AutoCloseable {
       }
       signaled = true;
       Signal.STOP.sendToProcess(directory);
+      // After the signal, so that no child is forked with the raised priority.
+      raisePriority();
       return new Observation(false, ignoresChildStops ? children : List.of());
     }
     boolean stopped = singleThreaded || advanceOtherThreads(status.threadCount(), children);

@@ -75,6 +75,7 @@ public final class WorkerNode implements AutoCloseable {
     WorkerDescriptor descriptor = createDescriptor(config);
     WorkerNode node = new WorkerNode(directory, config, descriptor.getIncarnation(), transport);
     CompilerThreads.lowerPriority();
+    ControllerWarmUp.runCycles(node.channels);
     node.controlThread.execute(() -> node.startController(descriptor, config));
     LOGGER
         .atInfo()

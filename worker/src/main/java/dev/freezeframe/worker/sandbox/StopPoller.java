@@ -2,6 +2,7 @@ package dev.freezeframe.worker.sandbox;
 
 import dev.freezeframe.worker.linux.EventLoop;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
@@ -13,6 +14,9 @@ import java.util.Set;
  * sleeps. So all pending stops are polled in one round, and the delay between rounds grows.
  */
 final class StopPoller {
+  /** Lets the tasks act on their signals first, so that one round usually confirms them all. */
+  private static final long FIRST_POLL_DELAY_NANOS = 3_000_000;
+
   private static final long MIN_POLL_DELAY_NANOS = 500_000;
   private static final long MAX_POLL_DELAY_NANOS = 20_000_000;
 
@@ -38,7 +42,7 @@ final class StopPoller {
   void addRequest(StopRequest request) {
     pendingRequests.add(request);
     newestRequestNanos = System.nanoTime();
-    schedulePoll();
+    schedulePoll(FIRST_POLL_DELAY_NANOS);
   }
 
   void removeRequest(StopRequest request) {
@@ -46,14 +50,8 @@ final class StopPoller {
     confirmedRequests.remove(request);
   }
 
-  private void schedulePoll() {
-    long nowNanos = System.nanoTime();
-    long delayNanos =
-        Math.clamp(
-            (nowNanos - newestRequestNanos) / AGE_TO_DELAY_RATIO,
-            MIN_POLL_DELAY_NANOS,
-            MAX_POLL_DELAY_NANOS);
-    long dueNanos = nowNanos + delayNanos;
+  private void schedulePoll(long delayNanos) {
+    long dueNanos = System.nanoTime() + delayNanos;
     if (dueNanos < nextPollNanos) {
       nextPollNanos = dueNanos;
       loop.scheduleAction(delayNanos, () -> pollRequests(dueNanos));
@@ -66,10 +64,12 @@ final class StopPoller {
     }
     nextPollNanos = Long.MAX_VALUE;
     int waitingCount = 0;
+    List<StopRequest> stoppedRequests = new ArrayList<>();
     for (StopRequest request : List.copyOf(pendingRequests)) {
       pendingRequests.remove(request);
       if (request.pollStop()) {
         confirmedRequests.add(request);
+        stoppedRequests.add(request);
         continue;
       }
       // It goes last, so that the next round begins with those that this one skips.
@@ -79,9 +79,13 @@ final class StopPoller {
       }
     }
     if (!pendingRequests.isEmpty()) {
-      schedulePoll();
+      long ageNanos = System.nanoTime() - newestRequestNanos;
+      schedulePoll(
+          Math.clamp(ageNanos / AGE_TO_DELAY_RATIO, MIN_POLL_DELAY_NANOS, MAX_POLL_DELAY_NANOS));
     }
     scheduleVerification();
+    // Reported together, so that the control thread wakes once per round.
+    stoppedRequests.forEach(StopRequest::reportStop);
   }
 
   private void scheduleVerification() {

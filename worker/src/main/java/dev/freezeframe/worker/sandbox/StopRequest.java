@@ -36,15 +36,17 @@ final class StopRequest {
   boolean pollStop() {
     try {
       confirmed = sandbox.pollStop();
-      if (confirmed) {
-        listener.onStopped();
-      } else if (System.nanoTime() >= nextDiagnosisNanos) {
+      if (!confirmed && System.nanoTime() >= nextDiagnosisNanos) {
         reportDelay();
       }
     } catch (IOException | RuntimeException e) {
       LOGGER.warn("Cannot confirm the stop of a sandbox", e);
     }
     return confirmed;
+  }
+
+  void reportStop() {
+    listener.onStopped();
   }
 
   /** Returns whether the confirmed stop still holds. */

@@ -5,6 +5,7 @@ import static dev.freezeframe.worker.sandbox.LauncherFixture.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
+import dev.freezeframe.worker.linux.SchedulingPolicy;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -114,6 +115,22 @@ class FreezerTest {
     task.sandbox().thaw();
     task.assertNoHeartbeat();
     assertThat(task.getHeartbeatCount()).isZero();
+  }
+
+  @Test
+  void thawRestoresTheSchedulingPolicyOfEveryProcess() throws Exception {
+    for (SchedulingPolicy policy : List.of(SchedulingPolicy.IDLE, SchedulingPolicy.BATCH)) {
+      fixture.policy = policy;
+      TestTask task = fixture.launchTask("sleep 600 & " + HEARTBEAT_LOOP);
+      task.waitForHeartbeat();
+
+      task.stopSandbox();
+      task.sandbox().thaw();
+
+      task.waitForHeartbeat();
+      List<Integer> shellAndSleepPids = task.listPids().subList(0, 2);
+      waitUntil(() -> shellAndSleepPids.stream().allMatch(policy::isAppliedTo));
+    }
   }
 
   @Test

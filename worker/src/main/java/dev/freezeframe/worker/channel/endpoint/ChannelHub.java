@@ -37,23 +37,6 @@ public final class ChannelHub {
     }
   }
 
-  /** Records an empty cut, so that the first pause does not spend 20 ms loading classes. */
-  public void warmUp() {
-    Endpoint endpoint =
-        new Endpoint(
-            context,
-            AttemptId.getDefaultInstance(),
-            new TaskEndpoint.Listener() {
-              @Override
-              public void onSafepointCalled(String label, Runnable release) {}
-
-              @Override
-              public void onStepBlocked(long epoch) {}
-            });
-    endpoint.openChannels(Map.of(), Map.of(0, ""));
-    endpoint.recordCut(0, _ -> {});
-  }
-
   /** Allows delivering and serving messages until {@code expiryNanos}. */
   public void extendLease(long expiryNanos) {
     synchronized (context) {

@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One attempt's channels, variables and part of the cut. Thread-safe.
@@ -22,6 +23,28 @@ public final class Endpoint implements TaskEndpoint {
   /** The final state, and the records that the caller has to add to the log files. */
   public record FinalState(EndpointState state, List<LogStorage.Chunk> unspilledChunks) {}
 
+  /**
+   * A recorded cut. Counters and variables cannot change while calls are suspended, so they are
+   * copied at the first read. A receiver can have thousands, which would delay the freeze.
+   */
+  private final class Cut {
+    final long epoch;
+    private final CutPart.Stage recordedStage = stage;
+    private final List<String> waitingCalls = dispatcher.describeWaitingCalls();
+    private @Nullable CutPart part;
+
+    Cut(long epoch) {
+      this.epoch = epoch;
+    }
+
+    CutPart getPart() {
+      if (part == null) {
+        part = createPart(recordedStage, waitingCalls).setEpoch(epoch).build();
+      }
+      return part;
+    }
+  }
+
   private final WorkerContext context;
   private final AttemptId attempt;
   private final Inbox inbox;
@@ -31,7 +54,7 @@ public final class Endpoint implements TaskEndpoint {
   private final List<Runnable> safepointCallbacks = new ArrayList<>();
   private Runnable cutListener = () -> {};
   private CutPart.Stage stage = CutPart.Stage.NOT_STARTED;
-  private Optional<CutPart> cut = Optional.empty();
+  private Optional<Cut> cut = Optional.empty();
 
   Endpoint(WorkerContext context, AttemptId attempt, Listener listener) {
     this.context = context;
@@ -130,8 +153,8 @@ public final class Endpoint implements TaskEndpoint {
     List<Integer> consumedSenders;
     synchronized (context) {
       dispatcher.suspendCalls();
-      if (cut.isEmpty() || cut.get().getEpoch() != epoch) {
-        cut = Optional.of(createPart().setEpoch(epoch).build());
+      if (cut.isEmpty() || cut.get().epoch != epoch) {
+        cut = Optional.of(new Cut(epoch));
         cutListener.run();
       }
       consumedSenders = inbox.getConsumedSenders();
@@ -156,14 +179,14 @@ public final class Endpoint implements TaskEndpoint {
   /** Returns the part recorded since the gate was last open, without its processes. */
   public Optional<CutPart> getRecordedPart() {
     synchronized (context) {
-      return cut;
+      return cut.map(Cut::getPart);
     }
   }
 
   /** Returns the current values, without processes. */
   public CutPart getLivePart() {
     synchronized (context) {
-      return createPart().build();
+      return createPart(stage, dispatcher.describeWaitingCalls()).build();
     }
   }
 
@@ -214,12 +237,12 @@ public final class Endpoint implements TaskEndpoint {
     }
   }
 
-  private CutPart.Builder createPart() {
+  private CutPart.Builder createPart(CutPart.Stage partStage, List<String> waitingCalls) {
     return CutPart.newBuilder()
         .setAttempt(attempt)
-        .setStage(stage)
+        .setStage(partStage)
         .setEndpoint(getState())
-        .addAllWaitingCalls(dispatcher.describeWaitingCalls());
+        .addAllWaitingCalls(waitingCalls);
   }
 
   private EndpointState getState() {

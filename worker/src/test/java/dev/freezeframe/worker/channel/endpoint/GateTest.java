@@ -2,6 +2,7 @@ package dev.freezeframe.worker.channel.endpoint;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.freezeframe.protocol.CutPart;
 import dev.freezeframe.worker.attempt.TaskEndpoint.Gate;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -34,6 +35,19 @@ class GateTest {
     task.resume(3);
     assertThat(task.replies).containsExactly(Reply.Status.OK);
     assertThat(task.endpoint.getRecordedPart()).isEmpty();
+  }
+
+  @Test
+  void cutExcludesEventsBetweenItsRecordingAndItsFirstRead() {
+    task.send(1, "before");
+    task.call(new Request.SetState("balance", "9"));
+    CutPart expected = task.endpoint.getLivePart().toBuilder().setEpoch(2).build();
+    task.freeze(2);
+
+    task.call(FakeTask.createSend(1, "after"));
+    task.endpoint.seal();
+
+    assertThat(task.endpoint.getRecordedPart()).contains(expected);
   }
 
   @Test
