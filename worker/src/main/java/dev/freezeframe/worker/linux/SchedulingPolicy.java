@@ -17,7 +17,7 @@ public enum SchedulingPolicy {
   private static final MemorySegment ZERO_PRIORITY = Arena.global().allocate(JAVA_INT);
 
   /** About nine times the CPU share of a thread that moves messages or blobs. */
-  private static final int FREEZE_PATH_NICE_VALUE = -10;
+  static final int FREEZE_PATH_NICE_VALUE = -10;
 
   static final int PRIO_PROCESS = 0;
   private static final int SCHED_RESET_ON_FORK = 0x40000000;

@@ -16,7 +16,7 @@ import dev.freezeframe.worker.debug.DebugService;
 import dev.freezeframe.worker.execution.CelConditionEvaluator;
 import dev.freezeframe.worker.execution.ExecutionService;
 import dev.freezeframe.worker.execution.WorkerStorage;
-import dev.freezeframe.worker.linux.CompilerThreads;
+import dev.freezeframe.worker.linux.JvmThreads;
 import dev.freezeframe.worker.linux.SchedulingPolicy;
 import dev.freezeframe.worker.sandbox.LauncherOptions;
 import dev.freezeframe.worker.sandbox.LinuxSandboxLauncher;
@@ -74,7 +74,7 @@ public final class WorkerNode implements AutoCloseable {
       throws IOException {
     WorkerDescriptor descriptor = createDescriptor(config);
     WorkerNode node = new WorkerNode(directory, config, descriptor.getIncarnation(), transport);
-    CompilerThreads.lowerPriority();
+    JvmThreads.adjustPriorities();
     ControllerWarmUp.runCycles(node.channels);
     node.controlThread.execute(() -> node.startController(descriptor, config));
     LOGGER
