@@ -31,6 +31,8 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Fram
   /** Set by any thread, so that no frame is accepted or delivered after one was dropped. */
   private volatile boolean closing;
 
+  private volatile Runnable sendListener = () -> {};
+
   // Confined to the event loop.
   private @Nullable Channel channel;
   private boolean closeReported;
@@ -80,6 +82,7 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Fram
       scheduleClose("the send queue exceeds " + MAX_QUEUED_BYTES + " bytes");
       return null;
     }
+    sendListener.run();
     return currentWriter;
   }
 
@@ -119,6 +122,11 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Fram
   @Override
   public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
     fail(cause instanceof DecoderException && cause.getCause() != null ? cause.getCause() : cause);
+  }
+
+  /** Calls {@code listener} on the sender's thread before each frame is queued. */
+  void setSendListener(Runnable listener) {
+    sendListener = listener;
   }
 
   /** Returns whether sent bytes have timed out repeatedly. Runs on the event loop. */

@@ -80,13 +80,7 @@ final class PersistentConnection implements FrameConnection, FrameHandler {
   @Override
   public boolean send(byte[] frame) {
     NettyConnection connection = current;
-    if (connection == null) {
-      return false;
-    }
-    if (!isDataConnection() && System.nanoTime() - lastReceiveNanos > SILENCE_THRESHOLD_NANOS) {
-      EventLoops.executeUnlessShutDown(dialer.eventLoop(), this::checkRetransmissions);
-    }
-    return connection.send(frame);
+    return connection != null && connection.send(frame);
   }
 
   @Override
@@ -154,6 +148,13 @@ final class PersistentConnection implements FrameConnection, FrameHandler {
     return (current == null || retransmitting) && !closed && !dialer.eventLoop().isShuttingDown();
   }
 
+  /** Runs at each send, on the sender's thread, so that an idle connection needs no timer. */
+  private void checkSilence() {
+    if (!isDataConnection() && System.nanoTime() - lastReceiveNanos > SILENCE_THRESHOLD_NANOS) {
+      EventLoops.executeUnlessShutDown(dialer.eventLoop(), this::checkRetransmissions);
+    }
+  }
+
   private void checkRetransmissions() {
     NettyConnection connection = current;
     if (open && !retransmitting && connection != null && connection.isRetransmitting()) {
@@ -191,6 +192,7 @@ final class PersistentConnection implements FrameConnection, FrameHandler {
       replaced.fail(new IOException("connection replaced after packet loss"));
     }
     NettyConnection connection = dialer.createConnection(this);
+    connection.setSendListener(this::checkSilence);
     current = connection;
     var _ =
         dialer

@@ -17,6 +17,7 @@ import dev.freezeframe.transport.tls.NodeCredentials;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.embedded.EmbeddedChannel;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -184,6 +185,18 @@ class NettyTransportTest {
     assertThat(connection.send(new byte[] {2})).isTrue();
     assertThat(serverEvents.frames.take()).containsExactly(2);
     assertThat(clientEvents.closed).isEmpty();
+  }
+
+  @Test
+  void delaysHandshakeAsTheHandlerRequests() throws Exception {
+    clientEvents.handshakeDelay = Duration.ofSeconds(1);
+    long startNanos = System.nanoTime();
+
+    client.connectPersistently(address, CONTROL, clientEvents);
+    serverEvents.opened.take();
+
+    assertThat(Duration.ofNanos(System.nanoTime() - startNanos))
+        .isGreaterThanOrEqualTo(clientEvents.handshakeDelay);
   }
 
   private void startServer(int port) throws IOException {

@@ -3,7 +3,6 @@ package dev.freezeframe.transport.netty;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
-import dev.freezeframe.transport.FrameConnection;
 import dev.freezeframe.transport.FrameService;
 import dev.freezeframe.transport.NodeAddress;
 import dev.freezeframe.transport.NodeIdentity;
@@ -46,14 +45,14 @@ class PersistentConnectionTest {
   private EventLoop eventLoop;
   private Channel listener;
   private Channel firstSocket;
-  private FrameConnection connection;
+  private NettyConnection connection;
 
   @BeforeEach
   void sendFrameThatIsLost() throws Exception {
     Transport client = cluster.createTransport(NodeIdentity.ofWorker("client"));
     eventLoop = (EventLoop) client.getControlExecutor();
-    connection = client.connectPersistently(startServer(), CONTROL, clientEvents);
-    var firstConnection = (NettyConnection) clientEvents.opened.take();
+    client.connectPersistently(startServer(), CONTROL, clientEvents);
+    connection = (NettyConnection) clientEvents.opened.take();
     firstSocket = acceptedSockets.take();
     Thread.sleep(Duration.ofNanos(PersistentConnection.SILENCE_THRESHOLD_NANOS));
 
@@ -61,7 +60,7 @@ class PersistentConnectionTest {
     connection.send(new byte[] {1});
     await()
         .pollInterval(Duration.ofMillis(10))
-        .until(() -> eventLoop.submit(firstConnection::isRetransmitting).get());
+        .until(() -> eventLoop.submit(connection::isRetransmitting).get());
   }
 
   @Test
@@ -88,8 +87,7 @@ class PersistentConnectionTest {
     listener.config().setOption(IP_MINTTL, 0);
 
     assertThat(clientEvents.closed.take()).hasMessage("connection replaced after packet loss");
-    clientEvents.opened.take();
-    connection.send(new byte[] {3});
+    clientEvents.opened.take().send(new byte[] {3});
     assertThat(serverEvents.frames.take()).containsExactly(3);
   }
 

@@ -3,6 +3,7 @@ package dev.freezeframe.transport.netty;
 import dev.freezeframe.transport.FrameConnection;
 import dev.freezeframe.transport.FrameHandler;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.Semaphore;
@@ -14,6 +15,12 @@ final class RecordingHandler implements FrameHandler {
   final BlockingQueue<byte[]> frames = new LinkedBlockingQueue<>();
   final BlockingQueue<IOException> closed = new LinkedBlockingQueue<>();
   final Semaphore writable = new Semaphore(0);
+  volatile Duration handshakeDelay = Duration.ZERO;
+
+  @Override
+  public Duration getHandshakeDelay() {
+    return handshakeDelay;
+  }
 
   @Override
   public void onOpen(FrameConnection connection) {
