@@ -16,6 +16,34 @@ that can fill up. A tmpfs says nothing about `fsync`, so power loss is tested on
 **Progress by counting causes.** Predicting the exact set of reruns would copy the coordinator's logic into the checker. It bounds
 them instead: one per restart or lost attempt upstream.
 
+## Ninja builds, drains and deletions
+
+A second comparison of the documents with the checker found these gaps.
+
+| Promise | Before | Now |
+| --- | --- | --- |
+| A step lets only its task execute; `restart --source` supersedes every reader | Checked, but no test showed that the check can fail | Tested, and counted in the report |
+| P1, P3, P5 and P6 hold for a Ninja build, undeclared headers and outputs included | Outside the history | Checked |
+| No output mixes two versions of a header; an edge whose depfile lacks the header is spared | Not checked | Checked for every attempt |
+| A listed artifact is on two machines | Not checked | Checked in every listing |
+| A drained machine has no live task and no needed copy, and a drain reruns nothing | Undone after at most 2.5 s, and recorded as an outage that excused reruns | Awaited beside the faults, and checked |
+| Only finished runs are deleted; collection frees their copies and no others | Not recorded | Checked |
+
+The Ninja edges run the same task program as the workflows, so every existing check applies to them. Comparing a real compiler's
+output with local `ninja` would not do: a superseded attempt writes the same bytes as its successor.
+
+Besides the unit tests, which break a sample history, one local run used a product with three defects. Sparing every edge that has
+a depfile, reporting `drained` at once and never unpinning gave 292 violations, and each defect was named under its own promise.
+
+- **`drain` counted a dead worker's copy.** With an artifact on machines 1 and 3, and the worker of 3 killed, machine 1 was `drained`
+  as soon as machine 2 had a copy. This was found by reading the code behind the next item, and reproduced on a local cluster.
+- **The first holder check was wrong.** It demanded two machines in every listing, and failed 0.6 s after a wiped worker had rejoined,
+  when the leader had truthfully removed that holder. One machine is now allowed for 60 s after a recorded disk loss. A model that
+  did not write the exemption accepted it, and asked for that time limit.
+- **Counting causes hid lost artifacts.** The same reader noticed that any restart upstream, even one before the task had started,
+  excused the recomputation of a saved artifact. Now only an upstream attempt that may have been lost afterwards does, and an output
+  that a consumer has read counts as saved even if no listing showed it.
+
 ## On separate machines
 
 Commit 80debff, default timeouts, the signal freezer. There were 24 virtual machines on a tunnelled network: 3 replicas, 20 one-core

@@ -15,16 +15,20 @@ record ClusterEvents(
     List<DiskLoss> diskLosses,
     List<Drain> drains,
     List<RunListing> runListings) {
+  private static final long MAX_REPAIR_MS = 60_000;
+
   /**
-   * Returns whether a machine that {@code holders} lacks lost its disk between the attempt's end
-   * and the listing.
+   * Returns whether a machine that {@code holders} lacks lost its disk after the attempt's end, and
+   * so shortly before the listing that the repair may be incomplete.
    */
   boolean mayHaveLostCopy(RunRecords run, HolderReply listing, Holders holders) {
     return run.findExecution(holders.attempt()).stream()
         .map(
             execution ->
                 new Interval(
-                    execution.getLifetime().endMs() - run.getClockToleranceMs(),
+                    Math.max(
+                        execution.getLifetime().endMs() - run.getClockToleranceMs(),
+                        listing.time().startMs() - MAX_REPAIR_MS),
                     listing.time().endMs()))
         .anyMatch(
             saved ->

@@ -74,7 +74,9 @@ final class DurabilityCheck extends RunCheck {
         !run.findFinalAttempt(attempt.task()).orElse(attempt).equals(attempt)
             && !causes.isSupersededByRestart(attempt);
     expectThat(
-        !wasRecomputed || causes.countUnexplainedReruns(attempt.task()) == 0,
+        !wasRecomputed
+            || (causes.hasLaterLossUpstream(attempt)
+                && causes.countUnexplainedReruns(attempt.task()) == 0),
         "the saved artifact of %s was lost",
         attempt);
     report.addCount("artifacts verified", 1);

@@ -14,6 +14,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.stream.IntStream;
 
@@ -80,6 +81,29 @@ final class RerunCauses {
     return Graphs.findReachable(List.of(task), this::getPredecessors);
   }
 
+  /**
+   * Returns whether an attempt of an upstream task may have been lost after {@code saved} had
+   * ended.
+   */
+  boolean hasLaterLossUpstream(Attempt saved) {
+    long endMs =
+        run.findExecution(saved).map(execution -> execution.getLifetime().endMs()).orElse(0L);
+    return findUpstreamTasks(saved.task()).stream()
+        .filter(task -> !task.equals(saved.task()))
+        .flatMap(task -> listPossiblyLostAttempts(task).stream())
+        .anyMatch(lost -> findReplacementMs(lost) + 2 * run.getClockToleranceMs() > endMs);
+  }
+
+  /** Returns when the first later attempt of the same task started. */
+  private long findReplacementMs(Attempt attempt) {
+    return IntStream.rangeClosed(attempt.number() + 1, countReruns(attempt.task()) + 1)
+        .mapToObj(number -> run.findExecution(new Attempt(attempt.task(), number)))
+        .flatMap(Optional::stream)
+        .mapToLong(execution -> execution.getLifetime().startMs())
+        .min()
+        .orElse(RunRecords.END_OF_TIME_MS);
+  }
+
   long countUnexplainedReruns(String task) {
     int rerunCount = countReruns(task);
     return rerunCount == 0
@@ -101,9 +125,14 @@ final class RerunCauses {
   private long countOwnCauses(String task) {
     return restarts.stream().filter(restart -> restart.task().equals(task)).count()
         + countPresumedReads(task)
-        + IntStream.rangeClosed(1, countReruns(task))
-            .filter(number -> mayHaveBeenLost(new Attempt(task, number)))
-            .count();
+        + listPossiblyLostAttempts(task).size();
+  }
+
+  private List<Attempt> listPossiblyLostAttempts(String task) {
+    return IntStream.rangeClosed(1, countReruns(task))
+        .mapToObj(number -> new Attempt(task, number))
+        .filter(this::mayHaveBeenLost)
+        .toList();
   }
 
   private long countPresumedReads(String task) {
@@ -129,14 +158,10 @@ final class RerunCauses {
   }
 
   private boolean isAffectedByOutage(Execution execution) {
-    Attempt next = new Attempt(execution.getAttempt().task(), execution.getAttempt().number() + 1);
     Interval assigned =
         new Interval(
             execution.getLifetime().startMs() - run.getClockToleranceMs(),
-            run.findExecution(next)
-                    .map(successor -> successor.getLifetime().startMs())
-                    .orElse(RunRecords.END_OF_TIME_MS)
-                + run.getClockToleranceMs());
+            findReplacementMs(execution.getAttempt()) + run.getClockToleranceMs());
     return outages.stream()
         .anyMatch(
             outage ->

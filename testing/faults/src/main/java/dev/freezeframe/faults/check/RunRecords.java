@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.toMap;
 
+import dev.freezeframe.faults.history.Activity;
 import dev.freezeframe.faults.history.Attempt;
 import dev.freezeframe.faults.history.Event;
 import dev.freezeframe.faults.history.Event.Artifact;
@@ -89,7 +90,7 @@ final class RunRecords {
         .orElseThrow();
   }
 
-  /** Returns when a client first saw the output of each attempt. */
+  /** Returns when a client or a consumer first saw the output of each attempt. */
   Map<Attempt, Long> computeSavedTimes() {
     Map<Attempt, Long> savedMsByAttempt = new HashMap<>();
     for (ArtifactReply reply : listArtifactReplies()) {
@@ -98,6 +99,12 @@ final class RunRecords {
           .forEach(
               artifact ->
                   savedMsByAttempt.merge(artifact.attempt(), reply.time().endMs(), Math::min));
+    }
+    for (Execution execution : executions) {
+      for (Activity input : execution.listActivities(Activity.Kind.INPUT)) {
+        savedMsByAttempt.merge(
+            input.peer().attempt(), input.time().endMs() + clockToleranceMs, Math::min);
+      }
     }
     return savedMsByAttempt;
   }

@@ -159,6 +159,15 @@ class HistoryCheckerTest extends SampleHistoryFixture {
   }
 
   @Test
+  void detectsLossOfArtifactThatWasSavedAfterUpstreamRestart() throws IOException {
+    history.putListing(5000, "link.1.31");
+    history.records.put(
+        "link.2.32", "HEARTBEAT -.0.0 1 2 5500 5600\nINPUT source.2.12 1 1 5500 5500\n");
+    history.putCompletion("link.2.32", "other.1.41");
+    expectViolation(P5_DURABLE_ARTIFACTS, "the saved artifact of link#1 was lost");
+  }
+
+  @Test
   void detectsArtifactThatIsListedOnOneMachine() throws IOException {
     history.putHolders(3000, "machine-1");
     expectViolation(P5_DURABLE_ARTIFACTS, "source#1 was listed only on [machine-1]");

@@ -92,7 +92,7 @@ final class SampleHistory {
     putCommand("resume", 2000, RESUME, 1, Outcome.ACKNOWLEDGED, 2);
     putListing(3000, "source.1.11");
     putRestart(Outcome.ACKNOWLEDGED, "source", "sink");
-    putCompletion("other.1.41");
+    putCompletion("link.1.31", "other.1.41");
   }
 
   /** {@code sourceFiles} are read by the task {@code source}. */
@@ -193,7 +193,7 @@ final class SampleHistory {
   /** Lets a second attempt of the unrelated task produce its final output. */
   void rerunUnrelatedTask() {
     records.put("other.2.42", "HEARTBEAT -.0.0 1 2 4800 4900\n");
-    putCompletion("other.2.42");
+    putCompletion("link.1.31", "other.2.42");
   }
 
   Report checkHistory(Path directory) throws IOException {
@@ -214,7 +214,7 @@ final class SampleHistory {
         History.read(directory), HistoryChecker.DEFAULT_CLOCK_TOLERANCE_MS, suspendedMachines);
   }
 
-  private void putCompletion(String otherStamp) {
+  void putCompletion(String linkStamp, String otherStamp) {
     events.put(
         "completion",
         new Completion(
@@ -222,7 +222,7 @@ final class SampleHistory {
             createInterval(6000),
             Map.of(0L, "submit", 1L, "pause", 2L, "resume", 3L, "restart"),
             1,
-            createArtifacts("source.2.12", "sink.2.22", "link.1.31", otherStamp)));
+            createArtifacts("source.2.12", "sink.2.22", linkStamp, otherStamp)));
   }
 
   private static Path createRecordDirectory(Path root, String machine, long clockShiftMs)
