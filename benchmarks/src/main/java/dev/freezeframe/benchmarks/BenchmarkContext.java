@@ -83,9 +83,14 @@ final class BenchmarkContext implements AutoCloseable {
     return List.copyOf(violations);
   }
 
+  void deleteRun(BenchmarkRun run) {
+    runs.remove(run);
+    run.delete();
+  }
+
   void deleteRuns() {
     while (!runs.isEmpty()) {
-      runs.removeLast().delete();
+      deleteRun(runs.getLast());
     }
   }
 

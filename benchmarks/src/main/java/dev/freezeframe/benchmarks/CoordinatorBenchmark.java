@@ -41,6 +41,11 @@ final class CoordinatorBenchmark extends Benchmark {
   @Option(names = "--cycles", description = "The number of long freezes with a restart.")
   private int cycleCount = 3;
 
+  @Option(
+      names = "--consumer-restarts",
+      description = "The number of restarts of a task with 2,000 live consumers.")
+  private int consumerRestartCount;
+
   @Option(names = "--builds", description = "The number of runs of nightly's graph.")
   private int buildCount = 10;
 
@@ -74,8 +79,15 @@ final class CoordinatorBenchmark extends Benchmark {
       run.cancelIfUnfinished();
       Thread.sleep(LONG_HOLD_TIME);
       probe.beginPhase("builds");
+      List<BenchmarkRun> finishedRuns = new ArrayList<>(List.of(run));
       figures.putDistribution(
-          "completions_per_s", measureCompletionRates(context), Double::doubleValue);
+          "completions_per_s", measureCompletionRates(context, finishedRuns), Double::doubleValue);
+      probe.beginPhase("consumer_restarts");
+      figures.putDistribution(
+          "consumer_restart_ms", measureConsumerRestarts(context), Double::doubleValue);
+      probe.beginPhase("delete");
+      finishedRuns.forEach(context::deleteRun);
+      Thread.sleep(LONG_HOLD_TIME);
     }
     smallRun.cancelIfUnfinished();
   }
@@ -117,6 +129,25 @@ final class CoordinatorBenchmark extends Benchmark {
     return timesMs;
   }
 
+  private List<Double> measureConsumerRestarts(BenchmarkContext context)
+      throws IOException, InterruptedException {
+    if (consumerRestartCount == 0) {
+      return List.of();
+    }
+    Workload workload = RestartBenchmark.generateWorkload(options).omitProgram();
+    String producerId = workload.getTasks().getFirst().getId();
+    BenchmarkRun run = context.submitWorkload(workload);
+    List<Double> timesMs = new ArrayList<>();
+    while (timesMs.size() < consumerRestartCount) {
+      run.waitForLiveTasks();
+      run.pause();
+      timesMs.add(Stopwatch.measureMs(() -> run.restartTask(producerId)));
+      run.resume();
+    }
+    run.cancelIfUnfinished();
+    return timesMs;
+  }
+
   private List<Freeze> measureFailovers(
       BenchmarkContext context, BenchmarkRun run, RandomGenerator random)
       throws IOException, InterruptedException {
@@ -138,7 +169,8 @@ final class CoordinatorBenchmark extends Benchmark {
   }
 
   /** Each rate covers a whole run, from its creation until its last task has succeeded. */
-  private List<Double> measureCompletionRates(BenchmarkContext context)
+  private List<Double> measureCompletionRates(
+      BenchmarkContext context, List<BenchmarkRun> finishedRuns)
       throws IOException, InterruptedException {
     NightlyWorkloadGenerator generator =
         new NightlyWorkloadGenerator(
@@ -146,8 +178,9 @@ final class CoordinatorBenchmark extends Benchmark {
     List<Double> rates = new ArrayList<>();
     while (rates.size() < buildCount) {
       Workload workload = generator.generateWorkload(options.seed + rates.size()).omitProgram();
-      rates.add(
-          workload.getTasks().size() * 1e3 / context.submitWorkload(workload).finish().elapsedMs());
+      BenchmarkRun run = context.submitWorkload(workload);
+      rates.add(workload.getTasks().size() * 1e3 / run.finish().elapsedMs());
+      finishedRuns.add(run);
       Progress.printLine("completions per second: " + Math.round(rates.getLast()));
     }
     return rates;

@@ -22,16 +22,17 @@ final class RestartBenchmark extends Benchmark {
   @Option(names = "--restarts", description = "The number of restarts.")
   private int restartCount = 20;
 
+  /** Returns a workload whose first task is the producer. */
+  static Workload generateWorkload(CommonOptions options) {
+    int consumerCount = options.scaleCount(FanOutWorkloadGenerator.FULL_CONSUMER_COUNT);
+    return new FanOutWorkloadGenerator(
+            consumerCount, Workload.IDLE_CPU_COUNT, ARTIFACT_BYTES, options.getHeartbeatInterval())
+        .generateWorkload("restart");
+  }
+
   @Override
   void measure(BenchmarkContext context, Figures figures) throws IOException, InterruptedException {
-    int consumerCount = options.scaleCount(FanOutWorkloadGenerator.FULL_CONSUMER_COUNT);
-    Workload workload =
-        new FanOutWorkloadGenerator(
-                consumerCount,
-                Workload.IDLE_CPU_COUNT,
-                ARTIFACT_BYTES,
-                options.getHeartbeatInterval())
-            .generateWorkload("restart");
+    Workload workload = generateWorkload(options);
     BenchmarkRun run = context.submitWorkload(workload);
     List<DebugCycle> cycles = new ArrayList<>();
     while (cycles.size() < restartCount) {
