@@ -23,9 +23,7 @@ public record CoordinatorSettings(
   /** About 20,000 frames per second, which is what a virtual machine can send. */
   public static final int DEFAULT_PACED_FRAMES_PER_INTERVAL = 64;
 
-  /** A run takes several times its serialized plan in memory, and finished runs are kept too. */
-  public static final long DEFAULT_MAX_UNFINISHED_PLAN_BYTES =
-      Math.min(1L << 30, Runtime.getRuntime().maxMemory() / 8);
+  public static final long DEFAULT_MAX_UNFINISHED_PLAN_BYTES = 1L << 30;
 
   public CoordinatorSettings(Duration fenceTimeout, int relayGroupSize, int minRelayedWorkerCount) {
     this(

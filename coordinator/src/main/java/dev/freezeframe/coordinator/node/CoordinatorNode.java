@@ -36,6 +36,9 @@ import org.slf4j.LoggerFactory;
 public final class CoordinatorNode implements AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(CoordinatorNode.class);
 
+  /** A run takes several times its serialized plan in memory, and finished runs are kept too. */
+  private static final int HEAP_BYTES_PER_PLAN_BYTE = 8;
+
   /** In the order in which they are closed. */
   private final Deque<AutoCloseable> services = new ArrayDeque<>();
 
@@ -139,8 +142,10 @@ public final class CoordinatorNode implements AutoCloseable {
     return new CoordinatorSettings(
         timeouts.leaseDuration().plus(timeouts.watchdogGrace()).plus(timeouts.driftMargin()),
         config.relayGroupSize().orElse(CoordinatorSettings.DEFAULT_RELAY_GROUP_SIZE),
-        config
-            .minRelayedWorkerCount()
-            .orElse(CoordinatorSettings.DEFAULT_MIN_RELAYED_WORKER_COUNT));
+        config.minRelayedWorkerCount().orElse(CoordinatorSettings.DEFAULT_MIN_RELAYED_WORKER_COUNT),
+        CoordinatorSettings.DEFAULT_PACED_FRAMES_PER_INTERVAL,
+        Math.min(
+            CoordinatorSettings.DEFAULT_MAX_UNFINISHED_PLAN_BYTES,
+            Runtime.getRuntime().maxMemory() / HEAP_BYTES_PER_PLAN_BYTE));
   }
 }
