@@ -136,6 +136,11 @@ public final class BlobStore implements BlobSource {
     return layout.getBlobFile(digest);
   }
 
+  /** Returns the temporary path of a blob that is served by {@code token} before it is hashed. */
+  public Path getOfferedFile(Digest token) {
+    return layout.getTemporaryDirectory().resolve("offer-" + Digests.toHex(token));
+  }
+
   /**
    * Adds another store's file of a blob as a hard link. Returns false if that file is corrupt, gone
    * or on another file system.

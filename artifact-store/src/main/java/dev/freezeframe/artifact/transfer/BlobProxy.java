@@ -2,9 +2,14 @@ package dev.freezeframe.artifact.transfer;
 
 import dev.freezeframe.protocol.BlobReply;
 import dev.freezeframe.protocol.BlobRequest;
+import dev.freezeframe.protocol.ByteRange;
 import dev.freezeframe.protocol.Digest;
 import dev.freezeframe.protocol.ProxiedRange;
+import dev.freezeframe.protocol.RangeRequest;
 import dev.freezeframe.protocol.WorkerAddress;
+import dev.freezeframe.protocol.files.BlobFrames;
+import dev.freezeframe.protocol.files.Digests;
+import dev.freezeframe.transport.rpc.RpcStream;
 import java.io.IOException;
 import java.util.Collection;
 import java.util.Comparator;
@@ -15,8 +20,9 @@ import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
 
 /**
- * Forwards small blobs from a group of holders on one stream. A task with inputs on thousands of
- * workers thus waits for two rounds of handshakes, and its worker performs only a few dozen.
+ * Forwards the blobs of other workers: ranges of a large one, or small ones from a group of holders
+ * on one stream. A task with inputs on thousands of workers thus waits for two rounds of
+ * handshakes, and its worker performs only a few dozen.
  */
 final class BlobProxy {
   /** Below the number of connections that a worker keeps open. */
@@ -82,13 +88,42 @@ final class BlobProxy {
           BlobReply.getDefaultInstance().writeDelimitedTo(output);
         }
       } else {
-        forwardRange(range.getHolder(), digests, output);
+        forwardFromHolder(range.getHolder(), digests, output);
       }
     }
   }
 
-  private void forwardRange(WorkerAddress holder, List<Digest> digests, ChunkedOutputStream output)
-      throws IOException {
+  /** Connects {@code caller} to the worker that {@code request} names, until either end closes. */
+  void forwardRanges(RangeRequest request, RpcStream caller) throws IOException {
+    var route =
+        new RangeRoute(request.getForwardTo(), 0, request.toBuilder().clearForwardTo().build());
+    byte[] buffer = Digests.CHUNK_BUFFERS.acquireArray();
+    try (PeerStream source = client.requestRanges(route)) {
+      Thread.startVirtualThread(() -> forwardRequests(caller, source));
+      for (int count = source.getInput().read(buffer);
+          count >= 0;
+          count = source.getInput().read(buffer)) {
+        caller.getOutputStream().write(buffer, 0, count);
+      }
+    } finally {
+      Digests.CHUNK_BUFFERS.releaseArray(buffer);
+    }
+  }
+
+  private static void forwardRequests(RpcStream caller, PeerStream source) {
+    try (source) {
+      while (true) {
+        BlobFrames.readMessage(caller.getInputStream(), ByteRange.parser())
+            .writeDelimitedTo(source.getOutput());
+        source.getOutput().flush();
+      }
+    } catch (IOException _) {
+      // Closing the source ends the other direction too.
+    }
+  }
+
+  private void forwardFromHolder(
+      WorkerAddress holder, List<Digest> digests, ChunkedOutputStream output) throws IOException {
     try (PeerStream stream =
         client.requestBlobs(holder, BlobRequest.newBuilder().addAllDigests(digests).build())) {
       for (Digest digest : digests) {

@@ -128,14 +128,13 @@ final class BlobReceiver {
         blob.getValue().startWriting(file.path());
         new StripedDownload(
                 client,
-                digest,
-                sources,
+                digest.getSizeBytes(),
                 file.path(),
                 byteCount -> {
                   claim.recordWrite(byteCount);
                   blob.getValue().addBytes(byteCount);
                 })
-            .downloadAndVerify();
+            .downloadAndVerify(digest, sources);
         store.installBlob(file, digest);
       }
     }

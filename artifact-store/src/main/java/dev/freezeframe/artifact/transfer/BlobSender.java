@@ -74,13 +74,20 @@ final class BlobSender {
    */
   void sendRanges(RangeRequest request, RpcStream stream) throws IOException, InterruptedException {
     Digest digest = request.getDigest();
+    if (request.hasForwardTo()) {
+      proxy.forwardRanges(request, stream);
+      return;
+    }
+    boolean countsAsReader =
+        !request.getAwaitsFetch() && !request.getOffered() && !request.getAdditional();
     if (request.getAwaitsFetch()) {
       awaitFetch(digest, System.nanoTime() + FETCH_START_TIMEOUT.toNanos());
-    } else if (!trees.tryBeginDirectTransfer(digest)) {
+    } else if (countsAsReader && !trees.tryBeginDirectTransfer(digest)) {
       throw new RpcException(
           RpcErrorCode.RESOURCE_EXHAUSTED, "the blob has too many concurrent readers");
     }
-    try (RangeSender sender = RangeSender.open(store, digest, fetcher.findIncoming(digest))) {
+    Path file = request.getOffered() ? store.getOfferedFile(digest) : store.getBlobFile(digest);
+    try (RangeSender sender = RangeSender.open(file, digest, fetcher.findIncoming(digest))) {
       sendReply(
           stream,
           digest.getSizeBytes(),
@@ -89,7 +96,7 @@ final class BlobSender {
       throw new RpcException(
           RpcErrorCode.FAILED_PRECONDITION, "the blob is missing or truncated", e);
     } finally {
-      if (!request.getAwaitsFetch()) {
+      if (countsAsReader) {
         trees.endDirectTransfer(digest);
       }
     }

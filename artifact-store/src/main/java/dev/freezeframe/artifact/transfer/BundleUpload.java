@@ -1,17 +1,36 @@
 package dev.freezeframe.artifact.transfer;
 
+import dev.freezeframe.protocol.BlobOffer;
 import dev.freezeframe.protocol.Bundle;
+import dev.freezeframe.protocol.Digest;
 import dev.freezeframe.protocol.Incarnation;
 import dev.freezeframe.protocol.PutFrame;
 import java.io.IOException;
 import java.io.OutputStream;
+import java.util.Optional;
 
 /** Sends blobs to one worker and then has it pin their bundle. */
 public final class BundleUpload implements AutoCloseable {
   private final PeerStream stream;
 
-  BundleUpload(PeerStream stream) {
+  private final Optional<BlobOffer> offerTemplate;
+
+  BundleUpload(PeerStream stream, Optional<BlobOffer> offerTemplate) {
     this.stream = stream;
+    this.offerTemplate = offerTemplate;
+  }
+
+  boolean acceptsOffers() {
+    return offerTemplate.isPresent();
+  }
+
+  /** Replaces a blob's header and content. Its digest must follow. */
+  void offerBlob(Digest token) throws IOException {
+    PutFrame.newBuilder()
+        .setOffer(offerTemplate.orElseThrow().toBuilder().setToken(token))
+        .build()
+        .writeDelimitedTo(getOutput());
+    getOutput().flush();
   }
 
   /**

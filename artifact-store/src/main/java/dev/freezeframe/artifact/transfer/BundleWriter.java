@@ -20,19 +20,25 @@ import java.io.OutputStream;
 import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.ThreadLocalRandom;
 
 /**
  * Saves one bundle locally and on a peer. Each file is read once, which hashes it and streams it to
- * the peer, and enters the local store as a hard link. A failure of the peer is an {@link
- * RpcException}.
+ * the peer, and enters the local store as a hard link. A large file is offered instead, and the
+ * peer fetches it on several routes. A failure of the peer is an {@link RpcException}.
  */
 public final class BundleWriter implements BlobSink, AutoCloseable {
+  static final long MIN_OFFERED_BYTES = 128 << 20;
+
   private final BlobStore store;
   private final PinnedBundles pins;
   private final Optional<BundleUpload> replica;
   private final OutputStream replicaOutput;
   private final Reservation reservation;
+  private final List<TemporaryFile> offeredFiles = new ArrayList<>();
 
   /** Takes ownership of {@code replica}. Without one, the bundle is saved only locally. */
   public BundleWriter(BlobStore store, PinnedBundles pins, Optional<BundleUpload> replica) {
@@ -49,13 +55,12 @@ public final class BundleWriter implements BlobSink, AutoCloseable {
   public Digest addFile(Path file, long sizeBytes) throws IOException {
     try (InputStream input = Files.newInputStream(file, NOFOLLOW_LINKS);
         TemporaryFile stored = store.createTemporaryFile()) {
-      BlobFrames.writeHeader(sizeBytes, replicaOutput);
+      boolean linked = tryLink(file, stored);
+      OutputStream replicaContent = startReplication(stored, linked, sizeBytes);
       Digest digest;
       try (OutputStream copy =
-          tryLink(file, stored)
-              ? OutputStream.nullOutputStream()
-              : Files.newOutputStream(stored.path())) {
-        OutputStream bothCopies = new ObservedOutputStream(replicaOutput, copy::write);
+          linked ? OutputStream.nullOutputStream() : Files.newOutputStream(stored.path())) {
+        OutputStream bothCopies = new ObservedOutputStream(replicaContent, copy::write);
         var writeback =
             new WritebackObserver(
                 store.getFileAdvisor(), stored.path(), FileAdvisor.Advice.WRITE_BACK);
@@ -90,9 +95,31 @@ public final class BundleWriter implements BlobSink, AutoCloseable {
   }
 
   @Override
-  public void close() {
+  public void close() throws IOException {
     replica.ifPresent(BundleUpload::close);
     reservation.close();
+    for (TemporaryFile offered : offeredFiles) {
+      offered.close();
+    }
+  }
+
+  /** Announces a blob to the peer, and returns the stream for its content. */
+  private OutputStream startReplication(TemporaryFile stored, boolean isComplete, long sizeBytes)
+      throws IOException {
+    if (!isComplete
+        || sizeBytes < MIN_OFFERED_BYTES
+        || replica.isEmpty()
+        || !replica.get().acceptsOffers()) {
+      BlobFrames.writeHeader(sizeBytes, replicaOutput);
+      return replicaOutput;
+    }
+    byte[] randomBytes = new byte[16];
+    ThreadLocalRandom.current().nextBytes(randomBytes);
+    Digest token = Digests.createDigest(randomBytes, sizeBytes);
+    offeredFiles.add(
+        new TemporaryFile(Files.createLink(store.getOfferedFile(token), stored.path())));
+    replica.get().offerBlob(token);
+    return OutputStream.nullOutputStream();
   }
 
   /** A file that has another link is not shared, because it could be modified through that link. */

@@ -51,12 +51,26 @@ final class PeerMonitor {
   <Q extends MessageLite> PeerStream openStream(
       WorkerAddress peer, StreamMethod<Q> method, Q request, Duration idleTimeout)
       throws RpcException {
+    return openStream(peer, 0, method, request, idleTimeout);
+  }
+
+  /** See {@link RpcClient#getParallelClient} for {@code connectionIndex}. */
+  <Q extends MessageLite> PeerStream openStream(
+      WorkerAddress peer,
+      int connectionIndex,
+      StreamMethod<Q> method,
+      Q request,
+      Duration idleTimeout)
+      throws RpcException {
     // Connecting through a ping keeps it from taking as long as the stream's timeout.
     if (!isConnected(peer)) {
       pingPeer(peer);
     }
     return PeerStream.start(
-        rpc.openStream(NodeAddress.of(peer), method, request, idleTimeout), peer, this);
+        rpc.getParallelClient(connectionIndex)
+            .openStream(NodeAddress.of(peer), method, request, idleTimeout),
+        peer,
+        this);
   }
 
   /** The timeout doubles with each failure, so that a peer that is merely slow is reached. */

@@ -1,6 +1,5 @@
 package dev.freezeframe.artifact.transfer;
 
-import dev.freezeframe.artifact.store.BlobStore;
 import dev.freezeframe.protocol.ByteRange;
 import dev.freezeframe.protocol.Digest;
 import dev.freezeframe.protocol.files.BlobFrames;
@@ -9,6 +8,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
+import java.nio.file.Path;
 import java.util.Optional;
 
 /**
@@ -25,14 +25,13 @@ final class RangeSender implements Closeable {
     this.incoming = incoming;
   }
 
-  static RangeSender open(BlobStore store, Digest digest, Optional<IncomingBlob> incoming)
+  static RangeSender open(Path completeFile, Digest digest, Optional<IncomingBlob> incoming)
       throws IOException, InterruptedException {
     Optional<FileChannel> partialFile =
         incoming.isPresent() ? incoming.get().openPartialFile() : Optional.empty();
     return partialFile.isPresent()
         ? new RangeSender(partialFile.get(), digest.getSizeBytes(), incoming)
-        : new RangeSender(
-            FileChannel.open(store.getBlobFile(digest)), digest.getSizeBytes(), Optional.empty());
+        : new RangeSender(FileChannel.open(completeFile), digest.getSizeBytes(), Optional.empty());
   }
 
   /** Ends with an exception when the requester closes the stream. */

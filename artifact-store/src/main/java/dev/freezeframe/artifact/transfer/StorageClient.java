@@ -5,6 +5,7 @@ import com.google.protobuf.MessageLite;
 import com.google.protobuf.Parser;
 import dev.freezeframe.artifact.store.MissingBlobException;
 import dev.freezeframe.artifact.store.ParallelTasks;
+import dev.freezeframe.protocol.BlobOffer;
 import dev.freezeframe.protocol.BlobReply;
 import dev.freezeframe.protocol.BlobRequest;
 import dev.freezeframe.protocol.Bundle;
@@ -12,7 +13,6 @@ import dev.freezeframe.protocol.Digest;
 import dev.freezeframe.protocol.DigestList;
 import dev.freezeframe.protocol.Incarnation;
 import dev.freezeframe.protocol.PinInventory;
-import dev.freezeframe.protocol.RangeRequest;
 import dev.freezeframe.protocol.ReplicationRequest;
 import dev.freezeframe.protocol.TaskLogPage;
 import dev.freezeframe.protocol.TaskLogRequest;
@@ -28,6 +28,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
+import java.util.Optional;
 
 /**
  * Calls the storage of workers. A dead or cut-off worker fails a call in about six seconds.
@@ -97,9 +98,30 @@ public final class StorageClient {
   }
 
   public BundleUpload startUpload(WorkerAddress worker) throws RpcException {
+    return new BundleUpload(openUploadStream(worker), Optional.empty());
+  }
+
+  /**
+   * Starts an upload whose large blobs {@code worker} fetches from {@code producer}. See {@link
+   * BlobOffer}.
+   */
+  public BundleUpload startUpload(
+      WorkerAddress worker, WorkerAddress producer, List<WorkerAddress> peers) throws RpcException {
+    PeerStream stream = openUploadStream(worker);
+    List<WorkerAddress> forwarders =
+        peers.stream()
+            .filter(peer -> !peer.getMachine().equals(worker.getMachine()) && !isSuspect(peer))
+            .toList();
+    BlobOffer template =
+        BlobOffer.newBuilder().setProducer(producer).addAllForwarders(forwarders).build();
     return new BundleUpload(
-        monitor.openStream(
-            worker, StorageMethods.PUT_BLOBS, Empty.getDefaultInstance(), DISK_TIMEOUT));
+        stream,
+        monitor.getStatus(worker).getAcceptsOffers() ? Optional.of(template) : Optional.empty());
+  }
+
+  private PeerStream openUploadStream(WorkerAddress worker) throws RpcException {
+    return monitor.openStream(
+        worker, StorageMethods.PUT_BLOBS, Empty.getDefaultInstance(), REPLICATION_TIMEOUT);
   }
 
   /** Makes {@code target} pin the bundle, fetching what it lacks from {@code sources}. */
@@ -132,8 +154,13 @@ public final class StorageClient {
     return monitor.openStream(holder, StorageMethods.GET_BLOBS, request, READ_TIMEOUT);
   }
 
-  PeerStream requestRanges(WorkerAddress source, RangeRequest request) throws RpcException {
-    return monitor.openStream(source, StorageMethods.GET_RANGES, request, READ_TIMEOUT);
+  PeerStream requestRanges(RangeRoute route) throws RpcException {
+    return monitor.openStream(
+        route.worker(),
+        route.connectionIndex(),
+        StorageMethods.GET_RANGES,
+        route.request(),
+        READ_TIMEOUT);
   }
 
   void receiveBlob(WorkerAddress holder, PeerStream stream, Digest digest, OutputStream output)

@@ -8,6 +8,7 @@ import dev.freezeframe.artifact.store.PinnedBundles;
 import dev.freezeframe.artifact.store.Reservation;
 import dev.freezeframe.artifact.store.SpaceClaim;
 import dev.freezeframe.artifact.store.TemporaryFile;
+import dev.freezeframe.protocol.BlobOffer;
 import dev.freezeframe.protocol.Bundle;
 import dev.freezeframe.protocol.Digest;
 import dev.freezeframe.protocol.DigestList;
@@ -67,6 +68,7 @@ public final class StorageServer {
                 .setAvailableBytes(store.getAvailableBytes())
                 .setHeadroomBytes(store.getHeadroomBytes())
                 .setIncomingBytes(store.getIncomingBytes())
+                .setAcceptsOffers(true)
                 .build());
     registerHandler(
         server,
@@ -120,17 +122,38 @@ public final class StorageServer {
       throws IOException {
 
     try (TemporaryFile file = store.createTemporaryFile()) {
-      Digest digest;
-      try (SpaceClaim claim = store.allocateFile(file, header.getBlobSizeBytes());
-          OutputStream output = openReplica(file.path(), header.getBlobSizeBytes())) {
-        digest =
-            BlobFrames.readBlob(
-                header,
-                input,
-                new ObservedOutputStream(output, (_, _, length) -> claim.recordWrite(length)));
-      }
+      Digest digest =
+          header.hasOffer()
+              ? fetchOffer(header.getOffer(), input, file)
+              : readContent(header, input, file);
       reservation.addBlob(digest);
       store.installBlob(file, digest);
+    }
+  }
+
+  private Digest readContent(PutFrame header, InputStream input, TemporaryFile file)
+      throws IOException {
+    try (SpaceClaim claim = store.allocateFile(file, header.getBlobSizeBytes());
+        OutputStream output = openReplica(file.path(), header.getBlobSizeBytes())) {
+      return BlobFrames.readBlob(
+          header,
+          input,
+          new ObservedOutputStream(output, (_, _, length) -> claim.recordWrite(length)));
+    }
+  }
+
+  private Digest fetchOffer(BlobOffer offer, InputStream input, TemporaryFile file)
+      throws IOException {
+    long sizeBytes = offer.getToken().getSizeBytes();
+    var writeback =
+        new WritebackObserver(
+            store.getFileAdvisor(), file.path(), FileAdvisor.Advice.WRITE_BACK_AND_DROP);
+    try (SpaceClaim claim = store.allocateFile(file, sizeBytes)) {
+      Digest actual =
+          new StripedDownload(fetcher.getClient(), sizeBytes, file.path(), claim::recordWrite)
+              .downloadOffer(
+                  offer, new ObservedOutputStream(OutputStream.nullOutputStream(), writeback));
+      return BlobFrames.verifyTrailer(actual, input);
     }
   }
 

@@ -23,9 +23,9 @@ final class StripeSchedule {
   private String lastFailure = "";
 
   /** {@code prefixListener} receives the number of bytes by which the prefix has grown. */
-  StripeSchedule(long sizeBytes, int sourceCount, LongConsumer prefixListener) {
+  StripeSchedule(long sizeBytes, LongConsumer prefixListener) {
     this.sizeBytes = sizeBytes;
-    this.sourceCount = sourceCount;
+
     this.prefixListener = prefixListener;
   }
 
@@ -69,6 +69,10 @@ final class StripeSchedule {
       prefixListener.accept(prefixBytes - previousBytes);
       notifyAll();
     }
+  }
+
+  synchronized void addSource() {
+    sourceCount++;
   }
 
   /** Leaves the {@code unanswered} ranges of a failed source to the other sources. */

@@ -1,121 +1,135 @@
 package dev.freezeframe.artifact.transfer;
 
-import dev.freezeframe.protocol.ByteRange;
+import dev.freezeframe.protocol.BlobOffer;
 import dev.freezeframe.protocol.Digest;
 import dev.freezeframe.protocol.RangeRequest;
-import dev.freezeframe.protocol.WorkerAddress;
+import dev.freezeframe.protocol.files.CorruptBlobException;
 import dev.freezeframe.protocol.files.Digests;
 import java.io.FilterInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
-import java.nio.channels.Channels;
-import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardOpenOption;
-import java.util.ArrayDeque;
-import java.util.Deque;
-import java.util.Optional;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.Semaphore;
 import java.util.function.LongConsumer;
 
 /**
- * Downloads one blob from several workers at once. Each is asked for another stripe whenever it has
- * delivered one, and only for stripes that it already has, so a slow source delays only its own
- * part.
+ * Downloads one blob on several routes at once. Each is asked for another stripe whenever it has
+ * delivered one, and only for stripes that its worker already has, so a slow route delays only its
+ * own part. A download that would take long adds routes.
  */
 public final class StripedDownload {
   /** A smaller blob is not worth further connections. */
   public static final long MIN_BLOB_BYTES = 32 << 20;
 
-  /** The requests in flight to a source that has the whole blob. */
-  private static final int PIPELINE_DEPTH = 4;
+  private static final Duration RATE_INTERVAL = Duration.ofSeconds(1);
 
-  /** In a distribution tree, each level adds the time for which a slow source holds its stripes. */
-  private static final int PARTIAL_SOURCE_PIPELINE_DEPTH = 2;
+  /** The remaining time above which further connections are worth their handshakes. */
+  private static final Duration MIN_PARALLEL_DURATION = Duration.ofSeconds(1);
+
+  /** Much higher, because forwarded bytes cross the network twice. */
+  private static final Duration MIN_FORWARDING_DURATION = Duration.ofSeconds(12);
+
+  private static final int MAX_PARALLEL_ROUTES = 4;
+
+  /** Bounds the added routes of all downloads of the process, and so their receive windows. */
+  private static final Semaphore ROUTE_PERMITS = new Semaphore(12);
 
   private final StorageClient client;
-  private final Digest digest;
-  private final FetchSource.Striped sources;
+  private final long sizeBytes;
   private final Path file;
   private final StripeSchedule schedule;
+  private final ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor();
+  private final List<RangeReceiver> firstReceivers = new ArrayList<>();
+  private final List<RangeRoute> forwardedRoutes = new ArrayList<>();
+  private final Set<RangeRoute> addedRoutes = new HashSet<>();
+  private final long startNanos = System.nanoTime();
+  private long rateCheckCount;
 
   /** {@code file} must exist. See {@link StripeSchedule} for {@code prefixListener}. */
-  StripedDownload(
-      StorageClient client,
-      Digest digest,
-      FetchSource.Striped sources,
-      Path file,
-      LongConsumer prefixListener) {
+  StripedDownload(StorageClient client, long sizeBytes, Path file, LongConsumer prefixListener) {
     this.client = client;
-    this.digest = digest;
-    this.sources = sources;
+    this.sizeBytes = sizeBytes;
     this.file = file;
-    this.schedule =
-        new StripeSchedule(digest.getSizeBytes(), sources.workers().size(), prefixListener);
+    this.schedule = new StripeSchedule(sizeBytes, prefixListener);
   }
 
-  /** Hashes the file as its prefix grows. Fails if every source does, or if the file is corrupt. */
-  void downloadAndVerify() throws IOException {
-    try (ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor()) {
-      sources.workers().forEach(source -> executor.execute(() -> receiveStripes(source)));
-      try (InputStream input = new PrefixInputStream(Files.newInputStream(file))) {
-        Digests.copyAndVerify(input, digest, OutputStream.nullOutputStream());
-      } finally {
-        executor.shutdownNow();
-      }
+  /** Downloads an offered blob. See {@link #downloadAndHash}. */
+  Digest downloadOffer(BlobOffer offer, OutputStream copy) throws IOException {
+    var direct =
+        new RangeRoute(
+            offer.getProducer(),
+            0,
+            RangeRequest.newBuilder().setDigest(offer.getToken()).setOffered(true).build());
+    offer.getForwardersList().stream().map(direct::forwardThrough).forEach(forwardedRoutes::add);
+    return downloadAndHash(List.of(direct), copy);
+  }
+
+  void downloadAndVerify(Digest digest, FetchSource.Striped sources) throws IOException {
+    RangeRequest request =
+        RangeRequest.newBuilder().setDigest(digest).setAwaitsFetch(!sources.areHolders()).build();
+    List<RangeRoute> routes =
+        sources.workers().stream().map(worker -> new RangeRoute(worker, 0, request)).toList();
+    if (!downloadAndHash(routes, OutputStream.nullOutputStream()).equals(digest)) {
+      throw new CorruptBlobException(digest);
     }
   }
 
   /**
-   * Runs until it is interrupted, because it may have to take over the stripes of another source.
+   * Hashes the file, and passes it to {@code copy}, as its prefix grows. Fails if every route does.
    */
-  private void receiveStripes(WorkerAddress source) {
-    RangeRequest request =
-        RangeRequest.newBuilder().setDigest(digest).setAwaitsFetch(!sources.areHolders()).build();
-    Deque<ByteRange> requested = new ArrayDeque<>();
-    try (PeerStream stream = client.requestRanges(source, request);
-        FileChannel output = FileChannel.open(file, StandardOpenOption.WRITE)) {
-      long availableBytes = 0;
-      while (true) {
-        requestRanges(stream.getOutput(), requested, availableBytes);
-        ByteRange range = requested.getFirst();
-        if (range.getLengthBytes() == 0) {
-          availableBytes = stream.readMessage(ByteRange.parser()).getLengthBytes();
-        } else {
-          Digests.copyBytes(
-              stream.getInput(),
-              range.getLengthBytes(),
-              Channels.newOutputStream(output.position(range.getOffsetBytes())));
-          schedule.markWritten(range);
-        }
-        requested.removeFirst();
-      }
-    } catch (IOException | RuntimeException e) {
-      schedule.removeSource(requested, e.toString());
+  private Digest downloadAndHash(List<RangeRoute> routes, OutputStream copy) throws IOException {
+    try (InputStream input = new PrefixInputStream(Files.newInputStream(file))) {
+      routes.forEach(route -> firstReceivers.add(startReceiver(route)));
+      return Digests.copyAndHash(input, sizeBytes, copy);
+    } finally {
+      executor.shutdownNow();
+      executor.close();
+      ROUTE_PERMITS.release(addedRoutes.size());
     }
   }
 
-  /** Fills the pipeline up to an empty range, and waits if {@code requested} would stay empty. */
-  private void requestRanges(OutputStream output, Deque<ByteRange> requested, long availableBytes)
-      throws IOException {
-    int depth =
-        availableBytes < digest.getSizeBytes() ? PARTIAL_SOURCE_PIPELINE_DEPTH : PIPELINE_DEPTH;
-    while (requested.isEmpty()
-        || (requested.size() < depth && requested.getLast().getLengthBytes() > 0)) {
-      Optional<ByteRange> range = schedule.takeRange(availableBytes);
-      if (range.isPresent()) {
-        requested.add(range.get());
-        range.get().writeDelimitedTo(output);
-      } else if (requested.isEmpty()) {
-        schedule.awaitUnassignedStripe();
-      } else {
-        break;
-      }
+  private RangeReceiver startReceiver(RangeRoute route) {
+    var receiver = new RangeReceiver(route, schedule);
+    executor.execute(() -> receiver.receiveStripes(client, file));
+    return receiver;
+  }
+
+  private void addRoutesIfSlow(long receivedBytes) {
+    long elapsedNanos = System.nanoTime() - startNanos;
+    if (elapsedNanos < (rateCheckCount + 1) * RATE_INTERVAL.toNanos()) {
+      return;
     }
-    output.flush();
+    rateCheckCount++;
+    double remainingNanos = (double) elapsedNanos * (sizeBytes - receivedBytes) / receivedBytes;
+    // The first checks would not yet show what the parallel routes achieve.
+    if (rateCheckCount > 2 && remainingNanos > MIN_FORWARDING_DURATION.toNanos()) {
+      forwardedRoutes.forEach(this::addRoute);
+    }
+    if (remainingNanos > MIN_PARALLEL_DURATION.toNanos()) {
+      firstReceivers.stream()
+          .filter(RangeReceiver::hasWholeBlob)
+          .flatMap(receiver -> receiver.getRoute().listParallelRoutes().stream())
+          .sorted(Comparator.comparingInt(RangeRoute::connectionIndex))
+          .limit(MAX_PARALLEL_ROUTES)
+          .forEach(this::addRoute);
+    }
+  }
+
+  private void addRoute(RangeRoute route) {
+    if (!addedRoutes.contains(route) && ROUTE_PERMITS.tryAcquire()) {
+      addedRoutes.add(route);
+      startReceiver(route);
+    }
   }
 
   /** Blocks each read until the bytes that it asks for have been written. */
@@ -131,6 +145,7 @@ public final class StripedDownload {
       schedule.awaitPrefix(positionBytes + length);
       int count = in.read(buffer, offset, length);
       positionBytes += count;
+      addRoutesIfSlow(positionBytes);
       return count;
     }
   }

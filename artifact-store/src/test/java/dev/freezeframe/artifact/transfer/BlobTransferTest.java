@@ -234,6 +234,24 @@ class BlobTransferTest {
   }
 
   @Test
+  void replicatesThroughAForwarderIfTheDirectLinkIsSlowAndSurvivesItsFailure() throws Exception {
+    Path file = writeFile("file", (int) BundleWriter.MIN_OFFERED_BYTES + 1);
+    holder.chunkDelay = Duration.ofMillis(250);
+
+    Future<Bundle> save =
+        executor.submit(() -> holder.saveTree(file, Optional.of(peer), consumer.address));
+    await()
+        .atMost(Duration.ofSeconds(30))
+        .until(() -> consumer.sentBytes.get() > 5L * Digests.CHUNK_BYTES);
+    consumer.close();
+    holder.chunkDelay = Duration.ZERO;
+
+    assertThat(peer.containsBundle(save.get())).isTrue();
+    assertThat(peer.pins.listBlobs("bundle")).hasSize(1);
+    assertThat(holder.store.createTemporaryFile().path().getParent()).isEmptyDirectory();
+  }
+
+  @Test
   void ranksPeersForALargeUploadByRateAndLoad() throws Exception {
     assumeTrue(
         peer.store.getAvailableBytes() > 3 * peer.store.getHeadroomBytes(),

@@ -27,12 +27,14 @@ import java.io.OutputStream;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Stream;
 
 /** The storage of one worker on a real transport, with hooks into what it serves. */
@@ -47,6 +49,9 @@ final class StorageNode implements RpcServer, Closeable {
 
   /** Until it completes, each stream that this node serves stalls after its first large chunk. */
   volatile CompletableFuture<Boolean> transferGate = CompletableFuture.completedFuture(true);
+
+  /** The delay after each large chunk that this node serves. */
+  volatile Duration chunkDelay = Duration.ZERO;
 
   /** Until it completes, this node answers no ping. */
   volatile CompletableFuture<Boolean> pingGate = CompletableFuture.completedFuture(true);
@@ -72,13 +77,14 @@ final class StorageNode implements RpcServer, Closeable {
     new StorageServer(store, pins, fetcher).registerMethods(this);
   }
 
-  Bundle saveTree(Path file, Optional<StorageNode> peer) throws IOException {
+  Bundle saveTree(Path file, Optional<StorageNode> peer, WorkerAddress... forwarders)
+      throws IOException {
     try (BundleWriter writer =
         new BundleWriter(
             store,
             pins,
             peer.isPresent()
-                ? Optional.of(client.startUpload(peer.get().address))
+                ? Optional.of(client.startUpload(peer.get().address, address, List.of(forwarders)))
                 : Optional.empty())) {
       return writer
           .pinBundle(
@@ -152,6 +158,7 @@ final class StorageNode implements RpcServer, Closeable {
                         sentBytes.addAndGet(length);
                         if (length == Digests.CHUNK_BYTES) {
                           transferGate.join();
+                          LockSupport.parkNanos(chunkDelay.toNanos());
                         }
                       }));
             });

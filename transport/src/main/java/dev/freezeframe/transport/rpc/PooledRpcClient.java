@@ -35,6 +35,7 @@ public final class PooledRpcClient implements RpcClient {
   private final Transport transport;
   private final Executor idleCheckExecutor;
   private final Map<NodeAddress, ClientSession> sessions = new ConcurrentHashMap<>();
+  private final Map<Integer, RpcClient> parallelClients = new ConcurrentHashMap<>();
   private volatile @Nullable NodeAddress retainedAddress;
 
   public PooledRpcClient(Transport transport) {
@@ -83,6 +84,13 @@ public final class PooledRpcClient implements RpcClient {
                 getSession(address);
               }
             });
+  }
+
+  @Override
+  public RpcClient getParallelClient(int connectionIndex) {
+    return connectionIndex == 0
+        ? this
+        : parallelClients.computeIfAbsent(connectionIndex, _ -> new PooledRpcClient(transport));
   }
 
   boolean isRetained(NodeAddress address) {

@@ -24,4 +24,12 @@ public interface RpcClient {
    * until this method is called with another address. Does not block.
    */
   void retainConnection(NodeAddress address);
+
+  /**
+   * Returns a client whose connections are separate for each {@code connectionIndex}, since
+   * networks often limit the rate of one connection. Index 0 is this client.
+   */
+  default RpcClient getParallelClient(int connectionIndex) {
+    return this;
+  }
 }

@@ -29,10 +29,12 @@ final class BundleSaver {
   private final BlobStore store;
   private final PinnedBundles pins;
   private final StorageClient client;
+  private final WorkerAddress self;
   private final ReplicaSelector selector;
   private volatile List<WorkerAddress> peers = List.of();
 
-  BundleSaver(BlobStore store, PinnedBundles pins, StorageClient client) {
+  BundleSaver(BlobStore store, PinnedBundles pins, StorageClient client, WorkerAddress self) {
+    this.self = self;
     this.store = store;
     this.pins = pins;
     this.client = client;
@@ -49,7 +51,7 @@ final class BundleSaver {
         new RpcException(RpcErrorCode.UNAVAILABLE, "no worker on a second machine is available");
     for (WorkerAddress peer : selector.rankPeers(peers, estimatedBytes)) {
       try {
-        BundleUpload upload = client.startUpload(peer);
+        BundleUpload upload = client.startUpload(peer, self, peers);
         long startNanos = System.nanoTime();
         SavedBundle saved = saveBundle(content, Optional.of(upload));
         selector.recordUpload(

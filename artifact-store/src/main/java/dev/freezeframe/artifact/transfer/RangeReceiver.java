@@ -1,0 +1,85 @@
+package dev.freezeframe.artifact.transfer;
+
+import dev.freezeframe.protocol.ByteRange;
+import dev.freezeframe.protocol.files.Digests;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.nio.channels.Channels;
+import java.nio.channels.FileChannel;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.Optional;
+
+/** Requests stripes on one route, and writes them to the blob's file. */
+final class RangeReceiver {
+  /** The requests in flight on the first route to a worker that has the whole blob. */
+  private static final int MAX_PIPELINE_DEPTH = 4;
+
+  /** In a distribution tree, each level adds the time for which a slow route holds its stripes. */
+  private static final int MIN_PIPELINE_DEPTH = 2;
+
+  private final RangeRoute route;
+  private final StripeSchedule schedule;
+  private final Deque<ByteRange> requested = new ArrayDeque<>();
+  private volatile long availableBytes;
+
+  RangeReceiver(RangeRoute route, StripeSchedule schedule) {
+    this.route = route;
+    this.schedule = schedule;
+    schedule.addSource();
+  }
+
+  RangeRoute getRoute() {
+    return route;
+  }
+
+  boolean hasWholeBlob() {
+    return availableBytes == route.request().getDigest().getSizeBytes();
+  }
+
+  /**
+   * Runs until it is interrupted, because it may have to take over the stripes of another route.
+   */
+  void receiveStripes(StorageClient client, Path file) {
+    try (PeerStream stream = client.requestRanges(route);
+        FileChannel output = FileChannel.open(file, StandardOpenOption.WRITE)) {
+      while (true) {
+        requestRanges(stream.getOutput());
+        ByteRange range = requested.getFirst();
+        if (range.getLengthBytes() == 0) {
+          availableBytes = stream.readMessage(ByteRange.parser()).getLengthBytes();
+        } else {
+          Digests.copyBytes(
+              stream.getInput(),
+              range.getLengthBytes(),
+              Channels.newOutputStream(output.position(range.getOffsetBytes())));
+          schedule.markWritten(range);
+        }
+        requested.removeFirst();
+      }
+    } catch (IOException | RuntimeException e) {
+      schedule.removeSource(requested, e.toString());
+    }
+  }
+
+  /** Fills the pipeline up to an empty range, and waits if it would stay empty. */
+  private void requestRanges(OutputStream output) throws IOException {
+    boolean isFirstRoute = route.connectionIndex() == 0 && !route.request().hasForwardTo();
+    int depth = isFirstRoute && hasWholeBlob() ? MAX_PIPELINE_DEPTH : MIN_PIPELINE_DEPTH;
+    while (requested.isEmpty()
+        || (requested.size() < depth && requested.getLast().getLengthBytes() > 0)) {
+      Optional<ByteRange> range = schedule.takeRange(availableBytes);
+      if (range.isPresent()) {
+        requested.add(range.get());
+        range.get().writeDelimitedTo(output);
+      } else if (requested.isEmpty()) {
+        schedule.awaitUnassignedStripe();
+      } else {
+        break;
+      }
+    }
+    output.flush();
+  }
+}
