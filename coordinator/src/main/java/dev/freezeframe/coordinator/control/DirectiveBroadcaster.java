@@ -101,8 +101,12 @@ final class DirectiveBroadcaster implements StateListener {
     }
     framesByRelay.forEach(sessions::sendToRelay);
     if (!relayed.isEmpty()) {
-      scheduleRetransmission(
-          run, directive.getVersion(), relayed, (int) (relayed.size() * MAX_STRAGGLER_FRACTION), 1);
+      // One dead relay makes its whole group late.
+      int maxStragglerCount =
+          framesByRelay.values().stream()
+              .mapToInt(RelayedDirective.Builder::getTargetsCount)
+              .reduce((int) (relayed.size() * MAX_STRAGGLER_FRACTION), Math::max);
+      scheduleRetransmission(run, directive.getVersion(), relayed, maxStragglerCount, 1);
     }
   }
 
