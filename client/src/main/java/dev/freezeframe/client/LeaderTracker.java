@@ -96,7 +96,8 @@ final class LeaderTracker implements AutoCloseable {
     if (!probes.containsKey(endpoint)) {
       HttpsConnection connection = pool.acquireConnection(endpoint);
       probes.put(endpoint, connection);
-      Thread.ofVirtual().name("leader-probe").start(() -> runProbe(connection));
+      // The JDK's poller for virtual threads stays in native code, which delays the exit by 300 ms.
+      Thread.ofPlatform().daemon().name("leader-probe").start(() -> runProbe(connection));
     }
   }
 
