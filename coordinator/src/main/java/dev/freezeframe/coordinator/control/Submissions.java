@@ -19,7 +19,7 @@ import java.util.concurrent.CompletableFuture;
  */
 final class Submissions {
   /** Overlaps transfer, fsync and parsing. A pause waits behind at most this many chunks. */
-  private static final int MAX_UNCOMMITTED_CHUNKS = 3;
+  private static final int MAX_UNCOMMITTED_CHUNKS = 6;
 
   private final ClusterState cluster;
   private final Proposals proposals;

@@ -16,6 +16,7 @@ import dev.freezeframe.transport.Transport;
 import dev.freezeframe.transport.netty.EventLoops;
 import java.io.Closeable;
 import java.io.IOException;
+import java.util.concurrent.Executor;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.function.Consumer;
 
@@ -35,6 +36,15 @@ final class ReplicatedCoordinator implements Closeable {
   private final ScheduledExecutorService executor =
       EventLoops.createExecutor("coordinator-control");
   private final ControlThread thread = new HaltingControlThread(executor);
+  private final ScheduledExecutorService proposalExecutor =
+      EventLoops.createExecutor("coordinator-proposals");
+
+  /**
+   * Serializes log entries, which would take a tenth of the control thread's time, and proposes
+   * them in order.
+   */
+  private final Executor proposalThread = new HaltingControlThread(proposalExecutor);
+
   private final WorkerConnections workers = new WorkerConnections(thread, this::onWorkerCountGrown);
   private final Coordinator coordinator;
   private final CoordinatorStateMachine stateMachine;
@@ -64,6 +74,7 @@ final class ReplicatedCoordinator implements Closeable {
   @Override
   public void close() throws IOException {
     replica.close();
+    proposalExecutor.execute(proposalExecutor::shutdownNow);
     // Queued behind the end of leadership, which fails the requests that are still waiting.
     executor.execute(executor::shutdownNow);
   }
@@ -86,7 +97,7 @@ final class ReplicatedCoordinator implements Closeable {
   private final class Ports implements CoordinatorPorts {
     @Override
     public void propose(RecordBatch batch) {
-      replica.proposeEntry(batch.getTerm(), batch.toByteArray());
+      proposalThread.execute(() -> replica.proposeEntry(batch.getTerm(), batch.toByteArray()));
     }
 
     @Override
