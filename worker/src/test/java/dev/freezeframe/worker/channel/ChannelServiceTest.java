@@ -37,8 +37,13 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.Set;
+import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.FutureTask;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -190,6 +195,38 @@ class ChannelServiceTest {
       sender.send("receiver", new byte[1]);
       assertThat(receiver.receive()).contains(new Message("sender", 1, 1, new byte[1]));
     }
+  }
+
+  @Test
+  void stopsReadingRequestsOfATaskThatHasTooManyBytesInProgress() throws Exception {
+    int admittedCount = TaskLimits.MAX_CONCURRENT_REQUEST_BYTES / TaskLimits.MAX_PAYLOAD_BYTES;
+    int requestCount = 3 * admittedCount;
+    AtomicInteger readCount = new AtomicInteger();
+    CountDownLatch disconnect = new CountDownLatch(1);
+    Callable<Boolean> sendAllButTheEnd =
+        () -> {
+          try (SocketChannel socket =
+              SocketChannel.open(UnixDomainSocketAddress.of(workers.sender.socketPath()))) {
+            socket.write(
+                ByteBuffer.allocate(TaskLimits.MAX_PAYLOAD_BYTES)
+                    .putInt(0, TaskLimits.MAX_PAYLOAD_BYTES));
+            readCount.incrementAndGet();
+            return disconnect.await(TIMEOUT.toSeconds(), TimeUnit.SECONDS);
+          }
+        };
+    for (int index = 0; index < requestCount; index++) {
+      Thread.ofPlatform().daemon().start(new FutureTask<>(sendAllButTheEnd));
+    }
+
+    try {
+      await()
+          .atMost(TIMEOUT)
+          .during(Duration.ofMillis(300))
+          .until(() -> readCount.get() == admittedCount);
+    } finally {
+      disconnect.countDown();
+    }
+    await().atMost(TIMEOUT).until(() -> readCount.get() == requestCount);
   }
 
   @Test

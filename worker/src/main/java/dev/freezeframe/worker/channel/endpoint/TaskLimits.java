@@ -4,6 +4,7 @@ package dev.freezeframe.worker.channel.endpoint;
 public final class TaskLimits {
   public static final int MAX_PAYLOAD_BYTES = 4 << 20;
   public static final int MAX_REQUEST_BYTES = MAX_PAYLOAD_BYTES + (64 << 10);
+  public static final int MAX_CONCURRENT_REQUEST_BYTES = 16 << 20;
   public static final int MAX_BATCH_COUNT = 65_536;
   public static final int MAX_NAME_BYTES = 1024;
   public static final int MAX_STATE_BYTES = 1 << 20;

@@ -20,18 +20,25 @@ final class SocketConnection implements TaskConnection {
   private final Endpoint endpoint;
   private final SocketChannel socket;
   private final SelectionKey key;
+  private final RequestBudget budget;
   private final Consumer<SocketConnection> onClosed;
   private final ByteBuffer lengthField = ByteBuffer.allocate(Integer.BYTES);
   private ByteBuffer request = EMPTY;
   private ByteBuffer unwrittenReply = EMPTY;
   private boolean callInProgress;
+  private int chargedBytes;
 
   SocketConnection(
-      SocketLoop loop, Endpoint endpoint, SocketChannel socket, Consumer<SocketConnection> onClosed)
+      SocketLoop loop,
+      Endpoint endpoint,
+      SocketChannel socket,
+      RequestBudget budget,
+      Consumer<SocketConnection> onClosed)
       throws IOException {
     this.loop = loop;
     this.endpoint = endpoint;
     this.socket = socket;
+    this.budget = budget;
     this.onClosed = onClosed;
     this.key = loop.registerSocket(socket);
     key.interestOps(SelectionKey.OP_READ).attach((Runnable) this::handleReadiness);
@@ -52,6 +59,7 @@ final class SocketConnection implements TaskConnection {
   void close() {
     if (socket.isOpen()) {
       SocketLoop.closeSocket(socket);
+      releaseBudget();
       onClosed.accept(this);
       endpoint.handleDisconnect(this);
     }
@@ -73,6 +81,10 @@ final class SocketConnection implements TaskConnection {
   }
 
   private void readInput() throws IOException {
+    boolean beginsRequest = !callInProgress && lengthField.hasRemaining();
+    if (beginsRequest && !budget.admitRequest(key)) {
+      return;
+    }
     ByteBuffer input = loop.getTransferBuffer();
     if (socket.read(input) < 0) {
       throw new EOFException();
@@ -103,6 +115,8 @@ final class SocketConnection implements TaskConnection {
                 .formatted(frameBytes, TaskLimits.MAX_REQUEST_BYTES));
       }
       request = ByteBuffer.allocate((int) frameBytes);
+      chargedBytes = request.capacity();
+      budget.chargeBytes(chargedBytes);
     }
     return fillBuffer(request, input);
   }
@@ -136,7 +150,13 @@ final class SocketConnection implements TaskConnection {
       key.interestOps(SelectionKey.OP_READ);
       unwrittenReply = EMPTY;
       callInProgress = false;
+      releaseBudget();
     }
+  }
+
+  private void releaseBudget() {
+    budget.releaseBytes(chargedBytes);
+    chargedBytes = 0;
   }
 
   /** Moves as many bytes as fit, and returns whether {@code target} is full. */

@@ -26,6 +26,7 @@ public final class TaskSocket implements AutoCloseable {
   private final Endpoint endpoint;
   private final ServerSocketChannel server;
   private final SelectionKey key;
+  private final RequestBudget requestBudget = new RequestBudget();
 
   /** Confined to the loop's thread. */
   private final Set<SocketConnection> connections = new HashSet<>();
@@ -79,7 +80,8 @@ public final class TaskSocket implements AutoCloseable {
       if (socket == null) {
         return;
       }
-      var connection = new SocketConnection(loop, endpoint, socket, connections::remove);
+      var connection =
+          new SocketConnection(loop, endpoint, socket, requestBudget, connections::remove);
       connections.add(connection);
       if (connections.size() > TaskLimits.MAX_CONNECTION_COUNT) {
         connection.refuseAndClose(
