@@ -1,0 +1,35 @@
+package dev.freezeframe.client;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowableOfType;
+
+import dev.freezeframe.api.ApiError;
+import dev.freezeframe.api.ErrorCode;
+import java.io.EOFException;
+import java.net.URI;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class RetryPolicyTest {
+  private static final URI ENDPOINT = URI.create("https://localhost:7401");
+
+  @ParameterizedTest
+  @CsvSource({"false, UNAUTHORIZED", "true, OUTCOME_UNKNOWN"})
+  void reportsRefusedTokenByWhetherAnEarlierAttemptWasSent(
+      boolean requestStarted, ClientException.Kind expected) {
+    var tracker = new LeaderTracker(List.of(ENDPOINT), /* pool= */ null);
+    var policy = new RetryPolicy(ApiCall.post("/v1/runs"), tracker, Duration.ofMinutes(1));
+    policy.onConnectionFailure(ENDPOINT, new EOFException(), requestStarted);
+    ApiError error = ApiError.of(ErrorCode.UNAUTHENTICATED, "unknown token");
+
+    ClientException failure =
+        catchThrowableOfType(
+            ClientException.class,
+            () -> policy.onErrorReply(ENDPOINT, 401, error, Optional.empty()));
+
+    assertThat(failure.getKind()).isEqualTo(expected);
+  }
+}
