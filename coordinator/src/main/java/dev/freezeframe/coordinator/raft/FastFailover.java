@@ -10,9 +10,10 @@ import java.util.Map;
 /**
  * Decides, free of I/O, whether a follower starts an election before its election timeout.
  *
- * <p>When a leader's process ends, the kernel closes its connections at once. Like a pre-vote, the
- * decision needs a quorum that has lost the leader, so one broken connection deposes nobody. Only
- * the most advanced member of that quorum campaigns, so the vote is not split.
+ * <p>When a leader's process ends, the kernel closes its connections at once. {@link
+ * HeartbeatMonitor} notices one that is stalled or cut off. Like a pre-vote, the decision needs a
+ * quorum that has lost the leader, so one broken connection deposes nobody. Only the most advanced
+ * member of that quorum campaigns, so the vote is not split.
  */
 final class FastFailover {
   private FastFailover() {}

@@ -6,8 +6,8 @@ import com.alipay.sofa.jraft.option.ReadOnlyOption;
 
 /** SOFAJRaft's settings. They also carry the replica's client to {@link TransportRpcFactory}. */
 final class RaftNodeOptions extends NodeOptions {
-  /** Applies to a silent leader only: {@link FastFailover} replaces one whose process has ended. */
-  static final int ELECTION_TIMEOUT_MS = 400;
+  /** Leaves {@link FastFailover} time to finish first, so that the vote is not split. */
+  static final int ELECTION_TIMEOUT_MS = 600;
 
   static final int QUEUE_CAPACITY = 8192;
 

@@ -20,10 +20,12 @@ import dev.freezeframe.protocol.ReplicaStatus;
 import dev.freezeframe.transport.config.CoordinatorEndpoint;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.function.BooleanSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -129,14 +131,20 @@ final class RaftParticipant {
   }
 
   /** Starts an election if {@code replicaId} is the leader and {@link FastFailover} agrees. */
-  void handleDisconnect(String replicaId) throws IOException, InterruptedException {
-    // The other followers may notice the closed connection slightly later.
-    for (int i = 0; i < FAILOVER_QUERY_COUNT && isDisconnectedLeader(replicaId); i++) {
+  void handleLostContact(String replicaId, BooleanSupplier isInContact)
+      throws IOException, InterruptedException {
+    // The other followers may notice the loss slightly later.
+    for (int i = 0;
+        i < FAILOVER_QUERY_COUNT && isLeader(replicaId) && !isInContact.getAsBoolean();
+        i++) {
       ReplicaStatus ownStatus = context.storage().readStatus();
+      // A query to a silent leader would only time out.
+      List<CoordinatorEndpoint> followers =
+          PeerIds.decodeAllMembers(ownStatus).stream()
+              .filter(member -> !member.id().equals(replicaId))
+              .toList();
       Map<String, ReplicaStatus> answers =
-          context
-              .client()
-              .queryStatuses(PeerIds.decodeAllMembers(ownStatus), FAILOVER_QUERY_TIMEOUT_MS);
+          context.client().queryStatuses(followers, FAILOVER_QUERY_TIMEOUT_MS);
       if (!refreshVoteFilter().isRestricting()
           && FastFailover.shouldCampaign(context.options().id(), ownStatus, replicaId, answers)) {
         startElection(ownStatus.getTerm());
@@ -186,9 +194,8 @@ final class RaftParticipant {
         : node.handleRequestVoteRequest(request);
   }
 
-  private boolean isDisconnectedLeader(String replicaId) {
-    return getLeader().filter(leader -> leader.id().equals(replicaId)).isPresent()
-        && !context.client().getConnectedReplicas().contains(replicaId);
+  private boolean isLeader(String replicaId) {
+    return getLeader().filter(leader -> leader.id().equals(replicaId)).isPresent();
   }
 
   private void connectToMembers() {

@@ -3,6 +3,7 @@ package dev.freezeframe.coordinator.raft;
 import com.alipay.sofa.jraft.Status;
 import com.alipay.sofa.jraft.error.RaftError;
 import com.alipay.sofa.jraft.rpc.RpcRequestClosure;
+import com.alipay.sofa.jraft.rpc.RpcRequests.AppendEntriesRequest;
 import com.google.protobuf.Message;
 import dev.freezeframe.protocol.ReplicaStatus;
 import dev.freezeframe.protocol.ReplicaStatusRequest;
@@ -29,8 +30,7 @@ public final class RaftReplica implements Closeable {
     // SOFAJRaft sizes its process-wide pools for hundreds of groups per core. There is one group.
     System.setProperty("jraft.available_processors", "2");
     // Protobuf warns that SOFAJRaft's generated code can be made to parse slowly. Only the holder
-    // of
-    // a coordinator's certificate can send it a message.
+    // of a coordinator's certificate can send it a message.
     System.setProperty("com.google.protobuf.use_unsafe_pre22_gencode", "true");
   }
 
@@ -38,6 +38,7 @@ public final class RaftReplica implements Closeable {
   private final ReplicaServer server;
   private final StartupGuard guard;
   private final Thread startupThread;
+  private final HeartbeatMonitor heartbeats = new HeartbeatMonitor(this::handleLostContact);
 
   /** Empty until the guard admits this replica, and after it is closed. */
   private volatile Optional<RaftParticipant> participant = Optional.empty();
@@ -49,7 +50,7 @@ public final class RaftReplica implements Closeable {
         new ReplicaContext(
             options,
             new ReplicaStorage(options, stateMachine::onFailure),
-            new ReplicaClient(options, transport, this::handleDisconnect),
+            new ReplicaClient(options, transport, this::handleLostContact),
             stateMachine,
             Executors.newCachedThreadPool(
                 Thread.ofPlatform().name("raft-background-", 0).daemon().factory()));
@@ -76,6 +77,7 @@ public final class RaftReplica implements Closeable {
 
   /** Returns at once. The replica takes part in Raft once enough other replicas have answered. */
   public void start() {
+    heartbeats.start();
     startupThread.start();
   }
 
@@ -166,6 +168,7 @@ public final class RaftReplica implements Closeable {
   public void close() throws IOException {
     guard.cancelWait();
     try {
+      heartbeats.stop();
       startupThread.join();
       Optional<RaftParticipant> last = participant;
       participant = Optional.empty();
@@ -201,18 +204,30 @@ public final class RaftReplica implements Closeable {
       ReplicaStatus stored =
           context.storage().readStatus().toBuilder()
               .setParticipating(current.isPresent())
-              .addAllConnectedReplicas(context.client().getConnectedReplicas())
+              .addAllConnectedReplicas(getReplicasInContact())
               .build();
       responder.sendResponse(
           current.map(active -> active.includeUnsyncedEntries(stored)).orElse(stored));
     } else if (current.isPresent()) {
+      if (request instanceof AppendEntriesRequest append) {
+        heartbeats.recordHeartbeat(append.getServerId());
+      }
       current.get().handleRequest(request, responder);
     } else {
       responder.run(new Status(RaftError.EHOSTDOWN, "the replica does not take part in Raft"));
     }
   }
 
-  private void handleDisconnect(String replicaId) {
+  /**
+   * Returns the replicas with an open connection, except a leader whose heartbeats have stopped.
+   */
+  private List<String> getReplicasInContact() {
+    List<String> replicas = new ArrayList<>(context.client().getConnectedReplicas());
+    heartbeats.findSilentLeader().ifPresent(replicas::remove);
+    return replicas;
+  }
+
+  private void handleLostContact(String replicaId) {
     participant.ifPresent(
         active ->
             context
@@ -220,7 +235,8 @@ public final class RaftReplica implements Closeable {
                 .execute(
                     () -> {
                       try {
-                        active.handleDisconnect(replicaId);
+                        active.handleLostContact(
+                            replicaId, () -> getReplicasInContact().contains(replicaId));
                       } catch (IOException | InterruptedException e) {
                         context.stateMachine().onFailure(e);
                       }
