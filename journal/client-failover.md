@@ -23,6 +23,20 @@ cluster, two workers, eight tasks, a shared 32-core VM at a load average of abou
 | SIGKILL | 624, 607, 700 |
 | SIGSTOP | 1,239, 704, 1,032 |
 
+## Power loss
+
+If the same replica is elected again after a power loss, no other one answers, and a request once waited 75 s. TCP keepalive probes
+are therefore sent every second, and a rebooted machine resets the first. Fifty may go unanswered, so that an outage of the client's
+network does not end an `exec` session. One trial each on separate VMs with 30 workers, timed from the request for the fault:
+
+| Fault | Pause and resume in progress | Waiting request of a client that knows only the leader |
+| --- | --- | --- |
+| The leader is cut off for 4 s | done after 756 ms | redirected 1 s after the partition ended |
+| The leader loses power | done after 872 ms | failed after 0.4 s |
+| All replicas lose power, and are started 1 s later | done after 4,293 ms, 145 ms after the election | failed after 0.6 s |
+
+Another replica won the last election, so only the last column shows the keepalive by itself.
+
 ## Mistakes
 
 - A leader that was deposed during a command first answered 307, like any follower. But the command may still commit, and an

@@ -22,7 +22,7 @@ against the kernel's source: a connection in its initial slow start does not cou
 Partitions of 2.2 to 2.6 s still miss the aim of 300 ms: the linear retransmissions are used up and the user timeout has
 not fired. A user timeout of 2 s or less would narrow that gap, but a single lost keepalive probe would then close an idle
 connection. Application heartbeats every 100 ms would close it at the cost of 20,000 frames per second on the leader.
-Neither was built.
+Neither was built. [A later entry](partition-recovery.md) closes the gap in another way.
 
 ## One port, two traffic classes
 
