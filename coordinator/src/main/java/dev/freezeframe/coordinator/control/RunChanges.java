@@ -86,7 +86,8 @@ final class RunChanges {
             .setDisposition(placement.disposition())
             .setReleasedHitOrdinal(state.getReleasedHitOrdinal())
             .setSaveRound(state.getSaveRound())
-            .setTaskName(plan.getName());
+            .setTaskName(plan.getName())
+            .setQueueable(run.getGraph().hasQueueableTasks());
     if (plan.hasTimeoutMs()) {
       assignment.setTimeoutMs(plan.getTimeoutMs());
     }

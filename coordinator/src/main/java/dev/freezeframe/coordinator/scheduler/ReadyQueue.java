@@ -61,6 +61,10 @@ final class ReadyQueue {
     return tasks.remove(task);
   }
 
+  int getTaskCount() {
+    return tasks.size();
+  }
+
   boolean isEmpty() {
     return tasks.isEmpty();
   }

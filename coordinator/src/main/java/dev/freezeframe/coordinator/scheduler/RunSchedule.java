@@ -19,6 +19,15 @@ import java.util.Map;
  * One unfinished run's ready tasks, and the capacity that its assigned and proposed attempts take.
  */
 final class RunSchedule {
+  /**
+   * Beyond this, the gap between two tasks on a slot is negligible, and a queue delays urgent
+   * tasks.
+   */
+  private static final double MAX_QUEUED_TASK_DURATION_MS = 1000;
+
+  /** The weight of the latest task in {@link #meanDurationMs}. */
+  private static final double DURATION_SMOOTHING_FACTOR = 1.0 / 16;
+
   private record Reservation(String worker, WorkerPool.Usage usage) {}
 
   private final Run run;
@@ -32,6 +41,7 @@ final class RunSchedule {
   private final BitSet proposedTasks = new BitSet();
   private boolean holdsCpus;
   private long usedMilliCpus;
+  private double meanDurationMs = MAX_QUEUED_TASK_DURATION_MS;
 
   RunSchedule(Run run, WorkerPool workers) {
     this.run = run;
@@ -162,6 +172,18 @@ final class RunSchedule {
   /** A paused run takes no part in passes, so it has missed which workers gained capacity. */
   void forgetFailedSearches() {
     queues.values().forEach(queue -> queue.waitingForCapacity = false);
+  }
+
+  void recordDuration(long durationMs) {
+    meanDurationMs += DURATION_SMOOTHING_FACTOR * ((double) durationMs - meanDurationMs);
+  }
+
+  /** Queues shrink with the backlog, so that no worker still has one when the others are idle. */
+  boolean benefitsFromQueueing() {
+    return run.getGraph().hasQueueableTasks()
+        && meanDurationMs < MAX_QUEUED_TASK_DURATION_MS
+        && queues.values().stream().mapToLong(ReadyQueue::getTaskCount).sum()
+            > usedMilliCpus / WorkerPool.MILLI_CPUS_PER_SLOT;
   }
 
   boolean hasReadyTasks() {

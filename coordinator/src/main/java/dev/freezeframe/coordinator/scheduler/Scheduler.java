@@ -101,6 +101,13 @@ public final class Scheduler implements StateListener, SessionListener {
 
   @Override
   public void onTaskChanged(Run run, int task, TaskState previous) {
+    TaskState state = run.getTask(task);
+    if (previous.getPhase() == TaskState.Phase.ASSIGNED
+        && state.getPhase() == TaskState.Phase.SUCCEEDED
+        && !state.getCurrent().getResult().getSkipped()) {
+      updateSchedule(
+          run, schedule -> schedule.recordDuration(state.getCurrent().getResult().getElapsedMs()));
+    }
     onReadinessChanged(run, task);
   }
 
@@ -182,6 +189,37 @@ public final class Scheduler implements StateListener, SessionListener {
       }
     }
     workers.forgetGrowth();
+    // Queued attempts would take the slots that another run's fair share needs.
+    List<RunSchedule> running =
+        schedules.values().stream()
+            .filter(schedule -> RunStates.isRunning(schedule.getRun().getHeader()))
+            .limit(2)
+            .toList();
+    if (running.size() == 1) {
+      fillWorkerQueues(running.getFirst());
+    }
+  }
+
+  private void fillWorkerQueues(RunSchedule schedule) {
+    boolean placed = true;
+    while (placed
+        && uncommittedCount < MAX_UNCOMMITTED_ASSIGNMENTS
+        && schedule.benefitsFromQueueing()) {
+      placed = queueFirstTask(schedule);
+    }
+  }
+
+  private boolean queueFirstTask(RunSchedule schedule) {
+    for (ReadyQueue queue : schedule.getQueues()) {
+      Optional<String> worker =
+          schedule.isPoolFull(queue.requirements)
+              ? Optional.empty()
+              : workers.findWorker(queue.requirements, WorkerPool.Scope.QUEUEING);
+      if (worker.isPresent()) {
+        return placeWithCyclePeers(schedule, queue.getFirstTask(), worker.get());
+      }
+    }
+    return false;
   }
 
   /** Like a resume, a step never waits for a CPU slot. */

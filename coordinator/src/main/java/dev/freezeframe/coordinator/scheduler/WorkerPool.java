@@ -14,7 +14,10 @@ import java.util.TreeMap;
 
 /** The free capacity of every worker. Candidates are tried in rotation, which spreads the load. */
 final class WorkerPool {
-  private static final int MILLI_CPUS_PER_SLOT = 1000;
+  static final int MILLI_CPUS_PER_SLOT = 1000;
+
+  /** One covers a worker's delayed report, and one the assignment that answers it. */
+  private static final int MAX_QUEUED_ATTEMPTS_PER_SLOT = 2;
 
   /** Saving needs no CPU slot, but a worker whose disk or network is behind takes no more work. */
   private static final int MAX_SAVING_ATTEMPTS_PER_SLOT = 1;
@@ -29,6 +32,8 @@ final class WorkerPool {
     /** Workers whose free capacity has grown since {@link #forgetGrowth}. */
     GROWN,
     AVAILABLE,
+    /** Workers that can queue an attempt until a slot is free. */
+    QUEUEING,
     /** Every worker that takes work, whether or not it has a free CPU slot. */
     OVERCOMMITTED
   }
@@ -58,6 +63,7 @@ final class WorkerPool {
       // A task that asks for more CPUs than the worker has gets the whole worker.
       boolean hasCpus =
           scope == Scope.OVERCOMMITTED
+              || scope == Scope.QUEUEING
               || milliCpus == 0
               || requirements.getMilliCpus() <= getFreeMilliCpus();
       return hasCpus
@@ -70,6 +76,7 @@ final class WorkerPool {
   private final Map<String, Set<String>> workersByMachine = new HashMap<>();
   private final SequencedSet<Load> accepting = new LinkedHashSet<>();
   private final SequencedSet<Load> available = new LinkedHashSet<>();
+  private final SequencedSet<Load> queueing = new LinkedHashSet<>();
   private final SequencedSet<Load> grown = new LinkedHashSet<>();
   private final SequencedSet<Load> lowOnDiskSpace = new LinkedHashSet<>();
 
@@ -131,9 +138,17 @@ final class WorkerPool {
   }
 
   private void updateAvailability(Load load, boolean hasGrown) {
-    if (load.acceptsWork
-        && load.getFreeMilliCpus() > 0
-        && load.savingCount <= MAX_SAVING_ATTEMPTS_PER_SLOT * load.registration.getSlots()) {
+    long slotCount = load.registration.getSlots();
+    boolean takesWork =
+        load.acceptsWork && load.savingCount <= MAX_SAVING_ATTEMPTS_PER_SLOT * slotCount;
+    long queuedMilliCpus = -load.getFreeMilliCpus();
+    if (takesWork
+        && queuedMilliCpus < MAX_QUEUED_ATTEMPTS_PER_SLOT * slotCount * MILLI_CPUS_PER_SLOT) {
+      queueing.add(load);
+    } else {
+      queueing.remove(load);
+    }
+    if (takesWork && load.getFreeMilliCpus() > 0) {
       available.add(load);
       if (hasGrown) {
         grown.add(load);
@@ -180,6 +195,7 @@ final class WorkerPool {
         switch (scope) {
           case GROWN -> grown;
           case AVAILABLE -> available;
+          case QUEUEING -> queueing;
           case OVERCOMMITTED -> accepting;
         };
     for (int remaining = candidates.size(); remaining > 0; remaining--) {

@@ -112,6 +112,13 @@ public final class TaskGraph {
     return plan.getTasksCount();
   }
 
+  /**
+   * The tasks of a Ninja build take one slot each and have no channels, so workers can queue them.
+   */
+  public boolean hasQueueableTasks() {
+    return getPlan().getSettings().hasWorkspace();
+  }
+
   public boolean hasTask(int task) {
     return task >= 0 && task < getTaskCount();
   }

@@ -1,6 +1,7 @@
 package dev.freezeframe.integration;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import dev.freezeframe.fixture.CommandRunner;
@@ -10,7 +11,9 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
+import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -168,6 +171,52 @@ class NinjaFilesIT {
                 .asText());
     assertThat(run.getTask("t0").path("waiting_detail").asText()).contains("gcc=99");
     run.runCommand("cancel");
+  }
+
+  @Test
+  void workersQueueShortTasksWithoutExceedingTheirSlots() throws IOException {
+    Path markers = cluster.createDirectory("markers");
+    Path gate = cluster.createDirectory("gate").resolve("open");
+    StringBuilder manifest =
+        new StringBuilder(
+            """
+        rule block
+          command = touch %s/$out && timeout 60 sh -c 'until test -e %s; do sleep 0.1; done'
+        """
+                .formatted(markers, gate));
+    manifest.append("build short: sh\n  c = touch short\n");
+    for (int index = 0; index < 24; index++) {
+      manifest.append("build t" + index + ": block short\n");
+    }
+    project.writeManifest(manifest.toString());
+    TestRun run = project.submitPaused();
+    run.resumeThroughApi();
+
+    String queuedTask =
+        await()
+            .atMost(Duration.ofMinutes(1))
+            .until(
+                () ->
+                    run.listTasks().values().stream()
+                        .filter(
+                            task -> task.path("waiting_detail").asText().startsWith("a free slot"))
+                        .findAny(),
+                Optional::isPresent)
+            .orElseThrow()
+            .path("task")
+            .asText();
+    await()
+        .atMost(Duration.ofMinutes(1))
+        .until(() -> markers.toFile().list(), names -> names.length >= 6);
+    run.pauseThroughApi();
+    assertThat(markers.toFile().list()).hasSize(6).doesNotContain(queuedTask);
+
+    Files.createFile(gate);
+    run.runJson("step", queuedTask);
+    assertThat(markers.toFile().list()).hasSize(7).contains(queuedTask);
+
+    project.resumeAndAttach(run);
+    assertThat(markers.toFile().list()).hasSize(24);
   }
 
   @Test

@@ -108,6 +108,7 @@ public final class Attempt {
   public void destroy() {
     if (stage.compareTo(Stage.DESTROYING) < 0) {
       stage = Stage.DESTROYING;
+      context.getSlots().releaseSlot(id);
       freeze.abandonGoal();
       ports.endpoint().closeGate();
       ports
@@ -242,7 +243,12 @@ public final class Attempt {
   }
 
   private void launchCommand() {
-    if (mayPass(Location.Kind.BEFORE)) {
+    // A step never waits for a slot, because frozen attempts keep theirs.
+    if (assignment.getQueueable()
+        && !isStepping()
+        && !context.getSlots().tryAcquireSlot(id, this::reconcile)) {
+      setActivity(ActivityReport.Activity.WAITING_FOR_SLOT);
+    } else if (mayPass(Location.Kind.BEFORE)) {
       stage = Stage.LAUNCHING;
       ports.execution().launch(() -> postTransition(Stage.LAUNCHING, Stage.EXECUTING));
       setActivity(ActivityReport.Activity.EXECUTING);
@@ -310,7 +316,7 @@ public final class Attempt {
       long epoch = context.getDirective().getEpoch();
       reportedResultEpoch = OptionalLong.of(epoch);
       context
-          .getNextReport()
+          .getProgressReport()
           .addFinished(
               AttemptFinished.newBuilder()
                   .setAttempt(id)
@@ -350,7 +356,7 @@ public final class Attempt {
 
   private void reportActivity() {
     context
-        .getNextReport()
+        .getProgressReport()
         .addActivities(ActivityReport.newBuilder().setAttempt(id).setActivity(activity));
   }
 
@@ -410,6 +416,7 @@ public final class Attempt {
                         .build()
                     : reported);
             stage = Stage.TERMINATED;
+            context.getSlots().releaseSlot(id);
           });
     }
 

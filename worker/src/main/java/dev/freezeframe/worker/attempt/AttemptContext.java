@@ -13,6 +13,11 @@ public interface AttemptContext {
   /** Returns the next report to the leader, which is discarded if there is no session. */
   WorkerReport.Builder getNextReport();
 
+  /** Like {@link #getNextReport}, but the report may be delayed while attempts wait for a slot. */
+  WorkerReport.Builder getProgressReport();
+
+  SlotQueue getSlots();
+
   /** Reports that an attempt has acknowledged the pause, or is missing for another reason. */
   void onFreezeProgress();
 }

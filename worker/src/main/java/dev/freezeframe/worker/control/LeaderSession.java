@@ -12,6 +12,7 @@ import dev.freezeframe.protocol.WorkerDescriptor;
 import dev.freezeframe.protocol.WorkerFrame;
 import dev.freezeframe.protocol.WorkerHello;
 import dev.freezeframe.protocol.WorkerReport;
+import java.time.Duration;
 import java.util.LinkedHashSet;
 import java.util.Optional;
 import java.util.Set;
@@ -30,6 +31,9 @@ final class LeaderSession {
   /** After this many heartbeats without an answer, another replica may be leading. */
   private static final int MAX_UNANSWERED_HEARTBEATS = 2;
 
+  /** Lets several completions, and the assignments that replace them, share one commit. */
+  private static final Duration MAX_REPORT_DELAY = Duration.ofMillis(200);
+
   private enum State {
     NONE,
     GREETED,
@@ -43,6 +47,7 @@ final class LeaderSession {
   private final ControlThread thread;
   private final WorkerPorts ports;
   private final CoalescedAction flush;
+  private final CoalescedAction delayedFlush;
   private final Set<String> connectedCoordinators = new LinkedHashSet<>();
   private final WorkerReport.Builder nextReport = WorkerReport.newBuilder();
 
@@ -63,6 +68,7 @@ final class LeaderSession {
     this.thread = thread;
     this.ports = ports;
     this.flush = new CoalescedAction(thread, this::sendReport);
+    this.delayedFlush = new CoalescedAction(thread, MAX_REPORT_DELAY, flush::request);
   }
 
   void onConnected(String coordinator) {
@@ -142,6 +148,12 @@ final class LeaderSession {
   /** Returns the report that is sent after the events already queued. */
   WorkerReport.Builder getNextReport() {
     flush.request();
+    return nextReport;
+  }
+
+  /** Returns the report that is sent within {@link #MAX_REPORT_DELAY}. */
+  WorkerReport.Builder getDelayedReport() {
+    delayedFlush.request();
     return nextReport;
   }
 

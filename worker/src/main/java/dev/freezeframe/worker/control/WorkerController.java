@@ -32,6 +32,7 @@ public final class WorkerController {
   private record RelayedFrame(CoordinatorFrame frame, WorkerRun.Route route) {}
 
   private final Incarnation incarnation;
+  private final int slotCount;
   private final Duration heartbeatInterval;
   private final ControlThread thread;
   private final WorkerPorts ports;
@@ -55,6 +56,7 @@ public final class WorkerController {
       AttemptPorts.Factory attemptPorts,
       ConditionEvaluator conditions) {
     this.incarnation = registration.getIncarnation();
+    this.slotCount = registration.getSlots();
     this.heartbeatInterval = leaseDuration.dividedBy(HEARTBEATS_PER_LEASE);
     this.thread = thread;
     this.ports = ports;
@@ -137,7 +139,7 @@ public final class WorkerController {
       WorkerRun run =
           runs.computeIfAbsent(
               update.getDirective().getRun(),
-              _ -> new WorkerRun(thread, session, lease, this::sendEpochReport));
+              _ -> new WorkerRun(thread, session, lease, slotCount, this::sendEpochReport));
       run.applyUpdate(
           update, assignment -> new Attempt(assignment, run, thread, attemptPorts, conditions));
     }

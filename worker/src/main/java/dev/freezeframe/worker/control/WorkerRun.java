@@ -13,6 +13,7 @@ import dev.freezeframe.protocol.RunUpdate;
 import dev.freezeframe.protocol.WorkerReport;
 import dev.freezeframe.worker.attempt.Attempt;
 import dev.freezeframe.worker.attempt.AttemptContext;
+import dev.freezeframe.worker.attempt.SlotQueue;
 import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -35,6 +36,7 @@ final class WorkerRun implements AttemptContext {
 
   private final LeaderSession session;
   private final Lease lease;
+  private final SlotQueue slots;
   private final BiConsumer<Route, EpochReport.Builder> epochReports;
   private final CoalescedAction progressCheck;
   private final CoalescedAction partialReport;
@@ -47,9 +49,11 @@ final class WorkerRun implements AttemptContext {
       ControlThread thread,
       LeaderSession session,
       Lease lease,
+      int slotCount,
       BiConsumer<Route, EpochReport.Builder> epochReports) {
     this.session = session;
     this.lease = lease;
+    this.slots = new SlotQueue(slotCount, thread);
     this.epochReports = epochReports;
     this.progressCheck = new CoalescedAction(thread, this::checkProgress);
     this.partialReport = new CoalescedAction(thread, PARTIAL_REPORT_DELAY, this::sendEpochReport);
@@ -138,6 +142,16 @@ final class WorkerRun implements AttemptContext {
   @Override
   public WorkerReport.Builder getNextReport() {
     return session.getNextReport();
+  }
+
+  @Override
+  public WorkerReport.Builder getProgressReport() {
+    return slots.hasBacklog() ? session.getDelayedReport() : session.getNextReport();
+  }
+
+  @Override
+  public SlotQueue getSlots() {
+    return slots;
   }
 
   @Override

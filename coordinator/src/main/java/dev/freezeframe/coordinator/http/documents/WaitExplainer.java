@@ -141,6 +141,8 @@ final class WaitExplainer {
     }
     return switch (scheduling.activities().get(task)) {
       case FETCHING_INPUTS -> createWait(WaitReason.INPUTS, describeMissingInputs(task));
+      case WAITING_FOR_SLOT ->
+          createWait(WaitReason.CAPACITY, "a free slot on " + incarnation.getWorker());
       case RECEIVING -> createWait(WaitReason.RECEIVE, "a message");
       case SAVING_OUTPUTS ->
           availableMachineCount < 2
