@@ -1,5 +1,6 @@
 package dev.freezeframe.artifact.transfer;
 
+import com.google.protobuf.ByteString;
 import com.google.protobuf.Empty;
 import com.google.protobuf.MessageLite;
 import com.google.protobuf.Parser;
@@ -27,8 +28,10 @@ import java.io.OutputStream;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Optional;
+import java.util.Map;
 
 /**
  * Calls the storage of workers. A dead or cut-off worker fails a call in about six seconds.
@@ -87,6 +90,23 @@ public final class StorageClient {
       }
       receiveBlob(holder, stream, digest, output);
     }
+  }
+
+  /** Reads small blobs in one request. The result lacks those that {@code holder} does not have. */
+  public Map<Digest, ByteString> readBlobs(WorkerAddress holder, Collection<Digest> digests)
+      throws IOException {
+    Map<Digest, ByteString> contents = new HashMap<>();
+    try (PeerStream stream =
+        requestBlobs(holder, BlobRequest.newBuilder().addAllDigests(digests).build())) {
+      for (Digest digest : digests) {
+        if (stream.readMessage(BlobReply.parser()).hasContentFollows()) {
+          ByteString.Output content = ByteString.newOutput(Math.toIntExact(digest.getSizeBytes()));
+          receiveBlob(holder, stream, digest, content);
+          contents.put(digest, content.toByteString());
+        }
+      }
+    }
+    return contents;
   }
 
   /** Returns those of {@code digests} of which {@code worker} has no intact copy. */

@@ -11,6 +11,7 @@ import dev.freezeframe.coordinator.http.Futures;
 import dev.freezeframe.coordinator.state.RefusalException;
 import dev.freezeframe.coordinator.state.RunView;
 import dev.freezeframe.protocol.AttemptId;
+import dev.freezeframe.protocol.Digest;
 import dev.freezeframe.protocol.DownloadFrame;
 import dev.freezeframe.protocol.FileEntry;
 import dev.freezeframe.protocol.WorkerAddress;
@@ -21,10 +22,13 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.stream.Gatherers;
 
 /** Streams selected outputs from their holders to one client, as {@link DownloadFrame}s. */
@@ -33,7 +37,11 @@ final class Download {
   /** Small files are read ahead, because each may need a new connection. */
   private static final int MAX_PREFETCHED_FILE_BYTES = 256 << 10;
 
-  private static final int MAX_CONCURRENT_PREFETCHES = 16;
+  /** The files of a batch that have the same holder share a request. */
+  private static final int ENTRIES_PER_BATCH = 64;
+
+  private static final int MAX_CONCURRENT_BATCHES = 2;
+  private static final int MAX_REQUESTS_PER_BATCH = 16;
 
   /** An entry to send, with its content if that has been read ahead. */
   private record PendingEntry(
@@ -107,26 +115,55 @@ final class Download {
   }
 
   private void sendEntries(List<PendingEntry> entries) throws IOException {
-    Iterator<PendingEntry> prefetched =
+    Iterator<List<PendingEntry>> batches =
         entries.stream()
-            .gather(Gatherers.mapConcurrent(MAX_CONCURRENT_PREFETCHES, this::prefetchContent))
+            .gather(Gatherers.windowFixed(ENTRIES_PER_BATCH))
+            .gather(Gatherers.mapConcurrent(MAX_CONCURRENT_BATCHES, this::prefetchContents))
             .iterator();
-    while (prefetched.hasNext()) {
-      sendTree(prefetched.next());
+    while (batches.hasNext()) {
+      for (PendingEntry pending : batches.next()) {
+        sendTree(pending);
+      }
     }
   }
 
-  private PendingEntry prefetchContent(PendingEntry pending) {
-    FileEntry entry = pending.entry();
-    if (!entry.hasFile() || entry.getFile().getSizeBytes() > MAX_PREFETCHED_FILE_BYTES) {
-      return pending;
+  private List<PendingEntry> prefetchContents(List<PendingEntry> batch) {
+    Map<WorkerAddress, Set<Digest>> digestsByHolder = new HashMap<>();
+    for (PendingEntry pending : batch) {
+      FileEntry entry = pending.entry();
+      if (entry.hasFile()
+          && entry.getFile().getSizeBytes() <= MAX_PREFETCHED_FILE_BYTES
+          && !pending.holders().isEmpty()) {
+        digestsByHolder
+            .computeIfAbsent(
+                client.sortByHealth(pending.holders()).getFirst(), _ -> new HashSet<>())
+            .add(entry.getFile());
+      }
     }
-    return new PendingEntry(
-        entry,
-        pending.holders(),
-        Optional.of(
-            Holders.readContent(
-                client, pending.holders(), describeOutput(entry), entry.getFile())));
+    Map<Digest, ByteString> contents = new HashMap<>();
+    digestsByHolder.entrySet().stream()
+        .gather(
+            Gatherers.mapConcurrent(
+                MAX_REQUESTS_PER_BATCH,
+                request -> tryReadBlobs(request.getKey(), request.getValue())))
+        .forEach(contents::putAll);
+    return batch.stream()
+        .map(
+            pending ->
+                new PendingEntry(
+                    pending.entry(),
+                    pending.holders(),
+                    Optional.ofNullable(contents.get(pending.entry().getFile()))))
+        .toList();
+  }
+
+  private Map<Digest, ByteString> tryReadBlobs(WorkerAddress holder, Set<Digest> digests) {
+    try {
+      return client.readBlobs(holder, digests);
+    } catch (IOException _) {
+      // A file without content is requested from each of its holders when it is sent.
+      return Map.of();
+    }
   }
 
   private void sendTree(PendingEntry pending) throws IOException {
