@@ -114,7 +114,7 @@ public final class TrainCommand extends CliCommand {
 
   @Override
   protected ExitCode execute(CommandContext context) throws IOException, InterruptedException {
-    for (String name : List.of("workflow.yaml", "short.yaml", "exchange.py")) {
+    for (String name : List.of("workflow.yaml", "short.yaml", "exchange.py", "build.ninja")) {
       try (InputStream content = requireNonNull(TrainCommand.class.getResourceAsStream(name))) {
         Files.copy(content, Path.of(name));
       }
@@ -136,6 +136,7 @@ public final class TrainCommand extends CliCommand {
     runScript(context, INSPECTION_SCRIPT);
     writeLargeWorkflow(Path.of("large.yaml"));
     runScript(context, "submit large.yaml --paused");
+    exerciseNinja(context);
     exerciseLineEditor();
     return ExitCode.SUCCESS;
   }
@@ -150,6 +151,16 @@ public final class TrainCommand extends CliCommand {
                     "  t%1$d: {run: 'true', inputs: [exchange.py, o/%2$d], outputs: [o/%1$d], resources: {cpus: 1}}%n"
                         .formatted(task, task / 2))
             .collect(Collectors.joining("", "tasks:\n  t0: {run: 'true', outputs: [o/0]}\n", "")));
+  }
+
+  private void exerciseNinja(CommandContext context) throws IOException {
+    Files.move(
+        Path.of("build.ninja"), Files.createDirectory(Path.of("build")).resolve("build.ninja"));
+    try {
+      runScript(context, "ninja -C build --source-directory build");
+    } catch (IOException _) {
+      // This machine may not permit overlay mounts, and the rest of the training is still useful.
+    }
   }
 
   /** This process has no terminal, so the prompt's line editor runs on a new pseudo-terminal. */
