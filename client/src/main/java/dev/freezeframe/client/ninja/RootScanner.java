@@ -27,6 +27,9 @@ import java.util.stream.Stream;
  * a {@link TreeScanner} it records modification times and leaves out sockets, FIFOs and devices.
  */
 final class RootScanner {
+  /** A blob costs each worker a file of its own, which takes far longer than sending this again. */
+  private static final int MAX_INLINE_FILE_BYTES = 1024;
+
   private final FileDigests digests;
   private final Set<Path> excludedPaths;
   private final ScannedBlobs blobs;
@@ -66,6 +69,9 @@ final class RootScanner {
             .setExecutable(attributes.permissions().contains(PosixFilePermission.OWNER_EXECUTE))
             .setModifiedTimeNs(attributes.lastModifiedTime().to(TimeUnit.NANOSECONDS));
         blobs.addHashedFile(file, entry.getFile());
+        if (entry.getFile().getSizeBytes() <= MAX_INLINE_FILE_BYTES) {
+          entry.setInlineContent(blobs.readContent(entry.getFile()));
+        }
       } else if (attributes.isSymbolicLink()) {
         entry.setSymlinkTarget(TreeScanner.decodePath(Files.readSymbolicLink(file), file));
       } else if (attributes.isDirectory() && !holdsClusterKeys(file)) {

@@ -22,10 +22,10 @@ public final class FileTrees {
         && (path.length() == ancestor.length() || path.charAt(ancestor.length()) == '/');
   }
 
-  /** Returns the blob that {@code entry} refers to. A symbolic link has none. */
+  /** Returns the blob that {@code entry} refers to. A symbolic link or an inline file has none. */
   public static Optional<Digest> findBlob(FileEntry entry) {
     return switch (entry.getContentCase()) {
-      case FILE -> Optional.of(entry.getFile());
+      case FILE -> entry.hasInlineContent() ? Optional.empty() : Optional.of(entry.getFile());
       case DIRECTORY -> Optional.of(entry.getDirectory());
       case SYMLINK_TARGET, DELETED, CONTENT_NOT_SET -> Optional.empty();
     };

@@ -57,7 +57,11 @@ public final class TreeWriter {
                     clearPath(entry.getPath()),
                     CREATE_OPTIONS,
                     entry.getExecutable() ? EXECUTABLE_MODE : REGULAR_MODE))) {
-          blobs.copyBlob(entry.getFile(), output);
+          if (entry.hasInlineContent()) {
+            entry.getInlineContent().writeTo(output);
+          } else {
+            blobs.copyBlob(entry.getFile(), output);
+          }
         }
       }
       case DIRECTORY -> createDirectory(entry.getPath());

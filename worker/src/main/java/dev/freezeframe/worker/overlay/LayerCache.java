@@ -115,8 +115,12 @@ public final class LayerCache {
     }
   }
 
+  private synchronized boolean hasLayers() {
+    return !layers.isEmpty();
+  }
+
   private synchronized void scheduleEviction() {
-    if (!evictionScheduled && !layers.isEmpty()) {
+    if (!evictionScheduled && hasLayers()) {
       evictionScheduled = true;
       CompletableFuture.delayedExecutor(
               EVICTION_INTERVAL.toSeconds(), TimeUnit.SECONDS, Thread::startVirtualThread)
@@ -133,7 +137,7 @@ public final class LayerCache {
         LocalFiles.deleteRecursively(layer.directory);
       }
       if (!evicted.isEmpty()) {
-        writer.deleteUnusedCopies();
+        writer.deleteUnusedCopies(hasLayers());
       }
     } catch (IOException e) {
       LOGGER.atWarn().setCause(e).log("cannot delete unused layers");

@@ -5,6 +5,7 @@ import dev.freezeframe.artifact.store.ParallelTasks;
 import dev.freezeframe.artifact.store.Reservation;
 import dev.freezeframe.artifact.transfer.BlobFetcher;
 import dev.freezeframe.artifact.transfer.RemoteTree;
+import dev.freezeframe.protocol.Digest;
 import dev.freezeframe.protocol.FileEntry;
 import dev.freezeframe.protocol.InputHandle;
 import dev.freezeframe.protocol.LayerContent;
@@ -29,9 +30,9 @@ import java.util.stream.Gatherers;
 /**
  * Creates read-only layers. Thread-safe.
  *
- * <p>A file is copied from the blob store once for each path and modification time, and layers hold
- * hard links to that copy. Linking the blob itself would give equal files one inode, which {@code
- * cp} and {@code tar} notice.
+ * <p>A file has one inode for each path and modification time, and layers hold hard links to it.
+ * That inode is the blob's own if nothing else links to the blob, and otherwise a copy: {@code cp}
+ * and {@code tar} would notice if equal files shared an inode.
  */
 final class LayerWriter {
   private static final int MAX_COPY_THREADS =
@@ -63,15 +64,18 @@ final class LayerWriter {
       for (FileEntry file : files) {
         writer.createParents(file.getPath());
       }
-      writeFilesInParallel(layer, files);
+      writeFilesInParallel(layer, files, reservation);
     }
   }
 
-  /** Deletes the copies to which no layer has a link. */
-  void deleteUnusedCopies() throws IOException {
+  /**
+   * Deletes the copies that have no other link or, unless {@code hasLayers}, all copies, which
+   * includes those that share the inode of a blob.
+   */
+  void deleteUnusedCopies(boolean hasLayers) throws IOException {
     try (DirectoryStream<Path> copies = Files.newDirectoryStream(copyDirectory)) {
       for (Path copy : copies) {
-        if (Files.getAttribute(copy, "unix:nlink").equals(1)) {
+        if (!hasLayers || Files.getAttribute(copy, "unix:nlink").equals(1)) {
           Files.delete(copy);
         }
       }
@@ -121,7 +125,7 @@ final class LayerWriter {
     }
   }
 
-  private void writeFilesInParallel(Path layer, List<FileEntry> files)
+  private void writeFilesInParallel(Path layer, List<FileEntry> files, Reservation reservation)
       throws IOException, InterruptedException {
     ParallelTasks.runUntilFailure(
         files.stream().gather(Gatherers.windowFixed(FILES_PER_BATCH)).toList(),
@@ -129,23 +133,42 @@ final class LayerWriter {
         batch -> {
           TreeWriter writer = new TreeWriter(layer);
           for (FileEntry file : batch) {
-            writeFile(file, writer);
+            writeFile(file, writer, reservation);
           }
         });
   }
 
-  private void writeFile(FileEntry entry, TreeWriter writer) throws IOException {
+  private void writeFile(FileEntry entry, TreeWriter writer, Reservation reservation)
+      throws IOException {
+    Path file = writer.clearPath(entry.getPath());
     Path copy = copyDirectory.resolve(Digests.toHex(Digests.computeDigest(entry.toByteString())));
-    if (Files.exists(copy) && tryLink(writer.clearPath(entry.getPath()), copy)) {
+    if (Files.exists(copy) && tryLink(file, copy)) {
       return;
     }
-    writer.writeEntry(entry, store);
-    Path file = writer.createParents(entry.getPath());
+    if (!tryLinkUnsharedBlob(entry, file, reservation)) {
+      writer.writeEntry(entry, store);
+    }
     if (entry.hasModifiedTimeNs()) {
       Files.setLastModifiedTime(
           file, FileTime.from(entry.getModifiedTimeNs(), TimeUnit.NANOSECONDS));
       tryLink(copy, file);
     }
+  }
+
+  private boolean tryLinkUnsharedBlob(FileEntry entry, Path file, Reservation reservation)
+      throws IOException {
+    Digest digest = entry.getFile();
+    boolean linked =
+        entry.hasModifiedTimeNs()
+            && !entry.hasInlineContent()
+            && (reservation.isVerified(digest) || store.verifyBlob(digest))
+            && store.tryLinkBlob(digest, file, entry.getExecutable());
+    // Counted afterwards, so that of two concurrent links at most one stays.
+    if (linked && !Files.getAttribute(file, "unix:nlink").equals(2)) {
+      Files.delete(file);
+      return false;
+    }
+    return linked;
   }
 
   /** Fails if another thread has created or deleted the copy, or the inode has too many links. */
