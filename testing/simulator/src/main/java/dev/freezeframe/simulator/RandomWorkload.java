@@ -20,6 +20,7 @@ final class RandomWorkload {
   static final String SAFEPOINT_LABEL = "label";
 
   private static final int MAX_TASK_COUNT = 10;
+  private static final int MAX_BUILD_TASK_COUNT = 40;
   private static final int MAX_COMPUTE_MS = 1500;
   private static final int LARGE_PADDING_BYTES = 50_000;
   private static final Duration TASK_TIMEOUT = Duration.ofSeconds(2);
@@ -29,18 +30,25 @@ final class RandomWorkload {
   private final int maxProgramLength;
   private final List<TaskPlan.Builder> tasks = new ArrayList<>();
 
-  private RandomWorkload(EventQueue events, BooleanSupplier mayFail) {
+  private RandomWorkload(EventQueue events, BooleanSupplier mayFail, int maxProgramLength) {
     this.events = events;
     this.mayFail = mayFail;
-    maxProgramLength = events.drawElement(List.of(4, 12, 60));
+    this.maxProgramLength = maxProgramLength;
   }
 
   /** Returns a workload whose attempts sometimes fail if they start while {@code mayFail} holds. */
   static Workload generate(EventQueue events, BooleanSupplier mayFail) {
-    var generator = new RandomWorkload(events, mayFail);
-    int taskCount = events.drawInt(1, MAX_TASK_COUNT);
+    // Many short tasks without channels, as in a Ninja build, fill the queues of the workers.
+    boolean isBuild = events.drawBoolean(0.25);
+    var generator =
+        new RandomWorkload(events, mayFail, isBuild ? 2 : events.drawElement(List.of(4, 12, 60)));
+    int taskCount = events.drawInt(1, isBuild ? MAX_BUILD_TASK_COUNT : MAX_TASK_COUNT);
     while (generator.tasks.size() < taskCount) {
-      generator.addGroup(events.drawBoolean(0.25) ? events.drawInt(2, 3) : 1);
+      if (isBuild) {
+        generator.addBuildTask();
+      } else {
+        generator.addGroup(events.drawBoolean(0.25) ? events.drawInt(2, 3) : 1);
+      }
     }
     RunCreated options =
         RunCreated.newBuilder()
@@ -51,6 +59,14 @@ final class RandomWorkload {
         generator.tasks.stream().map(TaskPlan.Builder::build).toList(),
         options,
         generator::createProgram);
+  }
+
+  private void addBuildTask() {
+    TaskPlan.Builder task = Workload.createTask(tasks.size()).setRetries(events.drawInt(0, 1));
+    if (!tasks.isEmpty() && events.drawBoolean(0.3)) {
+      task.addDependencies(events.drawInt(0, tasks.size() - 1));
+    }
+    tasks.add(task);
   }
 
   private void addGroup(int size) {

@@ -52,7 +52,7 @@ final class SimulatedClient {
   PendingReply<String> submit(Workload workload) {
     String key = createRequestId();
     simulation.state.addWorkload(key, workload);
-    WorkflowPlan plan = WorkflowPlan.newBuilder().addAllTasks(workload.tasks()).build();
+    WorkflowPlan plan = workload.createPlan();
     RunCreated options = workload.options().toBuilder().setIdempotencyKey(key).build();
     return new Call<>(service -> service.submit(plan, options), _ -> {}).start();
   }

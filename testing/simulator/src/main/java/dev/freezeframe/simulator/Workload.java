@@ -1,9 +1,11 @@
 package dev.freezeframe.simulator;
 
 import dev.freezeframe.protocol.AttemptId;
+import dev.freezeframe.protocol.BuildWorkspace;
 import dev.freezeframe.protocol.Requirements;
 import dev.freezeframe.protocol.RunCreated;
 import dev.freezeframe.protocol.TaskPlan;
+import dev.freezeframe.protocol.WorkflowPlan;
 import java.util.List;
 import java.util.function.Function;
 
@@ -15,6 +17,15 @@ import java.util.function.Function;
 record Workload(
     List<TaskPlan> tasks, RunCreated options, Function<AttemptId, List<Instruction>> scripts) {
   private static final String TASK_NAME_PREFIX = "task-";
+
+  /** A workflow without channels is submitted as a Ninja build, whose tasks workers may queue. */
+  WorkflowPlan createPlan() {
+    WorkflowPlan.Builder plan = WorkflowPlan.newBuilder().addAllTasks(tasks);
+    if (tasks.stream().allMatch(task -> task.getReceiversCount() == 0)) {
+      plan.getSettingsBuilder().setWorkspace(BuildWorkspace.getDefaultInstance());
+    }
+    return plan.build();
+  }
 
   static String getTaskName(int task) {
     return TASK_NAME_PREFIX + task;
