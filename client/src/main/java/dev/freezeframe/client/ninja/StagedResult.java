@@ -6,6 +6,7 @@ import dev.freezeframe.protocol.FileEntry;
 import dev.freezeframe.workflow.ninja.BuildEdge;
 import dev.freezeframe.workflow.ninja.BuildGraph;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
@@ -17,6 +18,7 @@ import java.util.Optional;
  */
 record StagedResult(
     EdgeResult result, Path stagingDirectory, Optional<List<String>> discoveredInputs) {
+  /** Deletes the depfile after reading it, if Ninja would. */
   static StagedResult readResult(EdgeResult result, Path stagingDirectory, BuildGraph graph)
       throws IOException {
     EdgePlan plan = result.getEdge();
@@ -30,12 +32,15 @@ record StagedResult(
             .map(FileEntry::getPath)
             .toList()
             .indexOf(plan.getDepfile());
-    return edge.isEmpty() || depfileIndex < 0
-        ? staged
-        : new StagedResult(
-            result,
-            stagingDirectory,
-            Depfiles.readInputs(staged.getOutputFile(depfileIndex), edge.get(), graph));
+    if (edge.isEmpty() || depfileIndex < 0) {
+      return staged;
+    }
+    Path depfile = staged.getOutputFile(depfileIndex);
+    inputs = Depfiles.readInputs(depfile, edge.get(), graph);
+    if (plan.getDiscardsDepfile()) {
+      Files.deleteIfExists(depfile);
+    }
+    return new StagedResult(result, stagingDirectory, inputs);
   }
 
   Path getOutputFile(int outputIndex) {

@@ -21,23 +21,25 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
 import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
-import java.util.stream.Gatherers;
 
 /**
  * Creates read-only layers. Thread-safe.
  *
- * <p>A file has one inode for each path and modification time, and layers hold hard links to it.
- * That inode is the blob's own if nothing else links to the blob, and otherwise a copy: {@code cp}
- * and {@code tar} would notice if equal files shared an inode.
+ * <p>A file with a blob has one inode for each path and modification time, and layers hold hard
+ * links to it. That inode is the blob's own if nothing else links to the blob, and otherwise a
+ * copy: {@code cp} and {@code tar} would notice if equal files shared an inode.
  */
 final class LayerWriter {
   private static final int MAX_COPY_THREADS =
       Math.min(8, Runtime.getRuntime().availableProcessors());
-  private static final int FILES_PER_BATCH = 64;
 
   private final Path copyDirectory;
   private final BlobStore store;
@@ -60,11 +62,15 @@ final class LayerWriter {
       for (RemoteTree tree : trees) {
         writeExceptFiles(tree.entry(), writer, files);
       }
-      // Beforehand, so that no two threads create the same directory.
+      // One thread for each directory, because the kernel serializes the changes to it.
+      Map<Path, List<FileEntry>> filesByDirectory = new HashMap<>();
       for (FileEntry file : files) {
-        writer.createParents(file.getPath());
+        filesByDirectory
+            .computeIfAbsent(
+                writer.createParents(file.getPath()).resolveSibling(""), _ -> new ArrayList<>())
+            .add(file);
       }
-      writeFilesInParallel(layer, files, reservation);
+      writeFilesInParallel(layer, filesByDirectory.values(), reservation);
     }
   }
 
@@ -125,10 +131,11 @@ final class LayerWriter {
     }
   }
 
-  private void writeFilesInParallel(Path layer, List<FileEntry> files, Reservation reservation)
+  private void writeFilesInParallel(
+      Path layer, Collection<List<FileEntry>> batches, Reservation reservation)
       throws IOException, InterruptedException {
     ParallelTasks.runUntilFailure(
-        files.stream().gather(Gatherers.windowFixed(FILES_PER_BATCH)).toList(),
+        batches.stream().sorted(Comparator.comparingInt(batch -> -batch.size())).toList(),
         MAX_COPY_THREADS,
         batch -> {
           TreeWriter writer = new TreeWriter(layer);
@@ -140,6 +147,11 @@ final class LayerWriter {
 
   private void writeFile(FileEntry entry, TreeWriter writer, Reservation reservation)
       throws IOException {
+    if (entry.hasInlineContent() || !entry.hasModifiedTimeNs()) {
+      writer.writeEntry(entry, store);
+      applyModifiedTime(entry, writer.createParents(entry.getPath()));
+      return;
+    }
     Path file = writer.clearPath(entry.getPath());
     Path copy = copyDirectory.resolve(Digests.toHex(Digests.computeDigest(entry.toByteString())));
     if (Files.exists(copy) && tryLink(file, copy)) {
@@ -148,10 +160,14 @@ final class LayerWriter {
     if (!tryLinkUnsharedBlob(entry, file, reservation)) {
       writer.writeEntry(entry, store);
     }
+    applyModifiedTime(entry, file);
+    tryLink(copy, file);
+  }
+
+  private static void applyModifiedTime(FileEntry entry, Path file) throws IOException {
     if (entry.hasModifiedTimeNs()) {
       Files.setLastModifiedTime(
           file, FileTime.from(entry.getModifiedTimeNs(), TimeUnit.NANOSECONDS));
-      tryLink(copy, file);
     }
   }
 
@@ -159,9 +175,7 @@ final class LayerWriter {
       throws IOException {
     Digest digest = entry.getFile();
     boolean linked =
-        entry.hasModifiedTimeNs()
-            && !entry.hasInlineContent()
-            && (reservation.isVerified(digest) || store.verifyBlob(digest))
+        (reservation.isVerified(digest) || store.verifyBlob(digest))
             && store.tryLinkBlob(digest, file, entry.getExecutable());
     // Counted afterwards, so that of two concurrent links at most one stays.
     if (linked && !Files.getAttribute(file, "unix:nlink").equals(2)) {
