@@ -29,6 +29,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -57,6 +58,13 @@ public final class BlobStore implements BlobSource {
   private final long headroomBytes;
 
   private final BlobIndex index = new BlobIndex();
+
+  /**
+   * Serialize changes to one blob's file without blocking {@link #index}. Taken before this store's
+   * lock.
+   */
+  private final List<Object> fileLocks = Stream.generate(Object::new).limit(256).toList();
+
   private final Map<Digest, Long> verifiedModificationTimes = new ConcurrentHashMap<>();
   private final SequencedSet<Digest> evictedBlobs = new LinkedHashSet<>();
   private final AtomicLong temporaryFileCount = new AtomicLong();
@@ -165,10 +173,12 @@ public final class BlobStore implements BlobSource {
     if (verifyBlob(digest)) {
       return;
     }
-    synchronized (this) {
+    synchronized (getFileLock(digest)) {
       if (!containsBlob(digest)) {
         Files.move(file.path(), getBlobFile(digest), StandardCopyOption.ATOMIC_MOVE);
-        index.addBlob(digest);
+        synchronized (this) {
+          index.addBlob(digest);
+        }
       }
     }
     evictBlobs(0);
@@ -205,19 +215,20 @@ public final class BlobStore implements BlobSource {
    * Creates a hard link to the blob, through which the caller must let nothing write. Returns false
    * if the file system refuses it, or if the blob has another link with another mode.
    */
-  public synchronized boolean tryLinkBlob(Digest digest, Path link, boolean executable)
-      throws IOException {
+  public boolean tryLinkBlob(Digest digest, Path link, boolean executable) throws IOException {
     Path file = getBlobFile(digest);
     Set<PosixFilePermission> mode =
         PosixFilePermissions.fromString(executable ? "rwxr-xr-x" : "rw-r--r--");
     try {
-      if (!Files.getPosixFilePermissions(file).equals(mode)) {
-        if (!Files.getAttribute(file, "unix:nlink").equals(1)) {
-          return false;
+      synchronized (getFileLock(digest)) {
+        if (!Files.getPosixFilePermissions(file).equals(mode)) {
+          if (!Files.getAttribute(file, "unix:nlink").equals(1)) {
+            return false;
+          }
+          Files.setPosixFilePermissions(file, mode);
         }
-        Files.setPosixFilePermissions(file, mode);
+        Files.createLink(link, file);
       }
-      Files.createLink(link, file);
       return true;
     } catch (FileSystemException _) {
       return false;
@@ -355,6 +366,10 @@ public final class BlobStore implements BlobSource {
       }
       Digests.copyAndVerify(Channels.newInputStream(file), digest, output);
     }
+  }
+
+  private Object getFileLock(Digest digest) {
+    return fileLocks.get(Math.floorMod(digest.getSha256().hashCode(), fileLocks.size()));
   }
 
   private synchronized Optional<Long> findGeneration(Digest digest) {
