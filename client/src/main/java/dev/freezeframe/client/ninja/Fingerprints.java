@@ -29,6 +29,7 @@ final class Fingerprints {
   private final BuildGraph graph;
   private final FileDigests digests;
   private final Map<String, String> fileVersions = new HashMap<>();
+  private final Map<String, byte[]> encodedVersions = new HashMap<>();
   private final Map<String, ByteString> phonyFingerprints = new HashMap<>();
 
   Fingerprints(BuildGraph graph, FileDigests digests) {
@@ -54,7 +55,9 @@ final class Fingerprints {
     MessageDigest hash = Digests.createHash();
     hash.update(prefix.toByteArray());
     for (String path : paths) {
-      hash.update((path + '\0' + getFileVersion(path) + '\0').getBytes(UTF_8));
+      hash.update(
+          encodedVersions.computeIfAbsent(
+              path, _ -> (path + '\0' + getFileVersion(path) + '\0').getBytes(UTF_8)));
       hash.update(phonyFingerprints.getOrDefault(path, ByteString.EMPTY).toByteArray());
     }
     return ByteString.copyFrom(hash.digest());

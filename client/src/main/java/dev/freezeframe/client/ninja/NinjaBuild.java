@@ -24,6 +24,8 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -32,10 +34,15 @@ import java.util.function.Supplier;
  * One use of a build directory: plans a run, submits it and collects its outputs. Not thread-safe.
  */
 public final class NinjaBuild implements Closeable {
-  /** A plan, and the files that must be uploaded with it. */
-  public record Submission(WorkflowPlan plan, BlobSource blobs) {
-    public BuildWorkspace getWorkspace() {
-      return plan.getSettings().getWorkspace();
+  /** The files to upload, and the plan, which is created meanwhile. */
+  public record Submission(
+      BuildWorkspace workspace, BlobSource blobs, CompletableFuture<WorkflowPlan> plan) {
+    private WorkflowPlan awaitPlan() {
+      try {
+        return plan.join();
+      } catch (CompletionException e) {
+        throw e.getCause() instanceof RuntimeException cause ? cause : e;
+      }
     }
   }
 
@@ -105,31 +112,38 @@ public final class NinjaBuild implements Closeable {
       return Optional.empty();
     }
     ScannedBlobs blobs = new ScannedBlobs();
-    BuildWorkspace.Builder workspace =
+    BuildWorkspace workspace =
         scanWorkspace(options, blobs)
             .setReusedSources(
                 blobs.addContent(
                     PathList.newBuilder()
                         .addAllPaths(dirtyEdges.listReusedSources())
                         .build()
-                        .toByteString()));
+                        .toByteString()))
+            .build();
     dirtyEdges.getEdges().stream()
         .filter(dirtyEdges::needsTask)
         .forEach(edge -> checkOutputInsideRoots(edge, workspace.getRootsList()));
     PlanBuilder builder = new PlanBuilder(graph, dirtyEdges, history, digests, options);
-    WorkflowPlan.Builder plan =
-        testInputs.isPresent()
-            ? CTestTasks.buildPlan(tests, testInputs.get(), builder, options)
-            : builder.buildPlan(List.of());
-    plan.getSettingsBuilder().setName(graph.getBuildDirectory().toString()).setWorkspace(workspace);
+    Supplier<WorkflowPlan> createPlan =
+        () -> {
+          WorkflowPlan.Builder plan =
+              testInputs.isPresent()
+                  ? CTestTasks.buildPlan(tests, testInputs.get(), builder, options)
+                  : builder.buildPlan(List.of());
+          plan.getSettingsBuilder()
+              .setName(graph.getBuildDirectory().toString())
+              .setWorkspace(workspace);
 
-    return Optional.of(new Submission(plan.build(), blobs));
+          return plan.build();
+        };
+    return Optional.of(new Submission(workspace, blobs, CompletableFuture.supplyAsync(createPlan)));
   }
 
   /** Uploads the files that the cluster lacks, and returns the status of the new run. */
   public RunStatus submitRun(FreezeframeClient client, Submission submission, SubmitOptions options)
       throws IOException, InterruptedException {
-    submittedWorkspace = submission.getWorkspace();
+    submittedWorkspace = submission.workspace();
     List<FileEntry> entries = new ArrayList<>(submittedWorkspace.getRootsList());
     entries.add(
         FileEntry.newBuilder()
@@ -139,7 +153,7 @@ public final class NinjaBuild implements Closeable {
     String uploadId =
         new UploadClient(client.getConnection())
             .uploadSources(entries, submission.blobs(), graph.getBuildDirectory());
-    RunStatus status = client.submitPlan(submission.plan(), uploadId, options);
+    RunStatus status = client.submitPlan(submission.awaitPlan(), uploadId, options);
     saveState();
     return status;
   }

@@ -27,9 +27,11 @@ import java.util.function.Consumer;
 final class PlanBuilder {
   private static final int MAX_INLINED_DEPENDENCIES = 16;
 
-  // Before an edge has run once, the size of its sources stands in for its duration.
+  // Before an edge has run once, the size of its sources and the number of its
+  // inputs stand in for its duration.
   private static final long BASE_DURATION_MS = 100;
   private static final long SOURCE_BYTES_PER_MILLI = 50;
+  private static final long DURATION_PER_INPUT_MS = 1;
 
   /**
    * The tasks that must finish first, and those of their outputs whose change makes a consumer run.
@@ -145,7 +147,10 @@ final class PlanBuilder {
                 history
                     .findExecution(edge)
                     .map(BuildHistory.Execution::elapsedMs)
-                    .orElse(BASE_DURATION_MS + sourceBytes / SOURCE_BYTES_PER_MILLI));
+                    .orElse(
+                        BASE_DURATION_MS
+                            + sourceBytes / SOURCE_BYTES_PER_MILLI
+                            + edge.inputs().size() * DURATION_PER_INPUT_MS));
     String pool = edge.statement().expandVariable("pool");
     if (graph.getPoolDepth(pool) > 0) {
       task.getRequirementsBuilder().setPool(pool);
