@@ -149,7 +149,7 @@ public final class NinjaCommand extends CliCommand {
         output.printProgress(
             "To write its outputs: freezeframe ninja -C %s --attach %s"
                 .formatted(
-                    NinjaPaths.quoteForShell(submission.getWorkspace().getBuildDirectory()),
+                    NinjaPaths.quoteForShell(submission.workspace().getBuildDirectory()),
                     status.run()));
         return ExitCode.SUCCESS;
       }

@@ -55,7 +55,9 @@ final class AttemptSteps {
     this.launcher = launcher;
     this.endpoint = endpoint;
     this.directory = directory;
-    this.socketDirectory = new ExposedDirectory("socket", directory.resolve("socket"));
+    this.socketDirectory =
+        new ExposedDirectory(
+            "socket", directory.resolveSibling(directory.getFileName() + ".socket"));
     this.pythonDirectory = pythonDirectory;
     this.workspace =
         new PrivateWorkspace(
@@ -143,8 +145,9 @@ final class AttemptSteps {
 
   void deleteFiles() {
     storage.getLogs().archiveLog(log);
-    workspace.releaseSharedFiles();
     try {
+      workspace.releaseSharedFiles();
+      LocalFiles.deleteRecursively(socketDirectory.hostDirectory());
       LocalFiles.deleteRecursively(directory);
     } catch (IOException e) {
       LOGGER
@@ -174,7 +177,7 @@ final class AttemptSteps {
       throw new InvalidTreeException(
           "a Ninja build needs overlay mounts in a mount namespace, which this worker's machine does not permit");
     }
-    return new OverlayWorkspace(attempt, overlay, directory, storage);
+    return new OverlayWorkspace(attempt, overlay, storage);
   }
 
   private Map<String, String> createEnvironment() {

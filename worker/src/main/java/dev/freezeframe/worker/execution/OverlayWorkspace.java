@@ -14,6 +14,7 @@ import dev.freezeframe.protocol.files.InvalidTreeException;
 import dev.freezeframe.protocol.files.TreeScanner;
 import dev.freezeframe.worker.linux.SchedulingPolicy;
 import dev.freezeframe.worker.overlay.LayerLayout;
+import dev.freezeframe.worker.overlay.ScratchDirectories;
 import dev.freezeframe.worker.overlay.UpperLayer;
 import dev.freezeframe.worker.sandbox.ExposedDirectory;
 import dev.freezeframe.worker.sandbox.OverlayMount;
@@ -23,9 +24,12 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.BasicFileAttributes;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 
 /**
@@ -33,26 +37,25 @@ import java.util.concurrent.TimeUnit;
  * are whatever the task changes in them, declared or not.
  */
 final class OverlayWorkspace implements Workspace {
+  private static final Path PRIVATE_DIRECTORY = Path.of("work");
+  private static final Path UPPER_DIRECTORY = Path.of("upper");
+  private static final Path OVERLAY_WORK_DIRECTORY = Path.of("overlay");
+
   private final AttemptId attempt;
   private final OverlaySpecification overlay;
   private final WorkerStorage storage;
   private final LayerLayout layout;
-  private final Path privateDirectory;
-  private final Path upperDirectory;
-  private final Path overlayWorkDirectory;
 
   /** The layers that have been acquired, in the order of their keys. */
   private final List<Path> lowerLayers = new ArrayList<>();
 
-  OverlayWorkspace(
-      AttemptId attempt, OverlaySpecification overlay, Path directory, WorkerStorage storage) {
+  private Optional<ScratchDirectories.Tree> scratch = Optional.empty();
+
+  OverlayWorkspace(AttemptId attempt, OverlaySpecification overlay, WorkerStorage storage) {
     this.attempt = attempt;
     this.overlay = overlay;
     this.storage = storage;
     this.layout = new LayerLayout(overlay.getWorkspace());
-    this.privateDirectory = directory.resolve("work");
-    this.upperDirectory = directory.resolve("upper");
-    this.overlayWorkDirectory = directory.resolve("overlay");
   }
 
   @Override
@@ -65,27 +68,39 @@ final class OverlayWorkspace implements Workspace {
               .acquireLayer(
                   key, layout, () -> storage.getLeader().getLayer(attempt, lowerLayers.size())));
     }
-    Files.createDirectories(privateDirectory);
-    layout.createRoots(upperDirectory);
-    layout.createRoots(overlayWorkDirectory);
-    for (String output : specification.getOutputsList()) {
-      getUpperLayer().createParents(output);
-    }
     EdgePlan edge = overlay.getEdge();
-    if (edge.hasDepfile()) {
-      getUpperLayer().createParents(edge.getDepfile());
-    }
+    scratch =
+        Optional.of(
+            storage.getScratchDirectories().acquireTree(listScratchDirectories(specification)));
     if (edge.hasResponseFile()) {
-      Path file =
-          getUpperLayer()
-              .createParents(edge.getResponseFile())
+      Path parent =
+          UpperLayer.findParent(edge.getResponseFile(), layout, lowerLayers)
               .orElseThrow(
                   () ->
                       new InvalidTreeException(
                           "the response file \"%s\" is behind a symbolic link or outside the source and build directories"
                               .formatted(edge.getResponseFile())));
-      Files.writeString(file, edge.getResponseFileContent());
+      Files.writeString(
+          resolveScratch(UPPER_DIRECTORY)
+              .resolve(parent)
+              .resolve(Path.of(edge.getResponseFile()).getFileName()),
+          edge.getResponseFileContent());
     }
+  }
+
+  /** Includes the directories that Ninja creates before it runs a command. */
+  private Set<Path> listScratchDirectories(AttemptSpecification specification) throws IOException {
+    Set<Path> directories = new HashSet<>(List.of(PRIVATE_DIRECTORY, OVERLAY_WORK_DIRECTORY));
+    layout.getRoots().forEach(root -> directories.add(layout.resolveRoot(UPPER_DIRECTORY, root)));
+    List<String> files = new ArrayList<>(specification.getOutputsList());
+    Collections.addAll(files, overlay.getEdge().getDepfile(), overlay.getEdge().getResponseFile());
+    files.removeIf(String::isEmpty);
+    for (String file : files) {
+      UpperLayer.findParent(file, layout, lowerLayers)
+          .map(UPPER_DIRECTORY::resolve)
+          .ifPresent(directories::add);
+    }
+    return directories;
   }
 
   @Override
@@ -100,15 +115,16 @@ final class OverlayWorkspace implements Workspace {
             .map(
                 root ->
                     new OverlayMount(
-                        layout.resolveRoots(lowerLayers, root),
-                        layout.resolveRoot(upperDirectory, root),
-                        layout.resolveRoot(overlayWorkDirectory, root),
+                        lowerLayers,
+                        resolveScratch(UPPER_DIRECTORY),
+                        resolveScratch(OVERLAY_WORK_DIRECTORY),
+                        layout.resolveRoot(Path.of(""), root),
                         root))
             .toList();
     return new SandboxSpecification(
         command,
         environment,
-        privateDirectory,
+        resolveScratch(PRIVATE_DIRECTORY),
         logFile,
         exposedDirectories,
         mounts,
@@ -135,22 +151,28 @@ final class OverlayWorkspace implements Workspace {
   }
 
   @Override
-  public void releaseSharedFiles() {
+  public void releaseSharedFiles() throws IOException {
     overlay
         .getLayerKeysList()
         .subList(0, lowerLayers.size())
         .forEach(storage.getLayers()::releaseLayer);
     lowerLayers.clear();
+    if (scratch.isPresent()) {
+      ScratchDirectories.Tree released = scratch.get();
+      scratch = Optional.empty();
+      storage.getScratchDirectories().releaseTree(released);
+    }
   }
 
-  private UpperLayer getUpperLayer() {
-    return new UpperLayer(upperDirectory, layout, lowerLayers);
+  private Path resolveScratch(Path relativePath) {
+    return scratch.orElseThrow().root().resolve(relativePath);
   }
 
   private List<UpperLayer.Change> listChanges() throws IOException {
-    return getUpperLayer().listChanges().stream()
-        .filter(change -> !change.path().equals(overlay.getEdge().getResponseFile()))
-        .toList();
+    return new UpperLayer(resolveScratch(UPPER_DIRECTORY), layout, lowerLayers)
+        .listChanges().stream()
+            .filter(change -> !change.path().equals(overlay.getEdge().getResponseFile()))
+            .toList();
   }
 
   private static FileEntry.Builder describeChange(UpperLayer.Change change, BlobSink sink)

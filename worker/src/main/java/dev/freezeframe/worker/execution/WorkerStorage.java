@@ -18,6 +18,7 @@ import dev.freezeframe.transport.config.WorkerConfig;
 import dev.freezeframe.transport.rpc.RpcServer;
 import dev.freezeframe.worker.channel.log.SavedLogFetcher;
 import dev.freezeframe.worker.overlay.LayerCache;
+import dev.freezeframe.worker.overlay.ScratchDirectories;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -35,6 +36,7 @@ public final class WorkerStorage implements SavedLogFetcher, Closeable {
   private final TaskLogs logs;
   private final DiskMonitor diskMonitor;
   private final LayerCache layers;
+  private final ScratchDirectories scratchDirectories;
 
   private WorkerStorage(
       Transport transport, WorkerConfig config, Incarnation incarnation, Path dataDirectory)
@@ -49,6 +51,7 @@ public final class WorkerStorage implements SavedLogFetcher, Closeable {
     this.diskMonitor = new DiskMonitor(store);
     this.saver = new BundleSaver(store, pins, client, config.address());
     this.layers = new LayerCache(dataDirectory.resolve("layers"), store, fetcher);
+    this.scratchDirectories = new ScratchDirectories(dataDirectory.resolve("layers/scratch"));
     this.logs = TaskLogs.start(dataDirectory.resolve("task-logs"), store, pins);
   }
 
@@ -125,6 +128,10 @@ public final class WorkerStorage implements SavedLogFetcher, Closeable {
 
   LayerCache getLayers() {
     return layers;
+  }
+
+  ScratchDirectories getScratchDirectories() {
+    return scratchDirectories;
   }
 
   TaskLogs getLogs() {

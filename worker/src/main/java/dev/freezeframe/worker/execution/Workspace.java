@@ -43,7 +43,7 @@ interface Workspace {
   }
 
   /** Releases the files that are shared with other attempts, once no process is left. */
-  default void releaseSharedFiles() {}
+  default void releaseSharedFiles() throws IOException {}
 
   /**
    * Adds the blobs of the outputs to {@code sink} and returns their entries. It may be repeated.

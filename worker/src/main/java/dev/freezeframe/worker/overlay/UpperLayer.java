@@ -33,12 +33,13 @@ public final class UpperLayer {
   }
 
   /**
-   * Creates the directories above {@code path} and returns its location in this layer. Returns
-   * nothing for a path outside the roots, or behind a symbolic link, which a directory would hide.
+   * Returns the directory of {@code path}, relative to a layer. Returns nothing for a path outside
+   * the roots, or behind a symbolic link of {@code lowerLayers}, which a directory above them would
+   * hide.
    */
-  public Optional<Path> createParents(String path) throws IOException {
-    Optional<Path> layerPath = layout.findLayerPath(path);
-    Path parent = layerPath.map(Path::getParent).orElse(null);
+  public static Optional<Path> findParent(String path, LayerLayout layout, List<Path> lowerLayers)
+      throws IOException {
+    Path parent = layout.findLayerPath(path).map(Path::getParent).orElse(null);
     if (parent == null) {
       return Optional.empty();
     }
@@ -51,8 +52,7 @@ public final class UpperLayer {
       }
       lower = subdirectory;
     }
-    Files.createDirectories(directory.resolve(parent));
-    return layerPath.map(directory::resolve);
+    return Optional.of(parent);
   }
 
   /** Lists the changes in the order in which to apply them. Each deleted descendant is listed. */

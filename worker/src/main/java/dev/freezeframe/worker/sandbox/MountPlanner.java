@@ -11,6 +11,7 @@ import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -74,14 +75,20 @@ final class MountPlanner implements AutoCloseable {
     }
     // Sorted, so that a target comes before the targets nested in it.
     Map<Path, Path> overlayByTarget = new TreeMap<>();
+    Map<Path, Path> overlayByUpperDirectory = new HashMap<>();
     for (OverlayMount overlay : specification.overlays()) {
       discardVolatileMarker(overlay);
       if (overlay.target().equals(specification.hostWorkingDirectory())) {
         table.addFileSystem("overlay", WORKING_DIRECTORY, formatOverlayOptions(overlay));
       } else {
-        Path stagedOverlay = SANDBOX_ROOT.resolve(".overlay-" + overlayByTarget.size());
-        table.addFileSystem("overlay", stagedOverlay, formatOverlayOptions(overlay));
-        overlayByTarget.put(overlay.target().normalize(), stagedOverlay);
+        Path stagedOverlay = overlayByUpperDirectory.get(overlay.upperDirectory());
+        if (stagedOverlay == null) {
+          stagedOverlay = SANDBOX_ROOT.resolve(".overlay-" + overlayByTarget.size());
+          table.addFileSystem("overlay", stagedOverlay, formatOverlayOptions(overlay));
+          overlayByUpperDirectory.put(overlay.upperDirectory(), stagedOverlay);
+        }
+        overlayByTarget.put(
+            overlay.target().normalize(), stagedOverlay.resolve(overlay.subdirectory()));
       }
     }
     Map<Path, Path> skeletonByDirectory = stageSkeletons(table, overlayByTarget.keySet());

@@ -1,0 +1,53 @@
+package dev.freezeframe.worker.overlay;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.util.List;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class ScratchDirectoriesTest {
+  private static final Set<Path> SUBDIRECTORIES = Set.of(Path.of("upper/objects"));
+
+  @TempDir Path directory;
+
+  @Test
+  void reusesATreeWithoutWhatWasAddedToIt() throws IOException {
+    ScratchDirectories pool = new ScratchDirectories(directory.resolve("pool"));
+    ScratchDirectories.Tree first = pool.acquireTree(SUBDIRECTORIES);
+    Files.createFile(
+        Files.createDirectory(first.root().resolve("upper/objects/added")).resolve("file"));
+    pool.releaseTree(first);
+
+    assertThat(pool.acquireTree(Set.of(Path.of("upper"))).root().resolve("upper"))
+        .isEmptyDirectory();
+    assertThat(pool.acquireTree(SUBDIRECTORIES).root()).isEqualTo(first.root());
+    assertThat(first.root().resolve("upper/objects")).isEmptyDirectory();
+    assertThat(pool.acquireTree(SUBDIRECTORIES).root()).isNotEqualTo(first.root());
+  }
+
+  @Test
+  void discardsATreeWhoseDirectoryWasChangedReplacedOrDeleted() throws IOException {
+    ScratchDirectories pool = new ScratchDirectories(directory.resolve("pool"));
+    ScratchDirectories.Tree changed = pool.acquireTree(SUBDIRECTORIES);
+    ScratchDirectories.Tree replaced = pool.acquireTree(SUBDIRECTORIES);
+    ScratchDirectories.Tree deleted = pool.acquireTree(SUBDIRECTORIES);
+    Path outsideFile = Files.createFile(directory.resolve("outside"));
+    Files.setPosixFilePermissions(
+        changed.root().resolve("upper"), PosixFilePermissions.fromString("r-x------"));
+    Files.delete(replaced.root().resolve("upper/objects"));
+    Files.createSymbolicLink(replaced.root().resolve("upper/objects"), directory);
+    Files.delete(deleted.root().resolve("upper/objects"));
+
+    for (ScratchDirectories.Tree tree : List.of(changed, replaced, deleted)) {
+      pool.releaseTree(tree);
+      assertThat(tree.root()).doesNotExist();
+    }
+    assertThat(outsideFile).exists();
+  }
+}
