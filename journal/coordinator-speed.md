@@ -62,7 +62,9 @@ failover, so it does not prove that cause.
 At 2,000 workers the median freeze was 36 ms flat and 35 ms relayed, and p99 was 76 and 132 ms, the latter on a more contended host.
 On loopback the relays compete with the leader for cores, so this cannot choose the default.
 
-## What remains
+## What remained
+
+[coordinator-bursts.md](coordinator-bursts.md) continues from here.
 
 - 45,000 completions per second leave the control thread 22 µs per task. Placing several tasks on a worker at once would save
   frames, but would put the longest tasks on the same workers, so it was not built. Serializing frames and log entries is about a

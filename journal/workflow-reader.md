@@ -39,7 +39,7 @@ beside the parser; its gain was not measured by itself. With that and the cache,
 load average of 53.
 
 The goal is missed, and the requirement is not shown. Not tried: streaming tasks to the coordinator while the file is parsed, and
-storing each source entry once instead of once per task.
+storing each source entry once instead of once per task. [submission-latency.md](submission-latency.md) continues from here.
 
 ## Files as people save them
 

@@ -39,10 +39,7 @@ final class ReplicatedCoordinator implements Closeable {
   private final ScheduledExecutorService proposalExecutor =
       EventLoops.createExecutor("coordinator-proposals");
 
-  /**
-   * Serializes log entries, which would take a tenth of the control thread's time, and proposes
-   * them in order.
-   */
+  /** Serializes log entries for the control thread, and proposes them in order. */
   private final Executor proposalThread = new HaltingControlThread(proposalExecutor);
 
   private final WorkerConnections workers = new WorkerConnections(thread, this::onWorkerCountGrown);
