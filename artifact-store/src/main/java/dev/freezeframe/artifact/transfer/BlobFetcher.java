@@ -135,7 +135,10 @@ public final class BlobFetcher {
     }
     List<FetchBatch> batches = BlobProxy.planBatches(holderByBlob);
     if (!batches.isEmpty()) {
-      client.connectInBackground(batches.stream().map(batch -> batch.source().worker()).toList());
+      batches.forEach(
+          batch ->
+              Thread.startVirtualThread(
+                  () -> BlobProxy.prepareConnections(client, batch, holderByBlob)));
       receiveBatches(batches, _ -> {});
     }
   }

@@ -9,6 +9,7 @@ import dev.freezeframe.protocol.RangeRequest;
 import dev.freezeframe.protocol.WorkerAddress;
 import dev.freezeframe.protocol.files.BlobFrames;
 import dev.freezeframe.protocol.files.Digests;
+import dev.freezeframe.transport.rpc.RpcException;
 import dev.freezeframe.transport.rpc.RpcStream;
 import java.io.IOException;
 import java.util.Collection;
@@ -56,6 +57,21 @@ final class BlobProxy {
         .toList();
   }
 
+  /** Makes the proxy of {@code batch} connect to its holders while the batch waits for a stream. */
+  static void prepareConnections(
+      StorageClient client, FetchBatch batch, Map<Digest, WorkerAddress> holderByBlob) {
+    BlobRequest.Builder request = BlobRequest.newBuilder();
+    batch.digests().stream()
+        .map(holderByBlob::get)
+        .distinct()
+        .forEach(holder -> request.addProxiedRanges(ProxiedRange.newBuilder().setHolder(holder)));
+    try {
+      client.requestBlobs(batch.source().worker(), request.build()).close();
+    } catch (RpcException _) {
+      // The request for the blobs fails in the same way, and is handled there.
+    }
+  }
+
   /** Describes {@code digests}, in which those of one holder are consecutive. */
   static List<ProxiedRange> listRanges(Collection<Digest> digests, FetchSource.Proxy proxy) {
     return digests.stream()
@@ -87,7 +103,7 @@ final class BlobProxy {
         for (Digest _ : digests) {
           BlobReply.getDefaultInstance().writeDelimitedTo(output);
         }
-      } else {
+      } else if (!digests.isEmpty()) {
         forwardFromHolder(range.getHolder(), digests, output);
       }
     }

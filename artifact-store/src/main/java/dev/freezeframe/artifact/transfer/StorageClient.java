@@ -71,11 +71,6 @@ public final class StorageClient {
     ParallelTasks.runAll(workers, MAX_CONCURRENT_HANDSHAKES, monitor::tryPingPeer);
   }
 
-  /** Like {@link #connectToWorkers}, but returns at once. */
-  void connectInBackground(Collection<WorkerAddress> workers) {
-    var _ = monitor.refreshStatuses(workers.stream().limit(MAX_CONCURRENT_HANDSHAKES).toList());
-  }
-
   boolean isSuspect(WorkerAddress worker) {
     return monitor.isSuspect(worker);
   }

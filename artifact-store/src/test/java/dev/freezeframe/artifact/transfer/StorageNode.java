@@ -146,7 +146,7 @@ final class StorageNode implements RpcServer, Closeable {
         .registerStream(
             method,
             (peer, request, stream) -> {
-              if (request instanceof BlobRequest) {
+              if (request instanceof BlobRequest blobs && blobs.getDigestsCount() > 0) {
                 blobRequestCount.incrementAndGet();
               }
               handler.handleStream(

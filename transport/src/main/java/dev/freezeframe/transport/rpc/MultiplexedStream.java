@@ -8,8 +8,8 @@ import java.io.OutputStream;
 import java.net.ProtocolException;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.Objects;
-import java.util.Queue;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.locks.Condition;
 import java.util.concurrent.locks.Lock;
@@ -22,10 +22,10 @@ final class MultiplexedStream implements RpcStream {
 
   private static final int MAX_CHUNK_BYTES = BulkFrames.FRAME_BYTES - RpcFrame.HEADER_BYTES;
 
-  private static final int MAX_EXTRA_CREDITS = 6;
+  private static final int MAX_EXTRA_CREDITS = 2;
 
   /** What all streams of the process together may add to their receive windows. */
-  private static final Semaphore EXTRA_CREDITS = new Semaphore(14);
+  private static final Semaphore EXTRA_CREDITS = new Semaphore(6);
 
   private final StreamMultiplexer multiplexer;
   private final long id;
@@ -36,7 +36,8 @@ final class MultiplexedStream implements RpcStream {
   private final OutputStream output = new Output();
 
   // Guarded by lock.
-  private final Queue<ByteBuffer> receivedChunks = new ArrayDeque<>();
+  private final Deque<ByteBuffer> receivedChunks = new ArrayDeque<>();
+  private int unreadBytes;
   private long sendWindowBytes = WINDOW_BYTES;
   private int receiveWindowBytes = WINDOW_BYTES;
   private int uncreditedBytes;
@@ -118,7 +119,26 @@ final class MultiplexedStream implements RpcStream {
           "chunk has %d bytes, expected 1 to %d".formatted(chunk.remaining(), receiveWindowBytes));
     }
     receiveWindowBytes -= chunk.remaining();
-    receivedChunks.add(chunk);
+    unreadBytes += chunk.remaining();
+    if (chunk.capacity() == BulkFrames.FRAME_BYTES || unreadBytes < MAX_CHUNK_BYTES) {
+      receivedChunks.add(chunk);
+    } else {
+      appendToRecycledFrames(chunk);
+    }
+  }
+
+  /** A backlog of arrays that cannot be recycled would be promoted to the old generation. */
+  private void appendToRecycledFrames(ByteBuffer chunk) {
+    while (chunk.hasRemaining()) {
+      ByteBuffer last = receivedChunks.peekLast();
+      if (last == null || last.limit() == last.capacity()) {
+        last = ByteBuffer.wrap(BulkFrames.allocateFrame(BulkFrames.FRAME_BYTES), 0, 0);
+        receivedChunks.add(last);
+      }
+      int byteCount = Math.min(chunk.remaining(), last.capacity() - last.limit());
+      chunk.get(last.array(), last.limit(), byteCount);
+      last.limit(last.limit() + byteCount);
+    }
   }
 
   private void markClosed(RpcClose reason) {
@@ -154,6 +174,7 @@ final class MultiplexedStream implements RpcStream {
       if (!chunk.hasRemaining()) {
         BulkFrames.recycleFrame(receivedChunks.remove().array());
       }
+      unreadBytes -= byteCount;
       grantCredit(byteCount);
       return byteCount;
     } finally {

@@ -136,6 +136,32 @@ class RpcTest {
   }
 
   @Test
+  void keepsTheOrderOfABacklogOfChunksOfManySizes() throws Exception {
+    byte[] expected = new byte[MultiplexedStream.WINDOW_BYTES];
+    Random random = new Random(1);
+    random.nextBytes(expected);
+    CompletableFuture<Boolean> written = new CompletableFuture<>();
+    server.registerStream(
+        STREAM,
+        (_, _, stream) -> {
+          for (int offset = 0; offset < expected.length; ) {
+            int length = Math.min(random.nextInt(400_000), expected.length - offset);
+            stream.getOutputStream().write(expected, offset, length);
+            offset += length;
+          }
+          written.complete(true);
+        });
+
+    try (RpcStream stream = client.openStream(address, STREAM, REQUEST, TIMEOUT)) {
+      written.join();
+      // The response follows the stream's chunks on the same connection.
+      client.call(address, ECHO, REQUEST, TIMEOUT);
+
+      assertThat(stream.getInputStream().readAllBytes()).isEqualTo(expected);
+    }
+  }
+
+  @Test
   void blocksOnlyTheWriterOfAnUnreadStreamUntilItIsCancelled() throws Exception {
     AtomicInteger writtenBytes = new AtomicInteger();
     CompletableFuture<RpcErrorCode> writeError = new CompletableFuture<>();

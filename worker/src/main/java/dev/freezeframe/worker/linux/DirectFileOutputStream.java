@@ -12,7 +12,7 @@ import java.util.concurrent.Semaphore;
 
 /** Writes a file with {@code O_DIRECT}. Only the thread that opened it may use it. */
 public final class DirectFileOutputStream extends OutputStream {
-  private static final int BUFFER_BYTES = 2 << 20;
+  private static final int BUFFER_BYTES = 1 << 20;
   private static final int ALIGNMENT_BYTES = 4096;
   private static final int F_SETFL = 4;
   private static final Semaphore BUFFER_PERMITS = new Semaphore(4);
