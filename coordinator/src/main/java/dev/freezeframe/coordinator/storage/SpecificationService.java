@@ -2,7 +2,7 @@ package dev.freezeframe.coordinator.storage;
 
 import dev.freezeframe.artifact.transfer.StorageMethods;
 import dev.freezeframe.coordinator.control.CoordinatorService;
-import dev.freezeframe.coordinator.http.Futures;
+import dev.freezeframe.coordinator.control.Futures;
 import dev.freezeframe.coordinator.state.RefusalException;
 import dev.freezeframe.coordinator.state.RunView;
 import dev.freezeframe.protocol.AttemptId;

@@ -2,9 +2,9 @@ package dev.freezeframe.coordinator.http.routes;
 
 import com.google.protobuf.InvalidProtocolBufferException;
 import dev.freezeframe.api.ErrorCode;
+import dev.freezeframe.coordinator.control.Futures;
 import dev.freezeframe.coordinator.http.ApiException;
 import dev.freezeframe.coordinator.http.ApiExchange;
-import dev.freezeframe.coordinator.http.Futures;
 import dev.freezeframe.protocol.WorkflowPlan;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;

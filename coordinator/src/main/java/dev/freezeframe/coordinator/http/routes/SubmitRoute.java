@@ -2,8 +2,8 @@ package dev.freezeframe.coordinator.http.routes;
 
 import dev.freezeframe.api.run.OnFailure;
 import dev.freezeframe.coordinator.control.CoordinatorService;
+import dev.freezeframe.coordinator.control.Futures;
 import dev.freezeframe.coordinator.http.ApiExchange;
-import dev.freezeframe.coordinator.http.Futures;
 import dev.freezeframe.coordinator.http.RequestValues;
 import dev.freezeframe.coordinator.http.RouteGroup;
 import dev.freezeframe.coordinator.http.Router;

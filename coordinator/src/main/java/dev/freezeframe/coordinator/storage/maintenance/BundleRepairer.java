@@ -6,7 +6,8 @@ import dev.freezeframe.artifact.store.ParallelTasks;
 import dev.freezeframe.artifact.transfer.StorageClient;
 import dev.freezeframe.coordinator.control.ClusterView;
 import dev.freezeframe.coordinator.control.CoordinatorService;
-import dev.freezeframe.coordinator.http.Futures;
+import dev.freezeframe.coordinator.control.Futures;
+import dev.freezeframe.coordinator.control.RunViews;
 import dev.freezeframe.coordinator.state.RunStates;
 import dev.freezeframe.coordinator.state.RunView;
 import dev.freezeframe.protocol.AttemptId;
@@ -70,7 +71,7 @@ final class BundleRepairer {
   /** Takes one step for each bundle that needs repair, and returns whether any step succeeded. */
   boolean repairBundles(ClusterView cluster, Map<String, PinAudit> audits)
       throws InterruptedException {
-    List<RunView> runs = CoordinatorCalls.readRuns(coordinator, selectRunsToScan(cluster));
+    List<RunView> runs = RunViews.readRuns(coordinator, selectRunsToScan(cluster));
     // Read after the runs, so no recorded holder is a newer incarnation than the registered one.
     RepairPlanner planner =
         new RepairPlanner(Futures.await(coordinator.getCluster()), audits, round++);

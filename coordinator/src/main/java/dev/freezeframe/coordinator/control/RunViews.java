@@ -1,7 +1,5 @@
-package dev.freezeframe.coordinator.http.routes;
+package dev.freezeframe.coordinator.control;
 
-import dev.freezeframe.coordinator.control.CoordinatorService;
-import dev.freezeframe.coordinator.http.Futures;
 import dev.freezeframe.coordinator.state.RefusalException;
 import dev.freezeframe.coordinator.state.RunView;
 import dev.freezeframe.protocol.RunHeader;
@@ -9,11 +7,11 @@ import java.util.ArrayList;
 import java.util.List;
 
 /** Reads many runs without occupying the control thread for long. */
-final class RunViews {
+public final class RunViews {
   private RunViews() {}
 
   /** Returns the runs of {@code headers} that still exist, taking one view at a time. */
-  static List<RunView> readRuns(CoordinatorService service, List<RunHeader> headers)
+  public static List<RunView> readRuns(CoordinatorService service, List<RunHeader> headers)
       throws InterruptedException {
     List<RunView> runs = new ArrayList<>();
     for (RunHeader header : headers) {

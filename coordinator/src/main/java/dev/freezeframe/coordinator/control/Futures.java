@@ -1,4 +1,4 @@
-package dev.freezeframe.coordinator.http;
+package dev.freezeframe.coordinator.control;
 
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutionException;
