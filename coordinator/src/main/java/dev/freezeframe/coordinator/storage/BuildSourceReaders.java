@@ -111,7 +111,7 @@ final class BuildSourceReaders {
     for (int task = 0; task < run.tasks().size(); task++) {
       TaskPlan plan = run.graph().getTask(task);
       if (plan.getOutputsList().contains(path) || findOutput(task, path).isPresent()) {
-        throw UploadService.createOutputRefusal(path, plan);
+        throw WorkflowSourceReaders.createOutputRefusal(path, plan);
       }
     }
     PathList reusedSources =

@@ -11,7 +11,6 @@ import dev.freezeframe.coordinator.control.Futures;
 import dev.freezeframe.coordinator.http.ApiException;
 import dev.freezeframe.coordinator.http.SourceUploads;
 import dev.freezeframe.coordinator.state.RunView;
-import dev.freezeframe.coordinator.state.TaskGraph;
 import dev.freezeframe.coordinator.storage.maintenance.GarbagePlanner;
 import dev.freezeframe.coordinator.storage.maintenance.RepairPlanner;
 import dev.freezeframe.protocol.Bundle;
@@ -21,20 +20,17 @@ import dev.freezeframe.protocol.Incarnation;
 import dev.freezeframe.protocol.PutFrame;
 import dev.freezeframe.protocol.SavedBundle;
 import dev.freezeframe.protocol.SourceReplacement;
-import dev.freezeframe.protocol.TaskPlan;
 import dev.freezeframe.protocol.UploadPlan;
 import dev.freezeframe.protocol.UploadTicket;
 import dev.freezeframe.protocol.WorkerAddress;
 import dev.freezeframe.protocol.WorkerState;
 import dev.freezeframe.protocol.files.BlobFrames;
 import dev.freezeframe.protocol.files.Digests;
-import dev.freezeframe.protocol.files.FileTrees;
 import dev.freezeframe.transport.rpc.RpcException;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.Base64;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
@@ -167,11 +163,7 @@ final class UploadService implements SourceUploads {
       entries = build.resolveSources(entries);
       readers = build.findReaders(entries);
     } else {
-      readers =
-          entries.stream()
-              .flatMap(entry -> findReaders(run.graph(), entry.getPath()).stream())
-              .distinct()
-              .toList();
+      readers = WorkflowSourceReaders.findReaders(run.graph(), entries);
     }
     saved.getBundleBuilder().clearEntries().addAllEntries(entries).addBlobs(manifest);
     return SourceReplacement.newBuilder()
@@ -181,47 +173,11 @@ final class UploadService implements SourceUploads {
         .build();
   }
 
-  private static List<Integer> findReaders(TaskGraph graph, String path) {
-    List<Integer> readers = new ArrayList<>();
-    for (int task = 0; task < graph.getTaskCount(); task++) {
-      TaskPlan plan = graph.getTask(task);
-      if (plan.getOutputsList().stream().anyMatch(output -> FileTrees.isWithin(path, output))) {
-        throw createOutputRefusal(path, plan);
-      }
-      checkNoSourceInside(path, plan);
-      if (SpecificationBuilder.readsSource(plan, path)) {
-        readers.add(task);
-      }
-    }
-    if (readers.isEmpty()) {
-      throw new ApiException(
-          ErrorCode.INVALID_REQUEST, "no task of the run has the source \"" + path + "\"");
-    }
-    return readers;
-  }
-
   private static void checkRegularFile(FileEntry replacement) {
     if (!replacement.hasFile()) {
       throw ApiException.createInvalidRequest(
           "the replacement of \"" + replacement.getPath() + "\" must be a regular file");
     }
-  }
-
-  /** Such a task is no reader of {@code path}, so it would keep its old source. */
-  private static void checkNoSourceInside(String path, TaskPlan plan) {
-    String prefix = path + "/";
-    for (FileEntry source : plan.getSourcesList()) {
-      if (source.getPath().startsWith(prefix)) {
-        throw ApiException.createInvalidRequest(
-            "\"%s\" is a directory; replace a file in it, such as \"%s\""
-                .formatted(path, source.getPath()));
-      }
-    }
-  }
-
-  static ApiException createOutputRefusal(String path, TaskPlan producer) {
-    return ApiException.createInvalidRequest(
-        "\"%s\" is not a source but an output of task \"%s\"".formatted(path, producer.getName()));
   }
 
   /** Returns the digest of the manifest, which the last frame names. */
