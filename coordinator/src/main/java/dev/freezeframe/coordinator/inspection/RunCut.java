@@ -38,7 +38,7 @@ record RunCut(
   }
 
   String getTaskName(int task) {
-    return run.graph().getTask(task).getName();
+    return run.graph().getTaskName(task);
   }
 
   AttemptState getAttempt(int task) {

@@ -112,11 +112,19 @@ public final class TaskGraph {
     return plan.getTasksCount();
   }
 
+  public String getTaskName(int task) {
+    return getTask(task).getName();
+  }
+
+  public boolean isNinjaBuild() {
+    return plan.getSettings().hasWorkspace();
+  }
+
   /**
    * The tasks of a Ninja build take one slot each and have no channels, so workers can queue them.
    */
   public boolean hasQueueableTasks() {
-    return getPlan().getSettings().hasWorkspace();
+    return isNinjaBuild();
   }
 
   public boolean hasTask(int task) {
@@ -167,7 +175,7 @@ public final class TaskGraph {
   public boolean hasFinalOutput(int producer, List<FileEntry> outputs) {
     // Every output of a Ninja build belongs in the build directory.
     Set<String> consumedPaths =
-        plan.getSettings().hasWorkspace()
+        isNinjaBuild()
             ? Set.of()
             : Arrays.stream(getDependents(producer))
                 .boxed()

@@ -215,7 +215,7 @@ final class Download {
         throw new ApiException(
             ErrorCode.CONFLICT,
             "attempt %d of task \"%s\" was superseded during the download"
-                .formatted(attempt.getNumber(), view.graph().getTask(attempt.getTask()).getName()));
+                .formatted(attempt.getNumber(), view.graph().getTaskName(attempt.getTask())));
       }
     }
   }

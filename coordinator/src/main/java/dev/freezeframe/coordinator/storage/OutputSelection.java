@@ -29,7 +29,7 @@ record OutputSelection(
     NavigableMap<String, OutputSelection> outputs = new TreeMap<>();
     // The directory entries of a Ninja build are empty, and the files in them are outputs of their
     // own.
-    boolean isNinjaBuild = run.graph().getPlan().getSettings().hasWorkspace();
+    boolean isNinjaBuild = run.graph().isNinjaBuild();
     for (int task = 0; task < run.tasks().size(); task++) {
       TaskState state = run.tasks().get(task);
       if (state.getPhase() == TaskState.Phase.SUCCEEDED) {

@@ -46,12 +46,12 @@ final class SpecificationBuilder {
         .putAllEnvironment(override.getEnvironmentMap())
         .addAllOutputs(plan.getOutputsList());
     for (int sender : graph.getSenders(task)) {
-      specification.putSenderNames(sender, graph.getTask(sender).getName());
+      specification.putSenderNames(sender, graph.getTaskName(sender));
     }
     for (int receiver : plan.getReceiversList()) {
-      specification.putReceiverNames(receiver, graph.getTask(receiver).getName());
+      specification.putReceiverNames(receiver, graph.getTaskName(receiver));
     }
-    if (graph.getPlan().getSettings().hasWorkspace()) {
+    if (graph.isNinjaBuild()) {
       describeEdge(task);
     } else {
       addSources(plan);

@@ -157,7 +157,7 @@ final class UploadService implements SourceUploads {
             .getEntriesList();
     entries.forEach(UploadService::checkRegularFile);
     List<Integer> readers;
-    if (run.graph().getPlan().getSettings().hasWorkspace()) {
+    if (run.graph().isNinjaBuild()) {
       BuildSourceReaders build =
           new BuildSourceReaders(run, client, Futures.await(coordinator.getWorkers()));
       entries = build.resolveSources(entries);

@@ -42,7 +42,7 @@ public record DrainProgress(String machine, ClusterView cluster) {
               AttemptState attempt = run.tasks().get(task).getCurrent();
               return new DrainStatus.LiveTask(
                   run.header().getId(),
-                  RunDocuments.getTaskName(run, task),
+                  run.graph().getTaskName(task),
                   attempt.getNumber(),
                   attempt.getWorker().getWorker());
             });

@@ -33,10 +33,6 @@ public final class RunDocuments {
 
   private RunDocuments() {}
 
-  public static String getTaskName(RunView run, int task) {
-    return run.graph().getTask(task).getName();
-  }
-
   public static RunSummary summarizeRun(RunHeader header, PlanSummary plan, long wallTimeMs) {
     return new RunSummary(
         header.getId(),
@@ -70,7 +66,7 @@ public final class RunDocuments {
         event.getUser(),
         Instant.ofEpochMilli(event.getTimeMs()),
         event.getReason(),
-        event.hasTask() ? getTaskName(run, event.getTask()) : null,
+        event.hasTask() ? run.graph().getTaskName(event.getTask()) : null,
         event.getSupersededTasksCount());
   }
 
@@ -93,7 +89,10 @@ public final class RunDocuments {
           if (!entry.getDeleted()) {
             artifacts.add(
                 describeArtifact(
-                    entry, getTaskName(run, task), state.getCurrent().getNumber(), machines));
+                    entry,
+                    run.graph().getTaskName(task),
+                    state.getCurrent().getNumber(),
+                    machines));
           }
         }
       }

@@ -195,6 +195,6 @@ public final class StatusBuilder {
   }
 
   private String getTaskName(int task) {
-    return RunDocuments.getTaskName(run, task);
+    return run.graph().getTaskName(task);
   }
 }

@@ -40,8 +40,7 @@ public final class TaskLister {
     Stream<Integer> matches =
         IntStream.range(0, run.tasks().size())
             .filter(task -> query.state() == null || statuses.getStatus(task) == query.state())
-            .filter(
-                task -> glob == null || TaskGlob.matches(glob, RunDocuments.getTaskName(run, task)))
+            .filter(task -> glob == null || TaskGlob.matches(glob, run.graph().getTaskName(task)))
             .filter(
                 task ->
                     query.waitingOn() == null
@@ -50,10 +49,7 @@ public final class TaskLister {
     List<Integer> sorted =
         switch (query.sort()) {
           case INDEX -> matches.toList();
-          case NAME ->
-              matches
-                  .sorted(Comparator.comparing(task -> RunDocuments.getTaskName(run, task)))
-                  .toList();
+          case NAME -> matches.sorted(Comparator.comparing(run.graph()::getTaskName)).toList();
           case ELAPSED ->
               matches.sorted(Comparator.comparingLong(this::getElapsedMs).reversed()).toList();
         };
@@ -90,7 +86,7 @@ public final class TaskLister {
     AttemptState attempt = run.tasks().get(task).getCurrent();
     Optional<WaitExplainer.Wait> wait = waits.explainWait(task);
     return new TaskInfo(
-        RunDocuments.getTaskName(run, task),
+        run.graph().getTaskName(task),
         attempt.getNumber(),
         statuses.getStatus(task),
         attempt.hasWorker() ? attempt.getWorker().getWorker() : null,

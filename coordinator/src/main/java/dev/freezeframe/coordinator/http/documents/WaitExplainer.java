@@ -78,8 +78,7 @@ final class WaitExplainer {
     Integer failedAncestor = failedAncestorsByTask.get(task);
     if (failedAncestor != null) {
       return createWait(
-          WaitReason.FAILED_DEPENDENCY,
-          "failed task " + RunDocuments.getTaskName(run, failedAncestor));
+          WaitReason.FAILED_DEPENDENCY, "failed task " + run.graph().getTaskName(failedAncestor));
     }
     List<Integer> unfinished =
         run.graph().getTask(task).getDependenciesList().stream()
@@ -90,7 +89,7 @@ final class WaitExplainer {
     }
     return createWait(
         WaitReason.DEPENDENCY,
-        RunDocuments.getTaskName(run, unfinished.getFirst())
+        run.graph().getTaskName(unfinished.getFirst())
             + (unfinished.size() > 1 ? " and " + (unfinished.size() - 1) + " more" : ""));
   }
 
@@ -154,8 +153,7 @@ final class WaitExplainer {
 
   private String describeMissingInputs(int task) {
     TaskPlan plan = run.graph().getTask(task);
-    boolean readsSources =
-        plan.getSourcesCount() > 0 || run.graph().getPlan().getSettings().hasWorkspace();
+    boolean readsSources = plan.getSourcesCount() > 0 || run.graph().isNinjaBuild();
     if (readsSources && !run.header().getSourceBundlesList().stream().allMatch(this::isReachable)) {
       return "the run's sources, of which no copy is reachable; if their workers are lost, cancel the run and submit it again";
     }

@@ -14,7 +14,6 @@ import dev.freezeframe.coordinator.http.MessageRangeFinder;
 import dev.freezeframe.coordinator.http.RouteGroup;
 import dev.freezeframe.coordinator.http.Router;
 import dev.freezeframe.coordinator.http.SourceUploads;
-import dev.freezeframe.coordinator.http.documents.RunDocuments;
 import dev.freezeframe.coordinator.http.documents.StatusBuilder;
 import dev.freezeframe.coordinator.state.RefusalException;
 import dev.freezeframe.coordinator.state.RunView;
@@ -161,14 +160,12 @@ record RestartRoute(
 
   private static RestartResult.SupersededAttempt describeAttempt(
       RunView run, int task, int number) {
-    return new RestartResult.SupersededAttempt(RunDocuments.getTaskName(run, task), number);
+    return new RestartResult.SupersededAttempt(run.graph().getTaskName(task), number);
   }
 
   private static RestartResult.PendingAttempt describePendingAttempt(RunView run, int task) {
     UnreapedAttempt unreaped = run.tasks().get(task).getUnreaped();
     return new RestartResult.PendingAttempt(
-        RunDocuments.getTaskName(run, task),
-        unreaped.getNumber(),
-        unreaped.getWorker().getWorker());
+        run.graph().getTaskName(task), unreaped.getNumber(), unreaped.getWorker().getWorker());
   }
 }
