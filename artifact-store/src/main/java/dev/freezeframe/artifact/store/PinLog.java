@@ -2,6 +2,7 @@ package dev.freezeframe.artifact.store;
 
 import dev.freezeframe.protocol.PinRecord;
 import dev.freezeframe.protocol.files.Digests;
+import dev.freezeframe.protocol.files.LocalFiles;
 import java.io.BufferedInputStream;
 import java.io.Closeable;
 import java.io.DataInputStream;
@@ -58,7 +59,7 @@ final class PinLog implements Closeable {
       file.setLength(sizeBytes);
     }
     file.getFD().sync();
-    StoreLayout.syncFile(path.resolveSibling("."));
+    LocalFiles.syncFile(path.resolveSibling("."));
   }
 
   long getSizeBytes() {
@@ -117,7 +118,7 @@ final class PinLog implements Closeable {
       Files.move(replacement.path(), path, StandardCopyOption.ATOMIC_MOVE);
       file = new RandomAccessFile(path.toFile(), "rw");
       sizeBytes = file.length();
-      StoreLayout.syncFile(path.resolveSibling("."));
+      LocalFiles.syncFile(path.resolveSibling("."));
       syncFailed = false;
     }
   }

@@ -5,7 +5,6 @@ import dev.freezeframe.protocol.files.Digests;
 import dev.freezeframe.protocol.files.LocalFiles;
 import java.io.IOException;
 import java.io.InterruptedIOException;
-import java.nio.channels.FileChannel;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -29,27 +28,19 @@ record StoreLayout(Path root) {
     String version = Files.exists(versionFile) ? Files.readString(versionFile).strip() : "";
     if (version.isEmpty()) {
       Files.createDirectories(root);
-      syncFile(Files.writeString(versionFile, FORMAT_VERSION + "\n"));
+      LocalFiles.syncFile(Files.writeString(versionFile, FORMAT_VERSION + "\n"));
     } else if (!version.equals(FORMAT_VERSION)) {
       throw new IOException(
           "blob store %s has format version %s, but this build reads version %s"
               .formatted(root, version, FORMAT_VERSION));
     }
     Files.createDirectories(layout.getBlobDirectory());
-    LocalFiles.deleteRecursively(layout.getTemporaryDirectory());
-    Files.createDirectory(layout.getTemporaryDirectory());
+    LocalFiles.recreateDirectory(layout.getTemporaryDirectory());
     // The store and the data directory around it may both be new.
     for (String directory : List.of(".", "..", "../..")) {
-      syncFile(root.resolve(directory));
+      LocalFiles.syncFile(root.resolve(directory));
     }
     return layout;
-  }
-
-  /** Makes the content of a file, or the entries of a directory, durable. */
-  static void syncFile(Path path) throws IOException {
-    try (FileChannel channel = FileChannel.open(path)) {
-      channel.force(true);
-    }
   }
 
   /**
@@ -61,7 +52,7 @@ record StoreLayout(Path root) {
             .toList();
 
     try {
-      ParallelTasks.runUntilFailure(paths, MAX_CONCURRENT_SYNCS, StoreLayout::syncFile);
+      ParallelTasks.runUntilFailure(paths, MAX_CONCURRENT_SYNCS, LocalFiles::syncFile);
     } catch (InterruptedException _) {
       Thread.currentThread().interrupt();
       throw new InterruptedIOException("the sync of blobs was interrupted");

@@ -34,8 +34,7 @@ final class StateDirectory implements Closeable {
   }
 
   Path createEmptyStagingDirectory() throws IOException {
-    LocalFiles.deleteRecursively(path.resolve("staging"));
-    return Files.createDirectory(path.resolve("staging"));
+    return LocalFiles.recreateDirectory(path.resolve("staging"));
   }
 
   /**

@@ -6,7 +6,6 @@ import static java.nio.file.StandardOpenOption.WRITE;
 import static java.util.Objects.requireNonNull;
 
 import java.io.IOException;
-import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
@@ -36,8 +35,6 @@ public final class ConfigFiles {
     } finally {
       Files.deleteIfExists(temporaryFile);
     }
-    try (FileChannel channel = FileChannel.open(directory)) {
-      channel.force(true);
-    }
+    LocalFiles.syncFile(directory);
   }
 }

@@ -4,6 +4,7 @@ import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
@@ -14,7 +15,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.stream.Stream;
 
-/** File operations that never follow a symbolic link. */
+/** File operations that {@link Files} lacks. */
 public final class LocalFiles {
   private static final Set<PosixFilePermission> OWNER_ACCESS =
       PosixFilePermissions.fromString("rwx------");
@@ -29,7 +30,10 @@ public final class LocalFiles {
     }
   }
 
-  /** Deletes {@code path} if it exists, including directories that were made read-only. */
+  /**
+   * Deletes {@code path} if it exists, including directories that were made read-only. Follows no
+   * symbolic link.
+   */
   public static void deleteRecursively(Path path) throws IOException {
     PosixFileAttributes attributes;
     try {
@@ -46,5 +50,19 @@ public final class LocalFiles {
       }
     }
     Files.deleteIfExists(path);
+  }
+
+  /** Replaces whatever is at {@code path} with an empty directory, and returns {@code path}. */
+  public static Path recreateDirectory(Path path) throws IOException {
+    deleteRecursively(path);
+    Files.createDirectories(path);
+    return path;
+  }
+
+  /** Makes the content of a file, or the entries of a directory, durable. */
+  public static void syncFile(Path path) throws IOException {
+    try (FileChannel channel = FileChannel.open(path)) {
+      channel.force(true);
+    }
   }
 }

@@ -12,7 +12,6 @@ import dev.freezeframe.worker.sandbox.ExposedDirectory;
 import dev.freezeframe.worker.sandbox.Sandbox;
 import dev.freezeframe.worker.sandbox.SandboxLauncher;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Map;
 import java.util.Optional;
@@ -47,8 +46,7 @@ public final class ExecutionService implements AttemptPorts.Factory {
       Path dataDirectory)
       throws IOException {
     ExecutionService service = new ExecutionService(storage, launcher, endpoints, dataDirectory);
-    LocalFiles.deleteRecursively(service.attemptsDirectory);
-    Files.createDirectories(service.attemptsDirectory);
+    LocalFiles.recreateDirectory(service.attemptsDirectory);
     PythonSdk.install(service.pythonDirectory.hostDirectory());
     return service;
   }
