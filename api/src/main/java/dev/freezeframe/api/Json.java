@@ -24,7 +24,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Converts the API's records to and from JSON: snake case names, lowercase enums, ISO times. */
 public final class Json {
-  public static final String MEDIA_TYPE = "application/json";
 
   private static final ObjectMapper MAPPER =
       JsonMapper.builder()

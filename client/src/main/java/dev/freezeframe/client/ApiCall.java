@@ -3,6 +3,7 @@ package dev.freezeframe.client;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.freezeframe.api.Json;
+import dev.freezeframe.api.MediaTypes;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.net.URLEncoder;
@@ -87,7 +88,7 @@ public final class ApiCall {
   }
 
   public ApiCall withJson(Object document) {
-    return withBody(Json.MEDIA_TYPE, Json.toBytes(document));
+    return withBody(MediaTypes.JSON, Json.toBytes(document));
   }
 
   public ApiCall withBody(String mediaType, byte[] content) {

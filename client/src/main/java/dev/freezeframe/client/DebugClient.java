@@ -9,7 +9,8 @@ import java.util.List;
 
 /** Takes backtraces and runs commands in a task's sandbox. */
 public final class DebugClient {
-  private static final Duration BACKTRACE_WAIT = Duration.ofMinutes(2);
+  /** Even a healthy cluster may take long to answer, because gdb loads the symbols. */
+  public static final Duration BACKTRACE_TIMEOUT = Duration.ofMinutes(2);
 
   private final ClusterConnection connection;
 
@@ -21,7 +22,7 @@ public final class DebugClient {
     return connection.send(
         ApiCall.get("/v1/runs/{run}/backtrace", run)
             .withQuery("task", task)
-            .withServerWait(BACKTRACE_WAIT),
+            .withServerWait(BACKTRACE_TIMEOUT),
         Backtrace.class);
   }
 

@@ -1,6 +1,7 @@
 package dev.freezeframe.client;
 
 import dev.freezeframe.api.ErrorCode;
+import dev.freezeframe.api.MediaTypes;
 import dev.freezeframe.api.breakpoint.BreakpointList;
 import dev.freezeframe.api.breakpoint.BreakpointRequest;
 import dev.freezeframe.api.breakpoint.BreakpointResult;
@@ -83,7 +84,7 @@ public final class FreezeframeClient implements AutoCloseable {
                     .filter(key -> !key.isEmpty())
                     .orElseGet(() -> UUID.randomUUID().toString()))
             .withQuery("sources", sources)
-            .withBody("application/gzip", compressPlan(plan))
+            .withBody(MediaTypes.GZIP, compressPlan(plan))
             .withServerWait(SUBMIT_WAIT));
   }
 

@@ -8,9 +8,11 @@ import com.sun.net.httpserver.HttpServer;
 import dev.freezeframe.api.ApiError;
 import dev.freezeframe.api.ErrorCode;
 import dev.freezeframe.api.Json;
+import dev.freezeframe.api.MediaTypes;
 import dev.freezeframe.client.ApiCall;
 import dev.freezeframe.client.ClientException;
 import dev.freezeframe.client.ClusterConnection;
+import dev.freezeframe.client.DebugClient;
 import dev.freezeframe.client.ResponseStream;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -18,7 +20,6 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.URI;
 import java.security.MessageDigest;
-import java.time.Duration;
 import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.Executors;
@@ -34,9 +35,6 @@ import java.util.stream.Stream;
  */
 final class BrowserProxy implements AutoCloseable {
   private static final int MAX_REQUEST_BYTES = 8 << 20;
-
-  /** The one request of the page that a healthy cluster may take long to answer. */
-  private static final Duration BACKTRACE_WAIT = Duration.ofMinutes(2);
 
   /** The page's own needs, so that its URL cannot be used to create a token that outlives it. */
   private static final Pattern PERMITTED_REQUEST =
@@ -108,9 +106,9 @@ final class BrowserProxy implements AutoCloseable {
     String query = exchange.getRequestURI().getRawQuery();
     ApiCall call = ApiCall.forTarget(method, query == null ? path : path + "?" + query);
     if (path.endsWith("/backtrace")) {
-      call.withServerWait(BACKTRACE_WAIT);
+      call.withServerWait(DebugClient.BACKTRACE_TIMEOUT);
     }
-    return body.length == 0 ? call : call.withBody(Json.MEDIA_TYPE, body);
+    return body.length == 0 ? call : call.withBody(MediaTypes.JSON, body);
   }
 
   private void forwardCall(ApiCall call, HttpExchange exchange) throws IOException {
@@ -130,7 +128,7 @@ final class BrowserProxy implements AutoCloseable {
 
   private static void sendError(ApiError error, HttpExchange exchange) throws IOException {
     byte[] body = Json.toBytes(error);
-    exchange.getResponseHeaders().set("Content-Type", Json.MEDIA_TYPE);
+    exchange.getResponseHeaders().set("Content-Type", MediaTypes.JSON);
     exchange.sendResponseHeaders(
         Stream.of(ErrorCode.values())
             .filter(error::hasCode)

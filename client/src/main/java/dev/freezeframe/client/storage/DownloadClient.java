@@ -1,6 +1,7 @@
 package dev.freezeframe.client.storage;
 
 import dev.freezeframe.api.ErrorCode;
+import dev.freezeframe.api.MediaTypes;
 import dev.freezeframe.api.storage.DownloadRequest;
 import dev.freezeframe.client.ApiCall;
 import dev.freezeframe.client.ClientException;
@@ -32,7 +33,7 @@ public final class DownloadClient {
       String run, BuildResultRequest request, Path stagingDirectory) throws IOException {
     ApiCall call =
         ApiCall.post("/v1/runs/{run}/build-results", run)
-            .withBody("application/x-protobuf", request.toByteArray())
+            .withBody(MediaTypes.PROTOBUF, request.toByteArray())
             .withServerWait(SERVER_WAIT);
     try (InputStream input = connection.openStream(call)) {
       return new DownloadReader(input).writeFiles(stagingDirectory).getBuildResults();

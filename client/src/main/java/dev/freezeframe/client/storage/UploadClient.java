@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
 import dev.freezeframe.api.ErrorCode;
+import dev.freezeframe.api.MediaTypes;
 import dev.freezeframe.api.storage.UploadResult;
 import dev.freezeframe.client.ApiCall;
 import dev.freezeframe.client.ClientException;
@@ -28,7 +29,6 @@ import java.util.List;
 
 /** Saves source files on two machines, sending only the blobs that those lack. */
 public final class UploadClient {
-  private static final String MEDIA_TYPE = "application/x-protobuf";
   private static final Duration SERVER_WAIT = Duration.ofMinutes(10);
   private static final Duration RETRY_DELAY = Duration.ofMillis(250);
   private static final int MAX_RETRIES = 8;
@@ -92,13 +92,13 @@ public final class UploadClient {
             connection.send(
                 ApiCall.post("/v1/uploads/plan")
                     .withQuery("key", placementKey)
-                    .withBody(MEDIA_TYPE, digests.toByteArray())
+                    .withBody(MediaTypes.PROTOBUF, digests.toByteArray())
                     .withServerWait(SERVER_WAIT)));
     ApiCall upload =
         ApiCall.post("/v1/uploads")
             .withServerWait(SERVER_WAIT)
             .withBody(
-                MEDIA_TYPE,
+                MediaTypes.PROTOBUF,
                 output -> {
                   for (Digest digest : plan.getMissingList()) {
                     BlobFrames.writeBlob(digest, blobs, output);

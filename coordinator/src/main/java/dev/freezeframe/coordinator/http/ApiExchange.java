@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.freezeframe.api.ErrorCode;
 import dev.freezeframe.api.Json;
+import dev.freezeframe.api.MediaTypes;
 import dev.freezeframe.protocol.User;
 import java.io.IOException;
 import java.io.InputStream;
@@ -133,7 +134,7 @@ public final class ApiExchange {
   }
 
   public void sendJson(Object document) throws IOException {
-    sendBytes(Json.MEDIA_TYPE, Json.toBytes(document));
+    sendBytes(MediaTypes.JSON, Json.toBytes(document));
   }
 
   public void sendBytes(String mediaType, byte[] content) throws IOException {

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNullElse;
 import dev.freezeframe.api.ApiError;
 import dev.freezeframe.api.ErrorCode;
 import dev.freezeframe.api.Json;
+import dev.freezeframe.api.MediaTypes;
 import java.net.URI;
 import java.nio.ByteBuffer;
 import java.util.Optional;
@@ -71,7 +72,7 @@ final class ErrorReplies {
   }
 
   private static void writeDocument(ApiError document, Response response, Callback callback) {
-    response.getHeaders().put(HttpHeader.CONTENT_TYPE, Json.MEDIA_TYPE);
+    response.getHeaders().put(HttpHeader.CONTENT_TYPE, MediaTypes.JSON);
     response.write(true, ByteBuffer.wrap(Json.toBytes(document)), callback);
   }
 }

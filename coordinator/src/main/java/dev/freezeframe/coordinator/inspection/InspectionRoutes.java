@@ -1,6 +1,6 @@
 package dev.freezeframe.coordinator.inspection;
 
-import dev.freezeframe.api.Json;
+import dev.freezeframe.api.MediaTypes;
 import dev.freezeframe.api.inspection.MessagePage;
 import dev.freezeframe.coordinator.http.ApiExchange;
 import dev.freezeframe.coordinator.http.RouteGroup;
@@ -56,7 +56,7 @@ public final class InspectionRoutes implements RouteGroup {
   private void writeSnapshot(ApiExchange exchange) throws IOException, InterruptedException {
     Inspector.Snapshot snapshot = inspector.readSnapshot(exchange.getPathParameter("run"));
     var output =
-        new BufferedOutputStream(exchange.startResponse(Json.MEDIA_TYPE), SNAPSHOT_BUFFER_BYTES);
+        new BufferedOutputStream(exchange.startResponse(MediaTypes.JSON), SNAPSHOT_BUFFER_BYTES);
     snapshot.writeJson(output);
     output.flush();
   }

@@ -1,6 +1,7 @@
 package dev.freezeframe.coordinator.storage;
 
 import com.google.protobuf.InvalidProtocolBufferException;
+import dev.freezeframe.api.MediaTypes;
 import dev.freezeframe.api.storage.DownloadRequest;
 import dev.freezeframe.api.storage.UploadResult;
 import dev.freezeframe.artifact.transfer.StorageClient;
@@ -27,7 +28,6 @@ import java.util.Objects;
 
 /** The HTTP routes of uploads, downloads and logs. */
 final class StorageRoutes implements RouteGroup {
-  private static final String MEDIA_TYPE = "application/x-protobuf";
 
   /** About 800,000 digests. */
   private static final int MAX_PLAN_REQUEST_BYTES = 32 << 20;
@@ -60,7 +60,7 @@ final class StorageRoutes implements RouteGroup {
     try {
       DigestList digests = DigestList.parseFrom(exchange.readBody(MAX_PLAN_REQUEST_BYTES));
       exchange.sendBytes(
-          MEDIA_TYPE,
+          MediaTypes.PROTOBUF,
           uploads
               .planUpload(exchange.getQueryParameter("key"), digests.getDigestsList())
               .toByteArray());
@@ -90,7 +90,7 @@ final class StorageRoutes implements RouteGroup {
     List<OutputSelection> selections =
         OutputSelection.selectOutputs(Futures.await(coordinator.getRun(run)), paths);
     OutputStream output =
-        new BufferedOutputStream(exchange.startResponse(MEDIA_TYPE), Digests.CHUNK_BYTES);
+        new BufferedOutputStream(exchange.startResponse(MediaTypes.PROTOBUF), Digests.CHUNK_BYTES);
     new Download(coordinator, client, run, selections, output).sendOutputs();
     output.flush();
   }
@@ -108,7 +108,7 @@ final class StorageRoutes implements RouteGroup {
     BuildResultSelection selection =
         new BuildResultSelection(Futures.await(coordinator.getRun(run)), request);
     OutputStream output =
-        new BufferedOutputStream(exchange.startResponse(MEDIA_TYPE), Digests.CHUNK_BYTES);
+        new BufferedOutputStream(exchange.startResponse(MediaTypes.PROTOBUF), Digests.CHUNK_BYTES);
     new Download(coordinator, client, run, selection.getFiles(), output)
         .sendOutputs(
             selection.getAttempts(),

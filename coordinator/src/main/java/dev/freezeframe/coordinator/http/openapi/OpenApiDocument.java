@@ -6,6 +6,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.freezeframe.api.ApiError;
 import dev.freezeframe.api.Json;
+import dev.freezeframe.api.MediaTypes;
 import dev.freezeframe.coordinator.http.Route;
 import dev.freezeframe.protocol.Release;
 import java.io.IOException;
@@ -115,7 +116,7 @@ public final class OpenApiDocument {
 
   private JsonNode describeJson(Class<?> recordClass) {
     ObjectNode content = Json.getMapper().createObjectNode();
-    content.putObject(Json.MEDIA_TYPE).set("schema", schemas.createSchema(recordClass));
+    content.putObject(MediaTypes.JSON).set("schema", schemas.createSchema(recordClass));
     return content;
   }
 }

@@ -2,6 +2,7 @@ package dev.freezeframe.coordinator.http.routes;
 
 import com.google.protobuf.InvalidProtocolBufferException;
 import dev.freezeframe.api.ErrorCode;
+import dev.freezeframe.api.MediaTypes;
 import dev.freezeframe.coordinator.control.Futures;
 import dev.freezeframe.coordinator.http.ApiException;
 import dev.freezeframe.coordinator.http.ApiExchange;
@@ -21,7 +22,6 @@ import java.util.zip.ZipException;
 final class PlanReceiver {
   private static final int MAX_PLAN_BYTES = 256 << 20;
   private static final int MAX_CONCURRENT_BYTES = 2 * MAX_PLAN_BYTES;
-  private static final String GZIP_MEDIA_TYPE = "application/gzip";
 
   private final Semaphore availableBytes = new Semaphore(MAX_CONCURRENT_BYTES);
 
@@ -36,7 +36,7 @@ final class PlanReceiver {
       byte[] body = exchange.readBody(MAX_PLAN_BYTES);
       if (exchange
           .findHeader("Content-Type")
-          .filter(GZIP_MEDIA_TYPE::equalsIgnoreCase)
+          .filter(MediaTypes.GZIP::equalsIgnoreCase)
           .isPresent()) {
         int planBytes = readUncompressedSize(body);
         reservedBytes += reserveBytes(planBytes);
