@@ -30,7 +30,7 @@ final class PlanBuilder {
   // Before an edge has run once, the size of its sources and the number of its
   // inputs stand in for its duration.
   private static final long BASE_DURATION_MS = 100;
-  private static final long SOURCE_BYTES_PER_MILLI = 50;
+  private static final long SOURCE_BYTES_PER_MS = 50;
   private static final long DURATION_PER_INPUT_MS = 1;
 
   /**
@@ -149,7 +149,7 @@ final class PlanBuilder {
                     .map(BuildHistory.Execution::elapsedMs)
                     .orElse(
                         BASE_DURATION_MS
-                            + sourceBytes / SOURCE_BYTES_PER_MILLI
+                            + sourceBytes / SOURCE_BYTES_PER_MS
                             + edge.inputs().size() * DURATION_PER_INPUT_MS));
     String pool = edge.statement().expandVariable("pool");
     if (graph.getPoolDepth(pool) > 0) {

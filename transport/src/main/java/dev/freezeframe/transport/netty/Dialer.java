@@ -20,12 +20,12 @@ import java.net.UnknownHostException;
 
 /** Opens connections to one service of one node, all on the same event loop. */
 record Dialer(EventLoop eventLoop, TlsContexts tls, NodeAddress address, FrameService service) {
-  private static final int CONNECT_TIMEOUT_MILLIS = 5_000;
+  private static final int CONNECT_TIMEOUT_MS = 5_000;
 
   /** Makes one attempt to connect. */
   NettyConnection connect(FrameHandler handler) {
     NettyConnection connection = createConnection(handler);
-    Future<Channel> socket = openSocket(CONNECT_TIMEOUT_MILLIS);
+    Future<Channel> socket = openSocket(CONNECT_TIMEOUT_MS);
     socket.addListener(
         _ -> {
           if (socket.isSuccess()) {
@@ -42,17 +42,17 @@ record Dialer(EventLoop eventLoop, TlsContexts tls, NodeAddress address, FrameSe
   }
 
   /** Establishes a TCP connection. Listeners of the result run on the event loop. */
-  Future<Channel> openSocket(int timeoutMillis) {
+  Future<Channel> openSocket(int timeoutMs) {
     Promise<Channel> socket = eventLoop.newPromise();
     InetAddress literal = NetUtil.createInetAddressFromIpAddressString(address.host());
     if (literal != null) {
-      connectSocket(literal, timeoutMillis, socket);
+      connectSocket(literal, timeoutMs, socket);
     } else {
       // Name resolution blocks.
       Thread.startVirtualThread(
           () -> {
             try {
-              connectSocket(InetAddress.getAllByName(address.host())[0], timeoutMillis, socket);
+              connectSocket(InetAddress.getAllByName(address.host())[0], timeoutMs, socket);
             } catch (UnknownHostException e) {
               socket.tryFailure(e);
             }
@@ -82,12 +82,12 @@ record Dialer(EventLoop eventLoop, TlsContexts tls, NodeAddress address, FrameSe
     }
   }
 
-  private void connectSocket(InetAddress host, int timeoutMillis, Promise<Channel> socket) {
+  private void connectSocket(InetAddress host, int timeoutMs, Promise<Channel> socket) {
     ChannelFuture attempt =
         new Bootstrap()
             .group(eventLoop)
             .channelFactory(EpollSocketChannel::new)
-            .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, timeoutMillis)
+            .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, timeoutMs)
             .handler(new ChannelInboundHandlerAdapter())
             .connect(host, address.port());
     attempt.addListener(

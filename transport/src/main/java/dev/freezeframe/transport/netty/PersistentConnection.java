@@ -29,11 +29,11 @@ import org.slf4j.spi.LoggingEventBuilder;
 final class PersistentConnection implements FrameConnection, FrameHandler {
   private static final Logger LOGGER = LoggerFactory.getLogger(PersistentConnection.class);
 
-  private static final int CONNECT_TIMEOUT_MILLIS = 2_000;
-  private static final int RETRY_INTERVAL_MILLIS = 200;
+  private static final int CONNECT_TIMEOUT_MS = 2_000;
+  private static final int RETRY_INTERVAL_MS = 200;
 
   /** Ends before the kernel repeats the SYN, whose success would hide the loss of the first. */
-  private static final int PROBE_TIMEOUT_MILLIS = 900;
+  private static final int PROBE_TIMEOUT_MS = 900;
 
   /** A failed handshake costs the peer CPU time, so each one doubles the interval, this often. */
   private static final int MAX_BACKOFF_EXPONENT = 3;
@@ -168,8 +168,7 @@ final class PersistentConnection implements FrameConnection, FrameHandler {
     if (needsConnection()) {
       attemptCount++;
       boolean isProbe = retransmitting && attemptCount == 1;
-      Future<Channel> socket =
-          dialer.openSocket(isProbe ? PROBE_TIMEOUT_MILLIS : CONNECT_TIMEOUT_MILLIS);
+      Future<Channel> socket = dialer.openSocket(isProbe ? PROBE_TIMEOUT_MS : CONNECT_TIMEOUT_MS);
       socket.addListener(_ -> completeAttempt(socket, isProbe));
       scheduleRetry();
     }
@@ -215,9 +214,9 @@ final class PersistentConnection implements FrameConnection, FrameHandler {
           Math.max(
               failedHandshakeCount,
               isDataConnection() ? attemptCount / DATA_ATTEMPTS_PER_BACKOFF_STEP : 0);
-      int intervalMillis = RETRY_INTERVAL_MILLIS << Math.min(backoffExponent, MAX_BACKOFF_EXPONENT);
-      int delayMillis = ThreadLocalRandom.current().nextInt(intervalMillis / 2, intervalMillis);
-      var _ = dialer.eventLoop().schedule(this::retryAttempt, delayMillis, TimeUnit.MILLISECONDS);
+      int intervalMs = RETRY_INTERVAL_MS << Math.min(backoffExponent, MAX_BACKOFF_EXPONENT);
+      int delayMs = ThreadLocalRandom.current().nextInt(intervalMs / 2, intervalMs);
+      var _ = dialer.eventLoop().schedule(this::retryAttempt, delayMs, TimeUnit.MILLISECONDS);
     }
   }
 

@@ -32,12 +32,12 @@ final class SocketOptions {
       new IntegerUnixChannelOption("TCP_RTO_MAX_MS", IPPROTO_TCP, 44);
 
   /** The lowest value that the kernel accepts. */
-  private static final int MAX_RETRANSMISSION_TIMEOUT_MILLIS = 1_000;
+  private static final int MAX_RETRANSMISSION_TIMEOUT_MS = 1_000;
 
   /** Ends soon after the kernel's linear retransmissions, but survives one lost keepalive probe. */
-  private static final int OUTBOUND_CONTROL_TIMEOUT_MILLIS = 2_100;
+  private static final int OUTBOUND_CONTROL_TIMEOUT_MS = 2_100;
 
-  private static final int DEFAULT_TIMEOUT_MILLIS = 10_000;
+  private static final int DEFAULT_TIMEOUT_MS = 10_000;
   private static final int DEFAULT_KEEPALIVE_IDLE_SECONDS = 5;
 
   private static final int MIN_READ_BYTES = 2 << 10;
@@ -57,7 +57,7 @@ final class SocketOptions {
     // Only the outbound end reconnects, so the inbound end gains nothing from a short timeout.
     if (trafficClass != TrafficClass.DATA) {
       ((EpollSocketChannelConfig) channel.config())
-          .setTcpUserTimeout(OUTBOUND_CONTROL_TIMEOUT_MILLIS)
+          .setTcpUserTimeout(OUTBOUND_CONTROL_TIMEOUT_MS)
           .setTcpKeepIdle(1);
     }
   }
@@ -66,7 +66,7 @@ final class SocketOptions {
     EpollSocketChannelConfig config = (EpollSocketChannelConfig) channel.config();
     config
         .setTcpNoDelay(true)
-        .setTcpUserTimeout(DEFAULT_TIMEOUT_MILLIS)
+        .setTcpUserTimeout(DEFAULT_TIMEOUT_MS)
         .setKeepAlive(true)
         .setTcpKeepIdle(DEFAULT_KEEPALIVE_IDLE_SECONDS)
         .setTcpKeepIntvl(1);
@@ -80,7 +80,7 @@ final class SocketOptions {
         config.setOption(TCP_CONGESTION, ByteBuffer.wrap(RENO));
         config.setOption(TCP_THIN_LINEAR_TIMEOUTS, 1);
       }
-      config.setOption(TCP_RTO_MAX_MS, MAX_RETRANSMISSION_TIMEOUT_MILLIS);
+      config.setOption(TCP_RTO_MAX_MS, MAX_RETRANSMISSION_TIMEOUT_MS);
     } catch (ChannelException e) {
       LOGGER.debug("retransmission backoff is not capped; TCP_RTO_MAX_MS needs Linux 6.15", e);
     }

@@ -110,7 +110,7 @@ public final class PooledRpcClient implements RpcClient {
     RpcOpen open =
         RpcOpen.newBuilder()
             .setMethod(timeout.methodName())
-            .setIdleTimeoutMillis(TimeUnit.MILLISECONDS.convert(timeout.duration()))
+            .setIdleTimeoutMs(TimeUnit.MILLISECONDS.convert(timeout.duration()))
             .setRequest(request.toByteString())
             .build();
     while (true) {

@@ -112,7 +112,7 @@ public final class RpcDispatcher implements RpcServer {
         return;
       }
       RpcOpen open = RpcOpen.parseFrom(frame.payload());
-      Duration idleTimeout = Duration.ofMillis(open.getIdleTimeoutMillis());
+      Duration idleTimeout = Duration.ofMillis(open.getIdleTimeoutMs());
       MultiplexedStream stream =
           streams.addStream(
               frame.streamId(), WaitTimeout.forEachWait(open.getMethod(), idleTimeout));
