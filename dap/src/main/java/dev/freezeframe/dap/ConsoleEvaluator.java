@@ -1,6 +1,6 @@
 package dev.freezeframe.dap;
 
-import dev.freezeframe.client.session.TaskProbe;
+import dev.freezeframe.client.session.TaskInspector;
 import dev.freezeframe.client.text.TerminalText;
 import java.util.List;
 import java.util.OptionalInt;
@@ -22,11 +22,11 @@ final class ConsoleEvaluator {
       source PATH[=FILE]  Stages the replacement of a source by a local file.
       """;
 
-  private final TaskProbe probe;
+  private final TaskInspector inspector;
   private final StagedChanges stagedChanges;
 
-  ConsoleEvaluator(TaskProbe probe, StagedChanges stagedChanges) {
-    this.probe = probe;
+  ConsoleEvaluator(TaskInspector inspector, StagedChanges stagedChanges) {
+    this.inspector = inspector;
     this.stagedChanges = stagedChanges;
   }
 
@@ -39,7 +39,7 @@ final class ConsoleEvaluator {
         TerminalText.escapeLines(
             inConsole
                 ? executeCommand(task, expression)
-                : List.of(probe.evaluateVariable(task, expression))));
+                : List.of(inspector.evaluateVariable(task, expression))));
     return response;
   }
 
@@ -48,14 +48,14 @@ final class ConsoleEvaluator {
     if (parts.length == 1) {
       return switch (line) {
         case "help" -> HELP.lines().toList();
-        case "bt", "backtrace" -> probe.formatBacktrace(task);
-        case "logs" -> probe.readLogTail(task, OptionalInt.empty());
-        default -> List.of(probe.evaluateVariable(task, line));
+        case "bt", "backtrace" -> inspector.formatBacktrace(task);
+        case "logs" -> inspector.readLogTail(task, OptionalInt.empty());
+        default -> List.of(inspector.evaluateVariable(task, line));
       };
     }
     return switch (parts[0]) {
-      case "print", "p" -> List.of(probe.evaluateVariable(task, parts[1]));
-      case "shell" -> probe.runShellCommand(task, parts[1]);
+      case "print", "p" -> List.of(inspector.evaluateVariable(task, parts[1]));
+      case "shell" -> inspector.runShellCommand(task, parts[1]);
       default -> stageChange(task, parts[0], parts[1]);
     };
   }

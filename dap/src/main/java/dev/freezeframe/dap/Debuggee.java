@@ -3,8 +3,8 @@ package dev.freezeframe.dap;
 import dev.freezeframe.api.run.RunStatus;
 import dev.freezeframe.client.FreezeframeClient;
 import dev.freezeframe.client.session.DebugSession;
-import dev.freezeframe.client.session.SessionListener;
-import dev.freezeframe.client.session.TaskProbe;
+import dev.freezeframe.client.session.DebugSessionListener;
+import dev.freezeframe.client.session.TaskInspector;
 import java.io.IOException;
 import java.util.List;
 import java.util.Optional;
@@ -42,7 +42,7 @@ final class Debuggee {
     breakpoints = new EditorBreakpoints(client, status.run(), source);
     stagedChanges = new StagedChanges(source);
     scopes = new TaskScopes(client, status.run(), references, stagedChanges);
-    evaluator = new ConsoleEvaluator(new TaskProbe(client, status.run()), stagedChanges);
+    evaluator = new ConsoleEvaluator(new TaskInspector(client, status.run()), stagedChanges);
     EventTranslator translator =
         new EventTranslator(client, editor, threads, attributes.findPath("outputDirectory"));
     session = new DebugSession(client, status, new Listener(editor, translator, sessionThread));
@@ -99,7 +99,7 @@ final class Debuggee {
   }
 
   /** Moves the session's events to the session thread. */
-  private final class Listener implements SessionListener {
+  private final class Listener implements DebugSessionListener {
     private final EditorConnection editor;
     private final EventTranslator translator;
     private final Executor sessionThread;

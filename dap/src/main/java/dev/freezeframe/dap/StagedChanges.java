@@ -2,7 +2,7 @@ package dev.freezeframe.dap;
 
 import dev.freezeframe.api.inspection.TaskInspection;
 import dev.freezeframe.client.session.DebugSession;
-import dev.freezeframe.client.session.TaskProbe;
+import dev.freezeframe.client.session.TaskInspector;
 import dev.freezeframe.client.submission.TaskRestart;
 import dev.freezeframe.workflow.TaskOutline;
 import java.io.IOException;
@@ -97,7 +97,7 @@ final class StagedChanges {
       return source.findOriginalTask(task).map(Definition::of);
     }
     TaskInspection submitted =
-        new TaskProbe(session.getClient(), session.getRun()).inspectTask(task);
+        new TaskInspector(session.getClient(), session.getRun()).inspectTask(task);
     return Optional.of(new Definition(submitted.command(), submitted.env()));
   }
 

@@ -6,7 +6,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import dev.freezeframe.api.inspection.TaskInspection;
 import dev.freezeframe.client.FreezeframeClient;
 import dev.freezeframe.client.InspectionClient;
-import dev.freezeframe.client.session.TaskProbe;
+import dev.freezeframe.client.session.TaskInspector;
 import dev.freezeframe.client.text.InspectionText;
 import dev.freezeframe.client.text.Units;
 import java.util.ArrayList;
@@ -25,7 +25,7 @@ final class TaskScopes {
   private static final int GROUP_SIZE = 200;
   private static final String COMMAND_VARIABLE = "command";
 
-  private final TaskProbe probe;
+  private final TaskInspector inspector;
   private final ChannelVariables channels;
   private final VariableReferences references;
   private final StagedChanges stagedChanges;
@@ -35,7 +35,7 @@ final class TaskScopes {
       String run,
       VariableReferences references,
       StagedChanges stagedChanges) {
-    this.probe = new TaskProbe(client, run);
+    this.inspector = new TaskInspector(client, run);
     this.channels =
         new ChannelVariables(new InspectionClient(client.getConnection()), run, references);
     this.references = references;
@@ -43,10 +43,10 @@ final class TaskScopes {
   }
 
   ScopesResponse listScopes(String taskId) {
-    TaskInspection task = probe.inspectTask(taskId);
+    TaskInspection task = inspector.inspectTask(taskId);
     Scope backtrace =
         createScope(
-            "Backtrace", references.register(() -> listLines(probe.formatBacktrace(taskId))));
+            "Backtrace", references.register(() -> listLines(inspector.formatBacktrace(taskId))));
     backtrace.setExpensive(true);
     ScopesResponse response = new ScopesResponse();
     response.setScopes(
@@ -69,7 +69,8 @@ final class TaskScopes {
           createScope("Processes", references.register(() -> listProcesses(task))),
           createScope(
               "Log",
-              references.register(() -> listLines(probe.readLogTail(taskId, OptionalInt.empty())))),
+              references.register(
+                  () -> listLines(inspector.readLogTail(taskId, OptionalInt.empty())))),
           backtrace
         });
     return response;

@@ -6,7 +6,7 @@ import dev.freezeframe.cli.command.ExitCode;
 import dev.freezeframe.cli.command.TaskScopedCommand;
 import dev.freezeframe.cli.output.Output;
 import dev.freezeframe.client.FreezeframeClient;
-import dev.freezeframe.client.session.TaskProbe;
+import dev.freezeframe.client.session.TaskInspector;
 import dev.freezeframe.client.text.InspectionText;
 import dev.freezeframe.client.text.StatusText;
 import java.time.Duration;
@@ -38,7 +38,7 @@ public final class StepCommand extends TaskScopedCommand {
 
   private List<String> formatResult(FreezeframeClient client, RunStatus status) {
     List<String> lines = new ArrayList<>(StatusText.formatStatus(status));
-    lines.addAll(InspectionText.formatStop(new TaskProbe(client, run).inspectTask(task)));
+    lines.addAll(InspectionText.formatStop(new TaskInspector(client, run).inspectTask(task)));
     return lines;
   }
 }

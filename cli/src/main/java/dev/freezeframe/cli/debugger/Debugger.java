@@ -5,7 +5,7 @@ import dev.freezeframe.cli.cluster.ClusterAccess;
 import dev.freezeframe.cli.command.CommandException;
 import dev.freezeframe.client.FreezeframeClient;
 import dev.freezeframe.client.session.DebugSession;
-import dev.freezeframe.client.session.SessionListener;
+import dev.freezeframe.client.session.DebugSessionListener;
 import dev.freezeframe.client.text.StatusText;
 import java.nio.file.Path;
 import java.util.List;
@@ -68,7 +68,7 @@ final class Debugger implements AutoCloseable {
     session.close();
   }
 
-  private final class EventPrinter implements SessionListener {
+  private final class EventPrinter implements DebugSessionListener {
     @Override
     public void onNotice(List<String> lines) {
       printLines(lines);

@@ -4,7 +4,7 @@ import dev.freezeframe.api.run.RunState;
 import dev.freezeframe.api.run.WaitCondition;
 import dev.freezeframe.cli.command.RestartOptions;
 import dev.freezeframe.client.session.DebugSession;
-import dev.freezeframe.client.session.TaskProbe;
+import dev.freezeframe.client.session.TaskInspector;
 import dev.freezeframe.client.text.InspectionText;
 import java.io.IOException;
 import java.util.List;
@@ -63,8 +63,8 @@ final class ExecutionCommands {
     String task = debugger.resolveTask(arguments.findOnlyWord());
     session.stepTask(task);
     session.waitForState(ExecutionCommands::isStopped);
-    TaskProbe probe = new TaskProbe(debugger.getClient(), debugger.getRun());
-    debugger.printLines(InspectionText.formatStop(probe.inspectTask(task)));
+    TaskInspector inspector = new TaskInspector(debugger.getClient(), debugger.getRun());
+    debugger.printLines(InspectionText.formatStop(inspector.inspectTask(task)));
   }
 
   private void restartTask(PromptArguments arguments) throws IOException, InterruptedException {

@@ -3,7 +3,7 @@ package dev.freezeframe.cli.debugger;
 import dev.freezeframe.api.inspection.TaskInspection;
 import dev.freezeframe.cli.command.AttemptOption;
 import dev.freezeframe.cli.command.LauncherScript;
-import dev.freezeframe.client.session.TaskProbe;
+import dev.freezeframe.client.session.TaskInspector;
 import dev.freezeframe.client.text.InspectionText;
 import java.io.IOException;
 import java.util.List;
@@ -14,12 +14,12 @@ import java.util.function.Function;
 final class TaskInspectionCommands {
   private final Debugger debugger;
   private final DebuggerConsole console;
-  private final TaskProbe probe;
+  private final TaskInspector inspector;
 
   TaskInspectionCommands(Debugger debugger, DebuggerConsole console) {
     this.debugger = debugger;
     this.console = console;
-    this.probe = new TaskProbe(debugger.getClient(), debugger.getRun());
+    this.inspector = new TaskInspector(debugger.getClient(), debugger.getRun());
   }
 
   List<PromptCommand> listCommands() {
@@ -32,11 +32,11 @@ final class TaskInspectionCommands {
         createQuery(
             "inspect, frame, f",
             "Show its command, files, processes and variables.",
-            task -> InspectionText.formatTask(probe.inspectTask(task))),
+            task -> InspectionText.formatTask(inspector.inspectTask(task))),
         createQuery(
             "backtrace, bt, where",
             "Show the stack of each of its threads.",
-            probe::formatBacktrace),
+            inspector::formatBacktrace),
         createQuery("info locals", "Show its published variables.", this::formatVariables),
         PromptCommand.of(
             "print, p",
@@ -63,13 +63,13 @@ final class TaskInspectionCommands {
   }
 
   private void selectTask(PromptArguments arguments) {
-    TaskInspection task = probe.inspectTask(debugger.resolveTask(arguments.findOnlyWord()));
+    TaskInspection task = inspector.inspectTask(debugger.resolveTask(arguments.findOnlyWord()));
     debugger.selectTask(task.task());
     debugger.printLine(InspectionText.formatHeadline(task));
   }
 
   private List<String> formatVariables(String task) {
-    List<String> lines = InspectionText.formatVariables(probe.inspectTask(task));
+    List<String> lines = InspectionText.formatVariables(inspector.inspectTask(task));
     return lines.isEmpty() ? List.of("No published variables.") : lines;
   }
 
@@ -78,13 +78,13 @@ final class TaskInspectionCommands {
     debugger.printLine(
         expression
             + " = "
-            + probe.evaluateVariable(debugger.resolveTask(Optional.empty()), expression));
+            + inspector.evaluateVariable(debugger.resolveTask(Optional.empty()), expression));
   }
 
   private void printLog(PromptArguments arguments) {
     AttemptOption attempt = new AttemptOption();
     String task = debugger.resolveTask(arguments.parseOptions(attempt));
-    debugger.printLines(probe.readLogTail(task, attempt.getNumber()));
+    debugger.printLines(inspector.readLogTail(task, attempt.getNumber()));
   }
 
   private void runShell(PromptArguments arguments) throws IOException, InterruptedException {
@@ -92,7 +92,7 @@ final class TaskInspectionCommands {
     if (arguments.text().isEmpty()) {
       console.runForeground(createExecProcess(task));
     } else {
-      debugger.printLines(probe.runShellCommand(task, arguments.text()));
+      debugger.printLines(inspector.runShellCommand(task, arguments.text()));
     }
   }
 

@@ -41,7 +41,7 @@ public final class DebugSession implements AutoCloseable {
 
   private final FreezeframeClient client;
   private final String run;
-  private final SessionListener listener;
+  private final DebugSessionListener listener;
 
   /** Epochs that this session began and whose events have not arrived yet. */
   private final Set<Long> ownEpochs = new HashSet<>();
@@ -53,7 +53,8 @@ public final class DebugSession implements AutoCloseable {
   private Optional<RunEventStream> events = Optional.empty();
   private Optional<ClientException> connectionFailure = Optional.empty();
 
-  public DebugSession(FreezeframeClient client, RunStatus initialStatus, SessionListener listener) {
+  public DebugSession(
+      FreezeframeClient client, RunStatus initialStatus, DebugSessionListener listener) {
     this.client = client;
     this.run = initialStatus.run();
     this.listener = listener;

@@ -18,10 +18,10 @@ final class RaftNodeOptions extends NodeOptions {
   /** At 512 KiB each, these stay below a connection's limit on unsent bytes. */
   private static final int MAX_IN_FLIGHT_REQUESTS = 64;
 
-  private final ReplicaClient client;
+  private final ReplicaRpcClient client;
   private final VoteFilter voteFilter;
 
-  RaftNodeOptions(ReplicaStorage storage, ReplicaClient client, VoteFilter voteFilter) {
+  RaftNodeOptions(ReplicaStorage storage, ReplicaRpcClient client, VoteFilter voteFilter) {
     this.client = client;
     this.voteFilter = voteFilter;
     setServiceFactory(storage);
@@ -50,7 +50,7 @@ final class RaftNodeOptions extends NodeOptions {
     return options;
   }
 
-  ReplicaClient getClient() {
+  ReplicaRpcClient getClient() {
     return client;
   }
 

@@ -179,7 +179,7 @@ final class RaftParticipant {
             .setPeerId(ownPeerId)
             .setTerm(term)
             .build(),
-        ReplicaServer.createResponder(_ -> {}));
+        ReplicaRpcServer.createResponder(_ -> {}));
   }
 
   private Message handleVoteRequest(RequestVoteRequest request) throws IOException {

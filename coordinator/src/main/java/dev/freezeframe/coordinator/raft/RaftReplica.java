@@ -35,7 +35,7 @@ public final class RaftReplica implements Closeable {
   }
 
   private final ReplicaContext context;
-  private final ReplicaServer server;
+  private final ReplicaRpcServer server;
   private final StartupGuard guard;
   private final Thread startupThread;
   private final HeartbeatMonitor heartbeats = new HeartbeatMonitor(this::handleLostContact);
@@ -50,11 +50,11 @@ public final class RaftReplica implements Closeable {
         new ReplicaContext(
             options,
             new ReplicaStorage(options, stateMachine::onFailure),
-            new ReplicaClient(options, transport, this::handleLostContact),
+            new ReplicaRpcClient(options, transport, this::handleLostContact),
             stateMachine,
             Executors.newCachedThreadPool(
                 Thread.ofPlatform().name("raft-background-", 0).daemon().factory()));
-    server = new ReplicaServer(this::handleRequest, context.backgroundExecutor());
+    server = new ReplicaRpcServer(this::handleRequest, context.backgroundExecutor());
     guard = new StartupGuard(options, context.client(), context.storage().readStatus());
     startupThread = Thread.ofPlatform().name("raft-startup").daemon().unstarted(this::joinCluster);
   }
@@ -71,7 +71,7 @@ public final class RaftReplica implements Closeable {
       ReplicaOptions options, Transport transport, ReplicatedStateMachine stateMachine)
       throws IOException {
     var replica = new RaftReplica(options, transport, stateMachine);
-    transport.registerService(ReplicaServer.SERVICE, () -> replica.server);
+    transport.registerService(ReplicaRpcServer.SERVICE, () -> replica.server);
     return replica;
   }
 

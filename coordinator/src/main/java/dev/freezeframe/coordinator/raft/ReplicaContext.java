@@ -6,6 +6,6 @@ import java.util.concurrent.ExecutorService;
 record ReplicaContext(
     ReplicaOptions options,
     ReplicaStorage storage,
-    ReplicaClient client,
+    ReplicaRpcClient client,
     ReplicatedStateMachine stateMachine,
     ExecutorService backgroundExecutor) {}

@@ -28,12 +28,12 @@ final class StartupGuard {
   private static final Duration UNANIMITY_PERIOD = Duration.ofSeconds(2);
 
   private final ReplicaOptions options;
-  private final ReplicaClient client;
+  private final ReplicaRpcClient client;
   private final CountDownLatch cancellation = new CountDownLatch(1);
   private volatile boolean overridden;
   private volatile StartupSurvey survey;
 
-  StartupGuard(ReplicaOptions options, ReplicaClient client, ReplicaStatus ownStatus) {
+  StartupGuard(ReplicaOptions options, ReplicaRpcClient client, ReplicaStatus ownStatus) {
     this.options = options;
     this.client = client;
     survey = new StartupSurvey(options.id(), ownStatus, Map.of());

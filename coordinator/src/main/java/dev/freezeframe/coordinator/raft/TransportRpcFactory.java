@@ -16,7 +16,7 @@ import com.alipay.sofa.jraft.util.SPI;
 import com.google.protobuf.Message;
 import org.jspecify.annotations.Nullable;
 
-/** Routes SOFAJRaft's requests through a {@link ReplicaClient}. Loaded as a service provider. */
+/** Routes SOFAJRaft's requests through a {@link ReplicaRpcClient}. Loaded as a service provider. */
 @SPI(priority = 1)
 public final class TransportRpcFactory implements RaftRpcFactory {
   @Override
@@ -31,7 +31,7 @@ public final class TransportRpcFactory implements RaftRpcFactory {
 
   @Override
   public RpcServer createRpcServer(Endpoint endpoint, ConfigHelper<RpcServer> helper) {
-    throw new UnsupportedOperationException("ReplicaServer serves the requests for " + endpoint);
+    throw new UnsupportedOperationException("ReplicaRpcServer serves the requests for " + endpoint);
   }
 
   private static final class ClientAdapter implements RpcClient {

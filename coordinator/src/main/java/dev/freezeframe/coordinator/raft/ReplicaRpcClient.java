@@ -20,7 +20,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 
 /** Sends requests to the other replicas, over one persistent connection each. Thread-safe. */
-final class ReplicaClient implements AutoCloseable {
+final class ReplicaRpcClient implements AutoCloseable {
   private final ReplicaOptions options;
   private final Transport transport;
   private final Consumer<String> disconnectListener;
@@ -29,7 +29,8 @@ final class ReplicaClient implements AutoCloseable {
 
   private record Peer(ReplicaConnection connection, FrameConnection dialer) {}
 
-  ReplicaClient(ReplicaOptions options, Transport transport, Consumer<String> disconnectListener) {
+  ReplicaRpcClient(
+      ReplicaOptions options, Transport transport, Consumer<String> disconnectListener) {
     this.options = options;
     this.transport = transport;
     this.disconnectListener = disconnectListener;
@@ -99,7 +100,7 @@ final class ReplicaClient implements AutoCloseable {
           replica.id(),
           new Peer(
               connection,
-              transport.connectPersistently(address, ReplicaServer.SERVICE, connection)));
+              transport.connectPersistently(address, ReplicaRpcServer.SERVICE, connection)));
     }
     return connection;
   }

@@ -4,7 +4,7 @@ import dev.freezeframe.api.run.RunStatus;
 import java.util.List;
 
 /** Receives what a {@link DebugSession} has to show. Calls are serialized and must not block. */
-public interface SessionListener {
+public interface DebugSessionListener {
   /** Reports another window's command, the result of a restart or a connection problem. */
   void onNotice(List<String> lines);
 

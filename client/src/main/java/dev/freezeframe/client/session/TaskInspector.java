@@ -24,14 +24,14 @@ import java.util.OptionalInt;
 import java.util.stream.Stream;
 
 /** Answers an interactive front end's questions about one task, with results of bounded size. */
-public final class TaskProbe {
+public final class TaskInspector {
   private static final int LOG_TAIL_BYTES = 16 << 10;
   private static final int MAX_SHELL_OUTPUT_BYTES = 1 << 20;
 
   private final ClusterConnection connection;
   private final String run;
 
-  public TaskProbe(FreezeframeClient client, String run) {
+  public TaskInspector(FreezeframeClient client, String run) {
     this.connection = client.getConnection();
     this.run = run;
   }

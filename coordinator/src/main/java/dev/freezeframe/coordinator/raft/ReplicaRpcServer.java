@@ -27,11 +27,11 @@ import org.slf4j.LoggerFactory;
  * <p>Each response is sent as soon as it exists, on the connection of its request, and the leader
  * restores their order. No sequence state survives a reconnect (sofa-jraft pull request 1279).
  */
-final class ReplicaServer implements FrameHandler, AutoCloseable {
+final class ReplicaRpcServer implements FrameHandler, AutoCloseable {
   static final FrameService SERVICE =
       FrameService.of("raft", TrafficClass.CONSENSUS, NodeRole.COORDINATOR);
 
-  private static final Logger LOGGER = LoggerFactory.getLogger(ReplicaServer.class);
+  private static final Logger LOGGER = LoggerFactory.getLogger(ReplicaRpcServer.class);
   private static final int MAX_QUEUED_APPENDS = 4096;
 
   private final RequestHandler handler;
@@ -54,7 +54,7 @@ final class ReplicaServer implements FrameHandler, AutoCloseable {
     void handleRequest(Message request, RpcRequestClosure responder) throws IOException;
   }
 
-  ReplicaServer(RequestHandler handler, Executor backgroundExecutor) {
+  ReplicaRpcServer(RequestHandler handler, Executor backgroundExecutor) {
     this.handler = handler;
     this.backgroundExecutor = backgroundExecutor;
   }
