@@ -69,10 +69,6 @@ public record ClientConfig(List<URI> endpoints, String token, Path caCertificate
     return new ClientConfig(endpoints, token, caCertificate);
   }
 
-  public ClientConfig withToken(String token) {
-    return new ClientConfig(endpoints, token, caCertificate);
-  }
-
   /** Reduces {@code url} to its scheme, host and port. */
   static URI toEndpoint(URI url) {
     if (!"https".equalsIgnoreCase(url.getScheme()) || url.getHost() == null) {

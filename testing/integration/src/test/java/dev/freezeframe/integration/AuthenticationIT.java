@@ -78,8 +78,9 @@ class AuthenticationIT {
 
   @Test
   void cliExitsWithCode6ForAnUnknownToken(@TempDir Path directory) throws IOException {
-    Path configFile =
-        Files.writeString(directory.resolve("client.json"), config.withToken("unknown").toJson());
+    ClientConfig unknownUser =
+        new ClientConfig(config.endpoints(), "unknown", config.caCertificate());
+    Path configFile = Files.writeString(directory.resolve("client.json"), unknownUser.toJson());
 
     assertThat(cluster.runCommand("list", "--config", configFile).exitCode()).isEqualTo(6);
   }
