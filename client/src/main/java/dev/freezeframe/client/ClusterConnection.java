@@ -89,6 +89,10 @@ public final class ClusterConnection implements AutoCloseable {
       tracker.watchConnection(connection);
       try {
         connection.ensureConnected();
+        if (!call.isIdempotent()) {
+          // Aborting it would turn a slow follower's redirect into an unknown outcome.
+          tracker.unwatchConnection(connection);
+        }
         requestStarted = true;
         ResponseStream reply =
             new ResponseStream(

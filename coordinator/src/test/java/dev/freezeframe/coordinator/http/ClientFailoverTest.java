@@ -58,6 +58,14 @@ class ClientFailoverTest {
   private final FreezeframeClient client = cluster.connect(ADMIN_TOKEN);
 
   private void registerTestRoutes(Router router) {
+    router.addLocalRoute(
+        "POST",
+        "/slow",
+        User.Role.VIEWER,
+        exchange -> {
+          Thread.sleep(Duration.ofSeconds(1));
+          exchange.sendJson(effectCount.incrementAndGet());
+        });
     router.post(
         "/lose-reply",
         User.Role.VIEWER,
@@ -218,6 +226,14 @@ class ClientFailoverTest {
         () -> client.getConnection().send(ApiCall.post("/lose-reply").withoutRetry()));
 
     assertThat(effectCount).hasValue(1);
+  }
+
+  @Test
+  void callWithoutRetryAwaitsTheReplyOfASlowFollower() {
+    cluster.electLeader(1);
+
+    assertThat(client.getConnection().send(ApiCall.post("/slow").withoutRetry(), Integer.class))
+        .isEqualTo(1);
   }
 
   @Test
