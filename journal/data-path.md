@@ -59,4 +59,97 @@ A task with 17,000 inputs of 30 kB on eight workers started 5.7 s after its last
 worker peaked at 487 MiB. Counting a batch of several MiB as several streams gave 4.5 s, and 427 and
 367 MiB in two runs. The guess that buffers held that memory was wrong: the old generation had grown
 to 271 MiB, of which about a tenth survived a full collection. Frames that are not of the bulk size
-are not recycled, and the collector expands the heap instead of collecting them. That is not fixed.
+are not recycled, and the collector expands the heap instead of collecting them. The next section fixes that.
+
+## Worker memory
+
+Peak resident MiB of the worker that fetches 17,000 inputs of 100 kB, on one machine, one run each.
+
+| Change | 16 new workers | 4 workers, after and beside a nightly of 6 GB |
+| --- | --- | --- |
+| Before | 1,124 | |
+| Pooled copy buffers, senders fill each frame, eight full streams | 158 | |
+| With `HeapLimiter`, striping and growing windows | | 369 |
+| A receiver copies a backlog of small frames into recycled ones | | 202 |
+| Window growth of 6 instead of 14 MiB per process, smaller pools | | 188 |
+
+Filling frames in the sender looked sufficient, but uploads of many 100 kB files took another path. Only
+the receiver can cover every sender. `HeapLimiter` checks once a second, which did not stop a burst. It
+stays against slow growth. Its full collections took 54 to 106 ms on the loaded machine, once or twice in
+that whole test, and can delay a freeze by as much.
+
+## Proxies for a wide link
+
+On 480 workers on 12 four-core VMs, a task with 17,280 inputs of 100 kB started 11.7 and 10.7 s after its
+last producer, at 170 MiB. The machine received 140 to 207 MB/s, near the limit of its network.
+Without proxies, on the same workers afterwards, it took 10.1 s: **no gain at that size**. They stay for 2,000
+workers on 500 machines, where the consumer would make four times as many handshakes, 48 at a time,
+and a first packet can take seconds. That is reasoning, not a measurement. A minimal cover of holders was not
+built: a worker's peers are its neighbours on a ring, so a cover needs most of the workers.
+
+## Links, not machines, limit a transfer
+
+Plain TCP between 24 two-core VMs, in MB/s per sender, all sending at once:
+
+| | One connection | With Reno | Four to one peer | Two peers | Four peers |
+| --- | --- | --- | --- | --- | --- |
+| Fast links | 118 to 193 | 104 to 188 | 145 to 248 | 153 to 216 | 195 to 240 |
+| Slow links, 14 of 24 | 35 to 65 | 27 to 74 | 41 to 107 | 69 to 188 | 86 to 233 |
+
+A link stayed fast or slow, and its round trip did not show which. In a nightly of 720 tasks, 719 were
+done after about 120 s and the run took 151 s: one output of 1.65 GB crossed between two idle machines at
+22 MB/s.
+
+| `nightly --scale 0.024 --debug-link --duration-estimates`, one run each | Machines | Wall, s |
+| --- | --- | --- |
+| Before | 24 of 2 cores | 138, 134, about 143 |
+| Stripes from both holders; replica on the first idle peer to answer a ping | 24 of 2 cores | 209 |
+| Three parents; replica by measured rate; page cache filled beforehand | 24 of 2 cores | 151 |
+| Before | 12 of 4 cores | 134 |
+| All of that; replicas download stripes, on further connections and through other peers | 12 of 4 cores | 104 |
+
+The rows also differ in the scheduler, and single slow machines decide them. In the second, a VM that
+lost 40% of its CPU to its host saved at 6 MB/s. The rates say more: saves of over 900 MB ran at 57 to
+158 MB/s in the last row, while the five slowest in the third ran at 21 to 35.
+
+Not measured by themselves on separate machines: the choice of the replica, window growth,
+preallocation, and further connections apart from forwarding. That series was lost to a mistake in a
+deployment script.
+
+Reassembling one upload from several connections in memory was rejected, because it either runs at a
+multiple of the slowest route or needs a large buffer. Letting the replica pull reuses the download,
+whose buffer is the file.
+
+## Three parents for a hot blob
+
+Workers already forwarded while receiving, but a subtree ran at the rate of its slowest link.
+`fan-out --scale 0.06` on 120 workers on 12 four-core VMs, alternated, over one transfer at 89 MB/s:
+
+| One parent | Stripes from up to three |
+| --- | --- |
+| 13.8, 7.7, 8.0 | 2.6, 4.9, 2.4, 2.6 |
+
+A parent is asked only for stripes that it has. Otherwise the parent that is furthest behind would set the pace.
+
+## CPU per byte, again
+
+Workers use about 12 ms per MB produced in the nightly on the four-core VMs, fetches included, so this
+did not improve. The profile is flat. Per two-core machine, over 110 s: hashing 9 s, Java code 11 s
+including its copies, TLS 2 s, and the kernel 19 s, beside 26 s for the network tunnel and 102 s for the tasks.
+
+Saving 2.4 GB on four local workers, in ms per MB, alternated at a load average of 45 to 90:
+
+| Change | With | Without | Kept |
+| --- | --- | --- | --- |
+| `O_DIRECT` for replicas of 100 MB | 7.1, 7.6, 7.5 | 7.5, 7.6, 7.4 | no |
+| Window growth | 7.1, 7.6, 7.5 | 7.1, 7.8, 6.9 | yes |
+| Striped replicas of 300 MB | 7.7, 7.8, 7.7 | 7.3, 7.0, 6.6 | yes, for its rate |
+
+A write to a page that the VM has not used lately costs 4.3 ms per MB, and 0.2 to one that was just
+freed. That suggested `O_DIRECT`, but a replica already reuses the pages that it drops. The VM runs
+above still had it. Dropping other files' pages ahead of each write would save up to 20 s per machine
+on new VMs. It was not built, because it discards useful pages on any other machine, and a full page
+cache has the same effect: clearing pages then fell from 20 s to 4 s.
+
+With four workers on each of four 12 GB file systems, 9 GB of pinned blobs on each and inputs cached up
+to the headroom, a nightly of 180 tasks passed its checks without a retry.

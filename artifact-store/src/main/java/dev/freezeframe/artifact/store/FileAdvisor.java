@@ -1,9 +1,7 @@
 package dev.freezeframe.artifact.store;
 
 import java.io.IOException;
-import java.io.OutputStream;
 import java.nio.file.Path;
-import java.util.Optional;
 
 /** File operations that the JDK lacks. They affect speed and space only, never durability. */
 public interface FileAdvisor {
@@ -24,10 +22,5 @@ public interface FileAdvisor {
   /** Allocates the blocks of an empty file, and returns whether the file system did so. */
   default boolean tryPreallocate(Path file, long sizeBytes) throws IOException {
     return false;
-  }
-
-  /** Opens an empty file for writes that bypass the page cache, if that is possible now. */
-  default Optional<OutputStream> tryOpenDirectOutput(Path file) {
-    return Optional.empty();
   }
 }

@@ -28,16 +28,13 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
 import java.nio.file.Files;
-import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.Collection;
 import java.util.List;
-import java.util.Optional;
 import java.util.stream.Stream;
 
 /** Serves a worker's blobs and pins to other nodes. */
 public final class StorageServer {
-  private static final long MIN_DIRECT_WRITE_BYTES = 16 << 20;
 
   private final BlobStore store;
   private final PinnedBundles pins;
@@ -134,7 +131,8 @@ public final class StorageServer {
   private Digest readContent(PutFrame header, InputStream input, TemporaryFile file)
       throws IOException {
     try (SpaceClaim claim = store.allocateFile(file, header.getBlobSizeBytes());
-        OutputStream output = openReplica(file.path(), header.getBlobSizeBytes())) {
+        OutputStream output =
+            dropWrittenPages(file, Files.newOutputStream(file.path(), StandardOpenOption.WRITE))) {
       return BlobFrames.readBlob(
           header,
           input,
@@ -145,28 +143,21 @@ public final class StorageServer {
   private Digest fetchOffer(BlobOffer offer, InputStream input, TemporaryFile file)
       throws IOException {
     long sizeBytes = offer.getToken().getSizeBytes();
-    var writeback =
-        new WritebackObserver(
-            store.getFileAdvisor(), file.path(), FileAdvisor.Advice.WRITE_BACK_AND_DROP);
+
     try (SpaceClaim claim = store.allocateFile(file, sizeBytes)) {
       Digest actual =
           new StripedDownload(fetcher.getClient(), sizeBytes, file.path(), claim::recordWrite)
-              .downloadOffer(
-                  offer, new ObservedOutputStream(OutputStream.nullOutputStream(), writeback));
+              .downloadOffer(offer, dropWrittenPages(file, OutputStream.nullOutputStream()));
       return BlobFrames.verifyTrailer(actual, input);
     }
   }
 
   /** Keeps a large replica out of the page cache, where it would displace more useful pages. */
-  private OutputStream openReplica(Path file, long sizeBytes) throws IOException {
-    FileAdvisor advisor = store.getFileAdvisor();
-    Optional<OutputStream> direct =
-        sizeBytes < MIN_DIRECT_WRITE_BYTES ? Optional.empty() : advisor.tryOpenDirectOutput(file);
-    return direct.isPresent()
-        ? direct.get()
-        : new ObservedOutputStream(
-            Files.newOutputStream(file, StandardOpenOption.WRITE),
-            new WritebackObserver(advisor, file, FileAdvisor.Advice.WRITE_BACK_AND_DROP));
+  private OutputStream dropWrittenPages(TemporaryFile file, OutputStream output) {
+    return new ObservedOutputStream(
+        output,
+        new WritebackObserver(
+            store.getFileAdvisor(), file.path(), FileAdvisor.Advice.WRITE_BACK_AND_DROP));
   }
 
   private DigestList findMissing(Collection<Digest> digests) throws IOException {

@@ -2,11 +2,8 @@ package dev.freezeframe.worker.execution;
 
 import dev.freezeframe.artifact.store.FileAdvisor;
 import dev.freezeframe.worker.linux.Descriptor;
-import dev.freezeframe.worker.linux.DirectFileOutputStream;
 import java.io.IOException;
-import java.io.OutputStream;
 import java.nio.file.Path;
-import java.util.Optional;
 
 /** The blob store's file operations as Linux system calls. */
 final class LinuxFileAdvisor implements FileAdvisor {
@@ -26,10 +23,5 @@ final class LinuxFileAdvisor implements FileAdvisor {
     try (Descriptor descriptor = Descriptor.openFile(file, Descriptor.Access.WRITE)) {
       return descriptor.tryPreallocate(sizeBytes);
     }
-  }
-
-  @Override
-  public Optional<OutputStream> tryOpenDirectOutput(Path file) {
-    return DirectFileOutputStream.tryOpen(file);
   }
 }

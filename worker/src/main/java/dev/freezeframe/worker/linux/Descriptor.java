@@ -33,8 +33,7 @@ public final class Descriptor implements AutoCloseable {
     READ(0),
     /** {@code O_WRONLY}. */
     WRITE(0x1),
-    /** {@code O_WRONLY | O_DIRECT}. */
-    WRITE_DIRECT(SystemCall.isX86() ? 0x4001 : 0x10001),
+
     /** {@code O_RDWR | O_NOCTTY}. */
     READ_WRITE(0x102),
     /** {@code O_WRONLY | O_CREAT | O_APPEND}. */
