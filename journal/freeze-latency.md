@@ -63,9 +63,25 @@ The JVM also scales its compile thresholds with the length of the compile queue,
 compiled so little. Without the scaling, ten new workers on a slow machine still compile 20 s after their first tasks have started,
 and that is the probable cause of the two first pauses above 200 ms.
 
-The worker's changes cost something on a machine with idle cores. With 16 workers and 1,500 tasks on 32 cores, p50 rose from 29 to 32
-and the largest resident set from 137 to 143 MiB. In two more pairs p50 went from 34 and 38 to 64 and 80, but the host was contended,
-two to three times as much during the new runs.
+## The same changes on one large machine
+
+With 16 workers and 1,500 tasks on 32 cores, p50 rose from 29 to 32 in one pair of runs, and the largest resident set from 137 to
+143 MiB. In two more pairs p50 went from 34 and 38 to 64 and 80, but the host was contended, two to three times as much during the new
+runs. To tell a regression from contention, the [one-machine command](../docs/reference/performance.md#one-machine) ran with 32 workers,
+3,000 tasks and 100 pauses, in three alternating pairs.
+
+| One value per run | Before (542e69b) | After (26eb8d0) |
+| --- | --- | --- |
+| p50 | 89, 38, 37 | 38, 38, 36 |
+| p99 | 899, 74, 57 | 380, 53, 53 |
+| The slowest task's confirmation, p50 | 43, 21, 21 | 20, 20, 20 |
+| The same, p99 | 771, 39, 36 | 284, 25, 27 |
+| Largest worker, peak MiB | 139, 137, 141 | 147, 146, 144 |
+| Time that the vCPUs waited for the host, over the time that they ran | 50%, 28%, 4% | 32%, 4%, 2% |
+
+Latency has not regressed at this size, so the changes stay. This time the doubled p50 fell on the old commit, again in the most
+contended run. The memory cost is real. The 1,500-task pair was not repeated. Its 3 ms would fit the later first poll, which delays a
+worker that has sent all its signals by then.
 
 ## Wrong guesses
 
