@@ -63,7 +63,7 @@ are not recycled, and the collector expands the heap instead of collecting them.
 
 ## Worker memory
 
-Peak resident MiB of the worker that fetches 17,000 inputs of 100 kB, on one machine, one run each.
+Peak resident MiB of the worker that fetches 17,000 inputs of 100 kB, on one machine.
 
 | Change | 16 new workers | 4 workers, after and beside a nightly of 6 GB |
 | --- | --- | --- |
@@ -71,12 +71,13 @@ Peak resident MiB of the worker that fetches 17,000 inputs of 100 kB, on one mac
 | Pooled copy buffers, senders fill each frame, eight full streams | 158 | |
 | With `HeapLimiter`, striping and growing windows | | 369 |
 | A receiver copies a backlog of small frames into recycled ones | | 202 |
-| Window growth of 6 instead of 14 MiB per process, smaller pools | | 188 |
+| Window growth of 6 instead of 14 MiB per process, smaller pools | | 188, 213 |
+| Six full streams; `HeapLimiter` checks a busy worker every 100 ms | | 187, 175 |
 
 Filling frames in the sender looked sufficient, but uploads of many 100 kB files took another path. Only
-the receiver can cover every sender. `HeapLimiter` checks once a second, which did not stop a burst. It
-stays against slow growth. Its full collections took 54 to 106 ms on the loaded machine, once or twice in
-that whole test, and can delay a freeze by as much.
+the receiver can cover every sender. The full collections of `HeapLimiter` took 54 to 106 ms on the loaded
+machine, up to three times in that whole test, and can delay a freeze by as much. Nothing enforces the
+200 MiB: direct buffers held 21 to 41 MB, and have no limit of their own.
 
 ## Proxies for a wide link
 

@@ -7,7 +7,7 @@ public final class BulkFrames {
   /** The largest chunk of a stream, and its header. */
   public static final int FRAME_BYTES = (256 << 10) + 1 + Long.BYTES;
 
-  private static final ArrayPool POOL = new ArrayPool(FRAME_BYTES, 104);
+  private static final ArrayPool POOL = new ArrayPool(FRAME_BYTES, 88);
 
   private BulkFrames() {}
 

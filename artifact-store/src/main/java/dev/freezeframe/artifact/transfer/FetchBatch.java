@@ -14,7 +14,7 @@ record FetchBatch(FetchSource source, List<Digest> digests) {
 
   private static final int MAX_BLOB_COUNT = 256;
   private static final long BYTES_PER_PERMIT = Digests.CHUNK_BYTES;
-  private static final int MAX_PERMIT_COUNT = 6;
+  private static final int MAX_PERMIT_COUNT = 8;
 
   static List<FetchBatch> createBatches(FetchSource source, List<Digest> digests) {
     Stream<List<Digest>> large = digests.stream().filter(FetchBatch::isLarge).map(List::of);

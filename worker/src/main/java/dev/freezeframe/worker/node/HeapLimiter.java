@@ -8,13 +8,17 @@ import java.util.concurrent.locks.LockSupport;
  * collector would instead expand the old generation to the maximum heap size before collecting it.
  */
 final class HeapLimiter {
-  private static final Duration CHECK_INTERVAL = Duration.ofSeconds(1);
+  private static final Duration IDLE_CHECK_INTERVAL = Duration.ofSeconds(1);
+  private static final Duration BUSY_CHECK_INTERVAL = Duration.ofMillis(100);
+
+  /** The change of the used heap between two checks from which the worker counts as busy. */
+  private static final long MIN_BUSY_CHANGE_BYTES = 256 << 10;
 
   /** Keeps full collections rare, since each one pauses the control thread too. */
   private static final long MIN_LIMIT_BYTES = 56 << 20;
 
   /** Includes the young generation. */
-  private static final long MIN_GROWTH_BYTES = 20 << 20;
+  private static final long MIN_GROWTH_BYTES = 14 << 20;
 
   private HeapLimiter() {}
 
@@ -25,13 +29,18 @@ final class HeapLimiter {
 
   private static void monitorHeap() {
     long limitBytes = MIN_LIMIT_BYTES;
+    long usedBytes = 0;
+    boolean busy = false;
     while (true) {
-      LockSupport.parkNanos(CHECK_INTERVAL.toNanos());
-      if (getUsedBytes() > limitBytes) {
+      LockSupport.parkNanos((busy ? BUSY_CHECK_INTERVAL : IDLE_CHECK_INTERVAL).toNanos());
+      long previousBytes = usedBytes;
+      usedBytes = getUsedBytes();
+      busy = Math.abs(usedBytes - previousBytes) > MIN_BUSY_CHANGE_BYTES;
+      if (usedBytes > limitBytes) {
         System.gc();
         long liveBytes = getUsedBytes();
         limitBytes =
-            Math.max(MIN_LIMIT_BYTES, liveBytes + Math.max(MIN_GROWTH_BYTES, liveBytes / 3));
+            Math.max(MIN_LIMIT_BYTES, liveBytes + Math.max(MIN_GROWTH_BYTES, liveBytes / 4));
       }
     }
   }
