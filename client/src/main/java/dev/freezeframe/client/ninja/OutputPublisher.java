@@ -15,16 +15,11 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
-import java.nio.file.attribute.FileTime;
-import java.time.Instant;
-import java.util.Collections;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
-import java.util.concurrent.TimeUnit;
 
 /** Applies the changes that tasks have made to the source and build directories of this machine. */
 final class OutputPublisher {
@@ -99,10 +94,7 @@ final class OutputPublisher {
       writersByRoot.put(root, writer);
     }
     if (output.hasFile()) {
-      // A worker's clock may be ahead, and a file from the future would look up to date to make.
-      FileTime modifiedTime = FileTime.from(output.getModifiedTimeNs(), TimeUnit.NANOSECONDS);
-      Files.setLastModifiedTime(
-          stagedFile, Collections.min(List.of(modifiedTime, FileTime.from(Instant.now()))));
+
       Files.move(stagedFile, file, StandardCopyOption.REPLACE_EXISTING);
       digests.replaceDigest(file, output.getFile());
     } else {
