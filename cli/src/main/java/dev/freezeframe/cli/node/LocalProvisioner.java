@@ -21,6 +21,12 @@ record LocalProvisioner(
   /** Lets tasks that exchange messages run at the same time on a machine with few CPUs. */
   private static final int MIN_DEFAULT_SLOTS = 4;
 
+  /**
+   * A task also waits for mounts and the disk, so one slot per CPU leaves about 4% of the CPUs
+   * idle.
+   */
+  private static final double SLOTS_PER_CPU = 1.25;
+
   /** Everything that a local cluster keeps in its directory. */
   private static final String CLUSTER_FILES_GLOB =
       "{coordinator-[0-9]*,worker-[0-9]*,client.json,join-token,ca.pem,local.lock}";
@@ -83,8 +89,11 @@ record LocalProvisioner(
   private Map<String, Object> createWorkerEntries(int number, int workerCount, String machineId)
       throws IOException {
     Map<String, Object> entries =
-        new HashMap<>(
-            WorkerOptions.getDefaultEntries(directory.root(), workerCount, MIN_DEFAULT_SLOTS));
+        new HashMap<>(WorkerOptions.getDefaultEntries(directory.root(), workerCount));
+    double totalSlots = SLOTS_PER_CPU * Runtime.getRuntime().availableProcessors();
+    entries.put(
+        NodeProperties.SLOTS,
+        Math.max(MIN_DEFAULT_SLOTS, (int) Math.ceil(totalSlots / workerCount)));
     entries.put(NodeProperties.ID, getWorkerId(number));
     entries.put(NodeProperties.MACHINE, machineId);
     entries.put(NodeProperties.HOST, PortReservations.HOST);

@@ -130,9 +130,7 @@ public final class WorkerCommand extends NodeCommand {
             .clusterProperties()
             .withEntries(Map.of(NodeProperties.ID, workerId, NodeProperties.MACHINE, hostName))
             .withEntries(Map.of(NodeProperties.HOST, hostName, NodeProperties.PORT, DEFAULT_PORT))
-            .withEntries(
-                WorkerOptions.getDefaultEntries(
-                    directory.root(), /* workerCount= */ 1, /* minSlots= */ 1))
+            .withEntries(WorkerOptions.getDefaultEntries(directory.root(), /* workerCount= */ 1))
             .withEntries(entries);
     parseInput(properties::toWorkerConfig);
     membership.credentials().save(directory);

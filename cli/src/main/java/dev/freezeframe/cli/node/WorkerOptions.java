@@ -64,13 +64,11 @@ final class WorkerOptions {
    * Returns the entries of a new worker that shares this machine with {@code workerCount - 1}
    * others.
    */
-  static Map<String, Object> getDefaultEntries(Path directory, int workerCount, int minSlots)
-      throws IOException {
+  static Map<String, Object> getDefaultEntries(Path directory, int workerCount) throws IOException {
     var system = (OperatingSystemMXBean) ManagementFactory.getOperatingSystemMXBean();
     long freeBytes = Files.getFileStore(directory).getUsableSpace();
     return Map.of(
-        NodeProperties.SLOTS,
-            Math.max(minSlots, Math.ceilDiv(system.getAvailableProcessors(), workerCount)),
+        NodeProperties.SLOTS, Math.ceilDiv(system.getAvailableProcessors(), workerCount),
         NodeProperties.MEMORY_BYTES, (long) (system.getTotalMemorySize() * RESOURCE_FRACTION),
         NodeProperties.DISK_QUOTA_BYTES, (long) (freeBytes * RESOURCE_FRACTION / workerCount));
   }
