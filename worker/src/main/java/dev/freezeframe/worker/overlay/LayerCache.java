@@ -115,12 +115,8 @@ public final class LayerCache {
     }
   }
 
-  private synchronized boolean hasLayers() {
-    return !layers.isEmpty();
-  }
-
   private synchronized void scheduleEviction() {
-    if (!evictionScheduled && hasLayers()) {
+    if (!evictionScheduled && !layers.isEmpty()) {
       evictionScheduled = true;
       CompletableFuture.delayedExecutor(
               EVICTION_INTERVAL.toSeconds(), TimeUnit.SECONDS, Thread::startVirtualThread)
@@ -137,7 +133,7 @@ public final class LayerCache {
         LocalFiles.deleteRecursively(layer.directory);
       }
       if (!evicted.isEmpty()) {
-        writer.deleteUnusedCopies(hasLayers());
+        writer.deleteUnusedCopies();
       }
     } catch (IOException e) {
       LOGGER.atWarn().setCause(e).log("cannot delete unused layers");

@@ -5,7 +5,6 @@ import dev.freezeframe.artifact.store.ParallelTasks;
 import dev.freezeframe.artifact.store.Reservation;
 import dev.freezeframe.artifact.transfer.BlobFetcher;
 import dev.freezeframe.artifact.transfer.RemoteTree;
-import dev.freezeframe.protocol.Digest;
 import dev.freezeframe.protocol.FileEntry;
 import dev.freezeframe.protocol.InputHandle;
 import dev.freezeframe.protocol.LayerContent;
@@ -33,9 +32,9 @@ import java.util.concurrent.TimeUnit;
 /**
  * Creates read-only layers. Thread-safe.
  *
- * <p>A file with a blob has one inode for each path and modification time, and layers hold hard
- * links to it. That inode is the blob's own if nothing else links to the blob, and otherwise a
- * copy: {@code cp} and {@code tar} would notice if equal files shared an inode.
+ * <p>A blob is copied once for each path and modification time, and layers hold hard links to that
+ * copy. Linking the blob itself would give equal files one inode, which {@code cp} and {@code tar}
+ * notice, and would let later damage to the store reach tasks unverified.
  */
 final class LayerWriter {
   private static final int MAX_COPY_THREADS =
@@ -70,18 +69,15 @@ final class LayerWriter {
                 writer.createParents(file.getPath()).resolveSibling(""), _ -> new ArrayList<>())
             .add(file);
       }
-      writeFilesInParallel(layer, filesByDirectory.values(), reservation);
+      writeFilesInParallel(layer, filesByDirectory.values());
     }
   }
 
-  /**
-   * Deletes the copies that have no other link or, unless {@code hasLayers}, all copies, which
-   * includes those that share the inode of a blob.
-   */
-  void deleteUnusedCopies(boolean hasLayers) throws IOException {
+  /** Deletes the copies to which no layer has a link. */
+  void deleteUnusedCopies() throws IOException {
     try (DirectoryStream<Path> copies = Files.newDirectoryStream(copyDirectory)) {
       for (Path copy : copies) {
-        if (!hasLayers || Files.getAttribute(copy, "unix:nlink").equals(1)) {
+        if (Files.getAttribute(copy, "unix:nlink").equals(1)) {
           Files.delete(copy);
         }
       }
@@ -131,8 +127,7 @@ final class LayerWriter {
     }
   }
 
-  private void writeFilesInParallel(
-      Path layer, Collection<List<FileEntry>> batches, Reservation reservation)
+  private void writeFilesInParallel(Path layer, Collection<List<FileEntry>> batches)
       throws IOException, InterruptedException {
     ParallelTasks.runUntilFailure(
         batches.stream().sorted(Comparator.comparingInt(batch -> -batch.size())).toList(),
@@ -140,13 +135,12 @@ final class LayerWriter {
         batch -> {
           TreeWriter writer = new TreeWriter(layer);
           for (FileEntry file : batch) {
-            writeFile(file, writer, reservation);
+            writeFile(file, writer);
           }
         });
   }
 
-  private void writeFile(FileEntry entry, TreeWriter writer, Reservation reservation)
-      throws IOException {
+  private void writeFile(FileEntry entry, TreeWriter writer) throws IOException {
     if (entry.hasInlineContent() || !entry.hasModifiedTimeNs()) {
       writer.writeEntry(entry, store);
       applyModifiedTime(entry, writer.createParents(entry.getPath()));
@@ -157,9 +151,7 @@ final class LayerWriter {
     if (Files.exists(copy) && tryLink(file, copy)) {
       return;
     }
-    if (!tryLinkUnsharedBlob(entry, file, reservation)) {
-      writer.writeEntry(entry, store);
-    }
+    writer.writeEntry(entry, store);
     applyModifiedTime(entry, file);
     tryLink(copy, file);
   }
@@ -169,20 +161,6 @@ final class LayerWriter {
       Files.setLastModifiedTime(
           file, FileTime.from(entry.getModifiedTimeNs(), TimeUnit.NANOSECONDS));
     }
-  }
-
-  private boolean tryLinkUnsharedBlob(FileEntry entry, Path file, Reservation reservation)
-      throws IOException {
-    Digest digest = entry.getFile();
-    boolean linked =
-        (reservation.isVerified(digest) || store.verifyBlob(digest))
-            && store.tryLinkBlob(digest, file, entry.getExecutable());
-    // Counted afterwards, so that of two concurrent links at most one stays.
-    if (linked && !Files.getAttribute(file, "unix:nlink").equals(2)) {
-      Files.delete(file);
-      return false;
-    }
-    return linked;
   }
 
   /** Fails if another thread has created or deleted the copy, or the inode has too many links. */
