@@ -315,8 +315,9 @@ public final class Attempt {
     if (!isCurrentEpoch(reportedResultEpoch) && mayPassEnd()) {
       long epoch = context.getDirective().getEpoch();
       reportedResultEpoch = OptionalLong.of(epoch);
-      context
-          .getProgressReport()
+      // A failure may end the run, and until it does, queued attempts start.
+      boolean succeeded = result.getTermination().getCause() == Termination.Cause.SUCCESS;
+      (succeeded ? context.getProgressReport() : context.getNextReport())
           .addFinished(
               AttemptFinished.newBuilder()
                   .setAttempt(id)
