@@ -110,7 +110,7 @@ public record NightlyWorkloadGenerator(
   private static void addCollectors(Workload workload, List<GeneratedTask> tests, int count) {
     for (int collectorIndex = 0; collectorIndex < count; collectorIndex++) {
       GeneratedTask collector = workload.addTask("collect");
-      collector.setCpuCount(Workload.IDLE_CPU_COUNT);
+
       for (int index = collectorIndex; index < tests.size(); index += count) {
         GeneratedTask test = tests.get(index);
         test.addChannel(ChannelKind.PERIODIC, collector);

@@ -32,7 +32,7 @@ import org.slf4j.LoggerFactory;
  */
 public final class LogFiles implements LogStorage, AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(LogFiles.class);
-  private static final int MAX_CONCURRENT_FETCHES = 16;
+  private static final int MAX_CONCURRENT_FETCHES = 32;
   private static final int THREAD_KEEP_ALIVE_SECONDS = 10;
 
   private final Path directory;
