@@ -9,7 +9,7 @@ final class CriticalPaths {
   private static final long DEFAULT_DURATION_MS = 1000;
 
   /** Estimates are inexact, so a path counts as critical from this fraction of the longest. */
-  private static final double MIN_CRITICAL_LENGTH_FRACTION = 0.7;
+  private static final double MIN_CRITICAL_LENGTH_FRACTION = 0.5;
 
   /** A critical task competes with its worker for the CPU, so many of them would delay a freeze. */
   private static final double MAX_CRITICAL_TASK_FRACTION = 0.02;
