@@ -10,9 +10,10 @@
 | A deposed leader sometimes deposed its successor, because its request to step down started an election. | Failover measurement on real processes | It steps down through a vote request that cannot be granted. |
 | A superseded task executed for an instant after its successor had started. Its machine had been paused, watchdog included, until it was fenced. Nothing of it was delivered. | History checker, on separate machines | None is possible on that machine. The [promises](../docs/concepts/promises.md) state the exception. |
 | Just after a 9 s partition healed, a frozen run's cut named a reachable worker's parts as unreadable. The leader asked each worker once, on a pooled connection. That connection had probably reached its 10 s TCP timeout; the error was not logged. | `F1PartialFreezeIT`, once in six runs | A reachable worker is asked again on a new connection. |
-| A request to a leader that lost power waited for its whole read timeout, 75 s for an inspection, although the cluster was back. The connection was never closed, and the client's TCP keepalive has the system's default idle time. | The load driver's log, on separate machines | The client sends TCP keepalives after 5 s. This has not been retested with a power loss. |
+| A request to a leader that lost power waited for its whole read timeout, 75 s for an inspection, although the cluster was back. The connection was never closed, and the client's TCP keepalive has the system's default idle time. | The load driver's log, on separate machines | The client sends TCP keepalives; see [client-failover.md](client-failover.md). |
+| `exec` reported an unknown outcome on a healthy cluster. A cold follower took over 200 ms to redirect it, and the client aborted the request as soon as another replica said that it led. | `BacktraceAndExecIT`, once | A request that cannot be repeated is not aborted once it has been sent. |
 | A Ninja build succeeded with an output built from a corrupt input. Layers had begun to hard-link the store's blobs, and a reused layer is not verified again. | History checker, in 5 of 5 corruption faults | Blobs are copied into layers again. |
-| A run failed on a briefly full disk. The task exited with an empty log about 30 ms before space returned, so the worker probably saw no sign of the cause and granted no retry. | History checker, once | Open. |
+| A run failed on a briefly full disk. The task exited with an empty log about 30 ms before space returned, so the worker probably saw no sign of the cause and granted no retry. | History checker, once | A failure is retried if any check since the launch found the disk full, and checks are 200 ms apart instead of 1 s. |
 | `drain` reported `drained` while one of the two other copies was on a dead worker that had not been fenced yet. | Reading the code while adding the drain check; reproduced on a local cluster | It waits until the machine has been removed as a holder, which needs two reachable copies. |
 | A run's elapsed time was wrong (0 ms, or 42 minutes for a run of seconds) while the replicas' wall clocks jumped. | `list` after the same run | Open. |
 

@@ -29,9 +29,6 @@ import org.slf4j.LoggerFactory;
 final class AttemptSteps {
   private static final Logger LOGGER = LoggerFactory.getLogger(AttemptSteps.class);
 
-  /** With less free space, a write of the task may have failed, whatever its exit code says. */
-  private static final long FULL_DISK_BYTES = 1 << 20;
-
   private final AttemptId attempt;
   private final WorkerStorage storage;
   private final SandboxLauncher launcher;
@@ -41,6 +38,7 @@ final class AttemptSteps {
   private final ExposedDirectory pythonDirectory;
   private final TaskLog log;
   private Workspace workspace;
+  private long launchNanos = System.nanoTime();
   private AttemptSpecification specification = AttemptSpecification.getDefaultInstance();
 
   AttemptSteps(
@@ -85,6 +83,7 @@ final class AttemptSteps {
   }
 
   Sandbox launchCommand(Consumer<SandboxExit> exitListener) throws IOException {
+    launchNanos = System.nanoTime();
     storage.getLogs().startLimiting(log);
     Sandbox sandbox =
         launcher.launch(
@@ -159,7 +158,7 @@ final class AttemptSteps {
   }
 
   private void prepareFiles() throws IOException, InterruptedException {
-    storage.getStore().ensureSpace(2 * FULL_DISK_BYTES);
+    storage.getStore().ensureSpace(2 * DiskMonitor.FULL_DISK_BYTES);
     // Fetched again for each try, because repair moves bundles.
     AttemptSpecification fetched = storage.getLeader().getSpecification(attempt);
     if (fetched.hasOverlay()) {
@@ -198,13 +197,18 @@ final class AttemptSteps {
   }
 
   /**
-   * A compiler that runs out of space deletes its output, so the disk need not be full any more.
+   * The disk need not be full any more: a compiler that runs out of space deletes its output. The
+   * log need not mention it, because it is on the same disk.
    */
   private boolean isCausedByFullDisk(Termination termination) throws IOException {
     BlobStore store = storage.getStore();
+    DiskMonitor monitor = storage.getDiskMonitor();
+    if (!Terminations.isSuccess(termination) && monitor.wasFullSince(launchNanos)) {
+      return true;
+    }
     return Terminations.mentionsFullDisk(termination.getLogTail())
-        ? storage.getDiskMonitor().isLowOnSpace() || store.getFreeBytes() < store.getHeadroomBytes()
-        : store.getFreeBytes() < FULL_DISK_BYTES;
+        ? monitor.isLowOnSpace() || store.getFreeBytes() < store.getHeadroomBytes()
+        : store.getFreeBytes() < DiskMonitor.FULL_DISK_BYTES;
   }
 
   private Termination describeOutputFailure(Exception failure, Termination exit) {

@@ -15,11 +15,15 @@ import org.slf4j.LoggerFactory;
  */
 final class DiskMonitor implements AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(DiskMonitor.class);
-  private static final Duration CHECK_INTERVAL = Duration.ofSeconds(1);
+  private static final Duration CHECK_INTERVAL = Duration.ofMillis(200);
+
+  /** With less free space, a write of a task may have failed, whatever its exit code says. */
+  static final long FULL_DISK_BYTES = 1 << 20;
 
   private final BlobStore store;
   private final ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor();
   private volatile boolean lowOnSpace;
+  private volatile long fullUntilNanos = System.nanoTime();
 
   DiskMonitor(BlobStore store) {
     this.store = store;
@@ -44,6 +48,11 @@ final class DiskMonitor implements AutoCloseable {
     return lowOnSpace;
   }
 
+  /** A disk that one check finds full counts as full until the next check. */
+  boolean wasFullSince(long startNanos) {
+    return fullUntilNanos - startNanos > 0;
+  }
+
   @Override
   public void close() {
     executor.shutdownNow();
@@ -56,6 +65,9 @@ final class DiskMonitor implements AutoCloseable {
       LOGGER.atWarn().setCause(e).log("cannot evict cached blobs");
     }
     long freeBytes = store.getFreeBytes();
+    if (freeBytes < FULL_DISK_BYTES) {
+      fullUntilNanos = System.nanoTime() + CHECK_INTERVAL.toNanos();
+    }
     boolean isLow = freeBytes < store.getHeadroomBytes() / 2;
     if (isLow != lowOnSpace) {
       lowOnSpace = isLow;
