@@ -60,22 +60,49 @@ On 20 one-core workers on separate machines without the sources, zstd was identi
 times, but those are preserved. The file is a pickle in `os.walk` order: without Freezeframe, the same
 tree gives one checksum on ext4 and another on tmpfs, while the generated `clar.suite` stays the same.
 
+`ninja` alone repeats both `.clarcache` files on one file system, but wrote four different versions of each
+for the same sources at the same path on tmpfs and on three ext4 file systems, whose hash seeds differ.
+
+After the speed changes below, the comparison with faults was repeated on four workers. zstd with CMake
+(13 pauses) and Meson (11), libgit2 (16) and OpenBLAS (5,154 edges, 67) were identical. Jazzer 0.30 ran
+2,966,714 coverage-guided inputs through the manifest and depfile parsers in five minutes without a finding.
+
+## CTest
+
+`ctest --show-only` omits the command of a test whose program is not built yet, so commands come from a
+trace of CMake evaluating `CTestTestfile.cmake`. Setting up a fixture in each test's own task was dropped:
+tests could not pass files through it, and one task's cleanup could remove what another still used.
+
 ## Speed
 
-The figures are in `docs/guides/ninja.md`. The small project is within the required 1.3x. OpenBLAS is
-not: only its third round was, and the median is 1.57x. The host was contended during those rounds
-(218 s of vCPU wait in 308 s), but an earlier cold round on a quiet host also gave 1.54x.
+The figures are in `docs/guides/ninja.md`. OpenBLAS took 1.71, 1.57 and 1.28 times as long as `ninja` on two
+workers. The required 1.3 now held in all three rounds on two workers, and in four of six on the default four.
 
-Where the time went in a second cold build on that quiet host, of 64 s:
+A cold build on four workers took 61.6 s. About 7 s passed before the cores were busy, the serial end took
+7.7 s against Ninja's 4, and the JVMs used about 205 CPU seconds. Each figure below is from one run on a
+shared host, where wall times vary by more than most of the gains.
 
-| Part | Cost |
+| Change | Gain by itself |
 | --- | --- |
-| Scan, upload and submission | 5.6 s |
-| First layers, and the serial archive and links at the end | about 5 s each, with most cores idle |
-| Tasks and their sandboxes | 1,267 CPU seconds |
-| Coordinators; workers; client | 130; 121; 27 CPU seconds, together 54 ms per task |
+| Worker queues with delayed reports | Coordinators about 90 to 56 CPU seconds. The wall time was within the noise. |
+| Compile thresholds of AES-GCM and SHA-256 times 0.01 | Start to submission 3.2 to 2.3 s |
+| Two workers instead of four | 54.9 to 52.1 s. Not the default, because the loss of one would stall every save. |
+| 40 slots instead of 32 | 60.4 to 55.9 s, partly noise. Before the queues, 44 slots had gained nothing. |
+| Files up to 1 KiB inside directory blobs | 5,322 of 8,312 files need no blob. With a Ninja build in the cache training, start to submission 5.0 to 3.8 s. |
+| Planning during the upload | The upload starts 0.4 s earlier |
+| One overlay for both roots | 0.4 ms of CPU time per task, in a microbenchmark |
+| Reused directories; batched downloads; one thread per layer directory; per-blob locks; estimates that count inputs | Not measured by themselves |
 
-In between, the cores are over 90% busy, so more slots would not help. Profiles show no hot spot: the
-time is spread over JIT compilation, Raft, RPC and file operations. Writing a layer's files on eight
-threads was added afterwards, and its gain was not measured by itself. Not tried: fetching the inputs
-of an archive while its last dependencies still run, and packing the small blobs of an upload.
+What failed:
+
+- Hard links from layers to blobs that had no other link. The fault harness found that a blob damaged
+  afterwards reached later tasks, since a reused layer is not verified, and a run succeeded with a wrong output.
+- Fingerprints on a parallel stream raised the client from about 21 to 28 CPU seconds, with no visible gain.
+- `chattr +T` on the parent of the sandboxes made creating directories no cheaper.
+
+What remains per task is 12 ms for the sandbox's processes, 4 ms for overlay lookups and about 30 ms in the
+JVMs. A native sandbox helper is the next step.
+
+zstd is bound by two compiles of 12 to 14 s. With the default 16 slots on 8 cores they took 21 to 23 s on a
+development machine, and five builds 1.33 to 1.52 times as long as one by `ninja`. One slot per core on two
+workers had given 1.07 to 1.17.
