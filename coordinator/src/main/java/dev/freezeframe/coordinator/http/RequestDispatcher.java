@@ -2,7 +2,7 @@ package dev.freezeframe.coordinator.http;
 
 import dev.freezeframe.api.ErrorCode;
 import dev.freezeframe.api.Json;
-import dev.freezeframe.coordinator.control.Futures;
+import dev.freezeframe.coordinator.blocking.Futures;
 import dev.freezeframe.coordinator.state.RefusalException;
 import dev.freezeframe.protocol.User;
 import java.io.IOException;

@@ -1,9 +1,9 @@
 package dev.freezeframe.coordinator.node;
 
 import dev.freezeframe.api.cluster.NodeInfo;
+import dev.freezeframe.coordinator.blocking.Futures;
 import dev.freezeframe.coordinator.control.ClusterView;
 import dev.freezeframe.coordinator.control.CoordinatorService;
-import dev.freezeframe.coordinator.control.Futures;
 import dev.freezeframe.coordinator.http.ReplicaDirectory;
 import dev.freezeframe.coordinator.state.RefusalException;
 import java.io.IOException;

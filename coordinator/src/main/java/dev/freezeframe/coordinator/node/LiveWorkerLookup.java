@@ -2,7 +2,7 @@ package dev.freezeframe.coordinator.node;
 
 import com.google.protobuf.BoolValue;
 import com.google.protobuf.StringValue;
-import dev.freezeframe.coordinator.control.Futures;
+import dev.freezeframe.coordinator.blocking.Futures;
 import dev.freezeframe.coordinator.state.RefusalException;
 import dev.freezeframe.protocol.WorkerState;
 import dev.freezeframe.transport.NodeAddress;

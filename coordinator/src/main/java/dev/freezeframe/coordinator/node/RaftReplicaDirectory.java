@@ -2,7 +2,7 @@ package dev.freezeframe.coordinator.node;
 
 import com.google.protobuf.Empty;
 import dev.freezeframe.api.cluster.NodeInfo;
-import dev.freezeframe.coordinator.control.Futures;
+import dev.freezeframe.coordinator.blocking.Futures;
 import dev.freezeframe.coordinator.http.ReplicaDirectory;
 import dev.freezeframe.coordinator.raft.RaftReplica;
 import dev.freezeframe.protocol.Release;

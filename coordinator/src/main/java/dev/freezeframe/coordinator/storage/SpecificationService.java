@@ -1,8 +1,8 @@
 package dev.freezeframe.coordinator.storage;
 
 import dev.freezeframe.artifact.transfer.StorageMethods;
+import dev.freezeframe.coordinator.blocking.Futures;
 import dev.freezeframe.coordinator.control.CoordinatorService;
-import dev.freezeframe.coordinator.control.Futures;
 import dev.freezeframe.coordinator.state.RefusalException;
 import dev.freezeframe.coordinator.state.RunView;
 import dev.freezeframe.protocol.AttemptId;

@@ -2,9 +2,9 @@ package dev.freezeframe.coordinator.http.routes;
 
 import dev.freezeframe.api.cluster.DrainStatus;
 import dev.freezeframe.api.cluster.NodeInfo;
+import dev.freezeframe.coordinator.blocking.Futures;
+import dev.freezeframe.coordinator.blocking.RunViews;
 import dev.freezeframe.coordinator.control.ClusterView;
-import dev.freezeframe.coordinator.control.Futures;
-import dev.freezeframe.coordinator.control.RunViews;
 import dev.freezeframe.coordinator.http.ApiExchange;
 import dev.freezeframe.coordinator.http.ApiServices;
 import dev.freezeframe.coordinator.http.RouteGroup;

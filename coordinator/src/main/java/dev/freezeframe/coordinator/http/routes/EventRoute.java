@@ -6,7 +6,7 @@ import dev.freezeframe.api.Json;
 import dev.freezeframe.api.run.HistoryEntry;
 import dev.freezeframe.api.run.RunEvent;
 import dev.freezeframe.api.run.RunStatus;
-import dev.freezeframe.coordinator.control.Futures;
+import dev.freezeframe.coordinator.blocking.Futures;
 import dev.freezeframe.coordinator.control.RunReport;
 import dev.freezeframe.coordinator.http.ApiExchange;
 import dev.freezeframe.coordinator.http.ApiServices;

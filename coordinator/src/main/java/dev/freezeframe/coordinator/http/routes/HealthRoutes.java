@@ -3,7 +3,7 @@ package dev.freezeframe.coordinator.http.routes;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.freezeframe.api.cluster.LeadershipStatus;
-import dev.freezeframe.coordinator.control.Futures;
+import dev.freezeframe.coordinator.blocking.Futures;
 import dev.freezeframe.coordinator.http.ApiExchange;
 import dev.freezeframe.coordinator.http.ApiServices;
 import dev.freezeframe.coordinator.http.RouteGroup;

@@ -3,7 +3,7 @@ package dev.freezeframe.coordinator.http.routes;
 import com.google.protobuf.InvalidProtocolBufferException;
 import dev.freezeframe.api.ErrorCode;
 import dev.freezeframe.api.MediaTypes;
-import dev.freezeframe.coordinator.control.Futures;
+import dev.freezeframe.coordinator.blocking.Futures;
 import dev.freezeframe.coordinator.http.ApiException;
 import dev.freezeframe.coordinator.http.ApiExchange;
 import dev.freezeframe.protocol.WorkflowPlan;

@@ -2,9 +2,9 @@ package dev.freezeframe.coordinator.http.routes;
 
 import dev.freezeframe.api.run.RunList;
 import dev.freezeframe.api.run.RunSummary;
+import dev.freezeframe.coordinator.blocking.Futures;
+import dev.freezeframe.coordinator.blocking.RunViews;
 import dev.freezeframe.coordinator.control.CoordinatorService;
-import dev.freezeframe.coordinator.control.Futures;
-import dev.freezeframe.coordinator.control.RunViews;
 import dev.freezeframe.coordinator.http.ApiExchange;
 import dev.freezeframe.coordinator.http.RouteGroup;
 import dev.freezeframe.coordinator.http.Router;

@@ -1,8 +1,8 @@
 package dev.freezeframe.coordinator.http.routes;
 
 import dev.freezeframe.api.run.OnFailure;
+import dev.freezeframe.coordinator.blocking.Futures;
 import dev.freezeframe.coordinator.control.CoordinatorService;
-import dev.freezeframe.coordinator.control.Futures;
 import dev.freezeframe.coordinator.http.ApiExchange;
 import dev.freezeframe.coordinator.http.RequestValues;
 import dev.freezeframe.coordinator.http.RouteGroup;

@@ -6,7 +6,7 @@ import dev.freezeframe.api.cluster.TokenInfo;
 import dev.freezeframe.api.cluster.TokenList;
 import dev.freezeframe.api.cluster.TokenRequest;
 import dev.freezeframe.api.cluster.UserRole;
-import dev.freezeframe.coordinator.control.Futures;
+import dev.freezeframe.coordinator.blocking.Futures;
 import dev.freezeframe.coordinator.http.ApiException;
 import dev.freezeframe.coordinator.http.ApiServices;
 import dev.freezeframe.coordinator.http.RouteGroup;

@@ -4,10 +4,10 @@ import static java.util.Objects.requireNonNull;
 
 import dev.freezeframe.artifact.store.ParallelTasks;
 import dev.freezeframe.artifact.transfer.StorageClient;
+import dev.freezeframe.coordinator.blocking.Futures;
+import dev.freezeframe.coordinator.blocking.RunViews;
 import dev.freezeframe.coordinator.control.ClusterView;
 import dev.freezeframe.coordinator.control.CoordinatorService;
-import dev.freezeframe.coordinator.control.Futures;
-import dev.freezeframe.coordinator.control.RunViews;
 import dev.freezeframe.coordinator.state.RunStates;
 import dev.freezeframe.coordinator.state.RunView;
 import dev.freezeframe.protocol.AttemptId;

@@ -1,7 +1,7 @@
 package dev.freezeframe.coordinator.storage.maintenance;
 
+import dev.freezeframe.coordinator.blocking.Futures;
 import dev.freezeframe.coordinator.control.CoordinatorService;
-import dev.freezeframe.coordinator.control.Futures;
 import dev.freezeframe.coordinator.state.RefusalException;
 import dev.freezeframe.protocol.LogRecord;
 

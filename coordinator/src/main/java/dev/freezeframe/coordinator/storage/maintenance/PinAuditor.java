@@ -2,9 +2,9 @@ package dev.freezeframe.coordinator.storage.maintenance;
 
 import dev.freezeframe.artifact.store.ParallelTasks;
 import dev.freezeframe.artifact.transfer.StorageClient;
+import dev.freezeframe.coordinator.blocking.Futures;
 import dev.freezeframe.coordinator.control.ClusterView;
 import dev.freezeframe.coordinator.control.CoordinatorService;
-import dev.freezeframe.coordinator.control.Futures;
 import dev.freezeframe.protocol.Incarnation;
 import dev.freezeframe.protocol.PinInventory;
 import dev.freezeframe.protocol.RunHeader;

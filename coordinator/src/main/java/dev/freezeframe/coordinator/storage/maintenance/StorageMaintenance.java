@@ -1,9 +1,9 @@
 package dev.freezeframe.coordinator.storage.maintenance;
 
 import dev.freezeframe.artifact.transfer.StorageClient;
+import dev.freezeframe.coordinator.blocking.Futures;
 import dev.freezeframe.coordinator.control.ClusterView;
 import dev.freezeframe.coordinator.control.CoordinatorService;
-import dev.freezeframe.coordinator.control.Futures;
 import dev.freezeframe.coordinator.state.RefusalException;
 import dev.freezeframe.protocol.LogRecord;
 import dev.freezeframe.protocol.RunDeleted;

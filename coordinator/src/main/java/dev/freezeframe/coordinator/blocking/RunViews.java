@@ -1,5 +1,6 @@
-package dev.freezeframe.coordinator.control;
+package dev.freezeframe.coordinator.blocking;
 
+import dev.freezeframe.coordinator.control.CoordinatorService;
 import dev.freezeframe.coordinator.state.RefusalException;
 import dev.freezeframe.coordinator.state.RunView;
 import dev.freezeframe.protocol.RunHeader;

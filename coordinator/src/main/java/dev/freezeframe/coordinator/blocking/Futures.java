@@ -1,4 +1,4 @@
-package dev.freezeframe.coordinator.control;
+package dev.freezeframe.coordinator.blocking;
 
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutionException;
