@@ -22,6 +22,9 @@ import java.util.stream.Collectors;
  */
 record OutputSelection(
     AttemptId attempt, List<Incarnation> holders, FileEntry output, String path) {
+  /** Keeps a Ninja build's {@code /src/x} apart from {@code src/x} in its build directory. */
+  private static final String ABSOLUTE_PATH_DIRECTORY = ".absolute";
+
   /**
    * Selects the outputs of current attempts at or around {@code paths}, or all if there are none.
    */
@@ -36,7 +39,8 @@ record OutputSelection(
         SavedBundle saved = state.getCurrent().getResult().getSaved();
         for (FileEntry entry : saved.getBundle().getEntriesList()) {
           // A Ninja build has absolute paths outside its build directory, and deletes files.
-          FileEntry output = entry.toBuilder().setPath(normalizePath(entry.getPath())).build();
+          FileEntry output =
+              entry.toBuilder().setPath(normalizePath(entry.getPath(), isNinjaBuild)).build();
           if (output.getDeleted() || (isNinjaBuild && output.hasDirectory())) {
             outputs.remove(output.getPath());
           } else {
@@ -52,7 +56,7 @@ record OutputSelection(
       return List.copyOf(outputs.values());
     }
     return paths.stream()
-        .flatMap(path -> selectPath(outputs, normalizePath(path)).stream())
+        .flatMap(path -> selectPath(outputs, normalizePath(path, isNinjaBuild)).stream())
         .distinct()
         .toList();
   }
@@ -80,8 +84,9 @@ record OutputSelection(
     return below;
   }
 
-  private static String normalizePath(String path) {
-    return Arrays.stream(path.split("/"))
+  private static String normalizePath(String path, boolean isNinjaBuild) {
+    String prefix = isNinjaBuild && path.startsWith("/") ? ABSOLUTE_PATH_DIRECTORY : "";
+    return Arrays.stream((prefix + path).split("/"))
         .filter(name -> !name.isEmpty() && !name.equals("."))
         .collect(Collectors.joining("/"));
   }

@@ -220,6 +220,22 @@ class NinjaFilesIT {
   }
 
   @Test
+  void downloadKeepsAnAbsoluteOutputApartFromARelativeOne() throws IOException {
+    Path outside = project.directory().toRealPath().resolve("out");
+    project.writeFile("source", "");
+    project.writeManifest(
+        "build .%1$s: sh ../source\n  c = echo inside > .%1$s && echo outside > %1$s\n"
+            .formatted(outside));
+    TestRun run = project.submitPaused();
+    project.resumeAndAttach(run);
+
+    Path download = run.downloadArtifacts();
+
+    assertThat(download.resolve("." + outside)).hasContent("inside");
+    assertThat(download.resolve(".absolute" + outside)).hasContent("outside");
+  }
+
+  @Test
   void workerWithoutOverlaysRefusesTheTask() throws IOException {
     try (TestCluster restricted =
         new TestCluster("--coordinators", 1, "--workers", 2, "--sandbox", "none").start()) {
