@@ -1,4 +1,4 @@
-# From seconds to 227 ms on separate machines
+# From seconds to 182 ms on separate machines
 
 All runs are `all-live` with 15 tasks per worker and the signal freezer, on shared virtual machines with a tunnelled network. Each
 ran once, and most steps changed several things, so no change was timed by itself. Times are in milliseconds.
@@ -10,6 +10,7 @@ ran once, and most steps changed several things, so no change was timed by itsel
 | Workers on C1 only, relays | 2,000 | 5 | 200 | 164 | 589 | 1,459 |
 | Thread priorities, tasks spread over machines, a warmed-up leader | 2,000 | 5 | 1,000 | 108 | 234 | 303 |
 | Later data path, after three leader kills | 2,000 | 5 | 1,000 | 112 | 227 | |
+| [Relay groups per machine, no full collections](freeze-latency.md), on other VMs (47bec97) | 2,000 | 5 | 1,000 | 85 | 182 | 251 |
 
 ## Idle priority starved the stop
 
@@ -33,8 +34,8 @@ control and supervisor threads at nice -10, and machines interleaved, the most f
 ## Relays
 
 A run on 256 workers or more is paused through relays, in groups of 16. Flat broadcast remains for smaller runs, and as the
-retransmission to late workers. The two were compared only with simulated workers on one machine, where relays gain nothing. The
-choice rests on an earlier network probe on these machines: 103 ms flat against 27 ms through a tree.
+retransmission to late workers. With simulated workers on one machine relays gain nothing. With 2,000 workers on 200 machines, 60
+pauses each gave a median of 82 ms through relays and 173 ms flat. A stopped relay did not measurably delay the other workers.
 
 ## Wrong guess: the clocks agree
 
@@ -42,18 +43,24 @@ The heartbeat check failed on the baseline and on the fourth row, and the third 
 was printed lay just outside the clock tolerance, before a resume. Measured against the client, the workers' clocks were up to 101 ms
 behind. One synchronization was enough for the second row, so it was assumed to last. It did not: half an hour after one they were
 up to 71 ms behind, and the one clock that was watched drifted by 1.5 ms per minute. With clocks corrected every five seconds and the
-same 10 ms tolerance, the last row passed.
+same 10 ms tolerance, the fifth row passed.
 
 ## What remains
 
-The probe needs 30 / 54 ms on the same machines when they are idle, so 227 ms is 4.2 times the roofline. The two commits take 11 ms
-and the client 6. The rest is ten workers on two cores stopping 150 tasks at once: about 0.3 ms of supervisor CPU per task in one
-profile, on machines that lose 8 to 15% of their time to the host. Next to try: fewer procfs reads per stop, and a gate that closes
-without the lock that the message path holds, which probably explains the p99 of 59 ms before the safepoint.
+The probe needs 20 / 49 ms on the same machines when they are idle (27 / 81 with a fan-out of 13 instead of 200), so 182 ms is 3.7 times
+the roofline. The two commits take 9 ms and the client 9. The rest is ten workers on two cores stopping 150 tasks at once. With the same
+density, 100 workers already need 120 ms at p99, so the density matters more than the worker count.
 
-## The nightly rehearsal
+The 100 debug cycles of the last row had a p99 of 2,550 ms, against 580 ms in the row before, although their median fell from 350 to
+292. At least two of their freezes took over 680 ms. The benchmark keeps no single cycles and the machines were not examined, so a
+stalled virtual machine and a regression cannot be told apart.
 
-It reused the workers of `all-live`, with 80 slots per core, and that was a mistake. Every ready task was placed at once, so no work
-was left to give to a machine that finished early. For the last eight of its 14 minutes only a few machines were busy; one that was
-examined had 78 runnable tasks on two cores. Input locality probably drew them there, since it prefers a holder as long as that has a
-free slot. The next rehearsal needs as many slots as cores.
+## Memory
+
+At 47bec97, after all-live, nightly, restart, fan-out and many-runs on one cluster, the leader had peaked at 5.0 GiB. The median worker
+had 147 MiB, but three machines had one with 205, 208 and 223 MiB; the last had run all four collectors of nightly. All of these exceed
+the required figures.
+
+At fbf08cd G1 no longer expands the heap in steps of a fifth of its reserve, workers have smaller transfer windows, and the collectors
+are on four workers. The peaks were then 1.4 GiB and 182 MiB, but under a different load: nightly and two fault scenarios. The first
+sequence was not repeated, so the cause of the 5.0 GiB is inferred.

@@ -1,0 +1,60 @@
+# Scheduling the nightly build
+
+The required wall time is 1.5 times the lower bound. The one run at full size reached 2.0.
+
+## Rehearsals
+
+The first rehearsal, with 600 GB, took 4.0 times its bound. It reused workers with 80 slots per core, so every ready task was placed at
+once and none was left for a machine that finished early.
+
+Later ones had the final load per core: `nightly --scale 0.024` on 48 cores, one run each.
+
+| Machines | Change | Seconds |
+| --- | --- | --- |
+| 24 with two cores | One slot per core, duration estimates | 138 |
+| The same | Page cache filled beforehand | 134 |
+| The same | A free worker chooses a task with local inputs | about 143 |
+| 12 with four cores | Critical tasks; page cache not filled | 134 |
+| The same | [Striped transfers and replica choice](data-path.md); page cache filled | 104 |
+
+The machines were limited by CPU time, not by disk or network. Of about 205 busy or stolen seconds on a two-core machine, the tasks had
+89. A plain TCP transfer through the tunnel costs about 8 ms per MB, and a write into new page cache 4 ms. The bound counts neither.
+
+## Options
+
+Small runs have a different critical path, so policies were compared in a throwaway model of 990 two-core machines with those costs.
+**These figures are simulated**, for two seeds with bounds of 82 and 87 s.
+
+| Policy | Seconds | Kept |
+| --- | --- | --- |
+| The first task goes to a holder of its inputs, if one is free | 152, 168 | |
+| A free worker also chooses a task with local inputs; the rows below add to this one | 147, 158 | yes |
+| The same regardless of priority | 142, 155 | no: it can delay a critical task without bound |
+| No duration estimates | 170, 188 | |
+| Fetching inputs takes no slot | 138, 162 | no: no consistent gain |
+| Tasks on the longest paths get most of a core | 140, 137 | yes |
+
+Locality cut the modelled traffic by only 4 to 7%, and the rehearsal showed no gain from it.
+
+At `SCHED_IDLE`, a task gets what transfers leave. On 200 overloaded machines, eight of the twelve longest tasks, with 5 to 6 s of CPU
+time, took 8 to 11 s, and four took 48 to 55 s. Those four had presumably fallen below the threshold for critical tasks, then 70% of
+the longest path, through the error in their estimates. It is now 50%, and the limit of 2% of the tasks remains.
+
+The four collectors used to request 0.01 CPUs, so they shared the first free worker, which needed 44 s to connect to 4,500 senders.
+The workload now lets them request the default of one CPU. The scheduler still does not count channels as load.
+
+## The full run
+
+Commit 924921b, on 500 four-core machines: 158 s against a critical path of 79 s.
+
+| Until | What happened |
+| --- | --- |
+| 102 s | 95% of the commands ended. Commands used 86,000 s of CPU time in 160,000 s of execution. |
+| 88 s | The last input of the wide link ended: a compile of 37 s that had started at 3 s. |
+| 117 s | The wide link started, after fetching 17,000 inputs with 1.6 GB. |
+| 138 s | The last tests ended. Three of the last four were on one machine. |
+| 158 s | The last few outputs were saved, presumably from that machine, which still had 0.9 GB or more from tests that ended after 120 s. |
+
+Slow machines were not excluded. In the model, with 2% of the machines six times slower at transfers, the build took 198 to 222 s
+instead of 105 to 128. Giving only short tasks to machines that had been slower than their estimates gave 148 to 201 s. That is the
+next thing to build.
