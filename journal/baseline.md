@@ -24,6 +24,38 @@ A 32-vCPU AMD EPYC virtual machine that ran nothing else; three coordinators, 32
 
 The later commit's slowest cycle is worse: one restart took 427 ms. Its cause was not found.
 
+## One machine, at commit 924921b
+
+The same kind of machine and the same load. The baseline, this commit and Flink ran in turn, three times, each commit with its own
+benchmark client. To save time the baseline took 300 pauses per run and this commit 1,000, so the freeze rows compare the first 300.
+The rows marked ¹ were measured after all of a run's pauses, and so on clusters of different ages. The vCPUs waited for the host 4.6% as
+long as they ran in the baseline's second run, and under 0.5% in the others.
+
+| Figure | Baseline | 924921b |
+| --- | --- | --- |
+| Freeze, p50 of 300 | 40, 43, 39 | 29, 30, 30 |
+| Freeze, p99 | 75, 82, 72 | 46, 100, 46 |
+| Freeze, maximum | 239, 391, 206 | 203, 245, 235 |
+| First pause of a new cluster | 239, 391, 206 | 73, 67, 69 |
+| Submit until all 3,000 execute | 4,614, 3,618, 3,996 | 3,233, 3,136, 3,589 |
+| Inspect one task, p50 of 20 ¹ | 9, 10, 9 | 15, 14, 13 |
+| The same, maximum ¹ | 85, 97, 81 | 57, 55, 55 |
+| Whole cycle, p50 of 10 ¹ | 115, 119, 117 | 93, 92, 91 |
+| The same, maximum ¹ | 178, 159, 175 | 100, 110, 110 |
+| Messages per second of unpaused time ¹ | 20,400, 20,700, 20,800 | 26,500, 26,500, 26,300 |
+| Largest coordinator, peak MiB ¹ | 683, 582, 597 | 511, 538, 520 |
+| Largest worker, peak MiB ¹ | 175, 176, 178 | 206, 198, 196 |
+
+The median freeze is a quarter shorter, and the first pause takes a third as long or less. Three results are worse:
+
+- **One p99, and one maximum.** The baseline's slowest pause is its first. This commit has pauses of 160 to 245 ms between the 118th and
+  the 150th of every run, with single commits of up to 162 ms. That is about 30 s after the tasks start, so the kernel's writeback of
+  their files may delay the log's fsync on the shared disk. This guess was not tested.
+- **The median inspection.** The cause was not looked for.
+- **A worker's memory.** It grows with the length of the run on both commits, so these runs do not tell which needs more.
+
+The baseline's 30,000-task submission and `status` were not measured again.
+
 ## Separate machines
 
 Three coordinators, and 200 workers on 20 one-core virtual machines, without ahead-of-time caches. The example's debug cycle ran
