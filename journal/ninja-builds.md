@@ -67,6 +67,9 @@ After the speed changes below, the comparison with faults was repeated on four w
 (13 pauses) and Meson (11), libgit2 (16) and OpenBLAS (5,154 edges, 67) were identical. Jazzer 0.30 ran
 2,966,714 coverage-guided inputs through the manifest and depfile parsers in five minutes without a finding.
 
+On commit e828c8a, with 19 one-core workers on separate machines, zstd (162 paths) and libgit2 (1,141) were
+identical, the two `.clarcache` files after sorting their entries.
+
 ## CTest
 
 `ctest --show-only` omits the command of a test whose program is not built yet, so commands come from a

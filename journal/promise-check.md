@@ -69,6 +69,10 @@ violations, without `--suspended`. All 173 runs succeeded, with 7,441 attempts o
 verified artifacts. This time the destroyed machine was not replaced. Beside them, 24 Ninja builds of 42 edges were all byte-identical
 to local `ninja`; the history checker does not see those.
 
+The closing check ran once, on commit e828c8a and 24 machines, with about 275 faults of the same kinds; one machine lost power for good.
+There were no violations, without `--suspended`. Its 157 runs include 52 Ninja builds. The history has 978 frozen epochs, 320 restarts,
+of which 63 replaced a source, 136 steps, 17 drains, 157 deletions and 4,572 verified artifacts.
+
 ## F1, F2 and F3 at full size
 
 Commit 6121286, with 2,000 workers on 200 two-core machines and a tick of 1 s. Each scenario ran once, and none had a violation.
@@ -82,6 +86,11 @@ Commit 6121286, with 2,000 workers on 200 two-core machines and a tick of 1 s. E
 The highest resident memory of any worker was 165 MiB, on a machine that F1 isolated; the median peak was 124 MiB. A kill from outside
 arrives seconds late. That does not matter before the commit or while the restart is pending, because a partition holds those phases
 open, but the other two kills probably came after their phase had ended. The local harness kills without that delay.
+
+F1 passed again at that size on commit fbf08cd. F2 was not repeated, and the repetition of F3 is void. The script that kills the leader
+crashed on one replica, so only the first kill happened, and the records were then copied while the tasks were still running. The checker
+reported that the run had not succeeded, and 8,285 channels whose receiver had one or two messages more than their sender's record, as
+copying at different times would cause. It reported nothing else.
 
 ## What went wrong
 
