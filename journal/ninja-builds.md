@@ -109,3 +109,9 @@ JVMs. A native sandbox helper is the next step.
 zstd is bound by two compiles of 12 to 14 s. With the default 16 slots on 8 cores they took 21 to 23 s on a
 development machine, and five builds 1.33 to 1.52 times as long as one by `ninja`. One slot per core on two
 workers had given 1.07 to 1.17.
+
+## Critical edges in small builds
+
+2% of zstd's edges do not cover one path, so a limit of at least 16 critical edges was tried. In four alternating runs the median build
+took 17.2 s with it and 17.4 s without. Its ratios were better (1.14 to 1.27, against 1.24 to 1.33), but mostly because `ninja` was slower
+in those runs. It was not kept.
