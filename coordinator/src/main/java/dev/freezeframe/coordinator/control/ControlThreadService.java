@@ -13,6 +13,7 @@ import dev.freezeframe.protocol.RestartCommand;
 import dev.freezeframe.protocol.RunCreated;
 import dev.freezeframe.protocol.RunHeader;
 import dev.freezeframe.protocol.User;
+import dev.freezeframe.protocol.WorkerAddress;
 import dev.freezeframe.protocol.WorkerState;
 import dev.freezeframe.protocol.WorkflowPlan;
 import java.time.Duration;
@@ -153,6 +154,13 @@ final class ControlThreadService implements CoordinatorService {
   @Override
   public CompletableFuture<Map<String, WorkerState>> getWorkers() {
     return callLeader(_ -> cluster.getWorkers());
+  }
+
+  @Override
+  public CompletableFuture<Optional<WorkerAddress>> planWorker(
+      String run, int task, long addedInputBytes) {
+    return callLeader(
+        leader -> leader.scheduler.planWorker(cluster.getRun(run), task, addedInputBytes));
   }
 
   @Override

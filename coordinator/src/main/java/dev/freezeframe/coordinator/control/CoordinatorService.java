@@ -8,11 +8,13 @@ import dev.freezeframe.protocol.RestartCommand;
 import dev.freezeframe.protocol.RunCreated;
 import dev.freezeframe.protocol.RunHeader;
 import dev.freezeframe.protocol.User;
+import dev.freezeframe.protocol.WorkerAddress;
 import dev.freezeframe.protocol.WorkerState;
 import dev.freezeframe.protocol.WorkflowPlan;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 
@@ -75,6 +77,15 @@ public interface CoordinatorService {
 
   /** Returns the registered workers by ID, which is cheaper than a cluster view. */
   CompletableFuture<Map<String, WorkerState>> getWorkers();
+
+  /**
+   * Returns the worker on which a pending task is going to run, so that its inputs can be sent
+   * there early. The plan is advisory, takes no slot and is not replicated. It stays the same for
+   * as long as the worker is suitable.
+   *
+   * @param addedInputBytes the size of the inputs that the caller is about to send there
+   */
+  CompletableFuture<Optional<WorkerAddress>> planWorker(String run, int task, long addedInputBytes);
 
   /** Returns the users by name, as far as this replica has applied the log. Works on a follower. */
   Map<String, User> getUsers();

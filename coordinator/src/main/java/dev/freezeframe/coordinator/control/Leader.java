@@ -29,10 +29,10 @@ final class Leader {
   final FreezeTracker freezes;
   final RunWaiters waiters;
   final Submissions submissions;
+  final Scheduler scheduler;
 
   private final ClusterState cluster;
   private final TermThread thread;
-  private final Scheduler scheduler;
 
   Leader(
       long term,

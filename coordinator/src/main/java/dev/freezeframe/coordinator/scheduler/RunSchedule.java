@@ -14,6 +14,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 
 /**
  * One unfinished run's ready tasks, and the capacity that its assigned and proposed attempts take.
@@ -36,6 +37,7 @@ final class RunSchedule {
   private final Map<Requirements, ReadyQueue> queues = new LinkedHashMap<>();
 
   private final Map<Integer, Reservation> reservations = new LinkedHashMap<>();
+  private final Map<Integer, String> plannedWorkers = new HashMap<>();
   private final Map<String, Integer> poolOccupancy = new HashMap<>();
   private final SnapshotList<ActivityReport.Activity> activities;
   private final BitSet proposedTasks = new BitSet();
@@ -92,6 +94,19 @@ final class RunSchedule {
     } else {
       dequeueTask(task);
     }
+  }
+
+  Optional<String> planWorker(int task) {
+    if (!plannedWorkers.containsKey(task)) {
+      workers
+          .findWorker(getRequirements(task), WorkerPool.Scope.OVERCOMMITTED)
+          .ifPresent(worker -> plannedWorkers.put(task, worker));
+    }
+    return findPlannedWorker(task);
+  }
+
+  Optional<String> findPlannedWorker(int task) {
+    return Optional.ofNullable(plannedWorkers.get(task));
   }
 
   private void dequeueTask(int task) {

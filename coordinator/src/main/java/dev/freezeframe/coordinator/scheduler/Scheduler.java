@@ -18,6 +18,7 @@ import dev.freezeframe.protocol.PauseDetails;
 import dev.freezeframe.protocol.Requirements;
 import dev.freezeframe.protocol.RunHeader;
 import dev.freezeframe.protocol.TaskState;
+import dev.freezeframe.protocol.WorkerAddress;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Comparator;
@@ -154,6 +155,13 @@ public final class Scheduler implements StateListener, SessionListener {
     }
   }
 
+  /** See {@link dev.freezeframe.coordinator.control.CoordinatorService#planWorker}. */
+  public Optional<WorkerAddress> planWorker(Run run, int task, long addedInputBytes) {
+    return Optional.ofNullable(schedules.get(run))
+        .flatMap(schedule -> schedule.planWorker(task))
+        .map(worker -> cluster.getRegistration(worker).getAddress());
+  }
+
   public SchedulingView createView(Run run) {
     RunSchedule schedule = schedules.get(run);
     return schedule != null ? schedule.createView() : new SchedulingView(List.of(), Map.of());
@@ -242,6 +250,13 @@ public final class Scheduler implements StateListener, SessionListener {
       return false;
     }
     int firstTask = queue.getFirstTask();
+    Optional<String> planned =
+        schedule
+            .findPlannedWorker(firstTask)
+            .filter(worker -> workers.canTake(worker, queue.requirements));
+    if (planned.isPresent()) {
+      return placeWithCyclePeers(schedule, firstTask, planned.get());
+    }
     for (InputLocality locality :
         InputLocality.rankMachines(schedule.getRun(), firstTask, workers)) {
       Optional<String> holder = workers.findWorkerOn(locality.machine(), queue.requirements);

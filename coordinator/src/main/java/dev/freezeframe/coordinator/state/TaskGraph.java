@@ -10,6 +10,7 @@ import dev.freezeframe.protocol.WorkflowPlan;
 import dev.freezeframe.protocol.WorkflowSettings;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
@@ -22,6 +23,8 @@ import java.util.stream.Stream;
 
 /** An immutable workflow plan with its reverse edges and an index by task name. */
 public final class TaskGraph {
+  private static final int MIN_WIDE_INPUT_COUNT = 256;
+
   private final WorkflowPlan plan;
   private final long planBytes;
   private final Map<String, Integer> indexesByName;
@@ -33,6 +36,7 @@ public final class TaskGraph {
   private final long[] priorities;
   private final List<Requirements> requirements;
   private final Map<Integer, List<Integer>> channelCycles;
+  private final BitSet wideTasks;
 
   /** Indexes tasks as they are staged, so that creating the run does not visit them again. */
   public static final class Builder {
@@ -45,6 +49,7 @@ public final class TaskGraph {
     private final List<Requirements> requirements = new ArrayList<>();
     private final Map<Requirements, Requirements> distinctRequirements = new HashMap<>();
     private final Map<Integer, List<Integer>> channelCycles = new HashMap<>();
+    private final BitSet wideTasks = new BitSet();
     private long taskBytes;
 
     Builder addTasks(List<TaskPlan> added) {
@@ -61,6 +66,8 @@ public final class TaskGraph {
       task.getReceiversList().forEach(target -> channelEdges.add(index).add(target));
       dependencyCounts.add(task.getDependenciesCount());
       priorities.add(task.getPriority());
+      wideTasks.set(
+          index, !task.hasEdge() && task.getArtifactInputsCount() >= MIN_WIDE_INPUT_COUNT);
       requirements.add(
           distinctRequirements.computeIfAbsent(task.getRequirements(), first -> first));
       if (task.hasChannelCycle()) {
@@ -97,6 +104,7 @@ public final class TaskGraph {
     this.priorities = builder.priorities.build().toArray();
     this.requirements = builder.requirements;
     this.channelCycles = builder.channelCycles;
+    this.wideTasks = builder.wideTasks;
   }
 
   public WorkflowPlan getPlan() {
@@ -137,6 +145,16 @@ public final class TaskGraph {
 
   public int getDependencyCount(int task) {
     return dependencyCounts[task];
+  }
+
+  /** Returns whether the task has so many artifact inputs that they are prefetched. */
+  public boolean isWide(int task) {
+    return wideTasks.get(task);
+  }
+
+  /** See {@link #isWide}. */
+  public IntStream getWideTasks() {
+    return wideTasks.stream();
   }
 
   public long getPriority(int task) {
