@@ -113,10 +113,10 @@ final class AllLiveBenchmark extends Benchmark {
       breakpointFreezes.putFigures(figures.getSection("breakpoint"), verified);
     }
     if (cycleCount > 0) {
-      RunFigures.putCycleSteps(figures.getSection("cycle"), cycles);
-      figures
-          .getSection("cycle")
-          .putDistribution("total_ms", cycles, cycle -> cycle.computeTotalMs(heartbeats));
+      Figures section = figures.getSection("cycle");
+      RunFigures.putCycleSteps(section, cycles);
+      section.putDistribution("total_ms", cycles, cycle -> cycle.computeTotalMs(heartbeats));
+      RunFigures.putSlowestCycles(section, cycles, run, heartbeats);
     }
   }
 
@@ -150,7 +150,7 @@ final class AllLiveBenchmark extends Benchmark {
       }
       sleepRandomInterval(random);
     }
-    RunFigures.putSlowestFreezes(section.getSection("slowest"), freezes);
+    RunFigures.putSlowestFreezes(section, freezes);
   }
 
   private void sleepRandomInterval(RandomGenerator random) throws InterruptedException {

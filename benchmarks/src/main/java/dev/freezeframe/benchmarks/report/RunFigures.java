@@ -7,17 +7,20 @@ import dev.freezeframe.benchmarks.run.BenchmarkRun;
 import dev.freezeframe.benchmarks.run.DebugCycle;
 import dev.freezeframe.benchmarks.run.Freeze;
 import dev.freezeframe.benchmarks.run.VerifiedRun;
+import dev.freezeframe.benchmarks.verification.HeartbeatCheck;
 import dev.freezeframe.benchmarks.workload.TaskOption;
 import dev.freezeframe.benchmarks.workload.Workload;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Function;
+import java.util.function.ToDoubleFunction;
 import java.util.stream.Collectors;
 
 /** The figures that several benchmarks have in common. */
 public final class RunFigures {
   /** Reaches the p99 of 1,000 samples. */
-  private static final int SLOWEST_FREEZE_COUNT = 11;
+  private static final int SLOWEST_SAMPLE_COUNT = 11;
 
   private RunFigures() {}
 
@@ -29,12 +32,33 @@ public final class RunFigures {
 
   /** Adds the slowest freezes one by one, since percentiles of parts do not explain a tail. */
   public static void putSlowestFreezes(Figures figures, List<Freeze> freezes) {
-    freezes.stream()
-        .sorted(Comparator.comparingDouble(Freeze::getSampleMs).reversed())
-        .limit(SLOWEST_FREEZE_COUNT)
+    putSlowestSamples(figures, "pause_", freezes, Freeze::getSampleMs, Freeze::describeTiming);
+  }
+
+  public static void putSlowestCycles(
+      Figures figures, List<DebugCycle> cycles, BenchmarkRun run, HeartbeatCheck heartbeats) {
+    putSlowestSamples(
+        figures,
+        "cycle_",
+        cycles,
+        cycle -> cycle.computeTotalMs(heartbeats),
+        cycle -> cycle.describeTiming(run, heartbeats));
+  }
+
+  private static <T> void putSlowestSamples(
+      Figures figures,
+      String namePrefix,
+      List<T> samples,
+      ToDoubleFunction<T> durationFunction,
+      Function<T, String> formatter) {
+    Figures section = figures.getSection("slowest");
+    samples.stream()
+        .sorted(Comparator.comparingDouble(durationFunction).reversed())
+        .limit(SLOWEST_SAMPLE_COUNT)
         .forEachOrdered(
-            freeze ->
-                figures.putText("pause_" + (freezes.indexOf(freeze) + 1), freeze.describeTiming()));
+            sample ->
+                section.putText(
+                    namePrefix + (samples.indexOf(sample) + 1), formatter.apply(sample)));
   }
 
   /** Adds the leader's account of where the time went, and that of each freeze's slowest task. */

@@ -98,6 +98,11 @@ public final class BenchmarkRun {
     return client.listTasks(id, TaskQuery.ALL.withGlob(glob)).tasks();
   }
 
+  /** Returns the worker of the task's current attempt, which must have been placed. */
+  public String getWorker(String taskId) {
+    return requireNonNull(listTasks(taskId).getFirst().worker());
+  }
+
   /** Waits until every live task has been placed and has its inputs. */
   public void waitForLiveTasks() throws InterruptedException {
     TaskQuery running =

@@ -6,10 +6,13 @@ import dev.freezeframe.benchmarks.verification.HeartbeatCheck;
 /**
  * One cycle of freeze, inspect, restart and resume.
  *
+ * @param newWorker the worker of the new attempt
  * @param startDelayMs from the resume until the new attempt had started
  */
 public record DebugCycle(
     Freeze freeze,
+    String taskId,
+    String newWorker,
     double inspectMs,
     double restartMs,
     int supersededCount,
@@ -27,7 +30,15 @@ public record DebugCycle(
         taskId + " has started", () -> run.findLoggedTimeMs(taskId, "started").isPresent());
     long startDelayMs =
         run.findLoggedTimeMs(taskId, "started").orElseThrow() - window.resumeTimeMs();
-    return new DebugCycle(freeze, inspectMs, restartMs, supersededCount, window, startDelayMs);
+    return new DebugCycle(
+        freeze,
+        taskId,
+        run.getWorker(taskId),
+        inspectMs,
+        restartMs,
+        supersededCount,
+        window,
+        startDelayMs);
   }
 
   /**
@@ -41,5 +52,27 @@ public record DebugCycle(
         + inspectMs
         + restartMs
         + Math.max(startDelayMs, heartbeats.getThawDelayMs(window));
+  }
+
+  /** Returns one line with the time of each step, in milliseconds. */
+  public String describeTiming(BenchmarkRun run, HeartbeatCheck heartbeats) {
+    String slowestThaw =
+        heartbeats
+            .findSlowestThaw(window)
+            .map(
+                thaw ->
+                    ", last thaw %d (%s on %s)"
+                        .formatted(thaw.delayMs(), thaw.taskId(), run.getWorker(thaw.taskId())))
+            .orElse("");
+    return "%.0f ms: inspect %.0f, restart %.0f, new attempt %d (%s on %s)%s; freeze %s"
+        .formatted(
+            computeTotalMs(heartbeats),
+            inspectMs,
+            restartMs,
+            startDelayMs,
+            taskId,
+            newWorker,
+            slowestThaw,
+            freeze.describeTiming());
   }
 }

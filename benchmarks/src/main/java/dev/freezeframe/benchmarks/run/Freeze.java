@@ -2,6 +2,7 @@ package dev.freezeframe.benchmarks.run;
 
 import dev.freezeframe.api.run.FreezeTimingInfo;
 import dev.freezeframe.api.run.RunStatus;
+import java.time.Instant;
 import java.util.Optional;
 
 /**
@@ -21,9 +22,10 @@ public record Freeze(double latencyMs, long replyTimeMs, Optional<RunStatus> fro
     return frozenStatus.map(RunStatus::freezeTiming);
   }
 
-  /** Returns one line with the latency and its parts, in milliseconds. */
+  /** Returns one line with the latency and its parts in milliseconds, and the time of the reply. */
   public String describeTiming() {
-    return "%.0f ms".formatted(getSampleMs()) + findTiming().map(Freeze::describeParts).orElse("");
+    return "%.0f ms until %s".formatted(getSampleMs(), Instant.ofEpochMilli(replyTimeMs))
+        + findTiming().map(Freeze::describeParts).orElse("");
   }
 
   private static String describeParts(FreezeTimingInfo timing) {
@@ -32,8 +34,9 @@ public record Freeze(double latencyMs, long replyTimeMs, Optional<RunStatus> fro
   }
 
   private static String describeTask(FreezeTimingInfo.SlowTask task) {
-    return "; %s: network %.0f, safepoint %.0f, confirmation %.0f, recording %.0f"
+    return "; %s on %s: network %.0f, safepoint %.0f, confirmation %.0f, recording %.0f"
         .formatted(
+            task.task(),
             task.worker(),
             task.networkMs(),
             task.safepointMs(),

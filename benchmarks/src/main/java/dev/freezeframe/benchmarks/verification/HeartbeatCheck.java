@@ -2,14 +2,21 @@ package dev.freezeframe.benchmarks.verification;
 
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
-import java.util.concurrent.atomic.AtomicLongArray;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.BinaryOperator;
 
 /** Compares heartbeats with the reported freezes of one run. Thread-safe. */
 public final class HeartbeatCheck {
+  /** The time from a resume until the task wrote a heartbeat again. */
+  public record Thaw(String taskId, long delayMs) {}
+
   private final List<FreezeWindow> windows;
   private final long toleranceMs;
-  private final AtomicLongArray thawDelaysMs;
+  private final Map<FreezeWindow, Thaw> slowestThaws = new ConcurrentHashMap<>();
 
   /**
    * Creates a check that ignores heartbeats within {@code clockTolerance} of a window's ends.
@@ -19,7 +26,6 @@ public final class HeartbeatCheck {
   public HeartbeatCheck(List<FreezeWindow> windows, Duration clockTolerance) {
     this.windows = List.copyOf(windows);
     this.toleranceMs = clockTolerance.toMillis();
-    this.thawDelaysMs = new AtomicLongArray(windows.size());
   }
 
   /** Returns one description for each freeze in which the task wrote a heartbeat. */
@@ -42,8 +48,11 @@ public final class HeartbeatCheck {
                     timeMs - window.frozenTimeMs(),
                     windowIndex,
                     window.resumeTimeMs() - timeMs));
-      } else if (heartbeatIndex > 0) {
-        thawDelaysMs.accumulateAndGet(windowIndex, timeMs - window.resumeTimeMs(), Math::max);
+      } else if (heartbeatIndex > 0 && timeMs - window.resumeTimeMs() > getThawDelayMs(window)) {
+        slowestThaws.merge(
+            window,
+            new Thaw(taskId, timeMs - window.resumeTimeMs()),
+            BinaryOperator.maxBy(Comparator.comparingLong(Thaw::delayMs)));
       }
     }
     return violations;
@@ -53,6 +62,10 @@ public final class HeartbeatCheck {
    * Returns the time from the resume until the last of the frozen tasks wrote a heartbeat again.
    */
   public long getThawDelayMs(FreezeWindow window) {
-    return thawDelaysMs.get(windows.indexOf(window));
+    return findSlowestThaw(window).map(Thaw::delayMs).orElse(0L);
+  }
+
+  public Optional<Thaw> findSlowestThaw(FreezeWindow window) {
+    return Optional.ofNullable(slowestThaws.get(window));
   }
 }

@@ -36,7 +36,7 @@ class HeartbeatCheckTest {
     assertThat(check.findViolations("slow", List.of(900L, 1_340L, 2_307L))).isEmpty();
     assertThat(check.findViolations("started later", List.of(1_900L))).isEmpty();
 
-    assertThat(check.getThawDelayMs(FIRST)).isEqualTo(40);
+    assertThat(check.findSlowestThaw(FIRST)).contains(new HeartbeatCheck.Thaw("slow", 40));
     assertThat(check.getThawDelayMs(SECOND)).isEqualTo(7);
   }
 }
