@@ -30,6 +30,7 @@ public final class BlobFetcher {
   private final StorageClient client;
   private final WorkerAddress self;
   private final BlobReceiver receiver;
+  private final ProxyGroups proxyGroups;
   private final Comparator<WorkerAddress> largeBlobPreference;
   private final Comparator<WorkerAddress> smallBlobPreference;
 
@@ -38,6 +39,7 @@ public final class BlobFetcher {
     this.client = client;
     this.self = self;
     this.receiver = new BlobReceiver(store, client, self);
+    this.proxyGroups = new ProxyGroups(client::isSuspect);
     // Sorting is stable, and the first holder is the producer, which has the blob in its page
     // cache.
     this.largeBlobPreference =
@@ -133,7 +135,7 @@ public final class BlobFetcher {
             .ifPresent(holder -> holderByBlob.put(digest, holder));
       }
     }
-    List<FetchBatch> batches = BlobProxy.planBatches(holderByBlob);
+    List<FetchBatch> batches = proxyGroups.planBatches(holderByBlob);
     if (!batches.isEmpty()) {
       batches.forEach(
           batch ->

@@ -12,13 +12,14 @@ import dev.freezeframe.protocol.files.Digests;
 import dev.freezeframe.transport.rpc.RpcException;
 import dev.freezeframe.transport.rpc.RpcStream;
 import java.io.IOException;
+import java.util.ArrayDeque;
 import java.util.Collection;
-import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.Queue;
 import java.util.stream.Collectors;
-import java.util.stream.Gatherers;
 
 /**
  * Forwards the blobs of other workers: ranges of a large one, or small ones from a group of holders
@@ -26,35 +27,17 @@ import java.util.stream.Gatherers;
  * handshakes, and its worker performs only a few dozen.
  */
 final class BlobProxy {
-  /** Below the number of connections that a worker keeps open. */
-  private static final int MAX_GROUP_SIZE = 48;
+  // Bound what has been requested from later holders while one is being forwarded.
+  private static final int MAX_PIPELINED_REQUESTS = 16;
+  private static final long MAX_PIPELINED_BYTES = 4 << 20;
+
+  /** {@code stream} is empty if the holder is unreachable. */
+  private record HolderRequest(List<Digest> digests, Optional<PeerStream> stream) {}
 
   private final StorageClient client;
 
   BlobProxy(StorageClient client) {
     this.client = client;
-  }
-
-  /**
-   * Returns one batch for each group of holders, whose first member is its proxy, or no batch if
-   * the holders are few enough to be asked directly.
-   */
-  static List<FetchBatch> planBatches(Map<Digest, WorkerAddress> holderByBlob) {
-    Map<WorkerAddress, List<Digest>> blobsByHolder =
-        holderByBlob.keySet().stream().collect(Collectors.groupingBy(holderByBlob::get));
-    if (blobsByHolder.size() <= MAX_GROUP_SIZE) {
-      return List.of();
-    }
-    return blobsByHolder.keySet().stream()
-        .sorted(Comparator.comparing(WorkerAddress::getMachine))
-        .gather(
-            Gatherers.windowFixed(Math.min((int) Math.sqrt(blobsByHolder.size()), MAX_GROUP_SIZE)))
-        .map(
-            group ->
-                new FetchBatch(
-                    new FetchSource.Proxy(group.getFirst(), holderByBlob),
-                    group.stream().map(blobsByHolder::get).flatMap(List::stream).toList()))
-        .toList();
   }
 
   /** Makes the proxy of {@code batch} connect to its holders while the batch waits for a stream. */
@@ -94,18 +77,26 @@ final class BlobProxy {
       throws IOException, InterruptedException {
     client.connectToWorkers(
         request.getProxiedRangesList().stream().map(ProxiedRange::getHolder).toList());
-    int startIndex = 0;
-    for (ProxiedRange range : request.getProxiedRangesList()) {
-      List<Digest> digests =
-          request.getDigestsList().subList(startIndex, startIndex + range.getDigestCount());
-      startIndex += digests.size();
-      if (client.isSuspect(range.getHolder())) {
-        for (Digest _ : digests) {
-          BlobReply.getDefaultInstance().writeDelimitedTo(output);
+    Queue<HolderRequest> pipeline = new ArrayDeque<>();
+    try {
+      int startIndex = 0;
+      long pipelinedBytes = 0;
+      for (ProxiedRange range : request.getProxiedRangesList()) {
+        List<Digest> digests =
+            request.getDigestsList().subList(startIndex, startIndex + range.getDigestCount());
+        startIndex += digests.size();
+        pipeline.add(startRequest(range.getHolder(), digests));
+        pipelinedBytes += FetchBatch.sumSizes(digests);
+        while (pipeline.size() > MAX_PIPELINED_REQUESTS || pipelinedBytes > MAX_PIPELINED_BYTES) {
+          pipelinedBytes -= FetchBatch.sumSizes(pipeline.element().digests());
+          forwardReplies(pipeline.remove(), output);
         }
-      } else if (!digests.isEmpty()) {
-        forwardFromHolder(range.getHolder(), digests, output);
       }
+      while (!pipeline.isEmpty()) {
+        forwardReplies(pipeline.remove(), output);
+      }
+    } finally {
+      pipeline.forEach(pending -> pending.stream().ifPresent(PeerStream::close));
     }
   }
 
@@ -138,11 +129,27 @@ final class BlobProxy {
     }
   }
 
-  private void forwardFromHolder(
-      WorkerAddress holder, List<Digest> digests, ChunkedOutputStream output) throws IOException {
-    try (PeerStream stream =
-        client.requestBlobs(holder, BlobRequest.newBuilder().addAllDigests(digests).build())) {
-      for (Digest digest : digests) {
+  private HolderRequest startRequest(WorkerAddress holder, List<Digest> digests)
+      throws RpcException {
+    return new HolderRequest(
+        digests,
+        digests.isEmpty() || client.isSuspect(holder)
+            ? Optional.empty()
+            : Optional.of(
+                client.requestBlobs(
+                    holder, BlobRequest.newBuilder().addAllDigests(digests).build())));
+  }
+
+  private static void forwardReplies(HolderRequest request, ChunkedOutputStream output)
+      throws IOException {
+    if (request.stream().isEmpty()) {
+      for (Digest _ : request.digests()) {
+        BlobReply.getDefaultInstance().writeDelimitedTo(output);
+      }
+      return;
+    }
+    try (PeerStream stream = request.stream().get()) {
+      for (Digest digest : request.digests()) {
         BlobReply reply = stream.readMessage(BlobReply.parser());
         reply.writeDelimitedTo(output);
         if (reply.hasContentFollows()) {

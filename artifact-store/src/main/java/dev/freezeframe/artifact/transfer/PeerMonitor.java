@@ -137,6 +137,11 @@ final class PeerMonitor {
     return last != null && last.consecutiveFailures() > 0 && last.isWithin(SUSPECT_DURATION);
   }
 
+  /** Returns whether only a ping can tell if {@code peer} is reachable. */
+  boolean isUnknown(WorkerAddress peer) {
+    return !isConnected(peer) && !isSuspect(peer);
+  }
+
   private boolean isConnected(WorkerAddress peer) {
     Contact last = lastContacts.get(peer.getWorker());
     return last != null && last.consecutiveFailures() == 0 && last.isWithin(CONNECTED_DURATION);

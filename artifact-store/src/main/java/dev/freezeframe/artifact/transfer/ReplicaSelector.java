@@ -13,7 +13,7 @@ import java.util.stream.DoubleStream;
 /** Chooses the peer for a bundle's second copy. Thread-safe. */
 public final class ReplicaSelector {
   /** A smaller upload says little about a link, and goes to the peer with the most space. */
-  private static final long MIN_LARGE_UPLOAD_BYTES = 16 << 20;
+  public static final long MIN_LARGE_UPLOAD_BYTES = 16 << 20;
 
   /** A larger upload is too costly to be sent to a peer only to measure its rate. */
   private static final long MAX_PROBE_BYTES = 256 << 20;
@@ -25,6 +25,9 @@ public final class ReplicaSelector {
   private static final long MIN_STATUS_TIMEOUT_MS = 20;
   private static final long MAX_STATUS_TIMEOUT_MS = 250;
   private static final long UPLOAD_BYTES_PER_TIMEOUT_MS = 2 << 20;
+
+  /** Longer, because the connection may be new, and that worker saves a whole transfer. */
+  private static final long CONSUMER_STATUS_TIMEOUT_MS = 3_000;
 
   private record Rate(double bytesPerNano, long measuredNanos) {}
 
@@ -42,11 +45,7 @@ public final class ReplicaSelector {
     long timeoutMs =
         Math.clamp(
             sizeBytes / UPLOAD_BYTES_PER_TIMEOUT_MS, MIN_STATUS_TIMEOUT_MS, MAX_STATUS_TIMEOUT_MS);
-    client
-        .getMonitor()
-        .refreshStatuses(peers)
-        .completeOnTimeout(null, timeoutMs, TimeUnit.MILLISECONDS)
-        .join();
+    awaitStatuses(peers, timeoutMs);
     uploadRates
         .values()
         .removeIf(rate -> System.nanoTime() - rate.measuredNanos() > MAX_RATE_AGE.toNanos());
@@ -58,6 +57,29 @@ public final class ReplicaSelector {
                     .thenComparing(Candidate::availableBytes, Comparator.reverseOrder()))
             .map(Candidate::peer)
             .toList());
+  }
+
+  /**
+   * Returns whether the worker of a bundle's consumer answers and has space for {@code sizeBytes}.
+   */
+  public boolean canStoreReplica(WorkerAddress consumer, long sizeBytes) {
+    if (client.isSuspect(consumer)) {
+      return false;
+    }
+    awaitStatuses(List.of(consumer), CONSUMER_STATUS_TIMEOUT_MS);
+    return hasSpace(client.getMonitor().getStatus(consumer), sizeBytes);
+  }
+
+  private void awaitStatuses(List<WorkerAddress> peers, long timeoutMs) {
+    client
+        .getMonitor()
+        .refreshStatuses(peers)
+        .completeOnTimeout(null, timeoutMs, TimeUnit.MILLISECONDS)
+        .join();
+  }
+
+  private static boolean hasSpace(StorageStatus status, long sizeBytes) {
+    return status.getAvailableBytes() - sizeBytes >= 2 * status.getHeadroomBytes();
   }
 
   public void recordUpload(WorkerAddress peer, long sizeBytes, Duration duration) {
@@ -74,8 +96,7 @@ public final class ReplicaSelector {
   private Candidate createCandidate(WorkerAddress peer, long sizeBytes) {
     StorageStatus status = client.getMonitor().getStatus(peer);
     long availableBytes = status.getAvailableBytes();
-    if (sizeBytes < MIN_LARGE_UPLOAD_BYTES
-        || availableBytes - sizeBytes < 2 * status.getHeadroomBytes()) {
+    if (sizeBytes < MIN_LARGE_UPLOAD_BYTES || !hasSpace(status, sizeBytes)) {
       return new Candidate(peer, Double.POSITIVE_INFINITY, availableBytes);
     }
     // The peer's other transfers compete for at most as long as this one lasts.

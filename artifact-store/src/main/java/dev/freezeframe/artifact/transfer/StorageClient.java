@@ -14,6 +14,8 @@ import dev.freezeframe.protocol.Digest;
 import dev.freezeframe.protocol.DigestList;
 import dev.freezeframe.protocol.Incarnation;
 import dev.freezeframe.protocol.PinInventory;
+import dev.freezeframe.protocol.PrefetchRequest;
+import dev.freezeframe.protocol.PutRequest;
 import dev.freezeframe.protocol.ReplicationRequest;
 import dev.freezeframe.protocol.TaskLogPage;
 import dev.freezeframe.protocol.TaskLogRequest;
@@ -67,8 +69,11 @@ public final class StorageClient {
   }
 
   /** Connects to many workers at once. Those that do not answer are suspect afterwards. */
-  void connectToWorkers(Collection<WorkerAddress> workers) throws InterruptedException {
-    ParallelTasks.runAll(workers, MAX_CONCURRENT_HANDSHAKES, monitor::tryPingPeer);
+  public void connectToWorkers(Collection<WorkerAddress> workers) throws InterruptedException {
+    ParallelTasks.runAll(
+        workers.stream().filter(monitor::isUnknown).toList(),
+        MAX_CONCURRENT_HANDSHAKES,
+        monitor::tryPingPeer);
   }
 
   boolean isSuspect(WorkerAddress worker) {
@@ -113,7 +118,8 @@ public final class StorageClient {
   }
 
   public BundleUpload startUpload(WorkerAddress worker) throws RpcException {
-    return new BundleUpload(openUploadStream(worker), Optional.empty());
+    return new BundleUpload(
+        openUploadStream(worker, PutRequest.getDefaultInstance()), Optional.empty());
   }
 
   /**
@@ -121,8 +127,9 @@ public final class StorageClient {
    * BlobOffer}.
    */
   public BundleUpload startUpload(
-      WorkerAddress worker, WorkerAddress producer, List<WorkerAddress> peers) throws RpcException {
-    PeerStream stream = openUploadStream(worker);
+      WorkerAddress worker, WorkerAddress producer, List<WorkerAddress> peers, PutRequest request)
+      throws RpcException {
+    PeerStream stream = openUploadStream(worker, request);
     List<WorkerAddress> forwarders =
         peers.stream()
             .filter(peer -> !peer.getMachine().equals(worker.getMachine()) && !isSuspect(peer))
@@ -134,9 +141,14 @@ public final class StorageClient {
         monitor.getStatus(worker).getAcceptsOffers() ? Optional.of(template) : Optional.empty());
   }
 
-  private PeerStream openUploadStream(WorkerAddress worker) throws RpcException {
-    return monitor.openStream(
-        worker, StorageMethods.PUT_BLOBS, Empty.getDefaultInstance(), REPLICATION_TIMEOUT);
+  private PeerStream openUploadStream(WorkerAddress worker, PutRequest request)
+      throws RpcException {
+    return monitor.openStream(worker, StorageMethods.PUT_BLOBS, request, REPLICATION_TIMEOUT);
+  }
+
+  /** Makes {@code worker} fetch files into its cache. */
+  public void prefetchInputs(WorkerAddress worker, PrefetchRequest request) throws IOException {
+    call(worker, StorageMethods.PREFETCH, request, Empty.parser(), DISK_TIMEOUT);
   }
 
   /** Makes {@code target} pin the bundle, fetching what it lacks from {@code sources}. */

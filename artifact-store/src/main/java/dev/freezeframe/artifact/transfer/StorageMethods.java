@@ -7,10 +7,13 @@ import com.google.protobuf.Empty;
 import dev.freezeframe.protocol.AttemptId;
 import dev.freezeframe.protocol.AttemptSpecification;
 import dev.freezeframe.protocol.BlobRequest;
+import dev.freezeframe.protocol.ConsumerRequest;
 import dev.freezeframe.protocol.DigestList;
 import dev.freezeframe.protocol.LayerContent;
 import dev.freezeframe.protocol.LayerRequest;
 import dev.freezeframe.protocol.PinInventory;
+import dev.freezeframe.protocol.PrefetchRequest;
+import dev.freezeframe.protocol.PutRequest;
 import dev.freezeframe.protocol.RangeRequest;
 import dev.freezeframe.protocol.ReplicationRequest;
 import dev.freezeframe.protocol.StorageStatus;
@@ -33,8 +36,12 @@ public final class StorageMethods {
       StreamMethod.of("storage.getRanges", RangeRequest.parser(), WORKER);
 
   /** Carries {@link PutFrame}s. */
-  static final StreamMethod<Empty> PUT_BLOBS =
-      StreamMethod.of("storage.putBlobs", Empty.parser(), COORDINATOR, WORKER);
+  static final StreamMethod<PutRequest> PUT_BLOBS =
+      StreamMethod.of("storage.putBlobs", PutRequest.parser(), COORDINATOR, WORKER);
+
+  /** Replies with {@link Empty} once the files are cached. */
+  static final StreamMethod<PrefetchRequest> PREFETCH =
+      StreamMethod.of("storage.prefetch", PrefetchRequest.parser(), COORDINATOR);
 
   /** Verifies blobs, and replies with a {@link DigestList} of those that are absent or corrupt. */
   static final StreamMethod<DigestList> FIND_MISSING =
@@ -67,6 +74,13 @@ public final class StorageMethods {
   /** Asks the leader for the holders of a current attempt's bundle. */
   public static final RpcMethod<AttemptId, WorkerAddressList> LOCATE_BUNDLE =
       RpcMethod.of("storage.locateBundle", AttemptId.parser(), WorkerAddressList.parser(), WORKER);
+
+  /**
+   * Asks the leader for the planned worker, if any, of the task that joins an attempt's outputs.
+   */
+  public static final RpcMethod<ConsumerRequest, WorkerAddressList> LOCATE_CONSUMER =
+      RpcMethod.of(
+          "storage.locateConsumer", ConsumerRequest.parser(), WorkerAddressList.parser(), WORKER);
 
   /** Asks the leader to audit the caller's pins, because one is damaged. */
   public static final RpcMethod<Empty, Empty> REPORT_DAMAGE =

@@ -3,34 +3,29 @@ package dev.freezeframe.artifact.transfer;
 import com.google.protobuf.Empty;
 import com.google.protobuf.MessageLite;
 import dev.freezeframe.artifact.store.BlobStore;
-import dev.freezeframe.artifact.store.FileAdvisor;
 import dev.freezeframe.artifact.store.PinnedBundles;
 import dev.freezeframe.artifact.store.Reservation;
-import dev.freezeframe.artifact.store.SpaceClaim;
-import dev.freezeframe.artifact.store.TemporaryFile;
-import dev.freezeframe.protocol.BlobOffer;
 import dev.freezeframe.protocol.Bundle;
 import dev.freezeframe.protocol.Digest;
 import dev.freezeframe.protocol.DigestList;
 import dev.freezeframe.protocol.FileEntry;
 import dev.freezeframe.protocol.Incarnation;
-import dev.freezeframe.protocol.PutFrame;
+import dev.freezeframe.protocol.InputHandle;
+import dev.freezeframe.protocol.PrefetchRequest;
 import dev.freezeframe.protocol.ReplicationRequest;
 import dev.freezeframe.protocol.StorageStatus;
-import dev.freezeframe.protocol.files.BlobFrames;
+import dev.freezeframe.protocol.WorkerAddress;
 import dev.freezeframe.protocol.files.FileTrees;
 import dev.freezeframe.transport.rpc.RpcErrorCode;
 import dev.freezeframe.transport.rpc.RpcException;
 import dev.freezeframe.transport.rpc.RpcServer;
 import dev.freezeframe.transport.rpc.StreamMethod;
-import java.io.BufferedInputStream;
 import java.io.IOException;
 import java.io.InputStream;
-import java.io.OutputStream;
-import java.nio.file.Files;
-import java.nio.file.StandardOpenOption;
 import java.util.Collection;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Stream;
 
 /** Serves a worker's blobs and pins to other nodes. */
@@ -70,7 +65,9 @@ public final class StorageServer {
     registerHandler(
         server,
         StorageMethods.PUT_BLOBS,
-        (_, input) -> receiveBundle(new BufferedInputStream(input)));
+        (request, input) ->
+            new BundleReceiver(store, fetcher.getClient(), request, input).receiveBundle(pins));
+    registerHandler(server, StorageMethods.PREFETCH, (request, _) -> prefetchInputs(request));
     registerHandler(
         server, StorageMethods.FIND_MISSING, (request, _) -> findMissing(request.getDigestsList()));
     registerHandler(server, StorageMethods.REPLICATE, (request, _) -> replicateBundle(request));
@@ -103,61 +100,21 @@ public final class StorageServer {
         });
   }
 
-  private Incarnation receiveBundle(InputStream input) throws IOException {
+  private Empty prefetchInputs(PrefetchRequest request) throws IOException, InterruptedException {
+    Map<Digest, List<WorkerAddress>> holdersByBlob = new LinkedHashMap<>();
+    for (InputHandle input : request.getInputsList()) {
+      holdersByBlob.put(
+          input.getEntry().getFile(),
+          input.getHoldersList().stream().map(request::getWorkers).toList());
+    }
+    long sizeBytes = FetchBatch.sumSizes(holdersByBlob.keySet());
+    if (store.getAvailableBytes() - sizeBytes < store.getHeadroomBytes()) {
+      throw new IOException("a prefetch of " + sizeBytes + " bytes would use the disk's headroom");
+    }
     try (Reservation reservation = store.createReservation()) {
-      while (true) {
-        PutFrame frame = BlobFrames.readMessage(input, PutFrame.parser());
-        if (frame.hasPin()) {
-          return pins.pinBundle(frame.getPin());
-        }
-        receiveBlob(frame, input, reservation);
-      }
+      fetcher.fetchBlobs(holdersByBlob, reservation);
     }
-  }
-
-  private void receiveBlob(PutFrame header, InputStream input, Reservation reservation)
-      throws IOException {
-
-    try (TemporaryFile file = store.createTemporaryFile()) {
-      Digest digest =
-          header.hasOffer()
-              ? fetchOffer(header.getOffer(), input, file)
-              : readContent(header, input, file);
-      reservation.addBlob(digest);
-      store.installBlob(file, digest);
-    }
-  }
-
-  private Digest readContent(PutFrame header, InputStream input, TemporaryFile file)
-      throws IOException {
-    try (SpaceClaim claim = store.allocateFile(file, header.getBlobSizeBytes());
-        OutputStream output =
-            dropWrittenPages(file, Files.newOutputStream(file.path(), StandardOpenOption.WRITE))) {
-      return BlobFrames.readBlob(
-          header,
-          input,
-          new ObservedOutputStream(output, (_, _, length) -> claim.recordWrite(length)));
-    }
-  }
-
-  private Digest fetchOffer(BlobOffer offer, InputStream input, TemporaryFile file)
-      throws IOException {
-    long sizeBytes = offer.getToken().getSizeBytes();
-
-    try (SpaceClaim claim = store.allocateFile(file, sizeBytes)) {
-      Digest actual =
-          new StripedDownload(fetcher.getClient(), sizeBytes, file.path(), claim::recordWrite)
-              .downloadOffer(offer, dropWrittenPages(file, OutputStream.nullOutputStream()));
-      return BlobFrames.verifyTrailer(actual, input);
-    }
-  }
-
-  /** Keeps a large replica out of the page cache, where it would displace more useful pages. */
-  private OutputStream dropWrittenPages(TemporaryFile file, OutputStream output) {
-    return new ObservedOutputStream(
-        output,
-        new WritebackObserver(
-            store.getFileAdvisor(), file.path(), FileAdvisor.Advice.WRITE_BACK_AND_DROP));
+    return Empty.getDefaultInstance();
   }
 
   private DigestList findMissing(Collection<Digest> digests) throws IOException {

@@ -276,6 +276,15 @@ class BlobTransferTest {
   }
 
   @Test
+  void refusesAConsumerAsReplicaIfItIsDownOrLacksSpace() throws Exception {
+    ReplicaSelector selector = new ReplicaSelector(holder.client);
+    peer.close();
+
+    assertThat(selector.canStoreReplica(peer.address, STRIPED_BYTES)).isFalse();
+    assertThat(selector.canStoreReplica(consumer.address, 1L << 60)).isFalse();
+  }
+
+  @Test
   void doesNotShareACorruptFile() throws Exception {
     Bundle bundle = holder.saveTree(writeFile("file", LARGE_BYTES), Optional.of(peer));
     Digest digest = bundle.getEntries(0).getFile();
@@ -309,8 +318,8 @@ class BlobTransferTest {
     }
 
     assertThat(holdersByBlob.keySet()).allMatch(consumer.store::containsBlob);
-    // A proxy receives the consumer's request and its own.
-    assertThat(nodes).filteredOn(node -> node.blobRequestCount.get() == 2).hasSize(10);
+    // A proxy receives the consumer's request and its own. One machine's holders fill two groups.
+    assertThat(nodes).filteredOn(node -> node.blobRequestCount.get() == 2).hasSize(2);
   }
 
   @Test

@@ -8,6 +8,7 @@ import dev.freezeframe.protocol.BlobRequest;
 import dev.freezeframe.protocol.Bundle;
 import dev.freezeframe.protocol.Digest;
 import dev.freezeframe.protocol.Incarnation;
+import dev.freezeframe.protocol.PutRequest;
 import dev.freezeframe.protocol.WorkerAddress;
 import dev.freezeframe.protocol.files.Digests;
 import dev.freezeframe.protocol.files.FileTrees;
@@ -84,7 +85,12 @@ final class StorageNode implements RpcServer, Closeable {
             store,
             pins,
             peer.isPresent()
-                ? Optional.of(client.startUpload(peer.get().address, address, List.of(forwarders)))
+                ? Optional.of(
+                    client.startUpload(
+                        peer.get().address,
+                        address,
+                        List.of(forwarders),
+                        PutRequest.getDefaultInstance()))
                 : Optional.empty())) {
       return writer
           .pinBundle(

@@ -1,11 +1,14 @@
 package dev.freezeframe.coordinator.storage;
 
+import dev.freezeframe.coordinator.state.RunView;
+import dev.freezeframe.protocol.ArtifactInput;
 import dev.freezeframe.protocol.FileEntry;
 import dev.freezeframe.protocol.InputHandle;
 import dev.freezeframe.protocol.RunHeader;
 import dev.freezeframe.protocol.SavedBundle;
 import dev.freezeframe.protocol.WorkerAddress;
 import dev.freezeframe.protocol.WorkerState;
+import dev.freezeframe.protocol.files.FileTrees;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Set;
@@ -25,6 +28,24 @@ final class InputHandles {
       handle.addHolders(workerIndexes.computeIfAbsent(holder, _ -> workerIndexes.size()));
     }
     return handle;
+  }
+
+  /** The producer of {@code input} must have succeeded. */
+  InputHandle createArtifactHandle(RunView run, ArtifactInput input) {
+    SavedBundle saved = run.tasks().get(input.getProducer()).getCurrent().getResult().getSaved();
+    FileEntry output =
+        saved.getBundle().getEntriesList().stream()
+            .filter(entry -> FileTrees.isWithin(input.getPath(), entry.getPath()))
+            .findFirst()
+            .orElseThrow(
+                () ->
+                    new IllegalStateException(
+                        "task " + input.getProducer() + " has no output " + input.getPath()));
+    InputHandle.Builder handle = createHandle(output, saved);
+    if (!output.getPath().equals(input.getPath())) {
+      handle.setInnerPath(input.getPath());
+    }
+    return handle.build();
   }
 
   InputHandle.Builder createOverrideHandle(FileEntry override, RunHeader header) {

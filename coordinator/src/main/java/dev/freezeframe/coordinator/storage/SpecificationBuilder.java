@@ -7,7 +7,6 @@ import dev.freezeframe.protocol.AttemptResult;
 import dev.freezeframe.protocol.AttemptSpecification;
 import dev.freezeframe.protocol.EdgePlan;
 import dev.freezeframe.protocol.FileEntry;
-import dev.freezeframe.protocol.InputHandle;
 import dev.freezeframe.protocol.SavedBundle;
 import dev.freezeframe.protocol.TaskOverride;
 import dev.freezeframe.protocol.TaskPlan;
@@ -40,6 +39,7 @@ final class SpecificationBuilder {
     TaskOverride override = run.tasks().get(task).getOverride();
     specification
         .setTaskName(plan.getName())
+        .setOutputUse(OutputConsumers.classifyOutputs(graph, task))
         .setCritical(plan.getCritical())
         .setCommand(override.hasCommand() ? override.getCommand() : plan.getCommand())
         .putAllEnvironment(plan.getEnvironmentMap())
@@ -55,7 +55,8 @@ final class SpecificationBuilder {
       describeEdge(task);
     } else {
       addSources(plan);
-      plan.getArtifactInputsList().forEach(this::addArtifact);
+      plan.getArtifactInputsList()
+          .forEach(input -> specification.addInputs(handles.createArtifactHandle(run, input)));
     }
     return specification.addAllWorkers(handles.listWorkers()).build();
   }
@@ -103,22 +104,5 @@ final class SpecificationBuilder {
         specification.addInputs(handles.createOverrideHandle(override, run.header()));
       }
     }
-  }
-
-  private void addArtifact(ArtifactInput input) {
-    SavedBundle saved = run.tasks().get(input.getProducer()).getCurrent().getResult().getSaved();
-    FileEntry output =
-        saved.getBundle().getEntriesList().stream()
-            .filter(entry -> FileTrees.isWithin(input.getPath(), entry.getPath()))
-            .findFirst()
-            .orElseThrow(
-                () ->
-                    new IllegalStateException(
-                        "task " + input.getProducer() + " has no output " + input.getPath()));
-    InputHandle.Builder handle = handles.createHandle(output, saved);
-    if (!output.getPath().equals(input.getPath())) {
-      handle.setInnerPath(input.getPath());
-    }
-    specification.addInputs(handle);
   }
 }

@@ -7,6 +7,7 @@ import dev.freezeframe.coordinator.state.RefusalException;
 import dev.freezeframe.coordinator.state.RunView;
 import dev.freezeframe.protocol.AttemptId;
 import dev.freezeframe.protocol.AttemptSpecification;
+import dev.freezeframe.protocol.ConsumerRequest;
 import dev.freezeframe.protocol.Identifiers;
 import dev.freezeframe.protocol.LayerContent;
 import dev.freezeframe.protocol.LayerRequest;
@@ -18,6 +19,7 @@ import dev.freezeframe.transport.rpc.RpcErrorCode;
 import dev.freezeframe.transport.rpc.RpcException;
 import dev.freezeframe.transport.rpc.RpcServer;
 import java.util.Map;
+import java.util.OptionalInt;
 import java.util.function.Predicate;
 
 /**
@@ -27,11 +29,14 @@ import java.util.function.Predicate;
 final class SpecificationService {
   private final CoordinatorService coordinator;
   private final RecentRunViews recentViews;
+  private final InputPrefetcher prefetcher;
   private final ConsumerTrees consumerTrees = new ConsumerTrees();
 
-  SpecificationService(CoordinatorService coordinator) {
+  SpecificationService(
+      CoordinatorService coordinator, RecentRunViews recentViews, InputPrefetcher prefetcher) {
     this.coordinator = coordinator;
-    this.recentViews = new RecentRunViews(coordinator);
+    this.recentViews = recentViews;
+    this.prefetcher = prefetcher;
   }
 
   void registerMethods(RpcServer server) {
@@ -42,11 +47,14 @@ final class SpecificationService {
         StorageMethods.GET_LAYER, translateRefusals((_, request) -> getLayer(request)));
     server.registerMethod(
         StorageMethods.LOCATE_BUNDLE, translateRefusals((_, attempt) -> locateBundle(attempt)));
+    server.registerMethod(
+        StorageMethods.LOCATE_CONSUMER, translateRefusals((_, request) -> locateConsumer(request)));
   }
 
   private AttemptSpecification getSpecification(AttemptId attempt) throws InterruptedException {
     RecentRunViews.Views views = getViewsOfAssignedAttempt(attempt);
     RunView run = views.run();
+    prefetcher.watchRun(run);
     Map<String, WorkerState> workers = views.workers();
     AttemptSpecification specification =
         SpecificationBuilder.buildSpecification(run, attempt.getTask(), workers);
@@ -61,6 +69,21 @@ final class SpecificationService {
             parent ->
                 workers.containsKey(parent.getWorker())
                     && !workers.get(parent.getWorker()).getFenced());
+  }
+
+  private WorkerAddressList locateConsumer(ConsumerRequest request) throws InterruptedException {
+    AttemptId producer = request.getProducer();
+    OptionalInt consumer =
+        OutputConsumers.findJoiningTask(
+            getViewsOfAssignedAttempt(producer).run().graph(), producer.getTask());
+    WorkerAddressList.Builder planned = WorkerAddressList.newBuilder();
+    if (consumer.isPresent()) {
+      Futures.await(
+              coordinator.planWorker(
+                  producer.getRun(), consumer.getAsInt(), request.getOutputBytes()))
+          .ifPresent(planned::addWorkers);
+    }
+    return planned.build();
   }
 
   private LayerContent getLayer(LayerRequest request) throws InterruptedException {

@@ -14,11 +14,16 @@ public final class StorageService implements AutoCloseable {
   private final UploadService uploads;
   private final StorageRoutes routes;
   private final StorageMaintenance maintenance;
+  private final InputPrefetcher prefetcher;
+  private final SpecificationService specifications;
 
   private StorageService(
       StorageClient client, CoordinatorService coordinator, CoordinatorConfig config) {
     this.uploads = new UploadService(coordinator, client);
     this.routes = new StorageRoutes(coordinator, client, uploads);
+    RecentRunViews recentViews = new RecentRunViews(coordinator);
+    this.prefetcher = new InputPrefetcher(coordinator, client, recentViews);
+    this.specifications = new SpecificationService(coordinator, recentViews, prefetcher);
     this.maintenance = StorageMaintenance.start(coordinator, client, config);
   }
 
@@ -27,7 +32,7 @@ public final class StorageService implements AutoCloseable {
       Transport transport, CoordinatorService coordinator, CoordinatorConfig config) {
     StorageService service =
         new StorageService(new StorageClient(transport.getRpcClient()), coordinator, config);
-    new SpecificationService(coordinator).registerMethods(transport.getRpcServer());
+    service.specifications.registerMethods(transport.getRpcServer());
     transport
         .getRpcServer()
         .registerMethod(
@@ -50,5 +55,6 @@ public final class StorageService implements AutoCloseable {
   @Override
   public void close() {
     maintenance.close();
+    prefetcher.close();
   }
 }

@@ -76,6 +76,7 @@ final class AttemptSteps {
         backoff.awaitRetry(e);
       }
     }
+    storage.getSaver().prepareConnection(attempt, specification.getOutputUse());
     endpoint.open(
         specification.getSenderNamesMap(),
         specification.getReceiverNamesMap(),
@@ -132,7 +133,12 @@ final class AttemptSteps {
               : Optional.empty();
       AttemptResult result =
           new ResultSaver(attempt, storage.getSaver(), log, endpoint.seal(), collector)
-              .saveResult(termination, workspace.estimateOutputBytes(outputs));
+              .saveResult(
+                  termination,
+                  new BundleSaver.ReplicaHints(
+                      attempt,
+                      specification.getOutputUse(),
+                      workspace.estimateOutputBytes(outputs)));
       return result.toBuilder().setSkipped(specification.getSkipped()).build();
     } catch (IOException | RuntimeException e) {
       return saveResult(

@@ -6,7 +6,10 @@ import dev.freezeframe.artifact.transfer.BundleUpload;
 import dev.freezeframe.artifact.transfer.BundleWriter;
 import dev.freezeframe.artifact.transfer.ReplicaSelector;
 import dev.freezeframe.artifact.transfer.StorageClient;
+import dev.freezeframe.protocol.AttemptId;
 import dev.freezeframe.protocol.Bundle;
+import dev.freezeframe.protocol.OutputUse;
+import dev.freezeframe.protocol.PutRequest;
 import dev.freezeframe.protocol.SavedBundle;
 import dev.freezeframe.protocol.WorkerAddress;
 import dev.freezeframe.protocol.files.BlobSink;
@@ -16,9 +19,11 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.Stream;
 
 /**
- * Saves bundles on this worker and on a working peer that has space and little load. Thread-safe.
+ * Saves bundles on this worker and on a second one: that of their consumer, or else a working peer
+ * that has space and little load. Thread-safe.
  */
 final class BundleSaver {
   /** Adds a bundle's blobs to a sink. It is called again for each peer that is tried. */
@@ -26,14 +31,28 @@ final class BundleSaver {
     Bundle addBlobs(BlobSink sink) throws IOException;
   }
 
+  /** What decides where the replica of an attempt's bundle goes. */
+  record ReplicaHints(AttemptId attempt, OutputUse outputUse, long estimatedBytes) {}
+
+  /** For this long after a large output, further ones are likely enough to connect in advance. */
+  private static final Duration EARLY_CONNECTION_DURATION = Duration.ofMinutes(2);
+
   private final BlobStore store;
   private final PinnedBundles pins;
   private final StorageClient client;
+  private final LeaderClient leader;
   private final WorkerAddress self;
   private final ReplicaSelector selector;
   private volatile List<WorkerAddress> peers = List.of();
+  private volatile long earlyConnectionExpiryNanos = System.nanoTime();
 
-  BundleSaver(BlobStore store, PinnedBundles pins, StorageClient client, WorkerAddress self) {
+  BundleSaver(
+      BlobStore store,
+      PinnedBundles pins,
+      StorageClient client,
+      LeaderClient leader,
+      WorkerAddress self) {
+    this.leader = leader;
     this.self = self;
     this.store = store;
     this.pins = pins;
@@ -45,23 +64,77 @@ final class BundleSaver {
     this.peers = peers;
   }
 
+  /** Connects, in the background, to the worker that would get the replica of a large output. */
+  void prepareConnection(AttemptId attempt, OutputUse outputUse) {
+    if (outputUse != OutputUse.OUTPUT_USE_JOINED
+        || System.nanoTime() - earlyConnectionExpiryNanos >= 0) {
+      return;
+    }
+    Thread.startVirtualThread(
+        () -> {
+          try {
+            client.connectToWorkers(locateConsumer(attempt, 0).stream().toList());
+          } catch (InterruptedException _) {
+            // The save connects if necessary.
+          }
+        });
+  }
+
   /** Tries each peer once, and throws {@link RpcException} if none stores the bundle. */
-  SavedBundle saveReplicated(BundleContent content, long estimatedBytes) throws IOException {
+  SavedBundle saveReplicated(BundleContent content, ReplicaHints hints)
+      throws IOException, InterruptedException {
     RpcException failure =
         new RpcException(RpcErrorCode.UNAVAILABLE, "no worker on a second machine is available");
-    for (WorkerAddress peer : selector.rankPeers(peers, estimatedBytes)) {
+    for (WorkerAddress peer : rankCandidates(hints)) {
       try {
-        BundleUpload upload = client.startUpload(peer, self, peers);
-        long startNanos = System.nanoTime();
-        SavedBundle saved = saveBundle(content, Optional.of(upload));
-        selector.recordUpload(
-            peer, estimatedBytes, Duration.ofNanos(System.nanoTime() - startNanos));
-        return saved;
+        return saveOnPeer(content, hints, peer);
       } catch (RpcException e) {
         failure = e;
       }
     }
     throw failure;
+  }
+
+  private List<WorkerAddress> rankCandidates(ReplicaHints hints) throws InterruptedException {
+    long sizeBytes = hints.estimatedBytes();
+    if (hints.outputUse() == OutputUse.OUTPUT_USE_JOINED
+        && sizeBytes >= ReplicaSelector.MIN_LARGE_UPLOAD_BYTES) {
+      earlyConnectionExpiryNanos = System.nanoTime() + EARLY_CONNECTION_DURATION.toNanos();
+      Optional<WorkerAddress> consumer = locateConsumer(hints.attempt(), sizeBytes);
+      if (consumer.isPresent() && selector.canStoreReplica(consumer.get(), sizeBytes)) {
+        return Stream.concat(consumer.stream(), client.sortByHealth(peers).stream())
+            .distinct()
+            .toList();
+      }
+    }
+    return selector.rankPeers(peers, sizeBytes);
+  }
+
+  /** Returns the planned worker of the attempt's consumer, if that is on another machine. */
+  private Optional<WorkerAddress> locateConsumer(AttemptId attempt, long outputBytes)
+      throws InterruptedException {
+    try {
+      return leader.locateConsumer(attempt, outputBytes).stream()
+          .filter(worker -> !worker.getMachine().equals(self.getMachine()))
+          .findFirst();
+    } catch (RpcException _) {
+      // Saving needs no leader.
+      return Optional.empty();
+    }
+  }
+
+  private SavedBundle saveOnPeer(BundleContent content, ReplicaHints hints, WorkerAddress peer)
+      throws IOException {
+    PutRequest request =
+        PutRequest.newBuilder()
+            .setKeepsPages(hints.outputUse() != OutputUse.OUTPUT_USE_FINAL)
+            .build();
+    BundleUpload upload = client.startUpload(peer, self, peers, request);
+    long startNanos = System.nanoTime();
+    SavedBundle saved = saveBundle(content, Optional.of(upload));
+    selector.recordUpload(
+        peer, hints.estimatedBytes(), Duration.ofNanos(System.nanoTime() - startNanos));
+    return saved;
   }
 
   SavedBundle saveLocally(BundleContent content) throws IOException {

@@ -5,6 +5,7 @@ import com.google.protobuf.MessageLite;
 import dev.freezeframe.artifact.transfer.StorageMethods;
 import dev.freezeframe.protocol.AttemptId;
 import dev.freezeframe.protocol.AttemptSpecification;
+import dev.freezeframe.protocol.ConsumerRequest;
 import dev.freezeframe.protocol.LayerContent;
 import dev.freezeframe.protocol.LayerRequest;
 import dev.freezeframe.protocol.WorkerAddress;
@@ -66,6 +67,14 @@ final class LeaderClient implements AutoCloseable {
 
   List<WorkerAddress> locateBundle(AttemptId attempt) throws RpcException, InterruptedException {
     return callLeader(StorageMethods.LOCATE_BUNDLE, attempt).getWorkersList();
+  }
+
+  List<WorkerAddress> locateConsumer(AttemptId producer, long outputBytes)
+      throws RpcException, InterruptedException {
+    return callLeader(
+            StorageMethods.LOCATE_CONSUMER,
+            ConsumerRequest.newBuilder().setProducer(producer).setOutputBytes(outputBytes).build())
+        .getWorkersList();
   }
 
   /** Tells the leader, in the background and until it answers, that a pin is damaged. */

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.freezeframe.artifact.store.BlobStore;
 import dev.freezeframe.artifact.store.MissingBlobException;
+import dev.freezeframe.artifact.store.ParallelTasks;
 import dev.freezeframe.artifact.store.Reservation;
 import dev.freezeframe.protocol.Digest;
 import dev.freezeframe.protocol.FileEntry;
@@ -15,6 +16,7 @@ import dev.freezeframe.worker.sandbox.OverlayMount;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -27,6 +29,9 @@ import java.util.stream.Collectors;
 final class LinkedInputs {
   /** Below this total, copying the inputs costs less than mounting an overlay. */
   private static final long MIN_TOTAL_BYTES = 8 << 20;
+
+  private static final int VERIFICATION_THREAD_COUNT =
+      Math.min(4, Runtime.getRuntime().availableProcessors());
 
   private final BlobStore store;
   private final Path workingDirectory;
@@ -66,12 +71,29 @@ final class LinkedInputs {
         : Set.of();
   }
 
-  /** Verifies {@code input} unless {@code fetched} just did, and returns whether it was linked. */
-  boolean tryLinkFile(FileEntry input, Reservation fetched) throws IOException {
+  /** Hashes those of {@code inputs} that {@code fetched} has not just hashed, largest first. */
+  void verifyFiles(Set<FileEntry> inputs, Reservation fetched)
+      throws IOException, InterruptedException {
+    List<Digest> digests =
+        inputs.stream()
+            .map(FileEntry::getFile)
+            .filter(digest -> !fetched.isVerified(digest))
+            .distinct()
+            .sorted(Comparator.comparingLong(Digest::getSizeBytes).reversed())
+            .toList();
+    ParallelTasks.runUntilFailure(
+        digests,
+        VERIFICATION_THREAD_COUNT,
+        digest -> {
+          if (!store.verifyBlob(digest)) {
+            throw new MissingBlobException(digest);
+          }
+        });
+  }
+
+  /** Returns whether {@code input}, which must have passed {@link #verifyFiles}, was linked. */
+  boolean tryLinkFile(FileEntry input) throws IOException {
     Digest digest = input.getFile();
-    if (!fetched.isVerified(digest) && !store.verifyBlob(digest)) {
-      throw new MissingBlobException(digest);
-    }
     if (linkedPaths.isEmpty()) {
       Files.createDirectories(lowerDirectory);
       Files.createDirectories(overlayWorkDirectory);

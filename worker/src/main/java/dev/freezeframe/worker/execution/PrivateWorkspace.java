@@ -146,11 +146,12 @@ final class PrivateWorkspace implements Workspace {
 
   private void writeInputs(
       List<FileEntry> inputs, List<String> outputs, TreeWriter writer, Reservation reservation)
-      throws IOException {
+      throws IOException, InterruptedException {
     Set<FileEntry> linkable =
         supportsOverlays ? LinkedInputs.selectInputs(inputs, outputs) : Set.of();
+    linkedInputs.verifyFiles(linkable, reservation);
     for (FileEntry input : inputs) {
-      if (linkable.contains(input) && linkedInputs.tryLinkFile(input, reservation)) {
+      if (linkable.contains(input) && linkedInputs.tryLinkFile(input)) {
         writer.clearPath(input.getPath());
       } else {
         writer.writeTree(input, store);

@@ -48,7 +48,7 @@ final class ResultSaver {
   }
 
   /** Retries until a success is on two machines, or a failure on at least one. */
-  AttemptResult saveResult(Termination termination, long estimatedOutputBytes)
+  AttemptResult saveResult(Termination termination, BundleSaver.ReplicaHints hints)
       throws IOException, InterruptedException {
     if (outputs.isEmpty() && log.getSizeBytes() == 0 && endpoint.logFiles().isEmpty()) {
       return AttemptResult.newBuilder()
@@ -59,19 +59,19 @@ final class ResultSaver {
     RetryBackoff backoff = new RetryBackoff(attempt, "save outputs");
     while (true) {
       try {
-        return saveOnce(termination, estimatedOutputBytes);
+        return saveOnce(termination, hints);
       } catch (IOException e) {
         backoff.awaitRetry(e);
       }
     }
   }
 
-  private AttemptResult saveOnce(Termination termination, long estimatedOutputBytes)
-      throws IOException {
+  private AttemptResult saveOnce(Termination termination, BundleSaver.ReplicaHints hints)
+      throws IOException, InterruptedException {
     AttemptResult.Builder result = AttemptResult.newBuilder().setTermination(termination);
     BundleSaver.BundleContent content = sink -> addBlobs(sink, result);
     try {
-      return result.setSaved(saver.saveReplicated(content, estimatedOutputBytes)).build();
+      return result.setSaved(saver.saveReplicated(content, hints)).build();
     } catch (RpcException e) {
       if (Terminations.isSuccess(termination)) {
         throw e;

@@ -49,7 +49,7 @@ public final class WorkerStorage implements SavedLogFetcher, Closeable {
     this.pins = new PinnedBundles(store, incarnation, leader::reportDamage);
     this.fetcher = new BlobFetcher(store, client, config.address());
     this.diskMonitor = new DiskMonitor(store);
-    this.saver = new BundleSaver(store, pins, client, config.address());
+    this.saver = new BundleSaver(store, pins, client, leader, config.address());
     this.layers = new LayerCache(dataDirectory.resolve("layers"), store, fetcher);
     this.scratchDirectories = new ScratchDirectories(dataDirectory.resolve("layers/scratch"));
     this.logs = TaskLogs.start(dataDirectory.resolve("task-logs"), store, pins);

@@ -1,0 +1,38 @@
+package dev.freezeframe.coordinator.storage;
+
+import dev.freezeframe.coordinator.state.TaskGraph;
+import dev.freezeframe.protocol.ArtifactInput;
+import dev.freezeframe.protocol.OutputUse;
+import java.util.List;
+import java.util.OptionalInt;
+
+/** Classifies the tasks that read a producer's outputs, which decides where its replica goes. */
+final class OutputConsumers {
+  private OutputConsumers() {}
+
+  static OutputUse classifyOutputs(TaskGraph graph, int producer) {
+    if (findJoiningTask(graph, producer).isPresent()) {
+      return OutputUse.OUTPUT_USE_JOINED;
+    }
+    return graph.getDependents(producer).length == 0
+        ? OutputUse.OUTPUT_USE_FINAL
+        : OutputUse.OUTPUT_USE_INTERMEDIATE;
+  }
+
+  /**
+   * Returns the only dependent of {@code producer}, if it reads the outputs of that and of other
+   * producers. The inputs of a wide task are prefetched instead, because one disk should not hold
+   * all of their replicas.
+   */
+  static OptionalInt findJoiningTask(TaskGraph graph, int producer) {
+    int[] dependents = graph.getDependents(producer);
+    if (dependents.length != 1 || graph.isNinjaBuild() || graph.isWide(dependents[0])) {
+      return OptionalInt.empty();
+    }
+    List<ArtifactInput> inputs = graph.getTask(dependents[0]).getArtifactInputsList();
+    long ownInputCount = graph.getInputPaths(dependents[0], producer).count();
+    return ownInputCount > 0 && ownInputCount < inputs.size()
+        ? OptionalInt.of(dependents[0])
+        : OptionalInt.empty();
+  }
+}
