@@ -157,10 +157,8 @@ final class ControlThreadService implements CoordinatorService {
   }
 
   @Override
-  public CompletableFuture<Optional<WorkerAddress>> planWorker(
-      String run, int task, long addedInputBytes) {
-    return callLeader(
-        leader -> leader.scheduler.planWorker(cluster.getRun(run), task, addedInputBytes));
+  public CompletableFuture<Optional<WorkerAddress>> planWorker(String run, int task) {
+    return callLeader(leader -> leader.scheduler.planWorker(cluster.getRun(run), task));
   }
 
   @Override

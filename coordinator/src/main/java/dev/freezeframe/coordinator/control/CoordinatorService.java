@@ -82,10 +82,8 @@ public interface CoordinatorService {
    * Returns the worker on which a pending task is going to run, so that its inputs can be sent
    * there early. The plan is advisory, takes no slot and is not replicated. It stays the same for
    * as long as the worker is suitable.
-   *
-   * @param addedInputBytes the size of the inputs that the caller is about to send there
    */
-  CompletableFuture<Optional<WorkerAddress>> planWorker(String run, int task, long addedInputBytes);
+  CompletableFuture<Optional<WorkerAddress>> planWorker(String run, int task);
 
   /** Returns the users by name, as far as this replica has applied the log. Works on a follower. */
   Map<String, User> getUsers();

@@ -4,6 +4,7 @@ import dev.freezeframe.coordinator.state.Run;
 import dev.freezeframe.protocol.Incarnation;
 import dev.freezeframe.protocol.SavedBundle;
 import dev.freezeframe.protocol.TaskPlan;
+import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -18,6 +19,25 @@ record InputLocality(String machine, long localBytes) {
   /** Less than this is cheaper to fetch than an uneven load is to bear. */
   private static final long MIN_LOCAL_BYTES = 1 << 20;
 
+  /** Such outputs spread to every machine, and their first holders are busy serving them. */
+  private static final int MIN_HOT_DEPENDENT_COUNT = 32;
+
+  /** A machine is no alternative to one that holds this many times more. */
+  private static final int MAX_LOCAL_BYTES_RATIO = 2;
+
+  private static final long ASSUMED_FETCH_BYTES_PER_MS = 100_000;
+  private static final long MIN_SLOT_WAIT_MS = 250;
+  private static final long MAX_SLOT_WAIT_MS = 10_000;
+
+  /**
+   * Returns how long a task waits for a slot on this machine: as long as fetching these inputs
+   * would take, so that a futile wait at most doubles that time.
+   */
+  Duration getSlotWait() {
+    long fetchMs = localBytes / ASSUMED_FETCH_BYTES_PER_MS;
+    return Duration.ofMillis(fetchMs < MIN_SLOT_WAIT_MS ? 0 : Math.min(fetchMs, MAX_SLOT_WAIT_MS));
+  }
+
   /** Returns the machines worth preferring, best first. */
   static List<InputLocality> rankMachines(Run run, int task, WorkerPool workers) {
     int examinedCount =
@@ -29,8 +49,11 @@ record InputLocality(String machine, long localBytes) {
     TaskPlan plan = run.getGraph().getTask(task);
     Map<String, Long> localBytes = new LinkedHashMap<>();
     for (int index = 0; index < examinedCount; index++) {
-      SavedBundle saved =
-          run.getTask(plan.getDependencies(index)).getCurrent().getResult().getSaved();
+      int producer = plan.getDependencies(index);
+      if (run.getGraph().getDependentCount(producer) >= MIN_HOT_DEPENDENT_COUNT) {
+        continue;
+      }
+      SavedBundle saved = run.getTask(producer).getCurrent().getResult().getSaved();
       long sizeBytes =
           saved.getBundle().getEntriesList().stream()
               .mapToLong(entry -> entry.getFile().getSizeBytes())
@@ -39,8 +62,10 @@ record InputLocality(String machine, long localBytes) {
         localBytes.merge(workers.getMachine(holder.getWorker()), sizeBytes, Long::sum);
       }
     }
+    long maxLocalBytes = localBytes.values().stream().reduce(0L, Math::max);
+    long minLocalBytes = Math.max(MIN_LOCAL_BYTES, maxLocalBytes / MAX_LOCAL_BYTES_RATIO);
     return localBytes.entrySet().stream()
-        .filter(entry -> entry.getValue() >= MIN_LOCAL_BYTES)
+        .filter(entry -> entry.getValue() >= minLocalBytes)
         .sorted(Map.Entry.<String, Long>comparingByValue().reversed())
         .map(entry -> new InputLocality(entry.getKey(), entry.getValue()))
         .toList();

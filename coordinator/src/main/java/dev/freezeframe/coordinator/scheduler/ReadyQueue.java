@@ -8,10 +8,15 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
+import java.util.OptionalInt;
 import java.util.TreeSet;
+import java.util.function.BinaryOperator;
 import java.util.function.IntToLongFunction;
 
-/** The ready tasks of one run that have the same requirements, highest priority first. */
+/**
+ * The ready tasks of one run that have the same requirements, highest priority first. A task may be
+ * <em>restricted</em> to the machines that hold its inputs until its restriction is lifted.
+ */
 final class ReadyQueue {
   /** Keeps a search independent of how many tasks read one machine's blobs. */
   private static final int MAX_EXAMINED_LOCAL_TASKS = 8;
@@ -34,7 +39,12 @@ final class ReadyQueue {
   boolean waitingForCapacity;
 
   private final IntToLongFunction priorities;
-  private final NavigableSet<Integer> tasks;
+  private final Comparator<Integer> priorityOrder;
+  private final NavigableSet<Integer> unrestrictedTasks;
+  private final NavigableSet<Integer> restrictedTasks;
+
+  /** Only tasks with local inputs have an entry. */
+  private final Map<Integer, List<InputLocality>> localitiesByTask = new HashMap<>();
 
   /** A task that has left the queue stays here until a search encounters it. */
   private final Map<String, NavigableSet<LocalTask>> localTasksByMachine = new HashMap<>();
@@ -42,14 +52,21 @@ final class ReadyQueue {
   ReadyQueue(Requirements requirements, IntToLongFunction priorities) {
     this.requirements = requirements;
     this.priorities = priorities;
-    this.tasks =
-        new TreeSet<>(
-            Comparator.<Integer>comparingLong(task -> -priorities.applyAsLong(task))
-                .thenComparing(Comparator.naturalOrder()));
+    this.priorityOrder = createPriorityOrder(priorities);
+    this.unrestrictedTasks = new TreeSet<>(priorityOrder);
+    this.restrictedTasks = new TreeSet<>(priorityOrder);
   }
 
-  void addTask(int task, List<InputLocality> localities) {
-    tasks.add(task);
+  static Comparator<Integer> createPriorityOrder(IntToLongFunction priorities) {
+    return Comparator.<Integer>comparingLong(task -> -priorities.applyAsLong(task))
+        .thenComparing(Comparator.naturalOrder());
+  }
+
+  void addTask(int task, List<InputLocality> localities, boolean restricted) {
+    (restricted ? restrictedTasks : unrestrictedTasks).add(task);
+    if (!localities.isEmpty()) {
+      localitiesByTask.put(task, localities);
+    }
     for (InputLocality locality : localities) {
       localTasksByMachine
           .computeIfAbsent(locality.machine(), _ -> new TreeSet<>(MOST_BYTES_FIRST))
@@ -57,38 +74,67 @@ final class ReadyQueue {
     }
   }
 
+  void liftRestriction(int task) {
+    if (restrictedTasks.remove(task)) {
+      unrestrictedTasks.add(task);
+    }
+  }
+
   boolean removeTask(int task) {
-    return tasks.remove(task);
+    localitiesByTask.remove(task);
+    return unrestrictedTasks.remove(task) || restrictedTasks.remove(task);
+  }
+
+  boolean containsTask(int task) {
+    return unrestrictedTasks.contains(task) || restrictedTasks.contains(task);
   }
 
   int getTaskCount() {
-    return tasks.size();
+    return unrestrictedTasks.size() + restrictedTasks.size();
   }
 
   boolean isEmpty() {
-    return tasks.isEmpty();
+    return getTaskCount() == 0;
+  }
+
+  boolean hasRestrictedTasks() {
+    return !restrictedTasks.isEmpty();
   }
 
   int getFirstTask() {
-    return tasks.first();
+    if (restrictedTasks.isEmpty() || unrestrictedTasks.isEmpty()) {
+      return (restrictedTasks.isEmpty() ? unrestrictedTasks : restrictedTasks).first();
+    }
+    return BinaryOperator.minBy(priorityOrder)
+        .apply(unrestrictedTasks.first(), restrictedTasks.first());
+  }
+
+  OptionalInt findFirstUnrestrictedTask() {
+    return unrestrictedTasks.isEmpty()
+        ? OptionalInt.empty()
+        : OptionalInt.of(unrestrictedTasks.first());
+  }
+
+  List<InputLocality> getLocalities(int task) {
+    return localitiesByTask.getOrDefault(task, List.of());
   }
 
   /**
-   * Returns the task for a free slot of {@code machine}: the one with the most input there among
-   * those of a priority close to the highest, or else the first.
+   * Returns the task for a free slot of {@code machine}: the one with the most input there, unless
+   * its priority is far below that of the first unrestricted task, or else that one.
    */
-  int chooseTask(String machine) {
-    int firstTask = getFirstTask();
-    long minPriority = priorities.applyAsLong(firstTask) / MAX_PRIORITY_RATIO;
+  OptionalInt chooseTask(String machine) {
+    OptionalInt firstTask = findFirstUnrestrictedTask();
+    long firstPriority = firstTask.isPresent() ? priorities.applyAsLong(firstTask.getAsInt()) : 0;
     Iterator<LocalTask> localTasks =
         localTasksByMachine.getOrDefault(machine, Collections.emptyNavigableSet()).iterator();
     int examinedCount = 0;
     while (localTasks.hasNext() && examinedCount < MAX_EXAMINED_LOCAL_TASKS) {
       int task = localTasks.next().task();
-      if (!tasks.contains(task)) {
+      if (!localitiesByTask.containsKey(task)) {
         localTasks.remove();
-      } else if (priorities.applyAsLong(task) > minPriority) {
-        return task;
+      } else if (priorities.applyAsLong(task) >= firstPriority / MAX_PRIORITY_RATIO) {
+        return OptionalInt.of(task);
       } else {
         examinedCount++;
       }

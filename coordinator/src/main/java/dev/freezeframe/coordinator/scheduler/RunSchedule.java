@@ -7,6 +7,7 @@ import dev.freezeframe.coordinator.state.TaskGraph;
 import dev.freezeframe.protocol.ActivityReport;
 import dev.freezeframe.protocol.Requirements;
 import dev.freezeframe.protocol.TaskState;
+import java.time.Duration;
 import java.util.BitSet;
 import java.util.Collections;
 import java.util.Comparator;
@@ -14,7 +15,6 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 
 /**
  * One unfinished run's ready tasks, and the capacity that its assigned and proposed attempts take.
@@ -29,15 +29,23 @@ final class RunSchedule {
   /** The weight of the latest task in {@link #meanDurationMs}. */
   private static final double DURATION_SMOOTHING_FACTOR = 1.0 / 16;
 
+  /** Runs an action after a delay, and then a pass of the scheduler. */
+  interface Timers {
+    void schedule(Duration delay, Runnable action);
+  }
+
   private record Reservation(String worker, WorkerPool.Usage usage) {}
+
+  final PlacementPlan placementPlan;
 
   private final Run run;
   private final WorkerPool workers;
+  private final Timers timers;
   private final Comparator<Integer> priorityOrder;
   private final Map<Requirements, ReadyQueue> queues = new LinkedHashMap<>();
 
   private final Map<Integer, Reservation> reservations = new LinkedHashMap<>();
-  private final Map<Integer, String> plannedWorkers = new HashMap<>();
+
   private final Map<String, Integer> poolOccupancy = new HashMap<>();
   private final SnapshotList<ActivityReport.Activity> activities;
   private final BitSet proposedTasks = new BitSet();
@@ -45,13 +53,13 @@ final class RunSchedule {
   private long usedMilliCpus;
   private double meanDurationMs = MAX_QUEUED_TASK_DURATION_MS;
 
-  RunSchedule(Run run, WorkerPool workers) {
+  RunSchedule(Run run, WorkerPool workers, Timers timers) {
     this.run = run;
     this.workers = workers;
+    this.timers = timers;
+    this.placementPlan = new PlacementPlan(run, workers);
     TaskGraph graph = run.getGraph();
-    this.priorityOrder =
-        Comparator.<Integer>comparingLong(task -> -graph.getPriority(task))
-            .thenComparing(Comparator.naturalOrder());
+    this.priorityOrder = ReadyQueue.createPriorityOrder(graph::getPriority);
     this.activities =
         new SnapshotList<>(
             Collections.nCopies(graph.getTaskCount(), ActivityReport.Activity.FETCHING_INPUTS));
@@ -86,27 +94,28 @@ final class RunSchedule {
       releaseCapacity(task);
     }
     if (run.isReady(task)) {
-      queues
-          .computeIfAbsent(
-              getRequirements(task),
-              requirements -> new ReadyQueue(requirements, run.getGraph()::getPriority))
-          .addTask(task, InputLocality.rankMachines(run, task, workers));
+      enqueueTask(task);
     } else {
       dequeueTask(task);
     }
+    placementPlan.synchronizeTask(task);
   }
 
-  Optional<String> planWorker(int task) {
-    if (!plannedWorkers.containsKey(task)) {
-      workers
-          .findWorker(getRequirements(task), WorkerPool.Scope.OVERCOMMITTED)
-          .ifPresent(worker -> plannedWorkers.put(task, worker));
+  private void enqueueTask(int task) {
+    ReadyQueue queue =
+        queues.computeIfAbsent(
+            getRequirements(task),
+            requirements -> new ReadyQueue(requirements, run.getGraph()::getPriority));
+    if (queue.containsTask(task)) {
+      return;
     }
-    return findPlannedWorker(task);
-  }
-
-  Optional<String> findPlannedWorker(int task) {
-    return Optional.ofNullable(plannedWorkers.get(task));
+    List<InputLocality> localities = InputLocality.rankMachines(run, task, workers);
+    Duration slotWait = localities.isEmpty() ? Duration.ZERO : localities.getFirst().getSlotWait();
+    queue.addTask(task, localities, slotWait.isPositive());
+    if (slotWait.isPositive()) {
+      localities.forEach(locality -> workers.markGrown(locality.machine()));
+      timers.schedule(slotWait, () -> queue.liftRestriction(task));
+    }
   }
 
   private void dequeueTask(int task) {
@@ -187,6 +196,9 @@ final class RunSchedule {
   /** A paused run takes no part in passes, so it has missed which workers gained capacity. */
   void forgetFailedSearches() {
     queues.values().forEach(queue -> queue.waitingForCapacity = false);
+    if (queues.values().stream().anyMatch(ReadyQueue::hasRestrictedTasks)) {
+      workers.markAllGrown();
+    }
   }
 
   void recordDuration(long durationMs) {
@@ -223,6 +235,11 @@ final class RunSchedule {
     return run.getGraph().getChannelCycle(task).stream()
         .filter(peer -> peer != task && isPlaceable(peer))
         .toList();
+  }
+
+  boolean isQueued(int task) {
+    ReadyQueue queue = queues.get(getRequirements(task));
+    return queue != null && queue.containsTask(task);
   }
 
   boolean isPlaceable(int task) {

@@ -27,6 +27,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalInt;
 import java.util.PriorityQueue;
 import java.util.Queue;
 import java.util.function.Consumer;
@@ -34,7 +35,8 @@ import java.util.function.Consumer;
 /**
  * Proposes assignments. The run that uses the fewest CPUs goes first, and within it the task with
  * the longest remaining path, on a machine that holds its inputs if one is free. A machine may take
- * a somewhat less urgent task instead, if it holds that task's inputs.
+ * a somewhat less urgent task instead, if it holds that task's inputs, and a task with large inputs
+ * waits briefly for one of their holders.
  */
 public final class Scheduler implements StateListener, SessionListener {
   /**
@@ -75,9 +77,18 @@ public final class Scheduler implements StateListener, SessionListener {
   @Override
   public void onRunAdded(Run run) {
     if (!RunStates.isFinished(run.getHeader())) {
-      schedules.computeIfAbsent(run, _ -> new RunSchedule(run, workers));
+      schedules.computeIfAbsent(run, _ -> new RunSchedule(run, workers, this::scheduleBeforePass));
       pass.request();
     }
+  }
+
+  private void scheduleBeforePass(Duration delay, Runnable action) {
+    thread.schedule(
+        delay,
+        () -> {
+          action.run();
+          pass.request();
+        });
   }
 
   @Override
@@ -156,9 +167,9 @@ public final class Scheduler implements StateListener, SessionListener {
   }
 
   /** See {@link dev.freezeframe.coordinator.control.CoordinatorService#planWorker}. */
-  public Optional<WorkerAddress> planWorker(Run run, int task, long addedInputBytes) {
+  public Optional<WorkerAddress> planWorker(Run run, int task) {
     return Optional.ofNullable(schedules.get(run))
-        .flatMap(schedule -> schedule.planWorker(task))
+        .flatMap(schedule -> schedule.placementPlan.planWorker(task))
         .map(worker -> cluster.getRegistration(worker).getAddress());
   }
 
@@ -175,6 +186,7 @@ public final class Scheduler implements StateListener, SessionListener {
       RunHeader header = schedule.getRun().getHeader();
       if (RunStates.isRunning(header)) {
         schedule.setHoldsCpus(true);
+        placeWideTasks(schedule);
       }
       if (header.hasSteppingTask()) {
         placeSteppingTask(schedule, header.getSteppingTask());
@@ -219,12 +231,13 @@ public final class Scheduler implements StateListener, SessionListener {
 
   private boolean queueFirstTask(RunSchedule schedule) {
     for (ReadyQueue queue : schedule.getQueues()) {
+      OptionalInt task = queue.findFirstUnrestrictedTask();
       Optional<String> worker =
-          schedule.isPoolFull(queue.requirements)
+          task.isEmpty() || schedule.isPoolFull(queue.requirements)
               ? Optional.empty()
               : workers.findWorker(queue.requirements, WorkerPool.Scope.QUEUEING);
       if (worker.isPresent()) {
-        return placeWithCyclePeers(schedule, queue.getFirstTask(), worker.get());
+        return placeWithCyclePeers(schedule, task.getAsInt(), worker.get());
       }
     }
     return false;
@@ -242,6 +255,18 @@ public final class Scheduler implements StateListener, SessionListener {
     }
   }
 
+  /** Any other worker would have to fetch every input again, so these do not wait for a slot. */
+  private void placeWideTasks(RunSchedule schedule) {
+    for (int task : schedule.placementPlan.getReadyWideTasks()) {
+      if (schedule.isQueued(task) && !schedule.isPoolFull(schedule.getRequirements(task))) {
+        schedule
+            .placementPlan
+            .findPlannedWorker(task)
+            .ifPresent(worker -> placeWithCyclePeers(schedule, task, worker));
+      }
+    }
+  }
+
   private boolean placeFirstTask(RunSchedule schedule, ReadyQueue queue) {
     WorkerPool.Scope scope =
         queue.waitingForCapacity ? WorkerPool.Scope.GROWN : WorkerPool.Scope.AVAILABLE;
@@ -249,16 +274,25 @@ public final class Scheduler implements StateListener, SessionListener {
     if (queue.isEmpty() || schedule.isPoolFull(queue.requirements)) {
       return false;
     }
-    int firstTask = queue.getFirstTask();
-    Optional<String> planned =
-        schedule
-            .findPlannedWorker(firstTask)
-            .filter(worker -> workers.canTake(worker, queue.requirements));
-    if (planned.isPresent()) {
-      return placeWithCyclePeers(schedule, firstTask, planned.get());
-    }
-    for (InputLocality locality :
-        InputLocality.rankMachines(schedule.getRun(), firstTask, workers)) {
+    OptionalInt unrestrictedTask = queue.findFirstUnrestrictedTask();
+    return unrestrictedTask.isPresent()
+        ? placeUnrestrictedTask(schedule, queue, unrestrictedTask.getAsInt(), scope)
+        : placeRestrictedTask(schedule, queue);
+  }
+
+  /** Workers that were free in the last pass and hold no new inputs have nothing to take. */
+  private boolean placeRestrictedTask(RunSchedule schedule, ReadyQueue queue) {
+    Optional<String> worker =
+        workers.findWorker(
+            queue.requirements,
+            WorkerPool.Scope.GROWN,
+            machine -> queue.chooseTask(machine).isPresent());
+    return worker.isPresent() && placeChosenTask(schedule, queue, worker.get());
+  }
+
+  private boolean placeUnrestrictedTask(
+      RunSchedule schedule, ReadyQueue queue, int firstTask, WorkerPool.Scope scope) {
+    for (InputLocality locality : queue.getLocalities(firstTask)) {
       Optional<String> holder = workers.findWorkerOn(locality.machine(), queue.requirements);
       if (holder.isPresent()) {
         return placeWithCyclePeers(schedule, firstTask, holder.get());
@@ -267,9 +301,12 @@ public final class Scheduler implements StateListener, SessionListener {
     // In a busy cluster a task's holders are rarely free, so the free worker chooses the task.
     Optional<String> worker = workers.findWorker(queue.requirements, scope);
     queue.waitingForCapacity = worker.isEmpty();
-    return worker.isPresent()
-        && placeWithCyclePeers(
-            schedule, queue.chooseTask(workers.getMachine(worker.get())), worker.get());
+    return worker.isPresent() && placeChosenTask(schedule, queue, worker.get());
+  }
+
+  private boolean placeChosenTask(RunSchedule schedule, ReadyQueue queue, String worker) {
+    OptionalInt task = queue.chooseTask(workers.getMachine(worker));
+    return task.isPresent() && placeWithCyclePeers(schedule, task.getAsInt(), worker);
   }
 
   /** Tasks on a cycle of channels wait for each other, so all of them are placed or none. */

@@ -11,6 +11,7 @@ import java.util.Optional;
 import java.util.SequencedSet;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 
 /** The free capacity of every worker. Candidates are tried in rotation, which spreads the load. */
 final class WorkerPool {
@@ -186,10 +187,34 @@ final class WorkerPool {
     return available.contains(load) && isSuitable(load, requirements, Scope.AVAILABLE);
   }
 
+  /** Returns whether {@code worker} could take the task if its CPU slots were disregarded. */
+  boolean canOvercommit(String worker, Requirements requirements) {
+    Load load = getLoad(worker);
+    return load.acceptsWork && isSuitable(load, requirements, Scope.OVERCOMMITTED);
+  }
+
+  /** Has the next pass look at the machine's free workers as if they had just become free. */
+  void markGrown(String machine) {
+    workersByMachine.getOrDefault(machine, Set.of()).stream()
+        .map(this::getLoad)
+        .filter(available::contains)
+        .forEach(grown::add);
+  }
+
+  void markAllGrown() {
+    grown.addAll(available);
+  }
+
   Optional<String> findWorker(Requirements requirements, Scope scope) {
+    return findWorker(requirements, scope, _ -> true);
+  }
+
+  Optional<String> findWorker(
+      Requirements requirements, Scope scope, Predicate<String> machineFilter) {
     if (hasNewWorkers) {
       hasNewWorkers = false;
       interleaveMachines(available);
+      interleaveMachines(accepting);
     }
     SequencedSet<Load> candidates =
         switch (scope) {
@@ -201,7 +226,8 @@ final class WorkerPool {
     for (int remaining = candidates.size(); remaining > 0; remaining--) {
       Load load = candidates.getFirst();
       candidates.addLast(load);
-      if (isSuitable(load, requirements, scope)) {
+      if (isSuitable(load, requirements, scope)
+          && machineFilter.test(load.registration.getAddress().getMachine())) {
         return Optional.of(load.registration.getIncarnation().getWorker());
       }
     }

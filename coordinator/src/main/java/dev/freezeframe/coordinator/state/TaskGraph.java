@@ -189,6 +189,10 @@ public final class TaskGraph {
     return dependents.getOrigins(task);
   }
 
+  public int getDependentCount(int task) {
+    return dependents.countOrigins(task);
+  }
+
   /** Returns whether one of the producer's {@code outputs} is a result of the whole run. */
   public boolean hasFinalOutput(int producer, List<FileEntry> outputs) {
     // Every output of a Ninja build belongs in the build directory.
@@ -233,6 +237,10 @@ public final class TaskGraph {
       for (int index = 0; index < edges.length; index += 2) {
         origins[nextOffsets[edges[index + 1]]++] = edges[index];
       }
+    }
+
+    int countOrigins(int target) {
+      return offsets[target + 1] - offsets[target];
     }
 
     int[] getOrigins(int target) {

@@ -88,7 +88,7 @@ final class InputPrefetcher implements AutoCloseable {
     prefetches.keySet().retainAll(tasks);
     for (int task : tasks) {
       if (RunStates.isRunning(run.header()) && TaskPrefetch.hasSavedInput(run, task)) {
-        Futures.await(coordinator.planWorker(run.header().getId(), task, 0))
+        Futures.await(coordinator.planWorker(run.header().getId(), task))
             .map(
                 worker ->
                     prefetches.compute(

@@ -14,7 +14,7 @@ final class OutputConsumers {
     if (findJoiningTask(graph, producer).isPresent()) {
       return OutputUse.OUTPUT_USE_JOINED;
     }
-    return graph.getDependents(producer).length == 0
+    return graph.getDependentCount(producer) == 0
         ? OutputUse.OUTPUT_USE_FINAL
         : OutputUse.OUTPUT_USE_INTERMEDIATE;
   }

@@ -78,9 +78,7 @@ final class SpecificationService {
             getViewsOfAssignedAttempt(producer).run().graph(), producer.getTask());
     WorkerAddressList.Builder planned = WorkerAddressList.newBuilder();
     if (consumer.isPresent()) {
-      Futures.await(
-              coordinator.planWorker(
-                  producer.getRun(), consumer.getAsInt(), request.getOutputBytes()))
+      Futures.await(coordinator.planWorker(producer.getRun(), consumer.getAsInt()))
           .ifPresent(planned::addWorkers);
     }
     return planned.build();

@@ -50,6 +50,11 @@ final class RandomWorkload {
         generator.addGroup(events.drawBoolean(0.25) ? events.drawInt(2, 3) : 1);
       }
     }
+    for (TaskPlan.Builder task : generator.tasks) {
+      if (events.drawBoolean(0.3)) {
+        task.addOutputs("output");
+      }
+    }
     RunCreated options =
         RunCreated.newBuilder()
             .setFailurePolicyValue(events.drawInt(0, FailurePolicy.FAILURE_POLICY_FREEZE_VALUE))

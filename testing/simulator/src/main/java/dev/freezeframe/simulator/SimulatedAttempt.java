@@ -151,7 +151,9 @@ final class SimulatedAttempt implements TaskExecution {
               .getBundleBuilder()
               .setId(toString())
               .addEntriesBuilder()
-              .setPath("output");
+              .setPath("output")
+              .getFileBuilder()
+              .setSizeBytes(getOutputBytes());
           for (SimulatedWorker holder : Stream.concat(Stream.of(worker), peer.stream()).toList()) {
             simulation.disks.writeBundle(id, sealedLogs, holder);
             result.getSavedBuilder().addHolders(holder.getRegistration().getIncarnation());
@@ -179,6 +181,11 @@ final class SimulatedAttempt implements TaskExecution {
   @Override
   public String toString() {
     return Identifiers.toBundleId(id);
+  }
+
+  private long getOutputBytes() {
+    TaskPlan plan = simulation.state.getWorkload(id.getRun()).tasks().get(id.getTask());
+    return plan.getOutputsCount() * Workload.DECLARED_OUTPUT_BYTES;
   }
 
   private void sealLogs() {

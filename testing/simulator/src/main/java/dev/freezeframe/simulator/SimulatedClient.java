@@ -12,11 +12,13 @@ import dev.freezeframe.protocol.EpochCommand;
 import dev.freezeframe.protocol.LogRecord;
 import dev.freezeframe.protocol.RunCreated;
 import dev.freezeframe.protocol.RunHeader;
+import dev.freezeframe.protocol.WorkerAddress;
 import dev.freezeframe.protocol.WorkflowPlan;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -99,6 +101,10 @@ final class SimulatedClient {
             service -> service.confirmLeadership().thenCompose(_ -> service.getReport(run)),
             report -> checkReport(report, minEpoch))
         .start();
+  }
+
+  PendingReply<Optional<WorkerAddress>> planWorker(String run, int task) {
+    return new Call<>(service -> service.planWorker(run, task), _ -> {}).start();
   }
 
   /** Returns the epoch that the sender of a committed command expected. */

@@ -16,6 +16,9 @@ import java.util.function.Function;
  */
 record Workload(
     List<TaskPlan> tasks, RunCreated options, Function<AttemptId, List<Instruction>> scripts) {
+  /** A consumer of such an output waits five seconds for a slot on one of its holders. */
+  static final long DECLARED_OUTPUT_BYTES = 500_000_000;
+
   private static final String TASK_NAME_PREFIX = "task-";
 
   /** A workflow without channels is submitted as a Ninja build, whose tasks workers may queue. */

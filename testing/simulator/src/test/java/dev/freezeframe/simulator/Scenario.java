@@ -96,6 +96,10 @@ final class Scenario {
     return awaitReply(simulation.client.getStatus(run));
   }
 
+  String planWorker(int task) {
+    return awaitReply(simulation.client.planWorker(run, task)).orElseThrow().getWorker();
+  }
+
   /** Returns why each missing task is missing. */
   Map<Integer, MissingAttempt.Reason> getMissingTasks() {
     return getStatus().missingTasks().stream()
