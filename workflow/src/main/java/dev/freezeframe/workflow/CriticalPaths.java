@@ -1,5 +1,6 @@
 package dev.freezeframe.workflow;
 
+import dev.freezeframe.protocol.Digraph;
 import dev.freezeframe.protocol.TaskPlan;
 import java.util.Arrays;
 import java.util.List;

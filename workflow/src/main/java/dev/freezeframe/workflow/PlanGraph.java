@@ -2,6 +2,7 @@ package dev.freezeframe.workflow;
 
 import static java.util.stream.Collectors.joining;
 
+import dev.freezeframe.protocol.Digraph;
 import dev.freezeframe.protocol.TaskPlan;
 import java.util.List;
 

@@ -10,7 +10,7 @@ public enum WaitReason {
   RESUME,
   /** Every suitable worker is busy. */
   CAPACITY,
-  /** No worker has the labels and the memory that it requires. */
+  /** No worker has the labels and the memory that it, or its cycle of channels, requires. */
   MATCHING_WORKER,
   POOL,
   /** Its worker is unreachable or has restarted. */

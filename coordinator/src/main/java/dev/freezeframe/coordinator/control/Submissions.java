@@ -1,5 +1,6 @@
 package dev.freezeframe.coordinator.control;
 
+import dev.freezeframe.coordinator.scheduler.CycleDemand;
 import dev.freezeframe.coordinator.scheduler.RunManager;
 import dev.freezeframe.coordinator.state.ClusterState;
 import dev.freezeframe.coordinator.state.Proposals;
@@ -40,7 +41,7 @@ final class Submissions {
   /**
    * A plan in chunks of about one log entry, with its size as in {@link TaskGraph#getPlanBytes}.
    */
-  record ChunkedPlan(List<List<TaskPlan>> chunks, long sizeBytes) {}
+  record ChunkedPlan(List<List<TaskPlan>> chunks, long sizeBytes, List<CycleDemand> cycles) {}
 
   /** Visits every task, so the control thread does not call it. */
   static ChunkedPlan splitPlan(WorkflowPlan plan) {
@@ -56,13 +57,14 @@ final class Submissions {
       chunkBytes += task.getSerializedSize();
       sizeBytes += task.getSerializedSize();
     }
-    return new ChunkedPlan(chunks, sizeBytes);
+    return new ChunkedPlan(chunks, sizeBytes, CycleDemand.listDemands(plan));
   }
 
   /** Returns the ID of the run. */
   CompletableFuture<String> submitRun(ChunkedPlan plan, RunCreated created) {
     if (RunManager.findEarlierSubmission(cluster, created).isEmpty()) {
       checkCapacity(plan.sizeBytes());
+      CycleDemand.checkMemory(plan.cycles(), cluster);
     }
     String submissionId = Long.toString(++lastSubmissionId);
     List<LogRecord> records = new ArrayList<>();

@@ -12,6 +12,8 @@ import java.util.OptionalInt;
 import java.util.TreeSet;
 import java.util.function.BinaryOperator;
 import java.util.function.IntToLongFunction;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * The ready tasks of one run that have the same requirements, highest priority first. A task may be
@@ -37,6 +39,9 @@ final class ReadyQueue {
    * The last search found no worker, so only workers whose capacity has grown need another look.
    */
   boolean waitingForCapacity;
+
+  /** At the last check, only further workers could have provided memory for the first task. */
+  boolean isDeadlocked;
 
   private final IntToLongFunction priorities;
   private final Comparator<Integer> priorityOrder;
@@ -87,6 +92,11 @@ final class ReadyQueue {
 
   boolean containsTask(int task) {
     return unrestrictedTasks.contains(task) || restrictedTasks.contains(task);
+  }
+
+  IntStream getTasks() {
+    return Stream.concat(unrestrictedTasks.stream(), restrictedTasks.stream())
+        .mapToInt(Integer::intValue);
   }
 
   int getTaskCount() {

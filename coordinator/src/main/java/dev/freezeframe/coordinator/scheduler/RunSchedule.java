@@ -15,6 +15,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 
 /**
  * One unfinished run's ready tasks, and the capacity that its assigned and proposed attempts take.
@@ -37,6 +38,7 @@ final class RunSchedule {
   private record Reservation(String worker, WorkerPool.Usage usage) {}
 
   final PlacementPlan placementPlan;
+  final WaitGraph waitGraph;
 
   private final Run run;
   private final WorkerPool workers;
@@ -49,6 +51,12 @@ final class RunSchedule {
   private final Map<String, Integer> poolOccupancy = new HashMap<>();
   private final SnapshotList<ActivityReport.Activity> activities;
   private final BitSet proposedTasks = new BitSet();
+
+  /** Receivers that stay out of the queues. Views share the set, so it is only ever replaced. */
+  private BitSet deferredReceivers = new BitSet();
+
+  private boolean defersReceivers;
+  private boolean reservesMemory;
   private boolean holdsCpus;
   private long usedMilliCpus;
   private double meanDurationMs = MAX_QUEUED_TASK_DURATION_MS;
@@ -58,6 +66,7 @@ final class RunSchedule {
     this.workers = workers;
     this.timers = timers;
     this.placementPlan = new PlacementPlan(run, workers);
+    this.waitGraph = new WaitGraph(run);
     TaskGraph graph = run.getGraph();
     this.priorityOrder = ReadyQueue.createPriorityOrder(graph::getPriority);
     this.activities =
@@ -65,7 +74,7 @@ final class RunSchedule {
             Collections.nCopies(graph.getTaskCount(), ActivityReport.Activity.FETCHING_INPUTS));
     this.holdsCpus = RunStates.isRunning(run.getHeader());
     for (int task = 0; task < graph.getTaskCount(); task++) {
-
+      reservesMemory |= getRequirements(task).getMemoryBytes() > 0;
       synchronizeTask(task);
     }
   }
@@ -93,7 +102,7 @@ final class RunSchedule {
     } else {
       releaseCapacity(task);
     }
-    if (run.isReady(task)) {
+    if (run.isReady(task) && !deferredReceivers.get(task)) {
       enqueueTask(task);
     } else {
       dequeueTask(task);
@@ -233,7 +242,7 @@ final class RunSchedule {
   /** Returns the other ready tasks on a cycle of channels with {@code task}. */
   List<Integer> getReadyCyclePeers(int task) {
     return run.getGraph().getChannelCycle(task).stream()
-        .filter(peer -> peer != task && isPlaceable(peer))
+        .filter(peer -> peer != task && isPlaceable(peer) && !deferredReceivers.get(peer))
         .toList();
   }
 
@@ -246,12 +255,51 @@ final class RunSchedule {
     return run.isReady(task) && !proposedTasks.get(task);
   }
 
+  boolean reservesMemory() {
+    return reservesMemory;
+  }
+
+  Stream<MemoryDeadlockResolver.Receiver> getWaitingReceivers() {
+    return reservations.entrySet().stream()
+        .filter(
+            entry ->
+                entry.getValue().usage().memoryBytes() > 0
+                    && activities.get(entry.getKey()) == ActivityReport.Activity.RECEIVING)
+        .map(
+            entry ->
+                new MemoryDeadlockResolver.Receiver(
+                    this, entry.getKey(), entry.getValue().worker()));
+  }
+
+  /** From now on, the tasks of {@link WaitGraph#findDeferrableReceivers} are not placed. */
+  void startDeferringReceivers() {
+    defersReceivers = true;
+    updateDeferredReceivers();
+  }
+
+  /** Returns whether the set of deferred receivers has changed. */
+  boolean updateDeferredReceivers() {
+    if (!defersReceivers) {
+      return false;
+    }
+    BitSet changed = (BitSet) deferredReceivers.clone();
+    deferredReceivers = waitGraph.findDeferrableReceivers();
+    changed.xor(deferredReceivers);
+    changed.stream().forEach(this::synchronizeTask);
+    return !changed.isEmpty();
+  }
+
   SchedulingView createView() {
     Map<Requirements, SchedulingView.Obstacle> obstacles = new HashMap<>();
-    queues
-        .keySet()
-        .forEach(requirements -> obstacles.put(requirements, findObstacle(requirements)));
-    return new SchedulingView(activities.takeSnapshot(), Collections.unmodifiableMap(obstacles));
+    queues.forEach(
+        (requirements, queue) ->
+            obstacles.put(
+                requirements,
+                queue.isDeadlocked
+                    ? SchedulingView.Obstacle.CYCLE_MEMORY
+                    : findObstacle(requirements)));
+    return new SchedulingView(
+        activities.takeSnapshot(), Collections.unmodifiableMap(obstacles), deferredReceivers::get);
   }
 
   private SchedulingView.Obstacle findObstacle(Requirements requirements) {

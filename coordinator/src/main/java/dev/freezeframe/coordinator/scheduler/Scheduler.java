@@ -39,6 +39,9 @@ import java.util.function.Consumer;
  * waits briefly for one of their holders.
  */
 public final class Scheduler implements StateListener, SessionListener {
+  /** The author of the scheduler's own commands in a run's history. No token can have this name. */
+  public static final String USER = "(scheduler)";
+
   /**
    * Each assignment causes frames, reports and a completion. Bounding those that await their commit
    * keeps the control thread's queue short, which a pause has to pass about ten times.
@@ -56,6 +59,7 @@ public final class Scheduler implements StateListener, SessionListener {
   private final Sessions sessions;
   private final ControlThread thread;
   private final CoalescedAction pass;
+  private final MemoryDeadlockResolver deadlocks;
   private final WorkerPool workers = new WorkerPool();
   private final Map<Run, RunSchedule> schedules = new LinkedHashMap<>();
 
@@ -72,6 +76,8 @@ public final class Scheduler implements StateListener, SessionListener {
     this.sessions = sessions;
     this.thread = thread;
     this.pass = new CoalescedAction(thread, this::placeReadyTasks);
+    this.deadlocks =
+        new MemoryDeadlockResolver(schedules.values(), workers, proposals, thread, pass);
   }
 
   @Override
@@ -175,10 +181,11 @@ public final class Scheduler implements StateListener, SessionListener {
 
   public SchedulingView createView(Run run) {
     RunSchedule schedule = schedules.get(run);
-    return schedule != null ? schedule.createView() : new SchedulingView(List.of(), Map.of());
+    return schedule != null ? schedule.createView() : SchedulingView.EMPTY;
   }
 
   private void placeReadyTasks() {
+    deadlocks.requestCheck();
     Queue<Candidate> candidates =
         new PriorityQueue<>(
             Comparator.comparingLong(candidate -> candidate.schedule().getUsedMilliCpus()));

@@ -51,13 +51,7 @@ final class WorkerPool {
     }
 
     boolean matches(Requirements requirements) {
-      return registration.getSlots() > 0
-          && requirements.getMemoryBytes() <= registration.getMemoryBytes()
-          && (requirements.getLabelsCount() == 0
-              || registration
-                  .getLabelsMap()
-                  .entrySet()
-                  .containsAll(requirements.getLabelsMap().entrySet()));
+      return MemoryPacking.matches(registration, requirements);
     }
 
     boolean fits(Requirements requirements, Scope scope) {
@@ -170,6 +164,10 @@ final class WorkerPool {
 
   boolean hasMatchingWorker(Requirements requirements) {
     return accepting.stream().anyMatch(load -> load.matches(requirements));
+  }
+
+  List<WorkerDescriptor> getAcceptingWorkers() {
+    return accepting.stream().map(load -> load.registration).toList();
   }
 
   String getMachine(String worker) {

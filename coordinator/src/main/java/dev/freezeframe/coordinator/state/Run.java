@@ -218,6 +218,11 @@ public final class Run {
     return progress.hasUnblockedTasks();
   }
 
+  /** Returns the failed tasks, and the unfinished ones that wait for their outputs or messages. */
+  public BitSet getBlockedTasks() {
+    return (BitSet) progress.getBlockedTasks().clone();
+  }
+
   public boolean hasFailures() {
     return progress.hasFailures();
   }

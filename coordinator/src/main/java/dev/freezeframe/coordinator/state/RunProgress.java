@@ -82,10 +82,15 @@ final class RunProgress {
     if (failed.isEmpty()) {
       return !unfinished.isEmpty();
     }
-    failed.stream().filter(task -> !blocked.get(task)).forEach(this::blockDownstream);
     BitSet unblocked = (BitSet) unfinished.clone();
-    unblocked.andNot(blocked);
+    unblocked.andNot(getBlockedTasks());
     return !unblocked.isEmpty();
+  }
+
+  /** The caller must not modify the set. */
+  BitSet getBlockedTasks() {
+    failed.stream().filter(task -> !blocked.get(task)).forEach(this::blockDownstream);
+    return blocked;
   }
 
   private void blockDownstream(int failedTask) {

@@ -10,6 +10,7 @@ import java.time.Duration;
  */
 record ClusterShape(int workerCount, int machineCount, int slotCount, boolean relayed) {
   static final int COORDINATOR_COUNT = 3;
+  static final long WORKER_MEMORY_BYTES = 4L << 30;
   static final Duration LEASE_DURATION = ClusterTimeouts.DEFAULT.leaseDuration().dividedBy(5);
   static final Duration WATCHDOG_GRACE = ClusterTimeouts.DEFAULT.watchdogGrace().dividedBy(5);
   static final Duration FENCE_TIMEOUT =

@@ -42,13 +42,29 @@ final class ProgressCheck {
     }
   }
 
-  private void completeRun(String run) {
+  void resumeAllRuns() {
+    for (String run : simulation.state.getRunIds()) {
+      deleteBreakpoints(run);
+      waitUntil(
+          run,
+          "a resume",
+          simulation.client.execute(
+                  run, Commands.createResume().setExpectedEpoch(getHeader(run).getEpoch()))
+              ::isDone);
+    }
+  }
+
+  private void deleteBreakpoints(String run) {
     for (Breakpoint breakpoint : getHeader(run).getBreakpointsList()) {
       waitUntil(
           run,
           "a breakpoint's deletion",
           simulation.client.deleteBreakpoint(run, breakpoint.getId())::isDone);
     }
+  }
+
+  private void completeRun(String run) {
+    deleteBreakpoints(run);
     for (int commandCount = 0; commandCount < MAX_COMMAND_COUNT; commandCount++) {
       RunHeader header = getHeader(run);
       if (header.getState() == RunHeader.State.SUCCEEDED

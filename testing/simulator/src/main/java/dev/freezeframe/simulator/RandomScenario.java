@@ -14,12 +14,21 @@ final class RandomScenario {
   private final long seed;
   private final EventQueue events;
   private final Simulation simulation;
+  private final boolean reservesMemory;
   private boolean faulty = true;
 
   RandomScenario(long seed, Interceptor interceptor) {
+    this(seed, interceptor, /* reservesMemory= */ false);
+  }
+
+  /** With {@code reservesMemory}, tasks compete for the memory of two workers. */
+  RandomScenario(long seed, Interceptor interceptor, boolean reservesMemory) {
     this.seed = seed;
+    this.reservesMemory = reservesMemory;
     events = new EventQueue(seed);
-    simulation = new Simulation(events, ClusterShape.generate(events), interceptor);
+    ClusterShape shape =
+        reservesMemory ? new ClusterShape(2, 2, 4, false) : ClusterShape.generate(events);
+    simulation = new Simulation(events, shape, interceptor);
   }
 
   void enableTrace(Consumer<String> output) {
@@ -31,7 +40,12 @@ final class RandomScenario {
     try {
       runWithFaults();
       simulation.runFor(RECOVERY_PERIOD);
-      new ProgressCheck(simulation).requireCompletion();
+      var progress = new ProgressCheck(simulation);
+      if (reservesMemory) {
+        // A paused run keeps its memory, so other runs may have to wait for its resume.
+        progress.resumeAllRuns();
+      }
+      progress.requireCompletion();
       return simulation.getEventCounts();
     } catch (AssertionError | RuntimeException e) {
       throw new AssertionError(
@@ -59,6 +73,6 @@ final class RandomScenario {
   }
 
   private void submitRun() {
-    simulation.client.submit(RandomWorkload.generate(events, () -> faulty));
+    simulation.client.submit(RandomWorkload.generate(events, () -> faulty, reservesMemory));
   }
 }

@@ -37,7 +37,7 @@ final class RandomWorkload {
   }
 
   /** Returns a workload whose attempts sometimes fail if they start while {@code mayFail} holds. */
-  static Workload generate(EventQueue events, BooleanSupplier mayFail) {
+  static Workload generate(EventQueue events, BooleanSupplier mayFail, boolean reservesMemory) {
     // Many short tasks without channels, as in a Ninja build, fill the queues of the workers.
     boolean isBuild = events.drawBoolean(0.25);
     var generator =
@@ -55,6 +55,9 @@ final class RandomWorkload {
         task.addOutputs("output");
       }
     }
+    if (reservesMemory) {
+      generator.tasks.forEach(generator::reserveMemory);
+    }
     RunCreated options =
         RunCreated.newBuilder()
             .setFailurePolicyValue(events.drawInt(0, FailurePolicy.FAILURE_POLICY_FREEZE_VALUE))
@@ -64,6 +67,13 @@ final class RandomWorkload {
         generator.tasks.stream().map(TaskPlan.Builder::build).toList(),
         options,
         generator::createProgram);
+  }
+
+  /** A whole cycle fits on one worker. Any other task may need all of a worker's memory. */
+  private void reserveMemory(TaskPlan.Builder task) {
+    int quarterCount = events.drawInt(0, task.hasChannelCycle() ? 1 : 4);
+    task.getRequirementsBuilder()
+        .setMemoryBytes(ClusterShape.WORKER_MEMORY_BYTES / 4 * quarterCount);
   }
 
   private void addBuildTask() {

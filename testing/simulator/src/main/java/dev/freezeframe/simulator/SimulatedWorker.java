@@ -54,6 +54,7 @@ final class SimulatedWorker implements SimulatedNode, WorkerPorts {
                     .setNonce(simulation.events.drawLong()))
             .setAddress(address)
             .setSlots(simulation.shape.slotCount())
+            .setMemoryBytes(ClusterShape.WORKER_MEMORY_BYTES)
             .build();
     logStorage = new SimulatedLogStorage(simulation, process);
     hub = new ChannelHub(process, new SimulatedPeerNetwork(simulation, this), logStorage);

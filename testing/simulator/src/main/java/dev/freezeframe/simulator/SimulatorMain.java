@@ -34,6 +34,11 @@ public final class SimulatorMain implements Callable<Integer> {
   @Option(names = "--trace", description = "Print every frame, record and task event.")
   boolean trace;
 
+  @Option(
+      names = "--memory",
+      description = "Let tasks reserve so much memory that they compete for it.")
+  boolean reservesMemory;
+
   public static void main(String[] arguments) {
     System.exit(new CommandLine(new SimulatorMain()).execute(arguments));
   }
@@ -50,7 +55,7 @@ public final class SimulatorMain implements Callable<Integer> {
   }
 
   private void runSeed(long seed) {
-    var scenario = new RandomScenario(seed, Interceptor.NONE);
+    var scenario = new RandomScenario(seed, Interceptor.NONE, reservesMemory);
     if (trace) {
       scenario.enableTrace(System.out::println);
     }

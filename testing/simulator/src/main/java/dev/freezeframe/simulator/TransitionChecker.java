@@ -1,5 +1,6 @@
 package dev.freezeframe.simulator;
 
+import dev.freezeframe.coordinator.scheduler.Scheduler;
 import dev.freezeframe.coordinator.state.RunStates;
 import dev.freezeframe.protocol.AttemptId;
 import dev.freezeframe.protocol.EpochCommand;
@@ -56,6 +57,9 @@ final class TransitionChecker {
         () -> "epoch " + after + " followed epoch " + before);
     EpochCommand command = record.getEpochCommand();
     if (after != before && record.hasEpochCommand()) {
+      if (command.getUser().equals(Scheduler.USER)) {
+        simulation.countEvent("receivers restarted to free memory");
+      }
       OptionalLong expectedEpoch = simulation.client.getExpectedEpoch(command);
       Property.P3_MONOTONIC_EPOCHS.check(
           expectedEpoch.orElse(before) == before,

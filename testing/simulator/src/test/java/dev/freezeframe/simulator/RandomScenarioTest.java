@@ -28,6 +28,16 @@ final class RandomScenarioTest {
   }
 
   @Test
+  void finishesEveryRunWhenMemoryIsScarce() {
+    Set<String> exercised = new HashSet<>();
+    for (long seed = 1; seed <= SEED_COUNT; seed++) {
+      exercised.addAll(
+          new RandomScenario(seed, Interceptor.NONE, /* reservesMemory= */ true).run().keySet());
+    }
+    assertThat(exercised).contains("receivers restarted to free memory");
+  }
+
+  @Test
   void sameSeedGivesSameTrace() {
     assertThat(recordTrace(3)).isEqualTo(recordTrace(3)).isNotEqualTo(recordTrace(4));
   }

@@ -109,6 +109,9 @@ final class WaitExplainer {
     if (!RunStates.mayAdvance(run.header(), task)) {
       return createWait(WaitReason.RESUME, "a resume");
     }
+    if (scheduling.isDeferred().test(task)) {
+      return createWait(WaitReason.CAPACITY, "the start of its senders, which may need its memory");
+    }
     Requirements requirements = run.graph().getTask(task).getRequirements();
     return switch (scheduling
         .obstacles()
@@ -119,6 +122,12 @@ final class WaitExplainer {
           createWait(
               WaitReason.MATCHING_WORKER,
               "a worker that offers " + formatRequirements(requirements));
+      case CYCLE_MEMORY ->
+          createWait(
+              WaitReason.MATCHING_WORKER,
+              "another worker that offers "
+                  + formatRequirements(requirements)
+                  + ", because the tasks on a cycle of channels do not fit in memory at once");
       case POOL -> createWait(WaitReason.POOL, "a slot in pool " + requirements.getPool());
     };
   }

@@ -98,6 +98,6 @@ public final class PauseWarmUp {
         List.of(missing),
         List.of(),
         Optional.of(timing),
-        new SchedulingView(List.of(), Map.of()));
+        SchedulingView.EMPTY);
   }
 }

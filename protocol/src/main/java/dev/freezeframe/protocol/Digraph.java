@@ -1,6 +1,5 @@
-package dev.freezeframe.workflow;
+package dev.freezeframe.protocol;
 
-import dev.freezeframe.protocol.TaskPlan;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -12,7 +11,7 @@ import java.util.function.Function;
 /**
  * A directed graph over task indexes. No algorithm here recurses, so a graph may have any depth.
  */
-final class Digraph {
+public final class Digraph {
   private static final int UNASSIGNED = -1;
 
   private final int[][] successors;
@@ -21,7 +20,8 @@ final class Digraph {
     this.successors = successors;
   }
 
-  static Digraph fromTasks(List<TaskPlan> tasks, Function<TaskPlan, List<Integer>> getTargets) {
+  public static Digraph fromTasks(
+      List<TaskPlan> tasks, Function<TaskPlan, List<Integer>> getTargets) {
     int[][] successors = new int[tasks.size()][];
     for (int vertex = 0; vertex < successors.length; vertex++) {
       List<Integer> targets = getTargets.apply(tasks.get(vertex));
@@ -31,7 +31,7 @@ final class Digraph {
     return new Digraph(successors);
   }
 
-  Digraph filterEdges(BiPredicate<Integer, Integer> isRetained) {
+  public Digraph filterEdges(BiPredicate<Integer, Integer> isRetained) {
     int[][] filtered = successors.clone();
     for (int vertex = 0; vertex < filtered.length; vertex++) {
       int origin = vertex;
@@ -46,7 +46,7 @@ final class Digraph {
   }
 
   /** Returns the vertices of an acyclic graph, each after its successors. */
-  int[] sortTopologically() {
+  public int[] sortTopologically() {
     int[] ranks = findComponents();
     int[] order = new int[ranks.length];
     for (int vertex = 0; vertex < ranks.length; vertex++) {
@@ -56,12 +56,12 @@ final class Digraph {
   }
 
   /** The caller must not modify the array. */
-  int[] getSuccessors(int vertex) {
+  public int[] getSuccessors(int vertex) {
     return successors[vertex];
   }
 
   /** Returns this graph plus the edges of {@code other} in the opposite direction. */
-  Digraph addReversed(Digraph other) {
+  public Digraph addReversed(Digraph other) {
     int[] degrees = new int[successors.length];
     for (int vertex = 0; vertex < successors.length; vertex++) {
       degrees[vertex] += successors[vertex].length;
@@ -83,14 +83,14 @@ final class Digraph {
    * Returns the strongly connected component of each vertex. Components are numbered from 0 so that
    * no edge leads to a higher number. In an acyclic graph the numbers are a topological ranking.
    */
-  int[] findComponents() {
+  public int[] findComponents() {
     return new ComponentSearch().searchAll();
   }
 
   /**
    * Returns a shortest cycle, with {@code start} at both ends. {@code start} must be on a cycle.
    */
-  List<Integer> findCycle(int start) {
+  public List<Integer> findCycle(int start) {
     int[] parents = createUnassignedArray();
     Queue<Integer> queue = new ArrayDeque<>(List.of(start));
     while (parents[start] == UNASSIGNED) {

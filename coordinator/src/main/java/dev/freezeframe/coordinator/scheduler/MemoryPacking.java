@@ -1,0 +1,81 @@
+package dev.freezeframe.coordinator.scheduler;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.freezeframe.protocol.Requirements;
+import dev.freezeframe.protocol.WorkerDescriptor;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/** Estimates whether tasks that must start together fit in the memory of some workers. */
+final class MemoryPacking {
+  private MemoryPacking() {}
+
+  /** Returns whether the worker could run the task if it had no other. */
+  static boolean matches(WorkerDescriptor worker, Requirements requirements) {
+    return worker.getSlots() > 0
+        && requirements.getMemoryBytes() <= worker.getMemoryBytes()
+        && (requirements.getLabelsCount() == 0
+            || worker
+                .getLabelsMap()
+                .entrySet()
+                .containsAll(requirements.getLabelsMap().entrySet()));
+  }
+
+  /**
+   * Packs the tasks by first-fit decreasing, and returns the requirements of the first that is left
+   * over. Tasks that match no worker are ignored.
+   *
+   * @param reservedBytes the memory that is not available, by worker ID
+   */
+  static Optional<Requirements> findOverflow(
+      Map<Requirements, Long> taskCounts,
+      List<WorkerDescriptor> workers,
+      Map<String, Long> reservedBytes) {
+    Map<String, Long> packedBytes = new HashMap<>();
+    List<Requirements> largestFirst =
+        taskCounts.keySet().stream()
+            .filter(requirements -> requirements.getMemoryBytes() > 0)
+            .sorted(
+                Comparator.comparingInt(Requirements::getLabelsCount)
+                    .thenComparingLong(Requirements::getMemoryBytes)
+                    .reversed())
+            .toList();
+    for (Requirements requirements : largestFirst) {
+      long remainingCount = requireNonNull(taskCounts.get(requirements));
+      boolean hasMatch = false;
+      for (int index = 0; index < workers.size() && remainingCount > 0; index++) {
+        WorkerDescriptor worker = workers.get(index);
+        if (matches(worker, requirements)) {
+          String id = worker.getIncarnation().getWorker();
+          long freeBytes =
+              worker.getMemoryBytes()
+                  - reservedBytes.getOrDefault(id, 0L)
+                  - packedBytes.getOrDefault(id, 0L);
+          long packedCount =
+              Math.clamp(freeBytes / requirements.getMemoryBytes(), 0, remainingCount);
+          packedBytes.merge(id, packedCount * requirements.getMemoryBytes(), Long::sum);
+          remainingCount -= packedCount;
+          hasMatch = true;
+        }
+      }
+      if (hasMatch && remainingCount > 0) {
+        return Optional.of(requirements);
+      }
+    }
+    return Optional.empty();
+  }
+
+  /** Returns how often each of the requirements occurs, in the order of first occurrence. */
+  static Map<Requirements, Long> countRequirements(Stream<Requirements> requirements) {
+    return requirements.collect(
+        Collectors.groupingBy(Function.identity(), LinkedHashMap::new, Collectors.counting()));
+  }
+}

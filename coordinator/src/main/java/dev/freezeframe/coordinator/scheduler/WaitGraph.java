@@ -1,0 +1,99 @@
+package dev.freezeframe.coordinator.scheduler;
+
+import dev.freezeframe.coordinator.state.Run;
+import dev.freezeframe.coordinator.state.TaskGraph;
+import dev.freezeframe.protocol.Digraph;
+import dev.freezeframe.protocol.TaskPlan;
+import dev.freezeframe.protocol.TaskState;
+import java.util.ArrayDeque;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.Deque;
+import java.util.List;
+import java.util.function.IntConsumer;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** Which unfinished tasks of one run may wait for which, through dependencies and channels. */
+final class WaitGraph {
+  private final Run run;
+
+  /** The strongly connected component of each task. Computed on first use, which is rare. */
+  private int @Nullable [] components;
+
+  WaitGraph(Run run) {
+    this.run = run;
+  }
+
+  /**
+   * Returns {@code roots} and the unfinished tasks that a path of unfinished tasks leads to from
+   * them.
+   */
+  BitSet findDownstreamTasks(IntStream roots) {
+    BitSet downstream = new BitSet();
+    Deque<Integer> frontier = new ArrayDeque<>();
+    IntConsumer visitTask =
+        task -> {
+          if (!downstream.get(task)) {
+            downstream.set(task);
+            frontier.push(task);
+          }
+        };
+    roots.forEach(visitTask);
+    while (!frontier.isEmpty()) {
+      getUnfinishedSuccessors(frontier.pop()).forEach(visitTask);
+    }
+    return downstream;
+  }
+
+  /**
+   * Returns the receivers that reserve memory and are downstream of a failed task, or of a pending
+   * one which cannot in turn wait for them. Deferring their start therefore blocks no run.
+   */
+  BitSet findDeferrableReceivers() {
+    TaskGraph graph = run.getGraph();
+    int[] componentsByTask = getComponents();
+    IntStream roots =
+        IntStream.range(0, graph.getTaskCount())
+            .filter(task -> run.getTask(task).getPhase() == TaskState.Phase.PENDING);
+    IntStream laterComponentEntries =
+        findDownstreamTasks(roots).stream()
+            .flatMap(
+                task ->
+                    getUnfinishedSuccessors(task)
+                        .filter(
+                            successor -> componentsByTask[successor] != componentsByTask[task]));
+    BitSet waiting = findDownstreamTasks(laterComponentEntries);
+    waiting.or(run.getBlockedTasks());
+    return waiting.stream()
+        .filter(
+            task ->
+                graph.getRequirements(task).getMemoryBytes() > 0
+                    && graph.getSenders(task).length > 0)
+        .collect(BitSet::new, BitSet::set, BitSet::or);
+  }
+
+  private int[] getComponents() {
+    if (components == null) {
+      List<TaskPlan> tasks = run.getGraph().getPlan().getTasksList();
+      components =
+          Digraph.fromTasks(tasks, TaskPlan::getDependenciesList)
+              .addReversed(Digraph.fromTasks(tasks, TaskPlan::getReceiversList))
+              .findComponents();
+    }
+    return components;
+  }
+
+  private IntStream getUnfinishedSuccessors(int task) {
+    TaskGraph graph = run.getGraph();
+    return IntStream.concat(
+            Arrays.stream(graph.getDependents(task)),
+            graph.getTask(task).getReceiversList().stream().mapToInt(Integer::intValue))
+        .filter(this::isUnfinished);
+  }
+
+  private boolean isUnfinished(int task) {
+    TaskState.Phase phase = run.getTask(task).getPhase();
+    return phase == TaskState.Phase.PENDING || phase == TaskState.Phase.ASSIGNED;
+  }
+}
