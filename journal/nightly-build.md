@@ -55,6 +55,44 @@ Commit 924921b, on 500 four-core machines: 158 s against a critical path of 79 s
 | 138 s | The last tests ended. Three of the last four were on one machine. |
 | 158 s | The last few outputs were saved, presumably from that machine, which still had 0.9 GB or more from tests that ended after 120 s. |
 
-Slow machines were not excluded. In the model, with 2% of the machines six times slower at transfers, the build took 198 to 222 s
-instead of 105 to 128. Giving only short tasks to machines that had been slower than their estimates gave 148 to 201 s. That is the
-next thing to build.
+## Wrong guess: slow machines
+
+The machine that finished last looked slow, so the plan was to keep long tasks off such machines. The timeline says otherwise. It had
+produced one of the three libraries, so every test that read the library preferred it, while it was also serving that library. The
+producers of the other two ran late tests as well.
+
+The 37 s compile that took 85 s was critical, and every task on its machine was slowed by about the same factor, even while little data
+moved. Compiles of over 15 s took a median of 1.7 times their CPU time. The hosts presumably withheld that time; it was not recorded.
+
+Links started a median of 11.8 s after their last producer, and tests 6.8 s. A ready task went to the first free worker, within
+milliseconds, which is why a preference for local inputs had saved so little.
+
+## Moving tasks instead of inputs
+
+A second throwaway model has 500 four-core machines that get about 80% of their CPU time. **These figures are simulated**: means of 30
+seeds whose bounds average 81 s. Single seeds differ by tens of seconds, so a few seconds of wall time mean nothing.
+
+| Each row adds one change | Wall, s | 99% of commands, s | Traffic, TB |
+| --- | --- | --- | --- |
+| As in the full run | 152 | 102 | 4.8 |
+| The wide link's inputs are prefetched | 150 | 102 | 4.8 |
+| Outputs with many dependents do not count for locality | 156 | 101 | 4.8 |
+| A task waits for a holder of its inputs as long as the fetch would take | 141 | 96 | 4.3 |
+| The replicas of a link's inputs go to one machine, with links spread evenly | 132 | 88 | 3.6 |
+
+| Variation of the last row, not built | Wall, s |
+| --- | --- |
+| Outputs with many dependents count again | 137 |
+| Replicas go to the machine of the link's first producer | 138 |
+| The wait is at most 3 s (with the chosen 10 s: 133) | 140 |
+| Machines that were 30% slower than their estimates are avoided | 132 |
+| The least loaded machine goes first | 133 |
+| Tasks become critical as the remaining work shrinks | 136 |
+| A critical task overcommits a holder instead of waiting | 136 |
+| No duration estimates | 170 |
+
+What remains in the model is the critical path itself: compiles of up to 60 s on CPUs that are partly withheld, and outputs of over
+1 GB that are saved after their command, whereas the bound saves them during it.
+
+The wait assumes 100 MB/s, about the rate of these machines. On a much faster network it is longer than the fetch that it avoids, but
+only while every slot of both holders is taken.
