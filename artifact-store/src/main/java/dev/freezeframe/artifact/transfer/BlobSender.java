@@ -22,6 +22,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.Semaphore;
+import java.util.function.BooleanSupplier;
 
 /**
  * Answers requests for blobs, from the store or from a transfer that is still arriving. It needs no
@@ -45,14 +46,16 @@ final class BlobSender {
   private final BlobStore store;
   private final BlobFetcher fetcher;
   private final BlobProxy proxy;
+  private final BooleanSupplier isBusy;
   private final DistributionTrees trees = new DistributionTrees();
 
   /** Thousands of workers may ask at once, and the heap has no room for a large buffer for each. */
   private final Semaphore largeBufferPermits = new Semaphore(32);
 
-  BlobSender(BlobStore store, BlobFetcher fetcher) {
+  BlobSender(BlobStore store, BlobFetcher fetcher, BooleanSupplier isBusy) {
     this.store = store;
     this.fetcher = fetcher;
+    this.isBusy = isBusy;
     this.proxy = new BlobProxy(fetcher.getClient());
   }
 
@@ -75,6 +78,11 @@ final class BlobSender {
   void sendRanges(RangeRequest request, RpcStream stream) throws IOException, InterruptedException {
     Digest digest = request.getDigest();
     if (request.hasForwardTo()) {
+      // Forwarded bytes cost CPU time twice, which a busy cluster does not have to spare.
+      if (isBusy.getAsBoolean()) {
+        throw new RpcException(
+            RpcErrorCode.RESOURCE_EXHAUSTED, "the worker is too busy to forward");
+      }
       proxy.forwardRanges(request, stream);
       return;
     }

@@ -18,23 +18,30 @@ import java.io.InputStream;
 import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.StandardOpenOption;
+import java.util.concurrent.atomic.AtomicInteger;
 
 /** The receiving end of one {@link BundleUpload}. */
 final class BundleReceiver {
   private final BlobStore store;
   private final StorageClient client;
   private final InputStream input;
-  private final FileAdvisor.Advice advice;
+  private final PutRequest request;
+  private final AtomicInteger largeUploadCount;
 
-  BundleReceiver(BlobStore store, StorageClient client, PutRequest request, InputStream input) {
+  /**
+   * {@code largeUploadCount} counts the large blobs that all uploads to this worker are sending.
+   */
+  BundleReceiver(
+      BlobStore store,
+      StorageClient client,
+      PutRequest request,
+      InputStream input,
+      AtomicInteger largeUploadCount) {
     this.store = store;
     this.client = client;
+    this.request = request;
     this.input = new BufferedInputStream(input);
-    // A replica that no task reads would displace more useful pages.
-    this.advice =
-        request.getKeepsPages()
-            ? FileAdvisor.Advice.WRITE_BACK
-            : FileAdvisor.Advice.WRITE_BACK_AND_DROP;
+    this.largeUploadCount = largeUploadCount;
   }
 
   /** Returns the receipt for the pinned bundle. */
@@ -52,18 +59,27 @@ final class BundleReceiver {
 
   private void receiveBlob(PutFrame header, Reservation reservation) throws IOException {
 
+    long sizeBytes =
+        header.hasOffer() ? header.getOffer().getToken().getSizeBytes() : header.getBlobSizeBytes();
+    int largeBlobCount = sizeBytes >= ReplicaSelector.MIN_LARGE_UPLOAD_BYTES ? 1 : 0;
+    largeUploadCount.addAndGet(largeBlobCount);
     try (TemporaryFile file = store.createTemporaryFile()) {
       Digest digest =
           header.hasOffer() ? fetchOffer(header.getOffer(), file) : readContent(header, file);
       reservation.addBlob(digest);
       store.installBlob(file, digest);
+    } finally {
+      largeUploadCount.addAndGet(-largeBlobCount);
     }
   }
 
   private Digest readContent(PutFrame header, TemporaryFile file) throws IOException {
     try (SpaceClaim claim = store.allocateFile(file, header.getBlobSizeBytes());
         OutputStream output =
-            writeBack(file, Files.newOutputStream(file.path(), StandardOpenOption.WRITE))) {
+            observeWrites(
+                file,
+                header.getBlobSizeBytes(),
+                Files.newOutputStream(file.path(), StandardOpenOption.WRITE))) {
       return BlobFrames.readBlob(
           header,
           input,
@@ -77,13 +93,26 @@ final class BundleReceiver {
     try (SpaceClaim claim = store.allocateFile(file, sizeBytes)) {
       Digest actual =
           new StripedDownload(client, sizeBytes, file.path(), claim::recordWrite)
-              .downloadOffer(offer, writeBack(file, OutputStream.nullOutputStream()));
+              .downloadOffer(
+                  offer, observeWrites(file, sizeBytes, OutputStream.nullOutputStream()));
       return BlobFrames.verifyTrailer(actual, input);
     }
   }
 
-  private OutputStream writeBack(TemporaryFile file, OutputStream output) {
+  private OutputStream observeWrites(TemporaryFile file, long sizeBytes, OutputStream output) {
+    // A replica that no task reads would displace more useful pages.
+    FileAdvisor.Advice advice =
+        request.getKeepsPages()
+            ? FileAdvisor.Advice.WRITE_BACK
+            : FileAdvisor.Advice.WRITE_BACK_AND_DROP;
+    // The producers of one consumer share its link, and their outputs have to cross it anyway.
+    var rateMonitor =
+        new UploadRateMonitor(
+            sizeBytes,
+            () -> request.getMinBytesPerSecond() / Math.max(1, largeUploadCount.get()),
+            System::nanoTime);
     return new ObservedOutputStream(
-        output, new WritebackObserver(store.getFileAdvisor(), file.path(), advice));
+        new ObservedOutputStream(output, rateMonitor),
+        new WritebackObserver(store.getFileAdvisor(), file.path(), advice));
   }
 }

@@ -21,8 +21,10 @@ import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.ThreadLocalRandom;
 
 /**
@@ -36,15 +38,26 @@ public final class BundleWriter implements BlobSink, AutoCloseable {
   private final BlobStore store;
   private final PinnedBundles pins;
   private final Optional<BundleUpload> replica;
+  private final Set<Path> linkedFiles;
   private final OutputStream replicaOutput;
   private final Reservation reservation;
   private final List<TemporaryFile> offeredFiles = new ArrayList<>();
 
   /** Takes ownership of {@code replica}. Without one, the bundle is saved only locally. */
   public BundleWriter(BlobStore store, PinnedBundles pins, Optional<BundleUpload> replica) {
+    this(store, pins, replica, new HashSet<>());
+  }
+
+  /**
+   * Successive tries to save one bundle share {@code linkedFiles}, so that they need not copy what
+   * an earlier one has linked.
+   */
+  public BundleWriter(
+      BlobStore store, PinnedBundles pins, Optional<BundleUpload> replica, Set<Path> linkedFiles) {
     this.store = store;
     this.pins = pins;
     this.replica = replica;
+    this.linkedFiles = linkedFiles;
     this.replicaOutput =
         replica.map(BundleUpload::getOutput).orElseGet(OutputStream::nullOutputStream);
     this.reservation = store.createReservation();
@@ -123,12 +136,14 @@ public final class BundleWriter implements BlobSink, AutoCloseable {
   }
 
   /** A file that has another link is not shared, because it could be modified through that link. */
-  private static boolean tryLink(Path file, TemporaryFile link) throws IOException {
-    if (!Files.getAttribute(file, "unix:nlink", NOFOLLOW_LINKS).equals(1)) {
+  private boolean tryLink(Path file, TemporaryFile link) throws IOException {
+    if (!linkedFiles.contains(file)
+        && !Files.getAttribute(file, "unix:nlink", NOFOLLOW_LINKS).equals(1)) {
       return false;
     }
     try {
       Files.createLink(link.path(), file);
+      linkedFiles.add(file);
       return true;
     } catch (FileSystemException _) {
       return false;

@@ -12,7 +12,6 @@ import dev.freezeframe.transport.rpc.StreamMethod;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.Map;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 
@@ -42,7 +41,7 @@ final class PeerMonitor {
   private final RpcClient rpc;
   private final Map<String, Contact> lastContacts = new ConcurrentHashMap<>();
 
-  private final Set<WorkerAddress> refreshingPeers = ConcurrentHashMap.newKeySet();
+  private final Map<WorkerAddress, CompletableFuture<Void>> refreshes = new ConcurrentHashMap<>();
 
   PeerMonitor(RpcClient rpc) {
     this.rpc = rpc;
@@ -93,16 +92,25 @@ final class PeerMonitor {
     }
   }
 
-  /** Pings in the background those of {@code peers} whose status is out of date. */
+  /**
+   * Pings in the background those of {@code peers} whose status is out of date. The result does not
+   * wait for pings that began earlier, whose peers may be dead.
+   */
   CompletableFuture<Void> refreshStatuses(Collection<WorkerAddress> peers) {
     return CompletableFuture.allOf(
         peers.stream()
-            .filter(peer -> !hasRecentStatus(peer) && refreshingPeers.add(peer))
-            .map(
-                peer ->
-                    CompletableFuture.runAsync(
-                        () -> refreshStatus(peer), Thread::startVirtualThread))
+            .filter(peer -> !refreshes.containsKey(peer))
+            .map(this::refreshStatus)
             .toArray(CompletableFuture<?>[]::new));
+  }
+
+  /** Completes once the status of {@code peer} is up to date, or its ping has failed. */
+  CompletableFuture<Void> refreshStatus(WorkerAddress peer) {
+    return hasRecentStatus(peer)
+        ? CompletableFuture.allOf()
+        : refreshes.computeIfAbsent(
+            peer,
+            _ -> CompletableFuture.runAsync(() -> runRefresh(peer), Thread::startVirtualThread));
   }
 
   void tryPingPeer(WorkerAddress peer) {
@@ -113,11 +121,11 @@ final class PeerMonitor {
     }
   }
 
-  private void refreshStatus(WorkerAddress peer) {
+  private void runRefresh(WorkerAddress peer) {
     try {
       tryPingPeer(peer);
     } finally {
-      refreshingPeers.remove(peer);
+      refreshes.remove(peer);
     }
   }
 

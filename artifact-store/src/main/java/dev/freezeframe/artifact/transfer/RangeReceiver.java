@@ -1,13 +1,9 @@
 package dev.freezeframe.artifact.transfer;
 
 import dev.freezeframe.protocol.ByteRange;
-import dev.freezeframe.protocol.files.Digests;
 import java.io.IOException;
 import java.io.OutputStream;
-import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
-import java.nio.file.Path;
-import java.nio.file.StandardOpenOption;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.Optional;
@@ -42,19 +38,16 @@ final class RangeReceiver {
   /**
    * Runs until it is interrupted, because it may have to take over the stripes of another route.
    */
-  void receiveStripes(StorageClient client, Path file) {
+  void receiveStripes(StorageClient client, StripeWriter writer) {
     try (PeerStream stream = client.requestRanges(route);
-        FileChannel output = FileChannel.open(file, StandardOpenOption.WRITE)) {
+        FileChannel output = writer.openChannel()) {
       while (true) {
         requestRanges(stream.getOutput());
         ByteRange range = requested.getFirst();
         if (range.getLengthBytes() == 0) {
           availableBytes = stream.readMessage(ByteRange.parser()).getLengthBytes();
         } else {
-          Digests.copyBytes(
-              stream.getInput(),
-              range.getLengthBytes(),
-              Channels.newOutputStream(output.position(range.getOffsetBytes())));
+          writer.copyStripe(stream.getInput(), range, output);
           schedule.markWritten(range);
         }
         requested.removeFirst();

@@ -6,6 +6,7 @@ import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.DoubleStream;
@@ -29,6 +30,11 @@ public final class ReplicaSelector {
   /** Longer, because the connection may be new, and that worker saves a whole transfer. */
   private static final long CONSUMER_STATUS_TIMEOUT_MS = 3_000;
 
+  /**
+   * Large, because rates in a busy cluster vary severalfold, and starting again adds to its load.
+   */
+  private static final int MAX_SLOWDOWN_FACTOR = 5;
+
   private record Rate(double bytesPerNano, long measuredNanos) {}
 
   private record Candidate(WorkerAddress peer, double estimatedNanos, long availableBytes) {}
@@ -45,10 +51,8 @@ public final class ReplicaSelector {
     long timeoutMs =
         Math.clamp(
             sizeBytes / UPLOAD_BYTES_PER_TIMEOUT_MS, MIN_STATUS_TIMEOUT_MS, MAX_STATUS_TIMEOUT_MS);
-    awaitStatuses(peers, timeoutMs);
-    uploadRates
-        .values()
-        .removeIf(rate -> System.nanoTime() - rate.measuredNanos() > MAX_RATE_AGE.toNanos());
+    awaitRefresh(client.getMonitor().refreshStatuses(peers), timeoutMs);
+    removeExpiredRates();
     return client.sortByHealth(
         peers.stream()
             .map(peer -> createCandidate(peer, sizeBytes))
@@ -66,16 +70,29 @@ public final class ReplicaSelector {
     if (client.isSuspect(consumer)) {
       return false;
     }
-    awaitStatuses(List.of(consumer), CONSUMER_STATUS_TIMEOUT_MS);
+    awaitRefresh(client.getMonitor().refreshStatus(consumer), CONSUMER_STATUS_TIMEOUT_MS);
     return hasSpace(client.getMonitor().getStatus(consumer), sizeBytes);
   }
 
-  private void awaitStatuses(List<WorkerAddress> peers, long timeoutMs) {
-    client
-        .getMonitor()
-        .refreshStatuses(peers)
-        .completeOnTimeout(null, timeoutMs, TimeUnit.MILLISECONDS)
-        .join();
+  /** Returns the rate below which an upload to {@code peer} should be abandoned, or zero. */
+  public double getMinBytesPerSecond(WorkerAddress peer) {
+    removeExpiredRates();
+    return uploadRates.entrySet().stream()
+            .filter(entry -> !entry.getKey().equals(peer))
+            .mapToDouble(entry -> entry.getValue().bytesPerNano() * 1e9)
+            .average()
+            .orElse(0)
+        / MAX_SLOWDOWN_FACTOR;
+  }
+
+  private void removeExpiredRates() {
+    uploadRates
+        .values()
+        .removeIf(rate -> System.nanoTime() - rate.measuredNanos() > MAX_RATE_AGE.toNanos());
+  }
+
+  private static void awaitRefresh(CompletableFuture<Void> refresh, long timeoutMs) {
+    refresh.completeOnTimeout(null, timeoutMs, TimeUnit.MILLISECONDS).join();
   }
 
   private static boolean hasSpace(StorageStatus status, long sizeBytes) {
@@ -91,6 +108,10 @@ public final class ReplicaSelector {
               new Rate(
                   (previous.bytesPerNano() + latest.bytesPerNano()) / 2, latest.measuredNanos()));
     }
+  }
+
+  public void recordAbandonedUpload(WorkerAddress peer, double minBytesPerSecond) {
+    uploadRates.put(peer, new Rate(minBytesPerSecond / 1e9, System.nanoTime()));
   }
 
   private Candidate createCandidate(WorkerAddress peer, long sizeBytes) {

@@ -76,7 +76,8 @@ public final class StorageClient {
         monitor::tryPingPeer);
   }
 
-  boolean isSuspect(WorkerAddress worker) {
+  /** Returns whether {@code worker} has recently failed a ping. */
+  public boolean isSuspect(WorkerAddress worker) {
     return monitor.isSuspect(worker);
   }
 

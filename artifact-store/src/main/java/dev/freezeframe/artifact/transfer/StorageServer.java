@@ -26,6 +26,8 @@ import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
 
 /** Serves a worker's blobs and pins to other nodes. */
@@ -34,6 +36,8 @@ public final class StorageServer {
   private final BlobStore store;
   private final PinnedBundles pins;
   private final BlobFetcher fetcher;
+  private final BlobSender sender;
+  private final AtomicInteger largeUploadCount = new AtomicInteger();
 
   /** Computes the only reply of a stream. */
   @FunctionalInterface
@@ -41,14 +45,16 @@ public final class StorageServer {
     MessageLite computeReply(Q request, InputStream input) throws IOException, InterruptedException;
   }
 
-  public StorageServer(BlobStore store, PinnedBundles pins, BlobFetcher fetcher) {
+  /** While {@code isBusy} holds, the worker forwards no large blobs between other workers. */
+  public StorageServer(
+      BlobStore store, PinnedBundles pins, BlobFetcher fetcher, BooleanSupplier isBusy) {
     this.store = store;
     this.pins = pins;
     this.fetcher = fetcher;
+    this.sender = new BlobSender(store, fetcher, isBusy);
   }
 
   public void registerMethods(RpcServer server) {
-    BlobSender sender = new BlobSender(store, fetcher);
     server.registerStream(
         StorageMethods.GET_BLOBS, (_, request, stream) -> sender.sendBlobs(request, stream));
     server.registerStream(
@@ -66,7 +72,8 @@ public final class StorageServer {
         server,
         StorageMethods.PUT_BLOBS,
         (request, input) ->
-            new BundleReceiver(store, fetcher.getClient(), request, input).receiveBundle(pins));
+            new BundleReceiver(store, fetcher.getClient(), request, input, largeUploadCount)
+                .receiveBundle(pins));
     registerHandler(server, StorageMethods.PREFETCH, (request, _) -> prefetchInputs(request));
     registerHandler(
         server, StorageMethods.FIND_MISSING, (request, _) -> findMissing(request.getDigestsList()));

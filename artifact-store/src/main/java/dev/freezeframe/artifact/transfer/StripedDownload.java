@@ -17,6 +17,7 @@ import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Semaphore;
@@ -48,10 +49,12 @@ public final class StripedDownload {
   private final long sizeBytes;
   private final Path file;
   private final StripeSchedule schedule;
+  private final StripeWriter writer;
   private final ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor();
   private final List<RangeReceiver> firstReceivers = new ArrayList<>();
   private final List<RangeRoute> forwardedRoutes = new ArrayList<>();
   private final Set<RangeRoute> addedRoutes = new HashSet<>();
+  private final Set<RangeRoute> failedRoutes = ConcurrentHashMap.newKeySet();
   private final long startNanos = System.nanoTime();
   private long rateCheckCount;
 
@@ -60,6 +63,7 @@ public final class StripedDownload {
     this.client = client;
     this.sizeBytes = sizeBytes;
     this.file = file;
+    this.writer = new StripeWriter(file);
     this.schedule = new StripeSchedule(sizeBytes, prefixListener);
   }
 
@@ -100,7 +104,11 @@ public final class StripedDownload {
 
   private RangeReceiver startReceiver(RangeRoute route) {
     var receiver = new RangeReceiver(route, schedule);
-    executor.execute(() -> receiver.receiveStripes(client, file));
+    executor.execute(
+        () -> {
+          receiver.receiveStripes(client, writer);
+          failedRoutes.add(route);
+        });
     return receiver;
   }
 
@@ -110,6 +118,7 @@ public final class StripedDownload {
       return;
     }
     rateCheckCount++;
+    releaseFailedForwarders();
     double remainingNanos = (double) elapsedNanos * (sizeBytes - receivedBytes) / receivedBytes;
     // The first checks would not yet show what the parallel routes achieve.
     if (rateCheckCount > 2 && remainingNanos > MIN_FORWARDING_DURATION.toNanos()) {
@@ -122,6 +131,15 @@ public final class StripedDownload {
           .sorted(Comparator.comparingInt(RangeRoute::connectionIndex))
           .limit(MAX_PARALLEL_ROUTES)
           .forEach(this::addRoute);
+    }
+  }
+
+  /** A forwarder refuses while it is busy, so it is worth asking again. */
+  private void releaseFailedForwarders() {
+    for (RangeRoute route : forwardedRoutes) {
+      if (failedRoutes.remove(route) && addedRoutes.remove(route)) {
+        ROUTE_PERMITS.release();
+      }
     }
   }
 

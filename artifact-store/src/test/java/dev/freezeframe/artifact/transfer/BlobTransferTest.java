@@ -9,6 +9,7 @@ import dev.freezeframe.artifact.store.Reservation;
 import dev.freezeframe.protocol.Bundle;
 import dev.freezeframe.protocol.Digest;
 import dev.freezeframe.protocol.FileEntry;
+import dev.freezeframe.protocol.PutRequest;
 import dev.freezeframe.protocol.WorkerAddress;
 import dev.freezeframe.protocol.files.BlobFrames;
 import dev.freezeframe.protocol.files.Digests;
@@ -252,6 +253,40 @@ class BlobTransferTest {
   }
 
   @Test
+  void forwardsOnlyOnceTheForwarderIsNoLongerBusy() throws Exception {
+    Path file = writeFile("file", (int) BundleWriter.MIN_OFFERED_BYTES);
+    holder.chunkDelay = Duration.ofMillis(250);
+    consumer.busy = true;
+
+    Future<Bundle> save =
+        executor.submit(() -> holder.saveTree(file, Optional.of(peer), consumer.address));
+    await().atMost(Duration.ofSeconds(30)).until(() -> consumer.forwardingRequestCount.get() > 1);
+    assertThat(consumer.sentBytes).hasValue(0);
+    consumer.busy = false;
+    await().atMost(Duration.ofSeconds(30)).until(() -> consumer.sentBytes.get() > 0);
+    holder.chunkDelay = Duration.ZERO;
+
+    assertThat(peer.containsBundle(save.get())).isTrue();
+  }
+
+  @Test
+  void abandonsAnUploadBelowItsMinimumRateAndOffersTheFileAgain() throws Exception {
+    Path file = writeFile("file", (int) BundleWriter.MIN_OFFERED_BYTES);
+    holder.chunkDelay = Duration.ofMillis(250);
+    holder.putRequest = PutRequest.newBuilder().setMinBytesPerSecond(20e6).build();
+
+    assertThatThrownBy(() -> holder.saveTree(file, Optional.of(peer)))
+        .hasMessageContaining("is too slow");
+    assertThat(peer.pins.listBlobs("bundle")).isEmpty();
+    assertThat(peer.store.getIncomingBytes()).isZero();
+
+    holder.chunkDelay = Duration.ZERO;
+    holder.putRequest = PutRequest.getDefaultInstance();
+    assertThat(consumer.containsBundle(holder.saveTree(file, Optional.of(consumer)))).isTrue();
+    assertThat(holder.sentBytes).hasValueGreaterThan(BundleWriter.MIN_OFFERED_BYTES);
+  }
+
+  @Test
   void ranksPeersForALargeUploadByRateAndLoad() throws Exception {
     assumeTrue(
         peer.store.getAvailableBytes() > 3 * peer.store.getHeadroomBytes(),
@@ -282,6 +317,19 @@ class BlobTransferTest {
 
     assertThat(selector.canStoreReplica(peer.address, STRIPED_BYTES)).isFalse();
     assertThat(selector.canStoreReplica(consumer.address, 1L << 60)).isFalse();
+  }
+
+  @Test
+  void waitsForAConsumerThatAnotherSaveIsAlreadyPinging() {
+    assumeTrue(
+        peer.store.getAvailableBytes() > 3 * peer.store.getHeadroomBytes(),
+        "a consumer with little space is refused");
+    peer.pingGate =
+        new CompletableFuture<Boolean>().completeOnTimeout(true, 300, TimeUnit.MILLISECONDS);
+    ReplicaSelector selector = new ReplicaSelector(holder.client);
+    selector.rankPeers(List.of(peer.address), 0);
+
+    assertThat(selector.canStoreReplica(peer.address, STRIPED_BYTES)).isTrue();
   }
 
   @Test

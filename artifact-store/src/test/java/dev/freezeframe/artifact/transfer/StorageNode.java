@@ -29,9 +29,11 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
@@ -46,7 +48,10 @@ final class StorageNode implements RpcServer, Closeable {
   final BlobFetcher fetcher;
   final WorkerAddress address;
   final AtomicInteger blobRequestCount = new AtomicInteger();
+  final AtomicInteger forwardingRequestCount = new AtomicInteger();
   final AtomicLong sentBytes = new AtomicLong();
+  volatile boolean busy;
+  volatile PutRequest putRequest = PutRequest.getDefaultInstance();
 
   /** Until it completes, each stream that this node serves stalls after its first large chunk. */
   volatile CompletableFuture<Boolean> transferGate = CompletableFuture.completedFuture(true);
@@ -57,6 +62,7 @@ final class StorageNode implements RpcServer, Closeable {
   /** Until it completes, this node answers no ping. */
   volatile CompletableFuture<Boolean> pingGate = CompletableFuture.completedFuture(true);
 
+  private final Set<Path> linkedFiles = new HashSet<>();
   private final Transport transport;
 
   StorageNode(String id, String machine, CertificateAuthority authority, Path directory)
@@ -75,7 +81,15 @@ final class StorageNode implements RpcServer, Closeable {
     pins = new PinnedBundles(store, Incarnation.newBuilder().setWorker(id).build(), () -> {});
     client = new StorageClient(transport.getRpcClient());
     fetcher = new BlobFetcher(store, client, address);
-    new StorageServer(store, pins, fetcher).registerMethods(this);
+    new StorageServer(
+            store,
+            pins,
+            fetcher,
+            () -> {
+              forwardingRequestCount.incrementAndGet();
+              return busy;
+            })
+        .registerMethods(this);
   }
 
   Bundle saveTree(Path file, Optional<StorageNode> peer, WorkerAddress... forwarders)
@@ -87,11 +101,9 @@ final class StorageNode implements RpcServer, Closeable {
             peer.isPresent()
                 ? Optional.of(
                     client.startUpload(
-                        peer.get().address,
-                        address,
-                        List.of(forwarders),
-                        PutRequest.getDefaultInstance()))
-                : Optional.empty())) {
+                        peer.get().address, address, List.of(forwarders), putRequest))
+                : Optional.empty(),
+            linkedFiles)) {
       return writer
           .pinBundle(
               Bundle.newBuilder()

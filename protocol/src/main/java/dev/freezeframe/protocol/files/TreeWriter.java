@@ -6,6 +6,7 @@ import dev.freezeframe.protocol.FileEntry;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.channels.Channels;
+import java.nio.file.DirectoryNotEmptyException;
 import java.nio.file.Files;
 import java.nio.file.InvalidPathException;
 import java.nio.file.Path;
@@ -87,11 +88,14 @@ public final class TreeWriter {
   /** Deletes whatever is at {@code path}, creates its parents and returns its location on disk. */
   public Path clearPath(String path) throws IOException {
     Path file = createParents(path);
-    if (Files.exists(file, NOFOLLOW_LINKS)) {
+    try {
+      // Unlike Files.exists with NOFOLLOW_LINKS, this creates no stack trace for a missing file.
+      Files.deleteIfExists(file);
+    } catch (DirectoryNotEmptyException _) {
       LocalFiles.deleteRecursively(file);
-      if (checkedDirectories.contains(path)) {
-        checkedDirectories.removeIf(directory -> FileTrees.isWithin(directory, path));
-      }
+    }
+    if (checkedDirectories.contains(path)) {
+      checkedDirectories.removeIf(directory -> FileTrees.isWithin(directory, path));
     }
     return file;
   }

@@ -16,10 +16,15 @@ import dev.freezeframe.protocol.files.BlobSink;
 import dev.freezeframe.transport.rpc.RpcErrorCode;
 import dev.freezeframe.transport.rpc.RpcException;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Saves bundles on this worker and on a second one: that of their consumer, or else a working peer
@@ -33,6 +38,8 @@ final class BundleSaver {
 
   /** What decides where the replica of an attempt's bundle goes. */
   record ReplicaHints(AttemptId attempt, OutputUse outputUse, long estimatedBytes) {}
+
+  private static final Logger LOGGER = LoggerFactory.getLogger(BundleSaver.class);
 
   /** For this long after a large output, further ones are likely enough to connect in advance. */
   private static final Duration EARLY_CONNECTION_DURATION = Duration.ofMinutes(2);
@@ -85,10 +92,30 @@ final class BundleSaver {
       throws IOException, InterruptedException {
     RpcException failure =
         new RpcException(RpcErrorCode.UNAVAILABLE, "no worker on a second machine is available");
-    for (WorkerAddress peer : rankCandidates(hints)) {
+    List<WorkerAddress> candidates = rankCandidates(hints);
+    Set<Path> linkedFiles = new HashSet<>();
+    for (WorkerAddress peer : candidates) {
+      // Only one upload may be abandoned, because this worker may be the slow end.
+      boolean mayAbandon =
+          peer.equals(candidates.getFirst())
+              && candidates.size() > 1
+              && !client.isSuspect(candidates.get(1));
+      double minBytesPerSecond = mayAbandon ? selector.getMinBytesPerSecond(peer) : 0;
       try {
-        return saveOnPeer(content, hints, peer);
+        BundleUpload upload = startUpload(peer, hints.outputUse(), minBytesPerSecond);
+        long startNanos = System.nanoTime();
+        SavedBundle saved = saveBundle(content, Optional.of(upload), linkedFiles);
+        selector.recordUpload(
+            peer, hints.estimatedBytes(), Duration.ofNanos(System.nanoTime() - startNanos));
+        return saved;
       } catch (RpcException e) {
+        if (e.getCode() == RpcErrorCode.RESOURCE_EXHAUSTED && minBytesPerSecond > 0) {
+          selector.recordAbandonedUpload(peer, minBytesPerSecond);
+        }
+        LOGGER
+            .atInfo()
+            .addKeyValue("peer", peer.getWorker())
+            .log("cannot store a replica: {}", e.getMessage());
         failure = e;
       }
     }
@@ -123,27 +150,24 @@ final class BundleSaver {
     }
   }
 
-  private SavedBundle saveOnPeer(BundleContent content, ReplicaHints hints, WorkerAddress peer)
-      throws IOException {
+  private BundleUpload startUpload(
+      WorkerAddress peer, OutputUse outputUse, double minBytesPerSecond) throws RpcException {
     PutRequest request =
         PutRequest.newBuilder()
-            .setKeepsPages(hints.outputUse() != OutputUse.OUTPUT_USE_FINAL)
+            .setKeepsPages(outputUse != OutputUse.OUTPUT_USE_FINAL)
+            .setMinBytesPerSecond(minBytesPerSecond)
             .build();
-    BundleUpload upload = client.startUpload(peer, self, peers, request);
-    long startNanos = System.nanoTime();
-    SavedBundle saved = saveBundle(content, Optional.of(upload));
-    selector.recordUpload(
-        peer, hints.estimatedBytes(), Duration.ofNanos(System.nanoTime() - startNanos));
-    return saved;
+    return client.startUpload(peer, self, peers, request);
   }
 
   SavedBundle saveLocally(BundleContent content) throws IOException {
-    return saveBundle(content, Optional.empty());
+    return saveBundle(content, Optional.empty(), new HashSet<>());
   }
 
-  private SavedBundle saveBundle(BundleContent content, Optional<BundleUpload> replica)
+  private SavedBundle saveBundle(
+      BundleContent content, Optional<BundleUpload> replica, Set<Path> linkedFiles)
       throws IOException {
-    try (BundleWriter writer = new BundleWriter(store, pins, replica)) {
+    try (BundleWriter writer = new BundleWriter(store, pins, replica, linkedFiles)) {
       return writer.pinBundle(content.addBlobs(writer));
     }
   }

@@ -21,6 +21,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -38,6 +39,7 @@ final class TaskLogs implements AutoCloseable {
   private final BlobStore store;
   private final PinnedBundles pins;
 
+  private final Set<Path> liveFiles = ConcurrentHashMap.newKeySet();
   private final Set<TaskLog> growingLogs = new HashSet<>();
   private final Thread limiter =
       Thread.ofVirtual().name("log-limiter").unstarted(this::enforceLimits);
@@ -57,7 +59,14 @@ final class TaskLogs implements AutoCloseable {
   }
 
   TaskLog createLog(AttemptId attempt) {
-    return new TaskLog(getLiveFile(attempt));
+    Path file = getLiveFile(attempt);
+    liveFiles.add(file);
+    return new TaskLog(file);
+  }
+
+  /** Returns the number of attempts that have not been destroyed. */
+  int getLiveLogCount() {
+    return liveFiles.size();
   }
 
   synchronized void startLimiting(TaskLog log) {
@@ -79,6 +88,7 @@ final class TaskLogs implements AutoCloseable {
   }
 
   void archiveLog(TaskLog log) {
+    liveFiles.remove(log.getFile());
     try (TemporaryFile file = new TemporaryFile(log.getFile());
         BundleWriter writer = new BundleWriter(store, pins, Optional.empty())) {
       completeLog(log);

@@ -61,7 +61,12 @@ public final class WorkerStorage implements SavedLogFetcher, Closeable {
       throws IOException {
     WorkerStorage storage = new WorkerStorage(transport, config, incarnation, dataDirectory);
     RpcServer server = transport.getRpcServer();
-    new StorageServer(storage.store, storage.pins, storage.fetcher).registerMethods(server);
+    new StorageServer(
+            storage.store,
+            storage.pins,
+            storage.fetcher,
+            () -> storage.logs.getLiveLogCount() >= Math.max(1, config.slots()))
+        .registerMethods(server);
     StorageServer.registerHandler(
         server, StorageMethods.READ_LOG, (request, _) -> storage.logs.readPage(request));
     return storage;
