@@ -88,8 +88,8 @@ class EarlyInputsIT {
   /** The consumer checks the files of all producers once the gate "consume" is open. */
   private static TestRun submitJoin(TaskProbe probe, int filesPerProducer, int fileBytes) {
     TestWorkflow workflow = cluster.createWorkflow();
-    TestWorkflow.TaskBuilder gate =
-        workflow.addTask("gate", probe.createCommand("wait_for_gate consume"));
+
+    workflow.addTask("gate", probe.createCommand("wait_for_gate consume"));
     TestWorkflow.TaskBuilder consumer =
         workflow
             .addTask("consumer", probe.createCommand("sha256sum --quiet -c *.sha256"))
@@ -111,7 +111,7 @@ class EarlyInputsIT {
           .env("BYTES", fileBytes)
           .outputs(files)
           .outputs(name + ".sha256");
-      gate.needs(name);
+
       consumer.inputs(files).inputs(name + ".sha256");
     }
     return workflow.submit();

@@ -80,7 +80,7 @@ final class BundleSaver {
     Thread.startVirtualThread(
         () -> {
           try {
-            client.connectToWorkers(locateConsumer(attempt, 0).stream().toList());
+            client.connectToWorkers(locateConsumer(attempt).stream().toList());
           } catch (InterruptedException _) {
             // The save connects if necessary.
           }
@@ -127,7 +127,7 @@ final class BundleSaver {
     if (hints.outputUse() == OutputUse.OUTPUT_USE_JOINED
         && sizeBytes >= ReplicaSelector.MIN_LARGE_UPLOAD_BYTES) {
       earlyConnectionExpiryNanos = System.nanoTime() + EARLY_CONNECTION_DURATION.toNanos();
-      Optional<WorkerAddress> consumer = locateConsumer(hints.attempt(), sizeBytes);
+      Optional<WorkerAddress> consumer = locateConsumer(hints.attempt());
       if (consumer.isPresent() && selector.canStoreReplica(consumer.get(), sizeBytes)) {
         return Stream.concat(consumer.stream(), client.sortByHealth(peers).stream())
             .distinct()
@@ -138,10 +138,9 @@ final class BundleSaver {
   }
 
   /** Returns the planned worker of the attempt's consumer, if that is on another machine. */
-  private Optional<WorkerAddress> locateConsumer(AttemptId attempt, long outputBytes)
-      throws InterruptedException {
+  private Optional<WorkerAddress> locateConsumer(AttemptId attempt) throws InterruptedException {
     try {
-      return leader.locateConsumer(attempt, outputBytes).stream()
+      return leader.locateConsumer(attempt).stream()
           .filter(worker -> !worker.getMachine().equals(self.getMachine()))
           .findFirst();
     } catch (RpcException _) {

@@ -69,11 +69,10 @@ final class LeaderClient implements AutoCloseable {
     return callLeader(StorageMethods.LOCATE_BUNDLE, attempt).getWorkersList();
   }
 
-  List<WorkerAddress> locateConsumer(AttemptId producer, long outputBytes)
-      throws RpcException, InterruptedException {
+  List<WorkerAddress> locateConsumer(AttemptId producer) throws RpcException, InterruptedException {
     return callLeader(
             StorageMethods.LOCATE_CONSUMER,
-            ConsumerRequest.newBuilder().setProducer(producer).setOutputBytes(outputBytes).build())
+            ConsumerRequest.newBuilder().setProducer(producer).build())
         .getWorkersList();
   }
 

@@ -19,7 +19,9 @@ import java.nio.file.Path;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Queue;
 import java.util.Set;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.stream.Collectors;
 
 /**
@@ -81,14 +83,19 @@ final class LinkedInputs {
             .distinct()
             .sorted(Comparator.comparingLong(Digest::getSizeBytes).reversed())
             .toList();
+    // Every damaged blob is discarded, so that one retry replaces all of them.
+    Queue<Digest> damaged = new ConcurrentLinkedQueue<>();
     ParallelTasks.runUntilFailure(
         digests,
         VERIFICATION_THREAD_COUNT,
         digest -> {
           if (!store.verifyBlob(digest)) {
-            throw new MissingBlobException(digest);
+            damaged.add(digest);
           }
         });
+    if (!damaged.isEmpty()) {
+      throw new MissingBlobException(damaged.remove());
+    }
   }
 
   /** Returns whether {@code input}, which must have passed {@link #verifyFiles}, was linked. */
