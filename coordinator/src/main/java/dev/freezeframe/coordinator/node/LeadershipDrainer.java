@@ -6,6 +6,7 @@ import dev.freezeframe.coordinator.control.ClusterView;
 import dev.freezeframe.coordinator.control.CoordinatorService;
 import dev.freezeframe.coordinator.http.ReplicaDirectory;
 import dev.freezeframe.coordinator.state.RefusalException;
+import dev.freezeframe.transport.BackgroundLoop;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Optional;
@@ -16,7 +17,7 @@ import org.slf4j.LoggerFactory;
  * Transfers leadership away whenever this replica leads on a drained machine. One transfer at the
  * start of a drain is not enough: no other replica may be ready then, or this one may be reelected.
  */
-final class LeadershipDrainer implements AutoCloseable {
+final class LeadershipDrainer {
   private static final Logger LOGGER = LoggerFactory.getLogger(LeadershipDrainer.class);
   private static final Duration CHECK_INTERVAL = Duration.ofSeconds(1);
 
@@ -26,8 +27,6 @@ final class LeadershipDrainer implements AutoCloseable {
   private final String machine;
   private final CoordinatorService coordinator;
   private final ReplicaDirectory replicas;
-  private final Thread thread =
-      Thread.ofVirtual().name("leadership-drainer").unstarted(this::runWhileOpen);
 
   private LeadershipDrainer(
       String machine, CoordinatorService coordinator, ReplicaDirectory replicas) {
@@ -36,28 +35,19 @@ final class LeadershipDrainer implements AutoCloseable {
     this.replicas = replicas;
   }
 
-  static LeadershipDrainer start(
+  static BackgroundLoop start(
       String machine, CoordinatorService coordinator, ReplicaDirectory replicas) {
     LeadershipDrainer drainer = new LeadershipDrainer(machine, coordinator, replicas);
-    drainer.thread.start();
-    return drainer;
+    BackgroundLoop loop =
+        new BackgroundLoop(Thread.ofVirtual().name("leadership-drainer"), drainer::checkLeadership);
+    loop.start();
+    return loop;
   }
 
-  @Override
-  public void close() {
-    thread.interrupt();
-  }
-
-  private void runWhileOpen() {
-    try {
-      while (true) {
-        Thread.sleep(CHECK_INTERVAL);
-        if (replicas.isLeader()) {
-          transferLeadershipIfDrained();
-        }
-      }
-    } catch (InterruptedException _) {
-      // The coordinator is stopping.
+  private void checkLeadership() throws InterruptedException {
+    Thread.sleep(CHECK_INTERVAL);
+    if (replicas.isLeader()) {
+      transferLeadershipIfDrained();
     }
   }
 

@@ -9,10 +9,10 @@ import dev.freezeframe.coordinator.control.Coordinator;
 import dev.freezeframe.coordinator.control.CoordinatorPorts;
 import dev.freezeframe.coordinator.control.CoordinatorService;
 import dev.freezeframe.coordinator.control.CoordinatorSettings;
-import dev.freezeframe.protocol.ControlThread;
 import dev.freezeframe.protocol.CoordinatorFrame;
 import dev.freezeframe.protocol.EpochCommand;
 import dev.freezeframe.protocol.LogRecord;
+import dev.freezeframe.protocol.ManualControlThread;
 import dev.freezeframe.protocol.PauseCommand;
 import dev.freezeframe.protocol.RecordBatch;
 import dev.freezeframe.protocol.RelayTarget;
@@ -25,10 +25,8 @@ import dev.freezeframe.protocol.WorkerFrame;
 import dev.freezeframe.protocol.WorkflowPlan;
 import dev.freezeframe.workflow.WorkflowPlanner;
 import java.time.Duration;
-import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.Map;
-import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.slf4j.Logger;
@@ -38,7 +36,7 @@ import org.slf4j.LoggerFactory;
  * Takes a private {@link Coordinator} through debug cycles and failovers, in memory. A follower
  * never executes the leader's code, so it would otherwise handle a failover in the interpreter.
  */
-public final class ProtocolWarmUp implements ControlThread, CoordinatorPorts {
+public final class ProtocolWarmUp implements CoordinatorPorts {
   /** The log events of this thread describe made-up runs and workers. */
   public static final String THREAD_NAME = "protocol-warm-up";
 
@@ -51,12 +49,11 @@ public final class ProtocolWarmUp implements ControlThread, CoordinatorPorts {
   /** Longer timers repeat or end a wait, and never fire here. */
   private static final Duration MAX_TIMER_DELAY = Duration.ofMillis(100);
 
-  private final Queue<Runnable> actions = new ArrayDeque<>();
-  private final Queue<Runnable> timers = new ArrayDeque<>();
+  private final ManualControlThread thread = new ManualControlThread(MAX_TIMER_DELAY);
   private final Map<String, ScriptedWorker> workers = new HashMap<>();
   private final Coordinator coordinator =
       new Coordinator(
-          new CoordinatorSettings(TIMEOUT, RELAY_GROUP_SIZE, RELAY_GROUP_SIZE), this, this);
+          new CoordinatorSettings(TIMEOUT, RELAY_GROUP_SIZE, RELAY_GROUP_SIZE), thread, this);
   private long term;
 
   ProtocolWarmUp(int workerCount) {
@@ -109,7 +106,7 @@ public final class ProtocolWarmUp implements ControlThread, CoordinatorPorts {
 
   private void startNextTerm() {
     coordinator.onLeadershipStarted(++term);
-    runUntilIdle();
+    thread.runUntilIdle();
   }
 
   private void executeCommand(String run, EpochCommand.Builder command) {
@@ -117,19 +114,13 @@ public final class ProtocolWarmUp implements ControlThread, CoordinatorPorts {
   }
 
   private <T> T getResult(CompletableFuture<T> future) {
-    runUntilIdle();
+    thread.runUntilIdle();
     return future.resultNow();
-  }
-
-  private void runUntilIdle() {
-    while (!actions.isEmpty() || !timers.isEmpty()) {
-      (actions.isEmpty() ? timers : actions).remove().run();
-    }
   }
 
   private void deliverFrame(String worker, WorkerFrame.Builder frame) {
     WorkerFrame parsed = reparseMessage(frame.build(), WorkerFrame.parser());
-    execute(() -> coordinator.onWorkerFrame(worker, parsed));
+    thread.execute(() -> coordinator.onWorkerFrame(worker, parsed));
   }
 
   private static <T extends MessageLite> T reparseMessage(T message, Parser<T> parser) {
@@ -153,33 +144,16 @@ public final class ProtocolWarmUp implements ControlThread, CoordinatorPorts {
 
   @Override
   public void propose(RecordBatch batch) {
-    execute(() -> coordinator.onCommitted(reparseMessage(batch, RecordBatch.parser())));
+    thread.execute(() -> coordinator.onCommitted(reparseMessage(batch, RecordBatch.parser())));
   }
 
   @Override
   public void confirmLeadership(Consumer<Boolean> onResult) {
-    execute(() -> onResult.accept(true));
+    thread.execute(() -> onResult.accept(true));
   }
 
   @Override
   public long getWallTimeMs() {
     return System.currentTimeMillis();
-  }
-
-  @Override
-  public long getNanoTime() {
-    return System.nanoTime();
-  }
-
-  @Override
-  public void execute(Runnable action) {
-    actions.add(action);
-  }
-
-  @Override
-  public void schedule(Duration delay, Runnable action) {
-    if (delay.compareTo(MAX_TIMER_DELAY) <= 0) {
-      timers.add(action);
-    }
   }
 }

@@ -5,44 +5,35 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.freezeframe.coordinator.state.Proposals;
 import dev.freezeframe.coordinator.state.RefusalException;
-import dev.freezeframe.protocol.ControlThread;
-import dev.freezeframe.protocol.CoordinatorFrame;
 import dev.freezeframe.protocol.LogRecord;
-import dev.freezeframe.protocol.RecordBatch;
 import dev.freezeframe.protocol.RunCancelled;
 import dev.freezeframe.protocol.RunCreated;
 import dev.freezeframe.protocol.WorkflowPlan;
 import java.time.Duration;
-import java.util.ArrayDeque;
-import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Consumer;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
-class SubmissionsTest implements ControlThread, CoordinatorPorts {
+class SubmissionsTest {
   private static final int TASK_COUNT = 10;
   private static final WorkflowPlan PLAN = createPlan();
   private static final long PLAN_BYTES = Submissions.splitPlan(PLAN).sizeBytes();
 
-  private final Queue<Runnable> actions = new ArrayDeque<>();
-  private final Coordinator coordinator =
-      new Coordinator(
+  private final SingleReplica replica =
+      new SingleReplica(
           new CoordinatorSettings(
-              Duration.ofHours(1), 1, 1, 1, /* maxUnfinishedPlanBytes= */ PLAN_BYTES),
-          this,
-          this);
-
-  @BeforeEach
-  void startTerm() {
-    coordinator.onLeadershipStarted(1);
-  }
+              Duration.ofHours(1), 1, 1, 1, /* maxUnfinishedPlanBytes= */ PLAN_BYTES));
+  private final Coordinator coordinator = replica.getCoordinator();
 
   @Test
   void chunksAreCommittedInOrder() {
-    String run = getResult(submitPlan("key"));
+    String run = replica.getResult(submitPlan("key"));
 
-    assertThat(getResult(coordinator.getService().getRun(run)).graph().getPlan().getTasksList())
+    assertThat(
+            replica
+                .getResult(coordinator.getService().getRun(run))
+                .graph()
+                .getPlan()
+                .getTasksList())
         .isEqualTo(PLAN.getTasksList());
   }
 
@@ -51,17 +42,17 @@ class SubmissionsTest implements ControlThread, CoordinatorPorts {
     CompletableFuture<String> first = submitPlan("first");
 
     assertRefused(submitPlan("second"));
-    assertThat(getResult(first)).isEqualTo("r-1");
+    assertThat(replica.getResult(first)).isEqualTo("r-1");
   }
 
   @Test
   void limitSurvivesASnapshotAndEndsWithTheRun() {
-    String run = getResult(submitPlan("first"));
+    String run = replica.getResult(submitPlan("first"));
     coordinator.restoreSnapshot(coordinator.takeSnapshot());
     coordinator.onLeadershipStarted(2);
     assertRefused(submitPlan("second"));
 
-    getResult(
+    replica.getResult(
         coordinator
             .getService()
             .commit(
@@ -70,14 +61,14 @@ class SubmissionsTest implements ControlThread, CoordinatorPorts {
                     .setRunCancelled(RunCancelled.getDefaultInstance())
                     .build()));
 
-    assertThat(getResult(submitPlan("second"))).isEqualTo("r-2");
+    assertThat(replica.getResult(submitPlan("second"))).isEqualTo("r-2");
   }
 
   @Test
   void repeatedSubmissionAtTheLimitReturnsTheFirstRun() {
-    String run = getResult(submitPlan("key"));
+    String run = replica.getResult(submitPlan("key"));
 
-    assertThat(getResult(submitPlan("key"))).isEqualTo(run);
+    assertThat(replica.getResult(submitPlan("key"))).isEqualTo(run);
   }
 
   /** Each task fills a chunk. */
@@ -98,50 +89,11 @@ class SubmissionsTest implements ControlThread, CoordinatorPorts {
   }
 
   private void assertRefused(CompletableFuture<String> submission) {
-    assertThatThrownBy(() -> getResult(submission))
+    assertThatThrownBy(() -> replica.getResult(submission))
         .rootCause()
         .isInstanceOf(RefusalException.class)
         .hasMessage(
             "the plans of unfinished runs have %d bytes, and %d more would exceed the limit of %d",
             PLAN_BYTES, PLAN_BYTES, PLAN_BYTES);
   }
-
-  private <T> T getResult(CompletableFuture<T> future) {
-    while (!actions.isEmpty()) {
-      actions.remove().run();
-    }
-    assertThat(future).isDone();
-    return future.join();
-  }
-
-  @Override
-  public void propose(RecordBatch batch) {
-    execute(() -> coordinator.onCommitted(batch));
-  }
-
-  @Override
-  public void confirmLeadership(Consumer<Boolean> onResult) {
-    execute(() -> onResult.accept(true));
-  }
-
-  @Override
-  public void sendToWorker(String worker, CoordinatorFrame frame) {}
-
-  @Override
-  public long getWallTimeMs() {
-    return 0;
-  }
-
-  @Override
-  public long getNanoTime() {
-    return 0;
-  }
-
-  @Override
-  public void execute(Runnable action) {
-    actions.add(action);
-  }
-
-  @Override
-  public void schedule(Duration delay, Runnable action) {}
 }

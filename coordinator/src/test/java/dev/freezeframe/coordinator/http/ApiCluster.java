@@ -27,6 +27,7 @@ import dev.freezeframe.protocol.SourceReplacement;
 import dev.freezeframe.protocol.TaskPlan;
 import dev.freezeframe.protocol.WorkflowPlan;
 import dev.freezeframe.protocol.WorkflowSettings;
+import dev.freezeframe.transport.HaltingControlThread;
 import dev.freezeframe.transport.NodeIdentity;
 import dev.freezeframe.transport.tls.CertificateAuthority;
 import dev.freezeframe.transport.tls.NodeCredentials;
@@ -49,7 +50,6 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
-import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
@@ -68,6 +68,7 @@ final class ApiCluster implements AutoCloseable {
   final List<LogRecord> log = Collections.synchronizedList(new ArrayList<>());
 
   private final ScheduledExecutorService executor = Executors.newSingleThreadScheduledExecutor();
+  private final ControlThread thread = new HaltingControlThread(executor);
   private final List<Replica> replicas = new ArrayList<>();
   private final Deque<AutoCloseable> resources = new ArrayDeque<>();
   private final Path caCertificate;
@@ -183,11 +184,10 @@ final class ApiCluster implements AutoCloseable {
     Files.delete(caCertificate);
   }
 
-  private final class Replica
-      implements CoordinatorPorts, ControlThread, ReplicaDirectory, SourceUploads {
+  private final class Replica implements CoordinatorPorts, ReplicaDirectory, SourceUploads {
     final int index;
     final Coordinator coordinator =
-        new Coordinator(new CoordinatorSettings(Duration.ofDays(1)), this, this);
+        new Coordinator(new CoordinatorSettings(Duration.ofDays(1)), thread, this);
     final FaultyProxy proxy;
     volatile int knownLeaderIndex = NO_LEADER;
 
@@ -210,13 +210,13 @@ final class ApiCluster implements AutoCloseable {
       resources.push(server);
       proxy = new FaultyProxy(server.getPort());
       resources.push(proxy);
-      execute(() -> coordinator.onWorkerConnected(ScriptedWorker.ID));
+      thread.execute(() -> coordinator.onWorkerConnected(ScriptedWorker.ID));
     }
 
     @Override
     public void propose(RecordBatch batch) {
       if (index == leaderIndex) {
-        execute(() -> commitBatch(batch));
+        thread.execute(() -> commitBatch(batch));
       }
     }
 
@@ -232,12 +232,12 @@ final class ApiCluster implements AutoCloseable {
     @Override
     public void confirmLeadership(Consumer<Boolean> onResult) {
       confirmationCount.incrementAndGet();
-      execute(() -> onResult.accept(index == leaderIndex));
+      thread.execute(() -> onResult.accept(index == leaderIndex));
     }
 
     @Override
     public void sendToWorker(String workerId, CoordinatorFrame frame) {
-      execute(
+      thread.execute(
           () ->
               worker
                   .answerFrame(frame)
@@ -247,21 +247,6 @@ final class ApiCluster implements AutoCloseable {
     @Override
     public long getWallTimeMs() {
       return System.currentTimeMillis();
-    }
-
-    @Override
-    public long getNanoTime() {
-      return System.nanoTime();
-    }
-
-    @Override
-    public void execute(Runnable action) {
-      executor.execute(action);
-    }
-
-    @Override
-    public void schedule(Duration delay, Runnable action) {
-      var _ = executor.schedule(action, delay.toNanos(), TimeUnit.NANOSECONDS);
     }
 
     @Override

@@ -3,8 +3,8 @@ package dev.freezeframe.coordinator.membership;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.freezeframe.coordinator.state.ClusterState;
-import dev.freezeframe.protocol.ControlThread;
 import dev.freezeframe.protocol.Incarnation;
+import dev.freezeframe.protocol.ManualControlThread;
 import dev.freezeframe.protocol.WorkerAddress;
 import dev.freezeframe.protocol.WorkerDescriptor;
 import dev.freezeframe.protocol.WorkerState;
@@ -12,48 +12,19 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.PriorityQueue;
-import java.util.Queue;
 import org.junit.jupiter.api.Test;
 
 class TopologyPlannerTest {
   private static final List<String> WORKERS = List.of("a", "b", "c", "d");
 
   private final ClusterState cluster = new ClusterState();
-  private final ManualThread thread = new ManualThread();
+  private final ManualControlThread thread = new ManualControlThread();
   private final Map<String, String> relaysByWorker = new HashMap<>();
-
-  /** Runs timers in the order of their delays. */
-  private static final class ManualThread implements ControlThread {
-    private final Queue<Map.Entry<Duration, Runnable>> timers =
-        new PriorityQueue<>(Map.Entry.comparingByKey());
-
-    @Override
-    public long getNanoTime() {
-      return 0;
-    }
-
-    @Override
-    public void execute(Runnable action) {
-      schedule(Duration.ZERO, action);
-    }
-
-    @Override
-    public void schedule(Duration delay, Runnable action) {
-      timers.add(Map.entry(delay, action));
-    }
-
-    void runTimersUpTo(Duration maxDelay) {
-      while (!timers.isEmpty() && timers.element().getKey().compareTo(maxDelay) <= 0) {
-        timers.remove().getValue().run();
-      }
-    }
-  }
 
   @Test
   void newLeaderGroupsByRegistrationWhateverTheOrderOfSessions() {
     startLeader(WORKERS.reversed());
-    thread.runTimersUpTo(Duration.ofSeconds(1));
+    thread.advanceTime(Duration.ofSeconds(1));
 
     assertThat(relaysByWorker).isEqualTo(Map.of("a", "", "b", "a", "c", "", "d", "c"));
   }
@@ -61,10 +32,10 @@ class TopologyPlannerTest {
   @Test
   void absentRelayIsReplacedOnlyAfterTheReconnectionTimeout() {
     startLeader(List.of("b", "c", "d"));
-    thread.runTimersUpTo(Duration.ofSeconds(1));
+    thread.advanceTime(Duration.ofSeconds(1));
     assertThat(relaysByWorker).isEmpty();
 
-    thread.runTimersUpTo(Duration.ofSeconds(2));
+    thread.advanceTime(Duration.ofMillis(1100));
     assertThat(relaysByWorker).isEqualTo(Map.of("b", "", "c", "", "d", "c"));
   }
 

@@ -12,6 +12,7 @@ import dev.freezeframe.protocol.Identifiers;
 import dev.freezeframe.protocol.TaskLogPage;
 import dev.freezeframe.protocol.TaskLogRequest;
 import dev.freezeframe.protocol.files.LocalFiles;
+import dev.freezeframe.transport.BackgroundLoop;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
@@ -41,8 +42,8 @@ final class TaskLogs implements AutoCloseable {
 
   private final Set<Path> liveFiles = ConcurrentHashMap.newKeySet();
   private final Set<TaskLog> growingLogs = new HashSet<>();
-  private final Thread limiter =
-      Thread.ofVirtual().name("log-limiter").unstarted(this::enforceLimits);
+  private final BackgroundLoop limiter =
+      new BackgroundLoop(Thread.ofVirtual().name("log-limiter"), this::enforceLimits);
 
   private TaskLogs(Path directory, BlobStore store, PinnedBundles pins) {
     this.directory = directory;
@@ -128,7 +129,7 @@ final class TaskLogs implements AutoCloseable {
 
   @Override
   public void close() {
-    limiter.interrupt();
+    limiter.close();
   }
 
   private Path getLiveFile(AttemptId attempt) {
@@ -157,24 +158,18 @@ final class TaskLogs implements AutoCloseable {
         .build();
   }
 
-  private void enforceLimits() {
-    try {
-      while (true) {
-        Thread.sleep(LIMIT_CHECK_INTERVAL);
-        for (TaskLog log : awaitGrowingLogs()) {
-          try {
-            log.enforceLimit();
-          } catch (IOException e) {
-            LOGGER
-                .atWarn()
-                .addKeyValue("file", log.getFile())
-                .setCause(e)
-                .log("cannot truncate a task log");
-          }
-        }
+  private void enforceLimits() throws InterruptedException {
+    Thread.sleep(LIMIT_CHECK_INTERVAL);
+    for (TaskLog log : awaitGrowingLogs()) {
+      try {
+        log.enforceLimit();
+      } catch (IOException e) {
+        LOGGER
+            .atWarn()
+            .addKeyValue("file", log.getFile())
+            .setCause(e)
+            .log("cannot truncate a task log");
       }
-    } catch (InterruptedException _) {
-      // The worker is stopping.
     }
   }
 

@@ -3,12 +3,12 @@ package dev.freezeframe.worker.node;
 import dev.freezeframe.protocol.Assignment;
 import dev.freezeframe.protocol.AttemptId;
 import dev.freezeframe.protocol.AttemptResult;
-import dev.freezeframe.protocol.ControlThread;
 import dev.freezeframe.protocol.CoordinatorFrame;
 import dev.freezeframe.protocol.DesiredState;
 import dev.freezeframe.protocol.EpochReport;
 import dev.freezeframe.protocol.Identifiers;
 import dev.freezeframe.protocol.Incarnation;
+import dev.freezeframe.protocol.ManualControlThread;
 import dev.freezeframe.protocol.RelayTarget;
 import dev.freezeframe.protocol.RelayedDirective;
 import dev.freezeframe.protocol.RunDirective;
@@ -24,8 +24,6 @@ import dev.freezeframe.worker.control.WorkerController;
 import dev.freezeframe.worker.control.WorkerPorts;
 import java.io.IOException;
 import java.time.Duration;
-import java.util.ArrayDeque;
-import java.util.Queue;
 import java.util.function.Consumer;
 
 /**
@@ -40,7 +38,7 @@ final class ControllerWarmUp {
   /** Passes the threshold of the JIT compiler even for methods that run once per pause. */
   private static final int CYCLE_COUNT = 100;
 
-  private final Queue<Runnable> actions = new ArrayDeque<>();
+  private final ManualControlThread thread = new ManualControlThread();
   private final WorkerController controller;
   private long sequence;
   private long epoch;
@@ -53,7 +51,7 @@ final class ControllerWarmUp {
                 .setIncarnation(Incarnation.newBuilder().setWorker(NAME))
                 .build(),
             Duration.ofDays(1),
-            new CallerThread(),
+            thread,
             new DisconnectedPorts(),
             (attempt, _, listener) -> {
               AttemptEndpoint endpoint = endpoints.createEndpoint(attempt, listener);
@@ -119,25 +117,7 @@ final class ControllerWarmUp {
   private void deliverFrame(CoordinatorFrame.Builder frame) throws IOException {
     controller.onCoordinatorFrame(
         NAME, CoordinatorFrame.parseFrom(frame.setTerm(TERM).build().toByteArray()));
-    while (!actions.isEmpty()) {
-      actions.remove().run();
-    }
-  }
-
-  /** Its clock does not advance, so no timer is ever due. */
-  private final class CallerThread implements ControlThread {
-    @Override
-    public long getNanoTime() {
-      return 0;
-    }
-
-    @Override
-    public void execute(Runnable action) {
-      actions.add(action);
-    }
-
-    @Override
-    public void schedule(Duration delay, Runnable action) {}
+    thread.runDueActions();
   }
 
   /** Serializes each frame for the leader and discards every effect. */

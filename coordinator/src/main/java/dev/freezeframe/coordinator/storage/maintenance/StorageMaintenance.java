@@ -7,6 +7,7 @@ import dev.freezeframe.coordinator.control.CoordinatorService;
 import dev.freezeframe.coordinator.state.RefusalException;
 import dev.freezeframe.protocol.LogRecord;
 import dev.freezeframe.protocol.RunDeleted;
+import dev.freezeframe.transport.BackgroundLoop;
 import dev.freezeframe.transport.config.CoordinatorConfig;
 import dev.freezeframe.transport.config.RetentionConfig;
 import java.time.Duration;
@@ -27,8 +28,9 @@ public final class StorageMaintenance implements AutoCloseable {
   private final Set<String> workersToAudit = ConcurrentHashMap.newKeySet();
 
   /** A platform thread, because scanning large runs would occupy a carrier of virtual threads. */
-  private final Thread thread =
-      Thread.ofPlatform().name("storage-maintenance").daemon().unstarted(this::runWhileOpen);
+  private final BackgroundLoop loop =
+      new BackgroundLoop(
+          Thread.ofPlatform().name("storage-maintenance").daemon(), this::runIfLeader);
 
   private StorageMaintenance(
       CoordinatorService coordinator, StorageClient client, CoordinatorConfig config) {
@@ -41,7 +43,7 @@ public final class StorageMaintenance implements AutoCloseable {
   public static StorageMaintenance start(
       CoordinatorService coordinator, StorageClient client, CoordinatorConfig config) {
     StorageMaintenance maintenance = new StorageMaintenance(coordinator, client, config);
-    maintenance.thread.start();
+    maintenance.loop.start();
     return maintenance;
   }
 
@@ -51,23 +53,17 @@ public final class StorageMaintenance implements AutoCloseable {
 
   @Override
   public void close() {
-    thread.interrupt();
+    loop.close();
   }
 
-  private void runWhileOpen() {
+  private void runIfLeader() throws InterruptedException {
+    Thread.sleep(PASS_INTERVAL);
     try {
-      while (true) {
-        Thread.sleep(PASS_INTERVAL);
-        try {
-          runWhileLeader();
-        } catch (RefusalException _) {
-          // This replica does not lead. Audits and grace periods start afresh when it does.
-        } catch (RuntimeException e) {
-          LOGGER.atError().setCause(e).log("storage maintenance failed and starts again");
-        }
-      }
-    } catch (InterruptedException _) {
-      // The coordinator is stopping.
+      runWhileLeader();
+    } catch (RefusalException _) {
+      // This replica does not lead. Audits and grace periods start afresh when it does.
+    } catch (RuntimeException e) {
+      LOGGER.atError().setCause(e).log("storage maintenance failed and starts again");
     }
   }
 

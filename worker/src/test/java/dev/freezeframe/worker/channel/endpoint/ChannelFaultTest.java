@@ -80,7 +80,7 @@ class ChannelFaultTest {
               .ifPresent(frame -> cluster.frames.addAll(List.of(frame, frame)));
       case 12 ->
           removeRandom(cluster.frames, random)
-              .ifPresent(_ -> cluster.execute(cluster::reconnectWorkers));
+              .ifPresent(_ -> cluster.thread.execute(cluster::reconnectWorkers));
       case 13 -> {
         if (random.nextInt(40) == 0 && liveSenders.containsKey(sender)) {
           receiver.setSavedSource(liveSenders.remove(sender), true);

@@ -1,0 +1,50 @@
+package dev.freezeframe.coordinator.control;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.freezeframe.protocol.CoordinatorFrame;
+import dev.freezeframe.protocol.ManualControlThread;
+import dev.freezeframe.protocol.RecordBatch;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+
+/**
+ * A leader without followers or a network, whose log commits at once. Its clock does not advance.
+ */
+public final class SingleReplica implements CoordinatorPorts {
+  private final ManualControlThread thread = new ManualControlThread();
+  private final Coordinator coordinator;
+
+  public SingleReplica(CoordinatorSettings settings) {
+    coordinator = new Coordinator(settings, thread, this);
+    coordinator.onLeadershipStarted(1);
+  }
+
+  public Coordinator getCoordinator() {
+    return coordinator;
+  }
+
+  public <T> T getResult(CompletableFuture<T> future) {
+    thread.runDueActions();
+    assertThat(future).isDone();
+    return future.join();
+  }
+
+  @Override
+  public void propose(RecordBatch batch) {
+    thread.execute(() -> coordinator.onCommitted(batch));
+  }
+
+  @Override
+  public void confirmLeadership(Consumer<Boolean> onResult) {
+    thread.execute(() -> onResult.accept(true));
+  }
+
+  @Override
+  public void sendToWorker(String worker, CoordinatorFrame frame) {}
+
+  @Override
+  public long getWallTimeMs() {
+    return 0;
+  }
+}
