@@ -19,6 +19,8 @@ class RandomFaultsIT {
 
     assertThat(figures.get("restarts acknowledged")).isPositive();
     assertThat(figures.get("messages read in flight")).isPositive();
+    assertThat(figures.get("attempts with over 1000 inputs")).isPositive();
+    assertThat(figures.get("logs verified")).isPositive();
     assertThat(figures.get("undeclared outputs verified")).isPositive();
     assertThat(figures.get("artifacts located after a drain")).isPositive();
     assertThat(figures.get("bytes collected after a deletion")).isPositive();

@@ -6,8 +6,10 @@ import dev.freezeframe.faults.history.Event.Artifact;
 import dev.freezeframe.faults.history.Event.Completion;
 import dev.freezeframe.faults.history.Event.HolderReply;
 import dev.freezeframe.faults.history.Event.Holders;
+import dev.freezeframe.faults.history.Event.LogReply;
 import dev.freezeframe.faults.history.Execution;
 import dev.freezeframe.faults.history.TaskSpec;
+import java.util.Optional;
 
 /** P5: a saved artifact has its producer's bytes, and is not recomputed without a cause. */
 final class DurabilityCheck extends RunCheck {
@@ -27,6 +29,7 @@ final class DurabilityCheck extends RunCheck {
         .distinct()
         .forEach(this::checkArtifact);
     run.listEvents(HolderReply.class).forEach(this::checkHolders);
+    run.listEvents(LogReply.class).forEach(this::checkLog);
     for (Execution execution : run.listExecutions()) {
       expectThat(
           execution.listActivities(Activity.Kind.CORRUPT_INPUT).isEmpty(),
@@ -41,6 +44,19 @@ final class DurabilityCheck extends RunCheck {
             task.name());
       }
     }
+  }
+
+  /** The task program prints only its stamp. */
+  private void checkLog(LogReply log) {
+    Optional<String> expected =
+        run.findFinalExecution(log.task()).map(execution -> execution.stamp().toString());
+    expectThat(
+        expected.equals(Optional.of(log.text())),
+        "the log of %s is \"%s\", but its final attempt wrote %s",
+        log.task(),
+        log.text(),
+        expected.orElse("nothing"));
+    report.addCount("logs verified", 1);
   }
 
   private void checkHolders(HolderReply listing) {

@@ -6,11 +6,18 @@ import dev.freezeframe.faults.history.Attempt;
 import dev.freezeframe.faults.history.Event.StatusReply;
 import dev.freezeframe.faults.history.Execution;
 import dev.freezeframe.faults.history.Interval;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.function.Function;
 
-/** P1: while a run is paused, only attempts that its status names as missing execute. */
+/**
+ * P1: while a run is paused, only attempts that its status names as missing execute, and none
+ * succeeds.
+ */
 final class FreezeCheck extends RunCheck {
   static final String FROZEN_COUNT = "frozen epochs";
+
+  private final Map<Long, Integer> succeededCountsByEpoch = new HashMap<>();
 
   FreezeCheck(RunRecords run, Report report) {
     super(Promise.P1_TRUTHFUL_FREEZE, run, report);
@@ -31,6 +38,14 @@ final class FreezeCheck extends RunCheck {
         "epoch %d is frozen without %s",
         status.epoch(),
         status.missing());
+    int succeededCount =
+        succeededCountsByEpoch.computeIfAbsent(status.epoch(), _ -> status.succeededCount());
+    expectThat(
+        status.succeededCount() == succeededCount,
+        "the paused epoch %d had both %d and %d succeeded tasks",
+        status.epoch(),
+        succeededCount,
+        status.succeededCount());
     Function<String, Interval> stoppedIntervals = run.computeStoppedIntervals(status);
     for (Execution execution : run.listExecutions()) {
       Attempt attempt = execution.getAttempt();

@@ -13,6 +13,8 @@ import java.util.Optional;
 
 /** P6: no output mixes two versions of an input, and final outputs come from final inputs. */
 final class ProvenanceCheck extends RunCheck {
+  private static final int MIN_FAN_IN = 1000;
+
   ProvenanceCheck(RunRecords run, Report report) {
     super(Promise.P6_SUPERSEDED_OUTPUTS, run, report);
   }
@@ -20,6 +22,11 @@ final class ProvenanceCheck extends RunCheck {
   @Override
   void checkRun() {
     run.listExecutions().forEach(this::checkVersions);
+    report.addCount(
+        "attempts with over " + MIN_FAN_IN + " inputs",
+        run.listExecutions().stream()
+            .filter(execution -> listInputs(execution).size() > MIN_FAN_IN)
+            .count());
     for (TaskSpec task : run.getSubmission().tasks()) {
       run.findFinalExecution(task.name()).ifPresent(execution -> checkFinalInputs(task, execution));
     }

@@ -40,7 +40,13 @@ public sealed interface Event {
       implements OfRun {}
 
   /** A status, whether it was requested or came in the reply to a command. */
-  record StatusReply(String run, Interval time, long epoch, RunState state, Set<Attempt> missing)
+  record StatusReply(
+      String run,
+      Interval time,
+      long epoch,
+      RunState state,
+      Set<Attempt> missing,
+      int succeededCount)
       implements OfRun {}
 
   /** The commands that begin an epoch. */
@@ -97,6 +103,9 @@ public sealed interface Event {
 
   /** Artifacts that were listed as saved, or downloaded. */
   record ArtifactReply(String run, Interval time, List<Artifact> artifacts) implements OfRun {}
+
+  /** The log of a task's final attempt. */
+  record LogReply(String run, String task, String text) implements OfRun {}
 
   /** The machines that hold the output of an attempt. */
   record Holders(Attempt attempt, Set<String> machines) {}

@@ -5,26 +5,33 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import dev.freezeframe.api.run.ArtifactInfo;
 import dev.freezeframe.client.ClientException;
 import dev.freezeframe.client.storage.DownloadClient;
+import dev.freezeframe.client.storage.LogClient;
 import dev.freezeframe.faults.history.Attempt;
 import dev.freezeframe.faults.history.ClockAnchor;
 import dev.freezeframe.faults.history.Event.Artifact;
 import dev.freezeframe.faults.history.Event.ArtifactReply;
 import dev.freezeframe.faults.history.Event.HolderReply;
 import dev.freezeframe.faults.history.Event.Holders;
+import dev.freezeframe.faults.history.Event.LogReply;
 import dev.freezeframe.faults.history.Interval;
 import dev.freezeframe.faults.history.Stamp;
+import dev.freezeframe.faults.history.TaskSpec;
 import dev.freezeframe.fixture.TemporaryDirectory;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.OptionalInt;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 
-/** Lists, downloads and records the artifacts of one run. */
+/** Lists, downloads and records the artifacts and logs of one run. */
 public final class ArtifactReader {
+  private static final int LOGS_PER_RUN = 16;
+
   private final Driver driver;
   private final String run;
   private final FileLayout layout;
@@ -67,6 +74,21 @@ public final class ArtifactReader {
         Driver.printProgress(
             run + ": cannot download the output of " + task + ": " + e.getMessage());
       }
+    }
+  }
+
+  /** Records the logs of the last {@value #LOGS_PER_RUN} of {@code tasks}, which have succeeded. */
+  void recordLogs(List<TaskSpec> tasks) {
+    LogClient logs = new LogClient(driver.getClient().getConnection());
+    for (TaskSpec task : tasks.subList(Math.max(0, tasks.size() - LOGS_PER_RUN), tasks.size())) {
+      String text =
+          Driver.retryRequest(
+              () -> {
+                ByteArrayOutputStream output = new ByteArrayOutputStream();
+                logs.copyLog(run, task.name(), OptionalInt.empty(), false, output);
+                return output.toString(UTF_8);
+              });
+      driver.getLog().appendEvent(new LogReply(run, task.name(), text));
     }
   }
 

@@ -6,6 +6,7 @@ import dev.freezeframe.api.inspection.ChannelInfo;
 import dev.freezeframe.api.inspection.ChannelList;
 import dev.freezeframe.api.inspection.MessageInfo;
 import dev.freezeframe.api.inspection.MessagePage;
+import dev.freezeframe.benchmarks.run.ParallelCalls;
 import dev.freezeframe.client.ClientException;
 import dev.freezeframe.client.InspectionClient;
 import dev.freezeframe.faults.history.Event.CutReply;
@@ -37,29 +38,42 @@ public final class CutReader {
    * Records the counters and the longest queues. Returns the length of the longest queue that was
    * read in full, which a fault or another client's command can prevent.
    */
-  public long recordCut() {
+  public long recordCut() throws InterruptedException {
     try {
       ChannelList cut = inspection.listChannels(run, null);
       if (cut.live()) {
         return 0;
       }
       log.appendEvent(new CutReply(run, cut));
-      long maxLength = 0;
-      for (ChannelInfo channel :
+      List<ChannelInfo> longestQueues =
           cut.channels().stream()
+              .filter(channel -> getQueueLength(channel) > 0)
               .sorted(Comparator.comparingLong(CutReader::getQueueLength).reversed())
               .limit(QUEUES_PER_CUT)
-              .toList()) {
-        if (getQueueLength(channel) > 0 && recordQueue(cut.epoch(), channel)) {
-          maxLength = Math.max(maxLength, getQueueLength(channel));
-        }
-      }
-      return maxLength;
+              .toList();
+      return ParallelCalls.mapAll(
+              longestQueues, QUEUES_PER_CUT, channel -> tryRecordQueue(cut.epoch(), channel))
+          .stream()
+          .reduce(0L, Math::max);
     } catch (ClientException e) {
-      if (e.getKind() != ClientException.Kind.STALE_EPOCH) {
-        Driver.printProgress(run + ": cannot read the cut: " + e.getMessage());
-      }
+      printFailure(e);
       return 0;
+    }
+  }
+
+  /** Returns the queue's length, or 0 if it could not be read in full. */
+  private long tryRecordQueue(long epoch, ChannelInfo channel) {
+    try {
+      return recordQueue(epoch, channel) ? getQueueLength(channel) : 0;
+    } catch (ClientException e) {
+      printFailure(e);
+      return 0;
+    }
+  }
+
+  private void printFailure(ClientException failure) {
+    if (failure.getKind() != ClientException.Kind.STALE_EPOCH) {
+      Driver.printProgress(run + ": cannot read the cut: " + failure.getMessage());
     }
   }
 

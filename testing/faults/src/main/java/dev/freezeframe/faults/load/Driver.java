@@ -110,29 +110,45 @@ public final class Driver implements AutoCloseable {
   }
 
   public RecordedRun submitRun(List<TaskSpec> tasks) throws IOException, InterruptedException {
-    String name = "faults-" + UUID.randomUUID();
-    Path file = resolveFile(name + ".json");
-    Map<String, Object> definitions = new LinkedHashMap<>();
-    tasks.forEach(task -> definitions.put(task.name(), createDefinition(task)));
-    Workflow workflow =
-        WorkflowReader.read(Files.write(file, Json.toBytes(Map.of("tasks", definitions))));
-    SubmitOptions options = new SubmitOptions(false, OnFailure.STOP, name);
-    long startMs = ClockAnchor.readMonotonicMs();
-    RunStatus status =
-        retryRequest(() -> WorkflowSubmitter.submitWorkflow(client, workflow, options));
-    return recordSubmission(status.run(), startMs, tasks, FileLayout.WORKFLOW);
+    return submitRun(tasks, tick);
   }
 
-  RecordedRun recordSubmission(String id, long startMs, List<TaskSpec> tasks, FileLayout layout) {
+  /** Submits a run whose tasks use {@code runTick} instead of the driver's tick. */
+  public RecordedRun submitRun(List<TaskSpec> tasks, Duration runTick)
+      throws IOException, InterruptedException {
+    String name = "faults-" + UUID.randomUUID();
+    Map<String, Object> definitions = new LinkedHashMap<>();
+    tasks.forEach(task -> definitions.put(task.name(), createDefinition(task, runTick)));
+    Files.write(resolveFile(name + ".json"), Json.toBytes(Map.of("tasks", definitions)));
+    long startMs = ClockAnchor.readMonotonicMs();
+    return recordSubmission(
+        submitWorkflow(name).run(), startMs, tasks, FileLayout.WORKFLOW, runTick);
+  }
+
+  /**
+   * Submits the workflow of {@code run} again with its idempotency key, which must create no run.
+   */
+  public void repeatSubmission(RecordedRun run) throws IOException, InterruptedException {
+    submitWorkflow(run.readStatus().name());
+  }
+
+  private RunStatus submitWorkflow(String name) throws IOException, InterruptedException {
+    Workflow workflow = WorkflowReader.read(resolveFile(name + ".json"));
+    SubmitOptions options = new SubmitOptions(false, OnFailure.STOP, name);
+    return retryRequest(() -> WorkflowSubmitter.submitWorkflow(client, workflow, options));
+  }
+
+  RecordedRun recordSubmission(
+      String id, long startMs, List<TaskSpec> tasks, FileLayout layout, Duration runTick) {
     log.appendEvent(
         new Submission(
-            id, Interval.since(startMs), tick.toMillis(), layout == FileLayout.NINJA, tasks));
-    RecordedRun run = new RecordedRun(this, id, tasks, layout);
+            id, Interval.since(startMs), runTick.toMillis(), layout == FileLayout.NINJA, tasks));
+    RecordedRun run = new RecordedRun(this, id, tasks, layout, runTick);
     undeletedRuns.add(run);
     return run;
   }
 
-  private Map<String, Object> createDefinition(TaskSpec task) {
+  private Map<String, Object> createDefinition(TaskSpec task, Duration runTick) {
     return Map.of(
         "run", "exec ./task",
         "inputs",
@@ -142,15 +158,15 @@ public final class Driver implements AutoCloseable {
         "outputs", FileLayout.WORKFLOW.getPath(task.name()),
         "sends_to", task.receivers(),
         "resources", Map.of("cpus", TASK_CPU_COUNT),
-        "env", createEnvironment(task, FileLayout.WORKFLOW));
+        "env", createEnvironment(task, FileLayout.WORKFLOW, runTick));
   }
 
-  Map<String, Object> createEnvironment(TaskSpec task, FileLayout layout) {
+  Map<String, Object> createEnvironment(TaskSpec task, FileLayout layout, Duration runTick) {
     return Map.ofEntries(
         Map.entry("RECORD_DIRECTORY", recordDirectory.toString()),
         Map.entry("PRODUCERS", String.join(" ", task.producers())),
         Map.entry("RECEIVERS", String.join(" ", task.receivers())),
-        Map.entry("TICK_MS", tick.toMillis()),
+        Map.entry("TICK_MS", runTick.toMillis()),
         Map.entry("TICK_COUNT", task.tickCount()),
         Map.entry("BATCH_SIZE", task.batchSize()),
         Map.entry("COOPERATIVE", task.cooperative()),

@@ -64,7 +64,7 @@ public final class NinjaClient implements AutoCloseable {
     long startMs = ClockAnchor.readMonotonicMs();
     Thread.ofPlatform().daemon().start(build);
     String id = Driver.waitForValue("the run of " + buildDirectory, this::findRun);
-    return driver.recordSubmission(id, startMs, tasks, FileLayout.NINJA);
+    return driver.recordSubmission(id, startMs, tasks, FileLayout.NINJA, driver.getTick());
   }
 
   private Optional<String> findRun() throws InterruptedException {

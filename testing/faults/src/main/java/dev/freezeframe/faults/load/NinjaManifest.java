@@ -53,7 +53,7 @@ final class NinjaManifest {
                 .filter(TaskSpec::isSource)
                 .map(FileLayout.NINJA::getPath)
                 .collect(Collectors.joining(" ")),
-            driver.createEnvironment(task, FileLayout.NINJA).entrySet().stream()
+            driver.createEnvironment(task, FileLayout.NINJA, driver.getTick()).entrySet().stream()
                 .map(variable -> NinjaPaths.quoteForShell(variable.toString()).replace("$", "$$"))
                 .collect(Collectors.joining(" ")),
             task.hasDepfile() && random.nextBoolean() ? "gcc" : "");

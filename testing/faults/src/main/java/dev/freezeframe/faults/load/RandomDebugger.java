@@ -28,9 +28,9 @@ public final class RandomDebugger {
   private final List<EpochCommand> pendingRestarts = new ArrayList<>();
   private RunStatus lastStatus;
 
-  public RandomDebugger(RecordedRun run, Duration tick, Random random) {
+  public RandomDebugger(RecordedRun run, Random random) {
     this.run = run;
-    this.tick = tick;
+    this.tick = run.getTick();
     this.random = random;
     this.taskNames =
         run.getTasks().stream()

@@ -55,13 +55,19 @@ public final class RecordedRun {
   private final String id;
   private final List<TaskSpec> tasks;
   private final FileLayout layout;
+  private final Duration tick;
 
-  RecordedRun(Driver driver, String id, List<TaskSpec> tasks, FileLayout layout) {
+  RecordedRun(Driver driver, String id, List<TaskSpec> tasks, FileLayout layout, Duration tick) {
     this.driver = driver;
     this.client = driver.getClient();
     this.id = id;
     this.tasks = tasks;
     this.layout = layout;
+    this.tick = tick;
+  }
+
+  Duration getTick() {
+    return tick;
   }
 
   String getId() {
@@ -220,7 +226,13 @@ public final class RecordedRun {
 
   /** Lets the tasks of a workload with a gate finish. */
   public void openGate() {
-    completeRestart(createCommand(CommandKind.RESTART, Workloads.GATE_TASK));
+    Driver.printProgress("opening the gate of " + id);
+    restartTask(Workloads.GATE_TASK);
+  }
+
+  /** Restarts a task or replaces a source, unless a breakpoint hit makes the command stale. */
+  public void restartTask(String name) {
+    completeRestart(createCommand(CommandKind.RESTART, name));
   }
 
   /** Waits until the tasks that run until they are released, and no others, are executing. */
@@ -247,9 +259,7 @@ public final class RecordedRun {
   /** Sleeps long enough that a task that executes is certain to record a heartbeat. */
   public void waitForHeartbeats() throws InterruptedException {
     Thread.sleep(
-        driver
-            .getTick()
-            .multipliedBy(Activity.MAX_GAP_TICKS)
+        tick.multipliedBy(Activity.MAX_GAP_TICKS)
             .plusMillis(2 * HistoryChecker.DEFAULT_CLOCK_TOLERANCE_MS));
   }
 
@@ -274,6 +284,7 @@ public final class RecordedRun {
         .getLog()
         .appendEvent(
             new Completion(id, Interval.since(startMs), commandsByEpoch, runCount, artifacts));
+    getArtifactReader().recordLogs(tasks);
   }
 
   void requestDeletion() {
@@ -324,7 +335,16 @@ public final class RecordedRun {
         status.missingTasks().stream()
             .map(task -> new Attempt(task.task(), task.attempt()))
             .collect(toSet());
-    driver.getLog().appendEvent(new StatusReply(id, time, status.epoch(), status.state(), missing));
+    driver
+        .getLog()
+        .appendEvent(
+            new StatusReply(
+                id,
+                time,
+                status.epoch(),
+                status.state(),
+                missing,
+                status.countTasks(TaskStatus.SUCCEEDED)));
     return status;
   }
 }

@@ -39,9 +39,10 @@ public final class RetainedRun {
     run.recordCompletion(run.getArtifactReader()::downloadAllArtifacts);
   }
 
-  /** Downloads the outputs again, deletes the run, and records how much space that frees. */
+  /** Reads the outputs and logs again, deletes the run, and records how much space that frees. */
   public void recordCollection() {
     List<Artifact> artifacts = Driver.retryRequest(run.getArtifactReader()::downloadAllArtifacts);
+    run.getArtifactReader().recordLogs(run.getTasks());
     long storedBytes = computeMinStoredBytes();
     Map<String, Long> initialSizes =
         Driver.waitForValue("stable blob stores", this::findStableStoreSizes);

@@ -15,6 +15,9 @@ public final class Workloads {
 
   public static final int UNTIL_RELEASED = Integer.MAX_VALUE;
 
+  /** The producers of {@link #createFanIn}. */
+  public static final List<String> OBJECTS = createNames("object", 1200);
+
   static final List<String> HEADERS = createNames(TaskSpec.SOURCE, 2);
 
   private static final int RING_SIZE = 10;
@@ -23,6 +26,11 @@ public final class Workloads {
   private static final int SMALL_OUTPUT_BYTES = 100;
   private static final int MAX_OUTPUT_BYTES_LOG2 = 20;
   private static final int LARGE_OUTPUT_COUNT = 16;
+
+  /** The objects then total about 17 MB, so a worker mounts them instead of copying them. */
+  private static final int MAX_OBJECT_BYTES_LOG2 = 17;
+
+  private static final int OBJECTS_PER_SOURCE_READER = 50;
 
   private Workloads() {}
 
@@ -85,6 +93,35 @@ public final class Workloads {
 
   private static List<String> addHeaders(Stream<String> producers, Random random) {
     return Stream.concat(producers, HEADERS.stream().filter(_ -> random.nextBoolean())).toList();
+  }
+
+  /**
+   * Returns the {@link #OBJECTS}, of which some read the source, and two links of all of them. The
+   * links also wait for the gate, so objects can be superseded while a link has all but one of its
+   * inputs.
+   */
+  public static List<TaskSpec> createFanIn(Random random) {
+    List<TaskSpec> tasks = new ArrayList<>();
+    for (String name : OBJECTS) {
+      List<String> sources =
+          random.nextInt(OBJECTS_PER_SOURCE_READER) == 0 ? List.of(TaskSpec.SOURCE) : List.of();
+      tasks.add(
+          new TaskSpec(
+              name,
+              sources,
+              List.of(),
+              random.nextInt(3),
+              1,
+              false,
+              1 << random.nextInt(MAX_OBJECT_BYTES_LOG2 + 1)));
+    }
+    List<String> inputs = new ArrayList<>(OBJECTS);
+    inputs.add(GATE_TASK);
+    for (String link : List.of("link-0", "link-1")) {
+      tasks.add(createBuildTask(link, List.copyOf(inputs), List.of(), 40, random));
+      inputs.add(link);
+    }
+    return addGate(tasks);
   }
 
   /** Returns independent tasks that each write an output of the largest size and exit. */

@@ -1,8 +1,10 @@
 package dev.freezeframe.faults.scenario;
 
+import dev.freezeframe.faults.history.TaskSpec;
 import dev.freezeframe.faults.load.DrainClient;
 import dev.freezeframe.faults.load.Driver;
 import dev.freezeframe.faults.load.NinjaClient;
+import dev.freezeframe.faults.load.RandomDebugger;
 import dev.freezeframe.faults.load.RecordedRun;
 import dev.freezeframe.faults.load.RetainedRun;
 import dev.freezeframe.faults.load.Workloads;
@@ -14,6 +16,8 @@ import java.util.Random;
 /** Clients debug builds and drain machines for as long as random faults are applied. */
 final class RandomScenario extends Scenario {
   private static final int MAX_DRAIN_GAP_MS = 8000;
+  private static final int OBJECT_RESTART_COUNT = 2;
+  private static final int MAX_OBJECT_RESTART_GAP_MS = 2000;
 
   private volatile boolean faultsHaveEnded;
 
@@ -27,25 +31,49 @@ final class RandomScenario extends Scenario {
     List<Job> jobs = new ArrayList<>();
     for (int client = 0; client < options.clientCount; client++) {
       Random random = createRandom();
-      jobs.add(repeatJob(() -> debugBuild(options.groupCount, random)));
+      jobs.add(repeatDuringFaults(() -> debugBuild(options.groupCount, driver.getTick(), random)));
     }
     for (int client = 0; client < options.ninjaClientCount; client++) {
       Random random = createRandom();
-      jobs.add(repeatJob(() -> debugNinjaBuild(random)));
+      jobs.add(repeatDuringFaults(() -> debugNinjaBuild(random)));
     }
     Random drainRandom = createRandom();
-    jobs.add(repeatJob(() -> drainMachine(drainRandom)));
+    jobs.add(repeatDuringFaults(() -> drainMachine(drainRandom)));
+    for (int client = 0; client < options.fanInClientCount; client++) {
+      Random random = createRandom();
+      jobs.add(repeatDuringFaults(() -> debugFanIn(random)));
+    }
     jobs.add(this::applyFaults);
     runConcurrently(jobs);
     retainedRun.recordCollection();
   }
 
-  private Job repeatJob(Job job) {
-    return () -> {
-      do {
-        job.run();
-      } while (!faultsHaveEnded);
-    };
+  private Job repeatDuringFaults(Job job) {
+    return repeatJob(() -> faultsHaveEnded, job);
+  }
+
+  /**
+   * Supersedes inputs of the links before they start, as they start, and after they have finished.
+   */
+  private void debugFanIn(Random random) throws IOException, InterruptedException {
+    RecordedRun run = driver.submitRun(Workloads.createFanIn(random));
+    new RandomDebugger(run, random).runCycles(CYCLES_PER_BUILD);
+    run.waitUntilSteady();
+    restartObjects(run, random);
+    run.restartTask(TaskSpec.SOURCE);
+    run.openGate();
+    restartObjects(run, random);
+    debugUntilFinished(run, random);
+    restartObjects(run, random);
+    run.resumeUntilFinished();
+    run.completeRun();
+  }
+
+  private void restartObjects(RecordedRun run, Random random) throws InterruptedException {
+    for (int count = 0; count < OBJECT_RESTART_COUNT; count++) {
+      Thread.sleep(random.nextInt(MAX_OBJECT_RESTART_GAP_MS));
+      run.restartTask(Workloads.OBJECTS.get(random.nextInt(Workloads.OBJECTS.size())));
+    }
   }
 
   private void debugNinjaBuild(Random random) throws IOException, InterruptedException {

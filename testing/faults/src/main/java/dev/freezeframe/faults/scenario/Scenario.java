@@ -16,12 +16,14 @@ import dev.freezeframe.faults.load.RandomDebugger;
 import dev.freezeframe.faults.load.RecordedRun;
 import dev.freezeframe.faults.load.Workloads;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.BooleanSupplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -32,7 +34,7 @@ abstract class Scenario {
     void run() throws IOException, InterruptedException;
   }
 
-  private static final int CYCLES_PER_BUILD = 6;
+  static final int CYCLES_PER_BUILD = 6;
 
   final Driver driver;
   final Faults faults;
@@ -66,16 +68,18 @@ abstract class Scenario {
     return run;
   }
 
-  final void debugBuild(int groupCount, Random random) throws IOException, InterruptedException {
-    RecordedRun run = driver.submitRun(Workloads.createBuild(groupCount, random));
+  final void debugBuild(int groupCount, Duration tick, Random random)
+      throws IOException, InterruptedException {
+    RecordedRun run = driver.submitRun(Workloads.createBuild(groupCount, random), tick);
     debugUntilFinished(run, random);
+    driver.repeatSubmission(run);
     run.completeRun();
   }
 
   final void debugUntilFinished(RecordedRun run, Random random)
       throws IOException, InterruptedException {
     run.setBreakpoint("link-0", random.nextBoolean() ? "before" : "after");
-    new RandomDebugger(run, driver.getTick(), random).runCycles(CYCLES_PER_BUILD);
+    new RandomDebugger(run, random).runCycles(CYCLES_PER_BUILD);
     run.resumeUntilFinished();
   }
 
@@ -92,12 +96,27 @@ abstract class Scenario {
   }
 
   /**
-   * Returns {@code --isolate}, or else {@code count} machines with tasks that match {@code glob}.
+   * Returns {@code count} machines with tasks that match {@code glob}, or {@code --isolate}, which
+   * must include that many.
    */
   final List<String> chooseMachines(RecordedRun run, String glob, int count) {
-    return options.isolatedMachines.isEmpty()
-        ? locateTasks(run, glob).keySet().stream().limit(count).toList()
-        : options.isolatedMachines;
+    Set<String> candidates = locateTasks(run, glob).keySet();
+    if (options.isolatedMachines.isEmpty()) {
+      return candidates.stream().limit(count).toList();
+    }
+    requireThat(
+        options.isolatedMachines.stream().filter(candidates::contains).count() >= count,
+        "--isolate must name " + count + " of the machines that run " + glob + ": " + candidates);
+    return options.isolatedMachines;
+  }
+
+  /** Returns a job that runs {@code job} once, and then again until {@code isDone}. */
+  static Job repeatJob(BooleanSupplier isDone, Job job) {
+    return () -> {
+      do {
+        job.run();
+      } while (!isDone.getAsBoolean());
+    };
   }
 
   /** Runs all {@code jobs} to their end, so that one failure leaves the other runs checkable. */

@@ -36,6 +36,12 @@ public final class ScenarioOptions {
       description = "random: the number of Ninja builds that are debugged at once.")
   int ninjaClientCount = 1;
 
+  @Option(
+      names = "--fan-in-clients",
+      description =
+          "random: the number of runs with links of 1,200 inputs that are debugged at once.")
+  int fanInClientCount = 1;
+
   @Option(names = "--groups", description = "random: the groups of six or seven tasks in each run.")
   int groupCount = 2;
 
@@ -55,6 +61,9 @@ public final class ScenarioOptions {
       names = "--cycles",
       description = "f2: the debug cycles of each of the two racing clients.")
   int racingCycleCount = 25;
+
+  @Option(names = "--build-tick-ms", description = "f2: replaces --tick-ms in the 49 small builds.")
+  long buildTickMs = 50;
 
   @Option(
       names = "--finished-consumers",

@@ -18,6 +18,7 @@ enum {
   LINE_BYTES = 128,
   NAME_BYTES = 32,
   MAX_PEER_COUNT = 128,
+  MAX_INPUT_COUNT = 2048,
   MAX_GAP_TICKS = 3,
   MESSAGE_BYTES = 100,
   BURST_MESSAGE_BYTES = 1000,
@@ -38,7 +39,7 @@ struct activity {
   int line_number; /* From 1, or 0 before the first write. */
 };
 
-static struct stamp self, inputs[MAX_PEER_COUNT];
+static struct stamp self, inputs[MAX_INPUT_COUNT];
 static const char *copy_prefix;
 static struct activity heartbeats = {.kind = "HEARTBEAT", .peer.task = "-"};
 static struct activity receivers[MAX_PEER_COUNT], senders[MAX_PEER_COUNT];
@@ -143,7 +144,7 @@ static bool read_input(const char *producer, struct stamp *stamp) {
 }
 
 static void record_input(const char *producer) {
-  REQUIRE(input_count < MAX_PEER_COUNT, "more than %d PRODUCERS", MAX_PEER_COUNT);
+  REQUIRE(input_count < MAX_INPUT_COUNT, "more than %d PRODUCERS", MAX_INPUT_COUNT);
   struct stamp *stamp = &inputs[input_count++];
   bool is_intact = read_input(producer, stamp);
   record_once(is_intact ? "INPUT" : "CORRUPT_INPUT", *stamp);
@@ -304,6 +305,8 @@ int main(void) {
 
   verify_inputs_unchanged();
   write_outputs(atol(get_variable("OUTPUT_BYTES")));
+  REQUIRE(fprintf(stderr, "%s.%u.%u", self.task, self.attempt, self.nonce) > 0,
+          "cannot write the log");
   record_heartbeat();
   return 0;
 }

@@ -14,11 +14,14 @@ import dev.freezeframe.faults.history.Event.CommandKind;
 import dev.freezeframe.faults.history.Event.CommandReply;
 import dev.freezeframe.faults.history.Event.DiskLoss;
 import dev.freezeframe.faults.history.Event.EpochCommand;
+import dev.freezeframe.faults.history.Event.LogReply;
 import dev.freezeframe.faults.history.Event.Outage;
 import dev.freezeframe.faults.history.Event.Outcome;
+import dev.freezeframe.faults.history.Event.StatusReply;
 import dev.freezeframe.faults.history.Interval;
 import java.io.IOException;
 import java.util.List;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 
 /** Breaks a correct history in one way per test, and expects the checker to name the defect. */
@@ -48,6 +51,32 @@ class HistoryCheckerTest extends SampleHistoryFixture {
     history.rerunUnrelatedTask();
     history.events.put("outage", new Outage("machine-1", new Interval(150, 500)));
     expectNoViolation();
+  }
+
+  @Test
+  void acceptsLogOfFinalAttempt() throws IOException {
+    history.events.put("log", new LogReply(SampleHistory.RUN, "source", "source.2.12"));
+    expectNoViolation();
+  }
+
+  @Test
+  void detectsLogOfSupersededAttempt() throws IOException {
+    history.events.put("log", new LogReply(SampleHistory.RUN, "source", "source.1.11"));
+    expectViolation(P5_DURABLE_ARTIFACTS, "its final attempt wrote source.2.12");
+  }
+
+  @Test
+  void detectsSuccessDuringPause() throws IOException {
+    history.events.put(
+        "later status",
+        new StatusReply(
+            SampleHistory.RUN,
+            SampleHistory.createInterval(1500),
+            1,
+            RunState.FROZEN,
+            Set.of(),
+            2));
+    expectViolation(P1_TRUTHFUL_FREEZE, "had both 1 and 2 succeeded tasks");
   }
 
   @Test
