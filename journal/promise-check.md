@@ -44,6 +44,33 @@ a depfile, reporting `drained` at once and never unpinning gave 292 violations, 
   excused the recomputation of a saved artifact. Now only an upstream attempt that may have been lost afterwards does, and an output
   that a consumer has read counts as saved even if no listing showed it.
 
+## Many inputs, logs and idempotency keys
+
+A third comparison with the documents found these gaps.
+
+| Promise | Before | Now |
+| --- | --- | --- |
+| P5 and P6 hold for a consumer whose inputs are prefetched, proxied or mounted | The task program accepted 128 inputs, and no workload had more than eight | Two links of 1,200 inputs and about 17 MB |
+| A task succeeds only once its log is durable | No task wrote a log | Compared with the final attempt's stamp |
+| No task finishes while its run is paused | Only execution was checked | The statuses of one paused epoch must count the same successes |
+| Repeating an idempotency key creates no run | Only when a reply happened to be lost | Repeated for every small workflow |
+
+F2's 49 small builds used the large run's tick of 1 s and ran once each, so the slowest of them set the scenario's length. They now
+have their own tick and are repeated until the race ends.
+
+## Timing F3's kills on separate machines
+
+The first scripts polled the run's history and took the replica's pid from `nodes`, which omits it when a replica does not answer
+within a second. A script on each replica's machine now finds the process in `/proc` and follows its log. A kill counts only with
+this evidence:
+
+| Phase | Kill | Evidence |
+| --- | --- | --- |
+| Before the commit | Both followers are stopped, and the leader dies once its Raft log has a new command | The restart's ID is in that log and in no follower's, and was not applied |
+| After the commit | 20 ms after the leader logs the restart | The next leader starts after the restart and before that epoch is frozen; the client has no acknowledgement yet |
+| While pending | 1 s after that line | The next leader still answers `pending` |
+| After the acknowledgement | As soon as a consumer is running again | The client had the acknowledgement, and some new attempts had not started |
+
 ## On separate machines
 
 Commit 80debff, default timeouts, the signal freezer. There were 24 virtual machines on a tunnelled network: 3 replicas, 20 one-core
