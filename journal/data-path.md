@@ -53,6 +53,11 @@ The check was 480 tasks and 1.44 GB on 16 workers, two per file system, six of 7
 300 MiB, with one machine killed. Two workers reported low space and recovered, three fetches were
 refused and retried, two tasks ran again, and the benchmark's checks passed.
 
+A worker samples free space to learn whether a failure was the disk's fault. Three gaps remained with a sample every 200 ms: the sample
+was taken after eviction had made room, a disk with a few MiB left fills and empties between two samples, and `No space left on device` in
+the log counted only if space was still low at the exit. `FullDiskIT` reproduced the last two. Trusting the log alone was rejected, because
+a task that writes to `/dev/full` would run eleven times and then be reported with the wrong cause; it earns one retry instead.
+
 ## Wide links
 
 A task with 17,000 inputs of 30 kB on eight workers started 5.7 s after its last producer, and its

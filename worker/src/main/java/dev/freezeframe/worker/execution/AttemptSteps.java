@@ -1,6 +1,5 @@
 package dev.freezeframe.worker.execution;
 
-import dev.freezeframe.artifact.store.BlobStore;
 import dev.freezeframe.protocol.AttemptId;
 import dev.freezeframe.protocol.AttemptResult;
 import dev.freezeframe.protocol.AttemptSpecification;
@@ -206,15 +205,17 @@ final class AttemptSteps {
    * The disk need not be full any more: a compiler that runs out of space deletes its output. The
    * log need not mention it, because it is on the same disk.
    */
-  private boolean isCausedByFullDisk(Termination termination) throws IOException {
-    BlobStore store = storage.getStore();
+  private boolean isCausedByFullDisk(Termination termination) {
     DiskMonitor monitor = storage.getDiskMonitor();
-    if (!Terminations.isSuccess(termination) && monitor.wasFullSince(launchNanos)) {
-      return true;
+    boolean isFull = monitor.measureFreeBytes() < DiskMonitor.FULL_DISK_BYTES;
+    if (Terminations.isSuccess(termination)) {
+      return isFull;
     }
-    return Terminations.mentionsFullDisk(termination.getLogTail())
-        ? monitor.isLowOnSpace() || store.getFreeBytes() < store.getHeadroomBytes()
-        : store.getFreeBytes() < DiskMonitor.FULL_DISK_BYTES;
+    // An error in the log may concern another file system, so without a measurement that supports
+    // it, it earns one retry.
+    return monitor.wasNearlyFullSince(launchNanos)
+        || (Terminations.mentionsFullDisk(termination.getLogTail())
+            && (attempt.getNumber() == 1 || monitor.wasBelowHeadroomSince(launchNanos)));
   }
 
   private Termination describeOutputFailure(Exception failure, Termination exit) {

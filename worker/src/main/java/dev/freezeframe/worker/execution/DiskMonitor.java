@@ -1,73 +1,95 @@
 package dev.freezeframe.worker.execution;
 
 import dev.freezeframe.artifact.store.BlobStore;
+import dev.freezeframe.transport.BackgroundLoop;
 import java.io.IOException;
-import java.time.Duration;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
 import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * Evicts cached blobs when anything else fills the file system, such as a task or another worker,
- * and reports when that is not enough.
+ * and reports when that is not enough. It also records when space was short, so that a failure can
+ * be attributed to the disk.
  */
 final class DiskMonitor implements AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(DiskMonitor.class);
-  private static final Duration CHECK_INTERVAL = Duration.ofMillis(200);
+  private static final long MIN_CHECK_INTERVAL_MS = 4;
+  private static final long MAX_CHECK_INTERVAL_MS = 200;
+
+  /**
+   * About the speed of writes to the page cache. Checks speed up as the time to fill the disk at
+   * this rate shrinks.
+   */
+  private static final long MAX_WRITE_BYTES_PER_MS = 4 << 20;
+
+  /** With less free space, the disk can fill and be emptied again between two checks. */
+  private static final long NEARLY_FULL_DISK_BYTES = MIN_CHECK_INTERVAL_MS * MAX_WRITE_BYTES_PER_MS;
 
   /** With less free space, a write of a task may have failed, whatever its exit code says. */
   static final long FULL_DISK_BYTES = 1 << 20;
 
   private final BlobStore store;
-  private final ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor();
-  private volatile boolean lowOnSpace;
-  private volatile long fullUntilNanos = System.nanoTime();
+  private final BackgroundLoop loop =
+      new BackgroundLoop(Thread.ofVirtual().name("disk-monitor"), this::checkSpace);
+  private Consumer<Boolean> listener = _ -> {};
+  private boolean lowOnSpace;
+  private volatile long lastNearlyFullNanos = System.nanoTime();
+  private volatile long lastBelowHeadroomNanos = lastNearlyFullNanos;
 
   DiskMonitor(BlobStore store) {
     this.store = store;
   }
 
-  /** Calls {@code listener} with each new value of {@link #isLowOnSpace}. */
+  /** Calls {@code listener} with true when space becomes low, and with false when that ends. */
   void start(Consumer<Boolean> listener) {
-    executor.execute(
-        () -> {
-          try {
-            while (true) {
-              checkSpace(listener);
-              Thread.sleep(CHECK_INTERVAL);
-            }
-          } catch (InterruptedException _) {
-            // The worker is stopping.
-          }
-        });
+    this.listener = listener;
+    loop.start();
   }
 
-  boolean isLowOnSpace() {
-    return lowOnSpace;
+  boolean wasNearlyFullSince(long startNanos) {
+    return lastNearlyFullNanos - startNanos > 0;
   }
 
-  /** A disk that one check finds full counts as full until the next check. */
-  boolean wasFullSince(long startNanos) {
-    return fullUntilNanos - startNanos > 0;
+  boolean wasBelowHeadroomSince(long startNanos) {
+    return lastBelowHeadroomNanos - startNanos > 0;
+  }
+
+  /** Returns the free space, and records it if it is short. */
+  long measureFreeBytes() {
+    long freeBytes = store.getFreeBytes();
+    if (freeBytes < NEARLY_FULL_DISK_BYTES) {
+      lastNearlyFullNanos = System.nanoTime();
+    }
+    if (freeBytes < store.getHeadroomBytes()) {
+      lastBelowHeadroomNanos = System.nanoTime();
+    }
+    return freeBytes;
   }
 
   @Override
   public void close() {
-    executor.shutdownNow();
+    loop.close();
   }
 
-  private void checkSpace(Consumer<Boolean> listener) {
+  private void checkSpace() throws InterruptedException {
+    // Eviction would hide that the disk was full.
+    measureFreeBytes();
     try {
       store.evictBlobs(0);
     } catch (IOException e) {
       LOGGER.atWarn().setCause(e).log("cannot evict cached blobs");
     }
-    long freeBytes = store.getFreeBytes();
-    if (freeBytes < FULL_DISK_BYTES) {
-      fullUntilNanos = System.nanoTime() + CHECK_INTERVAL.toNanos();
-    }
+    long freeBytes = measureFreeBytes();
+    reportLowSpace(freeBytes);
+    Thread.sleep(
+        Math.clamp(
+            (freeBytes - NEARLY_FULL_DISK_BYTES) / MAX_WRITE_BYTES_PER_MS,
+            MIN_CHECK_INTERVAL_MS,
+            MAX_CHECK_INTERVAL_MS));
+  }
+
+  private void reportLowSpace(long freeBytes) {
     boolean isLow = freeBytes < store.getHeadroomBytes() / 2;
     if (isLow != lowOnSpace) {
       lowOnSpace = isLow;

@@ -1,0 +1,107 @@
+package dev.freezeframe.integration;
+
+import static dev.freezeframe.fixture.Polling.waitUntil;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
+
+import dev.freezeframe.fixture.TaskProbe;
+import dev.freezeframe.fixture.TestCluster;
+import dev.freezeframe.fixture.TestRun;
+import dev.freezeframe.fixture.TestWorkflow;
+import java.io.IOException;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A task without {@code retries} runs again if it failed on a disk that was briefly full. */
+class FullDiskIT {
+  private static final String WORKER = "worker-1";
+  private static final String LOW_SPACE_EVENT = "disk space is low";
+  private static final String SUFFICIENT_SPACE_EVENT = "disk space is no longer low";
+
+  /** A task with no output and no log needs no second machine. */
+  @RegisterExtension
+  static final TestCluster cluster = new TestCluster("--coordinators", 1, "--workers", 1);
+
+  private final TaskProbe probe = cluster.createProbe();
+
+  @BeforeAll
+  static void restartWorkerOnASmallDisk() {
+    assumeTrue(NinjaProject.areNamespacesPermitted(), "mount namespaces are not permitted");
+    cluster.terminateNode(WORKER);
+    cluster
+        .getCli()
+        .withWrapper(
+            "unshare",
+            "--map-root-user",
+            "--mount",
+            "sh",
+            "-c",
+            "mount -t tmpfs -o size=128m tmpfs \"$0\" && exec \"$@\"",
+            cluster.getDirectory().resolve(WORKER).resolve("data"))
+        .run("local", "start", "--directory", cluster.getDirectory())
+        .expectSuccess();
+    cluster.start();
+  }
+
+  /** The task deletes its file and prints nothing, so only the worker's checks show the cause. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 8})
+  void retriesASilentFailureAfterACheckFoundLittleSpace(int freeMebibytes) throws IOException {
+    waitUntil(
+        "the disk has space",
+        () -> countEvents(LOW_SPACE_EVENT) == countEvents(SUFFICIENT_SPACE_EVENT));
+    long eventCount = countEvents(LOW_SPACE_EVENT);
+    TestRun run =
+        submitFirstAttemptScript(
+            "fallocate -l $(($(df -k --output=avail . | tail -1) - %d))K filler; wait_for_gate delete; rm filler; wait_for_gate exit"
+                .formatted(freeMebibytes << 10));
+
+    waitUntil("the worker has seen the filler", () -> countEvents(LOW_SPACE_EVENT) > eventCount);
+    probe.openGate("delete");
+    waitUntil(
+        "the worker has seen the deletion", () -> countEvents(SUFFICIENT_SPACE_EVENT) > eventCount);
+    probe.openGate("exit");
+
+    run.waitUntilSucceeded();
+    assertThat(probe.listStartedAttempts("task")).containsExactly(1, 2);
+  }
+
+  @Test
+  void retriesAReportedErrorThatNoCheckCouldHaveSeen() {
+    submitFirstAttemptScript("fallocate -l 1G filler").waitUntilSucceeded();
+
+    assertThat(probe.listStartedAttempts("task")).containsExactly(1, 2);
+  }
+
+  @Test
+  void retriesAnErrorOfAnotherDeviceOnlyOnce() {
+    submitScript("cat /dev/zero > /dev/full").waitUntilFailed();
+
+    assertThat(probe.listStartedAttempts("task")).containsExactly(1, 2);
+  }
+
+  @Test
+  void doesNotRetryAnOrdinaryFailure() {
+    submitScript("exit 1").waitUntilFailed();
+
+    assertThat(probe.listStartedAttempts("task")).containsExactly(1);
+  }
+
+  /** The first attempt runs the script and fails. Later ones succeed. */
+  private TestRun submitFirstAttemptScript(String script) {
+    return submitScript("if [ $FREEZEFRAME_ATTEMPT = 1 ]; then " + script + "; exit 1; fi");
+  }
+
+  private TestRun submitScript(String script) {
+    TestWorkflow workflow = cluster.createWorkflow();
+    workflow.addTask("task", probe.createCommand(script));
+    return workflow.submit();
+  }
+
+  private static long countEvents(String message) throws IOException {
+    return cluster.readNodeLog(WORKER).lines().filter(line -> line.contains(message)).count();
+  }
+}
