@@ -82,6 +82,9 @@ public final class LocalCluster {
           Thread.sleep(POLL_INTERVAL);
         }
       }
+      for (LocalNode node : listNodes()) {
+        LocalCgroups.deleteCgroup(node);
+      }
       return running.stream().map(LocalNode::id).toList();
     }
   }

@@ -25,6 +25,7 @@ record LocalNode(String id, String role, NodeDirectory directory) {
 
   /** Starts the node in its own session, so it outlives the terminal that started it. */
   ProcessHandle startProcess() throws IOException {
+    LocalCgroups.createCgroup(this);
     ProcessBuilder builder =
         LauncherScript.createProcessBuilder(role, "--directory", directory.root().toString())
             .directory(directory.root().toFile())

@@ -103,8 +103,7 @@ record LocalProvisioner(
     if (options.cgroupDirectory().isPresent()) {
       entries.put(
           NodeProperties.CGROUP_DIRECTORY,
-          Files.createDirectories(
-              options.cgroupDirectory().get().toAbsolutePath().resolve(getWorkerId(number))));
+          options.cgroupDirectory().get().toAbsolutePath().resolve(getWorkerId(number)));
     }
     return entries;
   }

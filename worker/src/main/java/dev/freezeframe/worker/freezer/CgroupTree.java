@@ -1,5 +1,6 @@
 package dev.freezeframe.worker.freezer;
 
+import dev.freezeframe.worker.linux.ProcessTags;
 import dev.freezeframe.worker.linux.ReadBuffer;
 import java.io.Closeable;
 import java.io.IOException;
@@ -11,15 +12,24 @@ import java.nio.file.Path;
 public final class CgroupTree implements Closeable {
   private final Path directory;
 
-  /** Replaces the subtree {@code name}, whose processes must be gone, with an empty one. */
-  public CgroupTree(Path delegatedDirectory, String name) throws IOException {
+  /** Replaces the worker's subtree, whose processes must be gone, with an empty one. */
+  public CgroupTree(Path delegatedDirectory, ProcessTags tags) throws IOException {
     if (!Files.exists(delegatedDirectory.resolve("cgroup.controllers"))
         || !Files.isWritable(delegatedDirectory)) {
       throw new IOException(delegatedDirectory + " is not a writable cgroup v2 directory");
     }
-    directory = delegatedDirectory.resolve(name);
+    directory = getDirectory(delegatedDirectory, tags);
     deleteCgroup(directory);
     Files.createDirectory(directory);
+  }
+
+  /** Deletes the subtree that a killed worker has left. */
+  public static void deleteTree(Path delegatedDirectory, ProcessTags tags) throws IOException {
+    deleteCgroup(getDirectory(delegatedDirectory, tags));
+  }
+
+  private static Path getDirectory(Path delegatedDirectory, ProcessTags tags) {
+    return delegatedDirectory.resolve("freezeframe-" + tags.getWatchdogTag());
   }
 
   public CgroupFreezer createFreezer(String name, ReadBuffer buffer) throws IOException {

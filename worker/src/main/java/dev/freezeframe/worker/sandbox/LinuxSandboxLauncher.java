@@ -52,10 +52,7 @@ public final class LinuxSandboxLauncher implements SandboxLauncher {
     ProcessTags.killProcesses(tags::isWorkerTag);
     cgroups =
         options.cgroupDirectory().isPresent()
-            ? Optional.of(
-                addResource(
-                    new CgroupTree(
-                        options.cgroupDirectory().get(), "freezeframe-" + tags.getWatchdogTag())))
+            ? Optional.of(addResource(new CgroupTree(options.cgroupDirectory().get(), tags)))
             : Optional.empty();
     ProcessSpawner spawner = ProcessSpawner.getInstance();
     probe = new SandboxProbe(stateDirectory, tags);
