@@ -57,8 +57,12 @@ final class StateMachine {
         cluster.getRuns().forEach(run -> runs.finishIfDone(run, timeMs));
       }
       case WORKER_FENCED -> {
-        membership.applyFenced(record.getWorkerFenced());
-        epochs.endLostSteps(timeMs);
+        if (record.hasWorkerRemoved()) {
+          membership.applyRemoved(record.getWorkerRemoved());
+        } else {
+          membership.applyFenced(record.getWorkerFenced());
+          epochs.endLostSteps(timeMs);
+        }
       }
       case MACHINE_DRAINED -> cluster.setDrained(record.getMachineDrained());
       case USER_SAVED -> cluster.putUser(record.getUserSaved());

@@ -2,6 +2,7 @@ package dev.freezeframe.coordinator.membership;
 
 import dev.freezeframe.coordinator.restart.Supersession;
 import dev.freezeframe.coordinator.state.ClusterState;
+import dev.freezeframe.coordinator.state.RefusalException;
 import dev.freezeframe.coordinator.state.Run;
 import dev.freezeframe.coordinator.state.RunStates;
 import dev.freezeframe.protocol.Assignment;
@@ -13,7 +14,7 @@ import java.util.List;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Applies the records that register and fence workers. */
+/** Applies the records that register, fence and remove workers. */
 public final class MembershipManager {
   private static final Logger LOGGER = LoggerFactory.getLogger(MembershipManager.class);
 
@@ -43,6 +44,19 @@ public final class MembershipManager {
               .build());
       releaseLostAttempts(incarnation.getWorker());
     }
+  }
+
+  /** Refuses if the worker has returned, or a run still has an attempt or a sandbox on it. */
+  public void applyRemoved(Incarnation incarnation) {
+    String worker = incarnation.getWorker();
+    if (!cluster.isCurrent(incarnation)
+        || cluster.isLive(incarnation)
+        || cluster.getRuns().stream().anyMatch(run -> run.getWorkers().contains(worker))) {
+      throw new RefusalException(
+          RefusalException.Code.CONFLICT,
+          "worker " + worker + " has returned or still has attempts");
+    }
+    cluster.removeWorker(worker);
   }
 
   private void releaseLostAttempts(String worker) {

@@ -183,6 +183,12 @@ public final class ClusterState {
     }
   }
 
+  /** The worker must be fenced, so listeners have already dropped it. */
+  public void removeWorker(String worker) {
+    workers.remove(worker);
+    cachedWorkersView = null;
+  }
+
   public Set<String> getDrainedMachines() {
     return Set.copyOf(drainedMachines);
   }

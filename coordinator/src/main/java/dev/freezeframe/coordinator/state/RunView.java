@@ -15,6 +15,26 @@ import java.util.List;
  */
 public record RunView(
     RunHeader header, TaskGraph graph, List<TaskState> tasks, List<EpochEvent> history) {
+  /** The two factors are fitted to measured heaps: see journal/retention.md. */
+  private static final long HEAP_BYTES_PER_TASK = 256;
+
+  private static final long HEAP_BYTES_PER_SERIALIZED_BYTE = 5;
+
+  /** Visits every task, so the control thread does not call it. */
+  public long estimateHeapBytes() {
+    long serializedBytes =
+        header.getSerializedSize()
+            + graph.getPlanBytes()
+            + tasks.stream().mapToLong(TaskState::getSerializedSize).sum()
+            + history.stream().mapToLong(EpochEvent::getSerializedSize).sum();
+    // A command is one long string, whereas the rest consists of many small objects.
+    long commandBytes =
+        graph.getPlan().getTasksList().stream().mapToLong(task -> task.getCommand().length()).sum();
+    return HEAP_BYTES_PER_TASK * tasks.size()
+        + commandBytes
+        + HEAP_BYTES_PER_SERIALIZED_BYTE * (serializedBytes - commandBytes);
+  }
+
   public AttemptId getCurrentAttempt(int task) {
     return Identifiers.createAttemptId(
         header.getId(), task, tasks.get(task).getCurrent().getNumber());

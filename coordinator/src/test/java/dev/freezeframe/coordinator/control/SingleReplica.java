@@ -11,20 +11,20 @@ import java.util.function.Consumer;
 /**
  * A leader without followers or a network, whose log commits at once. Its clock does not advance.
  */
-public final class SingleReplica implements CoordinatorPorts {
+final class SingleReplica implements CoordinatorPorts {
   private final ManualControlThread thread = new ManualControlThread();
   private final Coordinator coordinator;
 
-  public SingleReplica(CoordinatorSettings settings) {
+  SingleReplica(CoordinatorSettings settings) {
     coordinator = new Coordinator(settings, thread, this);
     coordinator.onLeadershipStarted(1);
   }
 
-  public Coordinator getCoordinator() {
+  Coordinator getCoordinator() {
     return coordinator;
   }
 
-  public <T> T getResult(CompletableFuture<T> future) {
+  <T> T getResult(CompletableFuture<T> future) {
     thread.runDueActions();
     assertThat(future).isDone();
     return future.join();

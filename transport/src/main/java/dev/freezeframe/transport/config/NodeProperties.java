@@ -161,7 +161,14 @@ public record NodeProperties(Map<String, String> entries) {
         Duration.ofSeconds(
             reader.takeNumber(
                 "retention-seconds", 1, Integer.MAX_VALUE, defaults.maxAge().toSeconds())),
-        reader.takeOptionalCount("retention-run-count").orElse(defaults.maxRunCount()));
+        reader.takeOptionalCount("retention-run-count").orElse(defaults.maxRunCount()),
+        reader.takeNumber("retention-memory-bytes", 1, Long.MAX_VALUE, defaults.maxMemoryBytes()),
+        Duration.ofSeconds(
+            reader.takeNumber(
+                "retention-worker-seconds",
+                1,
+                Integer.MAX_VALUE,
+                defaults.maxFencedWorkerAge().toSeconds())));
   }
 
   private static WorkerConfig parseWorker(PropertyReader reader) {

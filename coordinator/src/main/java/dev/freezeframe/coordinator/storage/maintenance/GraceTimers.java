@@ -26,4 +26,8 @@ final class GraceTimers<K> {
                 nowNanos - startNanos.computeIfAbsent(key, _ -> nowNanos) >= gracePeriod.toNanos())
         .toList();
   }
+
+  void restartTimer(K key) {
+    startNanos.remove(key);
+  }
 }

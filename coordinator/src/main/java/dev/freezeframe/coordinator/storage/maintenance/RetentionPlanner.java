@@ -1,17 +1,27 @@
 package dev.freezeframe.coordinator.storage.maintenance;
 
 import dev.freezeframe.coordinator.state.RunStates;
+import dev.freezeframe.protocol.Incarnation;
 import dev.freezeframe.protocol.RunHeader;
+import dev.freezeframe.protocol.WorkerState;
 import dev.freezeframe.transport.config.RetentionConfig;
+import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
 
-/** Decides which finished runs to delete. Free of I/O. */
+/** Decides which finished runs to delete and which fenced workers to remove. Free of I/O. */
 final class RetentionPlanner {
   private static final int CONFIRMATION_DIVISOR = 24;
+
+  /**
+   * 10 minutes by default, in which a client can download the results of a run that exceeds the
+   * memory limit.
+   */
+  private static final int DOWNLOAD_TIME_DIVISOR = 576;
 
   private final RetentionConfig config;
 
@@ -20,12 +30,16 @@ final class RetentionPlanner {
    */
   private final GraceTimers<String> tooOldTimers;
 
+  private final GraceTimers<Incarnation> fencedTimers;
+
   RetentionPlanner(RetentionConfig config) {
     this.config = config;
     this.tooOldTimers = new GraceTimers<>(config.maxAge().dividedBy(CONFIRMATION_DIVISOR));
+    this.fencedTimers = new GraceTimers<>(config.maxFencedWorkerAge());
   }
 
-  Set<String> selectExpiredRuns(List<RunHeader> runs, long wallTimeMs, long nowNanos) {
+  Set<String> selectExpiredRuns(
+      List<RunHeader> runs, Map<String, Long> heapBytesByRun, long wallTimeMs, long nowNanos) {
     List<RunHeader> newestFirst =
         runs.stream()
             .filter(RunStates::isFinished)
@@ -39,6 +53,31 @@ final class RetentionPlanner {
             .collect(Collectors.toSet());
     Set<String> expired = new HashSet<>(tooOldTimers.selectExpired(tooOld, nowNanos));
     newestFirst.stream().skip(config.maxRunCount()).forEach(run -> expired.add(run.getId()));
+    long minAgeMs = config.maxAge().dividedBy(DOWNLOAD_TIME_DIVISOR).toMillis();
+    long retainedBytes = 0;
+    for (RunHeader run : newestFirst) {
+      long heapBytes = heapBytesByRun.getOrDefault(run.getId(), 0L);
+      // The newest run is kept whatever its size.
+      if (retainedBytes > 0
+          && retainedBytes + heapBytes > config.maxMemoryBytes()
+          && wallTimeMs - run.getTransitionTimeMs() > minAgeMs) {
+        expired.add(run.getId());
+      }
+      retainedBytes += heapBytes;
+    }
+    return expired;
+  }
+
+  /** A worker that cannot be removed yet is selected again after another retention period. */
+  List<Incarnation> selectExpiredWorkers(Collection<WorkerState> workers, long nowNanos) {
+    List<Incarnation> expired =
+        fencedTimers.selectExpired(
+            workers.stream()
+                .filter(WorkerState::getFenced)
+                .map(worker -> worker.getRegistration().getIncarnation())
+                .collect(Collectors.toSet()),
+            nowNanos);
+    expired.forEach(fencedTimers::restartTimer);
     return expired;
   }
 }

@@ -5,8 +5,6 @@ import dev.freezeframe.coordinator.blocking.Futures;
 import dev.freezeframe.coordinator.control.ClusterView;
 import dev.freezeframe.coordinator.control.CoordinatorService;
 import dev.freezeframe.coordinator.state.RefusalException;
-import dev.freezeframe.protocol.LogRecord;
-import dev.freezeframe.protocol.RunDeleted;
 import dev.freezeframe.transport.BackgroundLoop;
 import dev.freezeframe.transport.config.CoordinatorConfig;
 import dev.freezeframe.transport.config.RetentionConfig;
@@ -68,33 +66,18 @@ public final class StorageMaintenance implements AutoCloseable {
   }
 
   private void runWhileLeader() throws InterruptedException {
-    RetentionPlanner retention = new RetentionPlanner(retentionConfig);
+    RetentionEnforcer retention = new RetentionEnforcer(coordinator, retentionConfig);
     PinAuditor auditor = new PinAuditor(coordinator, client, workersToAudit);
     BundleRepairer repairer =
         new BundleRepairer(coordinator, client, lossGracePeriod, this::requestAudit);
     while (true) {
       ClusterView cluster = Futures.await(coordinator.getCluster());
-      for (String run :
-          retention.selectExpiredRuns(
-              cluster.runs(), System.currentTimeMillis(), System.nanoTime())) {
-        deleteRun(run);
-      }
+      retention.enforceRetention(cluster);
       if (auditor.auditWorkers(cluster)) {
         repairer.forgetHealthyRuns();
       }
       boolean progressed = repairer.repairBundles(cluster, auditor.getAudits());
       Thread.sleep(progressed ? PASS_INTERVAL.dividedBy(20) : PASS_INTERVAL);
-    }
-  }
-
-  private void deleteRun(String run) throws InterruptedException {
-    if (CoordinatorCalls.tryCommit(
-        coordinator,
-        LogRecord.newBuilder()
-            .setRun(run)
-            .setRunDeleted(RunDeleted.getDefaultInstance())
-            .build())) {
-      LOGGER.atInfo().addKeyValue("run", run).log("deleted a run that is past its retention");
     }
   }
 }

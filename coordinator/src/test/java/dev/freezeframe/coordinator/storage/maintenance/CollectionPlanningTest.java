@@ -10,6 +10,7 @@ import dev.freezeframe.protocol.SavedBundle;
 import dev.freezeframe.transport.config.RetentionConfig;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
@@ -17,7 +18,8 @@ class CollectionPlanningTest {
   private static final Duration MAX_AGE = Duration.ofDays(1);
   private static final Duration EXPIRED_AGE = GarbagePlanner.UPLOAD_GRACE_PERIOD.plusSeconds(1);
 
-  private final RetentionPlanner retention = new RetentionPlanner(new RetentionConfig(MAX_AGE, 2));
+  private final RetentionPlanner retention =
+      new RetentionPlanner(new RetentionConfig(MAX_AGE, 2, /* maxMemoryBytes= */ 100, MAX_AGE));
 
   @Test
   void collectsOnlyDeletedRunsAndAbandonedUploads() {
@@ -51,7 +53,7 @@ class CollectionPlanningTest {
             createRun("first", RunHeader.State.SUCCEEDED, 1),
             createRun("second", RunHeader.State.CANCELLED, 2));
 
-    assertThat(retention.selectExpiredRuns(runs, 4, 0)).containsExactly("first");
+    assertThat(retention.selectExpiredRuns(runs, Map.of(), 4, 0)).containsExactly("first");
   }
 
   @Test
@@ -62,11 +64,28 @@ class CollectionPlanningTest {
             createRun("finished", RunHeader.State.SUCCEEDED, 0));
     long lateMs = 2 * MAX_AGE.toMillis();
 
-    assertThat(retention.selectExpiredRuns(runs, lateMs, 0)).isEmpty();
-    assertThat(retention.selectExpiredRuns(runs, 1, Duration.ofMinutes(5).toNanos())).isEmpty();
-    assertThat(retention.selectExpiredRuns(runs, lateMs, Duration.ofHours(2).toNanos())).isEmpty();
-    assertThat(retention.selectExpiredRuns(runs, lateMs, Duration.ofHours(4).toNanos()))
+    assertThat(retention.selectExpiredRuns(runs, Map.of(), lateMs, 0)).isEmpty();
+    assertThat(retention.selectExpiredRuns(runs, Map.of(), 1, Duration.ofMinutes(5).toNanos()))
+        .isEmpty();
+    assertThat(retention.selectExpiredRuns(runs, Map.of(), lateMs, Duration.ofHours(2).toNanos()))
+        .isEmpty();
+    assertThat(retention.selectExpiredRuns(runs, Map.of(), lateMs, Duration.ofHours(4).toNanos()))
         .containsExactly("finished");
+  }
+
+  @Test
+  void deletesBySizeButNeitherTheNewestRunNorOneThatHasJustFinished() {
+    List<RunHeader> runs =
+        List.of(
+            createRun("older", RunHeader.State.SUCCEEDED, 0),
+            createRun("newest", RunHeader.State.SUCCEEDED, 1));
+    Map<String, Long> largeSizes = Map.of("older", 1L, "newest", 200L);
+    long lateMs = Duration.ofHours(1).toMillis();
+
+    assertThat(retention.selectExpiredRuns(runs, Map.of("older", 50L, "newest", 50L), lateMs, 0))
+        .isEmpty();
+    assertThat(retention.selectExpiredRuns(runs, largeSizes, 2, 0)).isEmpty();
+    assertThat(retention.selectExpiredRuns(runs, largeSizes, lateMs, 0)).containsExactly("older");
   }
 
   private static RunHeader createRun(String id, RunHeader.State state, long transitionTimeMs) {

@@ -1,0 +1,28 @@
+# Bounding what the coordinator retains
+
+## Finished runs
+
+Twenty finished builds of 30,000 tasks took 2,003 MiB, and the default allowed 500 of them. Retention now also limits their estimated heap
+size. The estimate is computed once for each finished run, off the control thread.
+
+The heap column is the difference between two live-object histograms of the leader, before and after `delete`; one trial each.
+
+| Run | Tasks | Serialized, kB | Heap, kB | Ratio |
+| --- | --- | --- | --- | --- |
+| No files | 3,000 | 237 | 1,824 | 7.7 |
+| Five inputs, one output and a log each | 2,000 | 753 | 3,938 | 5.2 |
+| Commands of 3 kB | 2,000 | 6,170 | 7,723 | 1.3 |
+| Forty outputs each | 500 | 1,231 | 5,783 | 4.7 |
+
+Neither the task count nor the serialized size predicts the heap by itself. The estimate is 256 bytes for each task, plus the commands, plus
+five times the remaining serialized bytes. It was fitted to these four runs and not checked on others.
+
+Keeping finished runs serialized would hold about five times as many. It was not built, because status, downloads and repair all read
+their task tables.
+
+## Fenced workers
+
+A new kind of log record would stop a replica of 0.1.0 during a rolling upgrade. A flag on the worker's own `worker_fenced` record was
+written first, but is unsafe: if the worker returned just before the commit, a new replica would refuse the record and an old one would
+fence the worker. The removal therefore travels in a separate field beside an empty `worker_fenced`. An old replica keeps the fenced
+entry, and every later record has the same effect on runs whether the worker is fenced or absent.
