@@ -55,6 +55,11 @@ A third comparison with the documents found these gaps.
 | No task finishes while its run is paused | Only execution was checked | The statuses of one paused epoch must count the same successes |
 | Repeating an idempotency key creates no run | Only when a reply happened to be lost | Repeated for every small workflow |
 
+The fan-in workload puts up to 200 launching tasks on a worker. Two of its first three complete runs, each with nine or eleven nodes on
+three saturated cores, reported reruns that no outage explains: 16 and 7. Each time they were on one worker whose lease had lapsed and
+had been renewed seconds earlier. The artifacts were right. Two experiments that only stopped the coordinator or workers did not
+reproduce it, and no log says why an attempt is retried. The watchdog is suspected.
+
 F2's 49 small builds used the large run's tick of 1 s and ran once each, so the slowest of them set the scenario's length. They now
 have their own tick and are repeated until the race ends.
 
