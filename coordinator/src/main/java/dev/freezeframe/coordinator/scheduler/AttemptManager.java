@@ -13,9 +13,12 @@ import dev.freezeframe.protocol.SavedBundle;
 import dev.freezeframe.protocol.TaskState;
 import dev.freezeframe.protocol.Termination;
 import java.util.List;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Applies the records that start and finish attempts. A paused run refuses both. */
 public final class AttemptManager {
+  private static final Logger LOGGER = LoggerFactory.getLogger(AttemptManager.class);
   private static final int REQUIRED_MACHINE_COUNT = 2;
 
   /** Without a bound, a broken task in a run that is paused often enough would never fail. */
@@ -99,6 +102,13 @@ public final class AttemptManager {
 
   private void retryOrFail(Run run, int task, AttemptResult result, long timeMs) {
     if (takeRetry(run, task, result)) {
+      LOGGER
+          .atInfo()
+          .addKeyValue("run", run.getId())
+          .addKeyValue("task", run.getGraph().getTaskName(task))
+          .addKeyValue("cause", result.getTermination().getCause())
+          .addKeyValue("message", result.getTermination().getMessage())
+          .log("retrying a task");
       Supersession.supersedeWithConsumers(run, List.of(task), cluster);
       return;
     }

@@ -7,6 +7,7 @@ import dev.freezeframe.artifact.transfer.ObservedOutputStream;
 import dev.freezeframe.artifact.transfer.RendezvousOrder;
 import dev.freezeframe.artifact.transfer.StorageClient;
 import dev.freezeframe.coordinator.blocking.Futures;
+import dev.freezeframe.coordinator.control.ClusterView;
 import dev.freezeframe.coordinator.control.CoordinatorService;
 import dev.freezeframe.coordinator.http.ApiException;
 import dev.freezeframe.coordinator.http.SourceUploads;
@@ -234,9 +235,18 @@ final class UploadService implements SourceUploads {
       Thread.sleep(PLACEMENT_RETRY_DELAY);
     } while (deadlineNanos - System.nanoTime() > 0);
     throw new ApiException(
-        ErrorCode.INVALID_STATE,
+        countUndrainedMachines() < 2 ? ErrorCode.INVALID_STATE : ErrorCode.WORKER_UNAVAILABLE,
         "sources must be saved on two machines, but only %d can store them (%s)"
             .formatted(results.size(), lastFailure));
+  }
+
+  private long countUndrainedMachines() throws InterruptedException {
+    ClusterView cluster = Futures.await(coordinator.getCluster());
+    return cluster.workers().values().stream()
+        .map(worker -> worker.getRegistration().getAddress().getMachine())
+        .filter(machine -> !cluster.drainedMachines().contains(machine))
+        .distinct()
+        .count();
   }
 
   private boolean areHoldersLive(SavedBundle saved) throws InterruptedException {

@@ -11,7 +11,10 @@ public final class DeadlineTimer implements AutoCloseable {
   private static final int CLOCK_MONOTONIC = 1;
   private static final int TFD_TIMER_ABSTIME = 1;
 
-  /** Gives a reader that failed to act on the deadline another chance. */
+  /**
+   * Gives a reader that failed to act on the deadline another chance. {@code watchdog.sh} relies on
+   * the value.
+   */
   private static final int REPEAT_INTERVAL_SECONDS = 1;
 
   private final Descriptor descriptor;

@@ -29,6 +29,11 @@ kill_tagged() {
   done
 }
 
+# An expired timer repeats within a second, so a later expiry means that the lease has been renewed.
+is_renewed() {
+  grep -q '^it_value: ([1-9]' self/fdinfo/3
+}
+
 cd /proc && read -r _ || exit
 
 exec 6<&0
@@ -40,7 +45,8 @@ exec 6<&0
 
 # This loop runs in the worker's own child, which the worker restarts if it exits.
 while dd bs=8 count=1 <&3; do
-  if tags=$(grep -a -x '[0-9]\{18\}' self/fd/4); then
+  # This script may have been delayed until after a renewal, and the table changes with that.
+  if tags=$(grep -a -x '[0-9]\{18\}' self/fd/4) && ! is_renewed; then
     echo "$tags" >>self/fd/5
     kill_tagged "$tags"
   fi

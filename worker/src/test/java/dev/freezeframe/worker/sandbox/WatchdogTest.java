@@ -13,6 +13,8 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
+import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.Parameter;
@@ -82,6 +84,25 @@ class WatchdogTest {
   }
 
   @Test
+  void ignoresAnExpiryThatARenewalHasOvertaken() throws Exception {
+    try (var fixture = new LauncherFixture(directory, kind)) {
+      int watchdogPid = findWatchdogPid(ProcessHandle.current());
+      sendSignal("STOP", watchdogPid);
+      fixture.feedWatchdog(Duration.ZERO);
+      waitUntil(() -> !isReadingTimer(watchdogPid));
+      fixture.feedWatchdog(Duration.ofHours(1));
+      TestTask task = fixture.launchTask(HEARTBEAT_LOOP);
+      task.waitForHeartbeat();
+
+      sendSignal("CONT", watchdogPid);
+      waitUntil(() -> isReadingTimer(watchdogPid));
+
+      task.waitForHeartbeat();
+      assertThat(isAlive(task.listPids().getFirst())).isTrue();
+    }
+  }
+
+  @Test
   void replacesKilledWatchdog() throws Exception {
     try (var fixture = new LauncherFixture(directory, kind)) {
       TestTask task = fixture.launchTask(HEARTBEAT_LOOP);
@@ -142,11 +163,23 @@ class WatchdogTest {
     return new Worker(process, Integer.parseInt(pids[0]), Integer.parseInt(pids[1]));
   }
 
+  private static boolean isReadingTimer(int watchdogPid) {
+    return ProcessHandle.of(watchdogPid).stream()
+        .flatMap(ProcessHandle::children)
+        .anyMatch(child -> child.info().commandLine().orElse("").endsWith("bs=8 count=1"));
+  }
+
+  /**
+   * Waits for the script to start. The command line alone also matches an earlier one's subshell.
+   */
   private static int findWatchdogPid(ProcessHandle worker) {
-    var table = new ProcessTable();
-    return table.listChildren((int) worker.pid()).stream()
-        .filter(pid -> table.readCommandLine(pid).contains("freezeframe-watchdog"))
-        .findFirst()
-        .orElseThrow();
+    Supplier<Optional<Integer>> search =
+        () ->
+            new ProcessTable()
+                .listChildren((int) worker.pid()).stream()
+                    .filter(WatchdogTest::isReadingTimer)
+                    .findFirst();
+    waitUntil(() -> search.get().isPresent());
+    return search.get().orElseThrow();
   }
 }
