@@ -10,6 +10,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 
@@ -26,6 +27,13 @@ final class ProxyGroups {
 
   /** After this time, idle connections are being closed. */
   private static final Duration MAX_IDLE_DURATION = Duration.ofMinutes(1);
+
+  /**
+   * Groups stay balanced if a machine's holders are all counted before the next machine is
+   * assigned.
+   */
+  private static final Comparator<WorkerAddress> MACHINE_ORDER =
+      Comparator.comparing(WorkerAddress::getMachine).thenComparing(WorkerAddress::getWorker);
 
   private static final class Group {
     WorkerAddress proxy;
@@ -52,7 +60,10 @@ final class ProxyGroups {
    */
   synchronized List<FetchBatch> planBatches(Map<Digest, WorkerAddress> holderByBlob) {
     Map<WorkerAddress, List<Digest>> blobsByHolder =
-        holderByBlob.keySet().stream().collect(Collectors.groupingBy(holderByBlob::get));
+        holderByBlob.keySet().stream()
+            .collect(
+                Collectors.groupingBy(
+                    holderByBlob::get, () -> new TreeMap<>(MACHINE_ORDER), Collectors.toList()));
     if (blobsByHolder.size() > MAX_DIRECT_HOLDER_COUNT) {
       expiryNanos = System.nanoTime() + MAX_IDLE_DURATION.toNanos();
     } else if (System.nanoTime() - expiryNanos >= 0) {

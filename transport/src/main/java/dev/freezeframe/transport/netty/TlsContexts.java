@@ -67,6 +67,9 @@ final class TlsContexts {
       SslContext context, Channel channel, Executor verificationExecutor) {
     SslHandler handler = context.newHandler(channel.alloc(), verificationExecutor);
     handler.setHandshakeTimeout(HANDSHAKE_TIMEOUT_SECONDS, TimeUnit.SECONDS);
+    // FrameWriter already batches. One buffer per 16 KiB record would reach the socket in writes of
+    // about 48 KiB, each of which ends in a short packet.
+    handler.setWrapDataSize(0);
     // Closing must not wait for a peer that has stopped reading. Zero would disable the timeout.
     handler.setCloseNotifyFlushTimeoutMillis(1);
     return handler;
