@@ -66,8 +66,10 @@ final class TrackedThread implements AutoCloseable {
 
   /** Returns whether the thread cannot run until its vfork child calls exec or exits. */
   boolean isWaitingForVforkChild() throws ErrnoException {
-    return VFORK_WAIT_FUNCTIONS.contains(
-        waitChannelFile.readContent(file -> buffer.readText(file, 0)));
+    // Reading wchan blocks while the thread is inside exec, and every other stop would wait for it.
+    return !readChildren().isEmpty()
+        && VFORK_WAIT_FUNCTIONS.contains(
+            waitChannelFile.readContent(file -> buffer.readText(file, 0)));
   }
 
   /** Returns whether the thread is known to be in a wait that a child's stop does not end. */
