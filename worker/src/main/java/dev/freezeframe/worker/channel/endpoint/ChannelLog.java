@@ -1,8 +1,6 @@
 package dev.freezeframe.worker.channel.endpoint;
 
 import com.google.protobuf.ByteString;
-import com.google.protobuf.UnsafeByteOperations;
-import java.nio.ByteBuffer;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
@@ -14,12 +12,15 @@ final class ChannelLog {
   /** A sparse index, so that a page of messages is found without scanning the whole log. */
   private final NavigableMap<Long, Long> offsetsBySequence = new TreeMap<>();
 
-  /** Written bytes never change, so views of them need no copy. */
-  private ByteBuffer tail = ByteBuffer.allocate(0);
+  private final PagedBuffer tail;
 
   private long spilledBytes;
   private long messageCount;
   private long lastIndexedOffset;
+
+  ChannelLog(PagePool pool) {
+    tail = new PagedBuffer(pool);
+  }
 
   /** Appends a message and returns the size of its record. */
   int appendMessage(long epoch, ByteString payload) {
@@ -28,32 +29,37 @@ final class ChannelLog {
       lastIndexedOffset = getSizeBytes();
       offsetsBySequence.put(messageCount, lastIndexedOffset);
     }
-    int recordBytes = LogFormat.RECORD_HEADER_BYTES + payload.size();
-    if (tail.remaining() < recordBytes) {
-      int capacity = Math.max(2 * tail.capacity(), tail.position() + recordBytes);
-      tail = ByteBuffer.allocate(capacity).put(tail.flip());
-    }
-    LogFormat.putRecord(tail, epoch, payload);
-    return recordBytes;
+    tail.appendBytes(LogFormat.encodeRecordHeader(epoch, payload.size()));
+    tail.appendBytes(payload.asReadOnlyByteBuffer());
+    return LogFormat.RECORD_HEADER_BYTES + payload.size();
   }
 
   /** Frees the first {@code byteCount} bytes of the tail, which have been written to disk. */
   void markSpilled(int byteCount) {
-    tail.flip().position(byteCount);
-    tail = ByteBuffer.allocate(tail.remaining()).put(tail);
+    tail.removePrefix(byteCount);
     spilledBytes += byteCount;
   }
 
-  ByteString getTail() {
-    return UnsafeByteOperations.unsafeWrap(tail.array(), 0, tail.position());
+  /** Frees the tail, after which the log must not be used. */
+  void destroy() {
+    tail.removePrefix(tail.getSizeBytes());
+  }
+
+  ByteString copyTail() {
+    return tail.copyBytes(0, tail.getSizeBytes());
+  }
+
+  /** Copies {@code length} bytes from {@code offset} of the log, which must not be spilled. */
+  ByteString copyBytes(long offset, int length) {
+    return tail.copyBytes(Math.toIntExact(offset - spilledBytes), length);
   }
 
   /** Returns a view that starts at or before the message {@code firstSequence}. */
   LogView getView(long firstSequence) {
     Map.Entry<Long, Long> entry = offsetsBySequence.floorEntry(firstSequence);
     return entry == null
-        ? new LogView(1, 0, spilledBytes, getTail())
-        : new LogView(entry.getKey(), entry.getValue(), spilledBytes, getTail());
+        ? new LogView(1, 0, spilledBytes, copyTail())
+        : new LogView(entry.getKey(), entry.getValue(), spilledBytes, copyTail());
   }
 
   long getSpilledBytes() {
@@ -61,7 +67,7 @@ final class ChannelLog {
   }
 
   long getSizeBytes() {
-    return spilledBytes + tail.position();
+    return spilledBytes + tail.getSizeBytes();
   }
 
   long getMessageCount() {

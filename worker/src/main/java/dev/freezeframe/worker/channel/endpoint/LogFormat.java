@@ -36,8 +36,8 @@ public final class LogFormat {
     return records.getLong(index + Integer.BYTES);
   }
 
-  static void putRecord(ByteBuffer target, long epoch, ByteString payload) {
-    payload.copyTo(target.putInt(payload.size()).putLong(epoch));
+  static ByteBuffer encodeRecordHeader(long epoch, int payloadBytes) {
+    return ByteBuffer.allocate(RECORD_HEADER_BYTES).putInt(payloadBytes).putLong(epoch).flip();
   }
 
   /** Counts the records, and refuses bytes that do not end at a record boundary. */

@@ -17,13 +17,14 @@ final class OutboundChannel {
   private record Subscription(PullOrigin origin, ChannelPull pull) {}
 
   private final WorkerContext context;
-  private final ChannelLog log = new ChannelLog();
+  private final ChannelLog log;
   private OptionalLong closeEpoch = OptionalLong.empty();
   private @Nullable Subscription subscription;
   private boolean pullPending;
 
   OutboundChannel(WorkerContext context) {
     this.context = context;
+    this.log = new ChannelLog(context.pagePool);
   }
 
   ChannelLog getLog() {
@@ -59,8 +60,9 @@ final class OutboundChannel {
     }
   }
 
-  /** Abandons the pull, including a read that is in progress. */
-  void stopServing() {
+  /** Frees the log and abandons the pull, including a read that is in progress. */
+  void destroy() {
+    log.destroy();
     subscription = null;
   }
 
@@ -79,8 +81,8 @@ final class OutboundChannel {
     if (offset < 0 || offset > log.getSizeBytes()) {
       sendAnswer(current, Optional.empty());
     } else if (offset >= log.getSpilledBytes()) {
-      int tailIndex = Math.toIntExact(offset - log.getSpilledBytes());
-      sendAnswer(current, Optional.of(log.getTail().substring(tailIndex)));
+      int length = PullAnswers.getReadLength(pull, log.getSizeBytes());
+      sendAnswer(current, Optional.of(log.copyBytes(offset, length)));
     } else {
       context.storage.readSpilled(
           pull.getSender(),

@@ -19,6 +19,10 @@ import org.jspecify.annotations.Nullable;
 /** The channels on which one attempt sends, and the bound on the memory of their logs. */
 final class Outbox {
   private static final int SPILL_THRESHOLD_BYTES = 128 << 10;
+
+  /** The threshold while the worker's tails exceed their common budget. */
+  private static final int EARLY_SPILL_THRESHOLD_BYTES = 16 << 10;
+
   private static final int MAX_UNSPILLED_BYTES = 1 << 20;
   private static final Duration SPILL_RETRY_DELAY = Duration.ofSeconds(1);
 
@@ -83,7 +87,7 @@ final class Outbox {
   }
 
   void destroy() {
-    channels.values().forEach(OutboundChannel::stopServing);
+    channels.values().forEach(OutboundChannel::destroy);
     channels.clear();
     channelsByName.clear();
   }
@@ -122,14 +126,16 @@ final class Outbox {
         (receiver, channel) -> {
           ChannelLog log = channel.getLog();
           if (log.getSizeBytes() > log.getSpilledBytes()) {
-            chunks.add(new Chunk(receiver, log.getSpilledBytes(), log.getTail()));
+            chunks.add(new Chunk(receiver, log.getSpilledBytes(), log.copyTail()));
           }
         });
     return chunks;
   }
 
   private void startSpill() {
-    if (!spillInProgress && unspilledBytes >= SPILL_THRESHOLD_BYTES) {
+    int thresholdBytes =
+        context.pagePool.isOverBudget() ? EARLY_SPILL_THRESHOLD_BYTES : SPILL_THRESHOLD_BYTES;
+    if (!spillInProgress && unspilledBytes >= thresholdBytes) {
       spillInProgress = true;
       writeChunks(getUnspilledChunks());
     }

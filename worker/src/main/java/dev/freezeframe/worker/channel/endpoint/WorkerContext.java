@@ -13,6 +13,7 @@ import java.util.Set;
 final class WorkerContext {
   final PeerNetwork network;
   final LogStorage storage;
+  final PagePool pagePool = new PagePool();
 
   private final ControlThread timers;
   private final Map<WorkerAddress, Set<LogPuller>> pullersByWorker = new HashMap<>();

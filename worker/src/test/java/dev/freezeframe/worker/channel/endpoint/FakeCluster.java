@@ -37,6 +37,10 @@ final class FakeCluster {
         });
   }
 
+  WorkerContext createContext() {
+    return new WorkerContext(thread, new FakeNetwork(getAddress(0)), storage);
+  }
+
   boolean isIdle() {
     return frames.isEmpty() && storage.operations.isEmpty() && thread.isIdle();
   }
