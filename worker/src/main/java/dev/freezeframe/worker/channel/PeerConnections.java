@@ -37,6 +37,7 @@ final class PeerConnections implements PeerNetwork, AutoCloseable {
   private final Transport transport;
   private final SocketLoop loop;
   private final ChannelHub hub;
+  private final HandshakeLimiter handshakes;
   private final Map<WorkerAddress, OutgoingConnection> connections = new HashMap<>();
   private final PullOrigin localOrigin = new LocalOrigin();
 
@@ -44,6 +45,7 @@ final class PeerConnections implements PeerNetwork, AutoCloseable {
   PeerConnections(Transport transport, SocketLoop loop, LogStorage storage) {
     this.transport = transport;
     this.loop = loop;
+    this.handshakes = new HandshakeLimiter(loop);
     this.hub = new ChannelHub(loop, this, storage);
     transport.registerService(SERVICE, IncomingConnection::new);
   }
@@ -57,7 +59,8 @@ final class PeerConnections implements PeerNetwork, AutoCloseable {
     if (worker.getWorker().equals(transport.getIdentity().nodeId())) {
       loop.execute(() -> hub.handlePull(localOrigin, pull));
     } else {
-      acquireConnection(worker).send(pull);
+      // The hub repeats its pulls when a connection opens.
+      acquireConnection(worker).ifPresent(connection -> connection.send(pull));
     }
   }
 
@@ -72,10 +75,10 @@ final class PeerConnections implements PeerNetwork, AutoCloseable {
 
   @Override
   public synchronized void close() {
-    connections.values().forEach(outgoing -> outgoing.connection.close());
+    connections.values().forEach(OutgoingConnection::close);
   }
 
-  private synchronized FrameConnection acquireConnection(WorkerAddress worker) {
+  private synchronized Optional<FrameConnection> acquireConnection(WorkerAddress worker) {
     OutgoingConnection outgoing = connections.computeIfAbsent(worker, OutgoingConnection::new);
     outgoing.pullCount++;
     return outgoing.connection;
@@ -83,19 +86,36 @@ final class PeerConnections implements PeerNetwork, AutoCloseable {
 
   private synchronized void closeIfUnused(OutgoingConnection outgoing, long expectedPullCount) {
     if (outgoing.pullCount == expectedPullCount && connections.remove(outgoing.worker, outgoing)) {
-      outgoing.connection.close();
+      outgoing.close();
     }
   }
 
-  private final class OutgoingConnection implements FrameHandler {
+  private final class OutgoingConnection implements FrameHandler, HandshakeLimiter.Handshake {
     final WorkerAddress worker;
-    final FrameConnection connection;
+    Optional<FrameConnection> connection = Optional.empty();
     long pullCount;
+    private boolean closed;
     private boolean everOpened;
 
     OutgoingConnection(WorkerAddress worker) {
       this.worker = worker;
-      this.connection = transport.connectPersistently(NodeAddress.of(worker), SERVICE, this);
+      handshakes.addHandshake(this);
+    }
+
+    @Override
+    public void startHandshake() {
+      synchronized (PeerConnections.this) {
+        if (!closed) {
+          connection =
+              Optional.of(transport.connectPersistently(NodeAddress.of(worker), SERVICE, this));
+        }
+      }
+    }
+
+    void close() {
+      closed = true;
+      handshakes.removeHandshake(this);
+      connection.ifPresent(FrameConnection::close);
     }
 
     @Override
@@ -106,6 +126,7 @@ final class PeerConnections implements PeerNetwork, AutoCloseable {
     @Override
     public void onOpen(FrameConnection opened) {
       everOpened = true;
+      handshakes.removeHandshake(this);
       hub.handleConnected(worker);
     }
 
@@ -145,7 +166,7 @@ final class PeerConnections implements PeerNetwork, AutoCloseable {
   }
 
   private final class LocalOrigin implements PullOrigin {
-    /** Copies the records, since a small view would keep the sender's whole tail in memory. */
+    /** Copies the records, since a small view would keep the sender's whole read in memory. */
     @Override
     public void sendData(ChannelData data) {
       loop.execute(
