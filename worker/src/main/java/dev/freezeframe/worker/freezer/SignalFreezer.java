@@ -78,6 +78,8 @@ public final class SignalFreezer implements Freezer {
   public void beginStop() throws IOException {
     failedWalkCount = 0;
     walkTrees(new ArrayList<>());
+    // By the first poll a process has usually stopped, and checking it alone would cost a read.
+    awaitedProcess = null;
   }
 
   @Override

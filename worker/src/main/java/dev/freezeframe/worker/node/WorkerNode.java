@@ -16,6 +16,7 @@ import dev.freezeframe.worker.debug.DebugService;
 import dev.freezeframe.worker.execution.CelConditionEvaluator;
 import dev.freezeframe.worker.execution.ExecutionService;
 import dev.freezeframe.worker.execution.WorkerStorage;
+import dev.freezeframe.worker.linux.DescriptorTable;
 import dev.freezeframe.worker.linux.JvmThreads;
 import dev.freezeframe.worker.linux.SchedulingPolicy;
 import dev.freezeframe.worker.sandbox.LauncherOptions;
@@ -75,6 +76,7 @@ public final class WorkerNode implements AutoCloseable {
     WorkerDescriptor descriptor = createDescriptor(config);
     WorkerNode node = new WorkerNode(directory, config, descriptor.getIncarnation(), transport);
     JvmThreads.adjustPriorities();
+    DescriptorTable.reserveEntries();
     ControllerWarmUp.runCycles(node.channels);
     node.controlThread.execute(() -> node.startController(descriptor, config));
     LOGGER

@@ -4,6 +4,8 @@ import dev.freezeframe.worker.linux.ProcessStatus;
 import dev.freezeframe.worker.linux.ProcessTable;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -67,18 +69,35 @@ final class StopRequest {
   private void reportDelay() {
     nextDiagnosisNanos = System.nanoTime() + DIAGNOSIS_INTERVAL.toNanos();
     var table = new ProcessTable();
-    boolean uninterruptible =
+    List<Integer> threadIds =
         sandbox.listPids(table).stream()
             .flatMap(pid -> ProcessTable.listThreadIds(pid).stream())
-            .flatMap(threadId -> table.readStatus(threadId).stream())
-            .anyMatch(ProcessStatus::isUninterruptible);
+            .toList();
+    Optional<Integer> uninterruptibleThreadId =
+        threadIds.stream()
+            .filter(
+                threadId ->
+                    table.readStatus(threadId).filter(ProcessStatus::isUninterruptible).isPresent())
+            .findFirst();
     var reason =
-        uninterruptible
+        uninterruptibleThreadId.isPresent()
             ? StopListener.DelayReason.UNINTERRUPTIBLE_IO
             : StopListener.DelayReason.STILL_RUNNING;
     if (reason != reportedReason) {
       reportedReason = reason;
       listener.onStopDelayed(reason);
+      logDelay(reason, uninterruptibleThreadId.map(threadId -> table.readText(threadId, "wchan")));
     }
+  }
+
+  /** Logs on another thread, because the disk that delays the stop may also block the log. */
+  private static void logDelay(StopListener.DelayReason reason, Optional<String> kernelFunction) {
+    Thread.startVirtualThread(
+        () ->
+            LOGGER
+                .atInfo()
+                .addKeyValue("reason", reason)
+                .addKeyValue("kernel_function", kernelFunction.orElse("none"))
+                .log("a task has not stopped after {} ms", DIAGNOSIS_INTERVAL.toMillis()));
   }
 }
