@@ -95,3 +95,21 @@ keep C2. Turning off C1's profiling (`-XX:-C1ProfileCalls` and four like it) gai
 because it runs C2 in a rarely tested mode.
 
 Creating the caches takes about 35 s.
+
+## A cache for short commands
+
+The JVM loads every class of its cache before `main`: 6,500 for the client, including the line editor and the debug adapter. Short
+commands now have a cache of their own. Figures are medians of 31 alternating calls of `status`, redirected once, on three cores of a
+shared VM at a load average of 70 to 290. The client is CPU-bound there, so they only compare options.
+
+| Change, each by itself | Wall time before and after, ms | Kept |
+| --- | --- | --- |
+| The smaller cache | 477, 418; 486, 422; 455, 379; 554, 525 | Yes |
+| The root locale instead of CLDR, which Jackson's calendar loads | 451, 442; 366, 345; 525, 485 | Yes |
+| A class path without the nodes' jars | 379, 366 | No: too little for a second list of jars |
+| A stand-in handler for the `http` URL whose construction makes JCE open every jar | 418, 451; 422, 448 | No: the search for a `LoggerFinder` then opens them, later |
+| Higher compile thresholds, lower ones for P-256, less inlining, two compiler threads, huge pages, no cache relocation | No gain | No |
+
+The two kept changes together took 554 to 485, 533 to 461 and 510 to 448 ms. That is 12 to 14%, and the goal of 250 ms needs 30%. The
+rest is spread out: a quarter of the CPU time is C1 and about a third the interpreter, for picocli's and Jackson's reflection, the table of
+P-256 and one TLS handshake for each replica asked.

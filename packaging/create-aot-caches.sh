@@ -15,8 +15,8 @@ run_with_options() {
 }
 
 create_cache() {
-  local role=$1 recording=$2/aot.conf
-  run_with_options "-XX:AOTMode=create -XX:AOTConfiguration=$recording -XX:AOTCache=$role.aot" "$role"
+  local role=$1 recording=$2/aot.conf command=${3-$1}
+  run_with_options "-XX:AOTMode=create -XX:AOTConfiguration=$recording -XX:AOTCache=$role.aot" "$command"
   # The JVM does not verify a cache's content, so a partial file must never have the final name.
   install -m 644 "$role.aot" "$aot_directory/$role.tmp"
   sync "$aot_directory/$role.tmp"
@@ -66,12 +66,17 @@ rm -f aot.conf
 # A second name for the coordinator makes the client run its code for several replicas.
 sed -i -E 's#"https://127.0.0.1:([0-9]+)"#&, "https://localhost:\1"#' cluster/client.json
 run_with_options "$record" train
+mkdir query
+run_with_options "${record/aot.conf/query/aot.conf}" train --queries
 stop_cluster
 
 create_cache client . &
 client_job=$!
+create_cache query query status &
+query_job=$!
 create_cache worker cluster/worker-1 &
 worker_job=$!
 create_cache coordinator cluster/coordinator-1
 wait "$client_job"
+wait "$query_job"
 wait "$worker_job"

@@ -24,11 +24,12 @@ import org.jline.terminal.Size;
 import org.jline.terminal.Terminal;
 import org.jline.terminal.TerminalBuilder;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
 
 /**
  * {@code freezeframe train}, which {@code packaging/create-aot-caches.sh} runs beside the directory
- * of a new local cluster. A cache holds what one JVM has used, so all client commands run in this
- * process.
+ * of a new local cluster. A cache holds what one JVM has used, so the commands of one cache run in
+ * this process.
  */
 @Command(hidden = true, description = "Exercise the new local cluster in ./cluster.")
 public final class TrainCommand extends CliCommand {
@@ -80,6 +81,28 @@ public final class TrainCommand extends CliCommand {
       --help
       """;
 
+  /** Continues with the large run that the training of the client cache has left paused. */
+  private static final String QUERY_SCRIPT =
+      """
+      break r-3 t0 --at after
+      resume r-3
+      wait r-3 --for frozen --timeout 1m
+      pause r-3 --timing
+      pause r-3 --json
+      status r-3
+      list
+      nodes
+      nodes --json
+      tasks r-3 --state frozen
+      tasks r-3 --state frozen --json
+      history r-3
+      inspect r-3 t0
+      inspect r-3 t0 --json
+      logs r-3 t0
+      cancel r-3
+      delete r-3
+      """;
+
   private static final String DEBUGGER_INPUT =
       """
       info tasks
@@ -108,12 +131,21 @@ public final class TrainCommand extends CliCommand {
 
   private final CommandLineRunner runner;
 
+  @Option(
+      names = "--queries",
+      description = "Run the commands of the query cache, after a run without this option.")
+  boolean queries;
+
   public TrainCommand(CommandLineRunner runner) {
     this.runner = runner;
   }
 
   @Override
   protected ExitCode execute(CommandContext context) throws IOException, InterruptedException {
+    if (queries) {
+      runScript(context, QUERY_SCRIPT);
+      return ExitCode.SUCCESS;
+    }
     for (String name : List.of("workflow.yaml", "short.yaml", "exchange.py", "build.ninja")) {
       try (InputStream content = requireNonNull(TrainCommand.class.getResourceAsStream(name))) {
         Files.copy(content, Path.of(name));
