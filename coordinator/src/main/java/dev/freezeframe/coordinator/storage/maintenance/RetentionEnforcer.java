@@ -1,6 +1,7 @@
 package dev.freezeframe.coordinator.storage.maintenance;
 
 import dev.freezeframe.coordinator.blocking.Futures;
+import dev.freezeframe.coordinator.blocking.RunViews;
 import dev.freezeframe.coordinator.control.ClusterView;
 import dev.freezeframe.coordinator.control.CoordinatorService;
 import dev.freezeframe.coordinator.state.RunStates;
@@ -11,10 +12,10 @@ import dev.freezeframe.protocol.RunDeleted;
 import dev.freezeframe.protocol.RunHeader;
 import dev.freezeframe.transport.config.RetentionConfig;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Collectors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -66,9 +67,9 @@ final class RetentionEnforcer {
         estimate =
             new Estimate(
                 run.getEpoch(),
-                CoordinatorCalls.findRun(coordinator, run.getId())
-                    .map(RunView::estimateHeapBytes)
-                    .orElse(0L));
+                RunViews.readRuns(coordinator, List.of(run)).stream()
+                    .mapToLong(RunView::estimateHeapBytes)
+                    .sum());
         estimates.put(run.getId(), estimate);
       }
       heapBytes.put(run.getId(), estimate.heapBytes());
@@ -78,14 +79,11 @@ final class RetentionEnforcer {
   }
 
   private Set<String> listHolders() throws InterruptedException {
-    Set<String> holders = new HashSet<>();
-    for (RunHeader header : Futures.await(coordinator.getCluster()).runs()) {
-      CoordinatorCalls.findRun(coordinator, header.getId()).stream()
-          .flatMap(run -> BundleReference.listBundles(run, _ -> true).stream())
-          .flatMap(bundle -> bundle.saved().getHoldersList().stream())
-          .forEach(holder -> holders.add(holder.getWorker()));
-    }
-    return holders;
+    return RunViews.readRuns(coordinator, Futures.await(coordinator.getCluster()).runs()).stream()
+        .flatMap(run -> BundleReference.listBundles(run, _ -> true).stream())
+        .flatMap(bundle -> bundle.saved().getHoldersList().stream())
+        .map(Incarnation::getWorker)
+        .collect(Collectors.toSet());
   }
 
   private void deleteRun(String run) throws InterruptedException {
