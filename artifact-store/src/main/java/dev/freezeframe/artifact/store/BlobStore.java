@@ -110,10 +110,7 @@ public final class BlobStore implements BlobSource {
   }
 
   public TemporaryFile createTemporaryFile() {
-    return new TemporaryFile(
-        layout
-            .getTemporaryDirectory()
-            .resolve(Long.toString(temporaryFileCount.incrementAndGet())));
+    return new TemporaryFile(layout.getTemporaryFile(temporaryFileCount.incrementAndGet()));
   }
 
   /**

@@ -19,6 +19,10 @@ import java.util.stream.Stream;
 record StoreLayout(Path root) {
   private static final String FORMAT_VERSION = "1";
   private static final int MAX_CONCURRENT_SYNCS = 16;
+
+  /** Creating a file locks its directory, and a rename that waits for it blocks all renames. */
+  private static final int TEMPORARY_SHARD_COUNT = 16;
+
   private static final Pattern BLOB_NAME = Pattern.compile("([0-9a-f]{64})-([0-9]{1,18})");
 
   /** Creates the directories or checks their version, and deletes temporary files. */
@@ -36,6 +40,9 @@ record StoreLayout(Path root) {
     }
     Files.createDirectories(layout.getBlobDirectory());
     LocalFiles.recreateDirectory(layout.getTemporaryDirectory());
+    for (int number = 0; number < TEMPORARY_SHARD_COUNT; number++) {
+      Files.createDirectory(layout.getTemporaryShard(number));
+    }
     // The store and the data directory around it may both be new.
     for (String directory : List.of(".", "..", "../..")) {
       LocalFiles.syncFile(root.resolve(directory));
@@ -65,6 +72,14 @@ record StoreLayout(Path root) {
 
   Path getTemporaryDirectory() {
     return root.resolve("tmp");
+  }
+
+  Path getTemporaryFile(long number) {
+    return getTemporaryShard(number).resolve(Long.toString(number));
+  }
+
+  private Path getTemporaryShard(long number) {
+    return getTemporaryDirectory().resolve(Long.toString(number % TEMPORARY_SHARD_COUNT));
   }
 
   Path getPinLog() {
