@@ -13,6 +13,7 @@ import dev.freezeframe.protocol.Bundle;
 import dev.freezeframe.protocol.Digest;
 import dev.freezeframe.protocol.DigestList;
 import dev.freezeframe.protocol.Incarnation;
+import dev.freezeframe.protocol.LayerPrefetch;
 import dev.freezeframe.protocol.PinInventory;
 import dev.freezeframe.protocol.PrefetchRequest;
 import dev.freezeframe.protocol.PutRequest;
@@ -145,6 +146,11 @@ public final class StorageClient {
   private PeerStream openUploadStream(WorkerAddress worker, PutRequest request)
       throws RpcException {
     return monitor.openStream(worker, StorageMethods.PUT_BLOBS, request, REPLICATION_TIMEOUT);
+  }
+
+  /** Makes {@code worker} create an overlay layer. */
+  public void prefetchLayer(WorkerAddress worker, LayerPrefetch request) throws IOException {
+    call(worker, StorageMethods.PREFETCH_LAYER, request, Empty.parser(), DISK_TIMEOUT);
   }
 
   /** Makes {@code worker} fetch files into its cache. */

@@ -10,6 +10,7 @@ import dev.freezeframe.protocol.BlobRequest;
 import dev.freezeframe.protocol.ConsumerRequest;
 import dev.freezeframe.protocol.DigestList;
 import dev.freezeframe.protocol.LayerContent;
+import dev.freezeframe.protocol.LayerPrefetch;
 import dev.freezeframe.protocol.LayerRequest;
 import dev.freezeframe.protocol.PinInventory;
 import dev.freezeframe.protocol.PrefetchRequest;
@@ -42,6 +43,10 @@ public final class StorageMethods {
   /** Replies with {@link Empty} once the files are cached. */
   static final StreamMethod<PrefetchRequest> PREFETCH =
       StreamMethod.of("storage.prefetch", PrefetchRequest.parser(), COORDINATOR);
+
+  /** Replies with {@link Empty} once the overlay layer is cached. */
+  public static final StreamMethod<LayerPrefetch> PREFETCH_LAYER =
+      StreamMethod.of("storage.prefetchLayer", LayerPrefetch.parser(), COORDINATOR);
 
   /** Verifies blobs, and replies with a {@link DigestList} of those that are absent or corrupt. */
   static final StreamMethod<DigestList> FIND_MISSING =

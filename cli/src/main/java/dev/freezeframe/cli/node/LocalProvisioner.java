@@ -90,10 +90,15 @@ record LocalProvisioner(
       throws IOException {
     Map<String, Object> entries =
         new HashMap<>(WorkerOptions.getDefaultEntries(directory.root(), workerCount));
-    double totalSlots = SLOTS_PER_CPU * Runtime.getRuntime().availableProcessors();
+    int cpuCount = Runtime.getRuntime().availableProcessors();
+    double totalSlots = SLOTS_PER_CPU * cpuCount;
     entries.put(
         NodeProperties.SLOTS,
         Math.max(MIN_DEFAULT_SLOTS, (int) Math.ceil(totalSlots / workerCount)));
+    if (!options.workerEntries().containsKey(NodeProperties.SLOTS)) {
+      // Long compiles that share a CPU delay the critical path.
+      entries.put(NodeProperties.NINJA_JOBS, Math.ceilDiv(cpuCount, workerCount));
+    }
     entries.put(NodeProperties.ID, getWorkerId(number));
     entries.put(NodeProperties.MACHINE, machineId);
     entries.put(NodeProperties.HOST, PortReservations.HOST);

@@ -166,7 +166,8 @@ public final class NinjaCommand extends CliCommand {
       NinjaBuild build, FreezeframeClient client, String run, Output output)
       throws IOException, InterruptedException {
     RunStatus status =
-        build.collectOutputs(client, run, () -> ProgressPrinter.followRun(client, run, output));
+        build.collectOutputs(
+            client, run, listener -> ProgressPrinter.followRun(client, run, output, listener));
     output.printResult(status, () -> StatusText.formatStatus(status));
     return ExitCode.forState(status.state(), RunState.SUCCEEDED);
   }

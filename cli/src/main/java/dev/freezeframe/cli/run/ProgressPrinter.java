@@ -15,6 +15,7 @@ import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Consumer;
 
 /** Shows the progress of a run on standard error until it finishes. */
 public final class ProgressPrinter {
@@ -34,8 +35,9 @@ public final class ProgressPrinter {
     this.output = output;
   }
 
-  /** Returns the final status. */
-  public static RunStatus followRun(FreezeframeClient client, String run, Output output) {
+  /** Returns the final status, and also passes the earlier ones to {@code listener}. */
+  public static RunStatus followRun(
+      FreezeframeClient client, String run, Output output, Consumer<RunStatus> listener) {
     ProgressPrinter progress = new ProgressPrinter(output);
     StallDetector stalls = new StallDetector(client);
     try (RunEventStream events = client.openEvents(run)) {
@@ -47,6 +49,7 @@ public final class ProgressPrinter {
             if (status.state().isFinished()) {
               return status;
             }
+            listener.accept(status);
             stalls.explainStall(status).forEach(line -> progress.printLines(List.of(line)));
             progress.showStatus(status);
           }

@@ -64,7 +64,7 @@ public final class RunCommand extends CliCommand {
           WorkflowSubmitter.submitWorkflow(client, workflow, submission.toSubmitOptions()).run();
       output.printProgress(
           "Started run " + run + " with " + Units.formatCount(workflow.getTaskCount(), "task"));
-      RunStatus status = ProgressPrinter.followRun(client, run, output);
+      RunStatus status = ProgressPrinter.followRun(client, run, output, _ -> {});
       if (!downloadDisabled
           && status.state() != RunState.CANCELLED
           && !client.listArtifacts(run).artifacts().isEmpty()) {

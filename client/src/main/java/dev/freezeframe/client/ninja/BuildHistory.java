@@ -5,18 +5,18 @@ import dev.freezeframe.protocol.BuildState;
 import dev.freezeframe.protocol.EdgeRecord;
 import dev.freezeframe.workflow.ninja.BuildEdge;
 import dev.freezeframe.workflow.ninja.BuildGraph;
-import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
 
-/** The last successful execution of each edge. */
+/** The last successful execution of each edge. Thread-safe. */
 final class BuildHistory {
   /** {@code fingerprint} is empty if the edge must run again. */
   record Execution(ByteString fingerprint, List<String> discoveredInputs, long elapsedMs) {}
 
-  private final Map<String, Execution> executions = new HashMap<>();
+  private final Map<String, Execution> executions = new ConcurrentHashMap<>();
 
   /** Drops the records of edges that {@code graph} no longer has. */
   BuildHistory(BuildState state, BuildGraph graph) {

@@ -1,5 +1,7 @@
 package dev.freezeframe.client.ninja;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.freezeframe.protocol.BuildState;
 import dev.freezeframe.protocol.Digest;
 import dev.freezeframe.protocol.HashedFile;
@@ -31,9 +33,12 @@ final class FileDigests {
     this.current = new ConcurrentHashMap<>(current);
   }
 
-  /** Hashes only the files whose ctime differs from that in {@code state}. */
-  static FileDigests forNewRun(BuildState state) {
-    return new FileDigests(state.getFilesMap(), Map.of());
+  /**
+   * Hashes only the files whose ctime differs from that in {@code state} or, if that is empty, in
+   * {@code prefetched}.
+   */
+  static FileDigests forNewRun(BuildState state, Map<String, HashedFile> prefetched) {
+    return new FileDigests(state.getFilesCount() > 0 ? state.getFilesMap() : prefetched, Map.of());
   }
 
   static FileDigests forSubmittedRun(BuildState state) {
@@ -70,10 +75,11 @@ final class FileDigests {
     state.putAllFiles(current);
   }
 
-  private static HashedFile hashFile(Path file, Map<String, HashedFile> cache) throws IOException {
-    FileTime changeTime = (FileTime) Files.getAttribute(file, "unix:ctime");
+  static HashedFile hashFile(Path file, Map<String, HashedFile> cache) throws IOException {
+    Map<String, Object> attributes = Files.readAttributes(file, "unix:ctime,ino,size");
+    FileTime changeTime = (FileTime) requireNonNull(attributes.get("ctime"));
     long changeTimeNanos = changeTime.to(TimeUnit.NANOSECONDS);
-    long inode = (long) Files.getAttribute(file, "unix:ino");
+    long inode = (long) requireNonNull(attributes.get("ino"));
     HashedFile cached = cache.get(file.toString());
     if (cached != null
         && cached.getChangeTimeNs() == changeTimeNanos
@@ -83,7 +89,7 @@ final class FileDigests {
     }
     boolean stable = changeTime.toInstant().plus(TIMESTAMP_GRANULARITY).isBefore(Instant.now());
     return HashedFile.newBuilder()
-        .setDigest(new ScannedBlobs().addFile(file, Files.size(file)))
+        .setDigest(new ScannedBlobs().addFile(file, (long) requireNonNull(attributes.get("size"))))
         .setInode(inode)
         .setChangeTimeNs(stable ? changeTimeNanos : 0)
         .build();

@@ -12,13 +12,13 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.BasicFileAttributes;
 import java.security.MessageDigest;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 
 /**
- * Summarizes everything on which the outputs of an edge depend.
+ * Summarizes everything on which the outputs of an edge depend. Thread-safe.
  *
  * <p>A source is identified by its content. A generated file is identified by its modification time
  * and size, because a stamp file or a thin archive stands for more than its own content.
@@ -28,9 +28,9 @@ final class Fingerprints {
 
   private final BuildGraph graph;
   private final FileDigests digests;
-  private final Map<String, String> fileVersions = new HashMap<>();
-  private final Map<String, byte[]> encodedVersions = new HashMap<>();
-  private final Map<String, ByteString> phonyFingerprints = new HashMap<>();
+  private final Map<String, String> fileVersions = new ConcurrentHashMap<>();
+  private final Map<String, byte[]> encodedVersions = new ConcurrentHashMap<>();
+  private final Map<String, ByteString> phonyFingerprints = new ConcurrentHashMap<>();
 
   Fingerprints(BuildGraph graph, FileDigests digests) {
     this.graph = graph;
@@ -55,12 +55,20 @@ final class Fingerprints {
     MessageDigest hash = Digests.createHash();
     hash.update(prefix.toByteArray());
     for (String path : paths) {
-      hash.update(
-          encodedVersions.computeIfAbsent(
-              path, _ -> (path + '\0' + getFileVersion(path) + '\0').getBytes(UTF_8)));
+      hash.update(getEncodedVersion(path));
       hash.update(phonyFingerprints.getOrDefault(path, ByteString.EMPTY).toByteArray());
     }
     return ByteString.copyFrom(hash.digest());
+  }
+
+  private byte[] getEncodedVersion(String path) {
+    // Unlike computeIfAbsent, this takes no lock for the headers that every edge reads.
+    byte[] encoded = encodedVersions.get(path);
+    if (encoded == null) {
+      encoded = (path + '\0' + getFileVersion(path) + '\0').getBytes(UTF_8);
+      encodedVersions.put(path, encoded);
+    }
+    return encoded;
   }
 
   private String getFileVersion(String path) {

@@ -15,6 +15,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
 
 /**
@@ -28,7 +29,7 @@ final class HistoryRecorder {
   /** The submitted files that tasks have changed, with the last task that did. */
   private final Map<String, Integer> writersByPath = new HashMap<>();
 
-  private final Map<Integer, BitSet> descendantsByWriter = new HashMap<>();
+  private final Map<Integer, BitSet> descendantsByWriter = new ConcurrentHashMap<>();
 
   /** {@code submittedDigests} must not include the outputs of {@code results} yet. */
   HistoryRecorder(BuildGraph graph, List<StagedResult> results, FileDigests submittedDigests) {
@@ -57,23 +58,29 @@ final class HistoryRecorder {
             Optional.ofNullable(executed.get(edge.getName()))
                 .flatMap(StagedResult::discoveredInputs)
                 .orElse(List.of());
-    for (BuildEdge edge :
-        EdgeSorter.sortEdges(graph, List.copyOf(executed.keySet()), getDiscoveredInputs)) {
-      StagedResult staged = executed.get(edge.getName());
-      if (edge.isPhony()) {
-        fingerprints.addPhonyEdge(edge);
-      } else if (staged != null) {
-        EdgeResult result = staged.result();
-        ByteString fingerprint =
-            staged.discoveredInputs().isPresent() && hasSeenLastVersions(result, edge.inputs())
-                ? fingerprints.computeFingerprint(edge, result.getEdge().getRecipeHash())
-                : ByteString.EMPTY;
-        history.putExecution(
-            edge.getName(),
-            new BuildHistory.Execution(
-                fingerprint, getDiscoveredInputs.apply(edge), result.getElapsedMs()));
-      }
-    }
+    List<BuildEdge> edges =
+        EdgeSorter.sortEdges(graph, List.copyOf(executed.keySet()), getDiscoveredInputs);
+    edges.stream().filter(BuildEdge::isPhony).forEachOrdered(fingerprints::addPhonyEdge);
+    edges.parallelStream()
+        .filter(edge -> !edge.isPhony())
+        .forEach(
+            edge -> {
+              StagedResult staged = executed.get(edge.getName());
+              if (staged != null) {
+                history.putExecution(edge.getName(), describeExecution(edge, staged, fingerprints));
+              }
+            });
+  }
+
+  private BuildHistory.Execution describeExecution(
+      BuildEdge edge, StagedResult staged, Fingerprints fingerprints) {
+    EdgeResult result = staged.result();
+    ByteString fingerprint =
+        staged.discoveredInputs().isPresent() && hasSeenLastVersions(result, edge.inputs())
+            ? fingerprints.computeFingerprint(edge, result.getEdge().getRecipeHash())
+            : ByteString.EMPTY;
+    return new BuildHistory.Execution(
+        fingerprint, staged.discoveredInputs().orElse(List.of()), result.getElapsedMs());
   }
 
   /**

@@ -36,7 +36,10 @@ import java.util.function.Supplier;
 public final class NinjaBuild implements Closeable {
   /** The files to upload, and the plan, which is created meanwhile. */
   public record Submission(
-      BuildWorkspace workspace, BlobSource blobs, CompletableFuture<WorkflowPlan> plan) {
+      BuildWorkspace workspace,
+      BlobSource blobs,
+      int edgeCount,
+      CompletableFuture<WorkflowPlan> plan) {
     private WorkflowPlan awaitPlan() {
       try {
         return plan.join();
@@ -44,6 +47,12 @@ public final class NinjaBuild implements Closeable {
         throw e.getCause() instanceof RuntimeException cause ? cause : e;
       }
     }
+  }
+
+  /** Waits for the end of a run. */
+  public interface RunFollower {
+    /** Returns the final status, and passes the earlier ones to {@code progressListener}. */
+    RunStatus followRun(Consumer<RunStatus> progressListener);
   }
 
   private final StateDirectory stateDirectory;
@@ -76,10 +85,15 @@ public final class NinjaBuild implements Closeable {
   public static NinjaBuild openForNewRun(
       Path buildDirectory, String manifestName, Consumer<String> printLine)
       throws IOException, InterruptedException {
-    BuildGraph graph =
-        ManifestRegenerator.loadCurrentGraph(buildDirectory.toRealPath(), manifestName, printLine);
-    return new NinjaBuild(
-        new StateDirectory(graph.getBuildDirectory()), graph, FileDigests::forNewRun, printLine);
+    Path directory = buildDirectory.toRealPath();
+    try (DigestPrefetcher prefetcher = DigestPrefetcher.start(directory)) {
+      BuildGraph graph = ManifestRegenerator.loadCurrentGraph(directory, manifestName, printLine);
+      return new NinjaBuild(
+          new StateDirectory(directory),
+          graph,
+          state -> FileDigests.forNewRun(state, prefetcher.getHashedFiles()),
+          printLine);
+    }
   }
 
   /** Opens a build directory to collect the outputs of the last run that was submitted from it. */
@@ -108,7 +122,9 @@ public final class NinjaBuild implements Closeable {
       testInputs.flatMap(inputs -> inputs.findExecutable(test)).ifPresent(targets::add);
     }
     DirtyEdges dirtyEdges = new DirtyEdges(graph, history, digests, options, targets);
-    if (tests.isEmpty() && dirtyEdges.getEdges().stream().noneMatch(dirtyEdges::needsTask)) {
+    List<BuildEdge> executedEdges =
+        dirtyEdges.getEdges().stream().filter(dirtyEdges::needsTask).toList();
+    if (tests.isEmpty() && executedEdges.isEmpty()) {
       return Optional.empty();
     }
     ScannedBlobs blobs = new ScannedBlobs();
@@ -121,9 +137,7 @@ public final class NinjaBuild implements Closeable {
                         .build()
                         .toByteString()))
             .build();
-    dirtyEdges.getEdges().stream()
-        .filter(dirtyEdges::needsTask)
-        .forEach(edge -> checkOutputInsideRoots(edge, workspace.getRootsList()));
+    executedEdges.forEach(edge -> checkOutputInsideRoots(edge, workspace.getRootsList()));
     PlanBuilder builder = new PlanBuilder(graph, dirtyEdges, history, digests, options);
     Supplier<WorkflowPlan> createPlan =
         () -> {
@@ -137,7 +151,9 @@ public final class NinjaBuild implements Closeable {
 
           return plan.build();
         };
-    return Optional.of(new Submission(workspace, blobs, CompletableFuture.supplyAsync(createPlan)));
+    return Optional.of(
+        new Submission(
+            workspace, blobs, executedEdges.size(), CompletableFuture.supplyAsync(createPlan)));
   }
 
   /** Uploads the files that the cluster lacks, and returns the status of the new run. */
@@ -152,7 +168,8 @@ public final class NinjaBuild implements Closeable {
             .build());
     String uploadId =
         new UploadClient(client.getConnection())
-            .uploadSources(entries, submission.blobs(), graph.getBuildDirectory());
+            .uploadSources(
+                entries, submission.blobs(), graph.getBuildDirectory(), submission.edgeCount());
     RunStatus status = client.submitPlan(submission.awaitPlan(), uploadId, options);
     saveState();
     return status;
@@ -161,11 +178,8 @@ public final class NinjaBuild implements Closeable {
   /**
    * Waits for the run, and then writes the outputs of the tasks that have succeeded, even if others
    * have not.
-   *
-   * @param waitForRun returns the status once the run has finished
    */
-  public RunStatus collectOutputs(
-      FreezeframeClient client, String run, Supplier<RunStatus> waitForRun)
+  public RunStatus collectOutputs(FreezeframeClient client, String run, RunFollower follower)
       throws IOException, InterruptedException {
     ResultDownloader downloader =
         new ResultDownloader(
@@ -177,7 +191,7 @@ public final class NinjaBuild implements Closeable {
     RunStatus status;
     // A restart can reopen the run between its end and the last download.
     do {
-      status = downloader.downloadWhileWaiting(waitForRun);
+      status = downloader.downloadWhileWaiting(follower);
     } while (client.getStatus(run).epoch() != status.epoch());
     if (!downloader.getWorkspace().equals(submittedWorkspace)) {
       throw new InvalidWorkflowException(

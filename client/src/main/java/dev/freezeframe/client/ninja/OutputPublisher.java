@@ -12,6 +12,7 @@ import dev.freezeframe.protocol.files.LocalFiles;
 import dev.freezeframe.protocol.files.ScannedBlobs;
 import dev.freezeframe.protocol.files.TreeWriter;
 import java.io.IOException;
+import java.nio.file.AtomicMoveNotSupportedException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
@@ -62,6 +63,14 @@ final class OutputPublisher {
     }
   }
 
+  private static void moveFile(Path source, Path target) throws IOException {
+    try {
+      Files.move(source, target, StandardCopyOption.ATOMIC_MOVE);
+    } catch (AtomicMoveNotSupportedException _) {
+      Files.move(source, target, StandardCopyOption.REPLACE_EXISTING);
+    }
+  }
+
   private boolean wasEditedDuringRun(Path file, FileEntry output) throws IOException {
     Optional<Digest> expected = digests.findDigest(file);
     if (expected.isEmpty() || !Files.isRegularFile(file, NOFOLLOW_LINKS)) {
@@ -83,7 +92,7 @@ final class OutputPublisher {
     TreeWriter writer = requireNonNull(writersByRoot.get(root));
     String path = root.relativize(file).toString();
     writer.createParents(path);
-    if (!output.hasDirectory() && Files.isDirectory(file, NOFOLLOW_LINKS)) {
+    if (!output.hasDirectory() && Files.exists(file) && Files.isDirectory(file, NOFOLLOW_LINKS)) {
       // The task has deleted each file that it saw. Any other was excluded or is new.
       if (output.getDeleted() && !LocalFiles.listChildren(file).isEmpty()) {
         return;
@@ -95,7 +104,7 @@ final class OutputPublisher {
     }
     if (output.hasFile()) {
 
-      Files.move(stagedFile, file, StandardCopyOption.REPLACE_EXISTING);
+      moveFile(stagedFile, file);
       digests.replaceDigest(file, output.getFile());
     } else {
       writer.writeEntry(output.toBuilder().setPath(path).build(), new ScannedBlobs());

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.freezeframe.api.ErrorCode;
 import dev.freezeframe.api.run.RunStatus;
+import dev.freezeframe.api.task.TaskStatus;
 import dev.freezeframe.client.ClientException;
 import dev.freezeframe.client.storage.DownloadClient;
 import dev.freezeframe.protocol.BuildResultRequest;
@@ -18,13 +19,17 @@ import java.io.InputStreamReader;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
-import java.util.Map;
+import java.util.SortedMap;
 import java.util.TreeMap;
-import java.util.concurrent.CountDownLatch;
-import java.util.concurrent.TimeUnit;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import java.util.function.Consumer;
-import java.util.function.Supplier;
 import java.util.stream.Stream;
 
 /**
@@ -32,15 +37,21 @@ import java.util.stream.Stream;
  * is left to do at its end. Not thread-safe.
  */
 final class ResultDownloader {
-  private static final Duration POLL_INTERVAL = Duration.ofMillis(500);
+  private static final Duration MAX_DOWNLOAD_DELAY = Duration.ofSeconds(1);
+  private static final Duration RETRY_DELAY = Duration.ofMillis(500);
   private static final int MAX_RETRIES = 5;
+
+  /** One thread decrypts, hashes and writes about 200 MB/s, and a build often ends with links. */
+  private static final int SHARD_COUNT = 4;
+
+  private record KnownResult(int attemptNumber, StagedResult staged) {}
 
   private final DownloadClient client;
   private final String run;
   private final BuildGraph graph;
   private final Path stagingDirectory;
   private final Consumer<String> printLine;
-  private final Map<Integer, StagedResult> resultsByTask = new TreeMap<>();
+  private final SortedMap<Integer, KnownResult> resultsByTask = new TreeMap<>();
   private BuildResults latest = BuildResults.getDefaultInstance();
 
   ResultDownloader(
@@ -56,23 +67,25 @@ final class ResultDownloader {
     this.printLine = printLine;
   }
 
-  /**
-   * Downloads in the background until {@code waitForRun} returns, and then the remaining results.
-   */
-  RunStatus downloadWhileWaiting(Supplier<RunStatus> waitForRun)
+  /** Downloads in the background until {@code follower} returns, and then the remaining results. */
+  RunStatus downloadWhileWaiting(NinjaBuild.RunFollower follower)
       throws IOException, InterruptedException {
-    CountDownLatch finished = new CountDownLatch(1);
+    DownloadPacer pacer = new DownloadPacer(MAX_DOWNLOAD_DELAY);
     Thread prefetcher =
-        Thread.ofPlatform()
-            .daemon()
-            .name("result-prefetcher")
-            .start(() -> prefetchResults(finished));
+        Thread.ofPlatform().daemon().name("result-prefetcher").start(() -> prefetchResults(pacer));
     RunStatus status;
     try {
-      status = waitForRun.get();
+      status =
+          follower.followRun(
+              progress ->
+                  pacer.recordProgress(
+                      progress.countTasks(TaskStatus.SUCCEEDED), progress.countAllTasks()));
     } finally {
-      finished.countDown();
+      pacer.markFinished();
       prefetcher.join();
+    }
+    if (status.countTasks(TaskStatus.SUCCEEDED) - resultsByTask.size() >= 2 * SHARD_COUNT) {
+      prefetchShards();
     }
     for (int retryCount = 0; ; retryCount++) {
       try {
@@ -84,14 +97,14 @@ final class ResultDownloader {
                 .noneMatch(e.getError()::hasCode)) {
           throw e;
         }
-        Thread.sleep(POLL_INTERVAL);
+        Thread.sleep(RETRY_DELAY);
       }
     }
   }
 
   /** Returns the results that were current at the last download, each after its dependencies. */
   List<StagedResult> listResults() {
-    return List.copyOf(resultsByTask.values());
+    return resultsByTask.values().stream().map(KnownResult::staged).toList();
   }
 
   BuildWorkspace getWorkspace() {
@@ -102,9 +115,9 @@ final class ResultDownloader {
     return latest.getSourceOverridesList();
   }
 
-  private void prefetchResults(CountDownLatch finished) {
+  private void prefetchResults(DownloadPacer pacer) {
     try {
-      while (!finished.await(POLL_INTERVAL.toMillis(), TimeUnit.MILLISECONDS)) {
+      while (pacer.awaitDownload()) {
         try {
           downloadNewResults();
         } catch (IOException | ClientException _) {
@@ -116,23 +129,50 @@ final class ResultDownloader {
     }
   }
 
+  private void prefetchShards() throws InterruptedException {
+    List<Callable<BuildResults>> downloads = new ArrayList<>();
+    for (int index = 0; index < SHARD_COUNT; index++) {
+      BuildResultRequest request =
+          createRequest().setShardIndex(index).setShardCount(SHARD_COUNT).build();
+      downloads.add(() -> client.downloadBuildResults(run, request, stagingDirectory));
+    }
+    try (ExecutorService executor = Executors.newFixedThreadPool(SHARD_COUNT)) {
+      for (Future<BuildResults> shard : executor.invokeAll(downloads)) {
+        try {
+          addResults(shard.get());
+        } catch (ExecutionException | IOException _) {
+          // The last download repeats this one, and reports a failure that persists.
+        }
+      }
+    }
+  }
+
+  private BuildResultRequest.Builder createRequest() {
+    BuildResultRequest.Builder request = BuildResultRequest.newBuilder();
+    int taskCount = resultsByTask.isEmpty() ? 0 : resultsByTask.lastKey() + 1;
+    request.addAllKnownAttempts(Collections.nCopies(taskCount, 0));
+    resultsByTask.forEach((task, result) -> request.setKnownAttempts(task, result.attemptNumber()));
+    return request;
+  }
+
   private void downloadNewResults() throws IOException {
     BuildResults results =
-        client.downloadBuildResults(
-            run,
-            BuildResultRequest.newBuilder()
-                .addAllKnownAttempts(latest.getSucceededAttemptsList())
-                .build(),
-            stagingDirectory);
+        client.downloadBuildResults(run, createRequest().build(), stagingDirectory);
     resultsByTask.keySet().removeIf(task -> results.getSucceededAttempts(task) == 0);
+    addResults(results);
+    latest = results;
+  }
+
+  private void addResults(BuildResults results) throws IOException {
     for (EdgeResult result : results.getResultsList()) {
       StagedResult staged = StagedResult.readResult(result, stagingDirectory, graph);
-      resultsByTask.put(result.getTask(), staged);
+      resultsByTask.put(
+          result.getTask(),
+          new KnownResult(results.getSucceededAttempts(result.getTask()), staged));
       if (result.getLogSizeBytes() > 0 && graph.isGenerated(result.getTaskName())) {
         printLog(staged);
       }
     }
-    latest = results;
   }
 
   private void printLog(StagedResult staged) throws IOException {

@@ -91,8 +91,7 @@ final class SourceRoots {
         .toList();
   }
 
-  private static Optional<Path> findGeneratorSourceDirectory(Path buildDirectory)
-      throws IOException {
+  static Optional<Path> findGeneratorSourceDirectory(Path buildDirectory) throws IOException {
     Path cmakeCache = buildDirectory.resolve("CMakeCache.txt");
     if (Files.exists(cmakeCache)) {
       return new String(Files.readAllBytes(cmakeCache), UTF_8)

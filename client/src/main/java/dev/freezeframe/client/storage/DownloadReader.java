@@ -38,7 +38,17 @@ final class DownloadReader {
         fileCount++;
       }
     }
+    drainInput();
     return frame;
+  }
+
+  /** Lets the connection be reused, which saves the next download a TLS handshake. */
+  private void drainInput() {
+    try {
+      input.transferTo(OutputStream.nullOutputStream());
+    } catch (IOException _) {
+      // The confirmation has arrived, so the download is complete.
+    }
   }
 
   DownloadResult getResult() {

@@ -2,36 +2,40 @@ package dev.freezeframe.client.storage;
 
 import static java.util.Objects.requireNonNull;
 
-import com.google.protobuf.ByteString;
 import dev.freezeframe.api.ErrorCode;
 import dev.freezeframe.api.MediaTypes;
 import dev.freezeframe.api.storage.UploadResult;
 import dev.freezeframe.client.ApiCall;
 import dev.freezeframe.client.ClientException;
 import dev.freezeframe.client.ClusterConnection;
-import dev.freezeframe.protocol.Bundle;
-import dev.freezeframe.protocol.Digest;
 import dev.freezeframe.protocol.DigestList;
-import dev.freezeframe.protocol.Directory;
 import dev.freezeframe.protocol.FileEntry;
-import dev.freezeframe.protocol.PutFrame;
 import dev.freezeframe.protocol.UploadPlan;
-import dev.freezeframe.protocol.files.BlobFrames;
 import dev.freezeframe.protocol.files.BlobSource;
-import dev.freezeframe.protocol.files.Digests;
 import dev.freezeframe.protocol.files.FileTrees;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.Comparator;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 
 /** Saves source files on two machines, sending only the blobs that those lack. */
 public final class UploadClient {
   private static final Duration SERVER_WAIT = Duration.ofMinutes(10);
   private static final Duration RETRY_DELAY = Duration.ofMillis(250);
   private static final int MAX_RETRIES = 8;
+
+  /** Every node handles a stream on one thread, and a worker creates a file for each blob. */
+  private static final int STREAM_COUNT = 4;
+
+  /** Fewer blobs take less time than the handshakes and the second sync. */
+  private static final int MIN_PARALLEL_BLOB_COUNT = 1024;
 
   private final ClusterConnection connection;
 
@@ -46,31 +50,19 @@ public final class UploadClient {
    */
   public String uploadSources(List<FileEntry> entries, BlobSource blobs, Path sourceDirectory)
       throws IOException, InterruptedException {
-    ByteString manifest =
-        Directory.newBuilder()
-            .addAllEntries(
-                entries.stream()
-                    .distinct()
-                    .sorted(Comparator.comparing(FileEntry::getPath))
-                    .toList())
-            .build()
-            .toByteString();
-    Digest manifestDigest = Digests.computeDigest(manifest);
-    BlobSource allBlobs =
-        (digest, output) -> {
-          if (digest.equals(manifestDigest)) {
-            manifest.writeTo(output);
-          } else {
-            blobs.copyBlob(digest, output);
-          }
-        };
-    Bundle bundle =
-        Bundle.newBuilder().addEntries(FileEntry.newBuilder().setDirectory(manifestDigest)).build();
+    return uploadSources(entries, blobs, sourceDirectory, /* edgeCount= */ 0);
+  }
+
+  /** Also announces that {@code edgeCount} Ninja edges are going to mount the directories. */
+  public String uploadSources(
+      List<FileEntry> entries, BlobSource blobs, Path sourceDirectory, int edgeCount)
+      throws IOException, InterruptedException {
+    SourceBundle sources = SourceBundle.create(entries, blobs);
     int directoryHash = sourceDirectory.toAbsolutePath().normalize().toString().hashCode();
     for (int retryCount = 0; ; retryCount++) {
       try {
         // A retry uses another key, because a chosen worker may have a full disk.
-        return uploadBundle(bundle, allBlobs, directoryHash + "." + retryCount);
+        return uploadBundle(sources, directoryHash + "." + retryCount, edgeCount);
       } catch (ClientException e) {
         if (retryCount == MAX_RETRIES || !e.getError().hasCode(ErrorCode.WORKER_UNAVAILABLE)) {
           throw e;
@@ -83,10 +75,12 @@ public final class UploadClient {
     }
   }
 
-  private String uploadBundle(Bundle bundle, BlobSource blobs, String placementKey)
-      throws IOException {
+  private String uploadBundle(SourceBundle sources, String placementKey, int edgeCount)
+      throws IOException, InterruptedException {
     DigestList digests =
-        DigestList.newBuilder().addAllDigests(FileTrees.listBlobs(bundle, blobs)).build();
+        DigestList.newBuilder()
+            .addAllDigests(FileTrees.listBlobs(sources.toBundle(), sources))
+            .build();
     UploadPlan plan =
         UploadPlan.parseFrom(
             connection.send(
@@ -94,17 +88,49 @@ public final class UploadClient {
                     .withQuery("key", placementKey)
                     .withBody(MediaTypes.PROTOBUF, digests.toByteArray())
                     .withServerWait(SERVER_WAIT)));
+    if (plan.getMissingCount() >= MIN_PARALLEL_BLOB_COUNT) {
+      sendParts(sources, plan);
+      plan = plan.toBuilder().clearMissing().build();
+    }
+    return sendBundle(sources, plan, edgeCount);
+  }
+
+  /** Sends the missing blobs as uploads of their own, which no run refers to and which expire. */
+  private void sendParts(SourceBundle sources, UploadPlan plan) throws InterruptedException {
+    List<Callable<String>> uploads = new ArrayList<>();
+    for (int partIndex = 0; partIndex < STREAM_COUNT; partIndex++) {
+      List<FileEntry> entries = new ArrayList<>();
+      for (int index = partIndex; index < plan.getMissingCount(); index += STREAM_COUNT) {
+        entries.add(
+            FileEntry.newBuilder()
+                .setPath(Integer.toString(index))
+                .setFile(plan.getMissing(index))
+                .build());
+      }
+      SourceBundle part = SourceBundle.create(entries, sources);
+      UploadPlan.Builder partPlan =
+          plan.toBuilder().clearMissing().addMissing(part.manifestDigest());
+      entries.forEach(entry -> partPlan.addMissing(entry.getFile()));
+      uploads.add(() -> sendBundle(part, partPlan.build(), /* edgeCount= */ 0));
+    }
+    try (ExecutorService executor = Executors.newFixedThreadPool(STREAM_COUNT)) {
+      for (Future<String> upload : executor.invokeAll(uploads)) {
+        upload.get();
+      }
+    } catch (ExecutionException e) {
+      throw e.getCause() instanceof RuntimeException cause
+          ? cause
+          : new IllegalStateException("a part of the upload failed", e);
+    }
+  }
+
+  private String sendBundle(SourceBundle sources, UploadPlan plan, int edgeCount) {
     ApiCall upload =
         ApiCall.post("/v1/uploads")
+            .withQuery("edge_count", edgeCount)
             .withServerWait(SERVER_WAIT)
             .withBody(
-                MediaTypes.PROTOBUF,
-                output -> {
-                  for (Digest digest : plan.getMissingList()) {
-                    BlobFrames.writeBlob(digest, blobs, output);
-                  }
-                  PutFrame.newBuilder().setPin(bundle).build().writeDelimitedTo(output);
-                });
+                MediaTypes.PROTOBUF, output -> sources.writeFrames(plan.getMissingList(), output));
     for (String worker : plan.getWorkersList()) {
       upload = upload.withQuery("worker", worker);
     }

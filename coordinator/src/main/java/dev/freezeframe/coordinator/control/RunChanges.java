@@ -87,7 +87,8 @@ final class RunChanges {
             .setReleasedHitOrdinal(state.getReleasedHitOrdinal())
             .setSaveRound(state.getSaveRound())
             .setTaskName(plan.getName())
-            .setQueueable(run.getGraph().hasQueueableTasks());
+            .setQueueable(
+                run.getGraph().hasQueueableTasks() && !run.getGraph().isWide(attempt.getTask()));
     if (plan.hasTimeoutMs()) {
       assignment.setTimeoutMs(plan.getTimeoutMs());
     }

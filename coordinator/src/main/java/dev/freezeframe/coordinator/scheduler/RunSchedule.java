@@ -27,6 +27,9 @@ final class RunSchedule {
    */
   private static final double MAX_QUEUED_TASK_DURATION_MS = 1000;
 
+  /** An attempt can be queued behind long ones, so the other workers need work for that long. */
+  private static final long MIN_READY_TASKS_PER_QUEUED = 8;
+
   /** The weight of the latest task in {@link #meanDurationMs}. */
   private static final double DURATION_SMOOTHING_FACTOR = 1.0 / 16;
 
@@ -153,7 +156,7 @@ final class RunSchedule {
       previous = new Reservation(worker, WorkerPool.Usage.NONE);
       poolOccupancy.merge(getRequirements(task).getPool(), 1, Integer::sum);
     }
-    WorkerPool.Usage usage = computeUsage(task);
+    WorkerPool.Usage usage = computeUsage(task, worker);
     reservations.put(task, new Reservation(worker, usage));
     changeUsage(previous, usage);
   }
@@ -176,13 +179,17 @@ final class RunSchedule {
     workers.changeUsage(reservation.worker(), reservation.usage(), usage);
   }
 
-  private WorkerPool.Usage computeUsage(int task) {
+  private WorkerPool.Usage computeUsage(int task, String worker) {
     Requirements requirements = getRequirements(task);
+    long milliCpus =
+        run.getGraph().isNinjaBuild()
+            ? workers.scaleEdgeMilliCpus(worker, requirements.getMilliCpus())
+            : requirements.getMilliCpus();
     ActivityReport.Activity activity = activities.get(task);
     boolean saving = activity == ActivityReport.Activity.SAVING_OUTPUTS;
     boolean computing = !saving && activity != ActivityReport.Activity.RECEIVING;
     return new WorkerPool.Usage(
-        holdsCpus && computing ? requirements.getMilliCpus() : 0,
+        holdsCpus && computing ? milliCpus : 0,
         requirements.getMemoryBytes(),
         holdsCpus && saving ? 1 : 0);
   }
@@ -216,10 +223,12 @@ final class RunSchedule {
 
   /** Queues shrink with the backlog, so that no worker still has one when the others are idle. */
   boolean benefitsFromQueueing() {
-    return run.getGraph().hasQueueableTasks()
-        && meanDurationMs < MAX_QUEUED_TASK_DURATION_MS
-        && queues.values().stream().mapToLong(ReadyQueue::getTaskCount).sum()
-            > usedMilliCpus / WorkerPool.MILLI_CPUS_PER_SLOT;
+    if (!run.getGraph().hasQueueableTasks() || meanDurationMs >= MAX_QUEUED_TASK_DURATION_MS) {
+      return false;
+    }
+    long readyCount = queues.values().stream().mapToLong(ReadyQueue::getTaskCount).sum();
+    return readyCount > reservations.size()
+        && readyCount > MIN_READY_TASKS_PER_QUEUED * workers.getQueuedSlotCount();
   }
 
   boolean hasReadyTasks() {

@@ -42,6 +42,7 @@ final class WorkerPool {
   private static final class Load {
     WorkerDescriptor registration = WorkerDescriptor.getDefaultInstance();
     long milliCpus;
+    long excessMilliCpus;
     long memoryBytes;
     int savingCount;
     boolean acceptsWork;
@@ -76,6 +77,7 @@ final class WorkerPool {
   private final SequencedSet<Load> lowOnDiskSpace = new LinkedHashSet<>();
 
   private boolean hasNewWorkers;
+  private long totalExcessMilliCpus;
 
   void updateWorker(WorkerDescriptor registration, boolean acceptsWork) {
     Load load = getLoad(registration.getIncarnation().getWorker());
@@ -136,7 +138,9 @@ final class WorkerPool {
     long slotCount = load.registration.getSlots();
     boolean takesWork =
         load.acceptsWork && load.savingCount <= MAX_SAVING_ATTEMPTS_PER_SLOT * slotCount;
-    long queuedMilliCpus = -load.getFreeMilliCpus();
+    long queuedMilliCpus = Math.max(0, -load.getFreeMilliCpus());
+    totalExcessMilliCpus += queuedMilliCpus - load.excessMilliCpus;
+    load.excessMilliCpus = queuedMilliCpus;
     if (takesWork
         && queuedMilliCpus < MAX_QUEUED_ATTEMPTS_PER_SLOT * slotCount * MILLI_CPUS_PER_SLOT) {
       queueing.add(load);
@@ -156,6 +160,18 @@ final class WorkerPool {
 
   private Load getLoad(String worker) {
     return loads.computeIfAbsent(worker, _ -> new Load());
+  }
+
+  /** Returns what a Ninja edge that requests {@code milliCpus} takes from {@code worker}. */
+  long scaleEdgeMilliCpus(String worker, long milliCpus) {
+    WorkerDescriptor registration = getLoad(worker).registration;
+    int jobCount = Math.min(registration.getNinjaJobs(), registration.getSlots());
+    return jobCount > 0 ? milliCpus * registration.getSlots() / jobCount : milliCpus;
+  }
+
+  /** Returns by how many slots the assigned attempts exceed those of their workers. */
+  long getQueuedSlotCount() {
+    return totalExcessMilliCpus / MILLI_CPUS_PER_SLOT;
   }
 
   boolean hasFreeCapacity() {

@@ -67,7 +67,8 @@ public final class TaskGraph {
       dependencyCounts.add(task.getDependenciesCount());
       priorities.add(task.getPriority());
       wideTasks.set(
-          index, !task.hasEdge() && task.getArtifactInputsCount() >= MIN_WIDE_INPUT_COUNT);
+          index,
+          !task.getEdge().getPhony() && task.getArtifactInputsCount() >= MIN_WIDE_INPUT_COUNT);
       requirements.add(
           distinctRequirements.computeIfAbsent(task.getRequirements(), first -> first));
       if (task.hasChannelCycle()) {

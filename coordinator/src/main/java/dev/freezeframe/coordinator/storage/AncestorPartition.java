@@ -16,15 +16,27 @@ import java.util.stream.IntStream;
  * becomes a <em>base</em> once {@link #MIN_TASKS_PER_BASE} tasks below it in that forest have no
  * nearer one. A task's first part is what its nearest base lacks. The bases on one path divide
  * their ancestors as a Fenwick tree divides a range, so a task has a logarithmic number of parts.
+ *
+ * <p>A <em>wide</em> base, such as a large library, is a part by itself for the tasks nearest to
+ * it. The part below is the one that it has used, so workers can create it before the base ends.
  */
 final class AncestorPartition {
   private static final int MIN_TASKS_PER_BASE = 8;
+  private static final int MIN_WIDE_DEPENDENCY_COUNT = 128;
   private static final int NO_TASK = -1;
 
-  /** {@code heads} and their ancestors, except {@code base} and its ancestors. */
-  record Part(List<Integer> heads, OptionalInt base) {}
+  /** Selects from the heads of a part and their ancestors. */
+  enum Extent {
+    HEADS_AND_ANCESTORS,
+    HEADS,
+    ANCESTORS
+  }
+
+  /** The {@code extent} of {@code heads}, except {@code base} and its ancestors. */
+  record Part(List<Integer> heads, Extent extent, OptionalInt base) {}
 
   private final List<TaskPlan> tasks;
+  private final BitSet bases;
   private final int[] nearestBases;
 
   /** The number of bases on the path from a task to its root, not counting the task. */
@@ -36,7 +48,7 @@ final class AncestorPartition {
     this.nearestBases = new int[tasks.size()];
     this.baseCounts = new int[tasks.size()];
     int[] parents = selectHeaviestDependencies(tasks);
-    BitSet bases = selectBases(parents);
+    this.bases = selectBases(parents);
     for (int task = 0; task < parents.length; task++) {
       int parent = parents[task];
       int base = parent == NO_TASK || bases.get(parent) ? parent : nearestBases[parent];
@@ -50,26 +62,47 @@ final class AncestorPartition {
     List<Part> parts = new ArrayList<>();
     List<Integer> dependencies = tasks.get(task).getDependenciesList();
     int base = nearestBases[task];
-    if (!dependencies.isEmpty() && !dependencies.equals(List.of(base))) {
-      parts.add(createPart(dependencies, base));
+    if (isWideBase(task)) {
+      parts.add(createPart(List.of(task), Extent.ANCESTORS, base));
+    } else if (!dependencies.isEmpty() && !dependencies.equals(List.of(base))) {
+      parts.add(createPart(dependencies, Extent.HEADS_AND_ANCESTORS, base));
+    }
+    if (base != NO_TASK && isWideBase(base)) {
+      parts.add(createPart(List.of(base), Extent.HEADS, NO_TASK));
+      parts.add(createPart(List.of(base), Extent.ANCESTORS, nearestBases[base]));
+      base = nearestBases[base];
     }
     while (base != NO_TASK) {
       int head = base;
       for (int stepCount = Integer.lowestOneBit(baseCounts[head] + 1); stepCount > 0; stepCount--) {
         base = nearestBases[base];
       }
-      parts.add(createPart(List.of(head), base));
+      parts.add(createPart(List.of(head), Extent.HEADS_AND_ANCESTORS, base));
     }
     return parts;
   }
 
+  /** Returns whether the dependents of {@code task} use its first part too. */
+  boolean isWideBase(int task) {
+    TaskPlan plan = tasks.get(task);
+    return bases.get(task)
+        && plan.getDependenciesCount() >= MIN_WIDE_DEPENDENCY_COUNT
+        && !plan.getEdge().getPhony();
+  }
+
   /** Returns the tasks of {@code part}, each after its dependencies. */
   IntStream listTasks(Part part) {
+    if (part.extent() == Extent.HEADS) {
+      return part.heads().stream().mapToInt(Integer::intValue);
+    }
     BitSet excluded = new BitSet();
     part.base().ifPresent(base -> addWithAncestors(List.of(base), excluded));
     BitSet included = (BitSet) excluded.clone();
     addWithAncestors(part.heads(), included);
     included.andNot(excluded);
+    if (part.extent() == Extent.ANCESTORS) {
+      part.heads().forEach(included::clear);
+    }
     return included.stream();
   }
 
@@ -84,8 +117,8 @@ final class AncestorPartition {
     }
   }
 
-  private static Part createPart(List<Integer> heads, int base) {
-    return new Part(heads, base == NO_TASK ? OptionalInt.empty() : OptionalInt.of(base));
+  private static Part createPart(List<Integer> heads, Extent extent, int base) {
+    return new Part(heads, extent, base == NO_TASK ? OptionalInt.empty() : OptionalInt.of(base));
   }
 
   /** Counting ancestors exactly is quadratic, so a weight counts the edges that leave one path. */

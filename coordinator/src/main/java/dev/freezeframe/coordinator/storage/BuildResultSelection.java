@@ -38,7 +38,7 @@ final class BuildResultSelection {
       results.addSucceededAttempts(number);
       if (number > 0) {
         attempts.add(run.getCurrentAttempt(task));
-        if (task >= request.getKnownAttemptsCount() || request.getKnownAttempts(task) != number) {
+        if (isRequested(request, task, number)) {
           addResult(attempts.getLast(), state);
         }
       }
@@ -56,6 +56,13 @@ final class BuildResultSelection {
   /** Returns every attempt that has succeeded, including those that the client knows. */
   List<AttemptId> getAttempts() {
     return attempts;
+  }
+
+  private static boolean isRequested(BuildResultRequest request, int task, int attemptNumber) {
+    return (request.getShardCount() == 0
+            || task % request.getShardCount() == request.getShardIndex())
+        && (task >= request.getKnownAttemptsCount()
+            || request.getKnownAttempts(task) != attemptNumber);
   }
 
   private void addResult(AttemptId attempt, TaskState state) {

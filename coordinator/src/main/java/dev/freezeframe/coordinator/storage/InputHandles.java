@@ -11,6 +11,7 @@ import dev.freezeframe.protocol.WorkerState;
 import dev.freezeframe.protocol.files.FileTrees;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 
 /** Creates handles that refer to one list of workers. */
@@ -34,9 +35,7 @@ final class InputHandles {
   InputHandle createArtifactHandle(RunView run, ArtifactInput input) {
     SavedBundle saved = run.tasks().get(input.getProducer()).getCurrent().getResult().getSaved();
     FileEntry output =
-        saved.getBundle().getEntriesList().stream()
-            .filter(entry -> FileTrees.isWithin(input.getPath(), entry.getPath()))
-            .findFirst()
+        findOutput(run, input)
             .orElseThrow(
                 () ->
                     new IllegalStateException(
@@ -46,6 +45,14 @@ final class InputHandles {
       handle.setInnerPath(input.getPath());
     }
     return handle.build();
+  }
+
+  /** Returns nothing if the producer is a Ninja edge that has not written this output. */
+  static Optional<FileEntry> findOutput(RunView run, ArtifactInput input) {
+    SavedBundle saved = run.tasks().get(input.getProducer()).getCurrent().getResult().getSaved();
+    return saved.getBundle().getEntriesList().stream()
+        .filter(entry -> FileTrees.isWithin(input.getPath(), entry.getPath()))
+        .findFirst();
   }
 
   InputHandle.Builder createOverrideHandle(FileEntry override, RunHeader header) {

@@ -41,9 +41,7 @@ final class LayerStack {
   LayerStack(RunView run, int task) {
     this.run = run;
     this.workspace = run.graph().getPlan().getSettings().getWorkspace();
-    AncestorPartition partition =
-        PARTITIONS.computeIfAbsent(
-            run.graph(), graph -> new AncestorPartition(graph.getPlan().getTasksList()));
+    AncestorPartition partition = getPartition(run.graph());
     for (AncestorPartition.Part part : partition.listParts(task)) {
       layers.add(
           new Layer(
@@ -63,19 +61,36 @@ final class LayerStack {
                   header.getSourceOverridesList().stream()
                       .map(override -> handles.createOverrideHandle(override, header))));
     }
-    Directory roots = Directory.newBuilder().addAllEntries(workspace.getRootsList()).build();
+
     layers.add(
         new Layer(
-            Digests.toHex(Digests.computeDigest(roots.toByteString())),
+            identifyRoots(workspace),
             handles ->
                 workspace.getRootsList().stream()
                     .map(root -> handles.createHandle(root, header.getSourceBundles(0)))));
   }
 
+  static AncestorPartition getPartition(TaskGraph graph) {
+    return PARTITIONS.computeIfAbsent(
+        graph, _ -> new AncestorPartition(graph.getPlan().getTasksList()));
+  }
+
   List<ByteString> listKeys() {
-    return layers.stream()
-        .map(layer -> Digests.computeDigest(ByteString.copyFromUtf8(layer.identity())).getSha256())
-        .toList();
+    return layers.stream().map(layer -> computeKey(layer.identity())).toList();
+  }
+
+  /** Returns the key of the bottom layer of every run with the roots of {@code workspace}. */
+  static ByteString computeRootsKey(BuildWorkspace workspace) {
+    return computeKey(identifyRoots(workspace));
+  }
+
+  private static ByteString computeKey(String identity) {
+    return Digests.computeDigest(ByteString.copyFromUtf8(identity)).getSha256();
+  }
+
+  private static String identifyRoots(BuildWorkspace workspace) {
+    Directory roots = Directory.newBuilder().addAllEntries(workspace.getRootsList()).build();
+    return Digests.toHex(Digests.computeDigest(roots.toByteString()));
   }
 
   LayerContent describeLayer(int layerIndex, Map<String, WorkerState> workers) {
@@ -88,7 +103,10 @@ final class LayerStack {
   /** Supersession is transitive, so the attempt of a task determines those of its ancestors. */
   private String identifyPart(AncestorPartition.Part part) {
     StringBuilder identity =
-        new StringBuilder(run.header().getId()).append(" above ").append(part.base());
+        new StringBuilder(run.header().getId())
+            .append(" above ")
+            .append(part.base())
+            .append(part.extent());
     for (int task : part.heads()) {
       identity
           .append(' ')

@@ -30,13 +30,18 @@ final class SpecificationService {
   private final CoordinatorService coordinator;
   private final RecentRunViews recentViews;
   private final InputPrefetcher prefetcher;
+  private final LayerPrefetcher layerPrefetcher;
   private final ConsumerTrees consumerTrees = new ConsumerTrees();
 
   SpecificationService(
-      CoordinatorService coordinator, RecentRunViews recentViews, InputPrefetcher prefetcher) {
+      CoordinatorService coordinator,
+      RecentRunViews recentViews,
+      InputPrefetcher prefetcher,
+      LayerPrefetcher layerPrefetcher) {
     this.coordinator = coordinator;
     this.recentViews = recentViews;
     this.prefetcher = prefetcher;
+    this.layerPrefetcher = layerPrefetcher;
   }
 
   void registerMethods(RpcServer server) {
@@ -86,8 +91,13 @@ final class SpecificationService {
 
   private LayerContent getLayer(LayerRequest request) throws InterruptedException {
     RecentRunViews.Views views = getViewsOfAssignedAttempt(request.getAttempt());
-    return new LayerStack(views.run(), request.getAttempt().getTask())
-        .describeLayer(request.getLayerIndex(), views.workers());
+    int task = request.getAttempt().getTask();
+    LayerContent content =
+        new LayerStack(views.run(), task).describeLayer(request.getLayerIndex(), views.workers());
+    if (request.getLayerIndex() == 0) {
+      layerPrefetcher.prefetchForDependents(views, task, content);
+    }
+    return content;
   }
 
   private RecentRunViews.Views getViewsOfAssignedAttempt(AttemptId attempt)

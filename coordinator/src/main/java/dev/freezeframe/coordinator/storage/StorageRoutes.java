@@ -75,6 +75,7 @@ final class StorageRoutes implements RouteGroup {
       uploadId =
           uploads.receiveUpload(
               exchange.getQueryParameters("worker"),
+              exchange.findLongParameter("edge_count", 0, Long.MAX_VALUE).orElse(0),
               new BufferedInputStream(exchange.getRequestStream()));
     } catch (InvalidProtocolBufferException | CorruptBlobException | EOFException e) {
       throw ApiException.createInvalidRequest("the body is not a valid upload: " + e.getMessage());

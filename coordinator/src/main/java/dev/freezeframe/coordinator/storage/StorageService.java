@@ -23,7 +23,8 @@ public final class StorageService implements AutoCloseable {
     this.routes = new StorageRoutes(coordinator, client, uploads);
     RecentRunViews recentViews = new RecentRunViews(coordinator);
     this.prefetcher = new InputPrefetcher(coordinator, client, recentViews);
-    this.specifications = new SpecificationService(coordinator, recentViews, prefetcher);
+    this.specifications =
+        new SpecificationService(coordinator, recentViews, prefetcher, new LayerPrefetcher(client));
     this.maintenance = StorageMaintenance.start(coordinator, client, config);
   }
 

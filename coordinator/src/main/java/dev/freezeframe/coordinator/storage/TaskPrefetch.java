@@ -68,6 +68,9 @@ final class TaskPrefetch {
         continue;
       }
       handledInputs.set(index);
+      if (InputHandles.findOutput(run, inputs.get(index)).isEmpty()) {
+        continue;
+      }
       InputHandle handle = handles.createArtifactHandle(run, inputs.get(index));
       long sizeBytes = handle.getEntry().getFile().getSizeBytes();
       // The size of a directory's content is not known here.

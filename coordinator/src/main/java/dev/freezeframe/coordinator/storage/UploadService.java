@@ -11,6 +11,7 @@ import dev.freezeframe.coordinator.control.ClusterView;
 import dev.freezeframe.coordinator.control.CoordinatorService;
 import dev.freezeframe.coordinator.http.ApiException;
 import dev.freezeframe.coordinator.http.SourceUploads;
+import dev.freezeframe.coordinator.state.RefusalException;
 import dev.freezeframe.coordinator.state.RunView;
 import dev.freezeframe.coordinator.storage.maintenance.GarbagePlanner;
 import dev.freezeframe.coordinator.storage.maintenance.RepairPlanner;
@@ -26,6 +27,7 @@ import dev.freezeframe.protocol.UploadTicket;
 import dev.freezeframe.protocol.WorkerAddress;
 import dev.freezeframe.protocol.WorkerState;
 import dev.freezeframe.protocol.files.BlobFrames;
+import dev.freezeframe.protocol.files.BlobSource;
 import dev.freezeframe.protocol.files.Digests;
 import dev.freezeframe.transport.rpc.RpcException;
 import java.io.IOException;
@@ -55,15 +57,20 @@ final class UploadService implements SourceUploads {
 
   private static final Duration PLACEMENT_RETRY_DELAY = Duration.ofMillis(100);
 
+  private static final Duration MANIFEST_POLL_INTERVAL = Duration.ofMillis(10);
+  private static final int MAX_MANIFEST_POLLS = 100;
+
   private record RecentUpload(SavedBundle saved, long pinnedNanos) {}
 
   private final CoordinatorService coordinator;
   private final StorageClient client;
+  private final LayerPrefetcher layerPrefetcher;
   private final Map<String, RecentUpload> recentUploads = new ConcurrentHashMap<>();
 
   UploadService(CoordinatorService coordinator, StorageClient client) {
     this.coordinator = coordinator;
     this.client = client;
+    this.layerPrefetcher = new LayerPrefetcher(client);
   }
 
   /** Chooses the workers for {@code placementKey} and asks them which blobs they lack. */
@@ -78,8 +85,12 @@ final class UploadService implements SourceUploads {
         .build();
   }
 
-  /** Forwards a stream of {@link PutFrame}s to the workers of a plan, and returns the upload ID. */
-  String receiveUpload(List<String> workerIds, InputStream input)
+  /**
+   * Forwards a stream of {@link PutFrame}s to the workers of a plan, and returns the upload ID.
+   *
+   * @param edgeCount how many Ninja edges are going to mount the uploaded directories
+   */
+  String receiveUpload(List<String> workerIds, long edgeCount, InputStream input)
       throws IOException, InterruptedException {
     List<WorkerAddress> workers = resolveWorkers(workerIds);
     if (workers.size() != 2
@@ -97,6 +108,9 @@ final class UploadService implements SourceUploads {
       long pinnedNanos = System.nanoTime();
       first.requestPin(bundle);
       second.requestPin(bundle);
+      if (edgeCount > 0) {
+        Thread.startVirtualThread(() -> prefetchLayer(manifest, workers, edgeCount));
+      }
       SavedBundle saved =
           SavedBundle.newBuilder()
               .setBundle(bundle)
@@ -123,6 +137,25 @@ final class UploadService implements SourceUploads {
       throw new ApiException(
           ErrorCode.WORKER_UNAVAILABLE,
           "cannot store the upload on " + workerIds + ": " + e.getMessage());
+    }
+  }
+
+  /** Overlaps the layer with the sync and the submission. A client sends the manifest last. */
+  private void prefetchLayer(Digest manifest, List<WorkerAddress> holders, long edgeCount) {
+    try {
+      List<WorkerAddress> targets =
+          LayerPrefetcher.selectTargets(Futures.await(coordinator.getWorkers()), edgeCount);
+      for (int pollCount = 0; pollCount < MAX_MANIFEST_POLLS && !targets.isEmpty(); pollCount++) {
+        Thread.sleep(MANIFEST_POLL_INTERVAL);
+        if (client.findMissing(holders.getFirst(), List.of(manifest)).isEmpty()
+            && client.findMissing(holders.getLast(), List.of(manifest)).isEmpty()) {
+          BlobSource blobs = Holders.createBlobSource(client, holders, "the upload");
+          layerPrefetcher.prefetchUpload(blobs.readDirectory(manifest), holders, targets);
+          return;
+        }
+      }
+    } catch (IOException | InterruptedException | ApiException | RefusalException _) {
+      // The first attempt on each worker creates the layer.
     }
   }
 

@@ -69,6 +69,22 @@ class WorkerPoolTest {
     assertThat(pool.hasMatchingWorker(requirements)).isFalse();
   }
 
+  @Test
+  void fillsTheSlotsWithAsManyEdgesAsTheWorkerHasNinjaJobs() {
+    pool.updateWorker(
+        describeWorker("local").toBuilder().setSlots(4).setNinjaJobs(3).build(), true);
+    var edge = new WorkerPool.Usage(pool.scaleEdgeMilliCpus("local", 1000), 0, 0);
+    for (int edgeCount = 0; edgeCount < 3; edgeCount++) {
+      assertThat(pool.canTake("local", ONE_CPU)).isTrue();
+      pool.changeUsage("local", WorkerPool.Usage.NONE, edge);
+    }
+    assertThat(pool.canTake("local", ONE_CPU)).isFalse();
+    assertThat(pool.getQueuedSlotCount()).isZero();
+
+    pool.changeUsage("local", WorkerPool.Usage.NONE, edge);
+    assertThat(pool.getQueuedSlotCount()).isOne();
+  }
+
   private static WorkerDescriptor describeWorker(String worker) {
     return WorkerDescriptor.newBuilder()
         .setIncarnation(Incarnation.newBuilder().setWorker(worker))

@@ -79,6 +79,25 @@ class AncestorPartitionTest {
     assertThat(countEntriesOfDistinctParts(tasks)).isLessThan(2L * LARGE_TASK_COUNT);
   }
 
+  @Test
+  void dependentsOfAWideTaskReuseItsPart() {
+    int library = 200;
+    AncestorPartition partition =
+        new AncestorPartition(
+            createTasks(
+                library + 10,
+                task ->
+                    task == library
+                        ? IntStream.range(0, library)
+                        : IntStream.of(library).filter(_ -> task > library)));
+
+    List<AncestorPartition.Part> parts = partition.listParts(library + 1);
+
+    assertThat(parts).hasSize(2).endsWith(partition.listParts(library).getFirst());
+    assertThat(partition.listTasks(parts.getFirst())).containsExactly(library);
+    assertThat(partition.listTasks(parts.getLast())).hasSize(library).doesNotContain(library);
+  }
+
   private static long countEntriesOfDistinctParts(List<TaskPlan> tasks) {
     AncestorPartition partition = new AncestorPartition(tasks);
     return IntStream.range(0, tasks.size())

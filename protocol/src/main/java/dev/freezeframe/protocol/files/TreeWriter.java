@@ -6,7 +6,9 @@ import dev.freezeframe.protocol.FileEntry;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.channels.Channels;
+import java.nio.channels.SeekableByteChannel;
 import java.nio.file.DirectoryNotEmptyException;
+import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.Files;
 import java.nio.file.InvalidPathException;
 import java.nio.file.Path;
@@ -52,12 +54,7 @@ public final class TreeWriter {
   public void writeEntry(FileEntry entry, BlobSource blobs) throws IOException {
     switch (entry.getContentCase()) {
       case FILE -> {
-        try (OutputStream output =
-            Channels.newOutputStream(
-                Files.newByteChannel(
-                    clearPath(entry.getPath()),
-                    CREATE_OPTIONS,
-                    entry.getExecutable() ? EXECUTABLE_MODE : REGULAR_MODE))) {
+        try (OutputStream output = createFile(entry)) {
           if (entry.hasInlineContent()) {
             entry.getInlineContent().writeTo(output);
           } else {
@@ -72,6 +69,17 @@ public final class TreeWriter {
       case CONTENT_NOT_SET ->
           throw new InvalidTreeException("entry \"" + entry.getPath() + "\" has no content");
     }
+  }
+
+  private OutputStream createFile(FileEntry entry) throws IOException {
+    FileAttribute<?> mode = entry.getExecutable() ? EXECUTABLE_MODE : REGULAR_MODE;
+    SeekableByteChannel file;
+    try {
+      file = Files.newByteChannel(createParents(entry.getPath()), CREATE_OPTIONS, mode);
+    } catch (FileAlreadyExistsException _) {
+      file = Files.newByteChannel(clearPath(entry.getPath()), CREATE_OPTIONS, mode);
+    }
+    return Channels.newOutputStream(file);
   }
 
   private void createDirectory(String path) throws IOException {

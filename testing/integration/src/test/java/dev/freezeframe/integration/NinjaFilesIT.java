@@ -219,6 +219,35 @@ class NinjaFilesIT {
     assertThat(markers.toFile().list()).hasSize(24);
   }
 
+  /** Large enough for a parallel upload, prefetched inputs and a layer that dependents share. */
+  @Test
+  void dependentsOfAWideEdgeSeeARestartedInput() throws IOException {
+    StringBuilder manifest = new StringBuilder("build unwritten: sh\n  c = true\n");
+    StringBuilder inputs = new StringBuilder("unwritten");
+    for (int index = 0; index < 260; index++) {
+      for (int part = 0; part < 4; part++) {
+        project.writeFile(
+            "build/src/%d.%d".formatted(index, part),
+            "%4d.%d\n".formatted(index, part).repeat(200));
+      }
+      manifest.append("build %d.o: sh\n  c = cat src/%d.* > %d.o\n".formatted(index, index, index));
+      inputs.append(" %d.o".formatted(index));
+    }
+    manifest.append("build lib: sh %s\n  c = cat *.o | wc -l > lib\n".formatted(inputs));
+    for (int index = 0; index < 10; index++) {
+      manifest.append("build app%d: sh lib\n  c = cat 7.o lib > app%d\n".formatted(index, index));
+    }
+    project.writeManifest(manifest.toString());
+    TestRun run = project.runUntilTask("app9");
+
+    run.runJson("restart", "7.o", "--command", "echo fixed > 7.o");
+    project.resumeAndAttach(run);
+
+    for (int index = 0; index < 10; index++) {
+      assertThat(project.resolveOutput("app" + index)).hasContent("fixed\n" + (259 * 4 * 200 + 1));
+    }
+  }
+
   @Test
   void downloadKeepsAnAbsoluteOutputApartFromARelativeOne() throws IOException {
     Path outside = project.directory().toRealPath().resolve("out");

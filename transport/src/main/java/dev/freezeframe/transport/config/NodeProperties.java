@@ -29,6 +29,7 @@ public record NodeProperties(Map<String, String> entries) {
   public static final String PORT = "port";
   public static final String BIND_PORT = "bind-port";
   public static final String SLOTS = "slots";
+  public static final String NINJA_JOBS = "ninja-jobs";
   public static final String MEMORY_BYTES = "memory-bytes";
   public static final String DISK_QUOTA_BYTES = "disk-quota-bytes";
   public static final String CGROUP_DIRECTORY = "cgroup-directory";
@@ -190,6 +191,7 @@ public record NodeProperties(Map<String, String> entries) {
         reader.takeOptional(BIND_HOST).orElse(ALL_INTERFACES),
         reader.takePort(BIND_PORT, address.getPort()),
         (int) reader.takeNumber(SLOTS, 0, MAX_SLOTS),
+        reader.takeOptionalCount(NINJA_JOBS),
         reader.takeNumber(MEMORY_BYTES, 1, MAX_BYTES),
         reader.takeWithPrefix(LABEL_PREFIX),
         reader.takeOptional(CGROUP_DIRECTORY).map(Path::of),

@@ -5,12 +5,14 @@ import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalInt;
 
 /**
  * The configuration of one worker.
  *
  * @param address its ID, machine ID and advertised address
  * @param slots the number of CPUs that it offers to tasks
+ * @param ninjaJobCount how many Ninja edges fill its slots, if fewer than {@code slots}
  * @param memoryBytes the memory that it offers to tasks
  * @param labels what task requirements are matched against
  * @param cgroupDirectory a delegated cgroup v2 directory
@@ -24,6 +26,7 @@ public record WorkerConfig(
     String bindHost,
     int bindPort,
     int slots,
+    OptionalInt ninjaJobCount,
     long memoryBytes,
     Map<String, String> labels,
     Optional<Path> cgroupDirectory,

@@ -51,6 +51,9 @@ final class OverlayWorkspace implements Workspace {
 
   private Optional<ScratchDirectories.Tree> scratch = Optional.empty();
 
+  /** Listed once, after every process has exited. */
+  private Optional<List<UpperLayer.Change>> changes = Optional.empty();
+
   OverlayWorkspace(AttemptId attempt, OverlaySpecification overlay, WorkerStorage storage) {
     this.attempt = attempt;
     this.overlay = overlay;
@@ -169,10 +172,15 @@ final class OverlayWorkspace implements Workspace {
   }
 
   private List<UpperLayer.Change> listChanges() throws IOException {
-    return new UpperLayer(resolveScratch(UPPER_DIRECTORY), layout, lowerLayers)
-        .listChanges().stream()
-            .filter(change -> !change.path().equals(overlay.getEdge().getResponseFile()))
-            .toList();
+    if (changes.isEmpty()) {
+      changes =
+          Optional.of(
+              new UpperLayer(resolveScratch(UPPER_DIRECTORY), layout, lowerLayers)
+                  .listChanges().stream()
+                      .filter(change -> !change.path().equals(overlay.getEdge().getResponseFile()))
+                      .toList());
+    }
+    return changes.orElseThrow();
   }
 
   private static FileEntry.Builder describeChange(UpperLayer.Change change, BlobSink sink)

@@ -1,5 +1,6 @@
 package dev.freezeframe.worker.execution;
 
+import com.google.protobuf.Empty;
 import dev.freezeframe.artifact.store.BlobStore;
 import dev.freezeframe.artifact.store.PinnedBundles;
 import dev.freezeframe.artifact.store.Reservation;
@@ -69,6 +70,13 @@ public final class WorkerStorage implements SavedLogFetcher, Closeable {
         .registerMethods(server);
     StorageServer.registerHandler(
         server, StorageMethods.READ_LOG, (request, _) -> storage.logs.readPage(request));
+    StorageServer.registerHandler(
+        server,
+        StorageMethods.PREFETCH_LAYER,
+        (request, _) -> {
+          storage.layers.prefetchLayer(request);
+          return Empty.getDefaultInstance();
+        });
     return storage;
   }
 

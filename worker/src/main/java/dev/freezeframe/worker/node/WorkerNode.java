@@ -141,6 +141,7 @@ public final class WorkerNode implements AutoCloseable {
                 .setNonce(new SecureRandom().nextLong()))
         .setAddress(config.address())
         .setSlots(config.slots())
+        .setNinjaJobs(config.ninjaJobCount().orElse(0))
         .setMemoryBytes(config.memoryBytes())
         .putAllLabels(config.labels())
         .setPid(ProcessHandle.current().pid())

@@ -6,6 +6,7 @@ import com.google.protobuf.ByteString;
 import dev.freezeframe.artifact.store.BlobStore;
 import dev.freezeframe.artifact.transfer.BlobFetcher;
 import dev.freezeframe.protocol.LayerContent;
+import dev.freezeframe.protocol.LayerPrefetch;
 import dev.freezeframe.protocol.files.LocalFiles;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -81,6 +82,14 @@ public final class LayerCache {
     } catch (IOException | InterruptedException | RuntimeException e) {
       releaseLayer(key);
       throw e;
+    }
+  }
+
+  /** Creates a layer that no attempt uses yet, unless disk space is low. */
+  public void prefetchLayer(LayerPrefetch request) throws IOException, InterruptedException {
+    if (store.getFreeBytes() >= store.getHeadroomBytes()) {
+      acquireLayer(request.getKey(), new LayerLayout(request.getWorkspace()), request::getContent);
+      releaseLayer(request.getKey());
     }
   }
 

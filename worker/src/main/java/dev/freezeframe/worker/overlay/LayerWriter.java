@@ -20,14 +20,11 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
 import java.util.ArrayList;
-import java.util.Collection;
-import java.util.Comparator;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Gatherers;
 
 /**
  * Creates read-only layers. Thread-safe.
@@ -39,6 +36,7 @@ import java.util.concurrent.TimeUnit;
 final class LayerWriter {
   private static final int MAX_COPY_THREADS =
       Math.min(8, Runtime.getRuntime().availableProcessors());
+  private static final int MIN_FILES_PER_THREAD = 8;
 
   private final Path copyDirectory;
   private final BlobStore store;
@@ -61,15 +59,10 @@ final class LayerWriter {
       for (RemoteTree tree : trees) {
         writeExceptFiles(tree.entry(), writer, files);
       }
-      // One thread for each directory, because the kernel serializes the changes to it.
-      Map<Path, List<FileEntry>> filesByDirectory = new HashMap<>();
       for (FileEntry file : files) {
-        filesByDirectory
-            .computeIfAbsent(
-                writer.createParents(file.getPath()).resolveSibling(""), _ -> new ArrayList<>())
-            .add(file);
+        writer.createParents(file.getPath());
       }
-      writeFilesInParallel(layer, filesByDirectory.values());
+      writeFilesInParallel(layer, files);
     }
   }
 
@@ -127,10 +120,13 @@ final class LayerWriter {
     }
   }
 
-  private void writeFilesInParallel(Path layer, Collection<List<FileEntry>> batches)
+  /** Each thread gets one range, because the kernel serializes the changes to a directory. */
+  private void writeFilesInParallel(Path layer, List<FileEntry> files)
       throws IOException, InterruptedException {
+    int filesPerThread =
+        Math.max(MIN_FILES_PER_THREAD, Math.ceilDiv(files.size(), MAX_COPY_THREADS));
     ParallelTasks.runUntilFailure(
-        batches.stream().sorted(Comparator.comparingInt(batch -> -batch.size())).toList(),
+        files.stream().gather(Gatherers.windowFixed(filesPerThread)).toList(),
         MAX_COPY_THREADS,
         batch -> {
           TreeWriter writer = new TreeWriter(layer);
@@ -146,7 +142,7 @@ final class LayerWriter {
       applyModifiedTime(entry, writer.createParents(entry.getPath()));
       return;
     }
-    Path file = writer.clearPath(entry.getPath());
+    Path file = writer.createParents(entry.getPath());
     Path copy = copyDirectory.resolve(Digests.toHex(Digests.computeDigest(entry.toByteString())));
     if (Files.exists(copy) && tryLink(file, copy)) {
       return;
@@ -163,7 +159,10 @@ final class LayerWriter {
     }
   }
 
-  /** Fails if another thread has created or deleted the copy, or the inode has too many links. */
+  /**
+   * Fails if {@code link} exists, {@code existing} has been deleted, or the inode has too many
+   * links.
+   */
   private static boolean tryLink(Path link, Path existing) throws IOException {
     try {
       Files.createLink(link, existing);

@@ -7,10 +7,12 @@ import dev.freezeframe.worker.linux.OverlayMarkers;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.BasicFileAttributes;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeSet;
 
 /** The writable layer of one attempt, which receives everything that the task changes. */
 public final class UpperLayer {
@@ -72,24 +74,31 @@ public final class UpperLayer {
   private void compareDirectory(
       Path path, Path upper, MergedDirectory lower, boolean opaque, List<Change> changes)
       throws IOException {
-    Set<Path> names = new MergedDirectory(List.of(upper)).listNames();
+    Set<Path> upperNames = new MergedDirectory(List.of(upper)).listNames();
+    Set<Path> names = new TreeSet<>(upperNames);
     if (opaque) {
       names.addAll(lower.listNames());
     }
     for (Path name : names) {
       Path file = upper.resolve(name);
       Path childPath = path.resolve(TreeScanner.decodePath(name, path.resolve(name)));
-      if (Files.isDirectory(file, NOFOLLOW_LINKS)) {
+      if (!upperNames.contains(name)) {
+        deleteTree(childPath, lower, changes);
+        continue;
+      }
+      BasicFileAttributes attributes =
+          Files.readAttributes(file, BasicFileAttributes.class, NOFOLLOW_LINKS);
+      if (attributes.isDirectory()) {
         MergedDirectory subdirectory = lower.getSubdirectory(name);
         if (subdirectory.parts().isEmpty()) {
           changes.add(new Change(layout.toBuildPath(childPath), Optional.of(file)));
         }
         compareDirectory(
             childPath, file, subdirectory, opaque || OverlayMarkers.isOpaque(file), changes);
-      } else if (Files.exists(file, NOFOLLOW_LINKS) && !OverlayMarkers.isWhiteout(file)) {
+      } else if (!attributes.isOther() || !OverlayMarkers.isWhiteout(file)) {
         deleteChildren(childPath, lower.getSubdirectory(name), changes);
         // A socket or FIFO is of no use to another task.
-        if (Files.isRegularFile(file, NOFOLLOW_LINKS) || Files.isSymbolicLink(file)) {
+        if (!attributes.isOther()) {
           changes.add(new Change(layout.toBuildPath(childPath), Optional.of(file)));
         }
       } else {

@@ -1,7 +1,8 @@
 package dev.freezeframe.workflow.ninja;
 
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
-import java.util.stream.Stream;
 
 /**
  * An edge whose paths are distinct and in the form of {@link NinjaPaths#unifyPath}.
@@ -31,12 +32,21 @@ public record BuildEdge(
 
   /** Returns this edge with the inputs that its depfile has listed. */
   public BuildEdge withDiscoveredInputs(List<String> discoveredInputs) {
-    List<String> allInputs = Stream.concat(inputs.stream(), discoveredInputs.stream()).toList();
+    List<String> allInputs = concatenatePaths(inputs, discoveredInputs);
     return new BuildEdge(index, statement, outputs, allInputs, orderOnlyInputs, validations);
   }
 
   /** Returns the inputs of all kinds, whose producers must finish first. */
   public List<String> listPrerequisites() {
-    return Stream.concat(inputs.stream(), orderOnlyInputs.stream()).toList();
+    return concatenatePaths(inputs, orderOnlyInputs);
+  }
+
+  private static List<String> concatenatePaths(List<String> first, List<String> second) {
+    if (second.isEmpty()) {
+      return first;
+    }
+    List<String> paths = new ArrayList<>(first);
+    paths.addAll(second);
+    return Collections.unmodifiableList(paths);
   }
 }

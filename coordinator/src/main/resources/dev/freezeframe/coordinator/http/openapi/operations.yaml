@@ -210,6 +210,7 @@ operations:
     summary: Sends source files to the workers of an upload plan.
     query:
       worker: {required: true, type: array, items: {type: string}}
+      edge_count: {type: integer, minimum: 0, description: How many Ninja edges are going to mount the uploaded directories.}
     request: {application/x-protobuf: {schema: {description: Length-delimited PutFrame messages.}}}
     reply: storage.UploadResult
   GET /v1/runs/{run}/artifacts:
