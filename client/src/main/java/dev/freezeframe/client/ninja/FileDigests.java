@@ -33,12 +33,9 @@ final class FileDigests {
     this.current = new ConcurrentHashMap<>(current);
   }
 
-  /**
-   * Hashes only the files whose ctime differs from that in {@code state} or, if that is empty, in
-   * {@code prefetched}.
-   */
-  static FileDigests forNewRun(BuildState state, Map<String, HashedFile> prefetched) {
-    return new FileDigests(state.getFilesCount() > 0 ? state.getFilesMap() : prefetched, Map.of());
+  /** Hashes only the files whose ctime differs from that in {@code state}. */
+  static FileDigests forNewRun(BuildState state) {
+    return new FileDigests(state.getFilesMap(), Map.of());
   }
 
   static FileDigests forSubmittedRun(BuildState state) {
@@ -75,7 +72,7 @@ final class FileDigests {
     state.putAllFiles(current);
   }
 
-  static HashedFile hashFile(Path file, Map<String, HashedFile> cache) throws IOException {
+  private static HashedFile hashFile(Path file, Map<String, HashedFile> cache) throws IOException {
     Map<String, Object> attributes = Files.readAttributes(file, "unix:ctime,ino,size");
     FileTime changeTime = (FileTime) requireNonNull(attributes.get("ctime"));
     long changeTimeNanos = changeTime.to(TimeUnit.NANOSECONDS);

@@ -85,15 +85,10 @@ public final class NinjaBuild implements Closeable {
   public static NinjaBuild openForNewRun(
       Path buildDirectory, String manifestName, Consumer<String> printLine)
       throws IOException, InterruptedException {
-    Path directory = buildDirectory.toRealPath();
-    try (DigestPrefetcher prefetcher = DigestPrefetcher.start(directory)) {
-      BuildGraph graph = ManifestRegenerator.loadCurrentGraph(directory, manifestName, printLine);
-      return new NinjaBuild(
-          new StateDirectory(directory),
-          graph,
-          state -> FileDigests.forNewRun(state, prefetcher.getHashedFiles()),
-          printLine);
-    }
+    BuildGraph graph =
+        ManifestRegenerator.loadCurrentGraph(buildDirectory.toRealPath(), manifestName, printLine);
+    return new NinjaBuild(
+        new StateDirectory(graph.getBuildDirectory()), graph, FileDigests::forNewRun, printLine);
   }
 
   /** Opens a build directory to collect the outputs of the last run that was submitted from it. */

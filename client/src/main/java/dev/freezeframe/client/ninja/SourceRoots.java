@@ -91,7 +91,8 @@ final class SourceRoots {
         .toList();
   }
 
-  static Optional<Path> findGeneratorSourceDirectory(Path buildDirectory) throws IOException {
+  private static Optional<Path> findGeneratorSourceDirectory(Path buildDirectory)
+      throws IOException {
     Path cmakeCache = buildDirectory.resolve("CMakeCache.txt");
     if (Files.exists(cmakeCache)) {
       return new String(Files.readAllBytes(cmakeCache), UTF_8)

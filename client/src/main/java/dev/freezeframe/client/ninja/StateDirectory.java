@@ -14,15 +14,13 @@ import java.nio.file.StandardOpenOption;
 
 /** The directory in which a build directory keeps its state. It is locked until it is closed. */
 final class StateDirectory implements Closeable {
-  static final String NAME = ".freezeframe-ninja";
-
   private static final int FORMAT_VERSION = 1;
 
   private final Path path;
   private final FileChannel lockFile;
 
   StateDirectory(Path buildDirectory) throws IOException {
-    this.path = Files.createDirectories(buildDirectory.resolve(NAME));
+    this.path = Files.createDirectories(buildDirectory.resolve(".freezeframe-ninja"));
     this.lockFile =
         FileChannel.open(path.resolve("lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
     if (lockFile.tryLock() == null) {
