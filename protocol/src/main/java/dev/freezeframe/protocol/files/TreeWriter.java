@@ -7,7 +7,6 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.channels.Channels;
 import java.nio.channels.SeekableByteChannel;
-import java.nio.file.DirectoryNotEmptyException;
 import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.Files;
 import java.nio.file.InvalidPathException;
@@ -96,14 +95,11 @@ public final class TreeWriter {
   /** Deletes whatever is at {@code path}, creates its parents and returns its location on disk. */
   public Path clearPath(String path) throws IOException {
     Path file = createParents(path);
-    try {
-      // Unlike Files.exists with NOFOLLOW_LINKS, this creates no stack trace for a missing file.
-      Files.deleteIfExists(file);
-    } catch (DirectoryNotEmptyException _) {
+    if (Files.exists(file, NOFOLLOW_LINKS)) {
       LocalFiles.deleteRecursively(file);
-    }
-    if (checkedDirectories.contains(path)) {
-      checkedDirectories.removeIf(directory -> FileTrees.isWithin(directory, path));
+      if (checkedDirectories.contains(path)) {
+        checkedDirectories.removeIf(directory -> FileTrees.isWithin(directory, path));
+      }
     }
     return file;
   }
