@@ -15,9 +15,15 @@ final class CriticalPaths {
   /** A critical task competes with its worker for the CPU, so many of them would delay a freeze. */
   private static final double MAX_CRITICAL_TASK_FRACTION = 0.02;
 
+  /** A task that is not critical can take this many times its estimate on a busy machine. */
+  private static final int MAX_SLOWDOWN_FACTOR = 4;
+
   private final List<TaskPlan> tasks;
   private final long[] priorities;
-  private final long[] pathLengthsMs;
+
+  /** The longest path through each task if that task alone is slowed down. */
+  private final long[] slowedPathLengthsMs;
+
   private final long criticalThresholdMs;
 
   CriticalPaths(PlanGraph graph) {
@@ -31,9 +37,15 @@ final class CriticalPaths {
     int[] order = dependencies.addReversed(forwardChannels).sortTopologically();
     priorities = computePriorities(order, dependencies, forwardChannels);
     long[] startTimesMs = computeEarliestStartTimesMs(order, dependencies);
-    pathLengthsMs = new long[order.length];
-    Arrays.setAll(pathLengthsMs, task -> startTimesMs[task] + priorities[task]);
-    criticalThresholdMs = computeCriticalThresholdMs(pathLengthsMs);
+    slowedPathLengthsMs = new long[order.length];
+    Arrays.setAll(
+        slowedPathLengthsMs,
+        task ->
+            startTimesMs[task]
+                + priorities[task]
+                + (MAX_SLOWDOWN_FACTOR - 1) * getDurationMs(task));
+    criticalThresholdMs =
+        computeCriticalThresholdMs(slowedPathLengthsMs, Arrays.stream(priorities).max().orElse(0));
   }
 
   /**
@@ -45,7 +57,8 @@ final class CriticalPaths {
   }
 
   boolean isCritical(int task) {
-    return tasks.get(task).hasEstimatedDurationMs() && pathLengthsMs[task] > criticalThresholdMs;
+    return tasks.get(task).hasEstimatedDurationMs()
+        && slowedPathLengthsMs[task] > criticalThresholdMs;
   }
 
   private long[] computePriorities(int[] order, Digraph dependencies, Digraph forwardChannels) {
@@ -75,9 +88,8 @@ final class CriticalPaths {
     return startTimesMs;
   }
 
-  private static long computeCriticalThresholdMs(long[] pathLengthsMs) {
-    long minLengthMs =
-        (long) (Arrays.stream(pathLengthsMs).max().orElse(0) * MIN_CRITICAL_LENGTH_FRACTION);
+  private static long computeCriticalThresholdMs(long[] pathLengthsMs, long longestPathMs) {
+    long minLengthMs = (long) (longestPathMs * MIN_CRITICAL_LENGTH_FRACTION);
     long[] candidates =
         Arrays.stream(pathLengthsMs).filter(lengthMs -> lengthMs > minLengthMs).sorted().toArray();
     int excessCount = candidates.length - (int) (pathLengthsMs.length * MAX_CRITICAL_TASK_FRACTION);

@@ -50,6 +50,19 @@ class WorkflowPlannerTest {
   }
 
   @Test
+  void prefersALongTaskToShortTasksOnALongerPath() {
+    TaskPlan.Builder[] tasks = new TaskPlan.Builder[100];
+    Arrays.setAll(tasks, index -> createTask(index).setEstimatedDurationMs(1000 + index));
+    tasks[0].setEstimatedDurationMs(60_000).addAllDependencies(List.of(2, 3, 4));
+    tasks[1].setEstimatedDurationMs(25_000);
+
+    assertThat(planTasks(tasks).getTasksList())
+        .filteredOn(TaskPlan::getCritical)
+        .extracting(TaskPlan::getName)
+        .containsExactly("task-0", "task-1");
+  }
+
+  @Test
   void plansLongChainWithoutRecursion() {
     int taskCount = 100_000;
     TaskPlan.Builder[] tasks = new TaskPlan.Builder[taskCount];
