@@ -87,6 +87,7 @@ final class SimulatedAttempt implements TaskExecution {
         () -> {
           endpoint.markLaunched();
           onLaunched.run();
+          listener.onCommandStarted();
           task.start(simulation.state.getWorkload(id.getRun()).scripts().apply(id));
           worker.checkWatchdog();
           simulation.checker.checkProcesses(id.getRun());

@@ -63,6 +63,7 @@ public final class Attempt {
   private Optional<Termination> termination = Optional.empty();
   private AttemptResult result = AttemptResult.getDefaultInstance();
   private int saveRound;
+  private boolean commandStarted;
   private boolean expiredBeforeAnyStop;
   private OptionalLong reportedResultEpoch = OptionalLong.empty();
   private OptionalLong endedStepEpoch = OptionalLong.empty();
@@ -166,7 +167,8 @@ public final class Attempt {
       advanceStage();
     }
     FreezeControl.Goal goal = chooseGoal();
-    clock.setRunning(stage == Stage.EXECUTING && goal instanceof FreezeControl.Execute);
+    clock.setRunning(
+        stage == Stage.EXECUTING && commandStarted && goal instanceof FreezeControl.Execute);
     freeze.pursueGoal(goal, getProcesses());
   }
 
@@ -403,6 +405,11 @@ public final class Attempt {
   }
 
   private final class PortListener implements TaskExecution.Listener, TaskEndpoint.Listener {
+    @Override
+    public void onCommandStarted() {
+      postEvent(() -> commandStarted = true);
+    }
+
     @Override
     public void onTerminated(Termination reported) {
       postEvent(

@@ -12,7 +12,11 @@ public interface TaskExecution {
    */
   void prepare(Runnable onPrepared);
 
-  /** Starts the command. A failure is reported through {@link Listener#onTerminated}. */
+  /**
+   * Starts the sandbox and calls back once it accepts stops, which can be during its setup. {@link
+   * Listener#onCommandStarted} follows the setup. A failure is reported through {@link
+   * Listener#onTerminated}.
+   */
   void launch(Runnable onLaunched);
 
   /**
@@ -43,6 +47,12 @@ public interface TaskExecution {
 
   /** Events that no call asked for. */
   interface Listener {
+    /**
+     * Reports that the sandbox setup has ended and the command has started. The timeout counts from
+     * this event.
+     */
+    void onCommandStarted();
+
     /**
      * Reports that every process is gone, the task's socket is drained, and a success has created
      * all of its declared outputs. Called at most once.

@@ -68,8 +68,10 @@ final class AttemptExecution implements TaskExecution {
             return;
           }
           try {
-            sandbox = Optional.of(steps.launchCommand(this::onExit));
+            Sandbox launched = steps.launchCommand(this::onExit);
+            sandbox = Optional.of(launched);
             onLaunched.run();
+            launched.addStartListener(listener::onCommandStarted);
           } catch (IOException | RuntimeException e) {
             processesGone.complete(true);
             reportSetupFailure(e);

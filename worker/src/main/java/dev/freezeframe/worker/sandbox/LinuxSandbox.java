@@ -15,6 +15,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -50,6 +51,7 @@ final class LinuxSandbox implements Sandbox {
   private final Freezer freezer;
   private final TracingHold tracingHold;
   private final Consumer<SandboxExit> exitListener;
+  private final CompletableFuture<Boolean> commandStarted = new CompletableFuture<>();
   private Phase phase = Phase.SETTING_UP;
 
   /** Present from the end of the setup until the main process is reaped. */
@@ -84,6 +86,11 @@ final class LinuxSandbox implements Sandbox {
             : supervisor.coverUntaggedOrphans(
                 new SignalFreezer(() -> listRootPids(buffer), buffer));
     tracingHold = new TracingHold(this, freezer, supervisor.getLoop());
+  }
+
+  @Override
+  public void addStartListener(Runnable listener) {
+    var _ = commandStarted.thenRun(listener);
   }
 
   @Override
@@ -160,6 +167,7 @@ final class LinuxSandbox implements Sandbox {
     if (phase == Phase.GATED) {
       phase = Phase.STARTED;
       setup.openGate();
+      commandStarted.complete(true);
       supervisor.getLoop().scheduleAction(STOP_PREPARATION_DELAY.toNanos(), this::prepareStop);
     } else {
       freezer.thaw();

@@ -10,6 +10,12 @@ import java.util.List;
  */
 public interface Sandbox {
   /**
+   * Calls {@code listener} once the setup has ended and the command has started, or immediately if
+   * it already has. It is never called if the sandbox exits before that, and it must not block.
+   */
+  void addStartListener(Runnable listener);
+
+  /**
    * Stops every process. {@code listener} replaces that of any earlier request, and a sandbox that
    * is already stopped is confirmed again. If the sandbox exits first, only its exit listener is
    * called.

@@ -14,6 +14,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -99,6 +100,23 @@ class WatchdogTest {
 
       task.waitForHeartbeat();
       assertThat(isAlive(task.listPids().getFirst())).isTrue();
+    }
+  }
+
+  @Test
+  void reportsStartOnlyIfCommandRuns() throws Exception {
+    try (var fixture = new LauncherFixture(directory, kind)) {
+      var startCount = new AtomicInteger();
+      TestTask startedTask = fixture.launchTask("true");
+      startedTask.sandbox().addStartListener(startCount::incrementAndGet);
+      assertThat(startedTask.waitForExit()).isEqualTo(new SandboxExit.Exited(0));
+      assertThat(startCount).hasValue(1);
+
+      fixture.feedWatchdog(Duration.ZERO);
+      TestTask abortedTask = fixture.launchTask("true");
+      abortedTask.sandbox().addStartListener(startCount::incrementAndGet);
+      assertThat(abortedTask.waitForExit()).isEqualTo(new SandboxExit.KilledByWatchdog());
+      assertThat(startCount).hasValue(1);
     }
   }
 

@@ -58,6 +58,7 @@ final class InstantTask implements TaskExecution, TaskEndpoint {
   @Override
   public void launch(Runnable onLaunched) {
     onLaunched.run();
+    listener.onCommandStarted();
     if (!controlOnly && !endlessCommand.matcher(specification.getCommand()).find()) {
       listener.onTerminated(Termination.newBuilder().setExitCode(0).build());
     }
