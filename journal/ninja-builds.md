@@ -115,3 +115,62 @@ workers had given 1.07 to 1.17.
 2% of zstd's edges do not cover one path, so a limit of at least 16 critical edges was tried. In four alternating runs the median build
 took 17.2 s with it and 17.4 s without. Its ratios were better (1.14 to 1.27, against 1.24 to 1.33), but mostly because `ninja` was slower
 in those runs. It was not kept.
+
+## Default settings
+
+With defaults, zstd took 1.12 to 1.40 times as long as `ninja`, and OpenBLAS 1.20 to 1.47. On 32 cores and a new cluster, `perf` and
+`/proc/stat` divided OpenBLAS's extra time into 220 core-seconds of idle cores, at the start and around the archive, and about
+200 CPU seconds: workers 80, sandbox processes 55, coordinators 48 and the client 19. The workers' profile is flat.
+
+The host is the largest source of variation: `ninja` alone used 66 to 97 CPU seconds for the same zstd build, and 37 to 60 s of wall time
+for OpenBLAS. Each change was therefore judged by the phase that it affects.
+
+The start was timed from the command to the mean start of the first tasks, in three alternating rounds on new clusters:
+
+| Variant | Seconds |
+| --- | --- |
+| Before | 3.52, 3.63, 3.96 |
+| All four changes below | 2.49, 2.50, 2.66 |
+| Without 16 directories for a store's temporary files | 2.80, 2.99, 2.97 |
+| Without creating the bottom layer during the submission | 2.78, 2.97, 2.90 |
+| Without the upload on four connections | 2.84, 2.78, 2.75 |
+| Without hashing during the parse, which was then removed | 2.53, 3.11, 2.54 |
+
+| Change | Gain by itself |
+| --- | --- |
+| One long edge per CPU (`ninja-jobs`) instead of 16 slots on 8 cores | zstd 23.7, 20.9 and 17.3 s to 19.2, 20.9 and 16.1 s, alternating |
+| Dependents reuse a wide edge's layer, which all workers create while it runs | Links start 0.1 s after the archive. On 8 cores the last worker had needed over 1 s. |
+| Client JIT options (no C1 profiles, C2 thresholds times 20) | Client 17.7 to 11.4 CPU seconds for OpenBLAS and 3.7 to 2.6 for zstd, one run each. The first pair also spans the other client changes. |
+| Prefetched inputs of wide edges; paced downloads, the last on four connections; parallel fingerprints; fewer `stat` calls; at most one queued attempt per eight ready tasks | Not measured by themselves |
+
+Together, OpenBLAS's idle time fell from 317 core-seconds to between 212 and 255, against Ninja's 100. The guide has the ratios: zstd is
+solved, OpenBLAS is not reliably under 1.3, and curl did not improve (2.01, 2.07 and 1.86 before). Three further first builds of curl on a
+contended host gave 2.58, 1.95 and 1.38.
+
+Loading 300,000 edges became slower: 13.8, 18.8 and 18.6 s before, and 15.6, 25.3 and 22.4 s after, alternating, with the same memory.
+The later optimization in the client is the likely cause, but was not isolated. 30,000 edges did not change.
+
+What failed or was left out:
+
+- Compilers seemed to use 10% more CPU time in a sandbox. It was the host: in alternating runs of 1,142 edges, neither `SCHED_IDLE`,
+  namespaces nor `SCHED_BATCH` changed it beyond the noise.
+- Saving results in batches, with four queued attempts per slot and reports delayed by a second. It was expected to halve the JVMs' cost
+  through warm caches, but workers and coordinators only went from 128 to 120 CPU seconds, too little for a change to the attempt's states.
+  With `cp` in place of the compiler, so that tasks end back to back, workers still used 77 CPU seconds against 89.
+- With those deeper queues, zstd's last short compiles waited behind the two long ones while other workers were idle. That is why queues
+  now shrink with the number of ready tasks.
+- Starting 32 of zstd's edges at once on 8 cores starts the long compiles first, but stretched them from 9 to 15 s.
+- C2 thresholds times 20 in the coordinators saved about 13 CPU seconds of OpenBLAS and nothing of zstd. They were not kept, because their
+  effect on freezes was not measured.
+- Mounting from a JVM thread, estimated to save 5 ms per task, works only for root and still needs a process for `/proc` on most kernels.
+
+What remains is about 2.5 s before the first task, 0.8 s before the archive, 1.2 s after the last link, and the CPU time per task.
+
+On commit 08790a1, with four workers, one restart and one worker killed with SIGKILL, every path was identical to `ninja`'s:
+
+| Project | Tasks | Pauses | Paths |
+| --- | --- | --- | --- |
+| zstd, CMake | 91 | 28 | 162 |
+| zstd, Meson | 51 | 16 | 140 |
+| libgit2 | 769 | 37 | 1,141 |
+| OpenBLAS | 5,163 | 115 | 10,358 |
