@@ -92,3 +92,16 @@ inference. With 450 tasks the stall did not occur, and a separate `fdatasync` pr
 Context switches show both cores busy for nearly all of the 16 ms from the directive to the last acknowledgement: roughly 3.5 ms on
 the control threads, 3.5 sending signals, 1 in the tasks, 4.5 confirming and 3 reporting. Reads of procfs are 37% of the supervisor's
 time. The first poll now reads each `stat` file twice instead of three times, which the table above shows to be within noise.
+
+## A blocking read in the freezer
+
+Reading a process's `wchan` blocks while that process is inside `exec`. With 20 `SCHED_IDLE` processes that call `exec` in a loop on a
+saturated core, one read took 1.28 s, whereas `stat`, `status` and `children` never took over 1 ms. The freezer read it for every thread
+in an uninterruptible wait, on the thread that confirms all of a worker's stops. It now reads it only for threads with children. A task
+that has just been restarted is likely to be in `exec`, so this is a third suspect for the slow cycles, and equally unproven.
+
+## At 2,000 workers again
+
+Commit 0387160 on 200 two-core machines, with ten idle seconds instead of ten minutes, had a p50 of 82 ms and a p99 of 231 over 900
+pauses, against 85 and 182 before. The first 100 had 112 and 366. A timeout that was set too short then ended the benchmark, so there
+are no cycles, no split and no heartbeat check. The largest worker had peaked at 166 MiB, and at 172 after F1 to F3.

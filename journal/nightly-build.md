@@ -1,6 +1,7 @@
 # Scheduling the nightly build
 
-The required wall time is 1.5 times the lower bound. The one run at full size reached 2.0.
+The required wall time is 1.5 times the lower bound. The one run at full size reached 2.0. After the changes that it led to, a fifth of
+the size reached 1.52.
 
 ## Rehearsals
 
@@ -61,8 +62,8 @@ The machine that finished last looked slow, so the plan was to keep long tasks o
 produced one of the three libraries, so every test that read the library preferred it, while it was also serving that library. The
 producers of the other two ran late tests as well.
 
-The 37 s compile that took 85 s was critical, and every task on its machine was slowed by about the same factor, even while little data
-moved. Compiles of over 15 s took a median of 1.7 times their CPU time. The hosts presumably withheld that time; it was not recorded.
+The 37 s compile that took 85 s was slowed as much as every other task on its machine. It was assumed to be critical, so the hosts were
+blamed for withholding CPU time. That was [wrong too](#the-long-tasks-were-not-critical).
 
 Links started a median of 11.8 s after their last producer, and tests 6.8 s. A ready task went to the first free worker, within
 milliseconds, which is why a preference for local inputs had saved so little.
@@ -96,3 +97,30 @@ What remains in the model is the critical path itself: compiles of up to 60 s on
 
 The wait assumes 100 MB/s, about the rate of these machines. On a much faster network it is longer than the fetch that it avoids, but
 only while every slot of both holders is taken.
+
+On 12 four-core machines, the commit of the full run alternated with one that has all rows of the first table and the other
+[changes to transfers](early-inputs.md). The changes were not timed separately there.
+
+| `--scale 0.024`, seconds | Seed 2 | Seed 3 | Seed 4 |
+| --- | --- | --- | --- |
+| Before (924921b) | 99.9 | 102.8 | 111.4 |
+| After (e06b385) | 90.1 | 92.7 | 99.3 |
+
+## The long tasks were not critical
+
+Commit 0387160 ran a fifth of the build on 100 machines in 102 s, 1.52 times its bound. The link with 3,400 inputs now started within a
+second of its last producer. The hosts withheld only about 7% of the CPU time, and until 80 s the machines were hardly ever idle.
+
+Two compiles of 40 s set the end. They started in the second second and took 87 and 90 s. Planning the same workflow again showed that
+neither was critical, nor were the two compiles that had delayed the full run's wide link. Every short task before or after one very
+long task is on a long path, and such tasks took most of the quota of 2%.
+
+Tasks are now ranked by the length that their path would have if they alone took four times as long.
+
+| Critical tasks among those with over 30 s of CPU time | By path length | Now |
+| --- | --- | --- |
+| 6,000 tasks | 6 of 16 | 15 of 16 |
+| 30,000 tasks | 56 of 74 | 69 of 74 |
+
+All four of those compiles are now critical. **The effect on wall time has not been measured.** The model shows no gain beyond its noise
+(112 to 115 s against 115 at a fifth of the size), and the factor of four was chosen from the slowdowns in the timelines.
