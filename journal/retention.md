@@ -24,5 +24,5 @@ their task tables.
 
 A new kind of log record would stop a replica of 0.1.0 during a rolling upgrade. A flag on the worker's own `worker_fenced` record was
 written first, but is unsafe: if the worker returned just before the commit, a new replica would refuse the record and an old one would
-fence the worker. The removal therefore travels in a separate field beside an empty `worker_fenced`. An old replica keeps the fenced
-entry, and every later record has the same effect on runs whether the worker is fenced or absent.
+fence the worker. A separate field beside an empty `worker_fenced` was safe, but would have stayed in the log format only for the sake of
+old replicas. The removal is a kind of its own. A leader writes it only after leading for a day, which is ample for an upgrade.

@@ -57,13 +57,10 @@ final class StateMachine {
         cluster.getRuns().forEach(run -> runs.finishIfDone(run, timeMs));
       }
       case WORKER_FENCED -> {
-        if (record.hasWorkerRemoved()) {
-          membership.applyRemoved(record.getWorkerRemoved());
-        } else {
-          membership.applyFenced(record.getWorkerFenced());
-          epochs.endLostSteps(timeMs);
-        }
+        membership.applyFenced(record.getWorkerFenced());
+        epochs.endLostSteps(timeMs);
       }
+      case WORKER_REMOVED -> membership.applyRemoved(record.getWorkerRemoved());
       case MACHINE_DRAINED -> cluster.setDrained(record.getMachineDrained());
       case USER_SAVED -> cluster.putUser(record.getUserSaved());
       case TASKS_STAGED -> cluster.stageTasks(record.getTasksStaged());

@@ -63,10 +63,7 @@ class WorkerRemovalTest {
   }
 
   private void removeWorker() {
-    commitRecord(
-        LogRecord.newBuilder()
-            .setWorkerFenced(Incarnation.getDefaultInstance())
-            .setWorkerRemoved(WORKER));
+    commitRecord(LogRecord.newBuilder().setWorkerRemoved(WORKER));
   }
 
   private void commitRecord(LogRecord.Builder record) {

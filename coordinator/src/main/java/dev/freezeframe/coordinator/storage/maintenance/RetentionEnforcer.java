@@ -99,11 +99,8 @@ final class RetentionEnforcer {
 
   private void removeWorker(Incarnation worker) throws InterruptedException {
     if (CoordinatorCalls.tryCommit(
-        coordinator,
-        LogRecord.newBuilder()
-            .setWorkerFenced(Incarnation.getDefaultInstance())
-            .setWorkerRemoved(worker)
-            .build())) {
+        coordinator, LogRecord.newBuilder().setWorkerRemoved(worker).build())) {
+
       LOGGER
           .atInfo()
           .addKeyValue("worker", worker.getWorker())
