@@ -174,3 +174,16 @@ On commit 08790a1, with four workers, one restart and one worker killed with SIG
 | zstd, Meson | 51 | 16 | 140 |
 | libgit2 | 769 | 37 | 1,141 |
 | OpenBLAS | 5,163 | 115 | 10,358 |
+
+## Repeating the measurement
+
+Six rounds with defaults on commit 08790a1 could not show whether OpenBLAS meets 1.3, since `ninja` alone varied by 10%:
+
+| Project | Cores | `ninja`, seconds | Freezeframe, seconds | Ratio | Median |
+| --- | --- | --- | --- | --- | --- |
+| zstd 1.5.4, 102 edges | 8 | 16.8, 13.8, 14.5, 14.0, 13.1, 12.5 | 17.3, 16.3, 15.3, 14.1, 14.3, 13.2 | 1.03, 1.18, 1.06, 1.01, 1.09, 1.05 | 1.06 |
+| OpenBLAS 0.3.21, 5,154 edges | 32 | 42.4, 41.1, 42.7, 40.1, 41.8, 37.7 | 55.1, 56.7, 53.8, 51.4, 48.2, 45.0 | 1.30, 1.38, 1.26, 1.28, 1.15, 1.20 | 1.27 |
+
+The guide now has ten rounds of OpenBLAS and three of zstd on commit 233e580, without further tuning. Its curl row is still from 08790a1.
+OpenBLAS's mean ratio of 1.291 is less than one standard error (0.011) below 1.3, so these rounds do not establish the requirement either.
+`ninja` took 34.4 to 44.6 s, and its two fastest rounds had the highest ratios, 1.36 and 1.33.
