@@ -58,7 +58,11 @@ A third comparison with the documents found these gaps.
 The fan-in workload puts up to 200 launching tasks on a worker. Two of its first three complete runs, each with nine or eleven nodes on
 three saturated cores, reported reruns that no outage explains: 16 and 7. Each time they were on one worker whose lease had lapsed and
 had been renewed seconds earlier. The artifacts were right. Two experiments that only stopped the coordinator or workers did not
-reproduce it, and no log says why an attempt is retried. The watchdog is suspected.
+reproduce it, and no log said why an attempt was retried. The coordinator now logs the cause.
+
+A delayed watchdog could act on an expiry after the lease had been renewed, and kill tasks that ran under the new lease. Commit d01aa42
+fixes this stale expiry, and `WatchdogTest.ignoresAnExpiryThatARenewalHasOvertaken` tests it. It is not proven to be the cause of those
+reruns.
 
 F2's 49 small builds used the large run's tick of 1 s and ran once each, so the slowest of them set the scenario's length. They now
 have their own tick and are repeated until the race ends.
@@ -105,6 +109,32 @@ The closing check ran once, on commit e828c8a and 24 machines, with about 275 fa
 There were no violations, without `--suspended`. Its 157 runs include 52 Ninja builds. The history has 978 frozen epochs, 320 restarts,
 of which 63 replaced a source, 136 steps, 17 drains, 157 deletions and 4,572 verified artifacts.
 
+### With the fan-in workload
+
+Commit 233e580 was checked once, on 24 machines, of which 20 had one core and four workers each. The driver ran for six minutes with
+`--seed 7 --clients 12 --ninja-clients 4 --fan-in-clients 2 --groups 4`.
+
+| Fault | Count |
+| --- | --- |
+| SIGSTOP of a machine's nodes for 0.5 to 2.5 s; of its workers for 8 to 19 s | 97; 29 |
+| Wall clock stepped by up to an hour | 84 |
+| SIGKILL of a machine's workers | 22 |
+| Power loss of a replica; of a worker machine; of all replicas and all workers | 5; 6; 2 |
+| Partition into two sides; one-way partition (one of each for 20 s) | 11; 1 |
+| Machine paused (one for 22 s) | 2 |
+| Permanent power loss of a worker machine | 1 |
+| Total | 260 |
+
+There were no violations, without `--suspended`, and no node exited by itself. All 87 runs succeeded, 25 of them Ninja builds. The history
+has 8,973 attempts of 7,024 tasks, 21 attempts with over 1,000 inputs, 579 frozen epochs, 589 complete cuts, 243 restarts, 76 steps,
+11 drains, 87 deletions, 7,318 verified artifacts and 1,408 verified logs. No disk was wiped, rolled back or filled.
+
+The workers logged 125 lease lapses. The coordinators logged retries of nine tasks, in 66 lines, because each replica logs a retry and
+repeats it on replay. All had the cause `LOST`: "killed because the worker's lease had expired". The line names no attempt, but the
+records match three groups of attempts, each of which stopped on one machine seconds before its recorded outage. Reruns after a
+restart do not produce that line. `ProgressCheck` found no unexplained rerun, but it only bounds reruns by restarts and outages, so
+frequent outages can hide a spurious one.
+
 ## F1, F2 and F3 at full size
 
 Commit 6121286, with 2,000 workers on 200 two-core machines and a tick of 1 s. Each scenario ran once, and none had a violation.
@@ -123,6 +153,17 @@ F1 passed again at that size on commit fbf08cd. F2 was not repeated, and the rep
 crashed on one replica, so only the first kill happened, and the records were then copied while the tasks were still running. The checker
 reported that the run had not succeeded, and 8,285 channels whose receiver had one or two messages more than their sender's record, as
 copying at different times would cause. It reported nothing else.
+
+All three passed on commit 0387160, with 2,000 workers on 200 two-core machines and no violations. An interrupted all-live run of 30,000
+further tasks had been left on that cluster.
+
+| | Tasks | Faults and results | Cut counters compared | Messages |
+| --- | --- | --- | --- | --- |
+| F1 | 30,301 | `missing_tasks` named exactly the 450 isolated tasks. The longest queue had 60,009 messages. | 180,000 | 2.0 million |
+| F2 | 32,345 in 293 runs | 6,311 commands were acknowledged and 1,189 were stale. There were 2,904 frozen epochs and 674 restarts. | 2,554,644 | 4.6 million |
+| F3 | 31,602 | The leader was killed in each of the four phases, and each kill has the evidence that its phase requires. | 354,400 | 3.0 million |
+
+The peak resident memory of the processes that were live at the end was 172 MiB for a worker and 1,067 MiB for a replica.
 
 ## What went wrong
 
