@@ -105,3 +105,17 @@ that has just been restarted is likely to be in `exec`, so this is a third suspe
 Commit 0387160 on 200 two-core machines, with ten idle seconds instead of ten minutes, had a p50 of 82 ms and a p99 of 231 over 900
 pauses, against 85 and 182 before. The first 100 had 112 and 366. A timeout that was set too short then ended the benchmark, so there
 are no cycles, no split and no heartbeat check. The largest worker had peaked at 166 MiB, and at 172 after F1 to F3.
+
+To look for a regression, two commits alternated on eight two-core machines with 80 workers, each time on a new cluster:
+`all-live --scale 0.04 --pauses 200 --cycles 40 --interval-ms 50`. Every check passed.
+
+| Milliseconds | 924921b | 9766b6a |
+| --- | --- | --- |
+| Freeze, p50 | 48, 48, 51 | 46, 48, 54 |
+| Freeze, p99 of 200 | 176, 155, 135 | 92, 132, 112 |
+| Freeze inside a cycle, maximum | 53, 62, 55 | 67, 70, 75 |
+| Inspect, p50 | 12, 12, 11 | 15, 13, 14 |
+| Cycle, p50 | 179, 184, 181 | 192, 181, 190 |
+| Cycle, maximum | 254, 229, 283 | 286, 243, 275 |
+
+At this size the p99 did not regress, and cycles are a few percent slower. That says nothing about 2,000 workers.

@@ -135,6 +135,8 @@ records match three groups of attempts, each of which stopped on one machine sec
 restart do not produce that line. `ProgressCheck` found no unexplained rerun, but it only bounds reruns by restarts and outages, so
 frequent outages can hide a spurious one.
 
+The same check was repeated on commit 9766b6a, which changed a log record: 263 faults, 107 runs, 11,988 attempts and no violations.
+
 ## F1, F2 and F3 at full size
 
 Commit 6121286, with 2,000 workers on 200 two-core machines and a tick of 1 s. Each scenario ran once, and none had a violation.
