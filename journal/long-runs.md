@@ -99,6 +99,7 @@ Reading a process's `wchan` blocks while that process is inside `exec`. With 20 
 saturated core, one read took 1.28 s, whereas `stat`, `status` and `children` never took over 1 ms. The freezer read it for every thread
 in an uninterruptible wait, on the thread that confirms all of a worker's stops. It now reads it only for threads with children. A task
 that has just been restarted is likely to be in `exec`, so this is a third suspect for the slow cycles, and equally unproven.
+The log line for slow stops at first repeated that read on the same thread. It now reads on the thread that logs.
 
 ## At 2,000 workers again
 

@@ -86,18 +86,23 @@ final class StopRequest {
     if (reason != reportedReason) {
       reportedReason = reason;
       listener.onStopDelayed(reason);
-      logDelay(reason, uninterruptibleThreadId.map(threadId -> table.readText(threadId, "wchan")));
+      logDelay(reason, uninterruptibleThreadId);
     }
   }
 
-  /** Logs on another thread, because the disk that delays the stop may also block the log. */
-  private static void logDelay(StopListener.DelayReason reason, Optional<String> kernelFunction) {
+  /**
+   * Runs on another thread, because reading wchan blocks while a task is inside exec, and the disk
+   * that delays the stop may also block the log.
+   */
+  private static void logDelay(StopListener.DelayReason reason, Optional<Integer> threadId) {
     Thread.startVirtualThread(
         () ->
             LOGGER
                 .atInfo()
                 .addKeyValue("reason", reason)
-                .addKeyValue("kernel_function", kernelFunction.orElse("none"))
+                .addKeyValue(
+                    "kernel_function",
+                    threadId.map(id -> new ProcessTable().readText(id, "wchan")).orElse("none"))
                 .log("a task has not stopped after {} ms", DIAGNOSIS_INTERVAL.toMillis()));
   }
 }
