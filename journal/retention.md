@@ -20,6 +20,17 @@ five times the remaining serialized bytes. It was fitted to these four runs and 
 Keeping finished runs serialized would hold about five times as many. It was not built, because status, downloads and repair all read
 their task tables.
 
+### Steps of the wall clock
+
+The ten minutes in which a run is exempt from the memory limit were first measured on the wall clock, so a forward step deleted runs
+before their download. They now run on the leader's monotonic clock, from the pass that first sees the run finished in its current
+epoch. Requiring both clocks, as the age limit does, would add nothing, because this timer already covers the whole period. The cost is
+that a new leader deletes nothing by size for ten minutes.
+
+The same review found that a backward step made the newest run sort as the oldest, so the count limit could delete it at once. Runs are
+now ordered by when the leader first saw them finished. The wall clock orders only those of one pass, which includes all that a new
+leader inherits.
+
 ## Fenced workers
 
 A new kind of log record would stop a replica of 0.1.0 during a rolling upgrade. A flag on the worker's own `worker_fenced` record was

@@ -4,6 +4,7 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 
 /** Measures for how long each key has been in some condition without interruption. Free of I/O. */
@@ -25,6 +26,11 @@ final class GraceTimers<K> {
             key ->
                 nowNanos - startNanos.computeIfAbsent(key, _ -> nowNanos) >= gracePeriod.toNanos())
         .toList();
+  }
+
+  /** {@code key} must have been in the last call of {@link #selectExpired}. */
+  long getStartNanos(K key) {
+    return Objects.requireNonNull(startNanos.get(key));
   }
 
   void restartTimer(K key) {

@@ -23,6 +23,13 @@ final class RetentionPlanner {
    */
   private static final int DOWNLOAD_TIME_DIVISOR = 576;
 
+  /** A restart makes a run finish again, in a later epoch. */
+  private record FinishedRun(String id, long epoch) {
+    FinishedRun(RunHeader run) {
+      this(run.getId(), run.getEpoch());
+    }
+  }
+
   private final RetentionConfig config;
 
   /**
@@ -30,20 +37,32 @@ final class RetentionPlanner {
    */
   private final GraceTimers<String> tooOldTimers;
 
+  /** Each starts when this leader first sees the run finished, whatever the wall clock says. */
+  private final GraceTimers<FinishedRun> downloadTimers;
+
   private final GraceTimers<Incarnation> fencedTimers;
 
   RetentionPlanner(RetentionConfig config) {
     this.config = config;
     this.tooOldTimers = new GraceTimers<>(config.maxAge().dividedBy(CONFIRMATION_DIVISOR));
+    this.downloadTimers = new GraceTimers<>(config.maxAge().dividedBy(DOWNLOAD_TIME_DIVISOR));
     this.fencedTimers = new GraceTimers<>(config.maxFencedWorkerAge());
   }
 
   Set<String> selectExpiredRuns(
       List<RunHeader> runs, Map<String, Long> heapBytesByRun, long wallTimeMs, long nowNanos) {
+    List<RunHeader> finishedRuns = runs.stream().filter(RunStates::isFinished).toList();
+    Set<FinishedRun> pastDownloadTime =
+        Set.copyOf(
+            downloadTimers.selectExpired(
+                finishedRuns.stream().map(FinishedRun::new).collect(Collectors.toSet()), nowNanos));
+    // After a backward step of the wall clock, the newest run would otherwise look like the oldest.
     List<RunHeader> newestFirst =
-        runs.stream()
-            .filter(RunStates::isFinished)
-            .sorted(Comparator.comparingLong(RunHeader::getTransitionTimeMs))
+        finishedRuns.stream()
+            .sorted(
+                Comparator.comparingLong(
+                        (RunHeader run) -> downloadTimers.getStartNanos(new FinishedRun(run)))
+                    .thenComparingLong(RunHeader::getTransitionTimeMs))
             .toList()
             .reversed();
     Set<String> tooOld =
@@ -53,14 +72,13 @@ final class RetentionPlanner {
             .collect(Collectors.toSet());
     Set<String> expired = new HashSet<>(tooOldTimers.selectExpired(tooOld, nowNanos));
     newestFirst.stream().skip(config.maxRunCount()).forEach(run -> expired.add(run.getId()));
-    long minAgeMs = config.maxAge().dividedBy(DOWNLOAD_TIME_DIVISOR).toMillis();
     long retainedBytes = 0;
     for (RunHeader run : newestFirst) {
       long heapBytes = heapBytesByRun.getOrDefault(run.getId(), 0L);
       // The newest run is kept whatever its size.
       if (retainedBytes > 0
           && retainedBytes + heapBytes > config.maxMemoryBytes()
-          && wallTimeMs - run.getTransitionTimeMs() > minAgeMs) {
+          && pastDownloadTime.contains(new FinishedRun(run))) {
         expired.add(run.getId());
       }
       retainedBytes += heapBytes;

@@ -16,6 +16,7 @@ import org.junit.jupiter.api.Test;
 
 class CollectionPlanningTest {
   private static final Duration MAX_AGE = Duration.ofDays(1);
+  private static final long HOUR_NANOS = Duration.ofHours(1).toNanos();
   private static final Duration EXPIRED_AGE = GarbagePlanner.UPLOAD_GRACE_PERIOD.plusSeconds(1);
 
   private final RetentionPlanner retention =
@@ -82,10 +83,55 @@ class CollectionPlanningTest {
     Map<String, Long> largeSizes = Map.of("older", 1L, "newest", 200L);
     long lateMs = Duration.ofHours(1).toMillis();
 
-    assertThat(retention.selectExpiredRuns(runs, Map.of("older", 50L, "newest", 50L), lateMs, 0))
-        .isEmpty();
     assertThat(retention.selectExpiredRuns(runs, largeSizes, 2, 0)).isEmpty();
-    assertThat(retention.selectExpiredRuns(runs, largeSizes, lateMs, 0)).containsExactly("older");
+    assertThat(retention.selectExpiredRuns(runs, largeSizes, lateMs, HOUR_NANOS))
+        .containsExactly("older");
+    assertThat(
+            retention.selectExpiredRuns(
+                runs, Map.of("older", 50L, "newest", 50L), lateMs, HOUR_NANOS))
+        .isEmpty();
+  }
+
+  @Test
+  void keepsTheDownloadTimeWhenTheWallClockStepsForward() {
+    List<RunHeader> runs =
+        List.of(
+            createRun("older", RunHeader.State.SUCCEEDED, 0),
+            createRun("newest", RunHeader.State.SUCCEEDED, 1));
+    Map<String, Long> sizes = Map.of("older", 200L, "newest", 200L);
+    long steppedMs = Duration.ofHours(1).toMillis();
+
+    assertThat(retention.selectExpiredRuns(runs, sizes, steppedMs, 0)).isEmpty();
+    assertThat(retention.selectExpiredRuns(runs, sizes, steppedMs, Duration.ofMinutes(2).toNanos()))
+        .isEmpty();
+    assertThat(retention.selectExpiredRuns(runs, sizes, steppedMs, Duration.ofMinutes(3).toNanos()))
+        .containsExactly("older");
+  }
+
+  @Test
+  void restartsTheDownloadTimeOfARunThatFinishesAgainBetweenTwoPasses() {
+    RunHeader restarted = createRun("restarted", RunHeader.State.FAILED, 0);
+    Map<String, Long> sizes = Map.of("restarted", 200L, "newest", 200L);
+    assertThat(retention.selectExpiredRuns(List.of(restarted), sizes, 0, 0)).isEmpty();
+
+    List<RunHeader> runs =
+        List.of(
+            restarted.toBuilder().setEpoch(2).build(),
+            createRun("newest", RunHeader.State.SUCCEEDED, 1));
+
+    assertThat(retention.selectExpiredRuns(runs, sizes, Duration.ofHours(1).toMillis(), HOUR_NANOS))
+        .isEmpty();
+  }
+
+  @Test
+  void keepsTheRunThatFinishedLastWhenTheWallClockStepsBackward() {
+    RunHeader first = createRun("first", RunHeader.State.SUCCEEDED, 1000);
+    RunHeader second = createRun("second", RunHeader.State.SUCCEEDED, 1001);
+    RunHeader last = createRun("last", RunHeader.State.SUCCEEDED, 0);
+    assertThat(retention.selectExpiredRuns(List.of(first, second), Map.of(), 1002, 0)).isEmpty();
+
+    assertThat(retention.selectExpiredRuns(List.of(first, second, last), Map.of(), 1, 1))
+        .containsExactly("first");
   }
 
   private static RunHeader createRun(String id, RunHeader.State state, long transitionTimeMs) {
