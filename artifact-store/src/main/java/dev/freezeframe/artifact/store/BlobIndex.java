@@ -1,16 +1,27 @@
 package dev.freezeframe.artifact.store;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.freezeframe.protocol.Digest;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.SequencedSet;
 
 /** Which blobs are stored, which are referenced, and which to evict next. Not thread-safe. */
 final class BlobIndex {
-  /** A generation tells a blob's file from an earlier file of the same blob. */
-  private final Map<Digest, Long> generations = new HashMap<>();
+  /**
+   * One stored copy of a blob.
+   *
+   * @param generation tells this copy from earlier ones of the same blob
+   * @param extentOffset where a small blob is in the {@link ExtentFile}; a large one has its own
+   *     file
+   */
+  record Copy(long generation, OptionalLong extentOffset) {}
+
+  private final Map<Digest, Copy> copies = new HashMap<>();
 
   private final Map<Digest, Integer> referenceCounts = new HashMap<>();
 
@@ -21,22 +32,22 @@ final class BlobIndex {
   private long totalBytes;
   private long evictableBytes;
 
-  Optional<Long> findGeneration(Digest digest) {
-    return Optional.ofNullable(generations.get(digest));
+  Optional<Copy> findCopy(Digest digest) {
+    return Optional.ofNullable(copies.get(digest));
   }
 
-  void addBlob(Digest digest) {
-    generations.put(digest, ++lastGeneration);
+  void addBlob(Digest digest, OptionalLong extentOffset) {
+    copies.put(digest, new Copy(++lastGeneration, extentOffset));
     totalBytes += digest.getSizeBytes();
     if (!referenceCounts.containsKey(digest)) {
       markEvictable(digest);
     }
   }
 
-  void removeBlob(Digest digest) {
-    generations.remove(digest);
+  Copy removeBlob(Digest digest) {
     totalBytes -= digest.getSizeBytes();
     unmarkEvictable(digest);
+    return requireNonNull(copies.remove(digest));
   }
 
   /** The blob need not be stored yet. */
@@ -48,7 +59,7 @@ final class BlobIndex {
   void removeReference(Digest digest) {
     if (referenceCounts.computeIfPresent(digest, (_, count) -> count == 1 ? null : count - 1)
             == null
-        && generations.containsKey(digest)) {
+        && copies.containsKey(digest)) {
       markEvictable(digest);
     }
   }

@@ -8,6 +8,7 @@ import dev.freezeframe.protocol.files.BlobSource;
 import dev.freezeframe.protocol.files.CorruptBlobException;
 import dev.freezeframe.protocol.files.Digests;
 import java.io.IOException;
+import java.io.InputStream;
 import java.io.OutputStream;
 import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
@@ -23,6 +24,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.SequencedSet;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
@@ -34,12 +36,14 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Content-addressed files. Every read is verified, and a corrupt blob is discarded. A blob is only
- * a cache entry, neither durable nor safe from eviction, until {@link PinnedBundles} pins it.
- * Thread-safe.
+ * Content-addressed storage. Every read is verified, and a corrupt blob is discarded. A blob is
+ * only a cache entry, neither durable nor safe from eviction, until {@link PinnedBundles} pins it.
+ * A large blob has a file of its own, and the small ones share a {@link ExtentFile}. Thread-safe.
  */
 public final class BlobStore implements BlobSource {
   private static final Logger LOGGER = LoggerFactory.getLogger(BlobStore.class);
+
+  static final int MAX_SMALL_BLOB_BYTES = 64 * 1024;
 
   /** Bounds the memory of the index, which a quota in bytes does not. */
   private static final int MAX_CACHED_BLOB_COUNT = 30_000;
@@ -50,6 +54,7 @@ public final class BlobStore implements BlobSource {
   private static final long MAX_HEADROOM_BYTES = 8L << 30;
 
   private final StoreLayout layout;
+  private final ExtentFile smallBlobs;
 
   private final long quotaBytes;
   private final FileAdvisor fileAdvisor;
@@ -81,10 +86,11 @@ public final class BlobStore implements BlobSource {
       throws IOException {
     this.fileAdvisor = fileAdvisor;
     this.layout = layout;
+    this.smallBlobs = new ExtentFile(layout.getExtentFile(), fileAdvisor);
 
     this.quotaBytes = quotaBytes;
     this.headroomBytes = Math.min(layout.root().toFile().getTotalSpace() / 5, MAX_HEADROOM_BYTES);
-    layout.scanBlobs().forEach(index::addBlob);
+    layout.scanBlobs().forEach(digest -> index.addBlob(digest, OptionalLong.empty()));
   }
 
   /** Opens or creates a store that evicts cached blobs when it exceeds {@code quotaBytes}. */
@@ -95,6 +101,11 @@ public final class BlobStore implements BlobSource {
   public static BlobStore open(Path directory, long quotaBytes, FileAdvisor fileAdvisor)
       throws IOException {
     return new BlobStore(StoreLayout.open(directory), quotaBytes, fileAdvisor);
+  }
+
+  /** Returns whether a blob of this size has no file, and is best added from memory. */
+  public static boolean isSmall(long sizeBytes) {
+    return sizeBytes <= MAX_SMALL_BLOB_BYTES;
   }
 
   public FileAdvisor getFileAdvisor() {
@@ -133,10 +144,17 @@ public final class BlobStore implements BlobSource {
 
   /** Returns whether the blob is stored, without verifying it. */
   public boolean containsBlob(Digest digest) {
-    return findGeneration(digest).isPresent();
+    return findCopy(digest).isPresent();
   }
 
-  /** Returns the blob's file, for a reader that verifies the content by other means. */
+  /** Opens a blob for a reader that verifies the content by other means. */
+  public InputStream openBlob(Digest digest) throws IOException {
+    return isSmall(digest.getSizeBytes())
+        ? readContent(digest).newInput()
+        : Files.newInputStream(getBlobFile(digest));
+  }
+
+  /** Returns the file of a blob that is not {@link #isSmall small}, without verifying it. */
   public Path getBlobFile(Digest digest) {
     return layout.getBlobFile(digest);
   }
@@ -166,6 +184,10 @@ public final class BlobStore implements BlobSource {
 
   /** Moves {@code file}, whose content the caller has hashed, into the store. */
   public void installBlob(TemporaryFile file, Digest digest) throws IOException {
+    if (isSmall(digest.getSizeBytes())) {
+      installSmallBlob(ByteString.copyFrom(Files.readAllBytes(file.path())), digest);
+      return;
+    }
     // An intact file is never replaced, since it may be durable and the new one is not.
     if (verifyBlob(digest)) {
       return;
@@ -174,17 +196,35 @@ public final class BlobStore implements BlobSource {
       if (!containsBlob(digest)) {
         Files.move(file.path(), getBlobFile(digest), StandardCopyOption.ATOMIC_MOVE);
         synchronized (this) {
-          index.addBlob(digest);
+          index.addBlob(digest, OptionalLong.empty());
         }
       }
     }
     evictBlobs(0);
   }
 
+  /** Adds {@code content}, which the caller has hashed and which must be {@link #isSmall small}. */
+  public void installSmallBlob(ByteString content, Digest digest) throws IOException {
+    if (verifyBlob(digest)) {
+      return;
+    }
+    evictBlobs(content.size());
+    synchronized (getFileLock(digest)) {
+      if (!containsBlob(digest)) {
+        long extentOffset = smallBlobs.writeContent(content);
+        synchronized (this) {
+          index.addBlob(digest, OptionalLong.of(extentOffset));
+        }
+      }
+    }
+  }
+
   public Digest addContent(ByteString content, Reservation reservation) throws IOException {
     Digest digest = Digests.computeDigest(content);
     reservation.addBlob(digest);
-    if (!verifyBlob(digest)) {
+    if (isSmall(content.size())) {
+      installSmallBlob(content, digest);
+    } else if (!verifyBlob(digest)) {
       try (TemporaryFile file = createTemporaryFile()) {
         Files.write(file.path(), content.toByteArray());
         installBlob(file, digest);
@@ -196,11 +236,15 @@ public final class BlobStore implements BlobSource {
   /** Throws {@link MissingBlobException} if the blob is absent or turns out to be corrupt. */
   @Override
   public void copyBlob(Digest digest, OutputStream output) throws IOException {
-    long generation = findGeneration(digest).orElseThrow(() -> new MissingBlobException(digest));
+    BlobIndex.Copy copy = findCopy(digest).orElseThrow(() -> new MissingBlobException(digest));
     try {
-      copyAndVerifyFile(getBlobFile(digest), digest, output);
+      if (copy.extentOffset().isPresent()) {
+        readAndVerifyExtent(copy.extentOffset().getAsLong(), digest).writeTo(output);
+      } else {
+        copyAndVerifyFile(getBlobFile(digest), digest, output);
+      }
     } catch (CorruptBlobException | NoSuchFileException _) {
-      if (deleteBlobIf(digest, () -> findGeneration(digest).equals(Optional.of(generation)))) {
+      if (deleteBlobIf(digest, () -> findCopy(digest).equals(Optional.of(copy)))) {
         LOGGER.atWarn().addKeyValue("blob", Digests.toHex(digest)).log("discarded a corrupt blob");
         corruptionListener.accept(digest);
       }
@@ -210,9 +254,12 @@ public final class BlobStore implements BlobSource {
 
   /**
    * Creates a hard link to the blob, through which the caller must let nothing write. Returns false
-   * if the file system refuses it, or if the blob has another link with another mode.
+   * if the file system refuses it, or if the blob is small or has another link with another mode.
    */
   public boolean tryLinkBlob(Digest digest, Path link, boolean executable) throws IOException {
+    if (isSmall(digest.getSizeBytes())) {
+      return false;
+    }
     Path file = getBlobFile(digest);
     Set<PosixFilePermission> mode =
         PosixFilePermissions.fromString(executable ? "rwxr-xr-x" : "rw-r--r--");
@@ -245,10 +292,11 @@ public final class BlobStore implements BlobSource {
     }
   }
 
-  /**
-   * Like {@link #verifyBlob}, but cheap enough to precede each read of a range of the blob's file.
-   */
+  /** Like {@link #verifyBlob}, but cheap enough to precede each read of a range of the blob. */
   public boolean verifyBlobIfModified(Digest digest) throws IOException {
+    if (isSmall(digest.getSizeBytes())) {
+      return verifyBlob(digest);
+    }
     long modifiedMs = getBlobFile(digest).toFile().lastModified();
     if (Objects.equals(verifiedModificationTimes.get(digest), modifiedMs)) {
       return true;
@@ -355,6 +403,14 @@ public final class BlobStore implements BlobSource {
     return layout;
   }
 
+  private ByteString readAndVerifyExtent(long extentOffset, Digest digest) throws IOException {
+    ByteString content = smallBlobs.readContent(extentOffset, digest.getSizeBytes());
+    if (!Digests.computeDigest(content).equals(digest)) {
+      throw new CorruptBlobException(digest);
+    }
+    return content;
+  }
+
   private static void copyAndVerifyFile(Path path, Digest digest, OutputStream output)
       throws IOException {
     try (FileChannel file = FileChannel.open(path)) {
@@ -369,12 +425,30 @@ public final class BlobStore implements BlobSource {
     return fileLocks.get(Math.floorMod(digest.getSha256().hashCode(), fileLocks.size()));
   }
 
-  private synchronized Optional<Long> findGeneration(Digest digest) {
-    return index.findGeneration(digest);
+  private synchronized Optional<BlobIndex.Copy> findCopy(Digest digest) {
+    return index.findCopy(digest);
+  }
+
+  private boolean deleteBlobIf(Digest digest, BooleanSupplier condition) throws IOException {
+    return isSmall(digest.getSizeBytes())
+        ? deleteExtentIf(digest, condition)
+        : deleteFileIf(digest, condition);
+  }
+
+  private boolean deleteExtentIf(Digest digest, BooleanSupplier condition) {
+    long extentOffset;
+    synchronized (this) {
+      if (!condition.getAsBoolean()) {
+        return false;
+      }
+      extentOffset = index.removeBlob(digest).extentOffset().orElseThrow();
+    }
+    smallBlobs.freeContent(extentOffset, digest.getSizeBytes());
+    return true;
   }
 
   /** Only renames while holding the lock, because unlinking a large file is slow. */
-  private boolean deleteBlobIf(Digest digest, BooleanSupplier condition) throws IOException {
+  private boolean deleteFileIf(Digest digest, BooleanSupplier condition) throws IOException {
     try (TemporaryFile deleted = createTemporaryFile()) {
       synchronized (this) {
         if (!condition.getAsBoolean()) {

@@ -23,4 +23,9 @@ public interface FileAdvisor {
   default boolean tryPreallocate(Path file, long sizeBytes) throws IOException {
     return false;
   }
+
+  /** Frees the blocks of a range, which then reads as zeros, and returns whether that succeeded. */
+  default boolean tryDeallocate(Path file, long offsetBytes, long lengthBytes) {
+    return false;
+  }
 }

@@ -31,7 +31,7 @@ import org.slf4j.LoggerFactory;
  */
 public final class PinnedBundles implements Closeable {
   private static final Logger LOGGER = LoggerFactory.getLogger(PinnedBundles.class);
-  static final int MAX_LOGGED_BLOB_BYTES = 64 * 1024;
+
   private static final long MIN_COMPACTION_BYTES = 4 << 20;
 
   /** An upper bound on what the log spends on one reference to a blob. */
@@ -127,7 +127,7 @@ public final class PinnedBundles implements Closeable {
                     .setBundleId(bundleId)
                     .setRevision(pin.revision())
                     .setAgeMs(TimeUnit.NANOSECONDS.toMillis(nowNanos - pin.pinnedNanos()))
-                    .setDamaged(!pin.blobs().stream().allMatch(store::containsBlob))));
+                    .setDamaged(!pin.blobs().stream().allMatch(this::isDurable))));
     return inventory.build();
   }
 
@@ -150,6 +150,12 @@ public final class PinnedBundles implements Closeable {
   @Override
   public synchronized void close() throws IOException {
     log.close();
+  }
+
+  /** A small blob that a compaction found missing may since have been fetched into the cache. */
+  private boolean isDurable(Digest pinned) {
+    return store.containsBlob(pinned)
+        && (!isSmall(pinned) || requireNonNull(pinnedBlobs.get(pinned)).logged);
   }
 
   private void syncLargeBlobs(Set<Digest> blobs) throws IOException {
@@ -275,6 +281,6 @@ public final class PinnedBundles implements Closeable {
   }
 
   private static boolean isSmall(Digest digest) {
-    return digest.getSizeBytes() <= MAX_LOGGED_BLOB_BYTES;
+    return BlobStore.isSmall(digest.getSizeBytes());
   }
 }

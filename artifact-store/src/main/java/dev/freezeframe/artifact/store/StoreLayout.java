@@ -82,6 +82,10 @@ record StoreLayout(Path root) {
     return getTemporaryDirectory().resolve(Long.toString(number % TEMPORARY_SHARD_COUNT));
   }
 
+  Path getExtentFile() {
+    return getTemporaryDirectory().resolve("small-blobs");
+  }
+
   Path getPinLog() {
     return root.resolve("pins.log");
   }
@@ -90,14 +94,16 @@ record StoreLayout(Path root) {
     return getBlobDirectory().resolve(Digests.toHex(digest) + "-" + digest.getSizeBytes());
   }
 
-  /** Lists the blobs, and deletes files that are not a blob of the right size. */
+  /** Lists the large blobs, and deletes all other files. The pin log restores small blobs. */
   List<Digest> scanBlobs() throws IOException {
     List<Digest> digests = new ArrayList<>();
     try (DirectoryStream<Path> files = Files.newDirectoryStream(getBlobDirectory())) {
       for (Path file : files) {
         Matcher name = BLOB_NAME.matcher(file.getFileName().toString());
         long sizeBytes = Files.size(file);
-        if (name.matches() && Long.parseLong(name.group(2)) == sizeBytes) {
+        if (name.matches()
+            && Long.parseLong(name.group(2)) == sizeBytes
+            && !BlobStore.isSmall(sizeBytes)) {
           digests.add(Digests.createDigest(HexFormat.of().parseHex(name.group(1)), sizeBytes));
         } else {
           LocalFiles.deleteRecursively(file);

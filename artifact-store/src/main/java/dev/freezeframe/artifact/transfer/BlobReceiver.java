@@ -1,5 +1,6 @@
 package dev.freezeframe.artifact.transfer;
 
+import com.google.protobuf.ByteString;
 import dev.freezeframe.artifact.store.BlobStore;
 import dev.freezeframe.artifact.store.MissingBlobException;
 import dev.freezeframe.artifact.store.SpaceClaim;
@@ -196,7 +197,14 @@ final class BlobReceiver {
   private void storeContent(
       WorkerAddress source, PeerStream stream, Digest digest, IncomingBlob incoming)
       throws IOException {
-
+    if (BlobStore.isSmall(digest.getSizeBytes())) {
+      ByteString.Output content = ByteString.newOutput((int) digest.getSizeBytes());
+      client.receiveBlob(source, stream, digest, content);
+      store.installSmallBlob(content.toByteString(), digest);
+      // There is no partial file, so workers that wait for this blob get the stored one.
+      incoming.markEnded();
+      return;
+    }
     try (TemporaryFile file = store.createTemporaryFile()) {
       try (SpaceClaim claim = store.allocateFile(file, digest.getSizeBytes());
           OutputStream output = Files.newOutputStream(file.path(), StandardOpenOption.WRITE)) {

@@ -1,6 +1,8 @@
 package dev.freezeframe.artifact.transfer;
 
+import com.google.protobuf.ByteString;
 import dev.freezeframe.artifact.store.BlobStore;
+import dev.freezeframe.artifact.store.MissingBlobException;
 import dev.freezeframe.artifact.store.Reservation;
 import dev.freezeframe.protocol.BlobReply;
 import dev.freezeframe.protocol.BlobRequest;
@@ -210,6 +212,23 @@ final class BlobSender {
   }
 
   private boolean sendStored(Digest digest, ChunkedOutputStream output) throws IOException {
+    return BlobStore.isSmall(digest.getSizeBytes())
+        ? sendSmallBlob(digest, output)
+        : sendFile(digest, output);
+  }
+
+  private boolean sendSmallBlob(Digest digest, ChunkedOutputStream output) throws IOException {
+    try {
+      ByteString content = store.readContent(digest);
+      CONTENT_FOLLOWS.writeDelimitedTo(output);
+      content.writeTo(output);
+      return true;
+    } catch (MissingBlobException _) {
+      return false;
+    }
+  }
+
+  private boolean sendFile(Digest digest, ChunkedOutputStream output) throws IOException {
     Path file = store.getBlobFile(digest);
     // Verification discards a blob whose file has been truncated or deleted.
     if (!store.containsBlob(digest)

@@ -1,5 +1,6 @@
 package dev.freezeframe.artifact.transfer;
 
+import com.google.protobuf.ByteString;
 import dev.freezeframe.artifact.store.BlobStore;
 import dev.freezeframe.artifact.store.FileAdvisor;
 import dev.freezeframe.artifact.store.PinnedBundles;
@@ -52,13 +53,23 @@ final class BundleReceiver {
         if (frame.hasPin()) {
           return pins.pinBundle(frame.getPin());
         }
-        receiveBlob(frame, reservation);
+        if (!frame.hasOffer() && BlobStore.isSmall(frame.getBlobSizeBytes())) {
+          receiveSmallBlob(frame, reservation);
+        } else {
+          receiveLargeBlob(frame, reservation);
+        }
       }
     }
   }
 
-  private void receiveBlob(PutFrame header, Reservation reservation) throws IOException {
+  private void receiveSmallBlob(PutFrame header, Reservation reservation) throws IOException {
+    ByteString.Output content = ByteString.newOutput((int) header.getBlobSizeBytes());
+    Digest digest = BlobFrames.readBlob(header, input, content);
+    reservation.addBlob(digest);
+    store.installSmallBlob(content.toByteString(), digest);
+  }
 
+  private void receiveLargeBlob(PutFrame header, Reservation reservation) throws IOException {
     long sizeBytes =
         header.hasOffer() ? header.getOffer().getToken().getSizeBytes() : header.getBlobSizeBytes();
     int largeBlobCount = sizeBytes >= ReplicaSelector.MIN_LARGE_UPLOAD_BYTES ? 1 : 0;

@@ -29,8 +29,9 @@ import java.util.concurrent.ThreadLocalRandom;
 
 /**
  * Saves one bundle locally and on a peer. Each file is read once, which hashes it and streams it to
- * the peer, and enters the local store as a hard link. A large file is offered instead, and the
- * peer fetches it on several routes. A failure of the peer is an {@link RpcException}.
+ * the peer, and unless it is small enters the local store as a hard link. A very large file is
+ * offered instead, and the peer fetches it on several routes. A failure of the peer is an {@link
+ * RpcException}.
  */
 public final class BundleWriter implements BlobSink, AutoCloseable {
   static final long MIN_OFFERED_BYTES = 128 << 20;
@@ -66,6 +67,20 @@ public final class BundleWriter implements BlobSink, AutoCloseable {
   /** Adds a file that no process writes any more. */
   @Override
   public Digest addFile(Path file, long sizeBytes) throws IOException {
+    return BlobStore.isSmall(sizeBytes)
+        ? addSmallFile(file, sizeBytes)
+        : addLargeFile(file, sizeBytes);
+  }
+
+  private Digest addSmallFile(Path file, long sizeBytes) throws IOException {
+    try (InputStream input = Files.newInputStream(file, NOFOLLOW_LINKS)) {
+      ByteString.Output content = ByteString.newOutput((int) sizeBytes);
+      Digests.copyBytes(input, sizeBytes, content);
+      return addContent(content.toByteString());
+    }
+  }
+
+  private Digest addLargeFile(Path file, long sizeBytes) throws IOException {
     try (InputStream input = Files.newInputStream(file, NOFOLLOW_LINKS);
         TemporaryFile stored = store.createTemporaryFile()) {
       boolean linked = tryLink(file, stored);

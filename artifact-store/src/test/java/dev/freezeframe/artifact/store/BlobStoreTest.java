@@ -14,6 +14,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
@@ -62,16 +63,65 @@ class BlobStoreTest {
   }
 
   @Test
-  void restoresSmallBlobsWhoseUnsyncedFilesWereLost() throws IOException {
-    Digest deleted = pinBlob("first", 100);
-    Digest zeroed = pinBlob("second", PinnedBundles.MAX_LOGGED_BLOB_BYTES);
-    Files.delete(store.getBlobFile(deleted));
-    Files.write(store.getBlobFile(zeroed), new byte[PinnedBundles.MAX_LOGGED_BLOB_BYTES]);
+  void restoresSmallBlobsWhoseUnsyncedContentWasLost() throws IOException {
+    Digest zeroed = pinBlob("first", BlobStore.MAX_SMALL_BLOB_BYTES);
+    Digest deleted = pinBlob("second", 100);
+    Files.write(store.getLayout().getExtentFile(), new byte[BlobStore.MAX_SMALL_BLOB_BYTES]);
 
     reopenStore();
 
     assertThat(store.verifyBlob(deleted)).isTrue();
     assertThat(store.verifyBlob(zeroed)).isTrue();
+  }
+
+  @Test
+  void discardsAndReportsCorruptAndTruncatedSmallBlobs() throws IOException {
+    Digest zeroed = pinBlob("first", 100);
+    Digest truncated = pinBlob("second", 100);
+    Files.write(store.getLayout().getExtentFile(), new byte[100]);
+
+    assertThatThrownBy(() -> store.openBlob(zeroed)).isInstanceOf(MissingBlobException.class);
+    assertThat(store.verifyBlob(truncated)).isFalse();
+
+    assertThat(damageReportCount).hasValue(2);
+    assertThat(pins.getInventory().getPinsList()).hasSize(2).allMatch(PinStatus::getDamaged);
+  }
+
+  @Test
+  void reusesTheSpaceOfEvictedSmallBlobsWithoutDamagingPinnedOnes() throws IOException {
+    List<Digest> pinned = new ArrayList<>();
+    for (int index = 0; index < 2000; index++) {
+      int sizeBytes = random.nextInt(10_000);
+      if (index % 100 == 0) {
+        pinned.add(pinBlob("bundle" + index, sizeBytes));
+      } else {
+        cacheBlob(createContent(sizeBytes));
+      }
+    }
+
+    for (Digest digest : pinned) {
+      assertThat(store.verifyBlob(digest)).isTrue();
+    }
+    assertThat(store.getTotalBytes()).isLessThanOrEqualTo(QUOTA_BYTES);
+    assertThat(Files.size(store.getLayout().getExtentFile())).isLessThan(4 * QUOTA_BYTES);
+  }
+
+  @Test
+  void reportsASmallBlobAsDamagedWhileItIsOnlyCached() throws IOException {
+    for (int index = 0; index < 80; index++) {
+      pinBlob("garbage" + index, BlobStore.MAX_SMALL_BLOB_BYTES);
+    }
+    PinInventory garbage = pins.getInventory();
+    ByteString content = store.readContent(pinBlob("live", 100));
+    Files.delete(store.getLayout().getExtentFile());
+    // The compaction finds the live blob missing, and leaves it out of the log.
+    pins.unpinBundles(garbage);
+
+    Digest digest = cacheBlob(content);
+
+    assertThat(pins.getInventory().getPins(0).getDamaged()).isTrue();
+    pins.pinBundle(createBundle("live", digest));
+    assertThat(pins.getInventory().getPins(0).getDamaged()).isFalse();
   }
 
   @Test
@@ -94,8 +144,8 @@ class BlobStoreTest {
     Digest pinned = pinBlob("bundle", LARGE_BYTES);
     try (Reservation reservation = store.createReservation()) {
       Digest reserved = store.addContent(createContent(LARGE_BYTES), reservation);
-      Digest older = cacheBlob();
-      Digest newer = cacheBlob();
+      Digest older = cacheBlob(createContent(LARGE_BYTES));
+      Digest newer = cacheBlob(createContent(LARGE_BYTES));
 
       assertThat(Stream.of(pinned, reserved, older, newer).filter(store::containsBlob))
           .containsExactly(pinned, reserved, newer);
@@ -104,7 +154,7 @@ class BlobStoreTest {
 
   @Test
   void keepsPinnedBlobsBeyondTheQuotaWhileItReplaysTheLog() throws IOException {
-    Files.delete(store.getBlobFile(pinBlob("small", 100)));
+    pinBlob("small", 100);
     for (int index = 0; index < 5; index++) {
       pinBlob("large" + index, LARGE_BYTES);
     }
@@ -130,7 +180,7 @@ class BlobStoreTest {
 
   @Test
   void deletesABlobWithItsLastPin() throws IOException {
-    Digest digest = pinBlob("first", 100);
+    Digest digest = pinBlob("first", LARGE_BYTES);
     PinInventory first = pins.getInventory();
     pins.pinBundle(createBundle("second", digest));
 
@@ -143,13 +193,13 @@ class BlobStoreTest {
   @Test
   void compactionShrinksTheLogAndKeepsLiveBlobs() throws IOException {
     for (int index = 0; index < 80; index++) {
-      pinBlob("garbage" + index, PinnedBundles.MAX_LOGGED_BLOB_BYTES);
+      pinBlob("garbage" + index, BlobStore.MAX_SMALL_BLOB_BYTES);
     }
     PinInventory garbage = pins.getInventory();
     Digest live = pinBlob("live", 100);
 
     pins.unpinBundles(garbage);
-    Files.delete(store.getBlobFile(live));
+
     reopenStore();
 
     assertThat(Files.size(store.getLayout().getPinLog())).isLessThan(1000);
@@ -180,9 +230,9 @@ class BlobStoreTest {
     return pins.getInventory().getPinsList().stream().map(PinStatus::getBundleId).toList();
   }
 
-  private Digest cacheBlob() throws IOException {
+  private Digest cacheBlob(ByteString content) throws IOException {
     try (Reservation reservation = store.createReservation()) {
-      return store.addContent(createContent(LARGE_BYTES), reservation);
+      return store.addContent(content, reservation);
     }
   }
 

@@ -95,7 +95,16 @@ class TaskFilesIT {
 
     run.waitUntilSucceeded();
 
-    for (String digest : formatRows(run.readResource("artifacts").path("artifacts"), "sha256")) {
+    // Only large blobs have files, to which inputs can be linked.
+    List<String> largeDigests =
+        run.readResource("artifacts")
+            .path("artifacts")
+            .valueStream()
+            .filter(artifact -> artifact.path("size").asLong() == 9_000_000)
+            .map(artifact -> artifact.path("sha256").asText())
+            .toList();
+    assertThat(largeDigests).hasSizeGreaterThanOrEqualTo(3);
+    for (String digest : largeDigests) {
       assertThat(new StoredBlobs(cluster).listFiles(digest))
           .isNotEmpty()
           .allSatisfy(file -> assertThat(file).hasDigest("SHA-256", digest));

@@ -24,4 +24,13 @@ final class LinuxFileAdvisor implements FileAdvisor {
       return descriptor.tryPreallocate(sizeBytes);
     }
   }
+
+  @Override
+  public boolean tryDeallocate(Path file, long offsetBytes, long lengthBytes) {
+    try (Descriptor descriptor = Descriptor.openFile(file, Descriptor.Access.WRITE)) {
+      return descriptor.tryDeallocate(offsetBytes, lengthBytes);
+    } catch (IOException _) {
+      return false;
+    }
+  }
 }

@@ -44,7 +44,10 @@ final class TaskLog {
       long sizeBytes = log.length();
       ByteString joined =
           tail.concat(
-              readRange(file, Math.max(MAX_HEAD_BYTES, sizeBytes - MAX_TAIL_BYTES), sizeBytes));
+              readRange(
+                  Files.newInputStream(file),
+                  Math.max(MAX_HEAD_BYTES, sizeBytes - MAX_TAIL_BYTES),
+                  sizeBytes));
       log.setLength(MAX_HEAD_BYTES);
       tail = joined.substring(Math.max(0, joined.size() - MAX_TAIL_BYTES));
       removedBytes += sizeBytes - MAX_HEAD_BYTES;
@@ -72,15 +75,19 @@ final class TaskLog {
     if (sizeBytes == 0) {
       return "";
     }
-    String text = readRange(file, Math.max(0, sizeBytes - EXCERPT_BYTES), sizeBytes).toStringUtf8();
+    String text =
+        readRange(Files.newInputStream(file), Math.max(0, sizeBytes - EXCERPT_BYTES), sizeBytes)
+            .toStringUtf8();
     int secondLineIndex = text.indexOf('\n') + 1;
     return sizeBytes > EXCERPT_BYTES && secondLineIndex < text.length()
         ? text.substring(secondLineIndex)
         : text;
   }
 
-  static ByteString readRange(Path file, long startBytes, long endBytes) throws IOException {
-    try (InputStream input = Files.newInputStream(file)) {
+  /** Closes {@code input}. */
+  static ByteString readRange(InputStream input, long startBytes, long endBytes)
+      throws IOException {
+    try (input) {
       input.skipNBytes(startBytes);
       return ByteString.copyFrom(input.readNBytes(Math.toIntExact(endBytes - startBytes)));
     }

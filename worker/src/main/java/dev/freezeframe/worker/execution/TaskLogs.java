@@ -14,6 +14,7 @@ import dev.freezeframe.protocol.TaskLogRequest;
 import dev.freezeframe.protocol.files.LocalFiles;
 import dev.freezeframe.transport.BackgroundLoop;
 import java.io.IOException;
+import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
@@ -115,10 +116,8 @@ final class TaskLogs implements AutoCloseable {
     }
     Path liveFile = getLiveFile(request.getAttempt());
     try {
-      return readFilePage(
-          liveFile,
-          Math.min(Files.size(liveFile), TaskLog.MAX_HEAD_BYTES),
-          request.getOffsetBytes());
+      long sizeBytes = Math.min(Files.size(liveFile), TaskLog.MAX_HEAD_BYTES);
+      return readStreamPage(Files.newInputStream(liveFile), sizeBytes, request.getOffsetBytes());
     } catch (NoSuchFileException _) {
       List<Digest> archived = pins.listBlobs(getArchiveId(liveFile));
       return archived.isEmpty()
@@ -144,17 +143,17 @@ final class TaskLogs implements AutoCloseable {
     if (!store.verifyBlobIfModified(digest)) {
       throw new MissingBlobException(digest);
     }
-    return readFilePage(store.getBlobFile(digest), digest.getSizeBytes(), offsetBytes);
+    return readStreamPage(store.openBlob(digest), digest.getSizeBytes(), offsetBytes);
   }
 
-  private static TaskLogPage readFilePage(Path file, long sizeBytes, long offsetBytes)
+  private static TaskLogPage readStreamPage(InputStream log, long sizeBytes, long offsetBytes)
       throws IOException {
     long startBytes =
         Math.clamp(offsetBytes < 0 ? sizeBytes + offsetBytes : offsetBytes, 0, sizeBytes);
     return TaskLogPage.newBuilder()
         .setOffsetBytes(startBytes)
         .setSizeBytes(sizeBytes)
-        .setData(TaskLog.readRange(file, startBytes, Math.min(sizeBytes, startBytes + PAGE_BYTES)))
+        .setData(TaskLog.readRange(log, startBytes, Math.min(sizeBytes, startBytes + PAGE_BYTES)))
         .build();
   }
 

@@ -22,6 +22,7 @@ import dev.freezeframe.worker.overlay.LayerCache;
 import dev.freezeframe.worker.overlay.ScratchDirectories;
 import java.io.Closeable;
 import java.io.IOException;
+import java.io.InputStream;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
@@ -96,7 +97,7 @@ public final class WorkerStorage implements SavedLogFetcher, Closeable {
   }
 
   @Override
-  public Path fetchLog(AttemptId sender, Digest log, List<WorkerAddress> holders)
+  public InputStream openLog(AttemptId sender, Digest log, List<WorkerAddress> holders)
       throws IOException, InterruptedException {
     try (Reservation reservation = store.createReservation()) {
       reservation.addBlob(log);
@@ -107,8 +108,8 @@ public final class WorkerStorage implements SavedLogFetcher, Closeable {
           fetcher.fetchBlobs(Map.of(log, leader.locateBundle(sender)), reservation);
         }
       }
+      return store.openBlob(log);
     }
-    return store.getBlobFile(log);
   }
 
   @Override

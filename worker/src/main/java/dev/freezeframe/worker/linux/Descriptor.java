@@ -24,6 +24,7 @@ public final class Descriptor implements AutoCloseable {
   private static final int LOCK_NB = 4;
   private static final int POLLIN = 1;
   private static final int FALLOC_FL_KEEP_SIZE = 1;
+  private static final int FALLOC_FL_PUNCH_HOLE = 2;
   private static final int POSIX_FADV_DONTNEED = 4;
   private static final int SYNC_FILE_RANGE_WRITE = 2;
 
@@ -141,6 +142,13 @@ public final class Descriptor implements AutoCloseable {
   /** Allocates blocks without changing the file's size, and returns whether that succeeded. */
   public boolean tryPreallocate(long lengthBytes) {
     return SystemCall.FALLOCATE.tryInvoke(getNumber(), FALLOC_FL_KEEP_SIZE, 0, lengthBytes) == 0;
+  }
+
+  /** Frees the blocks of a range without changing the size, and returns whether that succeeded. */
+  public boolean tryDeallocate(long offsetBytes, long lengthBytes) {
+    return SystemCall.FALLOCATE.tryInvoke(
+            getNumber(), FALLOC_FL_KEEP_SIZE | FALLOC_FL_PUNCH_HOLE, offsetBytes, lengthBytes)
+        == 0;
   }
 
   /** Asks the kernel to start writing the dirty pages among the first {@code lengthBytes}. */

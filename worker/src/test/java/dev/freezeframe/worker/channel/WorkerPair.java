@@ -85,7 +85,8 @@ final class WorkerPair implements AutoCloseable {
     String worker = "worker-" + task;
     Transport transport = createTransport(NodeIdentity.ofWorker(worker));
     ChannelService service =
-        ChannelService.start(transport, directory.resolve(worker), (_, _, _) -> savedLogFile);
+        ChannelService.start(
+            transport, directory.resolve(worker), (_, _, _) -> Files.newInputStream(savedLogFile));
     service.extendLease(System.nanoTime() + Duration.ofHours(1).toNanos());
     InetAddress host = InetAddress.getLoopbackAddress();
     WorkerAddress address =

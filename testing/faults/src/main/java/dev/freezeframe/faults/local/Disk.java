@@ -1,12 +1,22 @@
 package dev.freezeframe.faults.local;
 
+import static java.nio.charset.StandardCharsets.US_ASCII;
+
 import dev.freezeframe.fixture.CommandRunner;
 import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.Arrays;
 
 /** A node's directory, on a size-limited file system of its own. */
 final class Disk {
+  private static final int BLOCK_BYTES = 4096;
+
   private final Path directory;
   private final CommandRunner shell;
 
@@ -40,6 +50,26 @@ final class Disk {
     shell.run("test -d data/blobs/objects").expectSuccess();
     shell.run(
         "find data/blobs/objects -type f -size +3c | while read -r blob; do printf XXXX | dd of=\"$blob\" conv=notrunc,nocreat; done");
+    corruptSmallBlobs(directory.resolve("data/blobs/tmp/small-blobs"));
+  }
+
+  /** Each small blob starts at a block of the file. Holes stay holes, so the disk does not fill. */
+  private static void corruptSmallBlobs(Path extentFile) {
+    try (FileChannel file =
+        FileChannel.open(extentFile, StandardOpenOption.READ, StandardOpenOption.WRITE)) {
+      long sizeBytes = file.size();
+      for (long offset = 0; offset < sizeBytes; offset += BLOCK_BYTES) {
+        ByteBuffer block = ByteBuffer.allocate(BLOCK_BYTES);
+        file.read(block, offset);
+        if (!Arrays.equals(block.array(), new byte[BLOCK_BYTES])) {
+          file.write(ByteBuffer.wrap("XXXX".getBytes(US_ASCII)), offset);
+        }
+      }
+    } catch (NoSuchFileException _) {
+      // The worker has stored no small blob.
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 
   /** Writes a file until the write fails. */

@@ -3,80 +3,68 @@ package dev.freezeframe.worker.channel.log;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import dev.freezeframe.worker.channel.endpoint.LogFormat;
-import java.io.Closeable;
 import java.io.DataInputStream;
 import java.io.EOFException;
 import java.io.IOException;
 import java.io.InputStream;
-import java.nio.ByteBuffer;
 import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 
-/** One open log file, addressed by the offsets of its records. */
-final class LogFile implements Closeable {
+/** Reads and writes a log file, addressed by the offsets of its records. */
+final class LogFile {
   private static final int HEADER_BYTES = LogFormat.FILE_HEADER.size();
 
-  private final Path path;
-  private final FileChannel channel;
+  private LogFile() {}
 
-  private LogFile(Path path, StandardOpenOption... options) throws IOException {
-    this.path = path;
-    this.channel = FileChannel.open(path, options);
+  /** Writes records without fsync: a live log is lost together with its attempt. */
+  static void writeRecords(Path path, long offset, ByteString records) throws IOException {
+    try (FileChannel file =
+        FileChannel.open(path, StandardOpenOption.CREATE, StandardOpenOption.WRITE)) {
+      if (offset == 0) {
+        LogFormat.FILE_HEADER.writeTo(Channels.newOutputStream(file));
+      }
+      records.writeTo(Channels.newOutputStream(file.position(HEADER_BYTES + offset)));
+    }
   }
 
-  /** Opens a file for reading and checks its format version. */
-  static LogFile openExisting(Path path) throws IOException {
-    LogFile file = new LogFile(path);
+  /**
+   * Checks the format version, and returns the bytes between two offsets. Takes ownership of {@code
+   * file}.
+   */
+  static InputStream openRange(InputStream file, long startOffset, long endOffset)
+      throws IOException {
     try {
-      if (!file.readBytes(-HEADER_BYTES, HEADER_BYTES).equals(LogFormat.FILE_HEADER)) {
+      if (!ByteString.copyFrom(file.readNBytes(HEADER_BYTES)).equals(LogFormat.FILE_HEADER)) {
         throw new IOException(
-            path + " is not a channel log of format " + LogFormat.FILE_HEADER.toStringUtf8());
+            "the file is not a channel log of format " + LogFormat.FILE_HEADER.toStringUtf8());
       }
-      return file;
+      file.skipNBytes(startOffset);
+      return new RangeStream(file, startOffset, endOffset);
     } catch (IOException e) {
       file.close();
       throw e;
     }
   }
 
-  /** Writes records without fsync: a live log is lost together with its attempt. */
-  static void writeRecords(Path path, long offset, ByteString records) throws IOException {
-    try (LogFile file = new LogFile(path, StandardOpenOption.CREATE, StandardOpenOption.WRITE)) {
-      if (offset == 0) {
-        file.writeBytes(-HEADER_BYTES, LogFormat.FILE_HEADER);
-      }
-      file.writeBytes(offset, records);
+  /** Closes {@code file}. */
+  static ByteString readRange(InputStream file, long offset, int length) throws IOException {
+    try (var range = new DataInputStream(openRange(file, offset, offset + length))) {
+      byte[] bytes = new byte[length];
+      range.readFully(bytes);
+      return UnsafeByteOperations.unsafeWrap(bytes);
     }
   }
 
-  ByteString readBytes(long offset, int length) throws IOException {
-    byte[] bytes = new byte[length];
-    new DataInputStream(toStream(offset, offset + length)).readFully(bytes);
-    return UnsafeByteOperations.unsafeWrap(bytes);
-  }
-
-  /** Returns the bytes between two offsets as a stream, which closes this file. */
-  InputStream toStream(long startOffset, long endOffset) {
-    return new RangeStream(startOffset, endOffset);
-  }
-
-  @Override
-  public void close() throws IOException {
-    channel.close();
-  }
-
-  private void writeBytes(long offset, ByteString bytes) throws IOException {
-    bytes.writeTo(Channels.newOutputStream(channel.position(HEADER_BYTES + offset)));
-  }
-
   /** Ends at a fixed offset, because the file of a live log grows while it is read. */
-  private final class RangeStream extends InputStream {
+  private static final class RangeStream extends InputStream {
+    private final InputStream file;
     private final long endOffset;
     private long offset;
 
-    RangeStream(long startOffset, long endOffset) {
+    RangeStream(InputStream file, long startOffset, long endOffset) {
+      this.file = file;
       this.offset = startOffset;
       this.endOffset = endOffset;
     }
@@ -92,14 +80,18 @@ final class LogFile implements Closeable {
       if (offset >= endOffset) {
         return -1;
       }
-      int length = (int) Math.min(maxLength, endOffset - offset);
-      int byteCount =
-          channel.read(ByteBuffer.wrap(target, targetIndex, length), HEADER_BYTES + offset);
+      int byteCount = file.read(target, targetIndex, (int) Math.min(maxLength, endOffset - offset));
       if (byteCount < 0) {
-        throw new EOFException("channel log %s ends before offset %d".formatted(path, endOffset));
+        throw new EOFException(
+            "the channel log ends at offset %d, before offset %d".formatted(offset, endOffset));
       }
       offset += byteCount;
       return byteCount;
+    }
+
+    @Override
+    public void close() throws IOException {
+      file.close();
     }
   }
 }

@@ -11,6 +11,7 @@ import dev.freezeframe.worker.channel.endpoint.LogView;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.SequenceInputStream;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
@@ -98,7 +99,13 @@ public final class LogFiles implements LogStorage, AutoCloseable {
       int length,
       Consumer<Optional<ByteString>> onRead) {
     diskExecutor.execute(
-        () -> onRead.accept(tryRead(sender, () -> getPath(sender, receiver), offset, length)));
+        () ->
+            onRead.accept(
+                tryRead(
+                    sender,
+                    () -> Files.newInputStream(getPath(sender, receiver)),
+                    offset,
+                    length)));
   }
 
   @Override
@@ -109,7 +116,7 @@ public final class LogFiles implements LogStorage, AutoCloseable {
       int length,
       Consumer<Optional<ByteString>> onRead) {
     fetchExecutor.execute(
-        () -> onRead.accept(tryRead(sender, () -> fetchLog(sender, saved), offset, length)));
+        () -> onRead.accept(tryRead(sender, () -> openSavedLog(sender, saved), offset, length)));
   }
 
   /** Opens a live log at the first message of {@code range}. */
@@ -117,9 +124,10 @@ public final class LogFiles implements LogStorage, AutoCloseable {
     int tailIndex = (int) Math.max(0, view.startOffset() - view.spilledBytes());
     InputStream records = view.tail().substring(tailIndex).newInput();
     if (view.startOffset() < view.spilledBytes()) {
-      LogFile file = LogFile.openExisting(getPath(range.getSender(), range.getReceiver()));
+      InputStream file = Files.newInputStream(getPath(range.getSender(), range.getReceiver()));
       records =
-          new SequenceInputStream(file.toStream(view.startOffset(), view.spilledBytes()), records);
+          new SequenceInputStream(
+              LogFile.openRange(file, view.startOffset(), view.spilledBytes()), records);
     }
     return new LogReader(records, range.getFirstSequence() - view.startSequence());
   }
@@ -127,9 +135,9 @@ public final class LogFiles implements LogStorage, AutoCloseable {
   /** Opens the log of a finished sender at the first message of {@code range}. */
   public LogReader openSaved(LogRange range, SavedChannel saved)
       throws IOException, InterruptedException {
-    LogFile file = LogFile.openExisting(fetchLog(range.getSender(), saved));
+    InputStream file = openSavedLog(range.getSender(), saved);
     return new LogReader(
-        file.toStream(0, LogFormat.getSavedBytes(saved)), range.getFirstSequence() - 1);
+        LogFile.openRange(file, 0, LogFormat.getSavedBytes(saved)), range.getFirstSequence() - 1);
   }
 
   @Override
@@ -137,9 +145,9 @@ public final class LogFiles implements LogStorage, AutoCloseable {
     fetchExecutor.shutdownNow();
   }
 
-  private Path fetchLog(AttemptId sender, SavedChannel saved)
+  private InputStream openSavedLog(AttemptId sender, SavedChannel saved)
       throws IOException, InterruptedException {
-    return fetcher.fetchLog(sender, saved.getState().getLog(), saved.getHoldersList());
+    return fetcher.openLog(sender, saved.getState().getLog(), saved.getHoldersList());
   }
 
   private Optional<IOException> tryWriteChunks(AttemptId sender, List<Chunk> chunks) {
@@ -155,9 +163,9 @@ public final class LogFiles implements LogStorage, AutoCloseable {
 
   /** Any failure makes the receiver retry, since a pull without an answer would wait forever. */
   private static Optional<ByteString> tryRead(
-      AttemptId sender, Callable<Path> locateFile, long offset, int length) {
-    try (LogFile file = LogFile.openExisting(locateFile.call())) {
-      return Optional.of(file.readBytes(offset, length));
+      AttemptId sender, Callable<InputStream> openFile, long offset, int length) {
+    try {
+      return Optional.of(LogFile.readRange(openFile.call(), offset, length));
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
     } catch (Exception e) {
