@@ -15,7 +15,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 public final class Descriptor implements AutoCloseable {
   static final int O_CLOEXEC = 0x80000;
 
-  private static final int AT_FDCWD = -100;
+  static final int AT_FDCWD = -100;
   private static final int CREATION_MODE = 0666;
   private static final int MFD_CLOEXEC = 1;
   private static final int F_DUPFD_CLOEXEC = 1030;

@@ -19,7 +19,7 @@ import java.util.Collections;
  * them all. Each further handle shape would generate classes at start-up and warm up separately.
  */
 final class Libc {
-  private static final int ARGUMENT_COUNT = 7;
+  private static final int ARGUMENT_COUNT = 9;
   private static final Linker LINKER = Linker.nativeLinker();
   private static final MethodHandle DOWNCALL =
       LINKER.downcallHandle(
@@ -58,7 +58,9 @@ final class Libc {
               padded[3],
               padded[4],
               padded[5],
-              padded[6]);
+              padded[6],
+              padded[7],
+              padded[8]);
     } catch (RuntimeException | Error e) {
       throw e;
     } catch (Throwable e) {

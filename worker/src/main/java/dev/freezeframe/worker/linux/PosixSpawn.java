@@ -19,10 +19,10 @@ final class PosixSpawn {
   /** Larger than glibc's opaque attribute, file action and signal set types. */
   private static final int OPAQUE_LONG_COUNT = 64;
 
-  private static final List<String> ENVIRONMENT =
-      List.of(
-          "PATH=/usr/bin:/bin:/usr/sbin:/sbin:"
-              + System.getenv().getOrDefault("PATH", "/usr/local/bin"));
+  static final String SEARCH_PATH =
+      "/usr/bin:/bin:/usr/sbin:/sbin:" + System.getenv().getOrDefault("PATH", "/usr/local/bin");
+
+  private static final List<String> ENVIRONMENT = List.of("PATH=" + SEARCH_PATH);
 
   private PosixSpawn() {}
 

@@ -6,6 +6,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -38,10 +39,20 @@ public final class ProcessSpawner {
     return instance;
   }
 
+  /** Returns the absolute path of a system program. */
+  public static String findProgram(String name) throws IOException {
+    return Stream.of(PosixSpawn.SEARCH_PATH.split(":", -1))
+        .map(directory -> Path.of(directory, name).toAbsolutePath())
+        .filter(Files::isExecutable)
+        .findFirst()
+        .orElseThrow(() -> new IOException(name + " is not in " + PosixSpawn.SEARCH_PATH))
+        .toString();
+  }
+
   public synchronized ChildProcess spawnProcess(SpawnRequest request) throws IOException {
     int pid = PosixSpawn.spawnProcess(request);
     try {
-      return adoptOrphan(pid);
+      return adoptChild(pid);
     } catch (ErrnoException e) {
       Signal.KILL.sendToGroup(pid);
       reapProcessGroup(pid);
@@ -50,7 +61,7 @@ public final class ProcessSpawner {
   }
 
   /** Reaps the children in a killed process group that nobody owns. It needs no descriptor. */
-  public void reapProcessGroup(int groupId) {
+  private void reapProcessGroup(int groupId) {
     long reapedPid;
     do {
       reapedPid = SystemCall.WAIT4.tryInvoke(-groupId);
@@ -58,7 +69,7 @@ public final class ProcessSpawner {
   }
 
   /** Takes ownership of a child, so that {@link #listOrphans} neither lists nor reaps it. */
-  public ChildProcess adoptOrphan(int pid) throws ErrnoException {
+  ChildProcess adoptChild(int pid) throws ErrnoException {
     var child = new ChildProcess(pid, reaped -> ownedChildren.remove(pid, reaped));
     ownedChildren.put(pid, child);
     return child;

@@ -26,7 +26,8 @@ import java.util.function.LongPredicate;
  * directory and its last 6 the sandbox.
  */
 public final class ProcessTags {
-  private static final int RLIMIT_LOCKS = 10;
+  static final int RLIMIT_LOCKS = 10;
+
   private static final long MINIMUM_PREFIX = 100_000_000_000L;
   private static final int SUFFIX_LIMIT = 1_000_000;
   private static final int MINIMUM_SUFFIX = 100_000;

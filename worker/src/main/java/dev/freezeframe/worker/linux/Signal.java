@@ -15,6 +15,10 @@ public enum Signal {
     this.number = number;
   }
 
+  public int getNumber() {
+    return number;
+  }
+
   /** Signals the process behind a pidfd or a procfs directory, which is safe from PID reuse. */
   public void sendToProcess(Descriptor process) {
     SystemCall.PIDFD_SEND_SIGNAL.tryInvoke(process.getNumber(), number);

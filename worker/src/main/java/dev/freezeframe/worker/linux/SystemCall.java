@@ -4,11 +4,16 @@ import java.lang.foreign.MemorySegment;
 
 /** The system calls in use, with their numbers on x86-64 and AArch64. */
 enum SystemCall {
+  CAPSET(126, 91),
+  CHDIR(80, 49),
   CLOSE(3, 57),
+  CLOSE_RANGE(436, 436),
+  DUP3(292, 24),
   EPOLL_CREATE1(291, 20),
   EPOLL_CTL(233, 21),
   EPOLL_PWAIT2(441, 441),
   EVENTFD2(290, 19),
+  EXECVE(59, 221),
   FADVISE64(221, 223),
   FALLOCATE(285, 47),
   FCNTL(72, 25),
@@ -18,28 +23,37 @@ enum SystemCall {
   KILL(62, 129),
   LGETXATTR(192, 9),
   MEMFD_CREATE(319, 279),
+  MKDIRAT(258, 34),
   MKNODAT(259, 33),
+  MOUNT(165, 40),
   OPENAT(257, 56),
   PIDFD_OPEN(434, 434),
   PIDFD_SEND_SIGNAL(424, 424),
   PIPE2(293, 59),
+  PIVOT_ROOT(155, 41),
   PPOLL(271, 73),
   PRCTL(157, 167),
   PREAD64(17, 67),
   PRLIMIT64(302, 261),
   PWRITE64(18, 68),
   READ(0, 63),
+  RT_SIGACTION(13, 134),
+  RT_SIGPROCMASK(14, 135),
   SCHED_SETSCHEDULER(144, 119),
   SCHED_GETSCHEDULER(145, 120),
+  SETNS(308, 268),
+  SETPGID(109, 154),
   SETPRIORITY(141, 140),
   SYNC_FILE_RANGE(277, 84),
   TGKILL(234, 131),
   TIMERFD_CREATE(283, 85),
   TIMERFD_SETTIME(286, 86),
+  UNSHARE(272, 97),
   WAIT4(61, 260),
   WRITE(1, 64);
 
-  private static final MemorySegment SYSCALL = Libc.findFunction("syscall");
+  /** The C library's {@code syscall}, which takes the result of {@link #prependNumber}. */
+  static final MemorySegment FUNCTION = Libc.findFunction("syscall");
 
   private final int number;
 
@@ -62,13 +76,18 @@ enum SystemCall {
     return number;
   }
 
-  /** Returns the result or the negated {@code errno}. Repeats a call that a signal interrupted. */
-  long tryInvoke(long... arguments) {
+  long[] prependNumber(long... arguments) {
     long[] numberAndArguments = new long[arguments.length + 1];
     numberAndArguments[0] = number;
     System.arraycopy(arguments, 0, numberAndArguments, 1, arguments.length);
+    return numberAndArguments;
+  }
+
+  /** Returns the result or the negated {@code errno}. Repeats a call that a signal interrupted. */
+  long tryInvoke(long... arguments) {
+    long[] numberAndArguments = prependNumber(arguments);
     while (true) {
-      long result = Libc.callFunction(SYSCALL, numberAndArguments);
+      long result = Libc.callFunction(FUNCTION, numberAndArguments);
       if (result != -1) {
         return result;
       }

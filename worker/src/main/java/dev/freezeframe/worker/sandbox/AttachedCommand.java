@@ -28,7 +28,7 @@ public final class AttachedCommand implements Closeable {
 
   /** Waits for the command, kills it after {@code timeout}, and kills whatever it left behind. */
   public WaitStatus waitForExit(Duration timeout) throws IOException {
-    processes.main().orElseThrow().getDescriptor().waitUntilReadable(timeout);
+    processes.main().getDescriptor().waitUntilReadable(timeout);
     close();
     return statuses.getFirst();
   }

@@ -7,6 +7,7 @@ import dev.freezeframe.worker.linux.ChildProcess;
 import dev.freezeframe.worker.linux.ProcessTable;
 import dev.freezeframe.worker.linux.ReadBuffer;
 import dev.freezeframe.worker.linux.SchedulingPolicy;
+import dev.freezeframe.worker.linux.Signal;
 import dev.freezeframe.worker.linux.WaitStatus;
 import java.io.Closeable;
 import java.io.IOException;
@@ -29,7 +30,7 @@ final class LinuxSandbox implements Sandbox {
 
   /** Phases follow each other in this order, and {@code STARTED} can be skipped. */
   private enum Phase {
-    /** The setup script runs. */
+    /** The processes are being started. */
     SETTING_UP,
     /** The main process waits at the gate. */
     GATED,
@@ -146,7 +147,7 @@ final class LinuxSandbox implements Sandbox {
   void watchSetup() throws IOException {
     // The watchdog may have logged the previous holder of the tag after its exit.
     supervisor.getWatchdog().takeKillRecord(tag);
-    supervisor.getLoop().watchExit(setup.getScript(), this::finishSetup);
+    setup.addCompletionListener(() -> supervisor.getLoop().submitAction(this::finishSetup));
   }
 
   /** Starts or thaws the command, unless a stop, a debugger or the watchdog forbids it. */
@@ -228,26 +229,22 @@ final class LinuxSandbox implements Sandbox {
     SandboxSetup.Result result;
     ProcessScope scope;
     try {
-      result = setup.collectResult(tag, supervisor.getBuffer());
+      result = setup.waitForResult();
       scope = createScope(result);
     } catch (IOException e) {
       beginExit();
       finishExit(
           createSubreaperScope(),
-          new SandboxExit.SetupFailed("Sandbox setup failed: " + e.getMessage()));
+          killRequested
+              ? new SandboxExit.Signaled(Signal.KILL.getNumber())
+              : new SandboxExit.SetupFailed("Sandbox setup failed: " + e.getMessage()));
       return;
     }
-    forcedExit = result.failure().map(SandboxExit.SetupFailed::new);
-    if (result.main().isEmpty()) {
-      beginExit();
-      scope.killRemainingProcesses(() -> finishExit(scope, forcedExit.orElseThrow()));
-      return;
-    }
-    ChildProcess main = result.main().get();
+    ChildProcess main = result.main();
     processes = Optional.of(new Processes(main, result.init(), scope));
     phase = Phase.GATED;
     supervisor.getLoop().watchExit(main, () -> handleMainExit(main, scope));
-    if (killRequested || forcedExit.isPresent()) {
+    if (killRequested) {
       killProcesses();
     } else {
       main.trySetPolicy(policy);
@@ -262,10 +259,7 @@ final class LinuxSandbox implements Sandbox {
           ? new NamespaceScope(supervisor, result.init().get(), tag)
           : createSubreaperScope();
     } catch (IOException e) {
-      for (ChildProcess process : result.listProcesses()) {
-        process.kill();
-        process.reap();
-      }
+      result.killAndReap();
       throw e;
     }
   }
@@ -307,6 +301,9 @@ final class LinuxSandbox implements Sandbox {
   private void killProcesses() {
     killRequested = true;
     cancelStop();
+    if (phase == Phase.SETTING_UP) {
+      setup.abort();
+    }
     processes.ifPresent(
         current -> {
           beginExit();

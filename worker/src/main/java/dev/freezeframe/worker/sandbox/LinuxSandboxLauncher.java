@@ -114,6 +114,7 @@ public final class LinuxSandboxLauncher implements SandboxLauncher {
           setupSpawner.createSandbox(
               specification,
               new StandardStreams(input, log, log),
+              tag,
               cgroup.map(CgroupFreezer::getProcessListFile));
       var attacher = new CommandAttacher(setupSpawner, tags, specification);
       var sandbox =

@@ -39,9 +39,6 @@ final class MountPlanner implements AutoCloseable {
   private static final Pattern OVERLAY_SEPARATORS = Pattern.compile("[,:\"\\\\]");
   private static final int MAX_OPTION_BYTES = 4095;
 
-  /** The mounts in fstab format, and the directory that then becomes the root, if any. */
-  record MountPlan(String mountTable, Optional<Path> newRoot) {}
-
   private final Path dataDirectory;
   private final LauncherOptions.HiddenPaths hiddenPaths;
   private final MountPoints mountPoints;
@@ -60,18 +57,14 @@ final class MountPlanner implements AutoCloseable {
     sandboxRootLock.tryLock(/* exclusive= */ false);
   }
 
-  /** Returns the directory against which a plan's relative paths resolve. */
-  Path getBaseDirectory() {
-    return dataDirectory;
-  }
-
-  MountPlan planMounts(SandboxSpecification specification) throws IOException {
+  MountTable planMounts(SandboxSpecification specification) throws IOException {
     createSandboxRoot();
-    var table = new MountTable();
+    var table = new MountTable(dataDirectory);
     table.addFileSystem("tmpfs", SANDBOX_ROOT, "mode=755,size=64k");
-    table.addBindMount(specification.hostWorkingDirectory(), WORKING_DIRECTORY);
+    table.addBindMount(specification.hostWorkingDirectory(), table.addDirectory(WORKING_DIRECTORY));
     for (ExposedDirectory directory : specification.exposedDirectories()) {
-      table.addBindMount(directory.hostDirectory(), SANDBOX_ROOT.resolve(directory.name()));
+      table.addBindMount(
+          directory.hostDirectory(), table.addDirectory(SANDBOX_ROOT.resolve(directory.name())));
     }
     // Sorted, so that a target comes before the targets nested in it.
     Map<Path, Path> overlayByTarget = new TreeMap<>();
@@ -83,7 +76,8 @@ final class MountPlanner implements AutoCloseable {
       } else {
         Path stagedOverlay = overlayByUpperDirectory.get(overlay.upperDirectory());
         if (stagedOverlay == null) {
-          stagedOverlay = SANDBOX_ROOT.resolve(".overlay-" + overlayByTarget.size());
+          stagedOverlay =
+              table.addDirectory(SANDBOX_ROOT.resolve(".overlay-" + overlayByTarget.size()));
           table.addFileSystem("overlay", stagedOverlay, formatOverlayOptions(overlay));
           overlayByUpperDirectory.put(overlay.upperDirectory(), stagedOverlay);
         }
@@ -94,17 +88,17 @@ final class MountPlanner implements AutoCloseable {
     Map<Path, Path> skeletonByDirectory = stageSkeletons(table, overlayByTarget.keySet());
     hidePaths(table);
     isolateJvmStatistics(table);
-    table.addFileSystem("proc", Path.of("/proc"), "nosuid,nodev,noexec");
+    table.addProcfs(Path.of("/proc"));
     attachOverlays(table, overlayByTarget, skeletonByDirectory);
-    return new MountPlan(
-        table.getText(), Optional.ofNullable(skeletonByDirectory.get(FILE_SYSTEM_ROOT)));
+    Optional.ofNullable(skeletonByDirectory.get(FILE_SYSTEM_ROOT)).ifPresent(table::addRootChange);
+    return table;
   }
 
   private Map<Path, Path> stageSkeletons(MountTable table, Set<Path> targets) throws IOException {
     Map<Path, Path> skeletonByDirectory = new TreeMap<>();
     for (MountPoints.Skeleton skeleton : mountPoints.prepareTargets(targets)) {
       Path stagedSkeleton = SANDBOX_ROOT.resolve(".skeleton-" + skeletonByDirectory.size());
-      table.addBindMount(skeleton.hostDirectory(), stagedSkeleton);
+      table.addBindMount(skeleton.hostDirectory(), table.addDirectory(stagedSkeleton));
       skeletonByDirectory.put(skeleton.replacedDirectory(), stagedSkeleton);
     }
     return skeletonByDirectory;
@@ -132,7 +126,7 @@ final class MountPlanner implements AutoCloseable {
   private static void isolateJvmStatistics(MountTable table) {
     if (Files.isDirectory(JVM_STATISTICS_DIRECTORY, LinkOption.NOFOLLOW_LINKS)
         || Files.notExists(JVM_STATISTICS_DIRECTORY, LinkOption.NOFOLLOW_LINKS)) {
-      table.addFileSystem("tmpfs", JVM_STATISTICS_DIRECTORY, "mode=755");
+      table.addFileSystem("tmpfs", table.addDirectory(JVM_STATISTICS_DIRECTORY), "mode=755");
     }
   }
 
@@ -149,12 +143,14 @@ final class MountPlanner implements AutoCloseable {
         }
       }
       if (!directory.equals(FILE_SYSTEM_ROOT)) {
-        table.addBindMount(skeleton, root.resolve(FILE_SYSTEM_ROOT.relativize(directory)));
+        table.addBindMount(
+            skeleton, table.addDirectories(root.resolve(FILE_SYSTEM_ROOT.relativize(directory))));
       }
     }
     overlayByTarget.forEach(
         (target, overlay) ->
-            table.addBindMount(overlay, root.resolve(FILE_SYSTEM_ROOT.relativize(target))));
+            table.addBindMount(
+                overlay, table.addDirectories(root.resolve(FILE_SYSTEM_ROOT.relativize(target)))));
   }
 
   private String formatOverlayOptions(OverlayMount overlay) throws IOException {

@@ -21,8 +21,8 @@ import java.util.stream.Stream;
  * replaced inside the sandbox by a {@link Skeleton}.
  */
 final class MountPoints {
-  /** Where {@code setup.sh} puts the old root when a skeleton replaces it. */
-  private static final String OLD_ROOT_NAME = ".host";
+  /** Where the old root goes when a skeleton replaces it. */
+  static final String OLD_ROOT_NAME = ".host";
 
   /**
    * A directory with a mount point for every entry of {@code replacedDirectory} and for the targets

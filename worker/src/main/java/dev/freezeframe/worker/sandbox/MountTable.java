@@ -1,41 +1,61 @@
 package dev.freezeframe.worker.sandbox;
 
+import dev.freezeframe.worker.linux.SpawnActions;
+import java.io.IOException;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 
-/** Builds a file in fstab format, so that one {@code mount} process performs all mounts. */
+/** The steps that build a sandbox's file system in its mount namespace, in order. */
 final class MountTable {
-  /** Differs from the host's sources, because {@code mount --all} skips what looks mounted. */
-  private static final String VIRTUAL_SOURCE = "freezeframe";
+  private final Path baseDirectory;
+  private final List<SpawnActions.Source> steps = new ArrayList<>();
 
-  private final StringBuilder text = new StringBuilder();
+  /** Relative paths in mount options resolve against {@code baseDirectory}. */
+  MountTable(Path baseDirectory) {
+    this.baseDirectory = baseDirectory;
+  }
+
+  /** Creates the mount point {@code directory} in its parent if it is missing, and returns it. */
+  Path addDirectory(Path directory) {
+    steps.add(actions -> actions.tryCreateDirectory(directory));
+    return directory;
+  }
+
+  /** Like {@link #addDirectory}, and also creates the missing ancestors. */
+  Path addDirectories(Path directory) {
+    Path parent = directory.getParent();
+    if (parent == null) {
+      return directory;
+    }
+    addDirectories(parent);
+    return addDirectory(directory);
+  }
 
   /** Mounts a file system that has no backing device. */
   void addFileSystem(String type, Path target, String options) {
-    addEntry(VIRTUAL_SOURCE, target, type, options);
+    steps.add(actions -> actions.mountFileSystem(type, target, 0, options));
+  }
+
+  void addProcfs(Path target) {
+    steps.add(actions -> actions.mountFileSystem("proc", target, SpawnActions.MOUNT_DATA_ONLY, ""));
   }
 
   /** Makes {@code source} and the mounts below it visible at {@code target}. */
   void addBindMount(Path source, Path target) {
-    addEntry(source.toAbsolutePath().toString(), target, "none", "rbind");
+    steps.add(actions -> actions.bindMount(source.toAbsolutePath(), target));
   }
 
-  String getText() {
-    return text.toString();
+  void addRootChange(Path newRoot) {
+    steps.add(actions -> actions.pivotRoot(newRoot, newRoot.resolve(MountPoints.OLD_ROOT_NAME)));
   }
 
-  private void addEntry(String source, Path target, String type, String options) {
-    for (String field : List.of(source, target.toString(), type, options + ",X-mount.mkdir")) {
-      text.append(escapeField(field)).append(' ');
+  void addActions(SpawnActions actions) throws IOException {
+    actions.changeDirectory(baseDirectory);
+    for (SpawnActions.Source step : steps) {
+      step.addActions(actions);
     }
-    text.append("0 0\n");
-  }
-
-  private static String escapeField(String field) {
-    return field
-        .replace("\\", "\\134")
-        .replace(" ", "\\040")
-        .replace("\t", "\\011")
-        .replace("\n", "\\012");
+    // Otherwise /proc/1/cwd would lead into a hidden directory.
+    actions.changeDirectory(Path.of("/"));
   }
 }

@@ -1,116 +1,105 @@
 package dev.freezeframe.worker.sandbox;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import dev.freezeframe.worker.linux.ChildProcess;
 import dev.freezeframe.worker.linux.Descriptor;
-import dev.freezeframe.worker.linux.ProcessSpawner;
-import dev.freezeframe.worker.linux.ProcessTags;
-import dev.freezeframe.worker.linux.ReadBuffer;
-import dev.freezeframe.worker.linux.SpawnRequest;
-import dev.freezeframe.worker.linux.WaitStatus;
+import dev.freezeframe.worker.linux.SpawnActions;
+import dev.freezeframe.worker.linux.SpawnOperation;
 import java.io.IOException;
-import java.util.ArrayList;
-import java.util.Collections;
-import java.util.LinkedHashMap;
+import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Executors;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import java.util.stream.Stream;
 
-/** One execution of {@code setup.sh}, and the gate at which it leaves the command waiting. */
+/** The start of a sandbox's processes, and the gate at which it leaves the command waiting. */
 final class SandboxSetup implements AutoCloseable {
+  /** A setup suspends its thread, so a hung one must not share that thread with others. */
+  private static final Executor SETUP_THREADS =
+      Executors.newCachedThreadPool(Thread.ofPlatform().name("sandbox-setup").daemon().factory());
+
   /**
-   * The processes that the script left, which the caller must reap.
+   * The started processes, which the caller must reap.
    *
-   * @param init PID 1 of the sandbox, if the script created namespaces
-   * @param main the process that becomes the command's shell; present unless there is a failure
-   * @param failure the script's error message, if it failed
+   * @param init PID 1 of the sandbox, if the setup created namespaces
+   * @param main the process that becomes the command's shell
    */
-  record Result(
-      Optional<ChildProcess> init, Optional<ChildProcess> main, Optional<String> failure) {
+  record Result(Optional<ChildProcess> init, ChildProcess main) {
     /** Lists {@code main} first, because {@code init} cannot exit before that is reaped. */
     List<ChildProcess> listProcesses() {
-      return Stream.concat(main.stream(), init.stream()).toList();
+      return Stream.concat(Stream.of(main), init.stream()).toList();
     }
-  }
 
-  private final ProcessSpawner spawner;
-  private final List<Descriptor> ownedDescriptors = new ArrayList<>();
-  private final Descriptor outputFile;
-  private final Descriptor errorFile;
-  private final Descriptor.Pipe gate;
-  private final ChildProcess script;
-
-  /** Starts the script, which gets {@code furtherDescriptors} from number 4. */
-  SandboxSetup(
-      ProcessSpawner spawner,
-      List<String> arguments,
-      Descriptor mountTable,
-      List<Descriptor> furtherDescriptors)
-      throws IOException {
-    this.spawner = spawner;
-    try {
-      outputFile = Descriptor.createMemoryFile("setup-output", "");
-      ownedDescriptors.add(outputFile);
-      errorFile = Descriptor.createMemoryFile("setup-errors", "");
-      ownedDescriptors.add(errorFile);
-      gate = Descriptor.createPipe();
-      Collections.addAll(ownedDescriptors, gate.readEnd(), gate.writeEnd());
-      List<Descriptor> descriptors =
-          new ArrayList<>(List.of(mountTable, outputFile, errorFile, gate.readEnd()));
-      descriptors.addAll(furtherDescriptors);
-      script =
-          spawner.spawnProcess(new SpawnRequest(arguments, descriptors, /* newSession= */ false));
-    } catch (IOException e) {
-      close();
-      throw e;
-    }
-  }
-
-  ChildProcess getScript() {
-    return script;
-  }
-
-  /**
-   * Adopts the processes of the script, which must have exited, and gives them {@code tag}. If that
-   * fails, for example for lack of descriptors, they are killed and reaped.
-   */
-  Result collectResult(long tag, ReadBuffer buffer) throws IOException {
-    Map<String, ChildProcess> processByRole = adoptProcesses(tag, buffer);
-    WaitStatus status = script.reap();
-    Optional<String> failure =
-        status.isSuccess()
-            ? Optional.empty()
-            : Optional.of(
-                "Sandbox setup exited with code "
-                    + status.getExitCode()
-                    + ": "
-                    + buffer.readText(errorFile, 0).strip());
-    return new Result(
-        Optional.ofNullable(processByRole.get("init")),
-        Optional.ofNullable(processByRole.get("main")),
-        failure);
-  }
-
-  private Map<String, ChildProcess> adoptProcesses(long tag, ReadBuffer buffer) throws IOException {
-    Map<String, ChildProcess> processByRole = new LinkedHashMap<>();
-    try {
-      // In reverse, so that "main" is reaped before "init" after a failure.
-      for (String line : buffer.readText(outputFile, 0).lines().toList().reversed()) {
-        int separatorIndex = line.indexOf(' ');
-        int pid = Integer.parseInt(line.substring(separatorIndex + 1));
-        processByRole.put(line.substring(0, separatorIndex), spawner.adoptOrphan(pid));
-        ProcessTags.writeTag(pid, tag);
-      }
-      return processByRole;
-    } catch (IOException e) {
-      script.killProcessGroup();
-      script.reap();
-      for (ChildProcess process : processByRole.values()) {
+    void killAndReap() throws IOException {
+      for (ChildProcess process : listProcesses()) {
+        process.kill();
         process.reap();
       }
-      spawner.reapProcessGroup(script.getPid());
-      throw e;
     }
+  }
+
+  /** The actions of the process that prepares the namespaces, and of the two that it starts. */
+  record Actions(
+      SpawnActions.Source setup, Optional<SpawnActions.Source> init, SpawnActions.Source main) {}
+
+  private final SpawnOperation operation;
+  private final Descriptor.Pipe gate;
+  private final Duration timeout;
+  private final CompletableFuture<Result> result = new CompletableFuture<>();
+
+  /** Starts the setup in the background, and takes ownership of its first two parameters. */
+  SandboxSetup(
+      SpawnOperation operation,
+      Descriptor.Pipe gate,
+      Actions actions,
+      Optional<Path> cgroupProcessList,
+      Duration timeout) {
+    this.operation = operation;
+    this.gate = gate;
+    this.timeout = timeout;
+    var _ =
+        result
+            .orTimeout(timeout.toNanos(), TimeUnit.NANOSECONDS)
+            .whenComplete(
+                (_, failure) -> {
+                  if (failure instanceof TimeoutException) {
+                    abort();
+                  }
+                });
+    SETUP_THREADS.execute(() -> completeSetup(actions, cgroupProcessList));
+  }
+
+  /** Runs {@code listener}, on any thread, once {@link #waitForResult} no longer blocks. */
+  void addCompletionListener(Runnable listener) {
+    var _ = result.whenComplete((_, _) -> listener.run());
+  }
+
+  /** Waits for the setup. If this throws, the command never runs and there is nothing to reap. */
+  Result waitForResult() throws IOException {
+    try {
+      return result.join();
+    } catch (CompletionException e) {
+      String reason =
+          switch (e.getCause()) {
+            case TimeoutException _ ->
+                "the setup did not finish within " + timeout.toSeconds() + " s";
+            case IOException cause -> cause.getMessage();
+            case null, default -> e.getMessage();
+          };
+      throw new IOException(reason, e);
+    }
+  }
+
+  /** Makes an unfinished setup end early, with a failure or with killed processes. */
+  void abort() {
+    operation.abort();
   }
 
   /** Lets the command start. */
@@ -119,8 +108,40 @@ final class SandboxSetup implements AutoCloseable {
     close();
   }
 
+  private void completeSetup(Actions actions, Optional<Path> cgroupProcessList) {
+    try {
+      Result started = startProcesses(actions, cgroupProcessList);
+      if (!result.complete(started)) {
+        started.killAndReap();
+      }
+    } catch (IOException | RuntimeException e) {
+      result.completeExceptionally(e);
+    }
+  }
+
+  private Result startProcesses(Actions actions, Optional<Path> cgroupProcessList)
+      throws IOException {
+    List<ChildProcess> processes;
+    try (operation) {
+      processes =
+          operation.startPrograms(
+              actions.setup(),
+              Stream.concat(actions.init().stream(), Stream.of(actions.main())).toList());
+    }
+    var started = new Result(actions.init().map(_ -> processes.getFirst()), processes.getLast());
+    if (cgroupProcessList.isPresent()) {
+      try (var file = Descriptor.openFile(cgroupProcessList.get(), Descriptor.Access.WRITE)) {
+        file.writeFully(Integer.toString(started.main().getPid()).getBytes(UTF_8));
+      } catch (IOException e) {
+        started.killAndReap();
+        throw new IOException("cannot write " + cgroupProcessList.get() + ": " + e.getMessage(), e);
+      }
+    }
+    return started;
+  }
+
   @Override
   public void close() {
-    ownedDescriptors.forEach(Descriptor::close);
+    gate.close();
   }
 }

@@ -2,38 +2,57 @@ package dev.freezeframe.worker.sandbox;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.freezeframe.worker.linux.ChildProcess;
 import dev.freezeframe.worker.linux.Descriptor;
 import dev.freezeframe.worker.linux.ProcessSpawner;
-import dev.freezeframe.worker.linux.ShellScripts;
+import dev.freezeframe.worker.linux.SpawnActions;
+import dev.freezeframe.worker.linux.SpawnOperation;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 
-/** Builds the command line and descriptors of {@code setup.sh}, and starts it. Thread-safe. */
+/** Decides the descriptors and actions of a sandbox's processes, and starts them. Thread-safe. */
 final class SetupSpawner implements AutoCloseable {
   private static final String SHELL = "/bin/sh";
-  private static final String SCRIPT = ShellScripts.loadScript(SetupSpawner.class, "setup.sh");
+
+  /** A setup takes milliseconds, unless a path leads to a file system that does not respond. */
+  private static final Duration SETUP_TIMEOUT = Duration.ofSeconds(60);
 
   /** The kernel's limit for one argument, less the terminating NUL. */
   private static final int MAX_ARGUMENT_BYTES = 128 * 1024 - 1;
 
+  // The setup process's descriptors, after the command's standard input, output and error.
+  private static final int GATE_NUMBER = 3;
+  private static final int COMMAND_FILE_NUMBER = 4;
+  private static final int NULL_DEVICE_NUMBER = 5;
+  private static final int INIT_LINK_NUMBER = 6;
+  private static final int DESCRIPTOR_COUNT = 7;
+
+  /** Executes the command in {@code $1} once a line arrives at the gate. */
+  private static final String GATE_SCRIPT =
+      "read -r freezeframe_gate <&%d && exec %s -c \"$1\" %d<&-"
+          .formatted(GATE_NUMBER, SHELL, GATE_NUMBER);
+
   /**
-   * How {@code setup.sh} gets into the sandbox's namespaces.
+   * How a command gets into its namespaces.
    *
-   * @param wrapper the program and arguments that run the script
-   * @param plan the mounts to perform, if the namespaces are new
+   * @param initLink the liveness pipe for a new PID 1, or the pidfd of an existing one
+   * @param setup creates or joins the namespaces
+   * @param init the actions of PID 1, if the namespaces are new
    */
-  private record NamespaceEntry(List<String> wrapper, Optional<MountPlanner.MountPlan> plan) {}
+  private record NamespaceEntry(
+      Descriptor initLink, SpawnActions.Source setup, Optional<SpawnActions.Source> init) {}
 
   private final ProcessSpawner spawner;
   private final Optional<MountPlanner> mountPlanner;
   private final Descriptor.Pipe livenessPipe;
+  private final Descriptor nullDevice;
+  private final String catProgram = ProcessSpawner.findProgram("cat");
   private final int userId = (int) Files.getAttribute(Path.of("/proc/self"), "unix:uid");
   private final int groupId = (int) Files.getAttribute(Path.of("/proc/self"), "unix:gid");
 
@@ -46,6 +65,7 @@ final class SetupSpawner implements AutoCloseable {
             ? Optional.of(new MountPlanner(options, stateDirectory, userId != 0))
             : Optional.empty();
     livenessPipe = Descriptor.createPipe();
+    nullDevice = Descriptor.openNullDevice();
   }
 
   boolean usesNamespaces() {
@@ -59,102 +79,120 @@ final class SetupSpawner implements AutoCloseable {
 
   /** Sets up a new sandbox, whose command joins the cgroup of {@code cgroupProcessList}, if any. */
   SandboxSetup createSandbox(
-      SandboxSpecification specification, StandardStreams streams, Optional<Path> cgroupProcessList)
+      SandboxSpecification specification,
+      StandardStreams streams,
+      long tag,
+      Optional<Path> cgroupProcessList)
       throws IOException {
-    List<String> wrapper = new ArrayList<>();
-    Optional<MountPlanner.MountPlan> plan = Optional.empty();
+    NamespaceEntry entry = new NamespaceEntry(nullDevice, _ -> {}, Optional.empty());
     if (mountPlanner.isPresent()) {
-      Collections.addAll(wrapper, "unshare", "--mount", "--pid", "--propagation=slave");
-      plan = Optional.of(mountPlanner.get().planMounts(specification));
+      MountTable mounts = mountPlanner.get().planMounts(specification);
+      entry =
+          new NamespaceEntry(
+              livenessPipe.readEnd(),
+              this::createNamespaces,
+              Optional.of(actions -> runInit(actions, mounts)));
     }
-    if (usesUserNamespace()) {
-      wrapper.add("--map-root-user");
-    }
-    return spawnScript(
-        new NamespaceEntry(wrapper, plan), specification, streams, cgroupProcessList);
+    return startSetup(entry, specification, streams, tag, cgroupProcessList);
   }
 
-  /** Sets up a further command in the namespaces of the process {@code initPid}. */
-  SandboxSetup joinSandbox(int initPid, SandboxSpecification specification, StandardStreams streams)
+  /** Sets up a further command in the namespaces of {@code init}. */
+  SandboxSetup joinSandbox(
+      ChildProcess init, SandboxSpecification specification, StandardStreams streams, long tag)
       throws IOException {
-    List<String> wrapper =
-        new ArrayList<>(List.of("nsenter", "--target=" + initPid, "--mount", "--pid", "--no-fork"));
-    if (usesUserNamespace()) {
-      Collections.addAll(wrapper, "--user", "--preserve-credentials");
-    }
-    return spawnScript(
-        new NamespaceEntry(wrapper, Optional.empty()), specification, streams, Optional.empty());
+    var entry = new NamespaceEntry(init.getDescriptor(), this::joinNamespaces, Optional.empty());
+    return startSetup(entry, specification, streams, tag, Optional.empty());
   }
 
-  private SandboxSetup spawnScript(
+  private void createNamespaces(SpawnActions actions) throws IOException {
+    if (usesUserNamespace()) {
+      actions.createUserNamespace(userId, groupId, DESCRIPTOR_COUNT);
+    }
+    actions.createMountAndPidNamespaces();
+  }
+
+  private void joinNamespaces(SpawnActions actions) {
+    actions.joinNamespaces(INIT_LINK_NUMBER, usesUserNamespace());
+    if (usesUserNamespace()) {
+      // Yama lets no other process trace one that is not its descendant.
+      actions.keepTracingCapability();
+    }
+  }
+
+  /** Only a process inside the PID namespace can mount its procfs, so PID 1 does all mounts. */
+  private void runInit(SpawnActions actions, MountTable mounts) throws IOException {
+    actions.rearrangeDescriptors(List.of(INIT_LINK_NUMBER, NULL_DEVICE_NUMBER, NULL_DEVICE_NUMBER));
+    mounts.addActions(actions);
+    actions.ignoreChildExits();
+    // It exits when the worker dies, and that kills the namespace.
+    actions.executeProgram(List.of(catProgram), List.of());
+  }
+
+  private SandboxSetup startSetup(
       NamespaceEntry entry,
       SandboxSpecification specification,
       StandardStreams streams,
+      long tag,
       Optional<Path> cgroupProcessList)
       throws IOException {
+    List<String> environment = new ArrayList<>();
+    new TreeMap<>(specification.environment())
+        .forEach((name, value) -> environment.add(name + "=" + value));
     String command = specification.command();
-    boolean commandInFile = command.getBytes(UTF_8).length > MAX_ARGUMENT_BYTES;
-    List<String> arguments = buildScriptArguments(entry, specification);
-    if (usesUserNamespace() && entry.plan().isPresent()) {
-      // Mounting needs user ID 0. A nested namespace restores the real IDs and drops capabilities.
-      // A command that joins later stays in the parent namespace, from which it can trace the task.
-      Collections.addAll(arguments, "unshare", "--map-user=" + userId, "--map-group=" + groupId);
+    if (command.contains("\0") || environment.stream().anyMatch(text -> text.contains("\0"))) {
+      throw new IOException("a command or an environment variable contains a NUL character");
     }
-    arguments.addAll(
-        buildProgramArguments(
-            specification.environment(), commandInFile ? ". /proc/self/fd/9" : command));
-    try (var mountTable =
-            Descriptor.createMemoryFile(
-                "mounts", entry.plan().map(MountPlanner.MountPlan::mountTable).orElse(""));
-        var cgroup =
-            Descriptor.openFile(
-                cgroupProcessList.orElse(Path.of("/dev/null")), Descriptor.Access.WRITE);
-        var commandFile =
-            commandInFile
-                ? Descriptor.createMemoryFile("command", "exec 9<&-; " + command)
-                : null) {
+    boolean commandInFile = command.getBytes(UTF_8).length > MAX_ARGUMENT_BYTES;
+    var actions =
+        new SandboxSetup.Actions(
+            setup -> {
+              setup.setTag(tag);
+              entry.setup().addActions(setup);
+            },
+            entry.init(),
+            main -> {
+              main.closeDescriptorsFrom(commandInFile ? COMMAND_FILE_NUMBER + 1 : GATE_NUMBER + 1);
+              main.changeDirectory(getWorkingDirectory(specification));
+              String argument = commandInFile ? ". /proc/self/fd/" + COMMAND_FILE_NUMBER : command;
+              main.executeProgram(List.of(SHELL, "-c", GATE_SCRIPT, SHELL, argument), environment);
+            });
+    Descriptor.Pipe gate = Descriptor.createPipe();
+    try (var commandFile =
+        commandInFile
+            ? Descriptor.createMemoryFile(
+                "command", "exec " + COMMAND_FILE_NUMBER + "<&-; " + command)
+            : null) {
       List<Descriptor> descriptors =
-          new ArrayList<>(
-              List.of(
-                  livenessPipe.readEnd(),
-                  cgroup,
-                  streams.input(),
-                  streams.output(),
-                  streams.error()));
-      if (commandFile != null) {
-        descriptors.add(commandFile);
-      }
-      return new SandboxSetup(spawner, arguments, mountTable, descriptors);
+          List.of(
+              streams.input(),
+              streams.output(),
+              streams.error(),
+              gate.readEnd(),
+              commandFile == null ? nullDevice : commandFile,
+              nullDevice,
+              entry.initLink());
+      return new SandboxSetup(
+          new SpawnOperation(spawner, descriptors),
+          gate,
+          actions,
+          cgroupProcessList,
+          SETUP_TIMEOUT);
+    } catch (IOException e) {
+      gate.close();
+      throw e;
     }
   }
 
-  private List<String> buildScriptArguments(
-      NamespaceEntry entry, SandboxSpecification specification) {
+  private Path getWorkingDirectory(SandboxSpecification specification) {
     Path defaultDirectory =
         usesNamespaces() ? MountPlanner.WORKING_DIRECTORY : specification.hostWorkingDirectory();
-    List<String> arguments = new ArrayList<>(entry.wrapper());
-    Collections.addAll(arguments, SHELL, "-c", SCRIPT, "sandbox-setup");
-    arguments.add(
-        entry.plan().isPresent() ? mountPlanner.orElseThrow().getBaseDirectory().toString() : "");
-    arguments.add(
-        entry.plan().flatMap(MountPlanner.MountPlan::newRoot).map(Path::toString).orElse(""));
-    arguments.add(
-        specification.taskWorkingDirectory().orElse(defaultDirectory).toAbsolutePath().toString());
-    return arguments;
-  }
-
-  private List<String> buildProgramArguments(Map<String, String> environment, String command) {
-    List<String> arguments = new ArrayList<>();
-    // A shell makes its background children ignore SIGINT and SIGQUIT.
-    Collections.addAll(arguments, "env", "--default-signal=INT,QUIT", "--ignore-environment", "--");
-    new TreeMap<>(environment).forEach((name, value) -> arguments.add(name + "=" + value));
-    Collections.addAll(arguments, SHELL, "-c", command);
-    return arguments;
+    return specification.taskWorkingDirectory().orElse(defaultDirectory).toAbsolutePath();
   }
 
   @Override
   public void close() {
     livenessPipe.close();
+    nullDevice.close();
     mountPlanner.ifPresent(MountPlanner::close);
   }
 }

@@ -11,6 +11,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
@@ -66,6 +67,40 @@ class SandboxTest {
         "env | grep -o '^[A-Z_]*=' | sort; echo \"$GREETING\" >&2; cat; ls /proc/$$/fd; true";
     assertThat(fixture.launchTask(command).waitForOutput())
         .isEqualTo("GREETING=\nPATH=\nPWD=\na b\n'c'\n0\n1\n2\n");
+  }
+
+  @Test
+  void startsWithoutBlockedOrIgnoredSignals() throws Exception {
+    assertThat(fixture.launchTask("exec grep -E '^Sig(Blk|Ign)' /proc/self/status").waitForOutput())
+        .isEqualTo("SigBlk:\t0000000000000000\nSigIgn:\t0000000000000000\n");
+  }
+
+  @Test
+  void givesUnprivilegedTaskNoCapabilities() throws Exception {
+    assumeTrue(!Files.getAttribute(directory, "unix:uid").equals(0), "root keeps its capabilities");
+    assertThat(fixture.launchTask("grep CapPrm /proc/self/status").waitForOutput())
+        .isEqualTo("CapPrm:\t0000000000000000\n");
+  }
+
+  @Test
+  void namesTheMountThatFailed() throws Exception {
+    assumeTrue(kind.namespaces, "mounts need namespaces");
+    var exposed = new ExposedDirectory("socket", directory.resolve("missing"));
+    assertThat(
+            fixture.launchTask("true", List.of(exposed), List.of(), Optional.empty()).waitForExit())
+        .isInstanceOf(SandboxExit.SetupFailed.class)
+        .asString()
+        .contains("cannot mount " + exposed.hostDirectory());
+  }
+
+  @Test
+  void reportsKillDuringSetupAsSignal() throws Exception {
+    for (int index = 0; index < 50; index++) {
+      TestTask task = fixture.launchTask("sleep 600");
+      LockSupport.parkNanos(index * 100_000L);
+      task.sandbox().kill();
+      assertThat(task.waitForExit()).isEqualTo(new SandboxExit.Signaled(9));
+    }
   }
 
   @Test

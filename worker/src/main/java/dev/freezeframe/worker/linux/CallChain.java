@@ -1,0 +1,187 @@
+package dev.freezeframe.worker.linux;
+
+import static java.lang.foreign.ValueLayout.JAVA_INT;
+import static java.lang.foreign.ValueLayout.JAVA_LONG;
+
+import java.io.IOException;
+import java.lang.foreign.Arena;
+import java.lang.foreign.MemorySegment;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * C library calls for a child process to make before it executes a program.
+ *
+ * <p>A child of the JVM cannot run Java code, and {@code posix_spawn} has no actions for namespaces
+ * or mounts. So each call becomes a context of {@code makecontext(3)} whose successor is the next
+ * call, and {@code clone(2)} starts the child in {@code setcontext}. As with {@code posix_spawn},
+ * the child shares the parent's memory, including the cloning thread's {@code errno}, and that
+ * thread is suspended until the child executes a program or exits. The called functions must
+ * therefore be async-signal-safe, and one platform thread must both build and start a chain.
+ */
+final class CallChain {
+  private static final MemorySegment CLONE = Libc.findFunction("clone");
+  private static final MemorySegment ERRNO_LOCATION = Libc.findFunction("__errno_location");
+  private static final MemorySegment EXIT = Libc.findFunction("_exit");
+  private static final MemorySegment GETCONTEXT = Libc.findFunction("getcontext");
+  private static final MemorySegment LFIND = Libc.findFunction("lfind");
+  private static final MemorySegment MAKECONTEXT = Libc.findFunction("makecontext");
+  private static final MemorySegment MEMCPY = Libc.findFunction("memcpy");
+  private static final MemorySegment MEMSET = Libc.findFunction("memset");
+  private static final MemorySegment SETCONTEXT = Libc.findFunction("setcontext");
+
+  private static final int CLONE_VM = 0x100;
+  private static final int CLONE_VFORK = 0x4000;
+  private static final int CLONE_PARENT_SETTID = 0x100000;
+  private static final int SIGCHLD = 17;
+
+  /** {@code sizeof(ucontext_t)}, rounded up to the alignment. */
+  private static final long CONTEXT_BYTES = SystemCall.isX86() ? 976 : 4560;
+
+  private static final long SUCCESSOR_OFFSET = 8;
+  private static final long STACK_ADDRESS_OFFSET = 16;
+  private static final long STACK_SIZE_OFFSET = 32;
+  private static final long ALIGNMENT_BYTES = 16;
+
+  /** Holds a signal frame, since the child has the JVM's handlers until it executes a program. */
+  private static final long STACK_BYTES = 32 * 1024;
+
+  /** More than {@code makecontext} writes at the top of a stack. */
+  private static final long FRAME_BYTES = 64;
+
+  /** The recorded {@code errno} of a call that has not returned. */
+  private static final int NOT_RETURNED = -1;
+
+  @SuppressWarnings("ArrayRecordComponent") // Never compared or shared.
+  private record Call(MemorySegment function, long[] arguments) {}
+
+  private record Check(String description, MemorySegment errno, boolean returnsOnSuccess) {}
+
+  private final Arena arena;
+  private final long errnoAddress = Libc.callFunction(ERRNO_LOCATION);
+  private final List<Call> calls = new ArrayList<>();
+  private final List<Check> checks = new ArrayList<>();
+  private boolean errnoCleared;
+
+  CallChain(Arena arena) {
+    if (Thread.currentThread().isVirtual()) {
+      throw new IllegalStateException("a virtual thread has no errno of its own");
+    }
+    this.arena = arena;
+  }
+
+  /** Returns the arena for the calls' arguments, which must outlive the child. */
+  Arena getArena() {
+    return arena;
+  }
+
+  /** Adds a call whose failure is ignored. */
+  void addUncheckedCall(MemorySegment function, long... arguments) {
+    calls.add(new Call(function, arguments));
+    errnoCleared = false;
+  }
+
+  /**
+   * Adds a call after which the child exits if {@code errno} is set.
+   *
+   * @param description completes "cannot ..." in the error message
+   * @param returnsOnSuccess false for {@code execve}
+   */
+  void addCheckedCall(
+      String description, boolean returnsOnSuccess, MemorySegment function, long... arguments) {
+    if (!errnoCleared) {
+      addUncheckedCall(MEMSET, errnoAddress, 0, Integer.BYTES);
+    }
+    // The low half of a little-endian size_t.
+    MemorySegment errno = arena.allocate(JAVA_LONG);
+    errno.set(JAVA_INT, 0, NOT_RETURNED);
+    addUncheckedCall(function, arguments);
+    addUncheckedCall(MEMCPY, errno.address(), errnoAddress, Integer.BYTES);
+    // This is "if (errno != 0) _exit(1)": lfind(key, array, &count, size, compare) calls
+    // compare(key, array) unless count is 0.
+    addUncheckedCall(LFIND, 1, errno.address(), errno.address(), 0, EXIT.address());
+    errnoCleared = true;
+    checks.add(new Check(description, errno, returnsOnSuccess));
+  }
+
+  /**
+   * Adds a call of {@code clone(2)} that runs {@code childChain} and is checked along with it.
+   *
+   * @param pid receives the child's PID
+   */
+  void addChildProcess(CallChain childChain, int furtherFlags, MemorySegment pid)
+      throws ErrnoException {
+    addCheckedCall(
+        "create a process",
+        /* returnsOnSuccess= */ true,
+        CLONE,
+        childChain.createCloneArguments(furtherFlags, pid));
+    // A failure in the child also sets errno for this call, so the child's checks come first.
+    checks.addAll(checks.size() - 1, childChain.checks);
+  }
+
+  /**
+   * Runs the chain in a new process, and returns when that has executed a program or exited.
+   *
+   * @param pid receives the child's PID before the child starts
+   */
+  void runChildProcess(MemorySegment pid) throws ErrnoException {
+    if ((int) Libc.callFunction(CLONE, createCloneArguments(0, pid)) < 0) {
+      throw new ErrnoException("cannot create a process", Libc.getErrno());
+    }
+  }
+
+  private long[] createCloneArguments(int furtherFlags, MemorySegment pid) throws ErrnoException {
+    // Without a successor, a context calls exit, which would run the JVM's exit handlers.
+    addUncheckedCall(EXIT, 0);
+    MemorySegment contexts = arena.allocate(CONTEXT_BYTES * calls.size(), ALIGNMENT_BYTES);
+    MemorySegment stack = arena.allocate(STACK_BYTES + FRAME_BYTES * calls.size(), ALIGNMENT_BYTES);
+    for (int index = 0; index < calls.size(); index++) {
+      // Each call starts higher in the stack, so it overwrites only the frames of earlier calls.
+      initializeContext(
+          contexts.asSlice(index * CONTEXT_BYTES, CONTEXT_BYTES),
+          stack.asSlice(0, STACK_BYTES + FRAME_BYTES * (index + 1)),
+          calls.get(index));
+    }
+    return new long[] {
+      SETCONTEXT.address(),
+      stack.address() + STACK_BYTES,
+      CLONE_VM | CLONE_VFORK | CLONE_PARENT_SETTID | SIGCHLD | furtherFlags,
+      contexts.address(),
+      pid.address()
+    };
+  }
+
+  /** Throws an exception for the first call that failed or that its process did not complete. */
+  void checkResults() throws IOException {
+    for (Check check : checks) {
+      int errno = check.errno().get(JAVA_INT, 0);
+      if (errno > 0) {
+        throw new ErrnoException("cannot " + check.description(), errno);
+      }
+    }
+    for (Check check : checks) {
+      if (check.returnsOnSuccess() && check.errno().get(JAVA_INT, 0) == NOT_RETURNED) {
+        throw new IOException("the process was killed before it could " + check.description());
+      }
+    }
+  }
+
+  /** The context gets the calling thread's signal mask. */
+  private static void initializeContext(MemorySegment context, MemorySegment stack, Call call)
+      throws ErrnoException {
+    if ((int) Libc.callFunction(GETCONTEXT, context.address()) != 0) {
+      throw new ErrnoException("getcontext", Libc.getErrno());
+    }
+    context.set(JAVA_LONG, SUCCESSOR_OFFSET, context.address() + CONTEXT_BYTES);
+    context.set(JAVA_LONG, STACK_ADDRESS_OFFSET, stack.address());
+    context.set(JAVA_LONG, STACK_SIZE_OFFSET, stack.byteSize());
+    long[] arguments = new long[3 + call.arguments().length];
+    arguments[0] = context.address();
+    arguments[1] = call.function().address();
+    arguments[2] = call.arguments().length;
+    System.arraycopy(call.arguments(), 0, arguments, 3, call.arguments().length);
+    // glibc passes these arguments with 64 bits on x86-64 and AArch64.
+    Libc.callFunction(MAKECONTEXT, arguments);
+  }
+}

@@ -1,0 +1,245 @@
+package dev.freezeframe.worker.linux;
+
+import static java.lang.foreign.ValueLayout.JAVA_INT;
+import static java.lang.foreign.ValueLayout.JAVA_LONG;
+
+import java.io.IOException;
+import java.lang.foreign.MemorySegment;
+import java.nio.file.Path;
+import java.util.List;
+
+/**
+ * Records what a new process does before it executes a program, like the file actions of {@code
+ * posix_spawn}. The first action that fails ends the process and fails the {@link SpawnOperation}.
+ */
+public final class SpawnActions {
+  private static final int CLONE_NEWNS = 0x20000;
+  private static final int CLONE_NEWUSER = 0x10000000;
+  private static final int CLONE_NEWPID = 0x20000000;
+  private static final int MS_BIND = 0x1000;
+  private static final int MS_REC = 0x4000;
+  private static final int MS_SLAVE = 0x80000;
+  private static final int DIRECTORY_MODE = 0755;
+  private static final int SIGCHLD = 17;
+  private static final int LINUX_CAPABILITY_VERSION_3 = 0x20080522;
+  private static final int CAP_SYS_PTRACE = 19;
+  private static final int PR_CAP_AMBIENT = 47;
+  private static final int PR_CAP_AMBIENT_RAISE = 2;
+
+  /** The flags {@code nosuid}, {@code nodev} and {@code noexec}. */
+  public static final int MOUNT_DATA_ONLY = 0x2 | 0x4 | 0x8;
+
+  /** Adds actions. */
+  @FunctionalInterface
+  public interface Source {
+    void addActions(SpawnActions actions) throws IOException;
+  }
+
+  private final CallChain chain;
+
+  SpawnActions(CallChain chain) {
+    this.chain = chain;
+  }
+
+  /**
+   * Closes all other descriptors.
+   *
+   * @param sourceNumbers for each descriptor from 0, the number of its source. A source must not be
+   *     one that an earlier entry replaces.
+   */
+  public void rearrangeDescriptors(List<Integer> sourceNumbers) {
+    for (int target = 0; target < sourceNumbers.size(); target++) {
+      int source = sourceNumbers.get(target);
+      if (source != target) {
+        addCall("duplicate a descriptor", SystemCall.DUP3, source, target, 0);
+      }
+    }
+    closeDescriptorsFrom(sourceNumbers.size());
+  }
+
+  public void closeDescriptorsFrom(int firstNumber) {
+    addCall("close descriptors", SystemCall.CLOSE_RANGE, firstNumber, Integer.MAX_VALUE, 0);
+  }
+
+  public void setTag(long tag) {
+    long limits = chain.getArena().allocateFrom(JAVA_LONG, tag, tag).address();
+    addCall("set RLIMIT_LOCKS", SystemCall.PRLIMIT64, 0, ProcessTags.RLIMIT_LOCKS, limits, 0);
+  }
+
+  /**
+   * Enters a new user namespace with unchanged IDs. The process has every capability in it until it
+   * executes a program.
+   *
+   * @param freeDescriptorNumber the lowest descriptor number that is not in use
+   */
+  public void createUserNamespace(int userId, int groupId, int freeDescriptorNumber)
+      throws IOException {
+    addCall("create a user namespace", SystemCall.UNSHARE, CLONE_NEWUSER);
+    writeFile("/proc/self/setgroups", "deny", freeDescriptorNumber);
+    writeFile("/proc/self/uid_map", formatIdMap(userId), freeDescriptorNumber);
+    writeFile("/proc/self/gid_map", formatIdMap(groupId), freeDescriptorNumber);
+  }
+
+  /**
+   * Enters a new mount namespace, whose mounts do not propagate to the old one. The next child
+   * becomes PID 1 of a new PID namespace.
+   */
+  public void createMountAndPidNamespaces() throws IOException {
+    addCall("create mount and PID namespaces", SystemCall.UNSHARE, CLONE_NEWNS | CLONE_NEWPID);
+    addMountCall("change the propagation of /", "none", Path.of("/"), "", MS_REC | MS_SLAVE, "");
+  }
+
+  /** Enters the mount and PID namespaces, and optionally the user namespace, of a pidfd. */
+  public void joinNamespaces(int pidDescriptorNumber, boolean includeUserNamespace) {
+    int flags = CLONE_NEWNS | CLONE_NEWPID | (includeUserNamespace ? CLONE_NEWUSER : 0);
+    addCall("join the namespaces", SystemCall.SETNS, pidDescriptorNumber, flags);
+  }
+
+  /** Lets programs keep {@code CAP_SYS_PTRACE}, which the process must have, and no other. */
+  public void keepTracingCapability() {
+    int mask = 1 << CAP_SYS_PTRACE;
+    addCall(
+        "set capabilities",
+        SystemCall.CAPSET,
+        chain.getArena().allocateFrom(JAVA_INT, LINUX_CAPABILITY_VERSION_3, 0).address(),
+        // The low and then the high words of the effective, permitted and inheritable sets.
+        chain.getArena().allocateFrom(JAVA_INT, mask, mask, mask, 0, 0, 0).address());
+    addCall(
+        "keep CAP_SYS_PTRACE",
+        SystemCall.PRCTL,
+        PR_CAP_AMBIENT,
+        PR_CAP_AMBIENT_RAISE,
+        CAP_SYS_PTRACE,
+        0,
+        0);
+  }
+
+  /** Ignores a failure, which the action that needs {@code directory} reports. */
+  public void tryCreateDirectory(Path directory) throws IOException {
+    chain.addUncheckedCall(
+        SystemCall.FUNCTION,
+        SystemCall.MKDIRAT.prependNumber(
+            Descriptor.AT_FDCWD, allocateString(directory.toString()), DIRECTORY_MODE));
+  }
+
+  /** Mounts a file system that has no backing device. */
+  public void mountFileSystem(String type, Path target, int flags, String options)
+      throws IOException {
+    addMountCall("mount " + type + " on " + target, "freezeframe", target, type, flags, options);
+  }
+
+  /** Makes {@code source} and the mounts below it visible at {@code target}. */
+  public void bindMount(Path source, Path target) throws IOException {
+    addMountCall(
+        "mount " + source + " on " + target, source.toString(), target, "", MS_BIND | MS_REC, "");
+  }
+
+  /** Changes the root directory of every process in the mount namespace. */
+  public void pivotRoot(Path newRoot, Path oldRootMountPoint) throws IOException {
+    addCall(
+        "make " + newRoot + " the root directory",
+        SystemCall.PIVOT_ROOT,
+        allocateString(newRoot.toString()),
+        allocateString(oldRootMountPoint.toString()));
+  }
+
+  public void changeDirectory(Path directory) throws IOException {
+    addCall(
+        "change to the directory " + directory,
+        SystemCall.CHDIR,
+        allocateString(directory.toString()));
+  }
+
+  /** Makes the kernel reap the children of the process, also after it executes a program. */
+  public void ignoreChildExits() {
+    setSignalIgnored(SIGCHLD, /* ignored= */ true);
+  }
+
+  /**
+   * Must be the last action.
+   *
+   * @param arguments the absolute path of the program, and its arguments
+   * @param environment entries of the form {@code NAME=VALUE}
+   */
+  public void executeProgram(List<String> arguments, List<String> environment) throws IOException {
+    chain.addCheckedCall(
+        "execute " + arguments.getFirst(),
+        /* returnsOnSuccess= */ false,
+        SystemCall.FUNCTION,
+        SystemCall.EXECVE.prependNumber(
+            allocateString(arguments.getFirst()),
+            allocateStrings(arguments),
+            allocateStrings(environment)));
+  }
+
+  void createProcessGroup() {
+    addCall("create a process group", SystemCall.SETPGID, 0, 0);
+  }
+
+  void setSignalIgnored(int signalNumber, boolean ignored) {
+    // The handler, which is SIG_IGN or SIG_DFL, and then the flags, the restorer and the mask.
+    long action = chain.getArena().allocateFrom(JAVA_LONG, ignored ? 1 : 0, 0, 0, 0).address();
+    addCall("set a signal's action", SystemCall.RT_SIGACTION, signalNumber, action, 0, Long.BYTES);
+  }
+
+  /**
+   * Writes ASCII text to an existing file.
+   *
+   * @param freeDescriptorNumber the lowest descriptor number that is not in use
+   */
+  public void writeFile(String path, String text, int freeDescriptorNumber) throws IOException {
+    addCall(
+        "open " + path,
+        SystemCall.OPENAT,
+        Descriptor.AT_FDCWD,
+        allocateString(path),
+        Descriptor.Access.WRITE.flags);
+    addCall(
+        "write " + path,
+        SystemCall.WRITE,
+        freeDescriptorNumber,
+        allocateString(text),
+        text.length());
+    addCall("close " + path, SystemCall.CLOSE, freeDescriptorNumber);
+  }
+
+  private static String formatIdMap(int id) {
+    return Integer.toUnsignedString(id) + " " + Integer.toUnsignedString(id) + " 1";
+  }
+
+  private void addMountCall(
+      String description, String source, Path target, String type, int flags, String options)
+      throws IOException {
+    addCall(
+        description,
+        SystemCall.MOUNT,
+        allocateString(source),
+        allocateString(target.toString()),
+        allocateString(type),
+        flags,
+        options.isEmpty() ? 0 : allocateString(options));
+  }
+
+  private void addCall(String description, SystemCall call, long... arguments) {
+    chain.addCheckedCall(
+        description,
+        /* returnsOnSuccess= */ true,
+        SystemCall.FUNCTION,
+        call.prependNumber(arguments));
+  }
+
+  private long allocateString(String text) throws IOException {
+    if (text.indexOf('\0') >= 0) {
+      throw new IOException("a path or an argument contains a NUL character");
+    }
+    return chain.getArena().allocateFrom(text).address();
+  }
+
+  private long allocateStrings(List<String> strings) throws IOException {
+    MemorySegment pointers = chain.getArena().allocate(JAVA_LONG, strings.size() + 1L);
+    for (int index = 0; index < strings.size(); index++) {
+      pointers.setAtIndex(JAVA_LONG, index, allocateString(strings.get(index)));
+    }
+    return pointers.address();
+  }
+}

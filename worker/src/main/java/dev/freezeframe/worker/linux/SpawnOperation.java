@@ -1,0 +1,161 @@
+package dev.freezeframe.worker.linux;
+
+import static java.lang.foreign.ValueLayout.JAVA_INT;
+import static java.lang.foreign.ValueLayout.JAVA_LONG;
+
+import java.io.IOException;
+import java.lang.foreign.Arena;
+import java.lang.foreign.MemorySegment;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+
+/**
+ * Starts programs that share a new process group and what a short-lived setup process has prepared,
+ * such as namespaces. They become children of the JVM, with no ignored or blocked signals.
+ */
+public final class SpawnOperation implements AutoCloseable {
+  private static final int CLONE_PARENT = 0x8000;
+  private static final int SIG_SETMASK = 2;
+  private static final long SIG_IGN = 1;
+
+  /** The JVM never changes these, and executing a program resets all other signals. */
+  private static final List<Integer> IGNORED_SIGNALS =
+      IntStream.rangeClosed(1, Long.SIZE).filter(SpawnOperation::isIgnored).boxed().toList();
+
+  private final ProcessSpawner spawner;
+  private final List<Descriptor> descriptors = new ArrayList<>();
+
+  /** Written by the kernel while the spawning thread is suspended, and 0 without a process. */
+  private final MemorySegment setupPid = Arena.ofAuto().allocate(JAVA_INT);
+
+  private boolean aborted;
+
+  /**
+   * @param inheritedDescriptors the setup process's descriptors, by number from 0. The caller may
+   *     close them once this constructor returns.
+   */
+  public SpawnOperation(ProcessSpawner spawner, List<Descriptor> inheritedDescriptors)
+      throws ErrnoException {
+    this.spawner = spawner;
+    try {
+      for (Descriptor descriptor : inheritedDescriptors) {
+        descriptors.add(descriptor.duplicate(inheritedDescriptors.size()));
+      }
+    } catch (ErrnoException e) {
+      close();
+      throw e;
+    }
+  }
+
+  /**
+   * Blocks the calling platform thread until every program is executing. After a failure, no
+   * process is left.
+   *
+   * @param setup the actions of the setup process
+   * @param programs for each process that the setup process then starts, the actions that end with
+   *     {@link SpawnActions#executeProgram}. One begins when the previous one is executing.
+   * @return the processes, in the order of {@code programs}
+   */
+  public List<ChildProcess> startPrograms(
+      SpawnActions.Source setup, List<SpawnActions.Source> programs) throws IOException {
+    try (Arena arena = Arena.ofConfined()) {
+      MemorySegment signalMask = arena.allocate(JAVA_LONG);
+      SystemCall.RT_SIGPROCMASK.invoke(
+          SIG_SETMASK, arena.allocate(JAVA_LONG).address(), signalMask.address(), Long.BYTES);
+      MemorySegment pids = arena.allocate(JAVA_INT, programs.size());
+      try {
+        CallChain chain = createChain(arena, setup, programs, pids);
+        checkNotAborted();
+        chain.runChildProcess(setupPid);
+        return adoptPrograms(chain, pids.toArray(JAVA_INT));
+      } finally {
+        SystemCall.RT_SIGPROCMASK.invoke(SIG_SETMASK, signalMask.address(), 0, Long.BYTES);
+      }
+    }
+  }
+
+  /** Kills the processes of an unfinished {@link #startPrograms}. Thread-safe. */
+  public synchronized void abort() {
+    aborted = true;
+    int pid = setupPid.get(JAVA_INT, 0);
+    if (pid > 0) {
+      Signal.KILL.sendToPid(pid);
+      Signal.KILL.sendToGroup(pid);
+    }
+  }
+
+  private CallChain createChain(
+      Arena arena,
+      SpawnActions.Source setup,
+      List<SpawnActions.Source> programs,
+      MemorySegment pids)
+      throws IOException {
+    var chain = new CallChain(arena);
+    var actions = new SpawnActions(chain);
+    actions.createProcessGroup();
+    // Before anything that can hang, or the worker's pipes and locks would outlive the worker.
+    actions.rearrangeDescriptors(descriptors.stream().map(Descriptor::getNumber).toList());
+    IGNORED_SIGNALS.forEach(signal -> actions.setSignalIgnored(signal, /* ignored= */ false));
+    setup.addActions(actions);
+    for (int index = 0; index < programs.size(); index++) {
+      var programChain = new CallChain(arena);
+      programs.get(index).addActions(new SpawnActions(programChain));
+      MemorySegment pid = pids.asSlice(index * JAVA_INT.byteSize(), JAVA_INT);
+      chain.addChildProcess(programChain, CLONE_PARENT, pid);
+    }
+    return chain;
+  }
+
+  private List<ChildProcess> adoptPrograms(CallChain chain, int[] pids) throws IOException {
+    List<ChildProcess> processes = new ArrayList<>();
+    try {
+      chain.checkResults();
+      checkNotAborted();
+      for (int pid : pids) {
+        processes.add(spawner.adoptChild(pid));
+      }
+      return processes;
+    } catch (IOException e) {
+      // The processes may still use the chain's memory, which must not be freed before they exit.
+      abort();
+      // In reverse, because PID 1 cannot exit before the rest of its namespace is reaped.
+      for (int index = pids.length - 1; index >= 0; index--) {
+        if (index < processes.size()) {
+          processes.get(index).reap();
+        } else if (pids[index] > 0) {
+          SystemCall.WAIT4.tryInvoke(pids[index]);
+        }
+      }
+      throw e;
+    } finally {
+      SystemCall.WAIT4.tryInvoke(takeSetupPid());
+    }
+  }
+
+  private synchronized void checkNotAborted() throws IOException {
+    if (aborted) {
+      throw new IOException("the start of the processes was aborted");
+    }
+  }
+
+  /** Keeps {@link #abort} from signaling the PID once it can be reused. */
+  private synchronized int takeSetupPid() {
+    int pid = setupPid.get(JAVA_INT, 0);
+    setupPid.set(JAVA_INT, 0, 0);
+    return pid;
+  }
+
+  private static boolean isIgnored(int signalNumber) {
+    try (Arena arena = Arena.ofConfined()) {
+      MemorySegment action = arena.allocate(JAVA_LONG, 4);
+      SystemCall.RT_SIGACTION.tryInvoke(signalNumber, 0, action.address(), Long.BYTES);
+      return action.get(JAVA_LONG, 0) == SIG_IGN;
+    }
+  }
+
+  @Override
+  public void close() {
+    descriptors.forEach(Descriptor::close);
+  }
+}

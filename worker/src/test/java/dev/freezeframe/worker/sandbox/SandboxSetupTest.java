@@ -1,0 +1,124 @@
+package dev.freezeframe.worker.sandbox;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.freezeframe.worker.linux.Descriptor;
+import dev.freezeframe.worker.linux.ProcessSpawner;
+import dev.freezeframe.worker.linux.ProcessTable;
+import dev.freezeframe.worker.linux.ProcessTags;
+import dev.freezeframe.worker.linux.Signal;
+import dev.freezeframe.worker.linux.SpawnActions;
+import dev.freezeframe.worker.linux.SpawnOperation;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Setups that fail or hang after their first program has started. */
+class SandboxSetupTest {
+  @TempDir private Path directory;
+  private long tag;
+
+  @BeforeEach
+  void allocateTag() throws IOException {
+    tag = new ProcessTags(directory).allocateTag();
+  }
+
+  @Test
+  void stopsAtFirstFailedAction() throws Exception {
+    try (SandboxSetup setup =
+        startSetup(
+            LauncherFixture.TIMEOUT,
+            actions -> {
+              actions.tryCreateDirectory(directory);
+              actions.changeDirectory(directory);
+              actions.changeDirectory(Path.of("missing"));
+              actions.tryCreateDirectory(directory.resolve("later"));
+            })) {
+      assertThatThrownBy(setup::waitForResult)
+          .hasMessageStartingWith("cannot change to the directory missing: ");
+    }
+    assertThat(directory.resolve("later")).doesNotExist();
+    assertThat(listTaggedPids()).isEmpty();
+  }
+
+  @Test
+  void reportsMissingProgram() throws Exception {
+    try (SandboxSetup setup =
+        startSetup(
+            LauncherFixture.TIMEOUT,
+            actions -> actions.executeProgram(List.of("/no/such/program"), List.of()))) {
+      assertThatThrownBy(setup::waitForResult)
+          .hasMessageStartingWith("cannot execute /no/such/program: ");
+    }
+    assertThat(listTaggedPids()).isEmpty();
+  }
+
+  @Test
+  void killsHungSetupAtTimeout() throws Exception {
+    try (SandboxSetup setup = startSetup(Duration.ofSeconds(1), createHangingActions())) {
+      assertThatThrownBy(setup::waitForResult).hasMessageContaining("did not finish within 1 s");
+    }
+    LauncherFixture.waitUntil(() -> listTaggedPids().isEmpty());
+  }
+
+  @Test
+  void abortsHungSetup() throws Exception {
+    try (SandboxSetup setup = startSetup(LauncherFixture.TIMEOUT, createHangingActions())) {
+      LauncherFixture.waitUntil(() -> listTaggedPids().size() == 3);
+
+      setup.abort();
+
+      assertThatThrownBy(setup::waitForResult).hasMessageContaining("killed");
+    }
+    assertThat(listTaggedPids()).isEmpty();
+  }
+
+  @Test
+  void failsIfProcessIsKilledBeforeItsLastAction() throws Exception {
+    try (SandboxSetup setup = startSetup(LauncherFixture.TIMEOUT, createHangingActions())) {
+      var processes = new ProcessTable();
+      LauncherFixture.waitUntil(() -> listTaggedPids().size() == 3);
+
+      listTaggedPids().stream()
+          .filter(pid -> pid != ProcessTable.readGroupId(pid))
+          .filter(pid -> !processes.readCommandLine(pid).endsWith("sleep 600"))
+          .forEach(Signal.KILL::sendToPid);
+
+      assertThatThrownBy(setup::waitForResult).hasMessageContaining("killed");
+    }
+    assertThat(listTaggedPids()).isEmpty();
+  }
+
+  /** Opening a FIFO blocks until it has a reader. */
+  private SpawnActions.Source createHangingActions() throws Exception {
+    String fifo = directory.resolve("fifo").toString();
+    assertThat(new ProcessBuilder("mkfifo", fifo).start().waitFor()).isZero();
+    return actions -> actions.writeFile(fifo, "text", 0);
+  }
+
+  private SandboxSetup startSetup(Duration timeout, SpawnActions.Source main) throws IOException {
+    List<String> sleep = List.of(ProcessSpawner.findProgram("sleep"), "600");
+    return new SandboxSetup(
+        new SpawnOperation(ProcessSpawner.getInstance(), List.of()),
+        Descriptor.createPipe(),
+        new SandboxSetup.Actions(
+            actions -> actions.setTag(tag),
+            Optional.of(actions -> actions.executeProgram(sleep, List.of())),
+            main),
+        Optional.empty(),
+        timeout);
+  }
+
+  /** Includes zombies. */
+  private List<Integer> listTaggedPids() {
+    return ProcessTable.listAllPids().stream()
+        .filter(pid -> ProcessTags.readTag(pid) == tag)
+        .toList();
+  }
+}
