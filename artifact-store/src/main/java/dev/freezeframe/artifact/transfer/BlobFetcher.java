@@ -15,6 +15,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -65,20 +66,27 @@ public final class BlobFetcher {
       Reservation reservation)
       throws IOException, InterruptedException {
     Map<Digest, List<WorkerAddress>> files = new LinkedHashMap<>();
+    Set<Digest> visitedDirectories = new HashSet<>();
     for (List<RemoteTree> level = trees; !level.isEmpty(); ) {
-      Map<Digest, List<WorkerAddress>> directories = new LinkedHashMap<>();
+      Map<Digest, List<WorkerAddress>> directoryBlobs = new LinkedHashMap<>();
+      List<RemoteTree> directories = new ArrayList<>();
       for (RemoteTree tree : level) {
-        FileTrees.findBlob(tree.entry())
+        FileEntry entry = tree.entry();
+        FileTrees.findBlob(entry)
             .ifPresent(
                 digest ->
-                    (tree.entry().hasFile() ? files : directories)
-                        .putIfAbsent(digest, tree.holders()));
+                    (entry.hasFile() ? files : directoryBlobs).putIfAbsent(digest, tree.holders()));
+        if (entry.hasDirectory() && visitedDirectories.add(entry.getDirectory())) {
+          directories.add(tree);
+        }
       }
-      fetchBlobs(directories, reservation);
+      if (!directoryBlobs.isEmpty()) {
+        fetchBlobs(directoryBlobs, reservation);
+      }
       level = new ArrayList<>();
-      for (Map.Entry<Digest, List<WorkerAddress>> directory : directories.entrySet()) {
-        for (FileEntry child : store.readDirectory(directory.getKey()).getEntriesList()) {
-          level.add(new RemoteTree(child, directory.getValue()));
+      for (RemoteTree directory : directories) {
+        for (FileEntry child : FileTrees.readEntries(directory.entry(), store)) {
+          level.add(new RemoteTree(child, directory.holders()));
         }
       }
     }

@@ -46,11 +46,15 @@ final class BundleReceiver {
   }
 
   /** Returns the receipt for the pinned bundle. */
-  Incarnation receiveBundle(PinnedBundles pins) throws IOException {
+  Incarnation receiveBundle(PinnedBundles pins, OutputStream replies) throws IOException {
     try (Reservation reservation = store.createReservation()) {
       while (true) {
         PutFrame frame = BlobFrames.readMessage(input, PutFrame.parser());
         if (frame.hasPin()) {
+          if (request.getReportsStorage()) {
+            Incarnation.getDefaultInstance().writeDelimitedTo(replies);
+            replies.flush();
+          }
           return pins.pinBundle(frame.getPin());
         }
         if (!frame.hasOffer() && BlobStore.isSmall(frame.getBlobSizeBytes())) {

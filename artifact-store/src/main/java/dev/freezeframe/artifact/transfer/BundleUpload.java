@@ -14,6 +14,7 @@ public final class BundleUpload implements AutoCloseable {
   private final PeerStream stream;
 
   private final Optional<BlobOffer> offerTemplate;
+  private Incarnation lastReply = Incarnation.getDefaultInstance();
 
   BundleUpload(PeerStream stream, Optional<BlobOffer> offerTemplate) {
     this.stream = stream;
@@ -47,9 +48,18 @@ public final class BundleUpload implements AutoCloseable {
     getOutput().flush();
   }
 
+  /** Waits until the worker can serve the blobs, which may be before they are durable. */
+  public void awaitStorage() throws IOException {
+    // Unless the worker reports the storage separately, this is the receipt.
+    lastReply = stream.readMessage(Incarnation.parser());
+  }
+
   /** Waits until the bundle is durable on the worker. */
   public Incarnation awaitReceipt() throws IOException {
-    return stream.readMessage(Incarnation.parser());
+    while (lastReply.equals(Incarnation.getDefaultInstance())) {
+      lastReply = stream.readMessage(Incarnation.parser());
+    }
+    return lastReply;
   }
 
   @Override

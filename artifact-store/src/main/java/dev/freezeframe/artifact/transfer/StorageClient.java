@@ -121,7 +121,8 @@ public final class StorageClient {
 
   public BundleUpload startUpload(WorkerAddress worker) throws RpcException {
     return new BundleUpload(
-        openUploadStream(worker, PutRequest.getDefaultInstance()), Optional.empty());
+        openUploadStream(worker, PutRequest.newBuilder().setReportsStorage(true).build()),
+        Optional.empty());
   }
 
   /**

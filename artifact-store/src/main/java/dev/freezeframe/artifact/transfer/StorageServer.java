@@ -19,9 +19,9 @@ import dev.freezeframe.protocol.files.FileTrees;
 import dev.freezeframe.transport.rpc.RpcErrorCode;
 import dev.freezeframe.transport.rpc.RpcException;
 import dev.freezeframe.transport.rpc.RpcServer;
+import dev.freezeframe.transport.rpc.RpcStream;
 import dev.freezeframe.transport.rpc.StreamMethod;
 import java.io.IOException;
-import java.io.InputStream;
 import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -39,10 +39,10 @@ public final class StorageServer {
   private final BlobSender sender;
   private final AtomicInteger largeUploadCount = new AtomicInteger();
 
-  /** Computes the only reply of a stream. */
+  /** Computes the last reply of a stream. */
   @FunctionalInterface
   public interface ReplyHandler<Q> {
-    MessageLite computeReply(Q request, InputStream input) throws IOException, InterruptedException;
+    MessageLite computeReply(Q request, RpcStream stream) throws IOException, InterruptedException;
   }
 
   /** While {@code isBusy} holds, the worker forwards no large blobs between other workers. */
@@ -71,9 +71,10 @@ public final class StorageServer {
     registerHandler(
         server,
         StorageMethods.PUT_BLOBS,
-        (request, input) ->
-            new BundleReceiver(store, fetcher.getClient(), request, input, largeUploadCount)
-                .receiveBundle(pins));
+        (request, stream) ->
+            new BundleReceiver(
+                    store, fetcher.getClient(), request, stream.getInputStream(), largeUploadCount)
+                .receiveBundle(pins, stream.getOutputStream()));
     registerHandler(server, StorageMethods.PREFETCH, (request, _) -> prefetchInputs(request));
     registerHandler(
         server, StorageMethods.FIND_MISSING, (request, _) -> findMissing(request.getDigestsList()));
@@ -95,9 +96,7 @@ public final class StorageServer {
         method,
         (_, request, stream) -> {
           try {
-            handler
-                .computeReply(request, stream.getInputStream())
-                .writeDelimitedTo(stream.getOutputStream());
+            handler.computeReply(request, stream).writeDelimitedTo(stream.getOutputStream());
           } catch (IOException e) {
             throw e instanceof RpcException
                 ? e

@@ -22,10 +22,9 @@ final class Depfiles {
       return Optional.empty();
     }
     try {
-      // Interned, because most headers appear in thousands of depfiles.
       return Optional.of(
           DepfileParser.parseInputs(new String(Files.readAllBytes(depfile), UTF_8)).stream()
-              .map(input -> graph.unifyPath(input).intern())
+              .map(graph::unifyPath)
               .filter(
                   input ->
                       graph

@@ -1,17 +1,18 @@
 package dev.freezeframe.client.ninja;
 
-import static java.util.Objects.requireNonNull;
-
 import dev.freezeframe.protocol.BuildState;
 import dev.freezeframe.protocol.Digest;
 import dev.freezeframe.protocol.HashedFile;
+import dev.freezeframe.protocol.files.Digests;
 import dev.freezeframe.protocol.files.ScannedBlobs;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
+import java.security.MessageDigest;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.HexFormat;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
@@ -25,70 +26,110 @@ final class FileDigests {
   /** A file that has just changed can change again within one tick of its file system's clock. */
   private static final Duration TIMESTAMP_GRANULARITY = Duration.ofSeconds(2);
 
-  private final Map<String, HashedFile> previous;
-  private final Map<String, HashedFile> current;
+  private final BuildState previous;
+  private final Map<String, HashedFile> files;
+  private final Map<String, Digest> packs;
 
-  private FileDigests(Map<String, HashedFile> previous, Map<String, HashedFile> current) {
+  /** No file is read before this time, so one with an earlier ctime has a reliable one. */
+  private final long maxStableTimeNanos =
+      FileTime.from(Instant.now().minus(TIMESTAMP_GRANULARITY)).to(TimeUnit.NANOSECONDS);
+
+  private FileDigests(BuildState previous, BuildState current) {
     this.previous = previous;
-    this.current = new ConcurrentHashMap<>(current);
+    this.files = new ConcurrentHashMap<>(current.getFilesMap());
+    this.packs = new ConcurrentHashMap<>(current.getPacksMap());
   }
 
   /** Hashes only the files whose ctime differs from that in {@code state}. */
   static FileDigests forNewRun(BuildState state) {
-    return new FileDigests(state.getFilesMap(), Map.of());
+    return new FileDigests(state, BuildState.getDefaultInstance());
   }
 
   static FileDigests forSubmittedRun(BuildState state) {
-    return new FileDigests(Map.of(), state.getFilesMap());
+    return new FileDigests(BuildState.getDefaultInstance(), state);
   }
 
   /** {@code file} must be the real path of a regular file. */
   Digest getDigest(Path file) throws IOException {
-    HashedFile hashed = current.get(file.toString());
-    if (hashed == null) {
-      hashed = current.merge(file.toString(), hashFile(file, previous), (first, _) -> first);
-    }
-    return hashed.getDigest();
+    Optional<Digest> known = findDigest(file);
+    return known.isPresent() ? known.get() : getDigest(FileStatus.readStatus(file));
+  }
+
+  Digest getDigest(FileStatus file) throws IOException {
+    Optional<Digest> cached = findCachedDigest(file);
+    return cached.isPresent() ? cached.get() : recordDigest(file, hashFile(file));
   }
 
   /** Returns the digest that the run has seen, without reading the file. */
   Optional<Digest> findDigest(Path file) {
-    return Optional.ofNullable(current.get(file.toString())).map(HashedFile::getDigest);
+    return Optional.ofNullable(files.get(file.toString())).map(HashedFile::getDigest);
+  }
+
+  /** Like {@link #findDigest}, but adopts the previous run's digest of an unchanged file. */
+  Optional<Digest> findCachedDigest(FileStatus file) {
+    String path = file.path().toString();
+    HashedFile hashed = previous.getFilesOrDefault(path, HashedFile.getDefaultInstance());
+    if (isUnchanged(file, hashed)) {
+      files.putIfAbsent(path, hashed);
+    }
+    return findDigest(file.path());
+  }
+
+  /** Returns the first digest of the file in this run, which is usually {@code digest}. */
+  Digest recordDigest(FileStatus file, Digest digest) {
+    HashedFile hashed =
+        HashedFile.newBuilder()
+            .setDigest(digest)
+            .setInode(file.inode())
+            .setChangeTimeNs(
+                file.changeTimeNanos() < maxStableTimeNanos ? file.changeTimeNanos() : 0)
+            .build();
+    HashedFile first = files.putIfAbsent(file.path().toString(), hashed);
+    return first == null ? digest : first.getDigest();
   }
 
   /**
    * Returns the digest that the file has now, which may differ from the one that the run has seen.
    */
   Digest readCurrentDigest(Path file) throws IOException {
-    return hashFile(file, current).getDigest();
+    FileStatus status = FileStatus.readStatus(file);
+    HashedFile hashed = files.getOrDefault(file.toString(), HashedFile.getDefaultInstance());
+    return isUnchanged(status, hashed) ? hashed.getDigest() : hashFile(status);
   }
 
   /** Records that a task or a restart has replaced the file within the run. */
   void replaceDigest(Path file, Digest digest) {
-    current.put(file.toString(), HashedFile.newBuilder().setDigest(digest).build());
+    files.put(file.toString(), HashedFile.newBuilder().setDigest(digest).build());
+  }
+
+  /** Returns the digest of the concatenation of {@code parts}, if the previous run has had it. */
+  Optional<Digest> findPackDigest(List<Digest> parts) {
+    return Optional.ofNullable(previous.getPacksMap().get(computePackKey(parts)));
+  }
+
+  void recordPackDigest(List<Digest> parts, Digest pack) {
+    packs.put(computePackKey(parts), pack);
   }
 
   void writeTo(BuildState.Builder state) {
-    state.putAllFiles(current);
+    state.putAllFiles(files).putAllPacks(packs);
   }
 
-  private static HashedFile hashFile(Path file, Map<String, HashedFile> cache) throws IOException {
-    Map<String, Object> attributes = Files.readAttributes(file, "unix:ctime,ino,size");
-    FileTime changeTime = (FileTime) requireNonNull(attributes.get("ctime"));
-    long changeTimeNanos = changeTime.to(TimeUnit.NANOSECONDS);
-    long inode = (long) requireNonNull(attributes.get("ino"));
-    HashedFile cached = cache.get(file.toString());
-    if (cached != null
-        && cached.getChangeTimeNs() == changeTimeNanos
-        && changeTimeNanos != 0
-        && cached.getInode() == inode) {
-      return cached;
+  private static String computePackKey(List<Digest> parts) {
+    MessageDigest hash = Digests.createHash();
+    for (Digest part : parts) {
+      hash.update(part.getSha256().toByteArray());
     }
-    boolean stable = changeTime.toInstant().plus(TIMESTAMP_GRANULARITY).isBefore(Instant.now());
-    return HashedFile.newBuilder()
-        .setDigest(new ScannedBlobs().addFile(file, (long) requireNonNull(attributes.get("size"))))
-        .setInode(inode)
-        .setChangeTimeNs(stable ? changeTimeNanos : 0)
-        .build();
+    return HexFormat.of().formatHex(hash.digest());
+  }
+
+  private static boolean isUnchanged(FileStatus file, HashedFile hashed) {
+    return hashed.getChangeTimeNs() != 0
+        && hashed.getChangeTimeNs() == file.changeTimeNanos()
+        && hashed.getInode() == file.inode();
+  }
+
+  private static Digest hashFile(FileStatus file) throws IOException {
+    return new ScannedBlobs().addFile(file.path(), file.sizeBytes());
   }
 }

@@ -6,6 +6,7 @@ import dev.freezeframe.api.ErrorCode;
 import dev.freezeframe.api.run.RunStatus;
 import dev.freezeframe.api.task.TaskStatus;
 import dev.freezeframe.client.ClientException;
+import dev.freezeframe.client.ParallelCalls;
 import dev.freezeframe.client.storage.DownloadClient;
 import dev.freezeframe.protocol.BuildResultRequest;
 import dev.freezeframe.protocol.BuildResults;
@@ -26,8 +27,6 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutionException;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
@@ -136,13 +135,11 @@ final class ResultDownloader {
           createRequest().setShardIndex(index).setShardCount(SHARD_COUNT).build();
       downloads.add(() -> client.downloadBuildResults(run, request, stagingDirectory));
     }
-    try (ExecutorService executor = Executors.newFixedThreadPool(SHARD_COUNT)) {
-      for (Future<BuildResults> shard : executor.invokeAll(downloads)) {
-        try {
-          addResults(shard.get());
-        } catch (ExecutionException | IOException _) {
-          // The last download repeats this one, and reports a failure that persists.
-        }
+    for (Future<BuildResults> shard : ParallelCalls.runAll(downloads)) {
+      try {
+        addResults(shard.get());
+      } catch (ExecutionException | IOException _) {
+        // The last download repeats this one, and reports a failure that persists.
       }
     }
   }

@@ -1,10 +1,9 @@
 package dev.freezeframe.client.ninja;
 
-import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
-
-import dev.freezeframe.protocol.Digest;
+import com.google.protobuf.ByteString;
 import dev.freezeframe.protocol.Directory;
 import dev.freezeframe.protocol.FileEntry;
+import dev.freezeframe.protocol.files.Digests;
 import dev.freezeframe.protocol.files.LocalFiles;
 import dev.freezeframe.protocol.files.ScannedBlobs;
 import dev.freezeframe.protocol.files.TreeScanner;
@@ -13,80 +12,127 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
-import java.nio.file.attribute.PosixFileAttributes;
-import java.nio.file.attribute.PosixFilePermission;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
-import java.util.concurrent.TimeUnit;
+import java.util.concurrent.ForkJoinTask;
+import java.util.function.Function;
 import java.util.stream.Stream;
 
 /**
  * Turns source and build directories into Merkle trees, in parallel and with cached digests. Unlike
- * a {@link TreeScanner} it records modification times and leaves out sockets, FIFOs and devices.
+ * a {@link TreeScanner} it records modification times, stores small files and directories without
+ * blobs of their own, and leaves out sockets, FIFOs and devices.
  */
 final class RootScanner {
-  /** A blob costs each worker a file of its own, which takes far longer than sending this again. */
-  private static final int MAX_INLINE_FILE_BYTES = 1024;
+  private static final int MAX_INLINE_DIRECTORY_BYTES = 32 << 10;
 
-  private final FileDigests digests;
+  /** {@code children} are sorted by name. */
+  private record Node(String name, FileStatus status, List<Node> children, String linkTarget) {}
+
   private final Set<Path> excludedPaths;
   private final ScannedBlobs blobs;
+  private final FilePacker packer;
 
   RootScanner(FileDigests digests, Set<Path> excludedPaths, ScannedBlobs blobs) {
-    this.digests = digests;
     this.excludedPaths = excludedPaths;
     this.blobs = blobs;
+    this.packer = new FilePacker(digests, blobs);
+  }
+
+  static InvalidWorkflowException createReadError(Path file, IOException cause) {
+    return new InvalidWorkflowException(
+        "cannot upload " + file + " (" + cause + "); --exclude leaves it out");
   }
 
   FileEntry scanRoot(Path root) throws IOException {
+    List<Node> children = listDirectory(root);
+    List<FileStatus> files = new ArrayList<>();
+    collectFiles(children, files);
+    packer.addFiles(files);
     return FileEntry.newBuilder()
         .setPath(root.toString())
-        .setDirectory(scanDirectory(root))
+        .setDirectory(blobs.addContent(serializeDirectory(children)))
         .build();
   }
 
-  private Digest scanDirectory(Path directory) throws IOException {
-    List<FileEntry> entries =
-        LocalFiles.listChildren(directory).parallelStream()
-            .filter(child -> !excludedPaths.contains(child))
-            .flatMap(child -> scanChild(child).stream())
-            .sorted(Comparator.comparing(FileEntry::getPath))
-            .toList();
-    return blobs.addContent(Directory.newBuilder().addAllEntries(entries).build().toByteString());
+  private List<Node> listDirectory(Path directory) throws IOException {
+    List<Node> children = mapInParallel(LocalFiles.listChildren(directory), this::readNode);
+    children.sort(Comparator.comparing(Node::name));
+    return children;
   }
 
-  private Optional<FileEntry> scanChild(Path file) {
+  private Optional<Node> readNode(Path file) {
+    if (excludedPaths.contains(file)) {
+      return Optional.empty();
+    }
     try {
-      PosixFileAttributes attributes =
-          Files.readAttributes(file, PosixFileAttributes.class, NOFOLLOW_LINKS);
-      FileEntry.Builder entry =
-          FileEntry.newBuilder().setPath(TreeScanner.decodePath(file.getFileName(), file));
-      if (attributes.isRegularFile()) {
-        entry
-            .setFile(digests.getDigest(file))
-            .setExecutable(attributes.permissions().contains(PosixFilePermission.OWNER_EXECUTE))
-            .setModifiedTimeNs(attributes.lastModifiedTime().to(TimeUnit.NANOSECONDS));
-        blobs.addHashedFile(file, entry.getFile());
-        if (entry.getFile().getSizeBytes() <= MAX_INLINE_FILE_BYTES) {
-          entry.setInlineContent(blobs.readContent(entry.getFile()));
-        }
-      } else if (attributes.isSymbolicLink()) {
-        entry.setSymlinkTarget(TreeScanner.decodePath(Files.readSymbolicLink(file), file));
-      } else if (attributes.isDirectory() && !holdsClusterKeys(file)) {
-        entry.setDirectory(scanDirectory(file));
-      } else {
-        return Optional.empty();
+      FileStatus status = FileStatus.readStatus(file);
+      String name = TreeScanner.decodePath(file.getFileName(), file);
+      if (status.isRegularFile()) {
+        return Optional.of(new Node(name, status, List.of(), ""));
       }
-      return Optional.of(entry.build());
+      if (status.isSymbolicLink()) {
+        String target = TreeScanner.decodePath(Files.readSymbolicLink(file), file);
+        return Optional.of(new Node(name, status, List.of(), target));
+      }
+      return status.isDirectory() && !holdsClusterKeys(file)
+          ? Optional.of(new Node(name, status, listDirectory(file), ""))
+          : Optional.empty();
     } catch (NoSuchFileException _) {
       // A temporary file has been deleted since its directory was listed.
       return Optional.empty();
     } catch (IOException e) {
-      throw new InvalidWorkflowException(
-          "cannot upload " + file + " (" + e + "); --exclude leaves it out");
+      throw createReadError(file, e);
     }
+  }
+
+  private static void collectFiles(List<Node> nodes, List<FileStatus> files) {
+    for (Node node : nodes) {
+      if (node.status().isRegularFile()) {
+        files.add(node.status());
+      }
+      collectFiles(node.children(), files);
+    }
+  }
+
+  private ByteString serializeDirectory(List<Node> children) {
+    return Directory.newBuilder()
+        .addAllEntries(
+            mapInParallel(
+                children,
+                child -> describeNode(child).map(entry -> entry.setPath(child.name()).build())))
+        .build()
+        .toByteString();
+  }
+
+  private Optional<FileEntry.Builder> describeNode(Node node) {
+    if (node.status().isRegularFile()) {
+      return packer.removeEntry(node.status().path());
+    }
+    FileEntry.Builder entry = FileEntry.newBuilder();
+    if (node.status().isSymbolicLink()) {
+      return Optional.of(entry.setSymlinkTarget(node.linkTarget()));
+    }
+    ByteString content = serializeDirectory(node.children());
+    return Optional.of(
+        content.size() <= MAX_INLINE_DIRECTORY_BYTES
+            ? entry.setDirectory(Digests.computeDigest(content)).setInlineContent(content)
+            : entry.setDirectory(blobs.addContent(content)));
+  }
+
+  /** Returns the results that are present, in the order of {@code items}. */
+  private static <T, R> List<R> mapInParallel(List<T> items, Function<T, Optional<R>> function) {
+    List<R> results = new ArrayList<>(items.size());
+    // While the pool has a backlog, splitting a directory among threads only costs time.
+    if (ForkJoinTask.getSurplusQueuedTaskCount() > 0 || items.size() == 1) {
+      items.forEach(item -> function.apply(item).ifPresent(results::add));
+    } else {
+      items.parallelStream().map(function).toList().forEach(item -> item.ifPresent(results::add));
+    }
+    return results;
   }
 
   /**

@@ -41,11 +41,10 @@ record SourceBundle(ByteString manifest, Digest manifestDigest, BlobSource blobs
     }
   }
 
-  /** Writes the {@code missing} blobs, of which the manifest is the first, and then the pin. */
+  /** Writes the {@code missing} blobs, and then the pin. */
   void writeFrames(List<Digest> missing, OutputStream connection) throws IOException {
     OutputStream output = new BufferedOutputStream(connection, Digests.CHUNK_BYTES);
-    // Reversed, so that the arrival of the manifest shows that the upload is complete.
-    for (Digest digest : missing.reversed()) {
+    for (Digest digest : missing) {
       BlobFrames.writeBlob(digest, this, output);
     }
     PutFrame.newBuilder().setPin(toBundle()).build().writeDelimitedTo(output);

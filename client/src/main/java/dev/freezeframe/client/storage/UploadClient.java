@@ -8,6 +8,7 @@ import dev.freezeframe.api.storage.UploadResult;
 import dev.freezeframe.client.ApiCall;
 import dev.freezeframe.client.ClientException;
 import dev.freezeframe.client.ClusterConnection;
+import dev.freezeframe.client.ParallelCalls;
 import dev.freezeframe.protocol.DigestList;
 import dev.freezeframe.protocol.FileEntry;
 import dev.freezeframe.protocol.UploadPlan;
@@ -20,9 +21,6 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
-import java.util.concurrent.ExecutionException;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 
 /** Saves source files on two machines, sending only the blobs that those lack. */
@@ -113,14 +111,12 @@ public final class UploadClient {
       entries.forEach(entry -> partPlan.addMissing(entry.getFile()));
       uploads.add(() -> sendBundle(part, partPlan.build(), /* edgeCount= */ 0));
     }
-    try (ExecutorService executor = Executors.newFixedThreadPool(STREAM_COUNT)) {
-      for (Future<String> upload : executor.invokeAll(uploads)) {
-        upload.get();
+    for (Future<String> upload : ParallelCalls.runAll(uploads)) {
+      if (upload.state() == Future.State.FAILED) {
+        throw upload.exceptionNow() instanceof RuntimeException cause
+            ? cause
+            : new IllegalStateException("a part of the upload failed", upload.exceptionNow());
       }
-    } catch (ExecutionException e) {
-      throw e.getCause() instanceof RuntimeException cause
-          ? cause
-          : new IllegalStateException("a part of the upload failed", e);
     }
   }
 

@@ -19,12 +19,13 @@ public final class StorageService implements AutoCloseable {
 
   private StorageService(
       StorageClient client, CoordinatorService coordinator, CoordinatorConfig config) {
-    this.uploads = new UploadService(coordinator, client);
+    LayerPrefetcher layerPrefetcher = new LayerPrefetcher(client);
+    this.uploads = new UploadService(coordinator, client, layerPrefetcher);
     this.routes = new StorageRoutes(coordinator, client, uploads);
     RecentRunViews recentViews = new RecentRunViews(coordinator);
     this.prefetcher = new InputPrefetcher(coordinator, client, recentViews);
     this.specifications =
-        new SpecificationService(coordinator, recentViews, prefetcher, new LayerPrefetcher(client));
+        new SpecificationService(coordinator, recentViews, prefetcher, layerPrefetcher);
     this.maintenance = StorageMaintenance.start(coordinator, client, config);
   }
 

@@ -4,6 +4,7 @@ import dev.freezeframe.protocol.BuildWorkspace;
 import dev.freezeframe.protocol.Digest;
 import dev.freezeframe.protocol.FileEntry;
 import dev.freezeframe.protocol.files.BlobSource;
+import dev.freezeframe.protocol.files.FileTrees;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayDeque;
@@ -37,8 +38,7 @@ final class SubmittedFiles {
     Optional<FileEntry> parent = findEntry(parentPath).filter(FileEntry::hasDirectory);
     return parent.isEmpty()
         ? parent
-        : Optional.ofNullable(
-            readChildren(parent.get().getDirectory()).get(path.getFileName().toString()));
+        : Optional.ofNullable(readChildren(parent.get()).get(path.getFileName().toString()));
   }
 
   /** Normalizes {@code path} and resolves the submitted symbolic links in it. */
@@ -61,13 +61,13 @@ final class SubmittedFiles {
     return resolved;
   }
 
-  private Map<String, FileEntry> readChildren(Digest directory) throws IOException {
-    Map<String, FileEntry> children = directories.get(directory);
+  private Map<String, FileEntry> readChildren(FileEntry directory) throws IOException {
+    Map<String, FileEntry> children = directories.get(directory.getDirectory());
     if (children == null) {
       children =
-          blobs.readDirectory(directory).getEntriesList().stream()
+          FileTrees.readEntries(directory, blobs).stream()
               .collect(Collectors.toMap(FileEntry::getPath, entry -> entry, (_, later) -> later));
-      directories.put(directory, children);
+      directories.put(directory.getDirectory(), children);
     }
     return children;
   }

@@ -57,9 +57,6 @@ final class UploadService implements SourceUploads {
 
   private static final Duration PLACEMENT_RETRY_DELAY = Duration.ofMillis(100);
 
-  private static final Duration MANIFEST_POLL_INTERVAL = Duration.ofMillis(10);
-  private static final int MAX_MANIFEST_POLLS = 100;
-
   private record RecentUpload(SavedBundle saved, long pinnedNanos) {}
 
   private final CoordinatorService coordinator;
@@ -67,10 +64,11 @@ final class UploadService implements SourceUploads {
   private final LayerPrefetcher layerPrefetcher;
   private final Map<String, RecentUpload> recentUploads = new ConcurrentHashMap<>();
 
-  UploadService(CoordinatorService coordinator, StorageClient client) {
+  UploadService(
+      CoordinatorService coordinator, StorageClient client, LayerPrefetcher layerPrefetcher) {
     this.coordinator = coordinator;
     this.client = client;
-    this.layerPrefetcher = new LayerPrefetcher(client);
+    this.layerPrefetcher = layerPrefetcher;
   }
 
   /** Chooses the workers for {@code placementKey} and asks them which blobs they lack. */
@@ -109,6 +107,8 @@ final class UploadService implements SourceUploads {
       first.requestPin(bundle);
       second.requestPin(bundle);
       if (edgeCount > 0) {
+        first.awaitStorage();
+        second.awaitStorage();
         Thread.startVirtualThread(() -> prefetchLayer(manifest, workers, edgeCount));
       }
       SavedBundle saved =
@@ -140,19 +140,14 @@ final class UploadService implements SourceUploads {
     }
   }
 
-  /** Overlaps the layer with the sync and the submission. A client sends the manifest last. */
+  /** Overlaps the layer with the sync and the submission. */
   private void prefetchLayer(Digest manifest, List<WorkerAddress> holders, long edgeCount) {
     try {
       List<WorkerAddress> targets =
           LayerPrefetcher.selectTargets(Futures.await(coordinator.getWorkers()), edgeCount);
-      for (int pollCount = 0; pollCount < MAX_MANIFEST_POLLS && !targets.isEmpty(); pollCount++) {
-        Thread.sleep(MANIFEST_POLL_INTERVAL);
-        if (client.findMissing(holders.getFirst(), List.of(manifest)).isEmpty()
-            && client.findMissing(holders.getLast(), List.of(manifest)).isEmpty()) {
-          BlobSource blobs = Holders.createBlobSource(client, holders, "the upload");
-          layerPrefetcher.prefetchUpload(blobs.readDirectory(manifest), holders, targets);
-          return;
-        }
+      if (!targets.isEmpty()) {
+        BlobSource blobs = Holders.createBlobSource(client, holders, "the upload");
+        layerPrefetcher.prefetchUpload(blobs.readDirectory(manifest), holders, targets);
       }
     } catch (IOException | InterruptedException | ApiException | RefusalException _) {
       // The first attempt on each worker creates the layer.

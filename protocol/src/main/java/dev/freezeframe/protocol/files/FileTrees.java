@@ -2,6 +2,7 @@ package dev.freezeframe.protocol.files;
 
 import dev.freezeframe.protocol.Bundle;
 import dev.freezeframe.protocol.Digest;
+import dev.freezeframe.protocol.Directory;
 import dev.freezeframe.protocol.FileEntry;
 import java.io.IOException;
 import java.util.ArrayDeque;
@@ -22,13 +23,25 @@ public final class FileTrees {
         && (path.length() == ancestor.length() || path.charAt(ancestor.length()) == '/');
   }
 
-  /** Returns the blob that {@code entry} refers to. A symbolic link or an inline file has none. */
+  /** Returns the blob with the content of {@code entry}. A link or an inline entry has none. */
   public static Optional<Digest> findBlob(FileEntry entry) {
+    if (entry.hasInlineContent()) {
+      return Optional.empty();
+    }
     return switch (entry.getContentCase()) {
-      case FILE -> entry.hasInlineContent() ? Optional.empty() : Optional.of(entry.getFile());
+      case FILE -> Optional.of(entry.hasPacked() ? entry.getPacked().getPack() : entry.getFile());
       case DIRECTORY -> Optional.of(entry.getDirectory());
       case SYMLINK_TARGET, DELETED, CONTENT_NOT_SET -> Optional.empty();
     };
+  }
+
+  /** Returns the entries of {@code directory}, whose paths are single names. */
+  public static List<FileEntry> readEntries(FileEntry directory, BlobSource blobs)
+      throws IOException {
+    return (directory.hasInlineContent()
+            ? Directory.parseFrom(directory.getInlineContent())
+            : blobs.readDirectory(directory.getDirectory()))
+        .getEntriesList();
   }
 
   /** Returns the entries of a directory with their full paths. Other entries have no children. */
@@ -37,7 +50,7 @@ public final class FileTrees {
     if (!parent.hasDirectory()) {
       return List.of();
     }
-    return blobs.readDirectory(parent.getDirectory()).getEntriesList().stream()
+    return readEntries(parent, blobs).stream()
         .map(child -> child.toBuilder().setPath(parent.getPath() + "/" + child.getPath()).build())
         .toList();
   }
@@ -60,7 +73,7 @@ public final class FileTrees {
       FileEntry entry = pending.remove();
       findBlob(entry).ifPresent(digests::add);
       if (entry.hasDirectory() && visitedDirectories.add(entry.getDirectory())) {
-        pending.addAll(blobs.readDirectory(entry.getDirectory()).getEntriesList());
+        pending.addAll(readEntries(entry, blobs));
       }
     }
     return digests;

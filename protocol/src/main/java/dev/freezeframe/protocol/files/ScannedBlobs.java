@@ -9,6 +9,7 @@ import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 
@@ -30,6 +31,17 @@ public final class ScannedBlobs implements BlobSink, BlobSource {
   /** Adds a file whose digest is known. Its content is verified when it is read. */
   public void addHashedFile(Path file, Digest digest) {
     sources.putIfAbsent(digest, (_, output) -> copyFile(file, digest, output));
+  }
+
+  /** Adds a blob that is the concatenation of {@code parts}, which must have been added. */
+  public void addConcatenation(Digest digest, List<Digest> parts) {
+    sources.putIfAbsent(
+        digest,
+        (_, output) -> {
+          for (Digest part : parts) {
+            copyBlob(part, output);
+          }
+        });
   }
 
   @Override
@@ -59,7 +71,7 @@ public final class ScannedBlobs implements BlobSink, BlobSource {
     }
   }
 
-  private static InvalidTreeException createChangedException(Path file) {
+  public static InvalidTreeException createChangedException(Path file) {
     return new InvalidTreeException(file + " changed while it was being read");
   }
 }

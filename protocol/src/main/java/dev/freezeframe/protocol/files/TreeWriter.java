@@ -70,7 +70,8 @@ public final class TreeWriter {
     }
   }
 
-  private OutputStream createFile(FileEntry entry) throws IOException {
+  /** Replaces whatever is at the path of {@code entry} with an empty file, and opens it. */
+  public OutputStream createFile(FileEntry entry) throws IOException {
     FileAttribute<?> mode = entry.getExecutable() ? EXECUTABLE_MODE : REGULAR_MODE;
     SeekableByteChannel file;
     try {
@@ -85,10 +86,21 @@ public final class TreeWriter {
     if (!checkedDirectories.contains(path)) {
       Path directory = createParents(path);
       if (!Files.isDirectory(directory, NOFOLLOW_LINKS)) {
+        replaceWithDirectory(directory);
+      }
+      checkedDirectories.add(path);
+    }
+  }
+
+  /** Tolerates another writer that creates the same new directory concurrently. */
+  private static void replaceWithDirectory(Path directory) throws IOException {
+    try {
+      Files.createDirectory(directory);
+    } catch (FileAlreadyExistsException _) {
+      if (!Files.isDirectory(directory, NOFOLLOW_LINKS)) {
         Files.deleteIfExists(directory);
         Files.createDirectory(directory);
       }
-      checkedDirectories.add(path);
     }
   }
 

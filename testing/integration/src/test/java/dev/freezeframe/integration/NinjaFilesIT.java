@@ -14,6 +14,7 @@ import java.nio.file.attribute.FileTime;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.Random;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -132,6 +133,38 @@ class NinjaFilesIT {
         .content()
         .startsWith("edited")
         .doesNotContain("added");
+  }
+
+  @Test
+  void tasksSeeEveryFileOfALargeTreeBeforeAndAfterAnEdit() throws IOException {
+    Random random = new Random(1);
+    for (int index = 0; index < 1_500; index++) {
+      // Equal packs, empty packs, and files on both sides of the size limit of a pack.
+      project.writeFile("tree/equal/" + index, index < 40 ? "x".repeat(200_000) : "");
+      int length = index % 100 == 0 ? (256 << 10) + index / 100 - 7 : random.nextInt(5_000);
+      project.writeFile(
+          "tree/%d/%d/%d".formatted(index % 7, index % 90, index),
+          "%04d".formatted(index).repeat(length).substring(0, length));
+    }
+    Files.createDirectories(project.directory().resolve("tree/empty/nested"));
+    Files.createSymbolicLink(project.directory().resolve("tree/0/link"), Path.of("../1"));
+    assertThat(project.directory().resolve("tree/1/1/1").toFile().setExecutable(true)).isTrue();
+    String script =
+        """
+        cd "$(dirname "$0")"
+        find tree -type f -printf '%p %T@\\n' -exec sha256sum {} + -o -printf '%p %y %l\\n' | LC_ALL=C sort
+        find tree -type f -perm -u+x
+        """;
+    Path scriptFile = project.writeFile("list.sh", script);
+    project.writeManifest("build listing: sh\n  c = sh ../list.sh > listing\n");
+
+    for (String content : List.of("first", "second")) {
+      project.writeFile("tree/3/3/3", content);
+      project.buildTargets("--rebuild");
+
+      assertThat(project.resolveOutput("listing"))
+          .hasContent(CommandRunner.forProgram("sh").run(scriptFile).expectSuccess().stdout());
+    }
   }
 
   @Test

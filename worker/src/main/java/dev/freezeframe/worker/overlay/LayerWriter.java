@@ -1,5 +1,6 @@
 package dev.freezeframe.worker.overlay;
 
+import com.google.protobuf.ByteString;
 import dev.freezeframe.artifact.store.BlobStore;
 import dev.freezeframe.artifact.store.ParallelTasks;
 import dev.freezeframe.artifact.store.Reservation;
@@ -22,7 +23,9 @@ import java.nio.file.attribute.FileTime;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Queue;
 import java.util.Set;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Gatherers;
 
@@ -34,18 +37,22 @@ import java.util.stream.Gatherers;
  * notice, and would let later damage to the store reach tasks unverified.
  */
 final class LayerWriter {
+  /** Half of the carrier threads. With all of them, the worker would stop serving its blobs. */
   private static final int MAX_COPY_THREADS =
-      Math.min(8, Runtime.getRuntime().availableProcessors());
+      Math.min(4, Runtime.getRuntime().availableProcessors());
+
   private static final int MIN_FILES_PER_THREAD = 8;
 
   private final Path copyDirectory;
   private final BlobStore store;
   private final BlobFetcher fetcher;
+  private final PackExtractor extractor;
 
   LayerWriter(Path copyDirectory, BlobStore store, BlobFetcher fetcher) throws IOException {
     this.copyDirectory = Files.createDirectories(copyDirectory);
     this.store = store;
     this.fetcher = fetcher;
+    this.extractor = new PackExtractor(store);
   }
 
   void writeLayer(Path layer, LayerLayout layout, LayerContent content)
@@ -59,15 +66,34 @@ final class LayerWriter {
       for (RemoteTree tree : trees) {
         writeExceptFiles(tree.entry(), writer, files);
       }
+      List<FileEntry> unpackedFiles = new ArrayList<>();
+      List<FileEntry> packedFiles = new ArrayList<>();
       for (FileEntry file : files) {
-        writer.createParents(file.getPath());
+        if (file.hasPacked()) {
+          packedFiles.add(file);
+        } else {
+          writer.createParents(file.getPath());
+          unpackedFiles.add(file);
+        }
       }
-      writeFilesInParallel(layer, files);
+      writeFilesInParallel(layer, unpackedFiles);
+      extractPacks(layer, PackExtractor.groupFiles(packedFiles));
+    }
+  }
+
+  private void extractPacks(Path layer, List<List<FileEntry>> packs)
+      throws IOException, InterruptedException {
+    if (!packs.isEmpty()) {
+      Queue<ByteString> keys = new ConcurrentLinkedQueue<>();
+      ParallelTasks.runUntilFailure(
+          packs, MAX_COPY_THREADS, files -> keys.add(extractor.extractFiles(layer, files)));
+      extractor.recordCompleteLayer(layer, keys);
     }
   }
 
   /** Deletes the copies to which no layer has a link. */
   void deleteUnusedCopies() throws IOException {
+    extractor.forgetDeletedLayers();
     try (DirectoryStream<Path> copies = Files.newDirectoryStream(copyDirectory)) {
       for (Path copy : copies) {
         if (Files.getAttribute(copy, "unix:nlink").equals(1)) {
@@ -113,8 +139,12 @@ final class LayerWriter {
     } else if (entry.getDeleted()) {
       OverlayMarkers.createWhiteout(writer.clearPath(entry.getPath()));
     } else {
-      writer.writeEntry(entry, store);
-      for (FileEntry child : FileTrees.listChildren(entry, store)) {
+      List<FileEntry> children = FileTrees.listChildren(entry, store);
+      // Any other directory is created with its first descendant, usually by a parallel thread.
+      if (children.isEmpty()) {
+        writer.writeEntry(entry, store);
+      }
+      for (FileEntry child : children) {
         writeExceptFiles(child, writer, files);
       }
     }
@@ -152,7 +182,7 @@ final class LayerWriter {
     tryLink(copy, file);
   }
 
-  private static void applyModifiedTime(FileEntry entry, Path file) throws IOException {
+  static void applyModifiedTime(FileEntry entry, Path file) throws IOException {
     if (entry.hasModifiedTimeNs()) {
       Files.setLastModifiedTime(
           file, FileTime.from(entry.getModifiedTimeNs(), TimeUnit.NANOSECONDS));
@@ -163,7 +193,7 @@ final class LayerWriter {
    * Fails if {@code link} exists, {@code existing} has been deleted, or the inode has too many
    * links.
    */
-  private static boolean tryLink(Path link, Path existing) throws IOException {
+  static boolean tryLink(Path link, Path existing) throws IOException {
     try {
       Files.createLink(link, existing);
       return true;

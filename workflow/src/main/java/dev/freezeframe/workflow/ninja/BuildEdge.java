@@ -1,7 +1,5 @@
 package dev.freezeframe.workflow.ninja;
 
-import java.util.ArrayList;
-import java.util.Collections;
 import java.util.List;
 
 /**
@@ -32,21 +30,12 @@ public record BuildEdge(
 
   /** Returns this edge with the inputs that its depfile has listed. */
   public BuildEdge withDiscoveredInputs(List<String> discoveredInputs) {
-    List<String> allInputs = concatenatePaths(inputs, discoveredInputs);
+    List<String> allInputs = EdgePaths.concatenatePaths(inputs, discoveredInputs);
     return new BuildEdge(index, statement, outputs, allInputs, orderOnlyInputs, validations);
   }
 
   /** Returns the inputs of all kinds, whose producers must finish first. */
   public List<String> listPrerequisites() {
-    return concatenatePaths(inputs, orderOnlyInputs);
-  }
-
-  private static List<String> concatenatePaths(List<String> first, List<String> second) {
-    if (second.isEmpty()) {
-      return first;
-    }
-    List<String> paths = new ArrayList<>(first);
-    paths.addAll(second);
-    return Collections.unmodifiableList(paths);
+    return EdgePaths.concatenatePaths(inputs, orderOnlyInputs);
   }
 }

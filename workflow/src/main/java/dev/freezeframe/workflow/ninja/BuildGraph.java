@@ -6,10 +6,12 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 
 /** The edges of a manifest, linked by their files. */
 public final class BuildGraph {
@@ -19,6 +21,9 @@ public final class BuildGraph {
   private final List<String> defaultTargets;
   private final List<BuildEdge> edges = new ArrayList<>();
   private final Map<String, BuildEdge> producers = new HashMap<>();
+
+  /** Most paths appear in many edges or depfiles, and are converted and stored once. */
+  private final Map<String, String> unifiedPaths = new ConcurrentHashMap<>();
 
   private BuildGraph(Path buildDirectory, String manifestName, NinjaManifest manifest) {
     this.buildDirectory = buildDirectory;
@@ -62,7 +67,12 @@ public final class BuildGraph {
   }
 
   public String unifyPath(String path) {
-    return NinjaPaths.unifyPath(buildDirectory.toString(), path);
+    String unified = unifiedPaths.get(path);
+    if (unified == null) {
+      unified = NinjaPaths.unifyPath(buildDirectory.toString(), path);
+      unifiedPaths.put(path, unified);
+    }
+    return unified;
   }
 
   /**
@@ -132,6 +142,13 @@ public final class BuildGraph {
   }
 
   private List<String> unifyPaths(List<String> paths) {
-    return paths.isEmpty() ? List.of() : paths.stream().map(this::unifyPath).distinct().toList();
+    if (paths.size() <= 1) {
+      return paths.isEmpty() ? List.of() : List.of(unifyPath(paths.getFirst()));
+    }
+    Set<String> unified = LinkedHashSet.newLinkedHashSet(paths.size());
+    for (String path : paths) {
+      unified.add(unifyPath(path));
+    }
+    return List.copyOf(unified);
   }
 }

@@ -46,10 +46,24 @@ public final class DepfileParser {
           endPath();
           readingInputs = true;
         } else {
-          path.append(character);
+          readLiteral();
         }
       }
     }
+  }
+
+  /** Appends the character that has just been read, and the ordinary ones after it. */
+  private void readLiteral() {
+    int end = offset;
+    while (isOrdinary(text.charAt(end))) {
+      end++;
+    }
+    path.append(text.substring(offset - 1, end));
+    offset = end;
+  }
+
+  private static boolean isOrdinary(char character) {
+    return character > '$' && character != ':' && character != '\\';
   }
 
   private boolean isAtSeparator() {

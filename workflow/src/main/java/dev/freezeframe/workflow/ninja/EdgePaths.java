@@ -1,7 +1,8 @@
 package dev.freezeframe.workflow.ninja;
 
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
-import java.util.stream.Stream;
 
 /**
  * The canonical paths of a build statement, as written: relative to the build directory, or
@@ -15,11 +16,20 @@ public record EdgePaths(
     List<String> orderOnlyInputs,
     List<String> validations) {
   public List<String> listOutputs() {
-    return Stream.concat(explicitOutputs.stream(), implicitOutputs.stream()).toList();
+    return concatenatePaths(explicitOutputs, implicitOutputs);
   }
 
   /** Returns the explicit and implicit inputs. */
   public List<String> listInputs() {
-    return Stream.concat(explicitInputs.stream(), implicitInputs.stream()).toList();
+    return concatenatePaths(explicitInputs, implicitInputs);
+  }
+
+  static List<String> concatenatePaths(List<String> first, List<String> second) {
+    if (second.isEmpty()) {
+      return first;
+    }
+    List<String> paths = new ArrayList<>(first);
+    paths.addAll(second);
+    return Collections.unmodifiableList(paths);
   }
 }

@@ -3,7 +3,6 @@ package dev.freezeframe.workflow.ninja;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.IntPredicate;
 
 /**
  * Splits one manifest file into names, symbols and templates. Every read skips the spaces after it.
@@ -65,7 +64,7 @@ final class ManifestLexer {
   }
 
   String readName(String description) {
-    String name = readWhile(character -> isSimpleNameCharacter(character) || character == '.');
+    String name = readNameCharacters(/* allowsDots= */ true);
     if (name.isEmpty()) {
       throw createMismatch(description);
     }
@@ -75,7 +74,7 @@ final class ManifestLexer {
 
   /** Reads the rest of the line. */
   Template readValue() {
-    Template value = readTemplate("\n\0");
+    Template value = readTemplate(/* isPath= */ false);
     expectEndOfLine();
     return value;
   }
@@ -84,7 +83,7 @@ final class ManifestLexer {
   List<Template> readPaths() {
     List<Template> paths = new ArrayList<>();
     while (true) {
-      Template path = readTemplate("\n\0 :|");
+      Template path = readTemplate(/* isPath= */ true);
       if (path.isEmpty()) {
         return paths;
       }
@@ -93,11 +92,11 @@ final class ManifestLexer {
     }
   }
 
-  private Template readTemplate(String terminators) {
-    List<Template.Part> parts = new ArrayList<>();
-    while (terminators.indexOf(peekCharacter(0)) < 0) {
+  private Template readTemplate(boolean isPath) {
+    List<Template.Part> parts = new ArrayList<>(1);
+    while (!isTerminator(peekCharacter(0), isPath)) {
       if (peekCharacter(0) != '$') {
-        parts.add(readLiteral(terminators));
+        parts.add(readLiteral(isPath));
       } else if (peekCharacter(1) == '\n') {
         skipSpaces();
       } else {
@@ -108,12 +107,29 @@ final class ManifestLexer {
     return new Template(parts);
   }
 
-  private Template.Part readLiteral(String terminators) {
-    String literal = readWhile(character -> character != '$' && terminators.indexOf(character) < 0);
-    if (literal.indexOf(REPLACEMENT_CHARACTER) >= 0) {
-      throw getLocation().createError("the line is not valid UTF-8");
+  /** Most of a manifest passes through this loop, largely before it has been optimized. */
+  private Template.Part readLiteral(boolean isPath) {
+    int end = offset;
+    for (int length = text.length(); end < length; end++) {
+      char character = text.charAt(end);
+      if (character == '$' || isTerminator(character, isPath)) {
+        break;
+      }
+      if (character == REPLACEMENT_CHARACTER) {
+        throw getLocation().createError("the line is not valid UTF-8");
+      }
     }
+    String literal = text.substring(offset, end);
+    offset = end;
     return new Template.Part(literal, false);
+  }
+
+  private static boolean isTerminator(char character, boolean isPath) {
+    return character == '\n' || character == END_OF_FILE || (isPath && isPathSeparator(character));
+  }
+
+  private static boolean isPathSeparator(char character) {
+    return character == ' ' || character == ':' || character == '|';
   }
 
   private Template.Part readEscape() {
@@ -123,11 +139,11 @@ final class ManifestLexer {
       return new Template.Part(String.valueOf(first), false);
     }
     if (isSimpleNameCharacter(first)) {
-      return new Template.Part(readWhile(ManifestLexer::isSimpleNameCharacter), true);
+      return new Template.Part(readNameCharacters(/* allowsDots= */ false), true);
     }
     if (first == '{') {
       offset++;
-      String name = readWhile(character -> isSimpleNameCharacter(character) || character == '.');
+      String name = readNameCharacters(/* allowsDots= */ true);
       if (!name.isEmpty() && peekCharacter(0) == '}') {
         offset++;
         return new Template.Part(name, true);
@@ -137,9 +153,9 @@ final class ManifestLexer {
         .createError("invalid escape after \"$\"; a literal dollar sign is written \"$$\"");
   }
 
-  private String readWhile(IntPredicate accepts) {
+  private String readNameCharacters(boolean allowsDots) {
     int start = offset;
-    while (!isAtEnd() && accepts.test(text.charAt(offset))) {
+    while (isSimpleNameCharacter(peekCharacter(0)) || (allowsDots && peekCharacter(0) == '.')) {
       offset++;
     }
     return text.substring(start, offset);
@@ -150,7 +166,7 @@ final class ManifestLexer {
     while (true) {
       if (peekCharacter(0) == ' ') {
         offset++;
-      } else if (text.startsWith("$\n", offset)) {
+      } else if (peekCharacter(0) == '$' && peekCharacter(1) == '\n') {
         offset += 2;
         line++;
       } else {
@@ -191,7 +207,9 @@ final class ManifestLexer {
   }
 
   private static boolean isSimpleNameCharacter(int character) {
-    return (character < 128 && Character.isLetterOrDigit(character))
+    return (character >= 'a' && character <= 'z')
+        || (character >= 'A' && character <= 'Z')
+        || (character >= '0' && character <= '9')
         || character == '_'
         || character == '-';
   }

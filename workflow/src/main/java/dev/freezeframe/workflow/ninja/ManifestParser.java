@@ -198,12 +198,7 @@ final class ManifestParser {
     UnaryOperator<String> pathVariables =
         name -> variables.getOrDefault(name, scope.getVariable(name));
     Function<List<Template>, List<String>> expand =
-        templates ->
-            templates.stream()
-                .map(
-                    template ->
-                        internPath(expandTemplate(template, pathVariables, location), location))
-                .toList();
+        templates -> expandPaths(templates, pathVariables, location);
     EdgePaths paths =
         new EdgePaths(
             expand.apply(outputs),
@@ -213,6 +208,16 @@ final class ManifestParser {
             expand.apply(orderOnlyInputs),
             expand.apply(validations));
     addEdge(new NinjaEdge(rule, paths, variables, scope, location));
+  }
+
+  private List<String> expandPaths(
+      List<Template> templates, UnaryOperator<String> variables, ManifestLocation location) {
+    String[] paths = new String[templates.size()];
+    for (int index = 0; index < paths.length; index++) {
+      paths[index] =
+          internPath(expandTemplate(templates.get(index), variables, location), location);
+    }
+    return List.of(paths);
   }
 
   /** Expands a value that stays in memory. */
@@ -237,7 +242,10 @@ final class ManifestParser {
     if (path.isEmpty()) {
       throw location.createError("a path expands to the empty string");
     }
-    return knownPaths.computeIfAbsent(NinjaPaths.canonicalizePath(path), canonical -> canonical);
+    String known = knownPaths.get(path);
+    return known != null
+        ? known
+        : knownPaths.computeIfAbsent(NinjaPaths.canonicalizePath(path), canonical -> canonical);
   }
 
   private void addEdge(NinjaEdge edge) {

@@ -4,12 +4,9 @@ import dev.freezeframe.protocol.ShellQuoting;
 import dev.freezeframe.protocol.files.FileTrees;
 import java.util.ArrayDeque;
 import java.util.Deque;
-import java.util.regex.Pattern;
 
 /** Ninja's textual treatment of paths. */
 public final class NinjaPaths {
-  private static final Pattern SHELL_SAFE = Pattern.compile("[A-Za-z0-9_+./-]+");
-
   private NinjaPaths() {}
 
   /** Removes empty components, "." and each ".." that follows a name, without resolving links. */
@@ -51,6 +48,15 @@ public final class NinjaPaths {
   }
 
   public static String quoteForShell(String path) {
-    return SHELL_SAFE.matcher(path).matches() ? path : ShellQuoting.quoteWord(path);
+    int index = 0;
+    while (index < path.length() && isShellSafe(path.charAt(index))) {
+      index++;
+    }
+    return index > 0 && index == path.length() ? path : ShellQuoting.quoteWord(path);
+  }
+
+  private static boolean isShellSafe(char character) {
+    return (character < 128 && Character.isLetterOrDigit(character))
+        || "/._-+".indexOf(character) >= 0;
   }
 }

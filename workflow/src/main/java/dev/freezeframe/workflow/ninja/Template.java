@@ -15,6 +15,11 @@ record Template(List<Part> parts) {
   }
 
   String expand(UnaryOperator<String> variables, ManifestLocation location) {
+    if (parts.size() == 1
+        && !parts.getFirst().isVariable()
+        && parts.getFirst().text().length() <= MAX_EXPANDED_LENGTH) {
+      return parts.getFirst().text();
+    }
     StringBuilder expanded = new StringBuilder();
     for (Part part : parts) {
       expanded.append(part.isVariable() ? variables.apply(part.text()) : part.text());

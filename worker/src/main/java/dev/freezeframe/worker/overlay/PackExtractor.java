@@ -1,0 +1,157 @@
+package dev.freezeframe.worker.overlay;
+
+import com.google.protobuf.ByteString;
+import dev.freezeframe.artifact.store.BlobStore;
+import dev.freezeframe.protocol.Directory;
+import dev.freezeframe.protocol.FileEntry;
+import dev.freezeframe.protocol.files.Digests;
+import dev.freezeframe.protocol.files.InvalidTreeException;
+import dev.freezeframe.protocol.files.TreeWriter;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentHashMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Creates the packed files of layers. If an earlier layer has the same files from a pack, they are
+ * linked instead of copied. Thread-safe.
+ */
+final class PackExtractor {
+  private final BlobStore store;
+
+  /** The latest layer that has a list of entries, by the SHA-256 of those. */
+  private final Map<ByteString, Path> layersByEntries = new ConcurrentHashMap<>();
+
+  PackExtractor(BlobStore store) {
+    this.store = store;
+  }
+
+  /** Divides packed {@code files} into lists, each of which one pass over one pack can create. */
+  static List<List<FileEntry>> groupFiles(List<FileEntry> files) {
+    List<List<FileEntry>> groups = new ArrayList<>();
+    for (FileEntry file : files) {
+      if (groups.isEmpty() || !isBefore(groups.getLast().getLast(), file)) {
+        groups.add(new ArrayList<>());
+      }
+      groups.getLast().add(file);
+    }
+    return groups;
+  }
+
+  private static boolean isBefore(FileEntry first, FileEntry second) {
+    return first.getPacked().getPack().equals(second.getPacked().getPack())
+        && getEndOffset(first) <= second.getPacked().getOffsetBytes();
+  }
+
+  private static long getEndOffset(FileEntry file) {
+    return file.getPacked().getOffsetBytes() + file.getFile().getSizeBytes();
+  }
+
+  /**
+   * Creates one list of {@link #groupFiles}, with its parent directories. After an exception, the
+   * layer may contain corrupt files.
+   *
+   * @return the key for {@link #recordCompleteLayer}
+   */
+  ByteString extractFiles(Path layer, List<FileEntry> files) throws IOException {
+    ByteString key =
+        Digests.computeDigest(Directory.newBuilder().addAllEntries(files).build().toByteString())
+            .getSha256();
+    Path earlierLayer = layersByEntries.get(key);
+    TreeWriter writer = new TreeWriter(layer);
+    Queue<FileEntry> unlinkedFiles = new ArrayDeque<>();
+    for (FileEntry file : files) {
+      if (earlierLayer == null
+          || !LayerWriter.tryLink(
+              writer.createParents(file.getPath()), earlierLayer.resolve(file.getPath()))) {
+        unlinkedFiles.add(file);
+      }
+    }
+    if (!unlinkedFiles.isEmpty()) {
+      try (PackSplitter splitter = new PackSplitter(layer, writer, unlinkedFiles)) {
+        store.copyBlob(files.getFirst().getPacked().getPack(), splitter);
+        splitter.finishFiles();
+      }
+    }
+    return key;
+  }
+
+  /** Lets later layers link to files of {@code layer}, which no longer changes. */
+  void recordCompleteLayer(Path layer, Collection<ByteString> keys) {
+    keys.forEach(key -> layersByEntries.put(key, layer));
+  }
+
+  void forgetDeletedLayers() {
+    layersByEntries.values().removeIf(Files::notExists);
+  }
+
+  /** Takes the content of a pack, and writes its ranges to files. */
+  private static final class PackSplitter extends OutputStream {
+    private final Path layer;
+    private final TreeWriter writer;
+    private final Queue<FileEntry> pendingFiles;
+    private long offsetBytes;
+
+    /** The first pending file, once it has been created. */
+    private @Nullable OutputStream output;
+
+    PackSplitter(Path layer, TreeWriter writer, Queue<FileEntry> pendingFiles) {
+      this.layer = layer;
+      this.writer = writer;
+      this.pendingFiles = pendingFiles;
+    }
+
+    @Override
+    public void write(int value) throws IOException {
+      write(new byte[] {(byte) value}, 0, 1);
+    }
+
+    @Override
+    public void write(byte[] buffer, int offset, int length) throws IOException {
+      long bufferStart = offsetBytes;
+      offsetBytes += length;
+      while (!pendingFiles.isEmpty()
+          && pendingFiles.element().getPacked().getOffsetBytes() <= offsetBytes) {
+        FileEntry file = pendingFiles.element();
+        if (output == null) {
+          output = writer.createFile(file);
+        }
+        long start = Math.max(file.getPacked().getOffsetBytes(), bufferStart);
+        long end = Math.min(getEndOffset(file), offsetBytes);
+        if (start < end) {
+          output.write(buffer, offset + (int) (start - bufferStart), (int) (end - start));
+        }
+        if (end < getEndOffset(file)) {
+          return;
+        }
+        close();
+        LayerWriter.applyModifiedTime(pendingFiles.remove(), layer.resolve(file.getPath()));
+      }
+    }
+
+    void finishFiles() throws IOException {
+      // Nothing is written for an empty pack, which holds empty files.
+      write(new byte[0], 0, 0);
+      if (!pendingFiles.isEmpty()) {
+        throw new InvalidTreeException(
+            "file \"" + pendingFiles.element().getPath() + "\" ends after the end of its pack");
+      }
+    }
+
+    @Override
+    public void close() throws IOException {
+      if (output != null) {
+        output.close();
+        output = null;
+      }
+    }
+  }
+}
