@@ -99,7 +99,11 @@ Reading a process's `wchan` blocks while that process is inside `exec`. With 20 
 saturated core, one read took 1.28 s, whereas `stat`, `status` and `children` never took over 1 ms. The freezer read it for every thread
 in an uninterruptible wait, on the thread that confirms all of a worker's stops. It now reads it only for threads with children. A task
 that has just been restarted is likely to be in `exec`, so this is a third suspect for the slow cycles, and equally unproven.
-The log line for slow stops at first repeated that read on the same thread. It now reads on the thread that logs.
+The log line for slow stops at first repeated that read on the same thread. It then read on a virtual thread, where each blocked read
+held a carrier, so a few of them stalled every attempt of the worker. It now reads on one platform thread. `SlowStopTest` covers all
+three by mounting a FIFO over the `wchan` of a process in an uninterruptible wait. Two attempts to block a real `exec` with a FUSE
+server, in the flush of a close-on-exec file and in the writeback of a mapping, made tests that passed without the fixes: on Linux 7.3
+both waits are outside the lock.
 
 ## At 2,000 workers again
 

@@ -20,3 +20,36 @@ would have noticed. It now runs in the process that the worker restarts, and the
 From the deadline to the reported exit of a spinning task: p50 62-88 ms and at most 205 ms, over 20 trials in each of
 three sandbox kinds, on a VM with about 1,300 processes and a load average of 150. The script scans all processes, so
 the margin between the watchdog's deadline and fencing must allow for that time.
+
+## Starved tasks
+
+A lease lapse on saturated cores once killed 170 attempts, although a coordinator outage is promised to rerun nothing. To reproduce it,
+two workers and CPU burners shared four cores and one session, and the only coordinator was stopped for 17 s. Each cell is one run.
+
+| Worker | Burners | Tasks | Killed before | Killed now |
+| --- | --- | --- | --- | --- |
+| Root, signal freezer | 16 | 200 shell loops that sleep | 0 | |
+| No `CAP_SYS_NICE`, signal freezer | 16 | The same | 43 | 0 |
+| Root, cgroup freezer | 16 | The same | 74 | 0 |
+| Root, signal freezer | 64 | 400 loops of `/bin/true` | 37 | 0 |
+| No `CAP_SYS_NICE`, signal freezer | 64 | 1,600 times `true`, 400 at once | 127 | 25, 91, 0 |
+
+Only a privileged signal freezer raises a stopping task's priority, and even that does not help a task that waits for a kernel lock
+held by another starved one. In the last row the supervisor itself has about 6% of a core, and needed over 1.5 s for 200 sandboxes. The
+last two of its runs had extra logging. Whether the original 170 had one of these causes is not known.
+
+**A pending stop is enough for fencing, but "SIGSTOP was sent" is not.** The kernel handles a pending signal or freeze before any
+return to user mode. The freezer's ordinary signals leave three gaps, though. Children are not signaled until their parent has stopped.
+A signal to a process interrupts one thread, and the others run until that one gets a CPU. A fork in progress creates a child without
+the signal, unless it was sent to the process group. The exemption therefore signals every thread, then every group, in two identical
+walks. It is not used for pauses, because a parent in `wait4(WUNTRACED)` scans its children again on waking, before it acts on its own
+signal. Such a parent's sandbox is not exempted: a rerun is better than a shell that goes on to its next command. For a runnable or
+threaded parent, whose system call is not known, a child in another process group is taken as the sign of job control.
+
+**Wrong guess: starved tasks are runnable.** The first version exempted no sandbox with a thread in state D, and failed its own test.
+In the fourth row, 123 of 142 slow stops were such waits, for the locks of mapped files. Ignoring D altogether would weaken fencing:
+SIGKILL cancels an unsent NFS request, whereas a stop lets it take effect when the partition heals. `wchan` tells the two apart but can
+block, so D prevents the exemption only where a remote file system is mounted.
+
+**Starvation is not confined to its cores.** Starved `SCHED_IDLE` tasks hold machine-wide kernel locks. These runs stalled sandboxes on
+other cores for up to 36 s.

@@ -46,6 +46,13 @@ public final class CgroupFreezer implements Freezer {
     return false;
   }
 
+  /** The write marks every thread before it returns, and a fork inherits the mark. */
+  @Override
+  public boolean preventExecution() throws IOException {
+    beginStop();
+    return true;
+  }
+
   @Override
   public boolean verifyStop() throws IOException {
     return buffer.readText(eventsFile, 0).contains("frozen 1");

@@ -19,6 +19,13 @@ public interface Freezer extends Closeable {
     return false;
   }
 
+  /**
+   * Tries to ensure, after {@link #beginStop}, that no thread returns to user mode before the thaw,
+   * without waiting for any to get a CPU. Returns whether that now holds. It confirms no stop,
+   * because a thread can still complete its current system call.
+   */
+  boolean preventExecution() throws IOException;
+
   /** Checks cheaply whether a confirmed stop still holds. */
   boolean verifyStop() throws IOException;
 

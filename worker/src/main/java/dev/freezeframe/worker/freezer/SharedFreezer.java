@@ -47,6 +47,11 @@ public final class SharedFreezer implements Closeable {
       return ownFreezer.pollStop() && sharedFreezer.pollStop();
     }
 
+    @Override
+    public boolean preventExecution() throws IOException {
+      return ownFreezer.preventExecution() && sharedFreezer.preventExecution();
+    }
+
     /** Sandboxes that still run can add shared processes, which says nothing about this one. */
     @Override
     public boolean verifyStop() throws IOException {

@@ -1,6 +1,7 @@
 package dev.freezeframe.worker.freezer;
 
 import dev.freezeframe.worker.linux.ErrnoException;
+import dev.freezeframe.worker.linux.ProcessStatus;
 import dev.freezeframe.worker.linux.ProcessTable;
 import dev.freezeframe.worker.linux.ReadBuffer;
 import dev.freezeframe.worker.linux.Signal;
@@ -11,6 +12,7 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.SequencedMap;
 import java.util.SequencedSet;
 import java.util.Set;
@@ -108,6 +110,72 @@ public final class SignalFreezer implements Freezer {
   @Override
   public boolean isWaitingForCpu() {
     return waitingForCpu;
+  }
+
+  /** The second walk finds whatever was created or reparented during the first. */
+  @Override
+  public boolean preventExecution() throws IOException {
+    Optional<List<Integer>> threadIds = signalAllThreads();
+    return threadIds.isPresent() && threadIds.equals(signalAllThreads());
+  }
+
+  /**
+   * Leaves SIGSTOP pending for every thread and returns their IDs. Returns nothing if a process has
+   * exited meanwhile, or if the task could notice more of this stop than of an ordinary one.
+   *
+   * <p>A signal to a process interrupts only one of its threads, so each thread gets its own. The
+   * groups follow, because only a signal to a group reaches the child of a fork in progress.
+   */
+  private Optional<List<Integer>> signalAllThreads() throws IOException {
+    List<Integer> pids = new ArrayList<>(rootSource.listRootPids());
+    List<Integer> threadIds = new ArrayList<>();
+    Set<Integer> groupIds = new LinkedHashSet<>();
+    for (int index = 0; index < pids.size(); index++) {
+      int pid = pids.get(index);
+      try {
+        if (!signalThreads(pid, threadIds, pids)) {
+          return Optional.empty();
+        }
+      } catch (ErrnoException e) {
+        if (!e.isProcessGone()) {
+          throw e;
+        }
+        forgetProcess(pid);
+        return Optional.empty();
+      }
+      groupIds.add(ProcessTable.readGroupId(pid));
+    }
+    signaledGroupIds.addAll(groupIds);
+    groupIds.forEach(Signal.STOP::sendToGroup);
+    return Optional.of(threadIds);
+  }
+
+  /**
+   * Adds the threads of {@code pid} to {@code threadIds} and its children to {@code pids}, and
+   * returns whether those children and its group may be signaled too.
+   */
+  private boolean signalThreads(int pid, List<Integer> threadIds, List<Integer> pids)
+      throws ErrnoException {
+    TrackedProcess process = trackProcess(pid);
+    if (process.isStoppedByTask() && !signaledGroupIds.contains(ProcessTable.readGroupId(pid))) {
+      // The thaw of its group would continue it.
+      return false;
+    }
+    boolean stopped = process.advanceStop().stopped();
+    for (int threadId : ProcessTable.listThreadIds(pid)) {
+      if (!stopped && !Signal.STOP.sendToThread(pid, threadId)) {
+        return false;
+      }
+      threadIds.add(threadId);
+    }
+    var table = new ProcessTable();
+    List<Integer> children = table.listChildren(pid);
+    pids.addAll(children);
+    return stopped
+        || children.stream()
+            .filter(process::mayObserveStop)
+            .flatMap(child -> table.readStatus(child).stream())
+            .allMatch(ProcessStatus::isStoppedOrDead);
   }
 
   @Override

@@ -1,5 +1,6 @@
 package dev.freezeframe.worker.freezer;
 
+import dev.freezeframe.worker.linux.ChildWait;
 import dev.freezeframe.worker.linux.Descriptor;
 import dev.freezeframe.worker.linux.ErrnoException;
 import dev.freezeframe.worker.linux.ProcessStatus;
@@ -27,7 +28,9 @@ final class TrackedProcess implements AutoCloseable {
   private final TrackedThread mainThread;
   private final Map<Integer, TrackedThread> otherThreads = new HashMap<>();
   private boolean signaled;
-  private boolean ignoresChildStops;
+
+  /** Read just before the first signal, which makes the process runnable. */
+  private ChildWait childWait = ChildWait.UNKNOWN;
 
   TrackedProcess(int pid, ReadBuffer buffer) throws ErrnoException {
     this.pid = pid;
@@ -40,7 +43,7 @@ final class TrackedProcess implements AutoCloseable {
     mainThread.readStatus();
     List<Integer> children = mainThread.readChildren();
     if (!children.isEmpty()) {
-      mainThread.isWaitingForChildExit();
+      mainThread.readChildWait();
     }
     return children;
   }
@@ -72,14 +75,14 @@ final class TrackedProcess implements AutoCloseable {
     boolean singleThreaded = status.threadCount() <= 1;
     if (!mainThreadStopped) {
       if (!signaled) {
-        ignoresChildStops =
-            singleThreaded && !children.isEmpty() && mainThread.isWaitingForChildExit();
+        childWait =
+            singleThreaded && !children.isEmpty() ? mainThread.readChildWait() : ChildWait.UNKNOWN;
       }
       signaled = true;
       Signal.STOP.sendToProcess(directory);
       // After the signal, so that no child is forked with the raised priority.
       raisePriority();
-      return new Observation(false, ignoresChildStops ? children : List.of());
+      return new Observation(false, childWait == ChildWait.EXITS_ONLY ? children : List.of());
     }
     boolean stopped = singleThreaded || advanceOtherThreads(status.threadCount(), children);
     return new Observation(stopped, stopped ? children : List.of());
@@ -129,12 +132,30 @@ final class TrackedProcess implements AutoCloseable {
         || (signaled && status.isUninterruptible() && thread.isWaitingForVforkChild());
   }
 
+  boolean isStoppedByTask() throws ErrnoException {
+    return !signaled && mainThread.readStatus().state() == 'T';
+  }
+
+  /**
+   * Returns whether this process, which is signaled but has yet to stop, could first get the stop
+   * of {@code childPid} as the result of a wait. Where its system call is unknown, a separate
+   * process group identifies the job of a job-control shell.
+   */
+  boolean mayObserveStop(int childPid) {
+    return switch (childWait) {
+      case EXITS_ONLY, NONE -> false;
+      case POSSIBLY_STOPS -> true;
+      case UNKNOWN -> ProcessTable.readGroupId(childPid) != ProcessTable.readGroupId(pid);
+    };
+  }
+
   /** Sends SIGCONT, unless the task itself had stopped this process. */
   void thaw() {
     mainThread.restorePriority();
     otherThreads.values().forEach(TrackedThread::restorePriority);
     if (signaled) {
       signaled = false;
+      childWait = ChildWait.UNKNOWN;
       Signal.CONTINUE.sendToProcess(directory);
     }
   }

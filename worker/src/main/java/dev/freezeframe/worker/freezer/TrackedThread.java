@@ -1,5 +1,6 @@
 package dev.freezeframe.worker.freezer;
 
+import dev.freezeframe.worker.linux.ChildWait;
 import dev.freezeframe.worker.linux.Descriptor;
 import dev.freezeframe.worker.linux.ErrnoException;
 import dev.freezeframe.worker.linux.ProcessStatus;
@@ -72,13 +73,12 @@ final class TrackedThread implements AutoCloseable {
             waitChannelFile.readContent(file -> buffer.readText(file, 0)));
   }
 
-  /** Returns whether the thread is known to be in a wait that a child's stop does not end. */
-  boolean isWaitingForChildExit() {
+  ChildWait readChildWait() {
     try {
-      return systemCallFile.readContent(buffer::readIsWaitingForChildExit);
+      return systemCallFile.readContent(buffer::readChildWait);
     } catch (ErrnoException e) {
       // The file needs ptrace access, which a setuid program or a security module can deny.
-      return false;
+      return ChildWait.POSSIBLY_STOPS;
     }
   }
 

@@ -54,14 +54,20 @@ public final class ReadBuffer {
     return new ProcessStatus(state, parentPid, parseField());
   }
 
-  /** Reads a {@code syscall} file, and returns whether it shows {@code wait4} with no options. */
-  public boolean readIsWaitingForChildExit(Descriptor file) throws ErrnoException {
+  /** Reads a {@code syscall} file, which holds a number and arguments, or the word "running". */
+  public ChildWait readChildWait(Descriptor file) throws ErrnoException {
     loadContent(file, 0);
-    if (parseField() != SystemCall.WAIT4.getNumber()) {
-      return false;
+    if (content[0] == 'r') {
+      return ChildWait.UNKNOWN;
+    }
+    int number = parseField();
+    if (number != SystemCall.WAIT4.getNumber()) {
+      return number == SystemCall.WAITID.getNumber() ? ChildWait.POSSIBLY_STOPS : ChildWait.NONE;
     }
     skipFields(2);
-    return new String(content, position, length - position, UTF_8).startsWith("0x0 ");
+    return new String(content, position, length - position, UTF_8).startsWith("0x0 ")
+        ? ChildWait.EXITS_ONLY
+        : ChildWait.POSSIBLY_STOPS;
   }
 
   private void skipFields(int fieldCount) {

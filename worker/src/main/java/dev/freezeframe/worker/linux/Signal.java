@@ -38,7 +38,8 @@ public enum Signal {
     }
   }
 
-  public void sendToThread(int pid, int threadId) {
-    SystemCall.TGKILL.tryInvoke(pid, threadId, number);
+  /** Returns false if the thread is gone or the signal is not permitted. */
+  public boolean sendToThread(int pid, int threadId) {
+    return SystemCall.TGKILL.tryInvoke(pid, threadId, number) == 0;
   }
 }

@@ -50,6 +50,7 @@ enum SystemCall {
   TIMERFD_SETTIME(286, 86),
   UNSHARE(272, 97),
   WAIT4(61, 260),
+  WAITID(247, 95),
   WRITE(1, 64);
 
   /** The C library's {@code syscall}, which takes the result of {@link #prependNumber}. */

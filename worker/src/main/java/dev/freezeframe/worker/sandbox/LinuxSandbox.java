@@ -2,6 +2,7 @@ package dev.freezeframe.worker.sandbox;
 
 import dev.freezeframe.worker.freezer.CgroupFreezer;
 import dev.freezeframe.worker.freezer.Freezer;
+import dev.freezeframe.worker.freezer.KernelWaits;
 import dev.freezeframe.worker.freezer.SignalFreezer;
 import dev.freezeframe.worker.linux.ChildProcess;
 import dev.freezeframe.worker.linux.ProcessTable;
@@ -185,6 +186,27 @@ final class LinuxSandbox implements Sandbox {
     }
     supervisor.getWatchdog().disarm(tag);
     return true;
+  }
+
+  /**
+   * If the watchdog would kill this sandbox within {@code delayNanos}, tries to exempt it although
+   * its stop is not confirmed.
+   */
+  void tryExemptFromWatchdog(long delayNanos) throws IOException {
+    if (!supervisor.getWatchdog().isKillDueWithin(tag, delayNanos)) {
+      return;
+    }
+    if (isControlledByFreezer()) {
+      if (!freezer.preventExecution()) {
+        return;
+      }
+      for (int pid : listPids(new ProcessTable())) {
+        if (KernelWaits.mayWaitForFileServer(pid, supervisor.getBuffer())) {
+          return;
+        }
+      }
+    }
+    supervisor.getWatchdog().disarm(tag);
   }
 
   boolean isWaitingForCpu() {

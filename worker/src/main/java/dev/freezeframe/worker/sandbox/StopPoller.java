@@ -86,6 +86,8 @@ final class StopPoller {
     scheduleVerification();
     // Reported together, so that the control thread wakes once per round.
     stoppedRequests.forEach(StopRequest::reportStop);
+    // This includes the requests that the round has skipped, which are the most starved.
+    pendingRequests.forEach(StopRequest::tryExemptFromWatchdog);
   }
 
   private void scheduleVerification() {

@@ -6,6 +6,10 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.Executor;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -15,9 +19,26 @@ final class StopRequest {
   private static final Logger LOGGER = LoggerFactory.getLogger(StopRequest.class);
   private static final Duration DIAGNOSIS_INTERVAL = Duration.ofMillis(200);
 
+  /** Half of the default grace period of the watchdog. */
+  private static final Duration MAX_EXEMPTION_LEAD_TIME = Duration.ofMillis(1500);
+
+  private static final int MAX_QUEUED_LOG_LINE_COUNT = 1024;
+
+  /** A blocked native read on a virtual thread would hold one of the worker's few carriers. */
+  private static final Executor DELAY_LOG_EXECUTOR =
+      new ThreadPoolExecutor(
+          /* corePoolSize= */ 0,
+          /* maximumPoolSize= */ 1,
+          1,
+          TimeUnit.SECONDS,
+          new LinkedBlockingQueue<>(MAX_QUEUED_LOG_LINE_COUNT),
+          Thread.ofPlatform().name("slow-stop-log").daemon().factory(),
+          new ThreadPoolExecutor.DiscardPolicy());
+
+  private final long requestNanos = System.nanoTime();
   private final LinuxSandbox sandbox;
   private final StopListener listener;
-  private long nextDiagnosisNanos = System.nanoTime() + DIAGNOSIS_INTERVAL.toNanos();
+  private long nextDiagnosisNanos = requestNanos + DIAGNOSIS_INTERVAL.toNanos();
   private StopListener.@Nullable DelayReason reportedReason;
   private boolean confirmed;
 
@@ -45,6 +66,16 @@ final class StopRequest {
       LOGGER.warn("Cannot confirm the stop of a sandbox", e);
     }
     return confirmed;
+  }
+
+  /** Acts once the stop has used half of its time until the watchdog's deadline, or later. */
+  void tryExemptFromWatchdog() {
+    try {
+      sandbox.tryExemptFromWatchdog(
+          Math.min(System.nanoTime() - requestNanos, MAX_EXEMPTION_LEAD_TIME.toNanos()));
+    } catch (IOException _) {
+      // Usually a process has exited. The next poll tries again, and logs an error that persists.
+    }
   }
 
   void reportStop() {
@@ -95,7 +126,7 @@ final class StopRequest {
    * that delays the stop may also block the log.
    */
   private static void logDelay(StopListener.DelayReason reason, Optional<Integer> threadId) {
-    Thread.startVirtualThread(
+    DELAY_LOG_EXECUTOR.execute(
         () ->
             LOGGER
                 .atInfo()

@@ -99,7 +99,12 @@ public final class Watchdog implements AutoCloseable {
     return true;
   }
 
-  /** Exempts a sandbox that is confirmed stopped or has exited. */
+  /** Returns whether the script is due to kill the sandbox within {@code delayNanos}. */
+  public boolean isKillDueWithin(long tag, long delayNanos) {
+    return System.nanoTime() + delayNanos >= deadlineNanos && rowByTag.containsKey(tag);
+  }
+
+  /** Exempts a sandbox that cannot execute before its thaw, or has exited. */
   public void disarm(long tag) throws IOException {
     Integer row = rowByTag.remove(tag);
     if (row != null) {

@@ -1,0 +1,250 @@
+package dev.freezeframe.worker.sandbox;
+
+import static dev.freezeframe.worker.sandbox.LauncherFixture.HEARTBEAT_LOOP;
+import static dev.freezeframe.worker.sandbox.LauncherFixture.waitUntil;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
+
+import dev.freezeframe.worker.linux.ProcessTable;
+import dev.freezeframe.worker.linux.SchedulingPolicy;
+import java.io.IOException;
+import java.io.RandomAccessFile;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.Parameter;
+import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/** The watchdog spares a sandbox with an unconfirmed stop only if it cannot execute. */
+@ParameterizedClass
+@EnumSource(
+    value = LauncherKind.class,
+    names = {"NAMESPACES_SIGNAL", "NAMESPACES_CGROUP", "SUBREAPER_SIGNAL"})
+class SlowStopTest {
+  private static final Duration WATCHDOG_GRACE = Duration.ofSeconds(3);
+  private static final int BURNER_COUNT = 32;
+  private static final int WRITER_COUNT = 8;
+
+  /** Each process has two writing threads. ctypes releases Python's lock during their calls. */
+  private static final String THREADED_WRITERS =
+      """
+      python3 -c 'import ctypes, os, threading
+      descriptor = os.open("heartbeat", os.O_WRONLY | os.O_CREAT | os.O_APPEND)
+      write = ctypes.CDLL(None).write
+      def write_heartbeats():
+        while True: write(descriptor, b".", 1)
+      os.fork(); os.fork()
+      threading.Thread(target=write_heartbeats).start()
+      open(f"ready-{os.getpid()}", "w")
+      write_heartbeats()'; true
+      """;
+
+  @Parameter LauncherKind kind;
+  private final List<Process> burners = new ArrayList<>();
+  private LauncherFixture fixture;
+
+  @BeforeEach
+  void createLauncher(@TempDir Path directory) throws IOException {
+    fixture = new LauncherFixture(directory, kind);
+  }
+
+  @AfterEach
+  void closeLauncher() throws IOException {
+    stopBurners();
+    if (fixture != null) {
+      fixture.close();
+    }
+  }
+
+  @Test
+  void sparesStarvedProcessesWhichThenExecuteNothingUntilTheThaw() throws Exception {
+    // Unlike SCHED_IDLE, a nice value is not raised for the stop by a worker that runs as root.
+    fixture.policy = SchedulingPolicy.BATCH;
+    String cpu = findAllowedCpu();
+    TestTask task = fixture.launchTask("taskset -c " + cpu + " nice -n 19 " + THREADED_WRITERS);
+    waitUntil(
+        () ->
+            task.directory().toFile().list((_, name) -> name.startsWith("ready-")).length
+                == WRITER_COUNT / 2);
+    startBurners(cpu);
+
+    RecordingListener listener = stopWithoutLease(task);
+    Thread.sleep(WATCHDOG_GRACE);
+    long heartbeatCount = task.getHeartbeatCount();
+    Thread.sleep(Duration.ofMillis(500));
+    stopBurners();
+
+    waitUntil(() -> !listener.events.isEmpty() || task.exit().isDone());
+    assertThat(task.exit()).isNotDone();
+    assertThat(task.getHeartbeatCount() - heartbeatCount)
+        .as("each thread may complete the write in which it was preempted")
+        .isLessThanOrEqualTo(WRITER_COUNT);
+    fixture.feedWatchdog(Duration.ofHours(1));
+    task.sandbox().thaw();
+    task.waitForHeartbeat();
+    waitUntil(
+        () -> task.sandbox().listProcesses().stream().allMatch(process -> process.state() != 'T'));
+
+    fixture.feedWatchdog(Duration.ZERO);
+    assertThat(task.waitForExit()).isEqualTo(new SandboxExit.KilledByWatchdog());
+  }
+
+  @Test
+  void stopsTheChildOfAParentThatCannotActOnItsSignal() throws Exception {
+    TestTask task = fixture.launchTask("(" + HEARTBEAT_LOOP + ") & while :; do :; done");
+    task.waitForHeartbeat();
+
+    try (var _ = suspendProcess(task.listPids().getFirst())) {
+      stopWithoutLease(task);
+      Thread.sleep(WATCHDOG_GRACE.plusMillis(500));
+
+      assertThat(task.exit()).isNotDone();
+      task.assertNoHeartbeat();
+    }
+  }
+
+  @Test
+  void killsAJobWhoseShellWouldObserveItsStop() throws Exception {
+    TestTask task =
+        fixture.launchTask("exec bash -c 'set -m; sh -c \"" + HEARTBEAT_LOOP + "\"; exit 1'");
+    task.waitForHeartbeat();
+
+    try (var _ = suspendProcess(task.listPids().getFirst())) {
+      stopWithoutLease(task);
+
+      assertThat(task.waitForExit()).isEqualTo(new SandboxExit.KilledByWatchdog());
+    }
+  }
+
+  @Test
+  void killsATaskThatWaitsForAFileServer() throws Exception {
+    TestTask task = launchTaskThatWaitsForFileServer();
+
+    stopWithoutLease(task);
+
+    assertThat(task.waitForExit()).isEqualTo(new SandboxExit.KilledByWatchdog());
+  }
+
+  @Test
+  void blockedReadOfAWaitChannelDelaysNoOtherStop() throws Exception {
+    TestTask blockedTask = launchTaskThatWaitsForFileServer();
+    TestTask otherTask = fixture.launchTask(HEARTBEAT_LOOP);
+    otherTask.waitForHeartbeat();
+
+    try (var _ = blockWaitChannel(blockedTask.listPids().getLast())) {
+      requestStopAndWaitForDelay(blockedTask);
+
+      otherTask.stopSandbox();
+    }
+  }
+
+  @Test
+  void blockedReadOfAWaitChannelDelaysNoVirtualThread() throws Exception {
+    TestTask blockedTask = launchTaskThatWaitsForFileServer();
+
+    try (var _ = blockWaitChannel(blockedTask.listPids().getLast())) {
+      for (int index = 0; index <= Runtime.getRuntime().availableProcessors(); index++) {
+        requestStopAndWaitForDelay(blockedTask);
+      }
+
+      assertThat(Thread.startVirtualThread(() -> {}).join(LauncherFixture.TIMEOUT)).isTrue();
+    }
+  }
+
+  private static void requestStopAndWaitForDelay(TestTask task) {
+    var listener = new RecordingListener();
+    task.sandbox().requestStop(listener);
+    waitUntil(() -> listener.delayReasons.contains(StopListener.DelayReason.UNINTERRUPTIBLE_IO));
+  }
+
+  /**
+   * Mounts a FIFO over the wchan files of {@code pid}. The real files block while exec holds a
+   * lock, which a test cannot prolong.
+   */
+  private AutoCloseable blockWaitChannel(int pid) throws Exception {
+    String fifo = fixture.createDirectory().resolve("fifo").toString();
+    List<String> targets =
+        List.of("/proc/" + pid + "/wchan", "/proc/" + pid + "/task/" + pid + "/wchan");
+    assertThat(runCommand("mkfifo", fifo)).isZero();
+    for (String target : targets) {
+      assumeTrue(runCommand("mount", "--bind", fifo, target) == 0, "wchan cannot be replaced");
+    }
+    return () -> {
+      for (String target : targets) {
+        runCommand("umount", "--lazy", target);
+      }
+      // A writer releases the blocked readers.
+      new RandomAccessFile(fifo, "rw").close();
+    };
+  }
+
+  private static int runCommand(String... command) throws Exception {
+    return new ProcessBuilder(command).start().waitFor();
+  }
+
+  private RecordingListener stopWithoutLease(TestTask task) {
+    var listener = new RecordingListener();
+    fixture.feedWatchdog(WATCHDOG_GRACE);
+    task.sandbox().requestStop(listener);
+    return listener;
+  }
+
+  private TestTask launchTaskThatWaitsForFileServer() throws IOException {
+    assumeTrue(
+        kind.namespaces
+            && Files.getAttribute(Path.of("/proc/self"), "unix:uid").equals(0)
+            && Files.isWritable(Path.of("/dev/fuse")),
+        "a private FUSE mount needs namespaces and root");
+    try (var script = SlowStopTest.class.getResourceAsStream("wait_for_file_server.py")) {
+      Path file = Files.createTempFile("wait_for_file_server", ".py");
+      file.toFile().deleteOnExit();
+      Files.write(file, script.readAllBytes());
+      TestTask task = fixture.launchTask("python3 " + file);
+      waitUntil(() -> task.getHeartbeatCount() > 0 || task.exit().isDone());
+      assumeTrue(!task.exit().isDone(), "FUSE cannot be mounted");
+      return task;
+    }
+  }
+
+  /** Keeps {@code pid} from acting on any signal but SIGKILL, as if it got no CPU. */
+  private AutoCloseable suspendProcess(int pid) throws IOException {
+    assumeTrue(!kind.cgroup, "a process can be in only one cgroup");
+    Path cgroup = LauncherFixture.createCgroup();
+    Files.writeString(cgroup.resolve("cgroup.procs"), Integer.toString(pid));
+    Files.writeString(cgroup.resolve("cgroup.freeze"), "1");
+    waitUntil(() -> Files.readString(cgroup.resolve("cgroup.events")).contains("frozen 1"));
+    return () -> {
+      ProcessHandle.of(pid).ifPresent(ProcessHandle::destroyForcibly);
+      waitUntil(cgroup.toFile()::delete);
+    };
+  }
+
+  private static String findAllowedCpu() {
+    return new ProcessTable()
+        .readText((int) ProcessHandle.current().pid(), "status")
+        .replaceFirst("(?s).*Cpus_allowed_list:\\s*(\\d+).*", "$1");
+  }
+
+  /** The burners share the task's session, so that an autogroup does not separate them. */
+  private void startBurners(String cpu) throws IOException {
+    for (int index = 0; index < BURNER_COUNT; index++) {
+      burners.add(
+          new ProcessBuilder("taskset", "-c", cpu, "sh", "-c", "echo; while :; do :; done")
+              .start());
+    }
+    for (Process burner : burners) {
+      burner.getInputStream().read();
+    }
+  }
+
+  private void stopBurners() {
+    burners.forEach(Process::destroyForcibly);
+  }
+}

@@ -1,0 +1,39 @@
+"""Makes a child flush a file whose FUSE server never answers, and then writes the file "heartbeat".
+
+Once it has a pending signal, the child sleeps uninterruptibly.
+"""
+
+import ctypes
+import os
+import signal
+import struct
+from pathlib import Path
+
+FUSE_OPEN = 14
+FUSE_FLUSH = 25
+FUSE_INIT = 26
+ENOSYS = 38
+HEADER_BYTES = 16
+REPLIES = {FUSE_INIT: struct.pack("4I2HI", 7, 22, 0, 0, 0, 0, 4096), FUSE_OPEN: bytes(16)}
+
+Path("file").touch()
+device = os.open("/dev/fuse", os.O_RDWR)
+options = f"fd={device},rootmode=100000,user_id=0,group_id=0".encode()
+if ctypes.CDLL(None).mount(b"test", b"file", b"fuse", 0, options) != 0:
+    raise SystemExit("cannot mount a FUSE file system")
+
+if os.fork() == 0:
+    os.close(device)
+    os.close(os.open("file", os.O_RDONLY))
+    os._exit(0)
+
+while True:
+    _, opcode, request_id = struct.unpack_from("IIQ", os.read(device, 1 << 17))
+    if opcode == FUSE_FLUSH:
+        break
+    reply = REPLIES.get(opcode, b"")
+    error = 0 if reply else -ENOSYS
+    os.write(device, struct.pack("IiQ", HEADER_BYTES + len(reply), error, request_id) + reply)
+
+Path("heartbeat").write_text(".")
+signal.pause()
