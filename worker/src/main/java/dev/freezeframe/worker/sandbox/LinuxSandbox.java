@@ -130,7 +130,7 @@ final class LinuxSandbox implements Sandbox {
                                 pid,
                                 status.parentPid(),
                                 status.state(),
-                                table.readCommandLine(pid)))
+                                SetupSpawner.removeGatePrefix(table.readCommandLine(pid))))
                     .stream())
         .toList();
   }

@@ -33,10 +33,12 @@ final class SetupSpawner implements AutoCloseable {
   private static final int INIT_LINK_NUMBER = 6;
   private static final int DESCRIPTOR_COUNT = 7;
 
-  /** Executes the command in {@code $1} once a line arrives at the gate. */
-  private static final String GATE_SCRIPT =
-      "read -r freezeframe_gate <&%d && exec %s -c \"$1\" %d<&-"
-          .formatted(GATE_NUMBER, SHELL, GATE_NUMBER);
+  /**
+   * Precedes the command and waits at the gate. A shell of its own would cost another exec, and a
+   * line of its own would change the line numbers in error messages.
+   */
+  private static final String GATE_PREFIX =
+      "read -r _ <&%d || exit; exec %d<&-; ".formatted(GATE_NUMBER, GATE_NUMBER);
 
   /**
    * How a command gets into its namespaces.
@@ -66,6 +68,11 @@ final class SetupSpawner implements AutoCloseable {
             : Optional.empty();
     livenessPipe = Descriptor.createPipe();
     nullDevice = Descriptor.openNullDevice();
+  }
+
+  /** Returns a process's command line as it would be without the gate. */
+  static String removeGatePrefix(String commandLine) {
+    return commandLine.replace(SHELL + " -c " + GATE_PREFIX, SHELL + " -c ");
   }
 
   boolean usesNamespaces() {
@@ -142,7 +149,8 @@ final class SetupSpawner implements AutoCloseable {
     if (command.contains("\0") || environment.stream().anyMatch(text -> text.contains("\0"))) {
       throw new IOException("a command or an environment variable contains a NUL character");
     }
-    boolean commandInFile = command.getBytes(UTF_8).length > MAX_ARGUMENT_BYTES;
+    boolean commandInFile =
+        GATE_PREFIX.length() + command.getBytes(UTF_8).length > MAX_ARGUMENT_BYTES;
     var actions =
         new SandboxSetup.Actions(
             setup -> {
@@ -154,7 +162,7 @@ final class SetupSpawner implements AutoCloseable {
               main.closeDescriptorsFrom(commandInFile ? COMMAND_FILE_NUMBER + 1 : GATE_NUMBER + 1);
               main.changeDirectory(getWorkingDirectory(specification));
               String argument = commandInFile ? ". /proc/self/fd/" + COMMAND_FILE_NUMBER : command;
-              main.executeProgram(List.of(SHELL, "-c", GATE_SCRIPT, SHELL, argument), environment);
+              main.executeProgram(List.of(SHELL, "-c", GATE_PREFIX + argument), environment);
             });
     Descriptor.Pipe gate = Descriptor.createPipe();
     try (var commandFile =

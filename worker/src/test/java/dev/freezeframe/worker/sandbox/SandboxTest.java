@@ -1,9 +1,11 @@
 package dev.freezeframe.worker.sandbox;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
+import dev.freezeframe.worker.linux.Descriptor;
 import dev.freezeframe.worker.linux.SchedulingPolicy;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -19,7 +21,9 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.Parameter;
 import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * A command behaves as it does under plain {@code sh -c}, in the file system that was specified.
@@ -48,6 +52,32 @@ class SandboxTest {
           .isEqualTo(new SandboxExit.Signaled(signal));
     }
     assertThat(fixture.launchTask("kill 0").waitForExit()).isEqualTo(new SandboxExit.Signaled(15));
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {"", "# comment", "echo $? $# $0", "true\nmissing", "echo a; fi", "cat <<E\na\nE"})
+  void givesOutputAndExitCodeOfPlainShell(String command) throws Exception {
+    var builder = new ProcessBuilder("/bin/sh", "-c", command).redirectErrorStream(true);
+    builder.environment().clear();
+    Process shell = builder.start();
+    // Only the first line, because bash quotes the gate along with a line that it cannot parse.
+    Optional<String> expectedLine = shell.inputReader(UTF_8).lines().findFirst();
+
+    TestTask task = fixture.launchTask(command);
+
+    assertThat(task.waitForExit()).isEqualTo(new SandboxExit.Exited(shell.waitFor()));
+    assertThat(Files.readAllLines(task.directory().resolve("log")).stream().findFirst())
+        .isEqualTo(expectedLine);
+  }
+
+  @Test
+  void listsShellWithItsOriginalCommand() throws Exception {
+    TestTask task = fixture.launchTask(LauncherFixture.HEARTBEAT_LOOP);
+    task.waitForHeartbeat();
+
+    assertThat(task.sandbox().listProcesses().getFirst().commandLine())
+        .isEqualTo("/bin/sh -c " + LauncherFixture.HEARTBEAT_LOOP);
   }
 
   @Test
@@ -80,6 +110,24 @@ class SandboxTest {
     assumeTrue(!Files.getAttribute(directory, "unix:uid").equals(0), "root keeps its capabilities");
     assertThat(fixture.launchTask("grep CapPrm /proc/self/status").waitForOutput())
         .isEqualTo("CapPrm:\t0000000000000000\n");
+  }
+
+  @Test
+  void givesAttachedCommandOnlyTheTracingCapability() throws Exception {
+    assumeTrue(
+        kind.namespaces && !Files.getAttribute(directory, "unix:uid").equals(0),
+        "it needs a user namespace");
+    TestTask task = fixture.launchTask(LauncherFixture.HEARTBEAT_LOOP);
+    task.waitForHeartbeat();
+
+    try (var nullDevice = Descriptor.openNullDevice();
+        var command =
+            task.sandbox()
+                .attachCommand(
+                    "grep -q 'CapEff:.0*80000$' /proc/self/status",
+                    new StandardStreams(nullDevice, nullDevice, nullDevice))) {
+      assertThat(command.waitForExit(LauncherFixture.TIMEOUT).isSuccess()).isTrue();
+    }
   }
 
   @Test
