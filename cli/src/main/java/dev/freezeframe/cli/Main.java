@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import dev.freezeframe.cli.command.ClientCommand;
 import dev.freezeframe.cli.command.CommandDispatcher;
 import dev.freezeframe.cli.command.CommonOptions;
+import dev.freezeframe.cli.run.NinjaCommand;
 import dev.freezeframe.client.ClientPreloader;
 import dev.freezeframe.protocol.Release;
 import java.io.BufferedOutputStream;
@@ -33,6 +34,8 @@ public final class Main {
       Object subcommand = Subcommands.create(arguments[0]);
       if (subcommand instanceof ClientCommand) {
         ClientPreloader.startPreloading();
+      } else if (subcommand instanceof NinjaCommand) {
+        ClientPreloader.startPreloadingForUpload();
       }
       CommandLine command = new CommandLine(subcommand);
       command.setCommandName("freezeframe " + arguments[0]);

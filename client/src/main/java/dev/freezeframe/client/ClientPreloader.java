@@ -3,6 +3,8 @@ package dev.freezeframe.client;
 import dev.freezeframe.api.Json;
 import dev.freezeframe.api.command.CommandRequest;
 import dev.freezeframe.api.run.RunStatus;
+import dev.freezeframe.protocol.BuildState;
+import dev.freezeframe.protocol.HashedFile;
 import java.security.GeneralSecurityException;
 import java.security.KeyPair;
 import java.security.KeyPairGenerator;
@@ -28,6 +30,21 @@ public final class ClientPreloader {
     startInitializer(ClientPreloader::initializeJson);
     startInitializer(ClientPreloader::initializeSignatures);
     startInitializer(ClientPreloader::initializeKeyExchange);
+  }
+
+  /** Also prepares for describing thousands of files. */
+  public static void startPreloadingForUpload() {
+    startInitializer(ClientPreloader::initializeProtobuf);
+    startPreloading();
+  }
+
+  /** Its logger makes the JDK open every jar, in search of a logging backend. */
+  private static void initializeProtobuf() {
+    var _ =
+        BuildState.newBuilder()
+            .putFiles("", HashedFile.getDefaultInstance())
+            .build()
+            .toByteString();
   }
 
   private static void startInitializer(Initializer initializer) {

@@ -74,6 +74,12 @@ public final class FreezeframeClient implements AutoCloseable {
    * @param sources the ID of the upload that holds the plan's sources, if it has any
    */
   public RunStatus submitPlan(WorkflowPlan plan, @Nullable String sources, SubmitOptions options) {
+    return submitCompressedPlan(compressPlan(plan), sources, options);
+  }
+
+  /** Like {@link #submitPlan}, with the result of {@link #compressPlan}. */
+  public RunStatus submitCompressedPlan(
+      byte[] plan, @Nullable String sources, SubmitOptions options) {
     return requestStatus(
         ApiCall.post("/v1/runs")
             .withQuery("paused", options.paused())
@@ -84,12 +90,12 @@ public final class FreezeframeClient implements AutoCloseable {
                     .filter(key -> !key.isEmpty())
                     .orElseGet(() -> UUID.randomUUID().toString()))
             .withQuery("sources", sources)
-            .withBody(MediaTypes.GZIP, compressPlan(plan))
+            .withBody(MediaTypes.GZIP, plan)
             .withServerWait(SUBMIT_WAIT));
   }
 
   /** Compression is native code, whereas a new JVM needs 50 ms per megabyte for TLS. */
-  private static byte[] compressPlan(WorkflowPlan plan) {
+  public static byte[] compressPlan(WorkflowPlan plan) {
     ByteArrayOutputStream compressed = new ByteArrayOutputStream();
     try (OutputStream output =
         new GZIPOutputStream(compressed, COMPRESSION_BUFFER_BYTES) {

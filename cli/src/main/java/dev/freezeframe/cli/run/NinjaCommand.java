@@ -5,13 +5,13 @@ import dev.freezeframe.api.run.RunState;
 import dev.freezeframe.api.run.RunStatus;
 import dev.freezeframe.api.run.SubmitOptions;
 import dev.freezeframe.cli.cluster.ClusterAccess;
+import dev.freezeframe.cli.cluster.PendingAccess;
 import dev.freezeframe.cli.command.CliCommand;
 import dev.freezeframe.cli.command.CommandContext;
 import dev.freezeframe.cli.command.CommandException;
 import dev.freezeframe.cli.command.ExitCode;
 import dev.freezeframe.cli.command.SubmissionOptions;
 import dev.freezeframe.cli.output.Output;
-import dev.freezeframe.client.ClientPreloader;
 import dev.freezeframe.client.FreezeframeClient;
 import dev.freezeframe.client.ninja.BuildOptions;
 import dev.freezeframe.client.ninja.NinjaBuild;
@@ -112,7 +112,6 @@ public final class NinjaCommand extends CliCommand {
 
   @Override
   protected ExitCode execute(CommandContext context) throws IOException, InterruptedException {
-    ClientPreloader.startPreloading();
     Output output = context.output();
     if (attachedRun != null) {
       if (detach || !targets.isEmpty()) {
@@ -124,11 +123,13 @@ public final class NinjaCommand extends CliCommand {
         return finishBuild(build, client, attachedRun, output);
       }
     }
-    try (NinjaBuild build =
-        NinjaBuild.openForNewRun(buildDirectory, manifestName, output::printProgress)) {
-      Optional<NinjaBuild.Submission> submission = build.planRun(createBuildOptions(context));
+    try (PendingAccess access = PendingAccess.startConnecting(context);
+        NinjaBuild build =
+            NinjaBuild.openForNewRun(
+                buildDirectory, manifestName, createBuildOptions(context), output::printProgress)) {
+      Optional<NinjaBuild.Submission> submission = build.planRun();
       if (submission.isPresent()) {
-        return submitBuild(build, submission.get(), context);
+        return submitBuild(build, submission.get(), access, context);
       }
       output.printResult(
           new TreeMap<>(Map.of("state", "succeeded", "up_to_date", true, "task_counts", Map.of())),
@@ -138,11 +139,13 @@ public final class NinjaCommand extends CliCommand {
   }
 
   private ExitCode submitBuild(
-      NinjaBuild build, NinjaBuild.Submission submission, CommandContext context)
+      NinjaBuild build,
+      NinjaBuild.Submission submission,
+      PendingAccess access,
+      CommandContext context)
       throws IOException, InterruptedException {
     Output output = context.output();
-    try (ClusterAccess cluster =
-        detach ? ClusterAccess.connect(context) : ClusterAccess.connectOrStart(context)) {
+    try (ClusterAccess cluster = detach ? access.getConfigured() : access.getConfiguredOrStart()) {
       RunStatus status = build.submitRun(cluster.getClient(), submission, createSubmitOptions());
       if (detach) {
         output.printResult(status, () -> StatusText.formatStatus(status));

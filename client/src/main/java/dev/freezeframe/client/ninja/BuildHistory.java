@@ -5,11 +5,11 @@ import dev.freezeframe.protocol.BuildState;
 import dev.freezeframe.protocol.EdgeRecord;
 import dev.freezeframe.workflow.ninja.BuildEdge;
 import dev.freezeframe.workflow.ninja.BuildGraph;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Function;
 
 /** The last successful execution of each edge. Thread-safe. */
 final class BuildHistory {
@@ -49,19 +49,37 @@ final class BuildHistory {
     executions.put(edgeName, execution);
   }
 
-  void writeTo(BuildState.Builder state) {
-    Map<String, Integer> pathIndexes = new LinkedHashMap<>();
-    executions.forEach(
-        (name, execution) -> {
-          EdgeRecord.Builder record =
-              EdgeRecord.newBuilder()
-                  .setFingerprint(execution.fingerprint())
-                  .setElapsedMs(execution.elapsedMs());
-          for (String input : execution.discoveredInputs()) {
-            record.addDiscoveredInputs(pathIndexes.computeIfAbsent(input, _ -> pathIndexes.size()));
+  /** Returns the executions as a serialized {@link BuildState}. */
+  ByteString serializeState() {
+    Map<String, Integer> pathIndexes = new ConcurrentHashMap<>();
+    BuildState.Builder pathTable = BuildState.newBuilder();
+    Function<String, Integer> addPath =
+        path -> {
+          synchronized (pathTable) {
+            return pathTable.addDiscoveredPaths(path).getDiscoveredPathsCount() - 1;
           }
-          state.putEdges(name, record.build());
-        });
-    state.addAllDiscoveredPaths(pathIndexes.keySet());
+        };
+    // Serialized messages merge when they are concatenated.
+    List<ByteString> edges =
+        executions.entrySet().parallelStream()
+            .map(
+                execution -> {
+                  EdgeRecord.Builder record =
+                      EdgeRecord.newBuilder()
+                          .setFingerprint(execution.getValue().fingerprint())
+                          .setElapsedMs(execution.getValue().elapsedMs());
+                  for (String input : execution.getValue().discoveredInputs()) {
+                    // Unlike computeIfAbsent, get takes no lock.
+                    Integer index = pathIndexes.get(input);
+                    record.addDiscoveredInputs(
+                        index != null ? index : pathIndexes.computeIfAbsent(input, addPath));
+                  }
+                  return BuildState.newBuilder()
+                      .putEdges(execution.getKey(), record.build())
+                      .build()
+                      .toByteString();
+                })
+            .toList();
+    return ByteString.copyFrom(edges).concat(pathTable.build().toByteString());
   }
 }

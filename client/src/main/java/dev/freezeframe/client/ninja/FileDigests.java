@@ -1,5 +1,6 @@
 package dev.freezeframe.client.ninja;
 
+import com.google.protobuf.ByteString;
 import dev.freezeframe.protocol.BuildState;
 import dev.freezeframe.protocol.Digest;
 import dev.freezeframe.protocol.HashedFile;
@@ -11,6 +12,7 @@ import java.nio.file.attribute.FileTime;
 import java.security.MessageDigest;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
@@ -29,6 +31,8 @@ final class FileDigests {
   private final BuildState previous;
   private final Map<String, HashedFile> files;
   private final Map<String, Digest> packs;
+  private final Map<String, HashedFile> serializedFiles = new HashMap<>();
+  private ByteString serializedState = ByteString.EMPTY;
 
   /** No file is read before this time, so one with an earlier ctime has a reliable one. */
   private final long maxStableTimeNanos =
@@ -111,8 +115,23 @@ final class FileDigests {
     packs.put(computePackKey(parts), pack);
   }
 
-  void writeTo(BuildState.Builder state) {
-    state.putAllFiles(files).putAllPacks(packs);
+  /**
+   * Returns the digests as a serialized {@link BuildState}. A later call appends only what has
+   * changed, since the last of a map's entries with one key holds.
+   */
+  synchronized ByteString serializeState() {
+    BuildState.Builder changes = BuildState.newBuilder();
+    files.forEach(
+        (path, hashed) -> {
+          if (!hashed.equals(serializedFiles.put(path, hashed))) {
+            changes.putFiles(path, hashed);
+          }
+        });
+    if (serializedState.isEmpty()) {
+      changes.putAllPacks(packs);
+    }
+    serializedState = serializedState.concat(changes.build().toByteString());
+    return serializedState;
   }
 
   private static String computePackKey(List<Digest> parts) {

@@ -56,7 +56,10 @@ final class Fingerprints {
     hash.update(prefix.toByteArray());
     for (String path : paths) {
       hash.update(getEncodedVersion(path));
-      hash.update(phonyFingerprints.getOrDefault(path, ByteString.EMPTY).toByteArray());
+      ByteString phonyFingerprint = phonyFingerprints.get(path);
+      if (phonyFingerprint != null) {
+        hash.update(phonyFingerprint.toByteArray());
+      }
     }
     return ByteString.copyFrom(hash.digest());
   }

@@ -6,6 +6,7 @@ import dev.freezeframe.protocol.FileEntry;
 import dev.freezeframe.workflow.ninja.BuildEdge;
 import dev.freezeframe.workflow.ninja.BuildGraph;
 import dev.freezeframe.workflow.ninja.EdgeSorter;
+import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -13,10 +14,9 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.function.Function;
+import java.util.stream.Collectors;
 
 /**
  * Adds the tasks of a run, whose outputs have been published, to the history of its build
@@ -53,13 +53,17 @@ final class HistoryRecorder {
     published.stream()
         .filter(staged -> !staged.result().getSkipped() && !staged.result().getEdge().getPhony())
         .forEach(staged -> executed.put(staged.result().getTaskName(), staged));
-    Function<BuildEdge, List<String>> getDiscoveredInputs =
-        edge ->
-            Optional.ofNullable(executed.get(edge.getName()))
-                .flatMap(StagedResult::discoveredInputs)
-                .orElse(List.of());
+    // Only the few discovered inputs that have a producer can affect the order.
+    Map<String, List<String>> producedInputs =
+        executed.entrySet().parallelStream()
+            .collect(
+                Collectors.toConcurrentMap(
+                    Map.Entry::getKey, entry -> listProducedInputs(entry.getValue())));
     List<BuildEdge> edges =
-        EdgeSorter.sortEdges(graph, List.copyOf(executed.keySet()), getDiscoveredInputs);
+        EdgeSorter.sortEdges(
+            graph,
+            List.copyOf(executed.keySet()),
+            edge -> producedInputs.getOrDefault(edge.getName(), List.of()));
     edges.stream().filter(BuildEdge::isPhony).forEachOrdered(fingerprints::addPhonyEdge);
     edges.parallelStream()
         .filter(edge -> !edge.isPhony())
@@ -67,9 +71,21 @@ final class HistoryRecorder {
             edge -> {
               StagedResult staged = executed.get(edge.getName());
               if (staged != null) {
-                history.putExecution(edge.getName(), describeExecution(edge, staged, fingerprints));
+                BuildEdge complete =
+                    graph
+                        .getEdges()
+                        .get(edge.index())
+                        .withDiscoveredInputs(staged.discoveredInputs().orElse(List.of()));
+                history.putExecution(
+                    edge.getName(), describeExecution(complete, staged, fingerprints));
               }
             });
+  }
+
+  private List<String> listProducedInputs(StagedResult staged) {
+    List<String> inputs = new ArrayList<>(staged.discoveredInputs().orElse(List.of()));
+    inputs.removeIf(input -> graph.findProducer(input).isEmpty());
+    return inputs;
   }
 
   private BuildHistory.Execution describeExecution(
@@ -87,6 +103,9 @@ final class HistoryRecorder {
    * If the manifest lacks a dependency, a task reads the submitted version of a regenerated file.
    */
   private boolean hasSeenLastVersions(EdgeResult result, List<String> inputs) {
+    if (writersByPath.isEmpty()) {
+      return true;
+    }
     Set<Integer> dependencies = new HashSet<>(result.getDependenciesList());
     return inputs.stream()
         .map(writersByPath::get)

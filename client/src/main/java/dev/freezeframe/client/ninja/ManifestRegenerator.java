@@ -24,8 +24,12 @@ import java.util.function.Consumer;
 final class ManifestRegenerator {
   private static final int MAX_REGENERATION_COUNT = 10;
 
+  /** {@code hasRunCommands} tells whether files may have changed while the graph was loaded. */
+  record Result(BuildGraph graph, boolean hasRunCommands) {}
+
   private final BuildGraph graph;
   private final Consumer<String> printLine;
+  private boolean hasRunCommand;
 
   /** The outputs of the phony edges that have inputs, with the time of the newest. */
   private final Map<String, Long> phonyTimesNanos = new HashMap<>();
@@ -35,15 +39,16 @@ final class ManifestRegenerator {
     this.printLine = printLine;
   }
 
-  static BuildGraph loadCurrentGraph(
+  static Result loadCurrentGraph(
       Path buildDirectory, String manifestName, Consumer<String> printLine)
       throws IOException, InterruptedException {
     for (int count = 0; count < MAX_REGENERATION_COUNT; count++) {
       FileTime loadedTime = Files.getLastModifiedTime(buildDirectory.resolve(manifestName));
       BuildGraph graph = BuildGraph.loadGraph(buildDirectory, manifestName);
-      new ManifestRegenerator(graph, printLine).updateManifest(graph.unifyPath(manifestName));
+      ManifestRegenerator regenerator = new ManifestRegenerator(graph, printLine);
+      regenerator.updateManifest(graph.unifyPath(manifestName));
       if (Files.getLastModifiedTime(buildDirectory.resolve(manifestName)).equals(loadedTime)) {
-        return graph;
+        return new Result(graph, count > 0 || regenerator.hasRunCommand);
       }
     }
     throw new InvalidWorkflowException(
@@ -105,6 +110,7 @@ final class ManifestRegenerator {
       Files.writeString(
           buildDirectory.resolve(recipe.responseFile()), recipe.responseFileContent());
     }
+    hasRunCommand = true;
     printLine.accept("Updating " + edge.getName() + " on this machine");
     Process process =
         new ProcessBuilder("/bin/sh", "-c", recipe.command())

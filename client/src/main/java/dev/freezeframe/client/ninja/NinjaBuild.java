@@ -1,5 +1,6 @@
 package dev.freezeframe.client.ninja;
 
+import com.google.protobuf.ByteString;
 import dev.freezeframe.api.run.RunStatus;
 import dev.freezeframe.api.run.SubmitOptions;
 import dev.freezeframe.client.FreezeframeClient;
@@ -7,6 +8,7 @@ import dev.freezeframe.client.storage.DownloadClient;
 import dev.freezeframe.client.storage.UploadClient;
 import dev.freezeframe.protocol.BuildState;
 import dev.freezeframe.protocol.BuildWorkspace;
+import dev.freezeframe.protocol.Digest;
 import dev.freezeframe.protocol.FileEntry;
 import dev.freezeframe.protocol.PathList;
 import dev.freezeframe.protocol.WorkflowPlan;
@@ -27,20 +29,20 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.function.Consumer;
-import java.util.function.Function;
 import java.util.function.Supplier;
 
 /**
  * One use of a build directory: plans a run, submits it and collects its outputs. Not thread-safe.
  */
 public final class NinjaBuild implements Closeable {
-  /** The files to upload, and the plan, which is created meanwhile. */
+  /** The files to upload, and the compressed plan, which is created meanwhile. */
   public record Submission(
       BuildWorkspace workspace,
       BlobSource blobs,
+      Set<Digest> digests,
       int edgeCount,
-      CompletableFuture<WorkflowPlan> plan) {
-    private WorkflowPlan awaitPlan() {
+      CompletableFuture<byte[]> plan) {
+    private byte[] awaitPlan() {
       try {
         return plan.join();
       } catch (CompletionException e) {
@@ -59,53 +61,80 @@ public final class NinjaBuild implements Closeable {
   private final BuildGraph graph;
   private final BuildHistory history;
   private final FileDigests digests;
+  private final Optional<WorkspaceScanner> scanner;
   private final Consumer<String> printLine;
   private BuildWorkspace submittedWorkspace;
 
   private NinjaBuild(
       StateDirectory stateDirectory,
+      BuildState state,
       BuildGraph graph,
-      Function<BuildState, FileDigests> createDigests,
-      Consumer<String> printLine)
-      throws IOException {
-    BuildState state = stateDirectory.readState();
+      FileDigests digests,
+      Optional<WorkspaceScanner> scanner,
+      Consumer<String> printLine) {
     this.stateDirectory = stateDirectory;
     this.graph = graph;
     this.history = new BuildHistory(state, graph);
-    this.digests = createDigests.apply(state);
+    this.digests = digests;
+    this.scanner = scanner;
     this.printLine = printLine;
     this.submittedWorkspace = state.getWorkspace();
   }
 
   /**
-   * Regenerates the manifest if it is out of date, and loads it.
+   * Regenerates the manifest if it is out of date, and loads it while the sources are scanned.
    *
    * @param printLine receives what commands print
    */
   public static NinjaBuild openForNewRun(
-      Path buildDirectory, String manifestName, Consumer<String> printLine)
+      Path buildDirectory, String manifestName, BuildOptions options, Consumer<String> printLine)
       throws IOException, InterruptedException {
-    BuildGraph graph =
-        ManifestRegenerator.loadCurrentGraph(buildDirectory.toRealPath(), manifestName, printLine);
-    return new NinjaBuild(
-        new StateDirectory(graph.getBuildDirectory()), graph, FileDigests::forNewRun, printLine);
+    Path directory = buildDirectory.toRealPath();
+    // Fails before it leaves a state in what is not a build directory.
+    var _ = directory.resolve(manifestName).toRealPath();
+    StateDirectory stateDirectory = new StateDirectory(directory);
+    try {
+      BuildState state = stateDirectory.readState();
+      FileDigests digests = FileDigests.forNewRun(state);
+      WorkspaceScanner scanner = new WorkspaceScanner(stateDirectory, options, digests);
+      if (options.testPattern().isEmpty()) {
+        scanner.startEarlyScan(directory);
+      }
+      ManifestRegenerator.Result loaded =
+          ManifestRegenerator.loadCurrentGraph(directory, manifestName, printLine);
+      if (loaded.hasRunCommands()) {
+        digests = FileDigests.forNewRun(state);
+        scanner = new WorkspaceScanner(stateDirectory, options, digests);
+      }
+      return new NinjaBuild(
+          stateDirectory, state, loaded.graph(), digests, Optional.of(scanner), printLine);
+    } catch (IOException | InterruptedException | RuntimeException e) {
+      stateDirectory.close();
+      throw e;
+    }
   }
 
   /** Opens a build directory to collect the outputs of the last run that was submitted from it. */
   public static NinjaBuild openForSubmittedRun(
       Path buildDirectory, String manifestName, Consumer<String> printLine) throws IOException {
     BuildGraph graph = BuildGraph.loadGraph(buildDirectory.toRealPath(), manifestName);
+    StateDirectory stateDirectory = new StateDirectory(graph.getBuildDirectory());
+    BuildState state = stateDirectory.readState();
     return new NinjaBuild(
-        new StateDirectory(graph.getBuildDirectory()),
+        stateDirectory,
+        state,
         graph,
-        FileDigests::forSubmittedRun,
+        FileDigests.forSubmittedRun(state),
+        Optional.empty(),
         printLine);
   }
 
-  /** Returns nothing if the targets are up to date and no tests are requested. */
-  public Optional<Submission> planRun(BuildOptions options)
-      throws IOException, InterruptedException {
-
+  /**
+   * Returns nothing if the targets are up to date and no tests are requested. It must follow {@link
+   * #openForNewRun}.
+   */
+  public Optional<Submission> planRun() throws IOException, InterruptedException {
+    BuildOptions options = scanner.orElseThrow().getOptions();
     // Before the scan, because ctest writes a log into the build directory.
     List<CTestCase> tests =
         options.testPattern().isPresent()
@@ -122,9 +151,14 @@ public final class NinjaBuild implements Closeable {
     if (tests.isEmpty() && executedEdges.isEmpty()) {
       return Optional.empty();
     }
-    ScannedBlobs blobs = new ScannedBlobs();
+    List<Path> roots = SourceRoots.selectRoots(graph, options.sourceDirectories());
+    roots.forEach(root -> printLine.accept("Uploading what has changed in " + root));
+    WorkspaceScanner.Scan scan = scanner.orElseThrow().scanRoots(roots);
+    ScannedBlobs blobs = scan.blobs();
     BuildWorkspace workspace =
-        scanWorkspace(options, blobs)
+        BuildWorkspace.newBuilder()
+            .setBuildDirectory(graph.getBuildDirectory().toString())
+            .addAllRoots(scan.roots())
             .setReusedSources(
                 blobs.addContent(
                     PathList.newBuilder()
@@ -134,7 +168,7 @@ public final class NinjaBuild implements Closeable {
             .build();
     executedEdges.forEach(edge -> checkOutputInsideRoots(edge, workspace.getRootsList()));
     PlanBuilder builder = new PlanBuilder(graph, dirtyEdges, history, digests, options);
-    Supplier<WorkflowPlan> createPlan =
+    Supplier<byte[]> createPlan =
         () -> {
           WorkflowPlan.Builder plan =
               testInputs.isPresent()
@@ -144,11 +178,15 @@ public final class NinjaBuild implements Closeable {
               .setName(graph.getBuildDirectory().toString())
               .setWorkspace(workspace);
 
-          return plan.build();
+          return FreezeframeClient.compressPlan(plan.build());
         };
     return Optional.of(
         new Submission(
-            workspace, blobs, executedEdges.size(), CompletableFuture.supplyAsync(createPlan)));
+            workspace,
+            blobs,
+            scan.digests(),
+            executedEdges.size(),
+            CompletableFuture.supplyAsync(createPlan)));
   }
 
   /** Uploads the files that the cluster lacks, and returns the status of the new run. */
@@ -161,11 +199,17 @@ public final class NinjaBuild implements Closeable {
             .setPath("reused-sources")
             .setFile(submittedWorkspace.getReusedSources())
             .build());
+    Set<Digest> blobDigests = new HashSet<>(submission.digests());
+    blobDigests.add(submittedWorkspace.getReusedSources());
     String uploadId =
         new UploadClient(client.getConnection())
             .uploadSources(
-                entries, submission.blobs(), graph.getBuildDirectory(), submission.edgeCount());
-    RunStatus status = client.submitPlan(submission.awaitPlan(), uploadId, options);
+                entries,
+                submission.blobs(),
+                blobDigests,
+                graph.getBuildDirectory(),
+                submission.edgeCount());
+    RunStatus status = client.submitCompressedPlan(submission.awaitPlan(), uploadId, options);
     saveState();
     return status;
   }
@@ -200,22 +244,6 @@ public final class NinjaBuild implements Closeable {
   @Override
   public void close() throws IOException {
     stateDirectory.close();
-  }
-
-  private BuildWorkspace.Builder scanWorkspace(BuildOptions options, ScannedBlobs blobs)
-      throws IOException {
-    Set<Path> excludedPaths = new HashSet<>(List.of(stateDirectory.getPath()));
-    for (Path path : options.excludedPaths()) {
-      excludedPaths.add(path.toRealPath());
-    }
-    RootScanner scanner = new RootScanner(digests, excludedPaths, blobs);
-    BuildWorkspace.Builder workspace =
-        BuildWorkspace.newBuilder().setBuildDirectory(graph.getBuildDirectory().toString());
-    for (Path root : SourceRoots.selectRoots(graph, options.sourceDirectories())) {
-      printLine.accept("Uploading what has changed in " + root);
-      workspace.addRoots(scanner.scanRoot(root));
-    }
-    return workspace;
   }
 
   /** Checks only the first output, since the others may be its aliases through a symbolic link. */
@@ -254,9 +282,12 @@ public final class NinjaBuild implements Closeable {
   }
 
   private void saveState() throws IOException {
-    BuildState.Builder state = BuildState.newBuilder().setWorkspace(submittedWorkspace);
-    digests.writeTo(state);
-    history.writeTo(state);
-    stateDirectory.writeState(state);
+    CompletableFuture<ByteString> digestState =
+        CompletableFuture.supplyAsync(digests::serializeState);
+    stateDirectory.writeState(
+        List.of(
+            BuildState.newBuilder().setWorkspace(submittedWorkspace).build().toByteString(),
+            history.serializeState(),
+            digestState.join()));
   }
 }

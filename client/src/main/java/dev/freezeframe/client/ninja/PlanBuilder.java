@@ -27,6 +27,9 @@ import java.util.function.Consumer;
 final class PlanBuilder {
   private static final int MAX_INLINED_DEPENDENCIES = 16;
 
+  /** Commands are expanded in parallel. This bounds the memory of their builders. */
+  private static final int EDGES_PER_BATCH = 8192;
+
   // Before an edge has run once, the size of its sources and the number of its
   // inputs stand in for its duration.
   private static final long BASE_DURATION_MS = 100;
@@ -65,9 +68,18 @@ final class PlanBuilder {
   /** {@code laterInputs} are the paths for which the caller will call {@link #getDependencies}. */
   WorkflowPlan.Builder buildPlan(List<String> laterInputs) {
     BitSet relevantEdges = findEdgesThatLeadToTasks(laterInputs);
-    for (BuildEdge edge : dirtyEdges.getEdges()) {
-      if (relevantEdges.get(edge.index())) {
-        addEdge(edge, collectPrerequisites(edge));
+    List<BuildEdge> edges =
+        dirtyEdges.getEdges().stream().filter(edge -> relevantEdges.get(edge.index())).toList();
+    for (int start = 0; start < edges.size(); start += EDGES_PER_BATCH) {
+      List<BuildEdge> batch = edges.subList(start, Math.min(start + EDGES_PER_BATCH, edges.size()));
+      List<Optional<TaskPlan.Builder>> commands =
+          batch.parallelStream()
+              .map(
+                  edge ->
+                      Optional.of(edge).filter(dirtyEdges::needsTask).map(this::describeCommand))
+              .toList();
+      for (int index = 0; index < batch.size(); index++) {
+        addEdge(batch.get(index), commands.get(index));
       }
     }
     return plan;
@@ -92,17 +104,20 @@ final class PlanBuilder {
     return relevant;
   }
 
-  private void addEdge(BuildEdge edge, Prerequisites prerequisites) {
-    boolean needsTask = dirtyEdges.needsTask(edge);
-    if (!needsTask
+  private void addEdge(BuildEdge edge, Optional<TaskPlan.Builder> command) {
+    Prerequisites prerequisites = collectPrerequisites(edge);
+    if (command.isEmpty()
         && Math.max(prerequisites.dependencies().size(), prerequisites.inputs().size())
             <= MAX_INLINED_DEPENDENCIES) {
       inlinedByEdge.put(edge.index(), prerequisites);
       return;
     }
     tasksByEdge.put(edge.index(), plan.getTasksCount());
-    TaskPlan.Builder task =
-        needsTask ? describeCommand(edge) : options.createPhonyTask(edge.getName());
+    TaskPlan.Builder task = command.orElseGet(() -> options.createPhonyTask(edge.getName()));
+    String pool = task.getRequirements().getPool();
+    if (!pool.isEmpty()) {
+      plan.getSettingsBuilder().putPoolDepths(pool, graph.getPoolDepth(pool));
+    }
     plan.addTasks(
         task.addAllDependencies(prerequisites.dependencies())
             .addAllArtifactInputs(prerequisites.inputs()));
@@ -154,7 +169,6 @@ final class PlanBuilder {
     String pool = edge.statement().expandVariable("pool");
     if (graph.getPoolDepth(pool) > 0) {
       task.getRequirementsBuilder().setPool(pool);
-      plan.getSettingsBuilder().putPoolDepths(pool, graph.getPoolDepth(pool));
     }
     return task;
   }

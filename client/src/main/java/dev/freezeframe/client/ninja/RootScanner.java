@@ -1,9 +1,11 @@
 package dev.freezeframe.client.ninja;
 
 import com.google.protobuf.ByteString;
+import dev.freezeframe.protocol.Digest;
 import dev.freezeframe.protocol.Directory;
 import dev.freezeframe.protocol.FileEntry;
 import dev.freezeframe.protocol.files.Digests;
+import dev.freezeframe.protocol.files.FileTrees;
 import dev.freezeframe.protocol.files.LocalFiles;
 import dev.freezeframe.protocol.files.ScannedBlobs;
 import dev.freezeframe.protocol.files.TreeScanner;
@@ -17,6 +19,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ForkJoinTask;
 import java.util.function.Function;
 import java.util.stream.Stream;
@@ -35,6 +38,7 @@ final class RootScanner {
   private final Set<Path> excludedPaths;
   private final ScannedBlobs blobs;
   private final FilePacker packer;
+  private final Set<Digest> referencedBlobs = ConcurrentHashMap.newKeySet();
 
   RootScanner(FileDigests digests, Set<Path> excludedPaths, ScannedBlobs blobs) {
     this.excludedPaths = excludedPaths;
@@ -52,10 +56,20 @@ final class RootScanner {
     List<FileStatus> files = new ArrayList<>();
     collectFiles(children, files);
     packer.addFiles(files);
-    return FileEntry.newBuilder()
-        .setPath(root.toString())
-        .setDirectory(blobs.addContent(serializeDirectory(children)))
-        .build();
+    return finishEntry(
+        FileEntry.newBuilder().setDirectory(blobs.addContent(serializeDirectory(children))),
+        root.toString());
+  }
+
+  /** Returns every blob of the trees that have been scanned. */
+  Set<Digest> getReferencedBlobs() {
+    return referencedBlobs;
+  }
+
+  private FileEntry finishEntry(FileEntry.Builder builder, String path) {
+    FileEntry entry = builder.setPath(path).build();
+    FileTrees.findBlob(entry).ifPresent(referencedBlobs::add);
+    return entry;
   }
 
   private List<Node> listDirectory(Path directory) throws IOException {
@@ -103,7 +117,7 @@ final class RootScanner {
         .addAllEntries(
             mapInParallel(
                 children,
-                child -> describeNode(child).map(entry -> entry.setPath(child.name()).build())))
+                child -> describeNode(child).map(entry -> finishEntry(entry, child.name()))))
         .build()
         .toByteString();
   }

@@ -36,9 +36,27 @@ final class SourceRoots {
 
   /** Returns disjoint real paths that contain the build directory and the source directories. */
   static List<Path> selectRoots(BuildGraph graph, List<Path> sourceDirectories) throws IOException {
-    Set<Path> directories = new TreeSet<>(List.of(graph.getBuildDirectory()));
-    for (Path directory :
-        sourceDirectories.isEmpty() ? detectDirectories(graph) : sourceDirectories) {
+    return combineDirectories(
+        graph.getBuildDirectory(),
+        sourceDirectories.isEmpty()
+            ? detectDirectories(graph.getBuildDirectory(), listInputDirectories(graph))
+            : sourceDirectories);
+  }
+
+  /** Returns what {@link #selectRoots} returns unless the manifest's inputs widen the project. */
+  static List<Path> predictRoots(Path buildDirectory, List<Path> sourceDirectories)
+      throws IOException {
+    return combineDirectories(
+        buildDirectory,
+        sourceDirectories.isEmpty()
+            ? detectDirectories(buildDirectory, List.of())
+            : sourceDirectories);
+  }
+
+  private static List<Path> combineDirectories(Path buildDirectory, List<Path> sourceDirectories)
+      throws IOException {
+    Set<Path> directories = new TreeSet<>(List.of(buildDirectory));
+    for (Path directory : sourceDirectories) {
       if (!Files.isDirectory(directory)) {
         throw new InvalidWorkflowException(
             "the source directory " + directory + " is not a directory");
@@ -54,9 +72,9 @@ final class SourceRoots {
    * Starts from the generator's source directory. In a Git work tree the project is that tree, and
    * otherwise it is the directory that also contains the inputs near it.
    */
-  private static List<Path> detectDirectories(BuildGraph graph) throws IOException {
-    Path start =
-        findGeneratorSourceDirectory(graph.getBuildDirectory()).orElse(graph.getBuildDirectory());
+  private static List<Path> detectDirectories(Path buildDirectory, List<Path> inputDirectories)
+      throws IOException {
+    Path start = findGeneratorSourceDirectory(buildDirectory).orElse(buildDirectory);
     Optional<Path> workTree =
         listAncestors(start)
             .takeWhile(directory -> !isShared(directory))
@@ -64,9 +82,9 @@ final class SourceRoots {
             .findFirst();
     Path project = workTree.orElse(start);
     List<Path> directories = new ArrayList<>();
-    for (Path written : listInputDirectories(graph)) {
-      Path directory = graph.getBuildDirectory().resolve(written).normalize();
-      if (directory.startsWith(graph.getBuildDirectory()) || !Files.isDirectory(directory)) {
+    for (Path written : inputDirectories) {
+      Path directory = buildDirectory.resolve(written).normalize();
+      if (directory.startsWith(buildDirectory) || !Files.isDirectory(directory)) {
         continue;
       }
       Path common = listAncestors(project).filter(directory::startsWith).findFirst().orElseThrow();

@@ -1,16 +1,21 @@
 package dev.freezeframe.client.ninja;
 
+import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import dev.freezeframe.protocol.BuildState;
+import dev.freezeframe.protocol.files.Digests;
 import dev.freezeframe.protocol.files.LocalFiles;
+import java.io.BufferedOutputStream;
 import java.io.Closeable;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
+import java.util.List;
 
 /** The directory in which a build directory keeps its state. It is locked until it is closed. */
 final class StateDirectory implements Closeable {
@@ -50,11 +55,15 @@ final class StateDirectory implements Closeable {
     }
   }
 
-  void writeState(BuildState.Builder state) throws IOException {
-    Path temporaryFile =
-        Files.write(
-            path.resolve("state.tmp"),
-            state.setFormatVersion(FORMAT_VERSION).build().toByteArray());
+  /** Writes the union of {@code parts}, each of which is a serialized {@link BuildState}. */
+  void writeState(List<ByteString> parts) throws IOException {
+    Path temporaryFile = path.resolve("state.tmp");
+    try (OutputStream output =
+        new BufferedOutputStream(Files.newOutputStream(temporaryFile), Digests.CHUNK_BYTES)) {
+      ByteString.copyFrom(parts).writeTo(output);
+      // Last, so that a truncated file has no version.
+      BuildState.newBuilder().setFormatVersion(FORMAT_VERSION).build().writeTo(output);
+    }
     Files.move(temporaryFile, path.resolve("state"), StandardCopyOption.ATOMIC_MOVE);
   }
 

@@ -9,6 +9,8 @@ import dev.freezeframe.client.ApiCall;
 import dev.freezeframe.client.ClientException;
 import dev.freezeframe.client.ClusterConnection;
 import dev.freezeframe.client.ParallelCalls;
+import dev.freezeframe.protocol.Bundle;
+import dev.freezeframe.protocol.Digest;
 import dev.freezeframe.protocol.DigestList;
 import dev.freezeframe.protocol.FileEntry;
 import dev.freezeframe.protocol.UploadPlan;
@@ -20,6 +22,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.concurrent.Future;
 
@@ -48,19 +51,31 @@ public final class UploadClient {
    */
   public String uploadSources(List<FileEntry> entries, BlobSource blobs, Path sourceDirectory)
       throws IOException, InterruptedException {
-    return uploadSources(entries, blobs, sourceDirectory, /* edgeCount= */ 0);
+    Set<Digest> digests =
+        FileTrees.listBlobs(Bundle.newBuilder().addAllEntries(entries).build(), blobs);
+    return uploadSources(entries, blobs, digests, sourceDirectory, /* edgeCount= */ 0);
   }
 
-  /** Also announces that {@code edgeCount} Ninja edges are going to mount the directories. */
+  /**
+   * Also announces that {@code edgeCount} Ninja edges are going to mount the directories.
+   *
+   * @param digests every blob that {@code entries} refer to
+   */
   public String uploadSources(
-      List<FileEntry> entries, BlobSource blobs, Path sourceDirectory, int edgeCount)
+      List<FileEntry> entries,
+      BlobSource blobs,
+      Set<Digest> digests,
+      Path sourceDirectory,
+      int edgeCount)
       throws IOException, InterruptedException {
     SourceBundle sources = SourceBundle.create(entries, blobs);
+    DigestList digestList =
+        DigestList.newBuilder().addDigests(sources.manifestDigest()).addAllDigests(digests).build();
     int directoryHash = sourceDirectory.toAbsolutePath().normalize().toString().hashCode();
     for (int retryCount = 0; ; retryCount++) {
       try {
         // A retry uses another key, because a chosen worker may have a full disk.
-        return uploadBundle(sources, directoryHash + "." + retryCount, edgeCount);
+        return uploadBundle(sources, digestList, directoryHash + "." + retryCount, edgeCount);
       } catch (ClientException e) {
         if (retryCount == MAX_RETRIES || !e.getError().hasCode(ErrorCode.WORKER_UNAVAILABLE)) {
           throw e;
@@ -73,12 +88,9 @@ public final class UploadClient {
     }
   }
 
-  private String uploadBundle(SourceBundle sources, String placementKey, int edgeCount)
+  private String uploadBundle(
+      SourceBundle sources, DigestList digests, String placementKey, int edgeCount)
       throws IOException, InterruptedException {
-    DigestList digests =
-        DigestList.newBuilder()
-            .addAllDigests(FileTrees.listBlobs(sources.toBundle(), sources))
-            .build();
     UploadPlan plan =
         UploadPlan.parseFrom(
             connection.send(

@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.freezeframe.protocol.BuildState;
 import dev.freezeframe.protocol.Bundle;
 import dev.freezeframe.protocol.Digest;
-import dev.freezeframe.protocol.FileEntry;
 import dev.freezeframe.protocol.HashedFile;
 import dev.freezeframe.protocol.files.Digests;
 import dev.freezeframe.protocol.files.FileTrees;
@@ -14,6 +13,7 @@ import dev.freezeframe.protocol.files.ScannedBlobs;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.HashSet;
 import java.util.Map;
 import java.util.Random;
 import java.util.Set;
@@ -84,9 +84,11 @@ class RootScannerTest {
   private Set<Digest> scanBlobs() throws IOException {
     FileDigests digests = FileDigests.forNewRun(state.build());
     blobs = new ScannedBlobs();
-    FileEntry entry = new RootScanner(digests, Set.of(), blobs).scanRoot(root);
-    digests.writeTo(state.clear());
-    return FileTrees.listBlobs(Bundle.newBuilder().addEntries(entry).build(), blobs);
+    RootScanner scanner = new RootScanner(digests, Set.of(), blobs);
+    Bundle bundle = Bundle.newBuilder().addEntries(scanner.scanRoot(root)).build();
+    state.clear().mergeFrom(digests.serializeState());
+    assertThat(scanner.getReferencedBlobs()).isEqualTo(FileTrees.listBlobs(bundle, blobs));
+    return new HashSet<>(scanner.getReferencedBlobs());
   }
 
   private void writeFile(String path, int sizeBytes) throws IOException {

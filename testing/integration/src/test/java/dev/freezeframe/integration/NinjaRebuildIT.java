@@ -72,6 +72,25 @@ class NinjaRebuildIT {
   }
 
   @Test
+  void tasksSeeWhatALocalCommandWroteAfterTheScanHadStarted() throws IOException {
+    project.writeFile("build/version", "old");
+    project.writeManifest(
+        """
+        build always: phony
+        build stamp: sh always
+          c = sleep 1; echo new > version; touch -d 2001-01-01 stamp
+        build build.ninja: sh stamp
+          c = false
+        build copy: sh
+          c = cp version copy
+        """);
+
+    project.buildTargets("copy");
+
+    assertThat(project.resolveOutput("copy")).hasContent("new");
+  }
+
+  @Test
   void failedBuildKeepsItsSuccesses() throws IOException {
     writeProgram();
     project.writeFile("a.c", "#error broken");

@@ -19,6 +19,7 @@ import java.nio.file.DirectoryStream;
 import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.BasicFileAttributeView;
 import java.nio.file.attribute.FileTime;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -184,8 +185,9 @@ final class LayerWriter {
 
   static void applyModifiedTime(FileEntry entry, Path file) throws IOException {
     if (entry.hasModifiedTimeNs()) {
-      Files.setLastModifiedTime(
-          file, FileTime.from(entry.getModifiedTimeNs(), TimeUnit.NANOSECONDS));
+      FileTime time = FileTime.from(entry.getModifiedTimeNs(), TimeUnit.NANOSECONDS);
+      // Without an access time, the JDK would first read the file's.
+      Files.getFileAttributeView(file, BasicFileAttributeView.class).setTimes(time, time, null);
     }
   }
 
