@@ -12,6 +12,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.TreeMap;
@@ -162,7 +163,7 @@ final class SetupSpawner implements AutoCloseable {
               main.closeDescriptorsFrom(commandInFile ? COMMAND_FILE_NUMBER + 1 : GATE_NUMBER + 1);
               main.changeDirectory(getWorkingDirectory(specification));
               String argument = commandInFile ? ". /proc/self/fd/" + COMMAND_FILE_NUMBER : command;
-              main.executeProgram(List.of(SHELL, "-c", GATE_PREFIX + argument), environment);
+              executeGatedShell(main, argument, environment);
             });
     Descriptor.Pipe gate = Descriptor.createPipe();
     try (var commandFile =
@@ -189,6 +190,21 @@ final class SetupSpawner implements AutoCloseable {
       gate.close();
       throw e;
     }
+  }
+
+  private static void executeGatedShell(
+      SpawnActions actions, String command, List<String> environment) throws IOException {
+    if (environment.stream().noneMatch(variable -> variable.startsWith("LD_"))) {
+      actions.executeProgram(List.of(SHELL, "-c", GATE_PREFIX + command), environment);
+      return;
+    }
+    // The dynamic linker would run the task's libraries before the gate, so another shell waits.
+    List<String> arguments =
+        new ArrayList<>(List.of(SHELL, "-c", GATE_PREFIX + "exec \"$@\"", SHELL));
+    Collections.addAll(arguments, ProcessSpawner.findProgram("env"), "-i", "--");
+    arguments.addAll(environment);
+    Collections.addAll(arguments, SHELL, "-c", command);
+    actions.executeProgram(arguments, List.of());
   }
 
   private Path getWorkingDirectory(SandboxSpecification specification) {

@@ -3,10 +3,12 @@ package dev.freezeframe.worker.sandbox;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.freezeframe.worker.linux.ChildProcess;
 import dev.freezeframe.worker.linux.Descriptor;
 import dev.freezeframe.worker.linux.ProcessSpawner;
 import dev.freezeframe.worker.linux.ProcessTable;
 import dev.freezeframe.worker.linux.ProcessTags;
+import dev.freezeframe.worker.linux.SchedulingPolicy;
 import dev.freezeframe.worker.linux.Signal;
 import dev.freezeframe.worker.linux.SpawnActions;
 import dev.freezeframe.worker.linux.SpawnOperation;
@@ -14,12 +16,13 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** Setups that fail or hang after their first program has started. */
+/** Setups that fail or hang after their first program has started, and the gate. */
 class SandboxSetupTest {
   @TempDir private Path directory;
   private long tag;
@@ -93,6 +96,43 @@ class SandboxSetupTest {
       assertThatThrownBy(setup::waitForResult).hasMessageContaining("killed");
     }
     assertThat(listTaggedPids()).isEmpty();
+  }
+
+  @Test
+  void loadsNoLibraryOfTheTaskBeforeTheGateOpens() throws Exception {
+    Path log = directory.resolve("log");
+    var options = new LauncherOptions(directory, List::of, Optional.empty(), SandboxMode.NONE);
+    var specification =
+        new SandboxSpecification(
+            "echo $LD_PRELOAD was set",
+            Map.of("LD_PRELOAD", "/missing.so"),
+            directory,
+            log,
+            List.of(),
+            List.of(),
+            Optional.empty(),
+            SchedulingPolicy.NORMAL);
+    try (var spawner =
+            new SetupSpawner(
+                ProcessSpawner.getInstance(), options, directory, /* namespaces= */ false);
+        var output = Descriptor.openFile(log, Descriptor.Access.APPEND);
+        SandboxSetup setup =
+            spawner.createSandbox(
+                specification,
+                new StandardStreams(output, output, output),
+                tag,
+                Optional.empty())) {
+      ChildProcess main = setup.waitForResult().main();
+      LauncherFixture.waitUntil(
+          () -> new ProcessTable().readStatus(main.getPid()).orElseThrow().state() == 'S');
+      // The dynamic linker reports the missing library as soon as it sees the variable.
+      assertThat(log).isEmptyFile();
+
+      setup.openGate();
+
+      assertThat(main.reap().isSuccess()).isTrue();
+      assertThat(log).content().contains("cannot be preloaded").contains("/missing.so was set");
+    }
   }
 
   /** Opening a FIFO blocks until it has a reader. */
