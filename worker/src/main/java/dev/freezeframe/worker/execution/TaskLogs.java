@@ -23,7 +23,6 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
-import java.util.concurrent.ConcurrentHashMap;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -41,7 +40,6 @@ final class TaskLogs implements AutoCloseable {
   private final BlobStore store;
   private final PinnedBundles pins;
 
-  private final Set<Path> liveFiles = ConcurrentHashMap.newKeySet();
   private final Set<TaskLog> growingLogs = new HashSet<>();
   private final BackgroundLoop limiter =
       new BackgroundLoop(Thread.ofVirtual().name("log-limiter"), this::enforceLimits);
@@ -61,14 +59,7 @@ final class TaskLogs implements AutoCloseable {
   }
 
   TaskLog createLog(AttemptId attempt) {
-    Path file = getLiveFile(attempt);
-    liveFiles.add(file);
-    return new TaskLog(file);
-  }
-
-  /** Returns the number of attempts that have not been destroyed. */
-  int getLiveLogCount() {
-    return liveFiles.size();
+    return new TaskLog(getLiveFile(attempt));
   }
 
   synchronized void startLimiting(TaskLog log) {
@@ -90,7 +81,7 @@ final class TaskLogs implements AutoCloseable {
   }
 
   void archiveLog(TaskLog log) {
-    liveFiles.remove(log.getFile());
+
     try (TemporaryFile file = new TemporaryFile(log.getFile());
         BundleWriter writer = new BundleWriter(store, pins, Optional.empty())) {
       completeLog(log);

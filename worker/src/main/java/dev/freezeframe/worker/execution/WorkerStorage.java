@@ -26,6 +26,7 @@ import java.io.InputStream;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 
 /** One worker's blob store, connected to its peers and to the leader. */
@@ -40,7 +41,8 @@ public final class WorkerStorage implements SavedLogFetcher, Closeable {
   private final LayerCache layers;
   private final ScratchDirectories scratchDirectories;
 
-  private WorkerStorage(
+  /** Opens the store below {@code dataDirectory}. */
+  public WorkerStorage(
       Transport transport, WorkerConfig config, Incarnation incarnation, Path dataDirectory)
       throws IOException {
     StorageClient client = new StorageClient(transport.getRpcClient());
@@ -57,28 +59,18 @@ public final class WorkerStorage implements SavedLogFetcher, Closeable {
     this.logs = TaskLogs.start(dataDirectory.resolve("task-logs"), store, pins);
   }
 
-  /** Opens the store below {@code dataDirectory} and serves it through {@code transport}. */
-  public static WorkerStorage start(
-      Transport transport, WorkerConfig config, Incarnation incarnation, Path dataDirectory)
-      throws IOException {
-    WorkerStorage storage = new WorkerStorage(transport, config, incarnation, dataDirectory);
-    RpcServer server = transport.getRpcServer();
-    new StorageServer(
-            storage.store,
-            storage.pins,
-            storage.fetcher,
-            () -> storage.logs.getLiveLogCount() >= Math.max(1, config.slots()))
-        .registerMethods(server);
+  /** Serves the store to other nodes. While {@code isBusy} holds, it forwards no large blobs. */
+  public void registerMethods(RpcServer server, BooleanSupplier isBusy) {
+    new StorageServer(store, pins, fetcher, isBusy).registerMethods(server);
     StorageServer.registerHandler(
-        server, StorageMethods.READ_LOG, (request, _) -> storage.logs.readPage(request));
+        server, StorageMethods.READ_LOG, (request, _) -> logs.readPage(request));
     StorageServer.registerHandler(
         server,
         StorageMethods.PREFETCH_LAYER,
         (request, _) -> {
-          storage.layers.prefetchLayer(request);
+          layers.prefetchLayer(request);
           return Empty.getDefaultInstance();
         });
-    return storage;
   }
 
   /** Tells {@code listener}, on another thread, when disk space becomes low or sufficient. */

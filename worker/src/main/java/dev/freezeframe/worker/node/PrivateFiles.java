@@ -9,19 +9,25 @@ import java.util.List;
 import java.util.Optional;
 
 /**
- * The worker's own directory, and the entries beside it whose names match {@code siblingGlob}. On a
- * local cluster those are the other nodes' directories and the tokens.
+ * The worker's own directory, and the entries beside it whose names match {@code siblingMatcher}.
+ * On a local cluster those are the other nodes' directories and the tokens.
  */
-record PrivateFiles(Path nodeDirectory, Optional<String> siblingGlob)
+record PrivateFiles(Path nodeDirectory, Optional<PathMatcher> siblingMatcher)
     implements LauncherOptions.HiddenPaths {
+  static PrivateFiles create(Path nodeDirectory, Optional<String> siblingGlob) {
+    return new PrivateFiles(
+        nodeDirectory,
+        siblingGlob.map(glob -> nodeDirectory.getFileSystem().getPathMatcher("glob:" + glob)));
+  }
+
   @Override
   public List<Path> listPaths() throws IOException {
     Path directory = nodeDirectory.toRealPath();
     Path parent = directory.getParent();
-    if (siblingGlob.isEmpty() || parent == null) {
+    if (siblingMatcher.isEmpty() || parent == null) {
       return List.of(directory);
     }
-    PathMatcher matcher = parent.getFileSystem().getPathMatcher("glob:" + siblingGlob.get());
+    PathMatcher matcher = siblingMatcher.get();
     List<Path> entries = LocalFiles.listChildren(parent);
     List<Path> privateEntries =
         entries.stream()

@@ -62,9 +62,11 @@ public final class WorkerNode implements AutoCloseable {
     links = new ControlLinks(transport, controlThread, coordinators);
     // First, because it waits until the processes of the previous incarnation are gone.
     launcher = LinuxSandboxLauncher.create(createLauncherOptions(directory, config));
-    storage = WorkerStorage.start(transport, config, incarnation, dataDirectory);
+    storage = new WorkerStorage(transport, config, incarnation, dataDirectory);
     channels = ChannelService.start(transport, dataDirectory.resolve("channels"), storage);
     execution = ExecutionService.start(storage, launcher, channels, dataDirectory);
+    storage.registerMethods(
+        transport.getRpcServer(), () -> execution.getAttemptCount() >= Math.max(1, config.slots()));
     new MetricsService(execution, storage.getStore(), config.diskQuotaBytes())
         .registerMethods(transport.getRpcServer());
     new DebugService(execution::findSandbox).registerMethods(transport.getRpcServer());
@@ -153,7 +155,7 @@ public final class WorkerNode implements AutoCloseable {
       NodeDirectory directory, WorkerConfig config) {
     return new LauncherOptions(
         directory.getDataDirectory(),
-        new PrivateFiles(directory.root(), config.hiddenSiblingGlob()),
+        PrivateFiles.create(directory.root(), config.hiddenSiblingGlob()),
         config.cgroupDirectory(),
         SandboxMode.valueOf(config.sandboxMode().toUpperCase(Locale.ROOT)));
   }
