@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
-# Creates the JVM's ahead-of-time caches, one per role, by taking a local cluster through a debug
-# cycle. The launcher runs this when the jar or the JDK has changed.
+# Creates the JVM's ahead-of-time caches, one per role, by taking a local cluster through a failover,
+# a debug cycle and a Ninja build. The launcher runs this when the jar or the JDK has changed.
 set -euo pipefail
 
 root=$(realpath -- "$(dirname -- "$0")/..")
@@ -60,11 +60,9 @@ cp -R --preserve=timestamps "$root"/{freezeframe,packaging} "$jar" "${jar%/*}/li
 
 # Each node runs in its own directory, so the relative path gives every JVM its own recording.
 record="-XX:AOTMode=record -XX:AOTConfiguration=aot.conf"
-run_with_options "$record" local start --directory cluster --coordinators 1 --workers 3 --slots 1 \
+run_with_options "$record" local start --directory cluster --workers 3 --slots 1 \
   --set min-relayed-worker-count=1
 rm -f aot.conf
-# A second name for the coordinator makes the client run its code for several replicas.
-sed -i -E 's#"https://127.0.0.1:([0-9]+)"#&, "https://localhost:\1"#' cluster/client.json
 run_with_options "$record" train
 mkdir query
 run_with_options "${record/aot.conf/query/aot.conf}" train --queries
@@ -76,7 +74,7 @@ create_cache query query status &
 query_job=$!
 create_cache worker cluster/worker-1 &
 worker_job=$!
-create_cache coordinator cluster/coordinator-1
+create_cache coordinator leader
 wait "$client_job"
 wait "$query_job"
 wait "$worker_job"

@@ -3,10 +3,13 @@ package dev.freezeframe.cli.training;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
+import dev.freezeframe.api.cluster.NodeInfo;
 import dev.freezeframe.cli.command.CliCommand;
 import dev.freezeframe.cli.command.CommandContext;
 import dev.freezeframe.cli.command.ExitCode;
 import dev.freezeframe.cli.demo.CommandLineRunner;
+import dev.freezeframe.client.ClientConfig;
+import dev.freezeframe.client.FreezeframeClient;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
@@ -15,6 +18,7 @@ import java.io.PipedInputStream;
 import java.io.PipedOutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -33,74 +37,82 @@ import picocli.CommandLine.Option;
  */
 @Command(hidden = true, description = "Exercise the new local cluster in ./cluster.")
 public final class TrainCommand extends CliCommand {
+  private static final String CONFIG_FILE = "cluster/client.json";
+  private static final Duration LEADER_TIMEOUT = Duration.ofMinutes(1);
+
+  private static final String FOLLOWER_SCRIPT =
+      """
+      local start --directory cluster
+      run chain.yaml --output-directory output
+      """;
+
   private static final String START_SCRIPT =
       """
       validate workflow.yaml
       submit workflow.yaml --paused
-      break r-1 source --at after --once
-      resume r-1
-      wait r-1 --for frozen --timeout 1m
-      resume r-1 --json
+      break r-2 source --at after --once
+      resume r-2
+      wait r-2 --for frozen --timeout 1m
+      resume r-2 --json
       """;
 
   private static final String PAUSE_SCRIPT =
       """
-      pause r-1 --timeout 30s --timing
-      resume r-1
+      pause r-2 --timeout 30s --timing
+      resume r-2
       """;
 
   private static final String INSPECTION_SCRIPT =
       """
-      status r-1
-      status r-1 --json
+      status r-2
+      status r-2 --json
       list
       nodes
       nodes --json
-      tasks r-1
-      tasks r-1 --json
-      history r-1
-      inspect r-1 first
-      inspect r-1 second --json
-      inspect r-1 third
-      channels r-1
-      messages r-1 first second
-      messages r-1 second third --json
-      snapshot r-1
-      logs r-1 source
-      logs r-1 first
-      artifacts r-1
-      download r-1 --output-directory output
-      restart r-1 first --command true
-      restart r-1 second --command true
-      restart r-1 third --command true
-      resume r-1
-      wait r-1 --timeout 1m
-      delete r-1
+      tasks r-2
+      tasks r-2 --json
+      history r-2
+      inspect r-2 first
+      inspect r-2 second --json
+      inspect r-2 third
+      channels r-2
+      messages r-2 first second
+      messages r-2 second third --json
+      snapshot r-2
+      logs r-2 source
+      logs r-2 first
+      artifacts r-2
+      download r-2 --output-directory output
+      restart r-2 first --command true
+      restart r-2 second --command true
+      restart r-2 third --command true
+      resume r-2
+      wait r-2 --timeout 1m
+      delete r-2
       run short.yaml --output-directory output
-      local start --directory cluster
       --help
       """;
 
   /** Continues with the large run that the training of the client cache has left paused. */
   private static final String QUERY_SCRIPT =
       """
-      break r-3 t0 --at after
-      resume r-3
-      wait r-3 --for frozen --timeout 1m
-      pause r-3 --timing
-      pause r-3 --json
-      status r-3
+      break r-4 t0 --at after
+      resume r-4
+      wait r-4 --for frozen --timeout 1m
+      pause r-4 --timing
+      pause r-4 --json
+      status r-4
       list
       nodes
       nodes --json
-      tasks r-3 --state frozen
-      tasks r-3 --state frozen --json
-      history r-3
-      inspect r-3 t0
-      inspect r-3 t0 --json
-      logs r-3 t0
-      cancel r-3
-      delete r-3
+      tasks r-4 --state frozen
+      tasks r-4 --state frozen --json
+      history r-4
+      inspect r-4 t0
+      inspect r-4 t0 --json
+      logs r-4 t0
+      cancel r-4
+      delete r-4
       """;
 
   private static final String DEBUGGER_INPUT =
@@ -115,7 +127,7 @@ public final class TrainCommand extends CliCommand {
   private static final String EDITOR_REQUESTS =
       """
       {"seq":1,"type":"request","command":"initialize","arguments":{"adapterID":"freezeframe"}}
-      {"seq":2,"type":"request","command":"attach","arguments":{"run":"r-1"}}
+      {"seq":2,"type":"request","command":"attach","arguments":{"run":"r-2"}}
       {"seq":3,"type":"request","command":"configurationDone"}
       {"seq":4,"type":"request","command":"threads"}
       {"seq":5,"type":"request","command":"stackTrace","arguments":{"threadId":1}}
@@ -126,8 +138,13 @@ public final class TrainCommand extends CliCommand {
   /** Enough for the JVM to compile the code that runs once per task. */
   private static final int LARGE_TASK_COUNT = 8_000;
 
-  private static final int PAUSE_COUNT = 5;
-  private static final long PAUSE_INTERVAL_MS = 200;
+  /** Each task takes two commits, so the followers' JVMs compile the code of a commit. */
+  private static final int CHAIN_TASK_COUNT = 12;
+
+  /** With the other pauses, this reaches the coordinator's compile threshold during training. */
+  private static final int PAUSE_COUNT = 15;
+
+  private static final long PAUSE_INTERVAL_MS = 40;
 
   private final CommandLineRunner runner;
 
@@ -146,18 +163,21 @@ public final class TrainCommand extends CliCommand {
       runScript(context, QUERY_SCRIPT);
       return ExitCode.SUCCESS;
     }
-    for (String name : List.of("workflow.yaml", "short.yaml", "exchange.py", "build.ninja")) {
+    for (String name : List.of("workflow.yaml", "short.yaml", "exchange.py")) {
       try (InputStream content = requireNonNull(TrainCommand.class.getResourceAsStream(name))) {
         Files.copy(content, Path.of(name));
       }
     }
+    writeChainWorkflow(Path.of("chain.yaml"));
+    runScript(context, FOLLOWER_SCRIPT);
+    killLeader();
     runScript(context, START_SCRIPT);
     for (int i = 0; i < PAUSE_COUNT; i++) {
       Thread.sleep(PAUSE_INTERVAL_MS);
       runScript(context, PAUSE_SCRIPT);
     }
-    runScript(context, "pause r-1 --timeout 30s --json");
-    runWithInput(context, "debug r-1", DEBUGGER_INPUT);
+    runScript(context, "pause r-2 --timeout 30s --json");
+    runWithInput(context, "debug r-2", DEBUGGER_INPUT);
     runWithInput(
         context,
         "dap",
@@ -170,7 +190,35 @@ public final class TrainCommand extends CliCommand {
     runScript(context, "submit large.yaml --paused");
     exerciseNinja(context);
     exerciseLineEditor();
+    Files.createSymbolicLink(Path.of("leader"), Path.of("cluster", findLeader().id()));
     return ExitCode.SUCCESS;
+  }
+
+  /** The next leader's recording then covers both roles and a failover. */
+  private static void killLeader() throws IOException, InterruptedException {
+    ProcessHandle.of(requireNonNull(findLeader().pid())).ifPresent(ProcessHandle::destroyForcibly);
+  }
+
+  private static NodeInfo findLeader() throws IOException, InterruptedException {
+    try (FreezeframeClient client =
+        FreezeframeClient.connect(ClientConfig.load(Path.of(CONFIG_FILE)), LEADER_TIMEOUT)) {
+      return client.listNodes().nodes().stream()
+          .filter(NodeInfo::leader)
+          .findFirst()
+          .orElseThrow(() -> new IOException("the cluster of " + CONFIG_FILE + " has no leader"));
+    }
+  }
+
+  private static void writeChainWorkflow(Path file) throws IOException {
+    Files.writeString(
+        file,
+        IntStream.range(1, CHAIN_TASK_COUNT)
+            .mapToObj(
+                task ->
+                    "  t%1$d: {run: 'touch o%1$d', inputs: [o%2$d], outputs: [o%1$d]}%n"
+                        .formatted(task, task - 1))
+            .collect(
+                Collectors.joining("", "tasks:\n  t0: {run: 'touch o0', outputs: [o0]}\n", "")));
   }
 
   private static void writeLargeWorkflow(Path file) throws IOException {
@@ -186,10 +234,11 @@ public final class TrainCommand extends CliCommand {
   }
 
   private void exerciseNinja(CommandContext context) throws IOException {
-    Files.move(
-        Path.of("build.ninja"), Files.createDirectory(Path.of("build")).resolve("build.ninja"));
+    Path project = Path.of("project");
+    TrainingProject.writeManifest(project);
+    TrainingProject.writeSources(project);
     try {
-      runScript(context, "ninja -C build --source-directory build");
+      runScript(context, "ninja -C project/build --source-directory project");
     } catch (IOException _) {
       // This machine may not permit overlay mounts, and the rest of the training is still useful.
     }
@@ -230,7 +279,7 @@ public final class TrainCommand extends CliCommand {
           runner.run(
               context.output().getStandardOutput(),
               context.output().getStandardError(),
-              (line + " --config cluster/client.json").split(" "));
+              (line + " --config " + CONFIG_FILE).split(" "));
       if (exitCode != 0) {
         throw new IOException("'freezeframe %s' exited with code %d".formatted(line, exitCode));
       }
