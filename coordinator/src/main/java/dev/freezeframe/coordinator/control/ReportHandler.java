@@ -58,7 +58,7 @@ final class ReportHandler implements SessionListener {
     for (AttemptFinished finished : report.getFinishedList()) {
       findRun(session, finished.getAttempt(), Assignment.Disposition.EXECUTE)
           .filter(run -> run.getHeader().getEpoch() == finished.getEpoch())
-          .ifPresent(run -> proposals.propose(createRecord(run).setAttemptFinished(finished)));
+          .ifPresent(run -> scheduler.onFinished(run, finished));
     }
     for (AttemptId attempt : report.getReapedList()) {
       findRun(session, attempt, Assignment.Disposition.REAP)

@@ -1,5 +1,7 @@
 package dev.freezeframe.coordinator.scheduler;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.freezeframe.coordinator.state.Run;
 import dev.freezeframe.coordinator.state.RunStates;
 import dev.freezeframe.coordinator.state.SnapshotList;
@@ -159,6 +161,10 @@ final class RunSchedule {
     WorkerPool.Usage usage = computeUsage(task, worker);
     reservations.put(task, new Reservation(worker, usage));
     changeUsage(previous, usage);
+  }
+
+  long getReservedMilliCpus(int task) {
+    return requireNonNull(reservations.get(task)).usage().milliCpus();
   }
 
   void releaseCapacity(int task) {

@@ -10,6 +10,7 @@ import dev.freezeframe.coordinator.state.RunStates;
 import dev.freezeframe.coordinator.state.StateListener;
 import dev.freezeframe.protocol.ActivityReport;
 import dev.freezeframe.protocol.AttemptAssigned;
+import dev.freezeframe.protocol.AttemptFinished;
 import dev.freezeframe.protocol.CoalescedAction;
 import dev.freezeframe.protocol.ControlThread;
 import dev.freezeframe.protocol.LeaseRequest;
@@ -18,6 +19,7 @@ import dev.freezeframe.protocol.PauseDetails;
 import dev.freezeframe.protocol.Requirements;
 import dev.freezeframe.protocol.RunHeader;
 import dev.freezeframe.protocol.TaskState;
+import dev.freezeframe.protocol.Termination;
 import dev.freezeframe.protocol.WorkerAddress;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -75,7 +77,7 @@ public final class Scheduler implements StateListener, SessionListener {
     this.proposals = proposals;
     this.sessions = sessions;
     this.thread = thread;
-    this.pass = new CoalescedAction(thread, this::placeReadyTasks);
+    this.pass = new CoalescedAction(thread, this::runPass);
     this.deadlocks =
         new MemoryDeadlockResolver(schedules.values(), workers, proposals, thread, pass);
   }
@@ -139,6 +141,19 @@ public final class Scheduler implements StateListener, SessionListener {
         run, schedule -> schedule.setActivity(report.getAttempt().getTask(), report.getActivity()));
   }
 
+  /** Proposes the attempt's result. A success in a run with queues may share a later commit. */
+  public void onFinished(Run run, AttemptFinished finished) {
+    LogRecord.Builder record =
+        LogRecord.newBuilder().setRun(run.getId()).setAttemptFinished(finished);
+    if (run.getGraph().hasQueueableTasks()
+        && finished.getResult().getTermination().getCause() == Termination.Cause.SUCCESS
+        && workers.hasSuccessorOnEveryWorker()) {
+      proposals.defer(record, () -> {});
+    } else {
+      proposals.propose(record);
+    }
+  }
+
   private void updateSchedule(Run run, Consumer<RunSchedule> update) {
     RunSchedule schedule = schedules.get(run);
     if (schedule != null) {
@@ -182,6 +197,13 @@ public final class Scheduler implements StateListener, SessionListener {
   public SchedulingView createView(Run run) {
     RunSchedule schedule = schedules.get(run);
     return schedule != null ? schedule.createView() : SchedulingView.EMPTY;
+  }
+
+  private void runPass() {
+    placeReadyTasks();
+    if (!workers.hasSuccessorOnEveryWorker() || uncommittedCount >= MAX_UNCOMMITTED_ASSIGNMENTS) {
+      proposals.flushDeferred();
+    }
   }
 
   private void placeReadyTasks() {
@@ -244,10 +266,25 @@ public final class Scheduler implements StateListener, SessionListener {
               ? Optional.empty()
               : workers.findWorker(queue.requirements, WorkerPool.Scope.QUEUEING);
       if (worker.isPresent()) {
-        return placeWithCyclePeers(schedule, task.getAsInt(), worker.get());
+        queueTask(schedule, task.getAsInt(), worker.get());
+        return true;
       }
     }
     return false;
+  }
+
+  /** The worker does not need the attempt yet, so its assignment may share a later commit. */
+  private void queueTask(RunSchedule schedule, int task, String worker) {
+    schedule.reserveCapacity(task, worker);
+    long milliCpus = schedule.getReservedMilliCpus(task);
+    workers.changeUncommittedQueue(worker, milliCpus);
+    uncommittedCount++;
+    proposals.defer(
+        beginAssignment(schedule, task, worker),
+        () -> {
+          workers.changeUncommittedQueue(worker, -milliCpus);
+          endProposal(schedule.getRun(), task);
+        });
   }
 
   /** Like a resume, a step never waits for a CPU slot. */
@@ -340,18 +377,20 @@ public final class Scheduler implements StateListener, SessionListener {
         .or(() -> workers.findWorker(requirements, WorkerPool.Scope.OVERCOMMITTED));
   }
 
-  private void proposeAssignment(RunSchedule schedule, int task, String worker) {
+  private LogRecord.Builder beginAssignment(RunSchedule schedule, int task, String worker) {
     Run run = schedule.getRun();
     schedule.beginProposal(task);
-    AttemptAssigned.Builder assigned =
-        AttemptAssigned.newBuilder()
-            .setAttempt(run.getCurrentAttempt(task))
-            .setWorker(cluster.getRegistration(worker).getIncarnation());
-    Runnable proposal =
-        () ->
-            proposals.propose(
-                LogRecord.newBuilder().setRun(run.getId()).setAttemptAssigned(assigned),
-                () -> endProposal(run, task));
+    return LogRecord.newBuilder()
+        .setRun(run.getId())
+        .setAttemptAssigned(
+            AttemptAssigned.newBuilder()
+                .setAttempt(run.getCurrentAttempt(task))
+                .setWorker(cluster.getRegistration(worker).getIncarnation()));
+  }
+
+  private void proposeAssignment(RunSchedule schedule, int task, String worker) {
+    LogRecord.Builder record = beginAssignment(schedule, task, worker);
+    Runnable proposal = () -> proposals.propose(record, () -> endProposal(schedule.getRun(), task));
     if (++uncommittedCount <= MAX_UNCOMMITTED_ASSIGNMENTS) {
       proposal.run();
     } else {

@@ -4,6 +4,7 @@ import dev.freezeframe.protocol.Requirements;
 import dev.freezeframe.protocol.WorkerDescriptor;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -43,6 +44,7 @@ final class WorkerPool {
     WorkerDescriptor registration = WorkerDescriptor.getDefaultInstance();
     long milliCpus;
     long excessMilliCpus;
+    long uncommittedQueuedMilliCpus;
     long memoryBytes;
     int savingCount;
     boolean acceptsWork;
@@ -75,6 +77,9 @@ final class WorkerPool {
   private final SequencedSet<Load> queueing = new LinkedHashSet<>();
   private final SequencedSet<Load> grown = new LinkedHashSet<>();
   private final SequencedSet<Load> lowOnDiskSpace = new LinkedHashSet<>();
+
+  /** Workers that accept work, but have no committed attempt to start when a slot becomes free. */
+  private final Set<Load> withoutSuccessor = new HashSet<>();
 
   private boolean hasNewWorkers;
   private long totalExcessMilliCpus;
@@ -141,6 +146,11 @@ final class WorkerPool {
     long queuedMilliCpus = Math.max(0, -load.getFreeMilliCpus());
     totalExcessMilliCpus += queuedMilliCpus - load.excessMilliCpus;
     load.excessMilliCpus = queuedMilliCpus;
+    if (load.acceptsWork && queuedMilliCpus <= load.uncommittedQueuedMilliCpus) {
+      withoutSuccessor.add(load);
+    } else {
+      withoutSuccessor.remove(load);
+    }
     if (takesWork
         && queuedMilliCpus < MAX_QUEUED_ATTEMPTS_PER_SLOT * slotCount * MILLI_CPUS_PER_SLOT) {
       queueing.add(load);
@@ -172,6 +182,18 @@ final class WorkerPool {
   /** Returns by how many slots the assigned attempts exceed those of their workers. */
   long getQueuedSlotCount() {
     return totalExcessMilliCpus / MILLI_CPUS_PER_SLOT;
+  }
+
+  /** Adds {@code milliCpus} to the part of the worker's queue whose commit is outstanding. */
+  void changeUncommittedQueue(String worker, long milliCpus) {
+    Load load = getLoad(worker);
+    load.uncommittedQueuedMilliCpus += milliCpus;
+    updateAvailability(load, false);
+  }
+
+  /** Returns whether each worker can refill its next free slot without a further commit. */
+  boolean hasSuccessorOnEveryWorker() {
+    return withoutSuccessor.isEmpty();
   }
 
   boolean hasFreeCapacity() {

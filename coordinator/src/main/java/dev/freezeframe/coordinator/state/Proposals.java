@@ -17,12 +17,16 @@ public final class Proposals {
   /** Bounds how long a pause can wait behind one entry. */
   public static final int TARGET_BATCH_BYTES = 256 * 1024;
 
+  /** How long a deferred record waits for another record's commit. */
+  public static final Duration MAX_DEFERRAL = Duration.ofMillis(150);
+
   private record Batch(long proposedNanos, List<CompletableFuture<Long>> results) {}
 
   private final long term;
   private final ControlThread thread;
   private final Consumer<RecordBatch.Builder> log;
   private final CoalescedAction flush;
+  private final CoalescedAction deferredFlush;
   private final Deque<Batch> inFlight = new ArrayDeque<>();
   private final List<LogRecord> records = new ArrayList<>();
   private final List<CompletableFuture<Long>> results = new ArrayList<>();
@@ -35,34 +39,57 @@ public final class Proposals {
     this.thread = thread;
     this.log = log;
     this.flush = new CoalescedAction(thread, this::proposeBatch);
+    this.deferredFlush = new CoalescedAction(thread, MAX_DEFERRAL, this::proposeBatch);
   }
 
   /** Proposes a record whose refusal needs no handling. */
   public void propose(LogRecord.Builder record) {
-    addRecord(record.build(), new CompletableFuture<>());
+    addRecord(record.build(), new CompletableFuture<>(), flush);
   }
 
   /** Proposes a record and runs {@code onApplied} once it has been applied or refused. */
   public void propose(LogRecord.Builder record, Runnable onApplied) {
+    addRecord(record.build(), createResult(onApplied), flush);
+  }
+
+  /**
+   * Like {@link #propose(LogRecord.Builder, Runnable)}, but the record waits for the next record
+   * that is not deferred, for {@link #flushDeferred} or for {@link #MAX_DEFERRAL}. It keeps its
+   * position in the log.
+   */
+  public void defer(LogRecord.Builder record, Runnable onApplied) {
+    addRecord(record.build(), createResult(onApplied), deferredFlush);
+  }
+
+  public void flushDeferred() {
+    if (!records.isEmpty()) {
+      flush.request();
+    }
+  }
+
+  private CompletableFuture<Long> createResult(Runnable onApplied) {
+    CompletableFuture<Long> result = new CompletableFuture<>();
     // Going through the thread keeps an exception in onApplied from vanishing into the future.
-    var _ = commit(record.build()).whenComplete((_, _) -> thread.execute(onApplied));
+    var _ = result.whenComplete((_, _) -> thread.execute(onApplied));
+    return result;
   }
 
   /** Proposes a record and returns the result of applying it. */
   public CompletableFuture<Long> commit(LogRecord record) {
     CompletableFuture<Long> result = new CompletableFuture<>();
-    addRecord(record, result);
+    addRecord(record, result, flush);
     return result;
   }
 
-  private void addRecord(LogRecord record, CompletableFuture<Long> result) {
+  private void addRecord(
+      LogRecord record, CompletableFuture<Long> result, CoalescedAction batchFlush) {
     records.add(record);
     results.add(result);
     batchBytes += record.getSerializedSize();
     if (batchBytes >= TARGET_BATCH_BYTES) {
       proposeBatch();
     } else {
-      flush.request();
+      batchFlush.request();
     }
   }
 

@@ -61,6 +61,20 @@ class WorkerPoolTest {
   }
 
   @Test
+  void countsAQueuedAttemptAsASuccessorOnceItIsCommitted() {
+    pool.updateWorker(describeWorker("full"), false);
+    pool.changeUsage("busy", WorkerPool.Usage.NONE, new WorkerPool.Usage(1000, 0, 0));
+    pool.changeUncommittedQueue("busy", 1000);
+    assertThat(pool.hasSuccessorOnEveryWorker()).isFalse();
+
+    pool.changeUncommittedQueue("busy", -1000);
+    assertThat(pool.hasSuccessorOnEveryWorker()).isTrue();
+
+    pool.changeUsage("busy", new WorkerPool.Usage(1000, 0, 0), new WorkerPool.Usage(0, 0, 1));
+    assertThat(pool.hasSuccessorOnEveryWorker()).isFalse();
+  }
+
+  @Test
   void neverOvercommitsAWorkerWithoutSlots() {
     pool.updateWorker(describeWorker("storage").toBuilder().setSlots(0).build(), true);
     Requirements requirements = ONE_CPU.toBuilder().putLabels("name", "storage").build();
