@@ -2,6 +2,7 @@ package dev.freezeframe.transport;
 
 import com.google.protobuf.MessageLite;
 import java.nio.ByteBuffer;
+import java.util.List;
 
 /** An ordered sequence of frames in each direction. All methods are thread-safe and never block. */
 public interface FrameConnection extends AutoCloseable {
@@ -33,6 +34,11 @@ public interface FrameConnection extends AutoCloseable {
 
   default boolean send(MessageLite message) {
     return send(message.toByteArray());
+  }
+
+  /** Queues small frames that should reach the peer together. */
+  default void sendAll(List<byte[]> frames) {
+    frames.forEach(this::send);
   }
 
   /** Returns whether it is open and has at most {@link #WRITABLE_LIMIT_BYTES} unsent bytes. */

@@ -3,6 +3,7 @@ package dev.freezeframe.coordinator.http;
 import dev.freezeframe.api.cluster.NodeInfo;
 import java.io.IOException;
 import java.net.URI;
+import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 
@@ -10,6 +11,9 @@ import java.util.Optional;
 public interface ReplicaDirectory {
   /** Returns whether this replica believes that it leads. Does not block. */
   boolean isLeader();
+
+  /** Returns when this replica may have become the leader, and after {@code timeout} at most. */
+  void waitForLeadership(Duration timeout) throws InterruptedException;
 
   /** Returns the base URL of the replica that this one believes to lead. Does not block. */
   Optional<URI> findLeaderUri();

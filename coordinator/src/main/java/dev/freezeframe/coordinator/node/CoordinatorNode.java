@@ -88,7 +88,7 @@ public final class CoordinatorNode implements AutoCloseable {
     ApiServices api =
         new ApiServices(
             service,
-            new RaftReplicaDirectory(coordinator.getReplica(), transport),
+            new RaftReplicaDirectory(coordinator, transport),
             new Authenticator(config.adminTokenSha256(), service));
     StorageService storage = StorageService.start(transport, service, config);
     services.push(storage);

@@ -1,5 +1,7 @@
 package dev.freezeframe.coordinator.node;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.freezeframe.coordinator.control.Coordinator;
 import dev.freezeframe.coordinator.raft.ReplicatedStateMachine;
 import dev.freezeframe.coordinator.state.StateSnapshot;
@@ -14,7 +16,9 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Supplier;
 
 /**
@@ -29,6 +33,8 @@ final class CoordinatorStateMachine implements ReplicatedStateMachine {
   private final Runnable membershipListener;
 
   private final Semaphore queueCapacity = new Semaphore(MAX_QUEUED_BATCHES);
+  private final AtomicReference<CountDownLatch> nextTermStart =
+      new AtomicReference<>(new CountDownLatch(1));
   private long lastLeadingTerm;
 
   CoordinatorStateMachine(
@@ -41,6 +47,11 @@ final class CoordinatorStateMachine implements ReplicatedStateMachine {
   /** Returns, on the control thread, the last term in which that thread began to lead. */
   long getLastLeadingTerm() {
     return lastLeadingTerm;
+  }
+
+  /** Returns a latch that opens when the control thread next begins to lead. */
+  CountDownLatch getNextTermStart() {
+    return requireNonNull(nextTermStart.get());
   }
 
   @Override
@@ -60,6 +71,7 @@ final class CoordinatorStateMachine implements ReplicatedStateMachine {
         () -> {
           lastLeadingTerm = term;
           coordinator.onLeadershipStarted(term);
+          requireNonNull(nextTermStart.getAndSet(new CountDownLatch(1))).countDown();
         });
   }
 

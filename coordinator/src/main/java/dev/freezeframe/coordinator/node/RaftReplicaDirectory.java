@@ -21,7 +21,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
 
 /** Answers the HTTP API's questions about replicas from Raft and from the replicas themselves. */
 final class RaftReplicaDirectory implements ReplicaDirectory {
@@ -31,12 +33,14 @@ final class RaftReplicaDirectory implements ReplicaDirectory {
   private static final Duration DESCRIBE_TIMEOUT = Duration.ofSeconds(1);
 
   private final String ownId;
+  private final ReplicatedCoordinator coordinator;
   private final RaftReplica replica;
   private final RpcClient rpcClient;
 
-  RaftReplicaDirectory(RaftReplica replica, Transport transport) {
+  RaftReplicaDirectory(ReplicatedCoordinator coordinator, Transport transport) {
     this.ownId = transport.getIdentity().nodeId();
-    this.replica = replica;
+    this.coordinator = coordinator;
+    this.replica = coordinator.getReplica();
     this.rpcClient = transport.getRpcClient();
     transport.getRpcServer().registerMethod(DESCRIBE, (_, _) -> describeOwnReplica());
   }
@@ -48,6 +52,15 @@ final class RaftReplicaDirectory implements ReplicaDirectory {
 
   private boolean isLeader(String replicaId) {
     return replica.getLeader().filter(leader -> leader.id().equals(replicaId)).isPresent();
+  }
+
+  @Override
+  public void waitForLeadership(Duration timeout) throws InterruptedException {
+    // Read before the check, so that a term that starts in between opens this latch.
+    CountDownLatch nextTermStart = coordinator.getNextTermStart();
+    if (!isLeader()) {
+      var _ = nextTermStart.await(timeout.toNanos(), TimeUnit.NANOSECONDS);
+    }
   }
 
   @Override

@@ -16,6 +16,7 @@ import dev.freezeframe.transport.Transport;
 import dev.freezeframe.transport.netty.EventLoops;
 import java.io.Closeable;
 import java.io.IOException;
+import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.function.Consumer;
@@ -66,6 +67,10 @@ final class ReplicatedCoordinator implements Closeable {
 
   RaftReplica getReplica() {
     return replica;
+  }
+
+  CountDownLatch getNextTermStart() {
+    return stateMachine.getNextTermStart();
   }
 
   @Override

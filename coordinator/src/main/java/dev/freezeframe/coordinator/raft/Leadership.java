@@ -10,8 +10,10 @@ import com.alipay.sofa.jraft.core.NodeImpl;
 import com.alipay.sofa.jraft.entity.PeerId;
 import com.alipay.sofa.jraft.entity.Task;
 import com.alipay.sofa.jraft.rpc.RpcRequests.RequestVoteRequest;
+import dev.freezeframe.transport.Timeouts;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.BlockingQueue;
@@ -34,7 +36,7 @@ import org.slf4j.LoggerFactory;
 final class Leadership {
   private static final Logger LOGGER = LoggerFactory.getLogger(Leadership.class);
   private static final int MAX_BACKLOG_ENTRIES = RaftNodeOptions.QUEUE_CAPACITY / 2;
-  private static final long CONFIRMATION_TIMEOUT_MS = 2000;
+  private static final Duration CONFIRMATION_TIMEOUT = Duration.ofSeconds(2);
   private static final long CATCH_UP_CHECK_INTERVAL_MS = 100;
 
   private final NodeImpl node;
@@ -163,7 +165,9 @@ final class Leadership {
           }
         };
     submitUnlessShutDown(() -> node.readIndex(new byte[0], closure));
-    return confirmed.completeOnTimeout(false, CONFIRMATION_TIMEOUT_MS, MILLISECONDS);
+    Timeouts.Timeout timeout =
+        Timeouts.schedule(CONFIRMATION_TIMEOUT, () -> confirmed.complete(false));
+    return confirmed.whenComplete((_, _) -> timeout.cancel());
   }
 
   /** A node that is shutting down fails the request's closure and also throws. */

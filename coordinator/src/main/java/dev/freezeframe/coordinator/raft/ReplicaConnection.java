@@ -1,17 +1,19 @@
 package dev.freezeframe.coordinator.raft;
 
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import com.google.protobuf.Message;
 import dev.freezeframe.protocol.RaftFrame;
 import dev.freezeframe.transport.FrameConnection;
 import dev.freezeframe.transport.FrameHandler;
+import dev.freezeframe.transport.Timeouts;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.Map;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -52,9 +54,15 @@ final class ReplicaConnection implements FrameHandler {
     } catch (IOException e) {
       response.completeExceptionally(e);
     }
-    return response
-        .orTimeout(timeoutMs, MILLISECONDS)
-        .whenComplete((_, _) -> pendingCalls.remove(callId));
+    Timeouts.Timeout timeout =
+        Timeouts.schedule(
+            Duration.ofMillis(timeoutMs),
+            () -> response.completeExceptionally(new TimeoutException()));
+    return response.whenComplete(
+        (_, _) -> {
+          timeout.cancel();
+          pendingCalls.remove(callId);
+        });
   }
 
   @Override

@@ -255,6 +255,11 @@ final class ApiCluster implements AutoCloseable {
     }
 
     @Override
+    public void waitForLeadership(Duration timeout) throws InterruptedException {
+      Thread.sleep(Math.min(timeout.toMillis() + 1, 25));
+    }
+
+    @Override
     public Optional<URI> findLeaderUri() {
       return Optional.of(knownLeaderIndex)
           .filter(known -> known != NO_LEADER)

@@ -55,20 +55,32 @@ final class FrameWriter {
   }
 
   void enqueueFrame(byte[] frame) {
-    enqueueFrame(new HeapFrame(frame), frame.length);
+    addFrame(new HeapFrame(frame), frame.length);
+    scheduleFlush();
+  }
+
+  void enqueueFrames(List<byte[]> frames) {
+    for (byte[] frame : frames) {
+      addFrame(new HeapFrame(frame), frame.length);
+    }
+    scheduleFlush();
   }
 
   void enqueueFrame(byte[] header, ByteBuffer payload) {
     int frameBytes = header.length + payload.remaining();
     ByteBuf encoded = channel.alloc().directBuffer(Integer.BYTES + frameBytes);
-    enqueueFrame(
+    addFrame(
         new DirectFrame(encoded.writeInt(frameBytes).writeBytes(header).writeBytes(payload)),
         frameBytes);
+    scheduleFlush();
   }
 
-  private void enqueueFrame(QueuedFrame frame, int frameBytes) {
+  private void addFrame(QueuedFrame frame, int frameBytes) {
     unsentBytes.addAndGet((long) Integer.BYTES + frameBytes);
     queue.add(frame);
+  }
+
+  private void scheduleFlush() {
     if (!flushScheduled.getAndSet(true)) {
       EventLoops.executeUnlessShutDown(channel.eventLoop(), this::flushQueue);
     }

@@ -13,6 +13,7 @@ import io.netty.handler.codec.DecoderException;
 import java.io.EOFException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -67,6 +68,18 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Fram
       currentWriter.enqueueFrame(header, payload);
     }
     return currentWriter != null;
+  }
+
+  @Override
+  public void sendAll(List<byte[]> frames) {
+    int maxFrameBytes = 0;
+    for (byte[] frame : frames) {
+      maxFrameBytes = Math.max(maxFrameBytes, frame.length);
+    }
+    FrameWriter currentWriter = findWriter(maxFrameBytes);
+    if (currentWriter != null) {
+      currentWriter.enqueueFrames(frames);
+    }
   }
 
   /** Returns the writer, or null if a frame of {@code frameBytes} must be dropped. */

@@ -45,7 +45,7 @@ final class ClientSession implements FrameHandler {
     }
     lock.lock();
     try {
-      timeout.waitUntil(connectFinished, () -> multiplexer != null || closeCause != null);
+      timeout.waitUntil(lock, connectFinished, () -> multiplexer != null || closeCause != null);
       if (expired) {
         return Optional.empty();
       }

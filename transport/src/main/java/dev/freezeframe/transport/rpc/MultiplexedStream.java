@@ -8,7 +8,9 @@ import java.io.OutputStream;
 import java.net.ProtocolException;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Deque;
+import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.locks.Condition;
@@ -21,6 +23,15 @@ final class MultiplexedStream implements RpcStream {
   static final int CREDIT_BYTES = WINDOW_BYTES / 2;
 
   private static final int MAX_CHUNK_BYTES = BulkFrames.FRAME_BYTES - RpcFrame.HEADER_BYTES;
+
+  /** {@link #finish} sends up to this many bytes even if the connection is not writable. */
+  private static final int MAX_UNPACED_BYTES = 8 << 10;
+
+  private static final RpcClose NORMAL_CLOSE =
+      RpcClose.newBuilder()
+          .setErrorCode(RpcErrorCode.CANCELLED.name())
+          .setMessage("stream closed")
+          .build();
 
   private static final int MAX_EXTRA_CREDITS = 2;
 
@@ -73,7 +84,34 @@ final class MultiplexedStream implements RpcStream {
       receivedChunks.clear();
       EXTRA_CREDITS.release(extraCreditCount);
       extraCreditCount = 0;
-      abort(RpcErrorCode.CANCELLED, "stream closed");
+      abort(RpcErrorCode.CANCELLED, NORMAL_CLOSE.getMessage());
+    } finally {
+      lock.unlock();
+    }
+  }
+
+  /**
+   * Writes {@code lastBytes}, ends the output and closes the stream at the peer. The frames share a
+   * TLS record, so each end wakes once.
+   */
+  void finish(byte[] lastBytes) throws IOException {
+    lock.lock();
+    try {
+      List<byte[]> frames = new ArrayList<>();
+      if (lastBytes.length > Math.min(MAX_UNPACED_BYTES, sendWindowBytes) || outputEnded) {
+        output.write(lastBytes);
+      } else if (lastBytes.length > 0) {
+        frames.add(RpcFrame.encode(RpcFrame.DATA, id, lastBytes));
+      }
+      if (!isClosed()) {
+        if (!outputEnded) {
+          frames.add(RpcFrame.encode(RpcFrame.END, id));
+        }
+        frames.add(RpcFrame.encode(RpcFrame.CLOSE, id, NORMAL_CLOSE.toByteArray()));
+        outputEnded = true;
+        markClosed(NORMAL_CLOSE);
+        multiplexer.sendFrames(frames);
+      }
     } finally {
       lock.unlock();
     }
@@ -161,7 +199,8 @@ final class MultiplexedStream implements RpcStream {
   private int readChunk(byte[] destination, int offset, int length) throws RpcException {
     lock.lock();
     try {
-      timeout.waitUntil(stateChanged, () -> !receivedChunks.isEmpty() || inputEnded || isClosed());
+      timeout.waitUntil(
+          lock, stateChanged, () -> !receivedChunks.isEmpty() || inputEnded || isClosed());
       ByteBuffer chunk = receivedChunks.peek();
       if (chunk == null) {
         if (!inputEnded) {
@@ -206,7 +245,7 @@ final class MultiplexedStream implements RpcStream {
 
     lock.lock();
     try {
-      timeout.waitUntil(stateChanged, () -> sendWindowBytes >= length || isClosed());
+      timeout.waitUntil(lock, stateChanged, () -> sendWindowBytes >= length || isClosed());
       multiplexer.waitUntilWritable(stateChanged, timeout, this::isClosed);
       checkNotClosed();
       if (outputEnded) {

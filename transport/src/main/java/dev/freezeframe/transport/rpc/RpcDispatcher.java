@@ -32,15 +32,23 @@ public final class RpcDispatcher implements RpcServer {
   @Override
   public <Q extends MessageLite, R extends MessageLite> void registerMethod(
       RpcMethod<Q, R> method, CallHandler<Q, R> handler) {
-    registerStream(
+    addRegistration(
         new StreamMethod<>(method.name(), method.requestParser(), method.allowedRoles()),
-        (peer, request, stream) ->
-            stream.getOutputStream().write(handler.handleCall(peer, request).toByteArray()));
+        (peer, request, _) -> handler.handleCall(peer, request).toByteArray());
   }
 
   @Override
   public <Q extends MessageLite> void registerStream(
       StreamMethod<Q> method, StreamHandler<Q> handler) {
+    addRegistration(
+        method,
+        (peer, request, stream) -> {
+          handler.handleStream(peer, request, stream);
+          return new byte[0];
+        });
+  }
+
+  private <Q extends MessageLite> void addRegistration(StreamMethod<Q> method, Handler<Q> handler) {
     if (methods.putIfAbsent(method.name(), new Registration<>(method, handler)) != null) {
       throw new IllegalStateException("method '" + method.name() + "' is already registered");
     }
@@ -58,8 +66,7 @@ public final class RpcDispatcher implements RpcServer {
         throw new RpcException(
             RpcErrorCode.UNKNOWN_METHOD, "method '" + open.getMethod() + "' is not registered");
       }
-      registration.invokeHandler(peer, open, stream);
-      stream.getOutputStream().close();
+      stream.finish(registration.invokeHandler(peer, open, stream));
     } catch (RpcException e) {
       stream.abort(e.getCode(), e.getMessage());
     } catch (IOException | InterruptedException | RuntimeException e) {
@@ -75,9 +82,14 @@ public final class RpcDispatcher implements RpcServer {
     }
   }
 
-  private record Registration<Q extends MessageLite>(
-      StreamMethod<Q> method, StreamHandler<Q> handler) {
-    void invokeHandler(NodeIdentity peer, RpcOpen open, RpcStream stream)
+  private interface Handler<Q> {
+    /** Returns the last bytes of the response. */
+    byte[] handleRequest(NodeIdentity peer, Q request, RpcStream stream)
+        throws IOException, InterruptedException;
+  }
+
+  private record Registration<Q extends MessageLite>(StreamMethod<Q> method, Handler<Q> handler) {
+    byte[] invokeHandler(NodeIdentity peer, RpcOpen open, RpcStream stream)
         throws IOException, InterruptedException {
       if (!method.allowedRoles().contains(peer.role())) {
         throw new RpcException(
@@ -91,7 +103,7 @@ public final class RpcDispatcher implements RpcServer {
         throw new RpcException(
             RpcErrorCode.INVALID_ARGUMENT, "malformed request for '" + method.name() + "'", e);
       }
-      handler.handleStream(peer, request, stream);
+      return handler.handleRequest(peer, request, stream);
     }
   }
 

@@ -4,6 +4,7 @@ import dev.freezeframe.transport.FrameConnection;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.SequencedSet;
 import java.util.concurrent.ConcurrentHashMap;
@@ -63,6 +64,10 @@ final class StreamMultiplexer {
     connection.send(frame);
   }
 
+  void sendFrames(List<byte[]> frames) {
+    connection.sendAll(frames);
+  }
+
   void sendFrame(byte[] header, ByteBuffer payload) {
     connection.send(header, payload);
   }
@@ -73,6 +78,7 @@ final class StreamMultiplexer {
     waitingWriters.add(writer);
     try {
       timeout.waitUntil(
+          lock,
           writer,
           () ->
               isCancelled.getAsBoolean()

@@ -1,9 +1,11 @@
 package dev.freezeframe.transport.rpc;
 
+import dev.freezeframe.transport.Timeouts;
 import java.time.Duration;
 import java.util.OptionalLong;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.Condition;
+import java.util.concurrent.locks.Lock;
 import java.util.function.BooleanSupplier;
 
 /**
@@ -20,8 +22,11 @@ record WaitTimeout(String methodName, Duration duration, OptionalLong startNanos
     return new WaitTimeout(methodName, duration, OptionalLong.empty());
   }
 
-  /** Waits on {@code condition}, whose lock the caller holds, until {@code predicate} is true. */
-  void waitUntil(Condition condition, BooleanSupplier predicate) throws RpcException {
+  /**
+   * Waits on {@code condition}, whose {@code lock} the caller holds, until {@code predicate} is
+   * true.
+   */
+  void waitUntil(Lock lock, Condition condition, BooleanSupplier predicate) throws RpcException {
     long waitStartNanos = startNanos.orElseGet(System::nanoTime);
     try {
       while (!predicate.getAsBoolean()) {
@@ -31,11 +36,26 @@ record WaitTimeout(String methodName, Duration duration, OptionalLong startNanos
           throw new RpcException(
               RpcErrorCode.TIMEOUT, methodName + " timed out after " + duration.toMillis() + " ms");
         }
-        condition.awaitNanos(remainingNanos);
+        Timeouts.Timeout timeout =
+            Timeouts.schedule(Duration.ofNanos(remainingNanos), () -> signalAll(lock, condition));
+        try {
+          condition.await();
+        } finally {
+          timeout.cancel();
+        }
       }
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
       throw new RpcException(RpcErrorCode.CANCELLED, methodName + " was interrupted", e);
+    }
+  }
+
+  private static void signalAll(Lock lock, Condition condition) {
+    lock.lock();
+    try {
+      condition.signalAll();
+    } finally {
+      lock.unlock();
     }
   }
 }

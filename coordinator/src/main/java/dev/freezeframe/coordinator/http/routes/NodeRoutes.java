@@ -20,7 +20,7 @@ import java.util.stream.Stream;
 
 /** Lists the nodes, and lets clients wait for a replica to become the leader. */
 record NodeRoutes(ApiServices services) implements RouteGroup {
-  private static final Duration LEADERSHIP_POLL_INTERVAL = Duration.ofMillis(25);
+  private static final Duration CONFIRMATION_RETRY_DELAY = Duration.ofMillis(25);
   private static final Duration MAX_LEADERSHIP_WAIT = Duration.ofMinutes(1);
 
   /** Puts worker-9 before worker-10. */
@@ -64,7 +64,11 @@ record NodeRoutes(ApiServices services) implements RouteGroup {
     long deadlineNanos = System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(timeoutMs);
     boolean leader = isConfirmedLeader();
     while (!leader && System.nanoTime() - deadlineNanos < 0) {
-      Thread.sleep(LEADERSHIP_POLL_INTERVAL);
+      if (services.replicas().isLeader()) {
+        Thread.sleep(CONFIRMATION_RETRY_DELAY);
+      } else {
+        services.replicas().waitForLeadership(Duration.ofNanos(deadlineNanos - System.nanoTime()));
+      }
       leader = isConfirmedLeader();
     }
     exchange.sendJson(new LeadershipStatus(leader));
