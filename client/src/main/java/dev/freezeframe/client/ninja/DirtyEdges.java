@@ -4,7 +4,7 @@ import dev.freezeframe.workflow.ninja.BuildEdge;
 import dev.freezeframe.workflow.ninja.BuildGraph;
 import dev.freezeframe.workflow.ninja.EdgeSorter;
 import java.nio.file.Files;
-import java.util.Comparator;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
@@ -25,6 +25,7 @@ final class DirtyEdges {
   private final BuildOptions options;
   private final Fingerprints fingerprints;
   private final List<BuildEdge> edges;
+  private final Set<String> checkedSources = new HashSet<>();
   private final Status[] statuses;
 
   /** By edge index, the status that the edge forces on its consumers. */
@@ -85,16 +86,14 @@ final class DirtyEdges {
 
   private Status computeStatus(BuildEdge edge) {
     checkSourcesExist(graph.getEdges().get(edge.index()));
-    Status inherited =
-        edge.inputs().stream()
-            .map(
-                input ->
-                    graph
-                        .findProducer(input)
-                        .map(producer -> consumerStatuses[producer.index()])
-                        .orElse(Status.CLEAN))
-            .max(Comparator.naturalOrder())
-            .orElse(Status.CLEAN);
+    Status inherited = Status.CLEAN;
+    for (String input : edge.inputs()) {
+      Optional<BuildEdge> producer = graph.findProducer(input);
+      if (producer.isPresent()
+          && consumerStatuses[producer.get().index()].compareTo(inherited) > 0) {
+        inherited = consumerStatuses[producer.get().index()];
+      }
+    }
     if (inherited == Status.DIRTY || options.rebuild()) {
       return Status.DIRTY;
     }
@@ -125,6 +124,7 @@ final class DirtyEdges {
   private void checkSourcesExist(BuildEdge edge) {
     for (String path : edge.listPrerequisites()) {
       if (graph.findProducer(path).isEmpty()
+          && checkedSources.add(path)
           && !Files.exists(graph.getBuildDirectory().resolve(path))) {
         throw edge.statement()
             .getLocation()

@@ -2,6 +2,7 @@ package dev.freezeframe.coordinator.storage;
 
 import com.google.protobuf.InvalidProtocolBufferException;
 import dev.freezeframe.api.ErrorCode;
+import dev.freezeframe.artifact.store.ParallelTasks;
 import dev.freezeframe.artifact.transfer.BundleUpload;
 import dev.freezeframe.artifact.transfer.ObservedOutputStream;
 import dev.freezeframe.artifact.transfer.RendezvousOrder;
@@ -34,13 +35,19 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Base64;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Consumer;
 
 /**
  * Streams uploads to two machines. The upload ID names the content and its holders, so an upload
@@ -237,35 +244,64 @@ final class UploadService implements SourceUploads {
       Comparator<WorkerAddress> preference, Holders.HolderCall<T> call)
       throws InterruptedException {
     Map<WorkerAddress, T> results = new LinkedHashMap<>();
-    String lastFailure = "no other machine has a reachable worker and is not drained";
+    AtomicReference<String> lastFailure =
+        new AtomicReference<>("no other machine has a reachable worker and is not drained");
     long deadlineNanos = System.nanoTime() + PLACEMENT_TIMEOUT.toNanos();
     do {
-      for (WorkerAddress worker :
-          client.sortByHealth(
-              RepairPlanner.listTargets(Futures.await(coordinator.getCluster())).stream()
-                  .sorted(preference)
-                  .toList())) {
-        try {
-          if (results.keySet().stream()
-              .noneMatch(chosen -> chosen.getMachine().equals(worker.getMachine()))) {
-            results.put(worker, call.callHolder(worker));
-          }
-        } catch (IOException e) {
-          lastFailure = worker.getWorker() + ": " + e.getMessage();
-          if (deadlineNanos - System.nanoTime() < 0) {
-            break;
-          }
-        }
+      List<WorkerAddress> untried =
+          new ArrayList<>(
+              client.sortByHealth(
+                  RepairPlanner.listTargets(Futures.await(coordinator.getCluster())).stream()
+                      .sorted(preference)
+                      .toList()));
+      List<WorkerAddress> candidates;
+      do {
+        candidates = selectCandidates(untried, results.keySet());
+        untried.removeAll(candidates);
+        results.putAll(callConcurrently(candidates, call, lastFailure::set));
         if (results.size() == 2) {
           return results;
         }
-      }
+      } while (!candidates.isEmpty() && deadlineNanos - System.nanoTime() > 0);
       Thread.sleep(PLACEMENT_RETRY_DELAY);
     } while (deadlineNanos - System.nanoTime() > 0);
     throw new ApiException(
         countUndrainedMachines() < 2 ? ErrorCode.INVALID_STATE : ErrorCode.WORKER_UNAVAILABLE,
         "sources must be saved on two machines, but only %d can store them (%s)"
-            .formatted(results.size(), lastFailure));
+            .formatted(results.size(), lastFailure.get()));
+  }
+
+  /** Returns the first of {@code workers} that would complete {@code chosen} to two machines. */
+  private static List<WorkerAddress> selectCandidates(
+      List<WorkerAddress> workers, Set<WorkerAddress> chosen) {
+    Set<String> machines = new HashSet<>();
+    chosen.forEach(worker -> machines.add(worker.getMachine()));
+    List<WorkerAddress> candidates = new ArrayList<>();
+    for (WorkerAddress worker : workers) {
+      if (machines.size() < 2 && machines.add(worker.getMachine())) {
+        candidates.add(worker);
+      }
+    }
+    return candidates;
+  }
+
+  /** Returns the results of the calls that succeed, in the order of {@code workers}. */
+  private static <T> Map<WorkerAddress, T> callConcurrently(
+      List<WorkerAddress> workers, Holders.HolderCall<T> call, Consumer<String> onFailure)
+      throws InterruptedException {
+    Map<WorkerAddress, T> results =
+        new ConcurrentSkipListMap<>(Comparator.comparingInt(workers::indexOf));
+    ParallelTasks.runAll(
+        workers,
+        workers.size(),
+        worker -> {
+          try {
+            results.put(worker, call.callHolder(worker));
+          } catch (IOException e) {
+            onFailure.accept(worker.getWorker() + ": " + e.getMessage());
+          }
+        });
+    return results;
   }
 
   private long countUndrainedMachines() throws InterruptedException {
