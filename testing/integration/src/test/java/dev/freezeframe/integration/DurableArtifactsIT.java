@@ -14,6 +14,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
@@ -84,6 +85,28 @@ class DurableArtifactsIT {
     run.waitUntilSucceeded();
     assertThat(run.readArtifact("out")).isEqualTo("data\n");
     assertThat(probe.listStartedAttempts("producer")).containsExactly(1);
+  }
+
+  @Test
+  void submissionRetriesItsUploadWhileOneMachineIsUnreachable() throws Exception {
+    TestWorkflow workflow = cluster.createWorkflow();
+    workflow.writeSource("source", "data");
+    workflow.addTask("copy", "cp source out").inputs("source").outputs("out");
+    groupWorkersByMachine()
+        .values()
+        .iterator()
+        .next()
+        .forEach(worker -> cluster.killNode(worker.id()));
+
+    CompletableFuture<TestRun> submission = CompletableFuture.supplyAsync(workflow::submit);
+    // The leader refuses the first upload after 10 s.
+    Thread.sleep(Duration.ofSeconds(15));
+    assertThat(submission).isNotDone();
+    cluster.start();
+
+    TestRun run = submission.get();
+    run.waitUntilSucceeded();
+    assertThat(run.readArtifact("out")).isEqualTo("data");
   }
 
   private Map<String, List<ClusterNode>> groupWorkersByMachine() {
