@@ -6,6 +6,7 @@ import dev.freezeframe.coordinator.epoch.PauseExpiry;
 import dev.freezeframe.coordinator.membership.Leases;
 import dev.freezeframe.coordinator.membership.Sessions;
 import dev.freezeframe.coordinator.membership.TopologyPlanner;
+import dev.freezeframe.coordinator.scheduler.DeferredFailureStop;
 import dev.freezeframe.coordinator.scheduler.Scheduler;
 import dev.freezeframe.coordinator.state.ClusterState;
 import dev.freezeframe.coordinator.state.Proposals;
@@ -89,7 +90,8 @@ final class Leader {
             scheduler,
             leases,
             topology,
-            new PauseExpiry(proposals, thread))
+            new PauseExpiry(proposals, thread),
+            new DeferredFailureStop(proposals, thread))
         .forEach(cluster::addListener);
     List.of(publisher, leases, topology, scheduler, reports).forEach(sessions::addListener);
     proposals.propose(LogRecord.newBuilder().setLeaderStarted(LeaderStarted.getDefaultInstance()));

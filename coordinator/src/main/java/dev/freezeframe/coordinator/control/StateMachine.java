@@ -76,6 +76,8 @@ final class StateMachine {
           epochs.applyFreezeRevoked(getRun(record), record.getFreezeRevokedEpoch(), timeMs);
       case STEP_ENDED_EPOCH ->
           epochs.applyStepEnded(getRun(record), record.getStepEndedEpoch(), timeMs);
+      case RUN_STOPPED_EPOCH ->
+          runs.applyStopped(getRun(record), record.getRunStoppedEpoch(), timeMs);
       case BREAKPOINT_HIT ->
           breakpoints.applyHit(getRun(record), record.getBreakpointHit(), timeMs);
       case ATTEMPT_ASSIGNED ->

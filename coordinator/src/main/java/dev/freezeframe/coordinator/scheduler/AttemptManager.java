@@ -116,9 +116,11 @@ public final class AttemptManager {
     boolean stopsRun =
         policy == FailurePolicy.FAILURE_POLICY_STOP
             || policy == FailurePolicy.FAILURE_POLICY_FREEZE;
-    // A failure under a step leaves the frozen tasks to the engineer.
     if (stopsRun && RunStates.isRunning(run.getHeader())) {
       runs.finishRun(run, timeMs, "task " + task + " failed");
+    } else if (stopsRun && !run.getHeader().getFailedStepTasksList().contains(task)) {
+      // A failure under a step leaves the frozen tasks to the engineer until the resume.
+      run.setHeader(run.getHeader().toBuilder().addFailedStepTasks(task));
     }
   }
 

@@ -167,7 +167,19 @@ public final class RunManager {
     return cluster.findWorker(holder.getWorker()).map(WorkerState::getFenced).orElse(true);
   }
 
+  /** Ignores {@code failed_step_tasks}, which a snapshot of release 0.1.0 lacks. */
+  public void applyStopped(Run run, long epoch, long timeMs) {
+    if (RunStates.isRunning(run.getHeader())
+        && run.getHeader().getEpoch() == epoch
+        && run.hasFailures()) {
+      finishRun(run, timeMs, "a task failed under a step");
+    }
+  }
+
   void finishRun(Run run, long timeMs, String reason) {
+    if (run.getHeader().getFailedStepTasksCount() > 0) {
+      run.setHeader(run.getHeader().toBuilder().clearFailedStepTasks());
+    }
     run.changeState(
         run.hasFailures() ? RunHeader.State.FAILED : RunHeader.State.SUCCEEDED, timeMs, reason);
     Supersession.supersedeLiveAttempts(run, cluster);

@@ -13,9 +13,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.freezeframe.protocol.EpochCommand;
+import dev.freezeframe.protocol.FailurePolicy;
 import dev.freezeframe.protocol.PauseCommand;
+import dev.freezeframe.protocol.RunCreated;
 import dev.freezeframe.protocol.RunHeader;
 import dev.freezeframe.protocol.RunHeader.State;
+import dev.freezeframe.protocol.TaskState;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -112,6 +115,40 @@ final class CommandRaceTest {
     assertThat(scenario.getAttempt(0).history.getSentMessages(2)).hasSize(1);
     assertThat(scenario.getAttempt(1).history.getSentMessages(2)).isEmpty();
     assertThat(scenario.getAttempt(2).history.getReceivedCount(0)).isZero();
+  }
+
+  @Test
+  void failureUnderAStepStopsTheRunAtTheResume() {
+    failTaskUnderStep();
+
+    scenario.executeCommand(createResume());
+    simulation.runFor(Duration.ofSeconds(1));
+
+    assertThat(scenario.getHeader().getState()).isEqualTo(State.FAILED);
+  }
+
+  @Test
+  void failureUnderAStepDoesNotStopTheRunOnceTheTaskIsRestarted() {
+    failTaskUnderStep();
+    scenario.executeCommand(createRestart(0));
+
+    scenario.executeCommand(createResume());
+    simulation.runFor(Duration.ofSeconds(1));
+
+    assertThat(scenario.getHeader().getState()).isEqualTo(State.RUNNING);
+  }
+
+  private void failTaskUnderStep() {
+    scenario.addTask(computeFor(10), new Instruction.Fail());
+    scenario.addTask(computeFor(60));
+    // An attempt that was frozen in mid-execution would get an extra retry.
+    scenario.startRun(
+        RunCreated.newBuilder()
+            .setFailurePolicy(FailurePolicy.FAILURE_POLICY_STOP)
+            .setPaused(true));
+    scenario.executeCommand(createStep(0));
+    scenario.awaitState(State.FROZEN);
+    assertThat(scenario.getTask(0).getPhase()).isEqualTo(TaskState.Phase.FAILED);
   }
 
   private void startTwoTasksWithBreakpoint() {

@@ -63,16 +63,15 @@ final class Scenario {
 
   /** Submits the tasks and lets them run for half a second. */
   void startRun() {
+    startRun(RunCreated.newBuilder().setFailurePolicy(FailurePolicy.FAILURE_POLICY_CONTINUE));
+  }
+
+  void startRun(RunCreated.Builder options) {
     List<TaskPlan> plans = tasks.stream().map(TaskPlan.Builder::build).toList();
     run =
         awaitReply(
             simulation.client.submit(
-                new Workload(
-                    plans,
-                    RunCreated.newBuilder()
-                        .setFailurePolicy(FailurePolicy.FAILURE_POLICY_CONTINUE)
-                        .build(),
-                    attempt -> programs.get(attempt.getTask()))));
+                new Workload(plans, options.build(), attempt -> programs.get(attempt.getTask()))));
     simulation.runFor(Duration.ofMillis(500));
   }
 
