@@ -30,7 +30,9 @@ sleeps for 4 or 5 s after the others.
 - Sending all 17,000 replicas to the consumer was rejected: 2,000 workers would connect to one, and every save
   would depend on it.
 - The first measurements showed half of the gain. A local cluster divides the disk quota among its workers, and
-  half of the prefetched blobs had been evicted. A prefetch still does not check the quota.
+  half of the prefetched blobs had been evicted. A worker now refuses a batch that does not fit in its quota beside
+  the task's earlier batches, whose size the leader sends. Comparing with the free part of the quota would instead end
+  all prefetching once the cache is full, which is its normal state.
 
 ## Replicas at the consumer
 

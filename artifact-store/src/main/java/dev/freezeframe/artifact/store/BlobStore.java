@@ -355,6 +355,11 @@ public final class BlobStore implements BlobSource {
     }
   }
 
+  /** Returns how much of the quota the pinned and reserved blobs leave to cached ones. */
+  public synchronized long getCacheCapacityBytes() {
+    return quotaBytes - (index.getTotalBytes() - index.getEvictableBytes());
+  }
+
   /** Returns the free space below which the store evicts cached blobs. */
   public long getHeadroomBytes() {
     return headroomBytes;

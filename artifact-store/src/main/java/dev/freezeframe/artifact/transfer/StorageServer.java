@@ -117,6 +117,11 @@ public final class StorageServer {
     if (store.getAvailableBytes() - sizeBytes < store.getHeadroomBytes()) {
       throw new IOException("a prefetch of " + sizeBytes + " bytes would use the disk's headroom");
     }
+    if (request.getEarlierBytes() + sizeBytes > store.getCacheCapacityBytes()) {
+      throw new IOException(
+          "a prefetch of %d bytes after %d would exceed the disk quota"
+              .formatted(sizeBytes, request.getEarlierBytes()));
+    }
     try (Reservation reservation = store.createReservation()) {
       fetcher.fetchBlobs(holdersByBlob, reservation);
     }

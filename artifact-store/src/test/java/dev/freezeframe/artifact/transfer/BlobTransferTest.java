@@ -9,10 +9,15 @@ import dev.freezeframe.artifact.store.Reservation;
 import dev.freezeframe.protocol.Bundle;
 import dev.freezeframe.protocol.Digest;
 import dev.freezeframe.protocol.FileEntry;
+import dev.freezeframe.protocol.InputHandle;
+import dev.freezeframe.protocol.PrefetchRequest;
 import dev.freezeframe.protocol.PutRequest;
 import dev.freezeframe.protocol.WorkerAddress;
 import dev.freezeframe.protocol.files.BlobFrames;
 import dev.freezeframe.protocol.files.Digests;
+import dev.freezeframe.transport.NodeIdentity;
+import dev.freezeframe.transport.Transport;
+import dev.freezeframe.transport.netty.NettyTransport;
 import dev.freezeframe.transport.tls.CertificateAuthority;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -99,6 +104,33 @@ class BlobTransferTest {
 
     assertThat(consumer.fetchBundle(bundle, holder)).isTrue();
     assertThat(holder.blobRequestCount).hasValue(4);
+  }
+
+  @Test
+  void refusesAPrefetchThatWouldEvictAnEarlierBatch() throws Exception {
+    StorageNode target = startNode("target", 3L * LARGE_BYTES / 2);
+    Bundle first = holder.saveTree(writeFile("first", LARGE_BYTES), Optional.empty());
+    Bundle second = peer.saveTree(writeFile("second", LARGE_BYTES), Optional.empty());
+    sendPrefetch(target, createPrefetch(first, holder).build());
+
+    PrefetchRequest request = createPrefetch(second, peer).setEarlierBytes(LARGE_BYTES).build();
+
+    assertThatThrownBy(() -> sendPrefetch(target, request)).hasMessageContaining("disk quota");
+    assertThat(target.containsBundle(first)).isTrue();
+  }
+
+  private static void sendPrefetch(StorageNode target, PrefetchRequest request) throws IOException {
+    try (Transport transport =
+        NettyTransport.create(
+            AUTHORITY.issueCredentials(NodeIdentity.ofCoordinator("leader"), List.of()))) {
+      new StorageClient(transport.getRpcClient()).prefetchInputs(target.address, request);
+    }
+  }
+
+  private static PrefetchRequest.Builder createPrefetch(Bundle bundle, StorageNode source) {
+    return PrefetchRequest.newBuilder()
+        .addInputs(InputHandle.newBuilder().setEntry(bundle.getEntries(0)).addHolders(0))
+        .addWorkers(source.address);
   }
 
   @Test
@@ -454,7 +486,12 @@ class BlobTransferTest {
   }
 
   private StorageNode startNode(String machine) throws IOException {
-    StorageNode node = new StorageNode("worker-" + nodes.size(), machine, AUTHORITY, directory);
+    return startNode(machine, Long.MAX_VALUE);
+  }
+
+  private StorageNode startNode(String machine, long quotaBytes) throws IOException {
+    StorageNode node =
+        new StorageNode("worker-" + nodes.size(), machine, AUTHORITY, directory, quotaBytes);
     nodes.add(node);
     // The first TLS handshake of a JVM on a loaded machine can take longer than a ping may.
     await()

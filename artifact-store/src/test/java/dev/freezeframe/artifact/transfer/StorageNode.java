@@ -67,6 +67,12 @@ final class StorageNode implements RpcServer, Closeable {
 
   StorageNode(String id, String machine, CertificateAuthority authority, Path directory)
       throws IOException {
+    this(id, machine, authority, directory, Long.MAX_VALUE);
+  }
+
+  StorageNode(
+      String id, String machine, CertificateAuthority authority, Path directory, long quotaBytes)
+      throws IOException {
     transport =
         NettyTransport.create(authority.issueCredentials(NodeIdentity.ofWorker(id), List.of()));
     int port = transport.listen(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0));
@@ -77,7 +83,7 @@ final class StorageNode implements RpcServer, Closeable {
             .setHost("127.0.0.1")
             .setPort(port)
             .build();
-    store = BlobStore.open(directory.resolve(id), Long.MAX_VALUE);
+    store = BlobStore.open(directory.resolve(id), quotaBytes);
     pins = new PinnedBundles(store, Incarnation.newBuilder().setWorker(id).build(), () -> {});
     client = new StorageClient(transport.getRpcClient());
     fetcher = new BlobFetcher(store, client, address);

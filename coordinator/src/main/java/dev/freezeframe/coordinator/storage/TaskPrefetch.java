@@ -86,7 +86,7 @@ final class TaskPrefetch {
     activeBatchCount++;
     return Optional.of(
         new Batch(
-            request.addAllWorkers(handles.listWorkers()).build(),
+            request.addAllWorkers(handles.listWorkers()).setEarlierBytes(previousBytes).build(),
             indexes,
             totalBytes - previousBytes));
   }

@@ -66,6 +66,15 @@ class TaskPrefetchTest {
   }
 
   @Test
+  void reportsTheSizeOfEarlierBatches() {
+    saveOutput(0, 5);
+    prefetch.endBatch(beginBatch(), true);
+    saveOutput(1, 7);
+
+    assertThat(beginBatch().request().getEarlierBytes()).isEqualTo(5);
+  }
+
+  @Test
   void retriesAnInputOnce() {
     saveOutput(0, 1);
     prefetch.endBatch(beginBatch(), false);
