@@ -1,16 +1,14 @@
 package dev.freezeframe.coordinator.scheduler;
 
+import dev.freezeframe.coordinator.state.Reachability;
 import dev.freezeframe.coordinator.state.Run;
 import dev.freezeframe.coordinator.state.TaskGraph;
 import dev.freezeframe.protocol.Digraph;
 import dev.freezeframe.protocol.TaskPlan;
 import dev.freezeframe.protocol.TaskState;
-import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.BitSet;
-import java.util.Deque;
 import java.util.List;
-import java.util.function.IntConsumer;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -31,18 +29,7 @@ final class WaitGraph {
    */
   BitSet findDownstreamTasks(IntStream roots) {
     BitSet downstream = new BitSet();
-    Deque<Integer> frontier = new ArrayDeque<>();
-    IntConsumer visitTask =
-        task -> {
-          if (!downstream.get(task)) {
-            downstream.set(task);
-            frontier.push(task);
-          }
-        };
-    roots.forEach(visitTask);
-    while (!frontier.isEmpty()) {
-      getUnfinishedSuccessors(frontier.pop()).forEach(visitTask);
-    }
+    Reachability.addReachableTasks(roots, this::getUnfinishedSuccessors, downstream);
     return downstream;
   }
 

@@ -2,10 +2,8 @@ package dev.freezeframe.coordinator.state;
 
 import dev.freezeframe.protocol.OutboundState;
 import dev.freezeframe.protocol.TaskState;
-import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.BitSet;
-import java.util.Deque;
 import java.util.EnumMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -89,24 +87,13 @@ final class RunProgress {
 
   /** The caller must not modify the set. */
   BitSet getBlockedTasks() {
-    failed.stream().filter(task -> !blocked.get(task)).forEach(this::blockDownstream);
+    Reachability.addReachableTasks(failed.stream(), this::getWaitingSuccessors, blocked);
     return blocked;
   }
 
-  private void blockDownstream(int failedTask) {
-    Deque<Integer> frontier = new ArrayDeque<>(List.of(failedTask));
-    blocked.set(failedTask);
-    while (!frontier.isEmpty()) {
-      int task = frontier.pop();
-      for (int successor :
-          IntStream.concat(Arrays.stream(graph.getDependents(task)), getOpenReceivers(task))
-              .toArray()) {
-        if (unfinished.get(successor) && !blocked.get(successor)) {
-          blocked.set(successor);
-          frontier.push(successor);
-        }
-      }
-    }
+  private IntStream getWaitingSuccessors(int task) {
+    return IntStream.concat(Arrays.stream(graph.getDependents(task)), getOpenReceivers(task))
+        .filter(unfinished::get);
   }
 
   private IntStream getOpenReceivers(int sender) {

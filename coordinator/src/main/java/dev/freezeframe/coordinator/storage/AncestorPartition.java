@@ -22,7 +22,14 @@ import java.util.stream.IntStream;
  */
 final class AncestorPartition {
   private static final int MIN_TASKS_PER_BASE = 8;
+
+  /**
+   * Independent of {@code TaskGraph.isWide}, which counts the files that one worker must fetch.
+   * This counts the tasks whose outputs every worker of a dependent puts in a layer, order-only
+   * ones included.
+   */
   private static final int MIN_WIDE_DEPENDENCY_COUNT = 128;
+
   private static final int NO_TASK = -1;
 
   /** Selects from the heads of a part and their ancestors. */

@@ -31,28 +31,28 @@ final class InputHandles {
     return handle;
   }
 
-  /** The producer of {@code input} must have succeeded. */
+  /** The producer of {@code input} must have succeeded and written it. */
   InputHandle createArtifactHandle(RunView run, ArtifactInput input) {
-    SavedBundle saved = run.tasks().get(input.getProducer()).getCurrent().getResult().getSaved();
-    FileEntry output =
-        findOutput(run, input)
-            .orElseThrow(
-                () ->
-                    new IllegalStateException(
-                        "task " + input.getProducer() + " has no output " + input.getPath()));
-    InputHandle.Builder handle = createHandle(output, saved);
-    if (!output.getPath().equals(input.getPath())) {
-      handle.setInnerPath(input.getPath());
-    }
-    return handle.build();
+    return findArtifactHandle(run, input)
+        .orElseThrow(
+            () ->
+                new IllegalStateException(
+                    "task " + input.getProducer() + " has no output " + input.getPath()));
   }
 
   /** Returns nothing if the producer is a Ninja edge that has not written this output. */
-  static Optional<FileEntry> findOutput(RunView run, ArtifactInput input) {
+  Optional<InputHandle> findArtifactHandle(RunView run, ArtifactInput input) {
     SavedBundle saved = run.tasks().get(input.getProducer()).getCurrent().getResult().getSaved();
-    return saved.getBundle().getEntriesList().stream()
-        .filter(entry -> FileTrees.isWithin(input.getPath(), entry.getPath()))
-        .findFirst();
+    for (FileEntry output : saved.getBundle().getEntriesList()) {
+      if (FileTrees.isWithin(input.getPath(), output.getPath())) {
+        InputHandle.Builder handle = createHandle(output, saved);
+        if (!output.getPath().equals(input.getPath())) {
+          handle.setInnerPath(input.getPath());
+        }
+        return Optional.of(handle.build());
+      }
+    }
+    return Optional.empty();
   }
 
   InputHandle.Builder createOverrideHandle(FileEntry override, RunHeader header) {

@@ -68,10 +68,11 @@ final class TaskPrefetch {
         continue;
       }
       handledInputs.set(index);
-      if (InputHandles.findOutput(run, inputs.get(index)).isEmpty()) {
+      Optional<InputHandle> found = handles.findArtifactHandle(run, inputs.get(index));
+      if (found.isEmpty()) {
         continue;
       }
-      InputHandle handle = handles.createArtifactHandle(run, inputs.get(index));
+      InputHandle handle = found.get();
       long sizeBytes = handle.getEntry().getFile().getSizeBytes();
       // The size of a directory's content is not known here.
       if (handle.getEntry().hasFile() && totalBytes + sizeBytes <= MAX_TOTAL_BYTES) {
