@@ -106,6 +106,8 @@ class EarlyInputsIT {
               """
               for file in $FILES; do head -c $BYTES /dev/urandom > $file; done
               sha256sum $FILES > $FREEZEFRAME_TASK.sha256
+              # Only a blob over 64 KiB has a file of its own, which StoredBlobs can find.
+              yes '#' | head -c 70000 >> $FREEZEFRAME_TASK.sha256
               """)
           .env("FILES", String.join(" ", files))
           .env("BYTES", fileBytes)
