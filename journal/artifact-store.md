@@ -58,3 +58,21 @@ Over 1,000 runs that each wrote 1 MB, with 20 runs retained and three workers, s
 runs: each worker's directory stayed between 26 and 45 MiB and its live heap near 10 MiB, and the
 coordinator's live heap went from 25.3 to 25.6 MiB. With one worker on a 20 MB file system and inputs
 of 25 MB, two attempts moved to other workers and the run succeeded.
+
+## Small blobs
+
+In a build of 4,000 trivial edges, a worker that received replicas spent 2.1 of its 16 ms per task on them, 0.9 of that in the `openat` that
+creates the blob's file. On ext4 without a journal, creating an inode scans those deleted in the last five seconds, and each task deletes
+about a dozen. A small pinned blob is durable through the pin log anyway, so its file was only a cache entry. All blobs up to 64 KiB
+now share one sparse file. Extents are block-aligned, so punching a hole frees exactly what deleting the file did, and no compaction is needed.
+
+- Reading from the pin log itself would save the second write, but cached blobs are not in it, and its compaction would move them.
+- Keeping them in memory would not fit a worker's 200 MiB.
+- A reader gets the verified bytes and never an offset, because an evicted extent is reused.
+
+The cost is that small cached blobs no longer survive a restart, and that small inputs are copied into a sandbox instead of linked.
+For 2,000 trivial edges on four shared cores, alternating, the four workers used 37.5, 42.9 and 40.6 CPU seconds before and 34.4, 34.2 and
+31.3 after. Wall times were 30.9, 33.4 and 32.3 s against 32.1, 34.1 and 28.9 s, so they show no gain.
+
+The change exposed a gap: a pinned small blob that was missing during a compaction, and was then fetched into the cache, counted as intact
+although it was not in the log. The inventory now reports it as damaged.

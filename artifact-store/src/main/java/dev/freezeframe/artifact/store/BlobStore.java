@@ -86,7 +86,7 @@ public final class BlobStore implements BlobSource {
       throws IOException {
     this.fileAdvisor = fileAdvisor;
     this.layout = layout;
-    this.smallBlobs = new ExtentFile(layout.getExtentFile(), fileAdvisor);
+    this.smallBlobs = new ExtentFile(Files.createFile(layout.getExtentFile()), fileAdvisor);
 
     this.quotaBytes = quotaBytes;
     this.headroomBytes = Math.min(layout.root().toFile().getTotalSpace() / 5, MAX_HEADROOM_BYTES);

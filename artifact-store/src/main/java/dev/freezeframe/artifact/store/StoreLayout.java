@@ -17,7 +17,11 @@ import java.util.stream.Stream;
 
 /** The files of a blob store. */
 record StoreLayout(Path root) {
-  private static final String FORMAT_VERSION = "1";
+  private static final String FORMAT_VERSION = "2";
+
+  /** Version 2 adds kinds of directory entries, so a store of this version needs no conversion. */
+  private static final String PREVIOUS_FORMAT_VERSION = "1";
+
   private static final int MAX_CONCURRENT_SYNCS = 16;
 
   /** Creating a file locks its directory, and a rename that waits for it blocks all renames. */
@@ -30,13 +34,13 @@ record StoreLayout(Path root) {
     StoreLayout layout = new StoreLayout(root);
     Path versionFile = root.resolve("VERSION");
     String version = Files.exists(versionFile) ? Files.readString(versionFile).strip() : "";
-    if (version.isEmpty()) {
+    if (version.isEmpty() || version.equals(PREVIOUS_FORMAT_VERSION)) {
       Files.createDirectories(root);
       LocalFiles.syncFile(Files.writeString(versionFile, FORMAT_VERSION + "\n"));
     } else if (!version.equals(FORMAT_VERSION)) {
       throw new IOException(
-          "blob store %s has format version %s, but this build reads version %s"
-              .formatted(root, version, FORMAT_VERSION));
+          "blob store %s has format version %s, but this build reads versions %s and %s"
+              .formatted(root, version, PREVIOUS_FORMAT_VERSION, FORMAT_VERSION));
     }
     Files.createDirectories(layout.getBlobDirectory());
     LocalFiles.recreateDirectory(layout.getTemporaryDirectory());

@@ -191,6 +191,18 @@ class BlobStoreTest {
   }
 
   @Test
+  void deletesASmallBlobWithItsLastPin() throws IOException {
+    Digest digest = pinBlob("first", 100);
+    PinInventory first = pins.getInventory();
+    pins.pinBundle(createBundle("second", digest));
+
+    pins.unpinBundles(first);
+    assertThat(store.verifyBlob(digest)).isTrue();
+    pins.unpinBundles(pins.getInventory());
+    assertThat(store.containsBlob(digest)).isFalse();
+  }
+
+  @Test
   void compactionShrinksTheLogAndKeepsLiveBlobs() throws IOException {
     for (int index = 0; index < 80; index++) {
       pinBlob("garbage" + index, BlobStore.MAX_SMALL_BLOB_BYTES);
@@ -215,10 +227,25 @@ class BlobStoreTest {
   }
 
   @Test
-  void refusesAnotherFormatVersion() throws IOException {
-    Files.writeString(directory.resolve("VERSION"), "2\n");
+  void opensVersion1WhoseSmallBlobsHadFiles() throws IOException {
+    Digest small = pinBlob("small", 100);
+    Digest large = pinBlob("large", LARGE_BYTES);
+    Files.write(store.getBlobFile(small), store.readContent(small).toByteArray());
+    Files.writeString(directory.resolve("VERSION"), "1\n");
 
-    assertThatThrownBy(this::reopenStore).hasMessageContaining("format version 2");
+    reopenStore();
+
+    assertThat(store.verifyBlob(small)).isTrue();
+    assertThat(store.verifyBlob(large)).isTrue();
+    assertThat(store.getBlobFile(small)).doesNotExist();
+    assertThat(directory.resolve("VERSION")).hasContent("2");
+  }
+
+  @Test
+  void refusesAnotherFormatVersion() throws IOException {
+    Files.writeString(directory.resolve("VERSION"), "3\n");
+
+    assertThatThrownBy(this::reopenStore).hasMessageContaining("format version 3");
   }
 
   private void reopenStore() throws IOException {

@@ -8,7 +8,6 @@ import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
-import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.Arrays;
@@ -65,8 +64,6 @@ final class Disk {
           file.write(ByteBuffer.wrap("XXXX".getBytes(US_ASCII)), offset);
         }
       }
-    } catch (NoSuchFileException _) {
-      // The worker has stored no small blob.
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
