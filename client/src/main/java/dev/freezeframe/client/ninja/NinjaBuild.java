@@ -207,6 +207,7 @@ public final class NinjaBuild implements Closeable {
                 entries,
                 submission.blobs(),
                 blobDigests,
+                FileTrees.FORMAT_VERSION,
                 graph.getBuildDirectory(),
                 submission.edgeCount());
     RunStatus status = client.submitCompressedPlan(submission.awaitPlan(), uploadId, options);

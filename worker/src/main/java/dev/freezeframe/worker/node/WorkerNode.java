@@ -4,6 +4,7 @@ import dev.freezeframe.protocol.Incarnation;
 import dev.freezeframe.protocol.Release;
 import dev.freezeframe.protocol.Topology;
 import dev.freezeframe.protocol.WorkerDescriptor;
+import dev.freezeframe.protocol.files.FileTrees;
 import dev.freezeframe.transport.HaltingControlThread;
 import dev.freezeframe.transport.Transport;
 import dev.freezeframe.transport.config.CoordinatorEndpoint;
@@ -148,6 +149,7 @@ public final class WorkerNode implements AutoCloseable {
         .putAllLabels(config.labels())
         .setPid(ProcessHandle.current().pid())
         .setVersion(Release.VERSION)
+        .setTreeFormatVersion(FileTrees.FORMAT_VERSION)
         .build();
   }
 

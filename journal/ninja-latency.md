@@ -1,0 +1,83 @@
+# The fixed time of a Ninja build
+
+## Problem
+
+On a new local cluster, about 2.5 s passed before the first tasks of `freezeframe ninja` ran. `ninja` builds all of curl in 4.5 s.
+The goal was 1 s before the first task and 0.3 s after the last. **The first is missed for all three projects.** The second is met for
+curl and libuv, as it already was, and just missed for libgit2.
+
+All figures are from 8 cores of a shared 32-vCPU VM at load averages of 20 to 100, with the default cluster on those cores. Temporary
+spans in about 60 methods of all processes gave the timelines. Single runs vary by 20%, so only large differences mean anything.
+
+## Timeline
+
+curl has 3,822 files with 31 MB. One run before and one after, in milliseconds:
+
+| Stage | Before | After | Roofline |
+| --- | --- | --- | --- |
+| Launcher, JVM, option parser | 280 | 280 | About 200, the JVM's start with its cache |
+| Parse 2 MB of manifest | 290 | 230, during the scan | About 10 |
+| Scan and hash | 210 | 270 | 10: 7 µs per file and 1.5 GB/s, on 8 cores |
+| List the blobs, TLS, plan the upload | 300 | 25 to 130 | Two round trips |
+| Upload until both holders have the blobs | 490 | 330 | 30, at 1 GB/s for one TLS stream |
+| Fetch, on the other two workers | 760 | 435 | 30 |
+| Create the bottom layer | 500 | 350 to 400 | 105: 55 µs per file, four workers, 8 cores |
+| Mean of each worker's first task | 2,550 | 1,680 | About 400 |
+
+From 0.4 s on, `perf` shows all 8 cores busy, so further overlap gains little and only less work does. The start costs about 9 CPU seconds:
+the client 2.6, the leader 1.6 and each worker 1.2. A third of it is JIT compilation, much of the rest is cold code, and the profiles are flat.
+In one profile of a warm cluster, a fifth of the busy samples were the kernel's allocation of fresh pages.
+
+## Result
+
+Mean of each worker's first task on a new cluster, and from the last exit until the command returns, alternating. The later commit also has
+other changes to the nodes.
+
+| Project | Start before, s | Start after, s | End before, ms | End after, ms |
+| --- | --- | --- | --- | --- |
+| curl | 2.48, 2.87, 2.80 | 1.82, 1.76, 1.78 | 137, 185, 161 | 150, 145, 166 |
+| libuv | 1.69, 1.33, 1.49 | 1.01, 1.16, 1.05 | 252, 276, 214 | 179, 199, 229 |
+| libgit2 | 3.15 | 2.28 | 378 | 305 |
+
+The client's CPU time did not change: 3.6 to 4.8 s for curl and libuv, and 7.5 s for libgit2.
+
+| Change | Gain by itself, from single runs |
+| --- | --- |
+| Packs and inline directories, with a storage report in place of polling for the manifest | curl's upload 490 to 270 ms and its fetch 760 to 340 ms. With the next row, the start fell from 2.55 to 1.65 s, and libgit2's from 3.07 to 2.40 s. |
+| Loops instead of lambdas and streams in the lexer and parser; a cache of unified paths | Loading curl's manifest 286 to 138 ms |
+| Scan and TLS during the parse; the scanner lists the blobs; preloading before the option parser | curl's upload starts after 0.63 to 0.77 s instead of 0.92. The stages slow each other, so the gain is less than their sum. |
+| Digests serialized once, and then only their changes | The last save of curl's state 42 to 19 ms |
+| Parallel collector in the client | 300,000 edges: pauses 1.5 to 2.6 s to 0.3 to 0.5 s, and loading 9.2, 7.1 and 6.8 s to 5.2, 6.0 and 6.6 s (measured with a tenuring threshold of 1, which gained nothing alone) |
+| Both holders verify their blobs at once | Not measured. Each took 30 ms in a rebuild of curl. |
+| Commands expanded in parallel and compressed during the upload; history sorted without headers and serialized in parallel | Not measured. Before, OpenBLAS's plan took 630 ms, and its history 400 and 250 ms, under a profiler. |
+
+Submitting 300,000 edges took a median of 34 s before, 25 s with the parser's changes, and 18 s with the parallel collector too (two runs
+each). The JIT options were indeed the cause of the earlier loss: with the JDK's defaults, the old code took 21 s.
+
+## Why packs have this form
+
+- Raising the size of inline files would make an edit resend its whole directory, and every traversal parse all content.
+- A file keeps its own digest and gains a range in a pack, so trees stay Merkle trees and only `findBlob` and the layer know about packs.
+- Boundaries come from a hash of the path, so that the client can cache the digests of packs, and workers can link unchanged packs' files
+  from the previous layer. The first build then needs no second link for each file, which cost 30 µs beside 55 for the file.
+- Layers still hold copies, which are verified while they are written.
+
+A check with workers of the previous commit found that their tasks waited forever for blobs that do not exist. Workers now register the
+tree format that they read, and the leader refuses the upload by name. An old worker that joins after the submission still cannot start its tasks.
+
+## What failed
+
+- Compiling SHA-256 or AES-GCM in advance on dummy data. In nine rounds, sending took 206 ms with the latter and 209 to 297 ms in five
+  variants without it.
+- An ahead-of-time cache for `ninja` alone. It reached the command's code 60 to 100 ms sooner in one comparison and later in a second.
+  Replaying its profiles cost 1.4 CPU seconds on libgit2.
+- C1's type profiles load 300,000 edges another 20% faster, but raised libgit2's client from 4.3 to 6.7 CPU seconds, probably because the
+  scanning threads share the counters.
+- More compiler threads, C1 only, lower thresholds, fewer scanning threads, a smaller young generation and no huge pages gained nothing.
+- The other workers' fetch ends when the holders have written their layers, which looked like a lock. Spans showed 20 to 40 ms per
+  request on saturated cores instead. Layers now use four of the eight carrier threads, without a measurable gain.
+
+## What remains
+
+Each worker of a local cluster creates the same tree. Sharing one layer would save an estimated 2.8 CPU seconds for curl and 4.5 for libgit2,
+but simulated machines would then share a disk. Where cores are idle, extracting packs as they arrive would save up to 0.3 s.
