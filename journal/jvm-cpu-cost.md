@@ -113,3 +113,87 @@ shared VM at a load average of 70 to 290. The client is CPU-bound there, so they
 The two kept changes together took 554 to 485, 533 to 461 and 510 to 448 ms. That is 12 to 14%, and the goal of 250 ms needs 30%. The
 rest is spread out: a quarter of the CPU time is C1 and about a third the interpreter, for picocli's and Jackson's reflection, the table of
 P-256 and one TLS handshake for each replica asked.
+
+## Nodes that share a Ninja build's cores
+
+A new default local cluster built libuv (about 400 edges) on 8 cores of a shared VM, 3 s after `local start` had returned. Other work
+kept the VM at a load average of 20 to 120, which inflates all CPU times, so only alternating runs are compared.
+
+The first profile, in CPU seconds of one build:
+
+| Threads | Leader | Two followers | Four workers |
+| --- | --- | --- | --- |
+| C1; C2 | 1.5; 1.5 | 1.3; 0.7 | 4.1; none |
+| Raft, with its connections and fsyncs | 4.2 | 4.5 | |
+| Control thread and control connections | 2.3 | 0.4 | 1.6 |
+| Virtual threads and data connections | 1.6 | 0.8 | 9.8 |
+| Timers of timeouts | 0.4 | | 0.1 |
+| Collection | 0.2 | 0.3 | 0.2 |
+| Total; the same in a second build | 12.3; 8.1 | 8.5; 5.6 | 16.9; 8.4 |
+
+The cost follows the wake-ups, not the work. The compilers of the build evict the CPU caches, so a wake-up costs 50 µs for a timer and
+250 to 400 µs for a Raft or control thread. The build had 900 commits, each of which woke about twenty threads. No thread spun, and class
+loading did not show in the profile. The followers' virtual threads were the client's leadership probes, which polled every 25 ms.
+
+CPU seconds of the three coordinators, in three alternating rounds. Each row adds one change:
+
+| Variant | Coordinators | Workers |
+| --- | --- | --- |
+| Before | 17.3, 18.0, 17.5 | 14.3, 13.9, 14.3 |
+| Training with a follower, a failover, 141 edges and low thresholds | 14.1, 14.1, 14.2 | 13.8, 13.3, 13.3 |
+| Deferred commits: 320 instead of 900 | 11.2, 10.7, 11.5 | 13.4, 12.3, 14.0 |
+| `Timeouts`, one TLS record for the end of a reply, no polling for leadership | 10.7, 9.9, 9.5 | 13.3, 12.9, 13.6 |
+
+The build took 14.1, 18.5 and 14.2 s before and 13.2, 12.1 and 12.7 s after. `local start` took 5.0, 5.5 and 4.8 s before and 5.1, 5.0 and 5.6 s
+after. In one run each, the coordinators' share of curl fell from 11.9 to 9.0 s.
+
+The training's effect is indirect. When the JVM replays it, a method that only C1 compiled there gets C1 code without profiling, and goes on to
+profiling and C2 only after a further 2,000 calls. That gave about the gain of `-XX:TieredStopAtLevel=1` (13.5 and 14.2) without losing C2.
+The price is the creation of the caches: 54 to 63 s instead of 39 on 8 cores. [leader-failover.md](leader-failover.md) had rejected
+that price for a faster election alone. On one loaded core it took 222 s, so machines with one or two cores train with
+one replica, which took 162 s.
+
+Three alternating rounds on the same cores, with one value per run:
+
+| Check | Before | After |
+| --- | --- | --- |
+| `all-live`, 8 workers and 600 tasks: first pause, ms | 64, 91, 67 | 58, 63, 62 |
+| The same: p50 of 150 pauses | 35, 35, 29 | 30, 27, 28 |
+| The same: p99 | 51, 91, 57 | 58, 50, 45 |
+| 1,000 **simulated** workers and 15,000 tasks: first pause | 205, 183, 170 | 162, 91, 204 |
+| The same: p50 of 60 pauses | 52, 53, 44 | 61, 48, 54 |
+| The same: completions per second, p50 of four builds | 9,400, 9,400, 8,900 | 11,400, 11,700, 8,900 |
+
+The simulated p50 is higher in two of three rounds, by less than its own variation. Nothing was measured at 2,000 workers.
+
+**The low thresholds were then removed again**, because failovers became less even. Each run killed the leader three times, with 1,000
+simulated workers, and restarted it in between. The second and third failovers are the slow ones. Their cause was not found.
+
+| Training | Each freeze with a failover, ms; or p50 and maximum |
+| --- | --- |
+| Before | 635 and 724; 509 and 725; 687 and 744; 753, 600, 755 |
+| Low thresholds for C1, high ones for C2 | 605 and 1,272; 686 and 1,009; 464, 1,130, 977; 498, 389, 557 |
+| The same without `Timeouts` and the other changes of its row | 532, 2,243, 1,666 |
+| Low thresholds for C1 only | 525, 745, 525; 502, 1,090, 1,047 |
+
+The options were `Tier0InvokeNotifyFreqLog=4`, `Tier3InvocationThreshold=16`, `Tier3MinInvocationThreshold=16`, `Tier3LoadFeedback=100000`,
+`TieredCompileTaskTimeout=60000` and the `Tier4` thresholds times 40, for the coordinator's recording only.
+
+What failed, one run each unless stated:
+
+- `-XX:+AOTCompileEagerly` queues about 7,000 methods at once, and the JVM scans the whole queue to select each one. The coordinators
+  used 83 CPU seconds. With all trained classes initialized after the start, it saved the workers 3 s of the build and cost them 17 s before it.
+- The workers' compile thresholds times 4 or 16 cost 1 to 2 s more in the interpreter than they saved in C1. `C1MaxInlineSize=12` saved a
+  third of C1's time, but [slows the freeze](freeze-latency.md). Replaying the training in workers gained nothing.
+- `Tier2InvokeNotifyFreqLog=14`, which delays profiling further, and the serial collector in coordinators were within the noise.
+- Refilling the queue that had just shrunk, instead of rotating, was meant to keep every queue non-empty. Two runs had 390 and 364 commits
+  against 329 and 312.
+- A cache for `freezeframe ninja` with replay raised the client's CPU time for curl from 3.4 to 4.4 s to between 4.7 and 5.6.
+
+What remains:
+
+- C1 takes 3.5 s in the workers and 2 s in the coordinators. Every JVM compiles the same methods, and JDK 25 cannot cache compiled code.
+- Raft's heartbeats and the leases take about 0.13 cores, also when idle. An interval of 100 ms instead of 50 would halve that. It was not
+  tried, because it either makes a stalled leader's replacement later or tolerates shorter stalls.
+- Commits are not deferred at the start and the end of a build, when some queue is empty.
+- The nodes use about 3 CPU seconds in the 3 s after `local start` returns, 1.1 s of them for the workers' `StopWarmUp`.

@@ -60,9 +60,15 @@ cp -R --preserve=timestamps "$root"/{freezeframe,packaging} "$jar" "${jar%/*}/li
 
 # Each node runs in its own directory, so the relative path gives every JVM its own recording.
 record="-XX:AOTMode=record -XX:AOTConfiguration=aot.conf"
-run_with_options "$record" local start --directory cluster --workers 3 --slots 1 \
-  --set min-relayed-worker-count=1
+# Followers and a failover would add minutes on a small machine.
+coordinator_count=$(($(nproc) > 2 ? 3 : 1))
+run_with_options "$record" local start --directory cluster --coordinators "$coordinator_count" \
+  --workers 3 --slots 1 --set min-relayed-worker-count=1
 rm -f aot.conf
+if ((coordinator_count == 1)); then
+  # A second name for the coordinator makes the client run its code for several replicas.
+  sed -i -E 's#"https://127.0.0.1:([0-9]+)"#&, "https://localhost:\1"#' cluster/client.json
+fi
 run_with_options "$record" train
 mkdir query
 run_with_options "${record/aot.conf/query/aot.conf}" train --queries

@@ -170,7 +170,7 @@ public final class TrainCommand extends CliCommand {
     }
     writeChainWorkflow(Path.of("chain.yaml"));
     runScript(context, FOLLOWER_SCRIPT);
-    killLeader();
+    killLeaderIfReplicated();
     runScript(context, START_SCRIPT);
     for (int i = 0; i < PAUSE_COUNT; i++) {
       Thread.sleep(PAUSE_INTERVAL_MS);
@@ -190,23 +190,31 @@ public final class TrainCommand extends CliCommand {
     runScript(context, "submit large.yaml --paused");
     exerciseNinja(context);
     exerciseLineEditor();
-    Files.createSymbolicLink(Path.of("leader"), Path.of("cluster", findLeader().id()));
+    Files.createSymbolicLink(Path.of("leader"), Path.of("cluster", findLeader(listNodes()).id()));
     return ExitCode.SUCCESS;
   }
 
   /** The next leader's recording then covers both roles and a failover. */
-  private static void killLeader() throws IOException, InterruptedException {
-    ProcessHandle.of(requireNonNull(findLeader().pid())).ifPresent(ProcessHandle::destroyForcibly);
+  private static void killLeaderIfReplicated() throws IOException, InterruptedException {
+    List<NodeInfo> nodes = listNodes();
+    NodeInfo leader = findLeader(nodes);
+    if (nodes.stream().filter(node -> node.role() == leader.role()).count() > 1) {
+      ProcessHandle.of(requireNonNull(leader.pid())).ifPresent(ProcessHandle::destroyForcibly);
+    }
   }
 
-  private static NodeInfo findLeader() throws IOException, InterruptedException {
+  private static List<NodeInfo> listNodes() throws IOException, InterruptedException {
     try (FreezeframeClient client =
         FreezeframeClient.connect(ClientConfig.load(Path.of(CONFIG_FILE)), LEADER_TIMEOUT)) {
-      return client.listNodes().nodes().stream()
-          .filter(NodeInfo::leader)
-          .findFirst()
-          .orElseThrow(() -> new IOException("the cluster of " + CONFIG_FILE + " has no leader"));
+      return client.listNodes().nodes();
     }
+  }
+
+  private static NodeInfo findLeader(List<NodeInfo> nodes) throws IOException {
+    return nodes.stream()
+        .filter(NodeInfo::leader)
+        .findFirst()
+        .orElseThrow(() -> new IOException("the cluster of " + CONFIG_FILE + " has no leader"));
   }
 
   private static void writeChainWorkflow(Path file) throws IOException {
