@@ -138,10 +138,9 @@ public final class TrainCommand extends CliCommand {
   /** Enough for the JVM to compile the code that runs once per task. */
   private static final int LARGE_TASK_COUNT = 8_000;
 
-  /** Each task takes two commits, so the followers' JVMs compile the code of a commit. */
+  /** Each task takes two commits, which the followers' recordings need. */
   private static final int CHAIN_TASK_COUNT = 12;
 
-  /** With the other pauses, this reaches the coordinator's compile threshold during training. */
   private static final int PAUSE_COUNT = 15;
 
   private static final long PAUSE_INTERVAL_MS = 40;
