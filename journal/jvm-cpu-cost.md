@@ -175,6 +175,10 @@ simulated workers, and restarted it in between. The second and third failovers a
 | Low thresholds for C1, high ones for C2 | 605 and 1,272; 686 and 1,009; 464, 1,130, 977; 498, 389, 557 |
 | The same without `Timeouts` and the other changes of its row | 532, 2,243, 1,666 |
 | Low thresholds for C1 only | 525, 745, 525; 502, 1,090, 1,047 |
+| Default thresholds (kept), on a quieter machine and not alternating | 530, 929, 568; 503, 553, 470 |
+
+With the default thresholds the coordinators used 12.5 CPU seconds for libuv, in one run. The tables above have the low thresholds, and
+their checks of pauses and completions were not repeated.
 
 The options were `Tier0InvokeNotifyFreqLog=4`, `Tier3InvocationThreshold=16`, `Tier3MinInvocationThreshold=16`, `Tier3LoadFeedback=100000`,
 `TieredCompileTaskTimeout=60000` and the `Tier4` thresholds times 40, for the coordinator's recording only.
