@@ -167,6 +167,38 @@ further tasks had been left on that cluster.
 
 The peak resident memory of the processes that were live at the end was 172 MiB for a worker and 1,067 MiB for a replica.
 
+## After source packs, the file of small blobs and the new sandbox setup
+
+Commits 284dbac and 05177eb were checked on one host, with four or eight cores for each cluster. The harness found no violation in
+`random` (five replicas, four workers, a lease of 5 s; seed 501 on both, 503 on the second) or in F1, F2 and F3 at their local sizes.
+Scripts outside the repository compared real builds with local `ninja`, file by file:
+
+| Check | 284dbac | 05177eb |
+| --- | --- | --- |
+| zstd (CMake and Meson), libgit2 and libuv, with pauses, two restarts, workers killed during the upload and the build and then restarted, and a killed leader | Identical | Identical |
+| OpenBLAS (10,357 paths), with 88 pauses, two restarts, a killed worker and a killed leader | Not run | Identical |
+| One worker's `objects/` and `small-blobs` overwritten, truncated and deleted during a build, and that worker killed during the download | Identical, three builds | Identical, four builds |
+| curl, with an intact worker or the leader killed during the download | Identical | Identical, also with the leader killed during the upload |
+| `restart --source` of a libuv header, and the next build | Identical | Identical |
+| 21 incremental steps on libuv, including edits that keep size and time; 20 rounds of seeded edits to 1,500 files | Identical | Identical |
+| libuv with faults, and the seeded edits, with all nodes running as `nobody` | Failed (see below), then identical | Identical |
+| A cluster of f340903 with a finished and a paused build: artifacts, logs, download, resume, restart | Intact | Intact |
+| 4,000 short edges with five failovers | Not run | Each executed once |
+
+Commit 5ae433a, between the two, also passed seed 502, OpenBLAS and five of the other scripts. Power loss, clock jumps, separate machines
+and the cgroup freezer were not checked, and no check aimed at the watchdog's exemption of starved tasks.
+
+- **Packs broke the documented rolling upgrade.** With upgraded coordinators and client, old workers failed the upload as "missing or
+  corrupt". With two of four upgraded, tasks stayed `running` for the whole minute observed. Such an upload is now refused and names the
+  worker, and clients are upgraded last.
+- **`SlowStopTest` breaks unprivileged sandboxes on its host.** A build as `nobody` failed with "cannot mount proc on /proc", and three
+  workers started without namespaces. The first guess, a race in the new setup, was wrong. Run as root, that test mounts a FIFO over
+  `/proc/PID/wchan` in the host's namespace, and meanwhile the kernel refuses every procfs mount in a user namespace. 05177eb still has it.
+- **One test had become weaker.** `deletesABlobWithItsLastPin` had moved to a large blob, and nothing tested that small ones free their
+  blocks. Both now have tests. The changes to `Disk`, `TaskFilesIT` and `EarlyInputsIT` are as strict as before, except that the last two
+  no longer inspect or damage stored copies of 64 KiB or less.
+- Two runs on 284dbac are void because of the scripts: one misread `nodes`, and in the other two checks shared a build directory.
+
 ## What went wrong
 
 - **A fenced machine can execute.** In an earlier run, a machine was paused for 22 s with its watchdog. On waking, a superseded task
