@@ -173,13 +173,19 @@ class SlowStopTest {
     List<String> targets =
         List.of("/proc/" + pid + "/wchan", "/proc/" + pid + "/task/" + pid + "/wchan");
     assertThat(runCommand("mkfifo", fifo)).isZero();
+    // Without one uncovered procfs, no user namespace on this machine could mount another.
+    String uncoveredProcfs = fixture.createDirectory().toString();
+    assumeTrue(
+        runCommand("mount", "-t", "proc", "proc", uncoveredProcfs) == 0,
+        "procfs cannot be mounted");
     for (String target : targets) {
-      assumeTrue(runCommand("mount", "--bind", fifo, target) == 0, "wchan cannot be replaced");
+      assertThat(runCommand("mount", "--bind", fifo, target)).isZero();
     }
     return () -> {
       for (String target : targets) {
         runCommand("umount", "--lazy", target);
       }
+      runCommand("umount", "--lazy", uncoveredProcfs);
       // A writer releases the blocked readers.
       new RandomAccessFile(fifo, "rw").close();
     };
