@@ -184,6 +184,40 @@ Six rounds with defaults on commit 08790a1 could not show whether OpenBLAS meets
 | zstd 1.5.4, 102 edges | 8 | 16.8, 13.8, 14.5, 14.0, 13.1, 12.5 | 17.3, 16.3, 15.3, 14.1, 14.3, 13.2 | 1.03, 1.18, 1.06, 1.01, 1.09, 1.05 | 1.06 |
 | OpenBLAS 0.3.21, 5,154 edges | 32 | 42.4, 41.1, 42.7, 40.1, 41.8, 37.7 | 55.1, 56.7, 53.8, 51.4, 48.2, 45.0 | 1.30, 1.38, 1.26, 1.28, 1.15, 1.20 | 1.27 |
 
-The guide now has ten rounds of OpenBLAS and three of zstd on commit 233e580, without further tuning. Its curl row is still from 08790a1.
+Ten more rounds of OpenBLAS on commit 233e580, without further tuning, gave ratios of 1.25 to 1.36.
 OpenBLAS's mean ratio of 1.291 is less than one standard error (0.011) below 1.3, so these rounds do not establish the requirement either.
 `ninja` took 34.4 to 44.6 s, and its two fastest rounds had the highest ratios, 1.36 and 1.33.
+
+## Getting below 1.3
+
+The changes are in [sandbox.md](sandbox.md), [ninja-latency.md](ninja-latency.md), [jvm-cpu-cost.md](jvm-cpu-cost.md) and
+[artifact-store.md](artifact-store.md). The benchmark had also been too kind: its cluster started before `ninja` ran, so the nodes'
+warm-up, about 3 CPU seconds, slowed the baseline instead of the build. Each round now starts its cluster afterwards. With that method, alternating:
+
+| Project | f340903 | 05177eb |
+| --- | --- | --- |
+| OpenBLAS | 1.33, 1.37, 1.32 | 1.27, 1.22, 1.22 |
+| libuv | 1.75, 1.77, 1.62 | 1.52, 1.64, 1.57 |
+| curl | 2.45, 2.22, 2.36 | 1.86, 1.85, 1.82 |
+
+All three were used for tuning, as was libgit2, whose round of 1.95 in the guide is unexplained. Loading 300,000 edges now takes 1.65 GiB where
+the earlier figure was 1.3, with a different generated manifest and the parallel collector.
+
+One profiled OpenBLAS build, on 5ae433a, divides the rest into workers 77 CPU seconds, coordinators 31, the client 19, and 105 core-seconds
+more of idle cores than `ninja`, at the start, before the archive (0.6 s) and in the last download (0.7 s).
+
+- **Wrong guess:** that the workers' 15 ms per task had a large item left. Kernel time is 40% and spread over a dozen system calls; no method
+  of ours reaches 8%. Pooling the socket directories, caching lookups in layers and one attribute for opaque directories were estimated
+  at 1 ms together, or 0.15 s of the build, and were not built.
+- A first build pays for eight cold JVMs, which is why a build of a few seconds cannot reach 1.3 on a new local cluster.
+
+Freezes did not get slower. With 32 local workers, 480 tasks and 300 pauses on ac7102c, alternating, the p99 was 29, 31 and 34 ms before
+and 27, 31 and 34 after. The slowest of 20 cycles took 75, 74 and 87 ms before, and 95, 86 and 73 after.
+
+On 05177eb, with three coordinators and six one-core workers on separate machines without the sources, each build had pauses and a restart:
+
+| Project | Faults | Result |
+| --- | --- | --- |
+| libuv | None | 490 identical paths |
+| zstd | Power loss on one worker, on the first leader, and on all workers at once | 176 identical paths |
+| libuv | Power loss on all workers after 209 tasks, then one worker cut off for 8 s | 490 identical paths; 21 tasks ran again |
