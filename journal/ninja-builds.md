@@ -206,13 +206,14 @@ the earlier figure was 1.3, with a different generated manifest and the parallel
 One profiled OpenBLAS build, on 5ae433a, divides the rest into workers 77 CPU seconds, coordinators 31, the client 19, and 105 core-seconds
 more of idle cores than `ninja`, at the start, before the archive (0.6 s) and in the last download (0.7 s).
 
-- **Wrong guess:** that the workers' 15 ms per task had a large item left. Kernel time is 40% and spread over a dozen system calls; no method
-  of ours reaches 8%. Pooling the socket directories, caching lookups in layers and one attribute for opaque directories were estimated
+- **Wrong guess:** that the workers' 15 ms per task had a large item left. Kernel time is 40% and spread over a dozen system calls; the largest
+  steps, saving a result and deleting its files, take a tenth each. Pooling the socket directories, caching lookups in layers and one attribute for opaque directories were estimated
   at 1 ms together, or 0.15 s of the build, and were not built.
 - A first build pays for eight cold JVMs, which is why a build of a few seconds cannot reach 1.3 on a new local cluster.
 
 Freezes did not get slower. With 32 local workers, 480 tasks and 300 pauses on ac7102c, alternating, the p99 was 29, 31 and 34 ms before
-and 27, 31 and 34 after. The slowest of 20 cycles took 75, 74 and 87 ms before, and 95, 86 and 73 after.
+and 27, 31 and 34 after. The slowest of 20 cycles took 75, 74 and 87 ms before, and 95, 86 and 73 after. With 1,000 simulated
+workers on 530d983, the slowest of three freezes with a killed leader took 415, 382 and 407 ms before, and 319, 333 and 413 after.
 
 On 05177eb, with three coordinators and six one-core workers on separate machines without the sources, each build had pauses and a restart:
 
