@@ -108,3 +108,10 @@ process in six tries. This kernel has no Yama, so the debugger's `CAP_SYS_PTRACE
 `F1PartialFreezeIT` failed once, on four cores at a load average near 100, and its scenario passed in the next run. A task that had just started
 on a healthy worker was in `vma_prepare` and was not confirmed stopped for 9 s. The likely cause, which was not proven, is a starved
 `SCHED_IDLE` process that held a shared library's mapping lock; in the harness a worker cannot raise priorities.
+
+### A regression that the fault test found
+
+`RandomFaultsIT` failed once with `./task: Text file busy`. A new child holds a copy of the JVM's descriptors until it closes them, including
+that of an input which another thread is still writing. If the child waits for a CPU, that input's task can reach its `exec` first. The
+lock around `posix_spawn` had prevented this by accident. A setup now waits until all earlier ones have closed their copies, which they
+signal through shared memory, so a hung mount still delays no other setup. The cause was deduced from the code, and the failure was not reproduced.

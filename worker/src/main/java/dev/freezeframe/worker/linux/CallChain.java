@@ -81,6 +81,11 @@ final class CallChain {
     errnoCleared = false;
   }
 
+  /** Adds a call that sets every byte of {@code memory}, which the parent can then read. */
+  void addMemoryFill(MemorySegment memory, int value) {
+    addUncheckedCall(MEMSET, memory.address(), value, memory.byteSize());
+  }
+
   /**
    * Adds a call after which the child exits if {@code errno} is set.
    *

@@ -23,6 +23,8 @@ public final class SpawnOperation implements AutoCloseable {
   private static final List<Integer> IGNORED_SIGNALS =
       IntStream.rangeClosed(1, Long.SIZE).filter(SpawnOperation::isIgnored).boxed().toList();
 
+  private static final DescriptorCopies DESCRIPTOR_COPIES = new DescriptorCopies();
+
   private final ProcessSpawner spawner;
   private final List<Descriptor> descriptors = new ArrayList<>();
 
@@ -64,8 +66,8 @@ public final class SpawnOperation implements AutoCloseable {
       SystemCall.RT_SIGPROCMASK.invoke(
           SIG_SETMASK, arena.allocate(JAVA_LONG).address(), signalMask.address(), Long.BYTES);
       MemorySegment pids = arena.allocate(JAVA_INT, programs.size());
-      try {
-        CallChain chain = createChain(arena, setup, programs, pids);
+      try (DescriptorCopies.Copy copy = DESCRIPTOR_COPIES.beginCopy()) {
+        CallChain chain = createChain(arena, copy, setup, programs, pids);
         checkNotAborted();
         chain.runChildProcess(setupPid);
         return adoptPrograms(chain, pids.toArray(JAVA_INT));
@@ -87,6 +89,7 @@ public final class SpawnOperation implements AutoCloseable {
 
   private CallChain createChain(
       Arena arena,
+      DescriptorCopies.Copy copy,
       SpawnActions.Source setup,
       List<SpawnActions.Source> programs,
       MemorySegment pids)
@@ -96,6 +99,7 @@ public final class SpawnOperation implements AutoCloseable {
     actions.createProcessGroup();
     // Before anything that can hang, or the worker's pipes and locks would outlive the worker.
     actions.rearrangeDescriptors(descriptors.stream().map(Descriptor::getNumber).toList());
+    chain.addMemoryFill(copy.getClosedFlag(), 1);
     IGNORED_SIGNALS.forEach(signal -> actions.setSignalIgnored(signal, /* ignored= */ false));
     setup.addActions(actions);
     for (int index = 0; index < programs.size(); index++) {

@@ -18,6 +18,9 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -80,6 +83,41 @@ class SandboxSetupTest {
       assertThatThrownBy(setup::waitForResult).hasMessageContaining("killed");
     }
     assertThat(listTaggedPids()).isEmpty();
+  }
+
+  @Test
+  void waitsOnlyUntilEarlierSetupsHaveClosedTheDescriptorsOfTheJvm() throws Exception {
+    SpawnActions.Source hangingActions = createHangingActions();
+    List<String> program = List.of(ProcessSpawner.findProgram("true"));
+    var descriptorsCopied = new CompletableFuture<Boolean>();
+    var released = new CompletableFuture<Boolean>();
+    // A setup counts as holding a copy from before its actions are recorded, so this prolongs that.
+    try (SandboxSetup earlier =
+        startSetup(
+            LauncherFixture.TIMEOUT,
+            actions -> {
+              descriptorsCopied.complete(true);
+              released.join();
+              hangingActions.addActions(actions);
+            })) {
+      descriptorsCopied.join();
+      try (SandboxSetup later =
+          startSetup(
+              LauncherFixture.TIMEOUT.dividedBy(2),
+              actions -> actions.executeProgram(program, List.of()))) {
+        var finished = new CountDownLatch(1);
+        later.addCompletionListener(finished::countDown);
+        boolean finishedEarly = finished.await(500, TimeUnit.MILLISECONDS);
+
+        released.complete(true);
+
+        later.waitForResult().killAndReap();
+        assertThat(finishedEarly).isFalse();
+      } finally {
+        earlier.abort();
+        assertThatThrownBy(earlier::waitForResult).isInstanceOf(IOException.class);
+      }
+    }
   }
 
   @Test
