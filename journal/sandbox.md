@@ -114,4 +114,5 @@ on a healthy worker was in `vma_prepare` and was not confirmed stopped for 9 s. 
 `RandomFaultsIT` failed once with `./task: Text file busy`. A new child holds a copy of the JVM's descriptors until it closes them, including
 that of an input which another thread is still writing. If the child waits for a CPU, that input's task can reach its `exec` first. The
 lock around `posix_spawn` had prevented this by accident. A setup now waits until all earlier ones have closed their copies, which they
-signal through shared memory, so a hung mount still delays no other setup. The cause was deduced from the code, and the failure was not reproduced.
+signal through shared memory, so a hung mount still delays no other setup. On two cores, 2 of 64,000 tasks failed that way before
+and none of 60,000 after, which is too few to prove the fix by itself. A restart of the watchdog's script uses `posix_spawn` and is not covered.
