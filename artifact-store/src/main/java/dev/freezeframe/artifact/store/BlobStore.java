@@ -38,7 +38,7 @@ import org.slf4j.LoggerFactory;
 /**
  * Content-addressed storage. Every read is verified, and a corrupt blob is discarded. A blob is
  * only a cache entry, neither durable nor safe from eviction, until {@link PinnedBundles} pins it.
- * A large blob has a file of its own, and the small ones share a {@link ExtentFile}. Thread-safe.
+ * A large blob has a file of its own, and the small ones share an {@link ExtentFile}. Thread-safe.
  */
 public final class BlobStore implements BlobSource {
   private static final Logger LOGGER = LoggerFactory.getLogger(BlobStore.class);
@@ -77,7 +77,7 @@ public final class BlobStore implements BlobSource {
   /** What the transfers in progress have yet to write. */
   private final AtomicLong incomingBytes = new AtomicLong();
 
-  /** The part of {@link #incomingBytes} that the file system has not allocated. */
+  /** What has been claimed, but not yet allocated by the file system. */
   private final AtomicLong unallocatedBytes = new AtomicLong();
 
   private volatile Consumer<Digest> corruptionListener = _ -> {};
@@ -135,6 +135,11 @@ public final class BlobStore implements BlobSource {
         sizeBytes >= MIN_PREALLOCATED_BYTES && fileAdvisor.tryPreallocate(file.path(), sizeBytes);
     return new SpaceClaim(
         sizeBytes, allocated ? List.of(incomingBytes) : List.of(incomingBytes, unallocatedBytes));
+  }
+
+  /** Counts {@code sizeBytes} that the caller is about to write outside the store as taken. */
+  public SpaceClaim claimSpace(long sizeBytes) {
+    return new SpaceClaim(sizeBytes, List.of(unallocatedBytes));
   }
 
   /** Returns what the transfers in progress have yet to write. */
@@ -345,9 +350,7 @@ public final class BlobStore implements BlobSource {
     return layout.root().toFile().getUsableSpace();
   }
 
-  /**
-   * Returns the free space after the transfers in progress and the eviction of every cached blob.
-   */
+  /** Returns the free space after the claimed writes and the eviction of every cached blob. */
   public long getAvailableBytes() {
     long unclaimedBytes = getFreeBytes() - unallocatedBytes.get();
     synchronized (this) {

@@ -3,7 +3,7 @@ package dev.freezeframe.artifact.store;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 
-/** The bytes of one blob that a transfer has yet to write. Thread-safe. */
+/** The bytes that a transfer or a copy has yet to write. Thread-safe. */
 public final class SpaceClaim implements AutoCloseable {
   private final List<AtomicLong> totals;
   private long remainingBytes;

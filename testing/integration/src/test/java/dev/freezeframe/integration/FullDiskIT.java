@@ -2,7 +2,6 @@ package dev.freezeframe.integration;
 
 import static dev.freezeframe.fixture.Polling.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import dev.freezeframe.fixture.TaskProbe;
 import dev.freezeframe.fixture.TestCluster;
@@ -29,21 +28,7 @@ class FullDiskIT {
 
   @BeforeAll
   static void restartWorkerOnASmallDisk() {
-    assumeTrue(NinjaProject.areNamespacesPermitted(), "mount namespaces are not permitted");
-    cluster.terminateNode(WORKER);
-    cluster
-        .getCli()
-        .withWrapper(
-            "unshare",
-            "--map-root-user",
-            "--mount",
-            "sh",
-            "-c",
-            "mount -t tmpfs -o size=128m tmpfs \"$0\" && exec \"$@\"",
-            cluster.getDirectory().resolve(WORKER).resolve("data"))
-        .run("local", "start", "--directory", cluster.getDirectory())
-        .expectSuccess();
-    cluster.start();
+    SmallDisks.restartWorker(cluster, WORKER);
   }
 
   /** The task deletes its file and prints nothing, so only the worker's checks show the cause. */

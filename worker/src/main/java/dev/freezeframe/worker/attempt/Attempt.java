@@ -65,6 +65,7 @@ public final class Attempt {
   private int saveRound;
   private boolean commandStarted;
   private boolean expiredBeforeAnyStop;
+  private volatile boolean held;
   private OptionalLong reportedResultEpoch = OptionalLong.empty();
   private OptionalLong endedStepEpoch = OptionalLong.empty();
 
@@ -163,7 +164,8 @@ public final class Attempt {
     if (!isLive()) {
       return;
     }
-    if (mayAdvance()) {
+    held = !mayAdvance();
+    if (!held) {
       advanceStage();
     }
     FreezeControl.Goal goal = chooseGoal();
@@ -405,6 +407,11 @@ public final class Attempt {
   }
 
   private final class PortListener implements TaskExecution.Listener, TaskEndpoint.Listener {
+    @Override
+    public boolean isHeld() {
+      return held;
+    }
+
     @Override
     public void onCommandStarted() {
       postEvent(() -> commandStarted = true);

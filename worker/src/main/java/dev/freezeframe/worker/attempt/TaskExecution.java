@@ -45,8 +45,14 @@ public interface TaskExecution {
    */
   void destroy(Runnable onReaped);
 
-  /** Events that no call asked for. */
+  /** Receives the events that no call asked for. */
   interface Listener {
+    /**
+     * Returns whether a pause, a breakpoint or a lapsed lease keeps the attempt from advancing. Any
+     * thread may call it.
+     */
+    boolean isHeld();
+
     /**
      * Reports that the sandbox setup has ended and the command has started. The timeout counts from
      * this event.

@@ -36,6 +36,7 @@ final class AttemptSteps {
   private final ExposedDirectory socketDirectory;
   private final ExposedDirectory pythonDirectory;
   private final TaskLog log;
+  private final InputSpace.Share inputSpace;
   private Workspace workspace;
   private long launchNanos = System.nanoTime();
   private AttemptSpecification specification = AttemptSpecification.getDefaultInstance();
@@ -46,7 +47,8 @@ final class AttemptSteps {
       SandboxLauncher launcher,
       AttemptEndpoint endpoint,
       Path directory,
-      ExposedDirectory pythonDirectory) {
+      ExposedDirectory pythonDirectory,
+      InputSpace.Share inputSpace) {
     this.attempt = attempt;
     this.storage = storage;
     this.launcher = launcher;
@@ -56,11 +58,13 @@ final class AttemptSteps {
         new ExposedDirectory(
             "socket", directory.resolveSibling(directory.getFileName() + ".socket"));
     this.pythonDirectory = pythonDirectory;
+    this.inputSpace = inputSpace;
     this.workspace =
         new PrivateWorkspace(
             directory.resolve("work"),
             storage.getStore(),
             storage.getFetcher(),
+            inputSpace,
             launcher.getCapabilities().overlays());
     this.log = storage.getLogs().createLog(attempt);
   }
@@ -159,11 +163,13 @@ final class AttemptSteps {
           .addKeyValue("directory", directory)
           .setCause(e)
           .log("cannot delete a sandbox");
+    } finally {
+      inputSpace.releaseSpace();
     }
   }
 
   private void prepareFiles() throws IOException, InterruptedException {
-    storage.getStore().ensureSpace(2 * DiskMonitor.FULL_DISK_BYTES);
+    storage.getStore().ensureSpace(DiskMonitor.MIN_START_BYTES);
     // Fetched again for each try, because repair moves bundles.
     AttemptSpecification fetched = storage.getLeader().getSpecification(attempt);
     if (fetched.hasOverlay()) {

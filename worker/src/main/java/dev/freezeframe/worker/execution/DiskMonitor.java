@@ -24,10 +24,13 @@ final class DiskMonitor implements AutoCloseable {
   private static final long MAX_WRITE_BYTES_PER_MS = 4 << 20;
 
   /** With less free space, the disk can fill and be emptied again between two checks. */
-  private static final long NEARLY_FULL_DISK_BYTES = MIN_CHECK_INTERVAL_MS * MAX_WRITE_BYTES_PER_MS;
+  static final long NEARLY_FULL_DISK_BYTES = MIN_CHECK_INTERVAL_MS * MAX_WRITE_BYTES_PER_MS;
 
   /** With less free space, a write of a task may have failed, whatever its exit code says. */
   static final long FULL_DISK_BYTES = 1 << 20;
+
+  /** An attempt starts only with this much free space. */
+  static final long MIN_START_BYTES = 2 * FULL_DISK_BYTES;
 
   private final BlobStore store;
   private final BackgroundLoop loop =

@@ -24,6 +24,7 @@ public final class ExecutionService implements AttemptPorts.Factory {
   private final AttemptEndpoint.Factory endpoints;
   private final Path attemptsDirectory;
   private final ExposedDirectory pythonDirectory;
+  private final InputSpace inputSpace;
   private final Map<AttemptId, AttemptExecution> executions = new ConcurrentHashMap<>();
 
   private ExecutionService(
@@ -36,6 +37,7 @@ public final class ExecutionService implements AttemptPorts.Factory {
     this.endpoints = endpoints;
     this.attemptsDirectory = dataDirectory.resolve("attempts");
     this.pythonDirectory = new ExposedDirectory("python", dataDirectory.resolve("python"));
+    this.inputSpace = new InputSpace(storage.getStore());
   }
 
   /** Deletes the sandboxes of the previous incarnation, whose processes must be gone. */
@@ -64,7 +66,8 @@ public final class ExecutionService implements AttemptPorts.Factory {
             launcher,
             endpoint,
             attemptsDirectory.resolve(Identifiers.toBundleId(attempt)),
-            pythonDirectory);
+            pythonDirectory,
+            inputSpace.createShare(executionListener::isHeld));
     AttemptExecution execution =
         new AttemptExecution(
             steps,

@@ -4,6 +4,7 @@ import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
 
 import dev.freezeframe.artifact.store.BlobStore;
 import dev.freezeframe.artifact.store.Reservation;
+import dev.freezeframe.artifact.store.SpaceClaim;
 import dev.freezeframe.artifact.transfer.BlobFetcher;
 import dev.freezeframe.artifact.transfer.RemoteTree;
 import dev.freezeframe.protocol.AttemptSpecification;
@@ -12,8 +13,10 @@ import dev.freezeframe.protocol.FileEntry;
 import dev.freezeframe.protocol.InputHandle;
 import dev.freezeframe.protocol.WorkerAddress;
 import dev.freezeframe.protocol.files.BlobSink;
+import dev.freezeframe.protocol.files.BlobSource;
 import dev.freezeframe.protocol.files.FileTrees;
 import dev.freezeframe.protocol.files.InvalidTreeException;
+import dev.freezeframe.protocol.files.LocalFiles;
 import dev.freezeframe.protocol.files.TreeScanner;
 import dev.freezeframe.protocol.files.TreeWriter;
 import dev.freezeframe.worker.linux.SchedulingPolicy;
@@ -34,17 +37,25 @@ import java.util.Set;
  * taken.
  */
 final class PrivateWorkspace implements Workspace {
+  private static final int BLOCK_BYTES = 4096;
+
   private final Path directory;
   private final BlobStore store;
   private final BlobFetcher fetcher;
-
+  private final InputSpace.Share inputSpace;
   private final LinkedInputs linkedInputs;
   private final boolean supportsOverlays;
 
-  PrivateWorkspace(Path directory, BlobStore store, BlobFetcher fetcher, boolean supportsOverlays) {
+  PrivateWorkspace(
+      Path directory,
+      BlobStore store,
+      BlobFetcher fetcher,
+      InputSpace.Share inputSpace,
+      boolean supportsOverlays) {
     this.directory = directory;
     this.store = store;
     this.fetcher = fetcher;
+    this.inputSpace = inputSpace;
     this.linkedInputs = new LinkedInputs(store, directory);
     this.supportsOverlays = supportsOverlays;
   }
@@ -52,7 +63,8 @@ final class PrivateWorkspace implements Workspace {
   @Override
   public void prepareFiles(AttemptSpecification specification)
       throws IOException, InterruptedException {
-    TreeWriter writer = new TreeWriter(Files.createDirectories(directory));
+    // The copies of a failed call would count against the space for this one.
+    TreeWriter writer = new TreeWriter(LocalFiles.recreateDirectory(directory));
     try (Reservation reservation = store.createReservation()) {
       List<RemoteTree> inputs = new ArrayList<>();
       Map<Digest, List<WorkerAddress>> earlierConsumers = new HashMap<>();
@@ -150,13 +162,43 @@ final class PrivateWorkspace implements Workspace {
     Set<FileEntry> linkable =
         supportsOverlays ? LinkedInputs.selectInputs(inputs, outputs) : Set.of();
     linkedInputs.verifyFiles(linkable, reservation);
+    long copiedBytes = 0;
     for (FileEntry input : inputs) {
-      if (linkable.contains(input) && linkedInputs.tryLinkFile(input)) {
-        writer.clearPath(input.getPath());
-      } else {
-        writer.writeTree(input, store);
+      if (!linkable.contains(input) || BlobStore.isSmall(input.getFile().getSizeBytes())) {
+        copiedBytes += estimateCopyBytes(input);
       }
     }
+    try (SpaceClaim claim = inputSpace.acquireSpace(copiedBytes)) {
+      store.evictBlobs(0);
+      BlobSource blobs =
+          (digest, output) -> {
+            store.copyBlob(digest, output);
+            claim.recordWrite(roundUpToBlocks(digest));
+          };
+      for (FileEntry input : inputs) {
+        if (linkable.contains(input) && linkedInputs.tryLinkFile(input)) {
+          writer.clearPath(input.getPath());
+        } else {
+          writer.writeTree(input, blobs);
+        }
+      }
+    }
+  }
+
+  /** A directory counts with the size of its listing, which {@link TreeWriter} also reads. */
+  private long estimateCopyBytes(FileEntry entry) throws IOException {
+    if (!entry.hasDirectory()) {
+      return roundUpToBlocks(entry.getFile());
+    }
+    long totalBytes = roundUpToBlocks(entry.getDirectory());
+    for (FileEntry child : FileTrees.readEntries(entry, store)) {
+      totalBytes += estimateCopyBytes(child);
+    }
+    return totalBytes;
+  }
+
+  private static long roundUpToBlocks(Digest blob) {
+    return Math.ceilDiv(blob.getSizeBytes(), BLOCK_BYTES) * BLOCK_BYTES;
   }
 
   /** Fetches only the directories on the way to {@code path}. */

@@ -42,7 +42,9 @@ final class Terminations {
         exception instanceof InvalidTreeException
             ? String.valueOf(exception.getMessage())
             : exception.toString();
-    return createFailure(workerAtFault ? Termination.Cause.LOST : cause, message);
+    return createFailure(workerAtFault ? Termination.Cause.LOST : cause, message).toBuilder()
+        .setDiskFull(exception instanceof InputSpace.InsufficientSpaceException)
+        .build();
   }
 
   static Termination createFailure(Termination.Cause cause, String message) {

@@ -1,0 +1,120 @@
+package dev.freezeframe.worker.execution;
+
+import dev.freezeframe.artifact.store.BlobStore;
+import dev.freezeframe.artifact.store.SpaceClaim;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.Optional;
+import java.util.function.BooleanSupplier;
+import java.util.function.LongSupplier;
+
+/**
+ * Admits the attempts' private copies of their inputs to the disk. The scheduler counts only CPUs
+ * and memory, so without it the copies of many attempts could leave no space for their outputs.
+ * Thread-safe.
+ */
+final class InputSpace {
+
+  /** Bounds the wait, since the other attempts may be waiting for a message from this one. */
+  private static final Duration WAIT_TIMEOUT = Duration.ofSeconds(20);
+
+  static final Duration POLL_INTERVAL = Duration.ofMillis(50);
+
+  /** Copies do not wait if this many more of their size would still fit. */
+  private static final int SPARE_COPY_COUNT = 64;
+
+  /** Reports copies that do not fit even after the wait. */
+  static final class InsufficientSpaceException extends IOException {
+    private static final long serialVersionUID = 1;
+
+    private InsufficientSpaceException(long sizeBytes) {
+      super("No space left on device for " + sizeBytes + " bytes of inputs");
+    }
+  }
+
+  private final BlobStore store;
+  private final LongSupplier availableBytes;
+  private final Duration waitTimeout;
+
+  /** The total of all shares. */
+  private long heldBytes;
+
+  InputSpace(BlobStore store) {
+    this(store, store::getAvailableBytes, WAIT_TIMEOUT);
+  }
+
+  InputSpace(BlobStore store, LongSupplier availableBytes, Duration waitTimeout) {
+    this.store = store;
+    this.availableBytes = availableBytes;
+    this.waitTimeout = waitTimeout;
+  }
+
+  /** The time for which {@code isAttemptHeld} is true does not count toward the timeout. */
+  Share createShare(BooleanSupplier isAttemptHeld) {
+    return new Share(isAttemptHeld);
+  }
+
+  /**
+   * Returns the space that copies of {@code sizeBytes} should leave. It is bounded by what the
+   * other attempts will release, so a disk that something else has filled still runs tasks side by
+   * side.
+   */
+  private long computeReserveBytes(long sizeBytes) {
+    long spareBytes = DiskMonitor.NEARLY_FULL_DISK_BYTES + SPARE_COPY_COUNT * sizeBytes;
+    return Math.min(
+        heldBytes + DiskMonitor.MIN_START_BYTES, Math.min(store.getHeadroomBytes(), spareBytes));
+  }
+
+  /** The copies of one attempt. Its methods are called by one thread at a time. */
+  final class Share {
+    private final BooleanSupplier isAttemptHeld;
+    private Duration remainingWait = waitTimeout;
+    private long shareBytes;
+
+    private Share(BooleanSupplier isAttemptHeld) {
+      this.isAttemptHeld = isAttemptHeld;
+    }
+
+    /**
+     * Waits until copies of {@code sizeBytes} may be written, and returns the claim against which
+     * to record the writes. They replace the copies of an earlier call.
+     */
+    SpaceClaim acquireSpace(long sizeBytes) throws IOException, InterruptedException {
+      releaseSpace();
+      Optional<SpaceClaim> claim = tryClaimSpace(sizeBytes);
+      while (claim.isEmpty()) {
+        Thread.sleep(POLL_INTERVAL);
+        if (!isAttemptHeld.getAsBoolean()) {
+          remainingWait = remainingWait.minus(POLL_INTERVAL);
+        }
+        claim = tryClaimSpace(sizeBytes);
+      }
+      return claim.get();
+    }
+
+    /** Records that the copies have been deleted. */
+    void releaseSpace() {
+      synchronized (InputSpace.this) {
+        heldBytes -= shareBytes;
+        shareBytes = 0;
+      }
+    }
+
+    private Optional<SpaceClaim> tryClaimSpace(long sizeBytes) throws InsufficientSpaceException {
+      synchronized (InputSpace.this) {
+        long remainingBytes = availableBytes.getAsLong() - sizeBytes;
+        if (heldBytes > 0
+            && remainingBytes < computeReserveBytes(sizeBytes)
+            && remainingWait.isPositive()) {
+          return Optional.empty();
+        }
+        if (remainingBytes < DiskMonitor.MIN_START_BYTES) {
+          throw new InsufficientSpaceException(sizeBytes);
+        }
+        shareBytes = sizeBytes;
+        heldBytes += sizeBytes;
+        return Optional.of(store.claimSpace(sizeBytes));
+      }
+    }
+  }
+}
