@@ -58,6 +58,27 @@ was taken after eviction had made room, a disk with a few MiB left fills and emp
 the log counted only if space was still low at the exit. `FullDiskIT` reproduced the last two. Trusting the log alone was rejected, because
 a task that writes to `/dev/full` would run eleven times and then be reported with the wrong cause; it earns one retry instead.
 
+### Copies of inputs
+
+The random fault scenario failed now and then with reruns that no fault explained, all of attempts that had ended on a full disk. The first
+guess was a leak in the blob store, whose small blobs had just moved into one file. Sampling the disks showed otherwise: the store and its
+pin log held about 45 MiB of 256, and the attempts' directories 200 MiB. The tasks ask for 0.01 CPUs, so a worker prepared 200 at once, each with
+its own copy of a program of about 1 MB. Only fetches checked for space. Copies did not, and an attempt that ends on a full disk is lost.
+
+| Option | Outcome |
+| --- | --- |
+| A larger disk or a smaller program in the test | Rejected. A user's matrix of tests on one data set does the same. |
+| Link small inputs when space is short | Rejected. `rename` would fail with `EXDEV` depending on the free space, and directories cannot be linked. |
+| Disk as a resource in the scheduler | Rejected. The leader knows neither the size of a directory nor what shares the file system. |
+| Wait without a timeout | Rejected. The attempts that hold the space may wait for a message from the one that needs it. |
+| Wait whenever less than the headroom is free | Rejected. A machine with 7 GiB free would run one task at a time. |
+| Wait for up to 20 s, if the copies are large next to what would remain and other attempts will release space | Chosen, as `InputSpace`. |
+
+The timeout does not run during a pause. Otherwise every breakpoint would admit all waiting attempts and fill the disk before the resume.
+
+Outside the faults that fill a disk on purpose, the fullest disk of two runs peaked at 248 and 232 MiB before, and one of those runs failed. It
+peaked at 210 and 208 MiB after. Tasks that outlast the timeout can still take all but 2 MiB, and outputs are not estimated at all.
+
 ## Wide links
 
 A task with 17,000 inputs of 30 kB on eight workers started 5.7 s after its last producer, and its
