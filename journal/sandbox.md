@@ -115,4 +115,10 @@ on a healthy worker was in `vma_prepare` and was not confirmed stopped for 9 s. 
 that of an input which another thread is still writing. If the child waits for a CPU, that input's task can reach its `exec` first. The
 lock around `posix_spawn` had prevented this by accident. A setup now waits until all earlier ones have closed their copies, which they
 signal through shared memory, so a hung mount still delays no other setup. On two cores, 2 of 64,000 tasks failed that way before
-and none of 60,000 after, which is too few to prove the fix by itself. A restart of the watchdog's script uses `posix_spawn` and is not covered.
+and none of 60,000 after, which is too few to prove the fix by itself.
+
+That wait had no bound of its own. The setup timeout kills a stalled child after 60 s, but the setups behind it time out with it, a child
+in an uninterruptible sleep survives the signal, and a waiting setup could not be killed. A copy now counts for 30 s from its creation, so a
+stalled child causes one delay in total, not one per setup. After that the setup proceeds instead of failing: only a task whose executable
+was being written at the instant of the stalled `clone` is affected, whereas failing would affect every task. A shorter timeout would bring
+the error back on a machine that is merely starved, where stalls of up to 36 s have been seen.

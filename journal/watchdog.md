@@ -21,6 +21,20 @@ From the deadline to the reported exit of a spinning task: p50 62-88 ms and at m
 three sandbox kinds, on a VM with about 1,300 processes and a load average of 150. The script scans all processes, so
 the margin between the watchdog's deadline and fencing must allow for that time.
 
+## Starting the script
+
+The script was the last user of `posix_spawn`, which needed its own code for descriptors, signals and string arrays. It now starts through
+`SpawnOperation`, like a sandbox, and has its tag before it executes. Three things differ from a sandbox's setup:
+
+- It registers its copy of the JVM's descriptors but does not wait for other copies. It executes only system programs, and a stalled sandbox
+  child must delay neither the restart nor the supervisor thread, on which the restart runs.
+- One `SpawnOperation` holds the script's six descriptors for the worker's lifetime. A new one per restart would need eight free descriptors,
+  and `posix_spawn` needed two. Now the pidfd of the dead script suffices.
+- It leaves the setup's process group, so the clean-up after a failed start also kills each program by PID.
+
+**Wrong guess:** `posix_spawn` let a restart cause `Text file busy` in a task. By reading, it could not: the restart blocks the supervisor
+thread until the child has closed its copy, and only that thread opens a task's gate. The protection no longer depends on that.
+
 ## Starved tasks
 
 A lease lapse on saturated cores once killed 170 attempts, although a coordinator outage is promised to rerun nothing. To reproduce it,

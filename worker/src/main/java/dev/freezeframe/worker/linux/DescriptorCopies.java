@@ -5,10 +5,12 @@ import static java.lang.foreign.ValueLayout.JAVA_INT;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.lang.invoke.VarHandle;
+import java.time.Duration;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.BooleanSupplier;
 
 /**
  * The copies of the JVM's descriptor table that new child processes have yet to close. A copy keeps
@@ -24,14 +26,16 @@ final class DescriptorCopies {
   /** The copy of one child. Closing this means that the child has executed a program or exited. */
   final class Copy implements AutoCloseable {
     private final MemorySegment closedFlag = Arena.ofAuto().allocate(JAVA_INT);
+    private final long creationNanos = System.nanoTime();
 
     /** Returns the memory that the child sets to a nonzero value once it has closed its copy. */
     MemorySegment getClosedFlag() {
       return closedFlag;
     }
 
-    private boolean isClosed() {
-      return (int) FLAG.getVolatile(closedFlag, 0L) != 0;
+    private boolean isClosedOrTimedOut() {
+      return (int) FLAG.getVolatile(closedFlag, 0L) != 0
+          || System.nanoTime() - creationNanos >= timeout.toNanos();
     }
 
     @Override
@@ -42,17 +46,24 @@ final class DescriptorCopies {
   }
 
   private final Set<Copy> copies = ConcurrentHashMap.newKeySet();
+  private final Duration timeout;
 
-  /**
-   * Waits until the earlier copies are closed, and so every file that the JVM has closed can be
-   * executed. Then registers the copy of a child that the caller is about to create.
-   */
-  Copy beginCopy() {
-    for (Copy earlier : List.copyOf(copies)) {
-      while (!earlier.isClosed()) {
+  /** A copy that is older than {@code timeout} delays no caller of {@link #waitUntilClosed}. */
+  DescriptorCopies(Duration timeout) {
+    this.timeout = timeout;
+  }
+
+  /** Waits until each current copy is closed or has timed out, or until {@code isAborted} holds. */
+  void waitUntilClosed(BooleanSupplier isAborted) {
+    for (Copy copy : List.copyOf(copies)) {
+      while (!copy.isClosedOrTimedOut() && !isAborted.getAsBoolean()) {
         LockSupport.parkNanos(POLL_INTERVAL_NANOS);
       }
     }
+  }
+
+  /** Registers the copy of a child that the caller is about to create. */
+  Copy beginCopy() {
     var copy = new Copy();
     copies.add(copy);
     return copy;

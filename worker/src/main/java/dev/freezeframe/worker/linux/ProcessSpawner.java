@@ -10,10 +10,15 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Starts child processes and, as their subreaper, inherits their orphans. There is one instance,
- * because the kernel gives the orphans of all threads to the JVM's first thread.
+ * Owns the children that a {@link SpawnOperation} starts and, as their subreaper, inherits their
+ * orphans. There is one instance, because the kernel gives the orphans of all threads to the JVM's
+ * first thread.
  */
 public final class ProcessSpawner {
+  /** The directories of system programs, in the format of {@code PATH}. */
+  public static final String SEARCH_PATH =
+      "/usr/bin:/bin:/usr/sbin:/sbin:" + System.getenv().getOrDefault("PATH", "/usr/local/bin");
+
   private static final int PR_SET_CHILD_SUBREAPER = 36;
   private static final int WNOHANG = 1;
 
@@ -41,31 +46,12 @@ public final class ProcessSpawner {
 
   /** Returns the absolute path of a system program. */
   public static String findProgram(String name) throws IOException {
-    return Stream.of(PosixSpawn.SEARCH_PATH.split(":", -1))
+    return Stream.of(SEARCH_PATH.split(":", -1))
         .map(directory -> Path.of(directory, name).toAbsolutePath())
         .filter(Files::isExecutable)
         .findFirst()
-        .orElseThrow(() -> new IOException(name + " is not in " + PosixSpawn.SEARCH_PATH))
+        .orElseThrow(() -> new IOException(name + " is not in " + SEARCH_PATH))
         .toString();
-  }
-
-  public synchronized ChildProcess spawnProcess(SpawnRequest request) throws IOException {
-    int pid = PosixSpawn.spawnProcess(request);
-    try {
-      return adoptChild(pid);
-    } catch (ErrnoException e) {
-      Signal.KILL.sendToGroup(pid);
-      reapProcessGroup(pid);
-      throw e;
-    }
-  }
-
-  /** Reaps the children in a killed process group that nobody owns. It needs no descriptor. */
-  private void reapProcessGroup(int groupId) {
-    long reapedPid;
-    do {
-      reapedPid = SystemCall.WAIT4.tryInvoke(-groupId);
-    } while (reapedPid > 0);
   }
 
   /** Takes ownership of a child, so that {@link #listOrphans} neither lists nor reaps it. */
@@ -79,7 +65,7 @@ public final class ProcessSpawner {
   public List<Integer> listOrphans(ReadBuffer buffer) throws ErrnoException {
     while (true) {
       List<Integer> pids = buffer.readPids(childrenFile);
-      pids.removeIf(pid -> ownedChildren.containsKey(pid) || isOwnedElsewhere(pid));
+      pids.removeIf(pid -> ownedChildren.containsKey(pid) || isProcessBuilderChild(pid));
       // An orphan that exited after the read has left children that the list lacks.
       if (!pids.removeIf(pid -> SystemCall.WAIT4.tryInvoke(pid, 0, WNOHANG) != 0)) {
         return pids;
@@ -87,18 +73,9 @@ public final class ProcessSpawner {
     }
   }
 
-  /** Owners adopt a process before they tag it, so ownership is checked again after the tag. */
-  private boolean isOwnedElsewhere(int pid) {
-    return (ProcessTags.readTag(pid) == ProcessTags.readTag(0) && isInOwnedProcessGroup(pid))
-        || ownedChildren.containsKey(pid);
-  }
-
-  /**
-   * Recognizes the children of {@link ProcessBuilder}, which stay in the JVM's process group, and
-   * processes that the owner of their group's leader may still adopt. The lock waits for a spawn.
-   */
-  private synchronized boolean isInOwnedProcessGroup(int pid) {
-    int groupId = ProcessTable.readGroupId(pid);
-    return groupId == ProcessTable.readGroupId(0) || ownedChildren.containsKey(groupId);
+  /** Children of {@link ProcessBuilder} keep the JVM's tag and process group. */
+  private static boolean isProcessBuilderChild(int pid) {
+    return ProcessTags.readTag(pid) == ProcessTags.readTag(0)
+        && ProcessTable.readGroupId(pid) == ProcessTable.readGroupId(0);
   }
 }

@@ -46,13 +46,6 @@ public final class ProcessTags {
     prefix = MINIMUM_PREFIX + Math.floorMod(hash, 9 * MINIMUM_PREFIX);
   }
 
-  public static void writeTag(int pid, long tag) throws ErrnoException {
-    try (Arena arena = Arena.ofConfined()) {
-      SystemCall.PRLIMIT64.invoke(
-          pid, RLIMIT_LOCKS, arena.allocateFrom(JAVA_LONG, tag, tag).address());
-    }
-  }
-
   /** Returns the tag of {@code pid}, or 0 if that process is gone or belongs to another user. */
   public static long readTag(int pid) {
     try (Arena arena = Arena.ofConfined()) {

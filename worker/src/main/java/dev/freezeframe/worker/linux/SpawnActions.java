@@ -61,6 +61,11 @@ public final class SpawnActions {
     addCall("close descriptors", SystemCall.CLOSE_RANGE, firstNumber, Integer.MAX_VALUE, 0);
   }
 
+  /** Makes the process, which must not lead a process group, the leader of a new session. */
+  public void createSession() {
+    addCall("create a session", SystemCall.SETSID);
+  }
+
   public void setTag(long tag) {
     long limits = chain.getArena().allocateFrom(JAVA_LONG, tag, tag).address();
     addCall("set RLIMIT_LOCKS", SystemCall.PRLIMIT64, 0, ProcessTags.RLIMIT_LOCKS, limits, 0);

@@ -6,6 +6,7 @@ import static java.lang.foreign.ValueLayout.JAVA_LONG;
 import java.io.IOException;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -23,7 +24,13 @@ public final class SpawnOperation implements AutoCloseable {
   private static final List<Integer> IGNORED_SIGNALS =
       IntStream.rangeClosed(1, Long.SIZE).filter(SpawnOperation::isIgnored).boxed().toList();
 
-  private static final DescriptorCopies DESCRIPTOR_COPIES = new DescriptorCopies();
+  /**
+   * Half of a sandbox's setup timeout, so that a setup that has waited can still succeed. After it,
+   * only a file that was open for writing when the stalled child was created fails to execute.
+   */
+  private static final Duration COPY_TIMEOUT = Duration.ofSeconds(30);
+
+  private static final DescriptorCopies DESCRIPTOR_COPIES = new DescriptorCopies(COPY_TIMEOUT);
 
   private final ProcessSpawner spawner;
   private final List<Descriptor> descriptors = new ArrayList<>();
@@ -31,7 +38,7 @@ public final class SpawnOperation implements AutoCloseable {
   /** Written by the kernel while the spawning thread is suspended, and 0 without a process. */
   private final MemorySegment setupPid = Arena.ofAuto().allocate(JAVA_INT);
 
-  private boolean aborted;
+  private volatile boolean aborted;
 
   /**
    * @param inheritedDescriptors the setup process's descriptors, by number from 0. The caller may
@@ -51,8 +58,18 @@ public final class SpawnOperation implements AutoCloseable {
   }
 
   /**
+   * Waits until the children of other operations have closed their copies of the JVM's descriptors,
+   * for at most {@link #COPY_TIMEOUT} or until {@link #abort}. Must precede {@link #startPrograms}
+   * if a program may execute a file that the JVM has written.
+   */
+  public void waitForDescriptorCopies() {
+    DESCRIPTOR_COPIES.waitUntilClosed(() -> aborted);
+  }
+
+  /**
    * Blocks the calling platform thread until every program is executing. After a failure, no
-   * process is left.
+   * process is left. May be called again once it has returned, and needs one free descriptor per
+   * program.
    *
    * @param setup the actions of the setup process
    * @param programs for each process that the setup process then starts, the actions that end with
@@ -80,6 +97,10 @@ public final class SpawnOperation implements AutoCloseable {
   /** Kills the processes of an unfinished {@link #startPrograms}. Thread-safe. */
   public synchronized void abort() {
     aborted = true;
+    killSetupGroup();
+  }
+
+  private synchronized void killSetupGroup() {
     int pid = setupPid.get(JAVA_INT, 0);
     if (pid > 0) {
       Signal.KILL.sendToPid(pid);
@@ -122,7 +143,9 @@ public final class SpawnOperation implements AutoCloseable {
       return processes;
     } catch (IOException e) {
       // The processes may still use the chain's memory, which must not be freed before they exit.
-      abort();
+      killSetupGroup();
+      // A program may have left that group.
+      IntStream.of(pids).filter(pid -> pid > 0).forEach(Signal.KILL::sendToPid);
       // In reverse, because PID 1 cannot exit before the rest of its namespace is reaped.
       for (int index = pids.length - 1; index >= 0; index--) {
         if (index < processes.size()) {

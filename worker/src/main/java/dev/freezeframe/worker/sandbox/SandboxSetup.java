@@ -123,6 +123,7 @@ final class SandboxSetup implements AutoCloseable {
       throws IOException {
     List<ChildProcess> processes;
     try (operation) {
+      operation.waitForDescriptorCopies();
       processes =
           operation.startPrograms(
               actions.setup(),

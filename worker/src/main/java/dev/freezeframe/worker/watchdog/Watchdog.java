@@ -10,7 +10,8 @@ import dev.freezeframe.worker.linux.ProcessSpawner;
 import dev.freezeframe.worker.linux.ProcessTags;
 import dev.freezeframe.worker.linux.ReadBuffer;
 import dev.freezeframe.worker.linux.ShellScripts;
-import dev.freezeframe.worker.linux.SpawnRequest;
+import dev.freezeframe.worker.linux.SpawnActions;
+import dev.freezeframe.worker.linux.SpawnOperation;
 import dev.freezeframe.worker.linux.WaitStatus;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -45,7 +46,9 @@ public final class Watchdog implements AutoCloseable {
 
   private static final byte[] EMPTY_ROW = "\n".repeat(ROW_BYTES).getBytes(UTF_8);
 
-  private final ProcessSpawner spawner;
+  /** Holds the script's descriptors, so that a restart needs only the one that the exit frees. */
+  private final SpawnOperation spawnOperation;
+
   private final ProcessTags tags;
   private final EventLoop loop;
   private final DeadlineTimer timer = new DeadlineTimer();
@@ -62,9 +65,20 @@ public final class Watchdog implements AutoCloseable {
   private volatile boolean closed;
 
   public Watchdog(ProcessSpawner spawner, ProcessTags tags, EventLoop loop) throws IOException {
-    this.spawner = spawner;
     this.tags = tags;
     this.loop = loop;
+    try (Descriptor nullDevice = Descriptor.openNullDevice()) {
+      spawnOperation =
+          new SpawnOperation(
+              spawner,
+              List.of(
+                  livenessPipe.readEnd(),
+                  nullDevice,
+                  nullDevice,
+                  timer.getDescriptor(),
+                  armedTable,
+                  killLog));
+    }
     startScript();
   }
 
@@ -126,25 +140,21 @@ public final class Watchdog implements AutoCloseable {
     return System.nanoTime() >= deadlineNanos;
   }
 
+  /** Waits for no sandbox's setup, since the script executes no file that the worker writes. */
   private void startScript() throws IOException {
-    try (Descriptor nullDevice = Descriptor.openNullDevice()) {
-      ChildProcess script =
-          spawner.spawnProcess(
-              new SpawnRequest(
-                  List.of(
-                      "/bin/sh", "-c", SCRIPT, "freezeframe-watchdog", tags.getSandboxTagPattern()),
-                  List.of(
-                      livenessPipe.readEnd(),
-                      nullDevice,
-                      nullDevice,
-                      timer.getDescriptor(),
-                      armedTable,
-                      killLog),
-                  /* newSession= */ true));
-      loop.submitAction(() -> loop.watchExit(script, () -> handleScriptExit(script)));
-      ProcessTags.writeTag(script.getPid(), tags.getWatchdogTag());
-      livenessPipe.writeEnd().writeFully(new byte[] {'\n'});
-    }
+    ChildProcess script =
+        spawnOperation.startPrograms(_ -> {}, List.of(this::addScriptActions)).getFirst();
+    loop.submitAction(() -> loop.watchExit(script, () -> handleScriptExit(script)));
+    // The script waits for this line, so a failed start leaves no descendants to reap.
+    livenessPipe.writeEnd().writeFully(new byte[] {'\n'});
+  }
+
+  private void addScriptActions(SpawnActions actions) throws IOException {
+    actions.setTag(tags.getWatchdogTag());
+    actions.createSession();
+    actions.executeProgram(
+        List.of("/bin/sh", "-c", SCRIPT, "freezeframe-watchdog", tags.getSandboxTagPattern()),
+        List.of("PATH=" + ProcessSpawner.SEARCH_PATH));
   }
 
   private void handleScriptExit(ChildProcess script) throws IOException {
@@ -180,6 +190,7 @@ public final class Watchdog implements AutoCloseable {
       livenessPipe.close();
     }
     termination.join();
+    spawnOperation.close();
     timer.close();
     armedTable.close();
     killLog.close();

@@ -1,20 +1,29 @@
 package dev.freezeframe.worker.sandbox;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.freezeframe.worker.linux.Descriptor;
 import dev.freezeframe.worker.linux.ErrnoException;
+import dev.freezeframe.worker.linux.EventLoop;
+import dev.freezeframe.worker.linux.ProcessSpawner;
+import dev.freezeframe.worker.linux.ProcessTags;
+import dev.freezeframe.worker.linux.Signal;
+import dev.freezeframe.worker.watchdog.Watchdog;
+import java.lang.ProcessBuilder.Redirect;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
-/** Sandboxes whose setup ends while the worker has run out of file descriptors. */
+/** Sandboxes and watchdogs that start while the worker has run out of file descriptors. */
 class DescriptorExhaustionTest {
   /** Runs in a JVM of its own, whose descriptors it can use up. */
   static final class ExhaustionMain {
@@ -55,16 +64,37 @@ class DescriptorExhaustionTest {
         descriptors.forEach(Descriptor::close);
       }
     }
+  }
 
-    private static List<Descriptor> openAllDescriptors() {
-      List<Descriptor> descriptors = new ArrayList<>();
-      try {
-        while (true) {
-          descriptors.add(Descriptor.openNullDevice());
-        }
-      } catch (ErrnoException _) {
-        return descriptors;
+  /** Starts a watchdog. At the end of its input, it uses up its descriptors and prints a line. */
+  static final class WatchdogMain {
+    public static void main(String[] arguments) throws Exception {
+      var tags = new ProcessTags(Path.of(arguments[0]));
+      try (var _ = new Watchdog(ProcessSpawner.getInstance(), tags, new EventLoop("loop"))) {
+        Class.forName(ErrnoException.class.getName());
+        System.in.readAllBytes();
+        System.out.println(openAllDescriptors().size());
+        Thread.sleep(Duration.ofMinutes(5));
       }
+    }
+  }
+
+  @Test
+  void restartsWatchdogWithoutFreeDescriptors(@TempDir Path directory) throws Exception {
+    Process worker =
+        createJvmBuilder(WatchdogMain.class, directory.toString())
+            .redirectError(Redirect.DISCARD)
+            .start();
+    try {
+      // The first restart loads classes, which needs descriptors.
+      killWatchdogAndWaitForRestart(worker);
+      worker.getOutputStream().close();
+      assertThat(worker.inputReader(UTF_8).lines().filter(line -> line.matches("\\d+")).findFirst())
+          .isPresent();
+
+      killWatchdogAndWaitForRestart(worker);
+    } finally {
+      worker.destroyForcibly().waitFor();
     }
   }
 
@@ -77,21 +107,35 @@ class DescriptorExhaustionTest {
     Path outputFile = directory.resolve("output");
 
     Process process =
-        new ProcessBuilder(
-                "prlimit",
-                "--nofile=256",
-                System.getProperty("java.home") + "/bin/java",
-                "--enable-native-access=ALL-UNNAMED",
-                "-cp",
-                System.getProperty("java.class.path"),
-                ExhaustionMain.class.getName(),
-                directory.toString(),
-                kind.name())
+        createJvmBuilder(ExhaustionMain.class, directory.toString(), kind.name())
             .redirectErrorStream(true)
             .redirectOutput(outputFile.toFile())
             .start();
     process.waitFor(3, TimeUnit.MINUTES);
 
     assertThat(process.destroyForcibly().waitFor()).as(Files.readString(outputFile)).isZero();
+  }
+
+  private static ProcessBuilder createJvmBuilder(Class<?> mainClass, String... arguments) {
+    return LauncherFixture.createJvmBuilder(
+        List.of("prlimit", "--nofile=256"), mainClass, arguments);
+  }
+
+  private static void killWatchdogAndWaitForRestart(Process worker) {
+    int killedPid = WatchdogTest.findWatchdogPid(worker.toHandle());
+    Signal.KILL.sendToPid(killedPid);
+    LauncherFixture.waitUntil(() -> !LauncherFixture.isAlive(killedPid));
+    assertThat(WatchdogTest.findWatchdogPid(worker.toHandle())).isNotEqualTo(killedPid);
+  }
+
+  private static List<Descriptor> openAllDescriptors() {
+    List<Descriptor> descriptors = new ArrayList<>();
+    try {
+      while (true) {
+        descriptors.add(Descriptor.openNullDevice());
+      }
+    } catch (ErrnoException _) {
+      return descriptors;
+    }
   }
 }

@@ -10,6 +10,8 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -51,6 +53,21 @@ public final class LauncherFixture implements AutoCloseable {
 
   public static void waitUntil(Callable<Boolean> condition) {
     await().atMost(TIMEOUT).pollInterval(Duration.ofMillis(2)).until(condition);
+  }
+
+  /** Runs {@code mainClass} in a new JVM, whose command line follows {@code commandPrefix}. */
+  static ProcessBuilder createJvmBuilder(
+      List<String> commandPrefix, Class<?> mainClass, String... arguments) {
+    List<String> command = new ArrayList<>(commandPrefix);
+    Collections.addAll(
+        command,
+        System.getProperty("java.home") + "/bin/java",
+        "--enable-native-access=ALL-UNNAMED",
+        "-cp",
+        System.getProperty("java.class.path"),
+        mainClass.getName());
+    Collections.addAll(command, arguments);
+    return new ProcessBuilder(command);
   }
 
   static void sendSignal(String signal, long pid) throws Exception {

@@ -121,6 +121,16 @@ class SandboxSetupTest {
   }
 
   @Test
+  void abortsSetupThatWaitsForDescriptorCopy() throws Exception {
+    try (var _ = new StalledSpawn();
+        SandboxSetup setup = startSetup(StalledSpawn.TIMEOUT, _ -> {})) {
+      setup.abort();
+
+      assertThatThrownBy(setup::waitForResult).hasMessageContaining("aborted");
+    }
+  }
+
+  @Test
   void failsIfProcessIsKilledBeforeItsLastAction() throws Exception {
     try (SandboxSetup setup = startSetup(LauncherFixture.TIMEOUT, createHangingActions())) {
       var processes = new ProcessTable();

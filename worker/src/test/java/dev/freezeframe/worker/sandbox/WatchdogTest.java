@@ -9,6 +9,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.freezeframe.worker.linux.ProcessTable;
+import dev.freezeframe.worker.linux.SchedulingPolicy;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -132,6 +133,24 @@ class WatchdogTest {
   }
 
   @Test
+  void replacesKilledWatchdogWhileSetupHoldsDescriptorCopy() throws Exception {
+    try (var fixture = new LauncherFixture(directory, kind)) {
+      // A starved task could take longer than the timeout to exit.
+      fixture.policy = SchedulingPolicy.NORMAL;
+      TestTask task = fixture.launchTask(HEARTBEAT_LOOP);
+      task.waitForHeartbeat();
+      int watchdogPid = findWatchdogPid(ProcessHandle.current());
+      try (var _ = new StalledSpawn()) {
+        sendSignal("KILL", watchdogPid);
+        fixture.feedWatchdog(Duration.ZERO);
+        assertThat(task.exit())
+            .succeedsWithin(StalledSpawn.TIMEOUT)
+            .isEqualTo(new SandboxExit.KilledByWatchdog());
+      }
+    }
+  }
+
+  @Test
   void killsExecutingSandboxWhileWorkerGroupIsStopped() throws Exception {
     try (Worker worker = startWorker()) {
       worker.process().getOutputStream().close();
@@ -166,15 +185,8 @@ class WatchdogTest {
     // Skips the test if the machine does not support this kind of launcher.
     new LauncherFixture(directory, kind).close();
     Process process =
-        new ProcessBuilder(
-                "setsid",
-                System.getProperty("java.home") + "/bin/java",
-                "--enable-native-access=ALL-UNNAMED",
-                "-cp",
-                System.getProperty("java.class.path"),
-                WorkerMain.class.getName(),
-                directory.toString(),
-                kind.name())
+        LauncherFixture.createJvmBuilder(
+                List.of("setsid"), WorkerMain.class, directory.toString(), kind.name())
             .redirectError(directory.resolve("worker.log").toFile())
             .start();
     String[] pids = process.inputReader(UTF_8).readLine().split(" ", 2);
@@ -190,7 +202,7 @@ class WatchdogTest {
   /**
    * Waits for the script to start. The command line alone also matches an earlier one's subshell.
    */
-  private static int findWatchdogPid(ProcessHandle worker) {
+  static int findWatchdogPid(ProcessHandle worker) {
     Supplier<Optional<Integer>> search =
         () ->
             new ProcessTable()
