@@ -122,3 +122,15 @@ in an uninterruptible sleep survives the signal, and a waiting setup could not b
 stalled child causes one delay in total, not one per setup. After that the setup proceeds instead of failing: only a task whose executable
 was being written at the instant of the stalled `clone` is affected, whereas failing would affect every task. A shorter timeout would bring
 the error back on a machine that is merely starved, where stalls of up to 36 s have been seen.
+
+## Probes that fail for a transient reason
+
+Any failure of a start-up probe used to mean "not permitted", so a worker that started on a full disk or an overloaded machine ran without
+overlays or namespaces until its next restart, and failed every Ninja task. Now only a listed refusal disables a feature, and any other
+failure ends the worker with its cause. A retry loop was rejected because the service manager already is one. Listing the transient
+errors instead was rejected because they have no fixed form. On a tmpfs with 3 to 10 inodes, the overlay probe failed in three ways: an
+exception from `Files`, `ENOSPC` from `mount`, and a mount that succeeded read-only, so that the trial command reported `EROFS` as text.
+
+- `ENOSPC` from `unshare` is ambiguous: hardened machines set a namespace limit to 0, and busy ones use it up. The probe reads the limits.
+- Exiting on a full disk could have made the worker unable to start for good, because the overlay probe ran before the deletion of the
+  previous incarnation's files. It now runs after that and after the eviction of cached blobs. The namespace probe writes no file.

@@ -9,6 +9,14 @@ public final class ErrnoException extends IOException {
   static final int EINTR = 4;
   static final int EIO = 5;
   static final int EAGAIN = 11;
+  private static final int EPERM = 1;
+  private static final int EACCES = 13;
+  private static final int ENODEV = 19;
+  private static final int EINVAL = 22;
+  private static final int ENOSPC = 28;
+  private static final int EROFS = 30;
+  private static final int ENOSYS = 38;
+  private static final int EOPNOTSUPP = 95;
 
   private static final long serialVersionUID = 1;
 
@@ -22,5 +30,18 @@ public final class ErrnoException extends IOException {
   /** Returns whether the error is one that procfs gives for a process that has been reaped. */
   public boolean isProcessGone() {
     return errno == ENOENT || errno == ESRCH;
+  }
+
+  /** Returns whether the kernel forbids or lacks the operation, as opposed to a resource for it. */
+  public boolean isRefusal() {
+    return switch (errno) {
+      case EPERM, EACCES, ENODEV, EINVAL, EROFS, ENOSYS, EOPNOTSUPP -> true;
+      default -> false;
+    };
+  }
+
+  /** Returns whether a disk is full or a limit on namespaces or mounts is reached. */
+  public boolean isOutOfSpace() {
+    return errno == ENOSPC;
   }
 }

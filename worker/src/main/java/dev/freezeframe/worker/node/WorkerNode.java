@@ -66,6 +66,9 @@ public final class WorkerNode implements AutoCloseable {
     storage = new WorkerStorage(transport, config, incarnation, dataDirectory);
     channels = ChannelService.start(transport, dataDirectory.resolve("channels"), storage);
     execution = ExecutionService.start(storage, launcher, channels, dataDirectory);
+    // Only now, because the files of the previous incarnation may have filled the disk.
+    storage.getStore().evictBlobs(0);
+    launcher.probeOverlays();
     storage.registerMethods(
         transport.getRpcServer(), () -> execution.getAttemptCount() >= Math.max(1, config.slots()));
     new MetricsService(execution, storage.getStore(), config.diskQuotaBytes())

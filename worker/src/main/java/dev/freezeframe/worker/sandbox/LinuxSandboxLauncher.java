@@ -32,8 +32,8 @@ public final class LinuxSandboxLauncher implements SandboxLauncher {
   private final Optional<CgroupTree> cgroups;
   private final SandboxProbe probe;
   private final SetupSpawner setupSpawner;
-  private final SandboxCapabilities capabilities;
   private final Supervisor supervisor;
+  private volatile boolean overlaysEnabled;
 
   private LinuxSandboxLauncher(LauncherOptions options, Deque<AutoCloseable> resources)
       throws IOException {
@@ -57,13 +57,7 @@ public final class LinuxSandboxLauncher implements SandboxLauncher {
     ProcessSpawner spawner = ProcessSpawner.getInstance();
     probe = new SandboxProbe(stateDirectory, tags);
     setupSpawner = selectSetupSpawner(spawner, options, stateDirectory);
-    boolean namespaces = setupSpawner.usesNamespaces();
-    capabilities =
-        new SandboxCapabilities(
-            cgroups.isPresent() ? "cgroup" : "signal",
-            namespaces,
-            namespaces && supportsOverlays());
-    supervisor = addResource(new Supervisor(spawner, tags, namespaces));
+    supervisor = addResource(new Supervisor(spawner, tags, setupSpawner.usesNamespaces()));
   }
 
   /** Kills every process that an earlier launcher of the data directory left, and starts anew. */
@@ -81,12 +75,29 @@ public final class LinuxSandboxLauncher implements SandboxLauncher {
 
   @Override
   public SandboxCapabilities getCapabilities() {
-    return capabilities;
+    return new SandboxCapabilities(
+        cgroups.isPresent() ? "cgroup" : "signal", setupSpawner.usesNamespaces(), overlaysEnabled);
+  }
+
+  @Override
+  public void probeOverlays() throws IOException {
+    if (!setupSpawner.usesNamespaces()) {
+      return;
+    }
+    try {
+      probe.checkOverlay(setupSpawner);
+      overlaysEnabled = true;
+    } catch (IOException e) {
+      if (!SandboxProbe.isRefusal(e)) {
+        throw createInconclusiveProbeException("overlay mounts", e);
+      }
+      LOGGER.warn("This worker cannot mount overlays, which Ninja builds need. {}", e.getMessage());
+    }
   }
 
   @Override
   public Path getTaskPath(ExposedDirectory directory) {
-    if (capabilities.namespaces()) {
+    if (setupSpawner.usesNamespaces()) {
       return MountPlanner.SANDBOX_ROOT.resolve(directory.name());
     }
     Path hostPath = directory.hostDirectory().toAbsolutePath();
@@ -98,7 +109,7 @@ public final class LinuxSandboxLauncher implements SandboxLauncher {
   @Override
   public Sandbox launch(SandboxSpecification specification, Consumer<SandboxExit> exitListener)
       throws IOException {
-    if (!specification.overlays().isEmpty() && !capabilities.overlays()) {
+    if (!specification.overlays().isEmpty() && !overlaysEnabled) {
       throw new IOException(
           "the task needs overlay mounts, which this worker's machine does not permit");
     }
@@ -154,6 +165,9 @@ public final class LinuxSandboxLauncher implements SandboxLauncher {
         probe.checkSandbox(candidate);
         return candidate;
       } catch (IOException e) {
+        if (!SandboxProbe.isNamespaceRefusal(e)) {
+          throw createInconclusiveProbeException("namespaces", e);
+        }
         if (options.mode() == SandboxMode.NAMESPACES) {
           throw new IOException("this machine does not permit namespaces: " + e.getMessage(), e);
         }
@@ -168,14 +182,12 @@ public final class LinuxSandboxLauncher implements SandboxLauncher {
     return fallback;
   }
 
-  private boolean supportsOverlays() {
-    try {
-      probe.checkOverlay(setupSpawner);
-      return true;
-    } catch (IOException e) {
-      LOGGER.warn("This worker cannot mount overlays, which Ninja builds need. {}", e.getMessage());
-      return false;
-    }
+  private static IOException createInconclusiveProbeException(String feature, IOException cause) {
+    return new IOException(
+        ("cannot determine whether this machine permits %s: %s. Start the worker again once that"
+                + " is resolved, or with --sandbox none to run without namespaces")
+            .formatted(feature, cause.getMessage()),
+        cause);
   }
 
   private <T extends AutoCloseable> T addResource(T resource) {

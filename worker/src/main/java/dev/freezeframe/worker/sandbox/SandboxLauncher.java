@@ -9,6 +9,13 @@ public interface SandboxLauncher extends AutoCloseable {
   /** Returns what this machine permits. */
   SandboxCapabilities getCapabilities();
 
+  /**
+   * Enables overlays unless the kernel refuses a trial mount, which needs a little disk space.
+   *
+   * @throws IOException if the trial fails for any other reason
+   */
+  void probeOverlays() throws IOException;
+
   /** Returns the absolute path at which a task sees {@code directory}. */
   Path getTaskPath(ExposedDirectory directory);
 

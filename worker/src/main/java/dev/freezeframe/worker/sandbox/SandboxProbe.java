@@ -1,6 +1,7 @@
 package dev.freezeframe.worker.sandbox;
 
 import dev.freezeframe.worker.linux.Descriptor;
+import dev.freezeframe.worker.linux.ErrnoException;
 import dev.freezeframe.worker.linux.ProcessTags;
 import dev.freezeframe.worker.linux.ReadBuffer;
 import dev.freezeframe.worker.linux.SchedulingPolicy;
@@ -11,7 +12,10 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
 
 /** Finds out what a machine permits by running trivial sandboxes. */
 final class SandboxProbe {
@@ -46,6 +50,32 @@ final class SandboxProbe {
     } finally {
       runCommand(spawner, cleanup);
     }
+  }
+
+  /** Returns whether {@code failure} is a refusal by the kernel, which a retry would repeat. */
+  static boolean isRefusal(IOException failure) {
+    return hasErrno(failure, ErrnoException::isRefusal);
+  }
+
+  /** Like {@link #isRefusal}, and also recognizes the settings that rule out namespaces. */
+  static boolean isNamespaceRefusal(IOException failure) throws IOException {
+    if (hasErrno(failure, ErrnoException::isOutOfSpace)) {
+      // The kernel gives the same error for a limit of 0 as for one that is used up.
+      for (String type : List.of("user", "mnt", "pid")) {
+        Path limitFile = Path.of("/proc/sys/user/max_" + type + "_namespaces");
+        if (Files.exists(limitFile) && Files.readAllLines(limitFile).contains("0")) {
+          return true;
+        }
+      }
+    }
+    Path mountPoint = MountPlanner.SANDBOX_ROOT;
+    return isRefusal(failure)
+        || (Files.notExists(mountPoint) && !Files.isWritable(mountPoint.resolveSibling(".")));
+  }
+
+  private static boolean hasErrno(Throwable failure, Predicate<ErrnoException> condition) {
+    return Stream.iterate(failure, Objects::nonNull, Throwable::getCause)
+        .anyMatch(cause -> cause instanceof ErrnoException error && condition.test(error));
   }
 
   /** Returns a sandbox of two sleeping processes. */

@@ -48,6 +48,7 @@ public final class LauncherFixture implements AutoCloseable {
       close();
     }
     assumeTrue(supported, "namespaces are not permitted");
+    launcher.probeOverlays();
     feedWatchdog(Duration.ofHours(1));
   }
 
