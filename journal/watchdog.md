@@ -35,6 +35,18 @@ The script was the last user of `posix_spawn`, which needed its own code for des
 **Wrong guess:** `posix_spawn` let a restart cause `Text file busy` in a task. By reading, it could not: the restart blocks the supervisor
 thread until the child has closed its copy, and only that thread opens a task's gate. The protection no longer depends on that.
 
+Creating a watchdog and starting its script took a p50 of 1.1, 1.3 and 1.3 ms before and 1.4, 1.9 and 1.6 ms after, in alternating runs of 60.
+
+## Open: a dying worker continues its stopped tasks
+
+`WatchdogTest` failed to delete its directory in 2 of 576 runs, once with `posix_spawn`. A task's process group is in the worker's session,
+so the worker's death orphans it, and the kernel sends SIGHUP and SIGCONT to an orphaned group that has a stopped member. After a SIGKILL
+of the worker, a stopped loop with `trap '' HUP` and `sleep 0.002` made 7 to 16 further iterations in each of 48 trials without namespaces.
+With namespaces it made 1 to 6 in 7 of 48 trials, and none in the others. That contradicts P1 for such tasks under the signal freezer.
+
+No fix was built. A session per task would prevent the signals, but it also creates an autogroup, in which `SCHED_IDLE` no longer yields to the
+worker. The alternative is a subreaper in the worker's session that outlives the worker, so that the groups are never orphaned.
+
 ## Starved tasks
 
 A lease lapse on saturated cores once killed 170 attempts, although a coordinator outage is promised to rerun nothing. To reproduce it,

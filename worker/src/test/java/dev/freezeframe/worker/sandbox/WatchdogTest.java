@@ -152,11 +152,14 @@ class WatchdogTest {
 
   @Test
   void killsExecutingSandboxWhileWorkerGroupIsStopped() throws Exception {
-    try (Worker worker = startWorker()) {
+    Worker worker = startWorker();
+    try (worker) {
       worker.process().getOutputStream().close();
       waitUntil(() -> !isAlive(worker.runningPid()));
       assertThat(isAlive(worker.stoppedPid())).isTrue();
     }
+    // The worker's death continues this task, which can write to its directory until it is killed.
+    waitUntil(() -> !isAlive(worker.stoppedPid()));
   }
 
   @Test
