@@ -76,3 +76,10 @@ For 2,000 trivial edges on four shared cores, alternating, the four workers used
 
 The change exposed a gap: a pinned small blob that was missing during a compaction, and was then fetched into the cache, counted as intact
 although it was not in the log. The inventory now reports it as damaged.
+
+It also left a branch on the size in six methods of `BlobStore` and in four transfer classes. The index now holds a `StoredBlob`, which is a file or an
+extent, and receivers write to a `PendingBlob`. `BundleWriter` keeps its branch, because it links a large file and has nothing to receive.
+Reading that code found two faults:
+
+- A `NoSuchFileException` from the reader's own output, which creates files when it splits a pack, discarded the intact blob as corrupt.
+- A size of 2^63 or more in an upload counted as small. It was stored with a negative size, which disabled the quota until its eviction.

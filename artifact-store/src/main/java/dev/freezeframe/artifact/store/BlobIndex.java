@@ -5,83 +5,97 @@ import static java.util.Objects.requireNonNull;
 import dev.freezeframe.protocol.Digest;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.OptionalLong;
 import java.util.SequencedSet;
 
-/** Which blobs are stored, which are referenced, and which to evict next. Not thread-safe. */
+/**
+ * Which blobs are stored, which are referenced, and which to evict next. Thread-safe; a caller that
+ * holds its lock makes several calls atomic.
+ */
 final class BlobIndex {
-  /**
-   * One stored copy of a blob.
-   *
-   * @param generation tells this copy from earlier ones of the same blob
-   * @param extentOffset where a small blob is in the {@link ExtentFile}; a large one has its own
-   *     file
-   */
-  record Copy(long generation, OptionalLong extentOffset) {}
+  private static final int MAX_REMEMBERED_EVICTIONS = 1024;
 
-  private final Map<Digest, Copy> copies = new HashMap<>();
-
+  private final Map<Digest, StoredBlob> blobs = new HashMap<>();
   private final Map<Digest, Integer> referenceCounts = new HashMap<>();
 
   /** Stored blobs without references, least recently released first. */
   private final SequencedSet<Digest> evictable = new LinkedHashSet<>();
 
-  private long lastGeneration;
+  private final SequencedSet<Digest> evicted = new LinkedHashSet<>();
   private long totalBytes;
   private long evictableBytes;
 
-  Optional<Copy> findCopy(Digest digest) {
-    return Optional.ofNullable(copies.get(digest));
+  synchronized Optional<StoredBlob> findBlob(Digest digest) {
+    return Optional.ofNullable(blobs.get(digest));
   }
 
-  void addBlob(Digest digest, OptionalLong extentOffset) {
-    copies.put(digest, new Copy(++lastGeneration, extentOffset));
+  synchronized void addBlob(Digest digest, StoredBlob blob) {
+    blobs.put(digest, blob);
     totalBytes += digest.getSizeBytes();
     if (!referenceCounts.containsKey(digest)) {
       markEvictable(digest);
     }
   }
 
-  Copy removeBlob(Digest digest) {
+  synchronized StoredBlob removeBlob(Digest digest) {
     totalBytes -= digest.getSizeBytes();
     unmarkEvictable(digest);
-    return requireNonNull(copies.remove(digest));
+    return requireNonNull(blobs.remove(digest));
   }
 
   /** The blob need not be stored yet. */
-  void addReference(Digest digest) {
+  synchronized void addReference(Digest digest) {
     referenceCounts.merge(digest, 1, Integer::sum);
     unmarkEvictable(digest);
   }
 
-  void removeReference(Digest digest) {
+  synchronized void removeReference(Digest digest) {
     if (referenceCounts.computeIfPresent(digest, (_, count) -> count == 1 ? null : count - 1)
             == null
-        && copies.containsKey(digest)) {
+        && blobs.containsKey(digest)) {
       markEvictable(digest);
     }
   }
 
-  boolean isEvictable(Digest digest) {
+  synchronized boolean isEvictable(Digest digest) {
     return evictable.contains(digest);
   }
 
-  int getEvictableCount() {
+  synchronized int getEvictableCount() {
     return evictable.size();
   }
 
-  Digest getLeastRecentlyUsed() {
-    return evictable.getFirst();
+  synchronized List<Digest> listEvictable() {
+    return List.copyOf(evictable);
   }
 
-  long getTotalBytes() {
+  synchronized Optional<Digest> findLeastRecentlyUsed() {
+    return evictable.isEmpty() ? Optional.empty() : Optional.of(evictable.getFirst());
+  }
+
+  synchronized long getTotalBytes() {
     return totalBytes;
   }
 
-  long getEvictableBytes() {
+  synchronized long getEvictableBytes() {
     return evictableBytes;
+  }
+
+  synchronized long getReferencedBytes() {
+    return totalBytes - evictableBytes;
+  }
+
+  synchronized void recordEviction(Digest digest) {
+    evicted.addLast(digest);
+    if (evicted.size() > MAX_REMEMBERED_EVICTIONS) {
+      evicted.removeFirst();
+    }
+  }
+
+  synchronized boolean wasEvicted(Digest digest) {
+    return evicted.contains(digest);
   }
 
   private void markEvictable(Digest digest) {

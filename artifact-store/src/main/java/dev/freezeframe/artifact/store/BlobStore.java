@@ -7,26 +7,17 @@ import dev.freezeframe.protocol.Digest;
 import dev.freezeframe.protocol.files.BlobSource;
 import dev.freezeframe.protocol.files.CorruptBlobException;
 import dev.freezeframe.protocol.files.Digests;
+import java.io.Closeable;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
-import java.nio.channels.Channels;
-import java.nio.channels.FileChannel;
-import java.nio.file.FileSystemException;
 import java.nio.file.Files;
-import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
-import java.nio.file.attribute.PosixFilePermission;
-import java.nio.file.attribute.PosixFilePermissions;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.OptionalLong;
-import java.util.SequencedSet;
-import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
@@ -45,52 +36,28 @@ public final class BlobStore implements BlobSource {
 
   static final int MAX_SMALL_BLOB_BYTES = 64 * 1024;
 
-  /** Bounds the memory of the index, which a quota in bytes does not. */
-  private static final int MAX_CACHED_BLOB_COUNT = 30_000;
-
   private static final int MAX_REMEMBERED_VERIFICATIONS = 4096;
-  private static final int MAX_REMEMBERED_EVICTIONS = 1024;
-  private static final long MIN_PREALLOCATED_BYTES = 4 << 20;
-  private static final long MAX_HEADROOM_BYTES = 8L << 30;
 
   private final StoreLayout layout;
-  private final ExtentFile smallBlobs;
-
-  private final long quotaBytes;
   private final FileAdvisor fileAdvisor;
-
-  /** The free space that the cache leaves for the files of running tasks. */
-  private final long headroomBytes;
-
+  private final ExtentFile smallBlobs;
   private final BlobIndex index = new BlobIndex();
+  private final StoreSpace space;
 
-  /**
-   * Serialize changes to one blob's file without blocking {@link #index}. Taken before this store's
-   * lock.
-   */
-  private final List<Object> fileLocks = Stream.generate(Object::new).limit(256).toList();
+  /** Serialize changes to one blob without blocking {@link #index}. Taken before its lock. */
+  private final List<Object> blobLocks = Stream.generate(Object::new).limit(256).toList();
 
   private final Map<Digest, Long> verifiedModificationTimes = new ConcurrentHashMap<>();
-  private final SequencedSet<Digest> evictedBlobs = new LinkedHashSet<>();
   private final AtomicLong temporaryFileCount = new AtomicLong();
-
-  /** What the transfers in progress have yet to write. */
-  private final AtomicLong incomingBytes = new AtomicLong();
-
-  /** What has been claimed, but not yet allocated by the file system. */
-  private final AtomicLong unallocatedBytes = new AtomicLong();
-
   private volatile Consumer<Digest> corruptionListener = _ -> {};
 
   private BlobStore(StoreLayout layout, long quotaBytes, FileAdvisor fileAdvisor)
       throws IOException {
-    this.fileAdvisor = fileAdvisor;
     this.layout = layout;
+    this.fileAdvisor = fileAdvisor;
     this.smallBlobs = new ExtentFile(Files.createFile(layout.getExtentFile()), fileAdvisor);
-
-    this.quotaBytes = quotaBytes;
-    this.headroomBytes = Math.min(layout.root().toFile().getTotalSpace() / 5, MAX_HEADROOM_BYTES);
-    layout.scanBlobs().forEach(digest -> index.addBlob(digest, OptionalLong.empty()));
+    this.space = new StoreSpace(this, index, layout.root(), quotaBytes);
+    layout.scanBlobs().forEach(digest -> index.addBlob(digest, new BlobFile(this, digest)));
   }
 
   /** Opens or creates a store that evicts cached blobs when it exceeds {@code quotaBytes}. */
@@ -103,7 +70,7 @@ public final class BlobStore implements BlobSource {
     return new BlobStore(StoreLayout.open(directory), quotaBytes, fileAdvisor);
   }
 
-  /** Returns whether a blob of this size has no file, and is best added from memory. */
+  /** Returns whether a blob of this size has no file of its own. */
   public static boolean isSmall(long sizeBytes) {
     return sizeBytes <= MAX_SMALL_BLOB_BYTES;
   }
@@ -112,8 +79,8 @@ public final class BlobStore implements BlobSource {
     return fileAdvisor;
   }
 
-  public synchronized long getTotalBytes() {
-    return index.getTotalBytes();
+  public StoreSpace getSpace() {
+    return space;
   }
 
   public Reservation createReservation() {
@@ -124,39 +91,32 @@ public final class BlobStore implements BlobSource {
     return new TemporaryFile(layout.getTemporaryFile(temporaryFileCount.incrementAndGet()));
   }
 
-  /**
-   * Creates {@code file} for a blob of {@code sizeBytes}. See {@link #ensureSpace}. A large file is
-   * preallocated, so that other workers on the file system see its space as taken.
-   */
-  public SpaceClaim allocateFile(TemporaryFile file, long sizeBytes) throws IOException {
-    ensureSpace(sizeBytes);
-    Files.createFile(file.path());
-    boolean allocated =
-        sizeBytes >= MIN_PREALLOCATED_BYTES && fileAdvisor.tryPreallocate(file.path(), sizeBytes);
-    return new SpaceClaim(
-        sizeBytes, allocated ? List.of(incomingBytes) : List.of(incomingBytes, unallocatedBytes));
+  /** Prepares to receive a blob, in memory if it is small. */
+  public PendingBlob createPendingBlob(long sizeBytes) throws IOException {
+    return isSmall(sizeBytes)
+        ? new PendingBlob.InMemory(this, ByteString.newOutput((int) sizeBytes))
+        : createPendingFile(sizeBytes);
   }
 
-  /** Counts {@code sizeBytes} that the caller is about to write outside the store as taken. */
-  public SpaceClaim claimSpace(long sizeBytes) {
-    return new SpaceClaim(sizeBytes, List.of(unallocatedBytes));
-  }
-
-  /** Returns what the transfers in progress have yet to write. */
-  public long getIncomingBytes() {
-    return incomingBytes.get();
+  /** Throws if the blob does not fit. See {@link StoreSpace#ensureSpace}. */
+  public PendingBlob.InFile createPendingFile(long sizeBytes) throws IOException {
+    TemporaryFile file = createTemporaryFile();
+    try {
+      return new PendingBlob.InFile(this, file, space.allocateFile(file.path(), sizeBytes));
+    } catch (IOException | RuntimeException e) {
+      file.close();
+      throw e;
+    }
   }
 
   /** Returns whether the blob is stored, without verifying it. */
   public boolean containsBlob(Digest digest) {
-    return findCopy(digest).isPresent();
+    return index.findBlob(digest).isPresent();
   }
 
-  /** Opens a blob for a reader that verifies the content by other means. */
-  public InputStream openBlob(Digest digest) throws IOException {
-    return isSmall(digest.getSizeBytes())
-        ? readContent(digest).newInput()
-        : Files.newInputStream(getBlobFile(digest));
+  /** Returns whether the blob is among the latest that were evicted. */
+  public boolean wasEvicted(Digest digest) {
+    return index.wasEvicted(digest);
   }
 
   /** Returns the file of a blob that is not {@link #isSmall small}, without verifying it. */
@@ -178,8 +138,8 @@ public final class BlobStore implements BlobSource {
       if (!Files.isRegularFile(Files.createLink(link.path(), source), NOFOLLOW_LINKS)) {
         return false;
       }
-      copyAndVerifyFile(link.path(), digest, OutputStream.nullOutputStream());
-      installBlob(link, digest);
+      BlobFile.copyAndVerifyFile(link.path(), digest, OutputStream.nullOutputStream());
+      installFile(link, digest);
       return true;
     } catch (IOException e) {
       LOGGER.atDebug().setCause(e).log("cannot link to the blob of another store");
@@ -188,72 +148,49 @@ public final class BlobStore implements BlobSource {
   }
 
   /** Moves {@code file}, whose content the caller has hashed, into the store. */
-  public void installBlob(TemporaryFile file, Digest digest) throws IOException {
+  public void installFile(TemporaryFile file, Digest digest) throws IOException {
     if (isSmall(digest.getSizeBytes())) {
-      installSmallBlob(ByteString.copyFrom(Files.readAllBytes(file.path())), digest);
+      installContent(ByteString.copyFrom(Files.readAllBytes(file.path())), digest);
       return;
     }
     // An intact file is never replaced, since it may be durable and the new one is not.
     if (verifyBlob(digest)) {
       return;
     }
-    synchronized (getFileLock(digest)) {
+    synchronized (getBlobLock(digest)) {
       if (!containsBlob(digest)) {
         Files.move(file.path(), getBlobFile(digest), StandardCopyOption.ATOMIC_MOVE);
-        synchronized (this) {
-          index.addBlob(digest, OptionalLong.empty());
-        }
+        index.addBlob(digest, new BlobFile(this, digest));
       }
     }
-    evictBlobs(0);
-  }
-
-  /** Adds {@code content}, which the caller has hashed and which must be {@link #isSmall small}. */
-  public void installSmallBlob(ByteString content, Digest digest) throws IOException {
-    if (verifyBlob(digest)) {
-      return;
-    }
-    evictBlobs(content.size());
-    synchronized (getFileLock(digest)) {
-      if (!containsBlob(digest)) {
-        long extentOffset = smallBlobs.writeContent(content);
-        synchronized (this) {
-          index.addBlob(digest, OptionalLong.of(extentOffset));
-        }
-      }
-    }
+    space.evictBlobs(0);
   }
 
   public Digest addContent(ByteString content, Reservation reservation) throws IOException {
     Digest digest = Digests.computeDigest(content);
     reservation.addBlob(digest);
-    if (isSmall(content.size())) {
-      installSmallBlob(content, digest);
-    } else if (!verifyBlob(digest)) {
-      try (TemporaryFile file = createTemporaryFile()) {
-        Files.write(file.path(), content.toByteArray());
-        installBlob(file, digest);
-      }
-    }
+    installContent(content, digest);
     return digest;
   }
 
   /** Throws {@link MissingBlobException} if the blob is absent or turns out to be corrupt. */
   @Override
   public void copyBlob(Digest digest, OutputStream output) throws IOException {
-    BlobIndex.Copy copy = findCopy(digest).orElseThrow(() -> new MissingBlobException(digest));
+    StoredBlob blob = getBlob(digest);
     try {
-      if (copy.extentOffset().isPresent()) {
-        readAndVerifyExtent(copy.extentOffset().getAsLong(), digest).writeTo(output);
-      } else {
-        copyAndVerifyFile(getBlobFile(digest), digest, output);
-      }
-    } catch (CorruptBlobException | NoSuchFileException _) {
-      if (deleteBlobIf(digest, () -> findCopy(digest).equals(Optional.of(copy)))) {
-        LOGGER.atWarn().addKeyValue("blob", Digests.toHex(digest)).log("discarded a corrupt blob");
-        corruptionListener.accept(digest);
-      }
-      throw new MissingBlobException(digest);
+      blob.copyAndVerify(output);
+    } catch (CorruptBlobException _) {
+      throw discardCorruptBlob(digest, blob);
+    }
+  }
+
+  /** Like {@link #copyBlob}, for a reader that verifies the content by other means. */
+  public InputStream openBlob(Digest digest) throws IOException {
+    StoredBlob blob = getBlob(digest);
+    try {
+      return blob.openContent();
+    } catch (CorruptBlobException _) {
+      throw discardCorruptBlob(digest, blob);
     }
   }
 
@@ -262,25 +199,9 @@ public final class BlobStore implements BlobSource {
    * if the file system refuses it, or if the blob is small or has another link with another mode.
    */
   public boolean tryLinkBlob(Digest digest, Path link, boolean executable) throws IOException {
-    if (isSmall(digest.getSizeBytes())) {
-      return false;
-    }
-    Path file = getBlobFile(digest);
-    Set<PosixFilePermission> mode =
-        PosixFilePermissions.fromString(executable ? "rwxr-xr-x" : "rw-r--r--");
-    try {
-      synchronized (getFileLock(digest)) {
-        if (!Files.getPosixFilePermissions(file).equals(mode)) {
-          if (!Files.getAttribute(file, "unix:nlink").equals(1)) {
-            return false;
-          }
-          Files.setPosixFilePermissions(file, mode);
-        }
-        Files.createLink(link, file);
-      }
-      return true;
-    } catch (FileSystemException _) {
-      return false;
+    synchronized (getBlobLock(digest)) {
+      return index.findBlob(digest).orElse(null) instanceof BlobFile file
+          && file.tryLink(link, executable);
     }
   }
 
@@ -299,9 +220,7 @@ public final class BlobStore implements BlobSource {
 
   /** Like {@link #verifyBlob}, but cheap enough to precede each read of a range of the blob. */
   public boolean verifyBlobIfModified(Digest digest) throws IOException {
-    if (isSmall(digest.getSizeBytes())) {
-      return verifyBlob(digest);
-    }
+    // Zero if the blob has no file.
     long modifiedMs = getBlobFile(digest).toFile().lastModified();
     if (Objects.equals(verifiedModificationTimes.get(digest), modifiedMs)) {
       return true;
@@ -316,90 +235,44 @@ public final class BlobStore implements BlobSource {
     return intact;
   }
 
-  /** Evicts cached blobs until {@code sizeBytes} more fit, or none is left. */
-  public void evictBlobs(long sizeBytes) throws IOException {
-    while (true) {
-      boolean lacksSpace = getFreeBytes() - unallocatedBytes.get() - sizeBytes < headroomBytes;
-      Digest victim;
-      synchronized (this) {
-        boolean exceedsLimit =
-            index.getTotalBytes() + sizeBytes > quotaBytes
-                || index.getEvictableCount() > MAX_CACHED_BLOB_COUNT;
-        if (index.getEvictableCount() == 0 || !(lacksSpace || exceedsLimit)) {
-          return;
-        }
-        victim = index.getLeastRecentlyUsed();
+  /** Adds {@code content}, which the caller has hashed. */
+  void installContent(ByteString content, Digest digest) throws IOException {
+    if (verifyBlob(digest)) {
+      return;
+    }
+    if (!isSmall(content.size())) {
+      try (TemporaryFile file = createTemporaryFile()) {
+        Files.write(file.path(), content.toByteArray());
+        installFile(file, digest);
       }
-      evictBlob(victim);
+      return;
     }
-  }
-
-  /**
-   * Evicts cached blobs for {@code sizeBytes}, and throws if they still do not fit. Filling the
-   * disk instead would fail every task that writes to it.
-   */
-  public void ensureSpace(long sizeBytes) throws IOException {
-    evictBlobs(sizeBytes);
-    if (getFreeBytes() - unallocatedBytes.get() < sizeBytes) {
-      throw new FileSystemException(
-          layout.root().toString(), null, "No space left on device for " + sizeBytes + " bytes");
+    space.evictBlobs(content.size());
+    synchronized (getBlobLock(digest)) {
+      if (!containsBlob(digest)) {
+        index.addBlob(digest, smallBlobs.writeBlob(content, digest));
+      }
     }
-  }
-
-  public long getFreeBytes() {
-    return layout.root().toFile().getUsableSpace();
-  }
-
-  /** Returns the free space after the claimed writes and the eviction of every cached blob. */
-  public long getAvailableBytes() {
-    long unclaimedBytes = getFreeBytes() - unallocatedBytes.get();
-    synchronized (this) {
-      return unclaimedBytes + index.getEvictableBytes();
-    }
-  }
-
-  /** Returns how much of the quota the pinned and reserved blobs leave to cached ones. */
-  public synchronized long getCacheCapacityBytes() {
-    return quotaBytes - (index.getTotalBytes() - index.getEvictableBytes());
-  }
-
-  /** Returns the free space below which the store evicts cached blobs. */
-  public long getHeadroomBytes() {
-    return headroomBytes;
   }
 
   /** Deletes the blob unless it is reserved or pinned. */
   void evictBlob(Digest digest) throws IOException {
     if (deleteBlobIf(digest, () -> index.isEvictable(digest))) {
-      recordEviction(digest);
+      index.recordEviction(digest);
     }
   }
 
-  /** Returns whether the blob is among the latest that were evicted. */
-  public synchronized boolean wasEvicted(Digest digest) {
-    return evictedBlobs.contains(digest);
-  }
-
-  private synchronized void recordEviction(Digest digest) {
-    evictedBlobs.addLast(digest);
-    if (evictedBlobs.size() > MAX_REMEMBERED_EVICTIONS) {
-      evictedBlobs.removeFirst();
-    }
-  }
-
-  synchronized Reservation reserveAllBlobs() {
+  Reservation reserveAllBlobs() {
     Reservation reservation = createReservation();
-    while (index.getEvictableCount() > 0) {
-      reservation.addBlob(index.getLeastRecentlyUsed());
-    }
+    index.listEvictable().forEach(reservation::addBlob);
     return reservation;
   }
 
-  synchronized void addReference(Digest digest) {
+  void addReference(Digest digest) {
     index.addReference(digest);
   }
 
-  synchronized void removeReference(Digest digest) {
+  void removeReference(Digest digest) {
     index.removeReference(digest);
   }
 
@@ -411,66 +284,33 @@ public final class BlobStore implements BlobSource {
     return layout;
   }
 
-  private ByteString readAndVerifyExtent(long extentOffset, Digest digest) throws IOException {
-    ByteString content = smallBlobs.readContent(extentOffset, digest.getSizeBytes());
-    if (!Digests.computeDigest(content).equals(digest)) {
-      throw new CorruptBlobException(digest);
-    }
-    return content;
+  private StoredBlob getBlob(Digest digest) throws MissingBlobException {
+    return index.findBlob(digest).orElseThrow(() -> new MissingBlobException(digest));
   }
 
-  private static void copyAndVerifyFile(Path path, Digest digest, OutputStream output)
+  private Object getBlobLock(Digest digest) {
+    return blobLocks.get(Math.floorMod(digest.getSha256().hashCode(), blobLocks.size()));
+  }
+
+  /** Keeps a copy that has replaced {@code corrupt}. Returns the exception for the reader. */
+  private MissingBlobException discardCorruptBlob(Digest digest, StoredBlob corrupt)
       throws IOException {
-    try (FileChannel file = FileChannel.open(path)) {
-      if (file.size() != digest.getSizeBytes()) {
-        throw new CorruptBlobException(digest);
-      }
-      Digests.copyAndVerify(Channels.newInputStream(file), digest, output);
+    if (deleteBlobIf(digest, () -> index.findBlob(digest).equals(Optional.of(corrupt)))) {
+      LOGGER.atWarn().addKeyValue("blob", Digests.toHex(digest)).log("discarded a corrupt blob");
+      corruptionListener.accept(digest);
     }
-  }
-
-  private Object getFileLock(Digest digest) {
-    return fileLocks.get(Math.floorMod(digest.getSha256().hashCode(), fileLocks.size()));
-  }
-
-  private synchronized Optional<BlobIndex.Copy> findCopy(Digest digest) {
-    return index.findCopy(digest);
+    return new MissingBlobException(digest);
   }
 
   private boolean deleteBlobIf(Digest digest, BooleanSupplier condition) throws IOException {
-    return isSmall(digest.getSizeBytes())
-        ? deleteExtentIf(digest, condition)
-        : deleteFileIf(digest, condition);
-  }
-
-  private boolean deleteExtentIf(Digest digest, BooleanSupplier condition) {
-    long extentOffset;
-    synchronized (this) {
+    Closeable deletion;
+    synchronized (index) {
       if (!condition.getAsBoolean()) {
         return false;
       }
-      extentOffset = index.removeBlob(digest).extentOffset().orElseThrow();
+      deletion = index.removeBlob(digest).beginDeletion();
     }
-    smallBlobs.freeContent(extentOffset, digest.getSizeBytes());
+    deletion.close();
     return true;
-  }
-
-  /** Only renames while holding the lock, because unlinking a large file is slow. */
-  private boolean deleteFileIf(Digest digest, BooleanSupplier condition) throws IOException {
-    try (TemporaryFile deleted = createTemporaryFile()) {
-      synchronized (this) {
-        if (!condition.getAsBoolean()) {
-          return false;
-        }
-        index.removeBlob(digest);
-        try {
-          Files.move(getBlobFile(digest), deleted.path(), StandardCopyOption.ATOMIC_MOVE);
-        } catch (FileSystemException _) {
-          // The file is already gone, or the disk is too full for a new directory entry.
-          Files.deleteIfExists(getBlobFile(digest));
-        }
-        return true;
-      }
-    }
   }
 }

@@ -109,9 +109,11 @@ public final class BlobFetcher {
       throws IOException, InterruptedException {
     holdersByBlob.keySet().forEach(reservation::addBlob);
     List<Digest> missing = listMissing(holdersByBlob.keySet());
-    store.ensureSpace(
-        FetchBatch.sumSizes(
-            missing.stream().filter(digest -> findIncoming(digest).isEmpty()).toList()));
+    store
+        .getSpace()
+        .ensureSpace(
+            FetchBatch.sumSizes(
+                missing.stream().filter(digest -> findIncoming(digest).isEmpty()).toList()));
     receiveThroughProxies(missing, holdersByBlob);
     Map<Digest, List<FetchSource>> sources = new LinkedHashMap<>();
     for (Digest digest : listMissing(missing)) {

@@ -1,19 +1,15 @@
 package dev.freezeframe.artifact.transfer;
 
-import com.google.protobuf.ByteString;
 import dev.freezeframe.artifact.store.BlobStore;
 import dev.freezeframe.artifact.store.MissingBlobException;
-import dev.freezeframe.artifact.store.SpaceClaim;
-import dev.freezeframe.artifact.store.TemporaryFile;
+import dev.freezeframe.artifact.store.PendingBlob;
 import dev.freezeframe.protocol.BlobReply;
 import dev.freezeframe.protocol.BlobRequest;
 import dev.freezeframe.protocol.Digest;
 import dev.freezeframe.protocol.WorkerAddress;
 import java.io.IOException;
 import java.io.OutputStream;
-import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -124,19 +120,18 @@ final class BlobReceiver {
       throws IOException {
     for (Map.Entry<Digest, IncomingBlob> blob : claimed.entrySet()) {
       Digest digest = blob.getKey();
-      try (TemporaryFile file = store.createTemporaryFile();
-          SpaceClaim claim = store.allocateFile(file, digest.getSizeBytes())) {
-        blob.getValue().startWriting(file.path());
+      try (PendingBlob.InFile pending = store.createPendingFile(digest.getSizeBytes())) {
+        blob.getValue().startWriting(pending.file().path());
         new StripedDownload(
                 client,
                 digest.getSizeBytes(),
-                file.path(),
+                pending.file().path(),
                 byteCount -> {
-                  claim.recordWrite(byteCount);
+                  pending.claim().recordWrite(byteCount);
                   blob.getValue().addBytes(byteCount);
                 })
             .downloadAndVerify(digest, sources);
-        store.installBlob(file, digest);
+        pending.installBlob(digest);
       }
     }
   }
@@ -197,26 +192,16 @@ final class BlobReceiver {
   private void storeContent(
       WorkerAddress source, PeerStream stream, Digest digest, IncomingBlob incoming)
       throws IOException {
-    if (BlobStore.isSmall(digest.getSizeBytes())) {
-      ByteString.Output content = ByteString.newOutput((int) digest.getSizeBytes());
-      client.receiveBlob(source, stream, digest, content);
-      store.installSmallBlob(content.toByteString(), digest);
-      // There is no partial file, so workers that wait for this blob get the stored one.
-      incoming.markEnded();
-      return;
-    }
-    try (TemporaryFile file = store.createTemporaryFile()) {
-      try (SpaceClaim claim = store.allocateFile(file, digest.getSizeBytes());
-          OutputStream output = Files.newOutputStream(file.path(), StandardOpenOption.WRITE)) {
-        incoming.startWriting(file.path());
-        ObservedOutputStream.Observer progress =
-            (_, _, length) -> {
-              claim.recordWrite(length);
-              incoming.addBytes(length);
-            };
-        client.receiveBlob(source, stream, digest, new ObservedOutputStream(output, progress));
+    try (PendingBlob pending = store.createPendingBlob(digest.getSizeBytes())) {
+      try (OutputStream output =
+          new ObservedOutputStream(
+              pending.openOutput(), (_, _, length) -> incoming.addBytes(length))) {
+        pending.findFile().ifPresent(incoming::startWriting);
+        client.receiveBlob(source, stream, digest, output);
       }
-      store.installBlob(file, digest);
+      pending.installBlob(digest);
     }
+    // Those that wait for this blob need not wait for the rest of its batch.
+    incoming.markEnded();
   }
 }

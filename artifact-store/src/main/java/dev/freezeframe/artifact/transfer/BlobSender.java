@@ -1,6 +1,5 @@
 package dev.freezeframe.artifact.transfer;
 
-import com.google.protobuf.ByteString;
 import dev.freezeframe.artifact.store.BlobStore;
 import dev.freezeframe.artifact.store.MissingBlobException;
 import dev.freezeframe.artifact.store.Reservation;
@@ -18,7 +17,6 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
-import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -165,7 +163,9 @@ final class BlobSender {
   private boolean awaitStored(Digest digest) throws InterruptedException {
     long deadlineNanos = System.nanoTime() + StorageClient.READ_TIMEOUT.toNanos() / 2;
     for (Optional<IncomingBlob> incoming = fetcher.findIncoming(digest);
-        incoming.isPresent() && deadlineNanos - System.nanoTime() > 0;
+        incoming.isPresent()
+            && !store.containsBlob(digest)
+            && deadlineNanos - System.nanoTime() > 0;
         incoming = fetcher.findIncoming(digest)) {
       incoming.get().awaitEnd(Duration.ofNanos(deadlineNanos - System.nanoTime()));
       // After a failure, this worker goes on to its next source.
@@ -212,38 +212,16 @@ final class BlobSender {
   }
 
   private boolean sendStored(Digest digest, ChunkedOutputStream output) throws IOException {
-    return BlobStore.isSmall(digest.getSizeBytes())
-        ? sendSmallBlob(digest, output)
-        : sendFile(digest, output);
-  }
-
-  private boolean sendSmallBlob(Digest digest, ChunkedOutputStream output) throws IOException {
-    try {
-      ByteString content = store.readContent(digest);
+    try (InputStream input = store.openBlob(digest)) {
       CONTENT_FOLLOWS.writeDelimitedTo(output);
-      content.writeTo(output);
+      if (FetchBatch.isLarge(digest)) {
+        // Aligns the frames with the chunks that the receiver writes and forwards.
+        output.flush();
+      }
+      output.copyFrom(input, digest.getSizeBytes());
       return true;
     } catch (MissingBlobException _) {
       return false;
-    }
-  }
-
-  private boolean sendFile(Digest digest, ChunkedOutputStream output) throws IOException {
-    Path file = store.getBlobFile(digest);
-    // Verification discards a blob whose file has been truncated or deleted.
-    if (!store.containsBlob(digest)
-        || ((!Files.exists(file) || Files.size(file) != digest.getSizeBytes())
-            && !store.verifyBlob(digest))) {
-      return false;
-    }
-    CONTENT_FOLLOWS.writeDelimitedTo(output);
-    if (FetchBatch.isLarge(digest)) {
-      // Aligns the frames with the chunks that the receiver writes and forwards.
-      output.flush();
-    }
-    try (InputStream input = Files.newInputStream(file)) {
-      output.copyFrom(input, digest.getSizeBytes());
-      return true;
     }
   }
 }

@@ -1,12 +1,10 @@
 package dev.freezeframe.artifact.transfer;
 
-import com.google.protobuf.ByteString;
 import dev.freezeframe.artifact.store.BlobStore;
 import dev.freezeframe.artifact.store.FileAdvisor;
+import dev.freezeframe.artifact.store.PendingBlob;
 import dev.freezeframe.artifact.store.PinnedBundles;
 import dev.freezeframe.artifact.store.Reservation;
-import dev.freezeframe.artifact.store.SpaceClaim;
-import dev.freezeframe.artifact.store.TemporaryFile;
 import dev.freezeframe.protocol.BlobOffer;
 import dev.freezeframe.protocol.Digest;
 import dev.freezeframe.protocol.Incarnation;
@@ -17,8 +15,7 @@ import java.io.BufferedInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
-import java.nio.file.Files;
-import java.nio.file.StandardOpenOption;
+import java.nio.file.Path;
 import java.util.concurrent.atomic.AtomicInteger;
 
 /** The receiving end of one {@link BundleUpload}. */
@@ -57,64 +54,58 @@ final class BundleReceiver {
           }
           return pins.pinBundle(frame.getPin());
         }
-        if (!frame.hasOffer() && BlobStore.isSmall(frame.getBlobSizeBytes())) {
-          receiveSmallBlob(frame, reservation);
-        } else {
-          receiveLargeBlob(frame, reservation);
-        }
+        receiveBlob(frame, reservation);
       }
     }
   }
 
-  private void receiveSmallBlob(PutFrame header, Reservation reservation) throws IOException {
-    ByteString.Output content = ByteString.newOutput((int) header.getBlobSizeBytes());
-    Digest digest = BlobFrames.readBlob(header, input, content);
-    reservation.addBlob(digest);
-    store.installSmallBlob(content.toByteString(), digest);
-  }
-
-  private void receiveLargeBlob(PutFrame header, Reservation reservation) throws IOException {
+  private void receiveBlob(PutFrame header, Reservation reservation) throws IOException {
     long sizeBytes =
         header.hasOffer() ? header.getOffer().getToken().getSizeBytes() : header.getBlobSizeBytes();
+    if (sizeBytes < 0) {
+      throw new IOException("blob size " + Long.toUnsignedString(sizeBytes) + " is out of range");
+    }
     int largeBlobCount = sizeBytes >= ReplicaSelector.MIN_LARGE_UPLOAD_BYTES ? 1 : 0;
     largeUploadCount.addAndGet(largeBlobCount);
-    try (TemporaryFile file = store.createTemporaryFile()) {
-      Digest digest =
-          header.hasOffer() ? fetchOffer(header.getOffer(), file) : readContent(header, file);
-      reservation.addBlob(digest);
-      store.installBlob(file, digest);
+    try {
+      if (header.hasOffer()) {
+        fetchOffer(header.getOffer(), sizeBytes, reservation);
+      } else {
+        readContent(header, sizeBytes, reservation);
+      }
     } finally {
       largeUploadCount.addAndGet(-largeBlobCount);
     }
   }
 
-  private Digest readContent(PutFrame header, TemporaryFile file) throws IOException {
-    try (SpaceClaim claim = store.allocateFile(file, header.getBlobSizeBytes());
-        OutputStream output =
-            observeWrites(
-                file,
-                header.getBlobSizeBytes(),
-                Files.newOutputStream(file.path(), StandardOpenOption.WRITE))) {
-      return BlobFrames.readBlob(
-          header,
-          input,
-          new ObservedOutputStream(output, (_, _, length) -> claim.recordWrite(length)));
+  private void readContent(PutFrame header, long sizeBytes, Reservation reservation)
+      throws IOException {
+    try (PendingBlob pending = store.createPendingBlob(sizeBytes)) {
+      Digest digest;
+      try (OutputStream output = pending.openOutput()) {
+        OutputStream observed =
+            pending.findFile().map(file -> observeWrites(file, sizeBytes, output)).orElse(output);
+        digest = BlobFrames.readBlob(header, input, observed);
+      }
+      reservation.addBlob(digest);
+      pending.installBlob(digest);
     }
   }
 
-  private Digest fetchOffer(BlobOffer offer, TemporaryFile file) throws IOException {
-    long sizeBytes = offer.getToken().getSizeBytes();
-
-    try (SpaceClaim claim = store.allocateFile(file, sizeBytes)) {
-      Digest actual =
-          new StripedDownload(client, sizeBytes, file.path(), claim::recordWrite)
+  private void fetchOffer(BlobOffer offer, long sizeBytes, Reservation reservation)
+      throws IOException {
+    try (PendingBlob.InFile pending = store.createPendingFile(sizeBytes)) {
+      Path file = pending.file().path();
+      Digest digest =
+          new StripedDownload(client, sizeBytes, file, pending.claim()::recordWrite)
               .downloadOffer(
                   offer, observeWrites(file, sizeBytes, OutputStream.nullOutputStream()));
-      return BlobFrames.verifyTrailer(actual, input);
+      reservation.addBlob(BlobFrames.verifyTrailer(digest, input));
+      pending.installBlob(digest);
     }
   }
 
-  private OutputStream observeWrites(TemporaryFile file, long sizeBytes, OutputStream output) {
+  private OutputStream observeWrites(Path file, long sizeBytes, OutputStream output) {
     // A replica that no task reads would displace more useful pages.
     FileAdvisor.Advice advice =
         request.getKeepsPages()
@@ -128,6 +119,6 @@ final class BundleReceiver {
             System::nanoTime);
     return new ObservedOutputStream(
         new ObservedOutputStream(output, rateMonitor),
-        new WritebackObserver(store.getFileAdvisor(), file.path(), advice));
+        new WritebackObserver(store.getFileAdvisor(), file, advice));
   }
 }

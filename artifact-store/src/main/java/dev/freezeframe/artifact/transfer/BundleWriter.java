@@ -97,7 +97,7 @@ public final class BundleWriter implements BlobSink, AutoCloseable {
       }
       digest.writeDelimitedTo(replicaOutput);
       reservation.addBlob(digest);
-      store.installBlob(stored, digest);
+      store.installFile(stored, digest);
       return digest;
     }
   }

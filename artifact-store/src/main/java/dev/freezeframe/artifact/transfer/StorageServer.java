@@ -63,9 +63,9 @@ public final class StorageServer {
         StorageMethods.PING,
         (_, _) ->
             StorageStatus.newBuilder()
-                .setAvailableBytes(store.getAvailableBytes())
-                .setHeadroomBytes(store.getHeadroomBytes())
-                .setIncomingBytes(store.getIncomingBytes())
+                .setAvailableBytes(store.getSpace().getAvailableBytes())
+                .setHeadroomBytes(store.getSpace().getHeadroomBytes())
+                .setIncomingBytes(store.getSpace().getIncomingBytes())
                 .setAcceptsOffers(true)
                 .build());
     registerHandler(
@@ -114,10 +114,10 @@ public final class StorageServer {
           input.getHoldersList().stream().map(request::getWorkers).toList());
     }
     long sizeBytes = FetchBatch.sumSizes(holdersByBlob.keySet());
-    if (store.getAvailableBytes() - sizeBytes < store.getHeadroomBytes()) {
+    if (store.getSpace().getAvailableBytes() - sizeBytes < store.getSpace().getHeadroomBytes()) {
       throw new IOException("a prefetch of " + sizeBytes + " bytes would use the disk's headroom");
     }
-    if (request.getEarlierBytes() + sizeBytes > store.getCacheCapacityBytes()) {
+    if (request.getEarlierBytes() + sizeBytes > store.getSpace().getCacheCapacityBytes()) {
       throw new IOException(
           "a prefetch of %d bytes after %d would exceed the disk quota"
               .formatted(sizeBytes, request.getEarlierBytes()));

@@ -11,7 +11,9 @@ import dev.freezeframe.protocol.PinInventory;
 import dev.freezeframe.protocol.PinStatus;
 import dev.freezeframe.protocol.files.Digests;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
@@ -24,6 +26,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class BlobStoreTest {
   private static final int LARGE_BYTES = 100_000;
@@ -60,6 +64,39 @@ class BlobStoreTest {
     assertThat(store.getBlobFile(digest)).doesNotExist();
     assertThat(damageReportCount).hasValue(1);
     assertThat(pins.getInventory().getPins(0).getDamaged()).isTrue();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {100, LARGE_BYTES})
+  void keepsABlobWhoseReaderCannotCreateItsOwnFile(int sizeBytes) throws IOException {
+    Digest digest = pinBlob("bundle", sizeBytes);
+    OutputStream output =
+        new OutputStream() {
+          @Override
+          public void write(int value) throws IOException {
+            Files.createFile(directory.resolve("missing/file"));
+          }
+        };
+
+    assertThatThrownBy(() -> store.copyBlob(digest, output))
+        .isInstanceOf(NoSuchFileException.class);
+
+    assertThat(store.verifyBlob(digest)).isTrue();
+    assertThat(damageReportCount).hasValue(0);
+  }
+
+  @Test
+  void discardsTruncatedAndDeletedFilesInsteadOfOpeningThem() throws IOException {
+    Digest truncated = pinBlob("first", LARGE_BYTES);
+    Digest deleted = pinBlob("second", LARGE_BYTES);
+    Files.write(store.getBlobFile(truncated), new byte[1]);
+    Files.delete(store.getBlobFile(deleted));
+
+    assertThatThrownBy(() -> store.openBlob(truncated)).isInstanceOf(MissingBlobException.class);
+    assertThatThrownBy(() -> store.openBlob(deleted)).isInstanceOf(MissingBlobException.class);
+
+    assertThat(damageReportCount).hasValue(2);
+    assertThat(store.getSpace().getTotalBytes()).isZero();
   }
 
   @Test
@@ -102,8 +139,28 @@ class BlobStoreTest {
     for (Digest digest : pinned) {
       assertThat(store.verifyBlob(digest)).isTrue();
     }
-    assertThat(store.getTotalBytes()).isLessThanOrEqualTo(QUOTA_BYTES);
+    assertThat(store.getSpace().getTotalBytes()).isLessThanOrEqualTo(QUOTA_BYTES);
     assertThat(Files.size(store.getLayout().getExtentFile())).isLessThan(4 * QUOTA_BYTES);
+  }
+
+  @Test
+  void keepsReservedBlobsIntactWhileOtherThreadsEvictAndAddThem() throws Exception {
+    List<ByteString> contents =
+        Stream.generate(() -> createContent(random.nextInt(LARGE_BYTES))).limit(20).toList();
+
+    ParallelTasks.runUntilFailure(
+        random.ints(3000, 0, contents.size()).mapToObj(contents::get).toList(),
+        8,
+        content -> {
+          try (Reservation reservation = store.createReservation()) {
+            assertThat(store.readContent(store.addContent(content, reservation)))
+                .isEqualTo(content);
+          }
+        });
+
+    store.getSpace().evictBlobs(QUOTA_BYTES);
+    assertThat(store.getSpace().getTotalBytes()).isZero();
+    assertThat(store.getLayout().getBlobDirectory()).isEmptyDirectory();
   }
 
   @Test

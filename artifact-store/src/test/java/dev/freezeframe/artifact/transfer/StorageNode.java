@@ -27,6 +27,7 @@ import java.io.InputStream;
 import java.io.OutputStream;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.HashSet;
@@ -64,6 +65,7 @@ final class StorageNode implements RpcServer, Closeable {
 
   private final Set<Path> linkedFiles = new HashSet<>();
   private final Transport transport;
+  private final Path temporaryDirectory;
 
   StorageNode(String id, String machine, CertificateAuthority authority, Path directory)
       throws IOException {
@@ -83,6 +85,7 @@ final class StorageNode implements RpcServer, Closeable {
             .setHost("127.0.0.1")
             .setPort(port)
             .build();
+    temporaryDirectory = directory.resolve(id).resolve("tmp");
     store = BlobStore.open(directory.resolve(id), quotaBytes);
     pins = new PinnedBundles(store, Incarnation.newBuilder().setWorker(id).build(), () -> {});
     client = new StorageClient(transport.getRpcClient());
@@ -138,6 +141,14 @@ final class StorageNode implements RpcServer, Closeable {
           reservation);
     }
     return containsBundle(bundle);
+  }
+
+  List<Path> listTemporaryFiles() throws IOException {
+    try (Stream<Path> files = Files.walk(temporaryDirectory)) {
+      return files
+          .filter(file -> Files.isRegularFile(file) && !file.endsWith("small-blobs"))
+          .toList();
+    }
   }
 
   boolean containsBundle(Bundle bundle) throws IOException {

@@ -169,7 +169,7 @@ final class AttemptSteps {
   }
 
   private void prepareFiles() throws IOException, InterruptedException {
-    storage.getStore().ensureSpace(DiskMonitor.MIN_START_BYTES);
+    storage.getStore().getSpace().ensureSpace(DiskMonitor.MIN_START_BYTES);
     // Fetched again for each try, because repair moves bundles.
     AttemptSpecification fetched = storage.getLeader().getSpecification(attempt);
     if (fetched.hasOverlay()) {

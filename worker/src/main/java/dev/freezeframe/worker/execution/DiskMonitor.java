@@ -1,6 +1,6 @@
 package dev.freezeframe.worker.execution;
 
-import dev.freezeframe.artifact.store.BlobStore;
+import dev.freezeframe.artifact.store.StoreSpace;
 import dev.freezeframe.transport.BackgroundLoop;
 import java.io.IOException;
 import java.util.function.Consumer;
@@ -32,7 +32,7 @@ final class DiskMonitor implements AutoCloseable {
   /** An attempt starts only with this much free space. */
   static final long MIN_START_BYTES = 2 * FULL_DISK_BYTES;
 
-  private final BlobStore store;
+  private final StoreSpace space;
   private final BackgroundLoop loop =
       new BackgroundLoop(Thread.ofVirtual().name("disk-monitor"), this::checkSpace);
   private Consumer<Boolean> listener = _ -> {};
@@ -40,8 +40,8 @@ final class DiskMonitor implements AutoCloseable {
   private volatile long lastNearlyFullNanos = System.nanoTime();
   private volatile long lastBelowHeadroomNanos = lastNearlyFullNanos;
 
-  DiskMonitor(BlobStore store) {
-    this.store = store;
+  DiskMonitor(StoreSpace space) {
+    this.space = space;
   }
 
   /** Calls {@code listener} with true when space becomes low, and with false when that ends. */
@@ -60,11 +60,11 @@ final class DiskMonitor implements AutoCloseable {
 
   /** Returns the free space, and records it if it is short. */
   long measureFreeBytes() {
-    long freeBytes = store.getFreeBytes();
+    long freeBytes = space.getFreeBytes();
     if (freeBytes < NEARLY_FULL_DISK_BYTES) {
       lastNearlyFullNanos = System.nanoTime();
     }
-    if (freeBytes < store.getHeadroomBytes()) {
+    if (freeBytes < space.getHeadroomBytes()) {
       lastBelowHeadroomNanos = System.nanoTime();
     }
     return freeBytes;
@@ -79,7 +79,7 @@ final class DiskMonitor implements AutoCloseable {
     // Eviction would hide that the disk was full.
     measureFreeBytes();
     try {
-      store.evictBlobs(0);
+      space.evictBlobs(0);
     } catch (IOException e) {
       LOGGER.atWarn().setCause(e).log("cannot evict cached blobs");
     }
@@ -93,7 +93,7 @@ final class DiskMonitor implements AutoCloseable {
   }
 
   private void reportLowSpace(long freeBytes) {
-    boolean isLow = freeBytes < store.getHeadroomBytes() / 2;
+    boolean isLow = freeBytes < space.getHeadroomBytes() / 2;
     if (isLow != lowOnSpace) {
       lowOnSpace = isLow;
       LOGGER

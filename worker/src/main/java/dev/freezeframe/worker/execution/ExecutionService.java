@@ -37,7 +37,7 @@ public final class ExecutionService implements AttemptPorts.Factory {
     this.endpoints = endpoints;
     this.attemptsDirectory = dataDirectory.resolve("attempts");
     this.pythonDirectory = new ExposedDirectory("python", dataDirectory.resolve("python"));
-    this.inputSpace = new InputSpace(storage.getStore());
+    this.inputSpace = new InputSpace(storage.getStore().getSpace());
   }
 
   /** Deletes the sandboxes of the previous incarnation, whose processes must be gone. */

@@ -1,7 +1,7 @@
 package dev.freezeframe.worker.execution;
 
-import dev.freezeframe.artifact.store.BlobStore;
 import dev.freezeframe.artifact.store.SpaceClaim;
+import dev.freezeframe.artifact.store.StoreSpace;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Optional;
@@ -32,19 +32,19 @@ final class InputSpace {
     }
   }
 
-  private final BlobStore store;
+  private final StoreSpace space;
   private final LongSupplier availableBytes;
   private final Duration waitTimeout;
 
   /** The total of all shares. */
   private long heldBytes;
 
-  InputSpace(BlobStore store) {
-    this(store, store::getAvailableBytes, WAIT_TIMEOUT);
+  InputSpace(StoreSpace space) {
+    this(space, space::getAvailableBytes, WAIT_TIMEOUT);
   }
 
-  InputSpace(BlobStore store, LongSupplier availableBytes, Duration waitTimeout) {
-    this.store = store;
+  InputSpace(StoreSpace space, LongSupplier availableBytes, Duration waitTimeout) {
+    this.space = space;
     this.availableBytes = availableBytes;
     this.waitTimeout = waitTimeout;
   }
@@ -62,7 +62,7 @@ final class InputSpace {
   private long computeReserveBytes(long sizeBytes) {
     long spareBytes = DiskMonitor.NEARLY_FULL_DISK_BYTES + SPARE_COPY_COUNT * sizeBytes;
     return Math.min(
-        heldBytes + DiskMonitor.MIN_START_BYTES, Math.min(store.getHeadroomBytes(), spareBytes));
+        heldBytes + DiskMonitor.MIN_START_BYTES, Math.min(space.getHeadroomBytes(), spareBytes));
   }
 
   /** The copies of one attempt. Its methods are called by one thread at a time. */
@@ -113,7 +113,7 @@ final class InputSpace {
         }
         shareBytes = sizeBytes;
         heldBytes += sizeBytes;
-        return Optional.of(store.claimSpace(sizeBytes));
+        return Optional.of(space.claimSpace(sizeBytes));
       }
     }
   }

@@ -169,7 +169,7 @@ final class PrivateWorkspace implements Workspace {
       }
     }
     try (SpaceClaim claim = inputSpace.acquireSpace(copiedBytes)) {
-      store.evictBlobs(0);
+      store.getSpace().evictBlobs(0);
       BlobSource blobs =
           (digest, output) -> {
             store.copyBlob(digest, output);

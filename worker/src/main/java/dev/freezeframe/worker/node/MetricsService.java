@@ -18,9 +18,9 @@ record MetricsService(ExecutionService execution, BlobStore store, long blobQuot
   private WorkerMetrics readMetrics() throws IOException {
     return WorkerMetrics.newBuilder()
         .setAttemptCount(execution.getAttemptCount())
-        .setBlobBytes(store.getTotalBytes())
+        .setBlobBytes(store.getSpace().getTotalBytes())
         .setBlobQuotaBytes(blobQuotaBytes)
-        .setDiskFreeBytes(store.getFreeBytes())
+        .setDiskFreeBytes(store.getSpace().getFreeBytes())
         .setResidentMemoryBytes(readResidentBytes())
         .setCpuTimeMs(ProcessHandle.current().info().totalCpuDuration().orElseThrow().toMillis())
         .build();

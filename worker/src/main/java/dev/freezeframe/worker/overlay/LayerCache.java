@@ -87,7 +87,7 @@ public final class LayerCache {
 
   /** Creates a layer that no attempt uses yet, unless disk space is low. */
   public void prefetchLayer(LayerPrefetch request) throws IOException, InterruptedException {
-    if (store.getFreeBytes() >= store.getHeadroomBytes()) {
+    if (store.getSpace().getFreeBytes() >= store.getSpace().getHeadroomBytes()) {
       acquireLayer(request.getKey(), new LayerLayout(request.getWorkspace()), request::getContent);
       releaseLayer(request.getKey());
     }
@@ -137,7 +137,9 @@ public final class LayerCache {
     try {
       List<Layer> evicted =
           removeUnusedLayers(
-              store.getFreeBytes() < store.getHeadroomBytes() ? 0 : MAX_UNUSED_LAYERS);
+              store.getSpace().getFreeBytes() < store.getSpace().getHeadroomBytes()
+                  ? 0
+                  : MAX_UNUSED_LAYERS);
       for (Layer layer : evicted) {
         LocalFiles.deleteRecursively(layer.directory);
       }

@@ -28,7 +28,7 @@ class InputSpaceTest {
   void openStore(@TempDir Path directory) throws IOException {
     space =
         new InputSpace(
-            BlobStore.open(directory, Long.MAX_VALUE),
+            BlobStore.open(directory, Long.MAX_VALUE).getSpace(),
             () -> availableBytes,
             InputSpace.POLL_INTERVAL.multipliedBy(TIMEOUT_POLL_COUNT));
   }

@@ -28,7 +28,7 @@ class LinuxFileAdvisorTest {
       }
       assertThat(measureAllocatedBytes()).isEqualTo(3 * BLOB_BYTES);
 
-      store.evictBlobs(0);
+      store.getSpace().evictBlobs(0);
 
       assertThat(measureAllocatedBytes()).isEqualTo(BLOB_BYTES);
       assertThat(store.readContent(neighbor)).isEqualTo(createContent("b"));

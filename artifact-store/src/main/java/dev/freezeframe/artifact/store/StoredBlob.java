@@ -1,0 +1,22 @@
+package dev.freezeframe.artifact.store;
+
+import dev.freezeframe.protocol.files.CorruptBlobException;
+import java.io.Closeable;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+
+/**
+ * One copy of a blob: a {@link BlobFile}, or an extent of the {@link ExtentFile}. It never equals
+ * an earlier or later copy. A read throws {@link CorruptBlobException} if the copy is damaged or
+ * gone.
+ */
+interface StoredBlob {
+  void copyAndVerify(OutputStream output) throws IOException;
+
+  /** Checks the size, but not necessarily the content. */
+  InputStream openContent() throws IOException;
+
+  /** Quickly makes way for a later copy. Closing the result frees the space, which may be slow. */
+  Closeable beginDeletion() throws IOException;
+}

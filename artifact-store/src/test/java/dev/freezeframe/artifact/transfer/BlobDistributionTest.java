@@ -1,0 +1,84 @@
+package dev.freezeframe.artifact.transfer;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.freezeframe.protocol.Bundle;
+import dev.freezeframe.protocol.Digest;
+import dev.freezeframe.protocol.files.Digests;
+import java.nio.file.Files;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
+import org.junit.jupiter.api.Test;
+
+class BlobDistributionTest extends TransferFixture {
+  @Test
+  void spreadsAHotBlobThroughWorkersThatAreStillReceivingIt() throws Exception {
+    Bundle bundle = holder.saveTree(writeFile("file", LARGE_BYTES), Optional.empty());
+    List<StorageNode> consumers =
+        List.of(peer, consumer, startNode(), startNode(), startNode(), startNode(), startNode());
+    holder.transferGate = new CompletableFuture<>();
+
+    List<Future<Boolean>> fetches = startFetches(bundle, consumers);
+    waitUntil(
+        () ->
+            nodes.stream().mapToLong(node -> node.sentBytes.get()).sum()
+                > (long) consumers.size() * Digests.CHUNK_BYTES);
+    holder.transferGate.complete(true);
+
+    for (Future<Boolean> fetch : fetches) {
+      assertThat(fetch.get()).isTrue();
+    }
+    assertThat(nodes)
+        .allSatisfy(
+            node ->
+                assertThat(node.sentBytes.get() / LARGE_BYTES)
+                    .isLessThanOrEqualTo(DistributionTrees.FAN_OUT));
+  }
+
+  @Test
+  void asksAnEarlierConsumerFirstAndTheHolderIfThatLacksTheBlob() throws Exception {
+    Bundle bundle = holder.saveTree(writeFile("file", LARGE_BYTES), Optional.empty());
+    Digest digest = bundle.getEntries(0).getFile();
+
+    assertThat(peer.fetchBundle(bundle, Map.of(digest, List.of(consumer.address)), holder))
+        .isTrue();
+    assertThat(consumer.fetchBundle(bundle, Map.of(digest, List.of(peer.address)), holder))
+        .isTrue();
+
+    assertThat(nodes).allSatisfy(node -> assertThat(node.blobRequestCount).hasValue(1));
+  }
+
+  @Test
+  void sharesTheFileOfAWorkerOnTheSameMachineOnceThatHasReceivedIt() throws Exception {
+    Bundle bundle = holder.saveTree(writeFile("file", LARGE_BYTES), Optional.empty());
+    Digest digest = bundle.getEntries(0).getFile();
+    StorageNode sibling = startNode(consumer.address.getMachine());
+    holder.transferGate = new CompletableFuture<>();
+    startFetches(bundle, List.of(consumer));
+    waitUntil(() -> holder.sentBytes.get() > 0);
+
+    Future<Boolean> fetch =
+        executor.submit(
+            () -> sibling.fetchBundle(bundle, Map.of(digest, List.of(consumer.address)), holder));
+    waitUntil(() -> consumer.blobRequestCount.get() == 1);
+    holder.transferGate.complete(true);
+
+    assertThat(fetch.get()).isTrue();
+    assertThat(
+            Files.isSameFile(sibling.store.getBlobFile(digest), consumer.store.getBlobFile(digest)))
+        .isTrue();
+  }
+
+  @Test
+  void doesNotShareACorruptFile() throws Exception {
+    Bundle bundle = holder.saveTree(writeFile("file", LARGE_BYTES), Optional.of(peer));
+    Digest digest = bundle.getEntries(0).getFile();
+    Files.write(holder.store.getBlobFile(digest), new byte[LARGE_BYTES]);
+
+    assertThat(startNode(holder.address.getMachine()).fetchBundle(bundle, holder, peer)).isTrue();
+    assertThat(holder.store.containsBlob(digest)).isFalse();
+  }
+}

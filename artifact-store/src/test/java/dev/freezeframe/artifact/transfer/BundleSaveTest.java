@@ -1,0 +1,114 @@
+package dev.freezeframe.artifact.transfer;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.freezeframe.protocol.Bundle;
+import dev.freezeframe.protocol.Digest;
+import dev.freezeframe.protocol.PutRequest;
+import dev.freezeframe.protocol.files.BlobFrames;
+import dev.freezeframe.protocol.files.Digests;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Optional;
+import java.util.concurrent.Future;
+import org.junit.jupiter.api.Test;
+
+class BundleSaveTest extends TransferFixture {
+  @Test
+  void savesOnBothWorkersWithoutCopyingTheFile() throws Exception {
+    Path file = writeFile("file", LARGE_BYTES);
+
+    Bundle bundle = holder.saveTree(file, Optional.of(peer));
+
+    assertThat(peer.containsBundle(bundle)).isTrue();
+    assertThat(peer.pins.listBlobs("bundle")).isEqualTo(holder.pins.listBlobs("bundle")).hasSize(1);
+    assertThat(Files.isSameFile(file, holder.store.getBlobFile(bundle.getEntries(0).getFile())))
+        .isTrue();
+  }
+
+  @Test
+  void copiesAFileThatHasAnotherLink() throws Exception {
+    Path file = writeFile("file", LARGE_BYTES);
+    Path link = Files.createLink(directory.resolve("link"), file);
+
+    Bundle bundle = holder.saveTree(file, Optional.empty());
+    Files.writeString(link, "modified");
+
+    assertThat(holder.containsBundle(bundle)).isTrue();
+  }
+
+  @Test
+  void replicatesThroughAForwarderIfTheDirectLinkIsSlowAndSurvivesItsFailure() throws Exception {
+    Path file = writeFile("file", (int) BundleWriter.MIN_OFFERED_BYTES + 1);
+    holder.chunkDelay = Duration.ofMillis(250);
+
+    Future<Bundle> save =
+        executor.submit(() -> holder.saveTree(file, Optional.of(peer), consumer.address));
+    waitUntil(() -> consumer.sentBytes.get() > 5L * Digests.CHUNK_BYTES);
+    consumer.close();
+    holder.chunkDelay = Duration.ZERO;
+
+    assertThat(peer.containsBundle(save.get())).isTrue();
+    assertThat(peer.pins.listBlobs("bundle")).hasSize(1);
+    assertThat(holder.listTemporaryFiles()).isEmpty();
+  }
+
+  @Test
+  void forwardsOnlyOnceTheForwarderIsNoLongerBusy() throws Exception {
+    Path file = writeFile("file", (int) BundleWriter.MIN_OFFERED_BYTES);
+    holder.chunkDelay = Duration.ofMillis(250);
+    consumer.busy = true;
+
+    Future<Bundle> save =
+        executor.submit(() -> holder.saveTree(file, Optional.of(peer), consumer.address));
+    waitUntil(() -> consumer.forwardingRequestCount.get() > 1);
+    assertThat(consumer.sentBytes).hasValue(0);
+    consumer.busy = false;
+    waitUntil(() -> consumer.sentBytes.get() > 0);
+    holder.chunkDelay = Duration.ZERO;
+
+    assertThat(peer.containsBundle(save.get())).isTrue();
+  }
+
+  @Test
+  void abandonsAnUploadBelowItsMinimumRateAndOffersTheFileAgain() throws Exception {
+    Path file = writeFile("file", (int) BundleWriter.MIN_OFFERED_BYTES);
+    holder.chunkDelay = Duration.ofMillis(250);
+    holder.putRequest = PutRequest.newBuilder().setMinBytesPerSecond(20e6).build();
+
+    assertThatThrownBy(() -> holder.saveTree(file, Optional.of(peer)))
+        .hasMessageContaining("is too slow");
+    assertThat(peer.pins.listBlobs("bundle")).isEmpty();
+    assertThat(peer.store.getSpace().getIncomingBytes()).isZero();
+    assertThat(peer.listTemporaryFiles()).isEmpty();
+
+    holder.chunkDelay = Duration.ZERO;
+    holder.putRequest = PutRequest.getDefaultInstance();
+    assertThat(consumer.containsBundle(holder.saveTree(file, Optional.of(consumer)))).isTrue();
+    assertThat(holder.sentBytes).hasValueGreaterThan(BundleWriter.MIN_OFFERED_BYTES);
+  }
+
+  @Test
+  void refusesABlobThatDoesNotFitBeforeItIsSent() throws Exception {
+    try (BundleUpload upload = holder.client.startUpload(peer.address)) {
+      BlobFrames.writeHeader(1L << 60, upload.getOutput());
+      upload.getOutput().flush();
+
+      assertThatThrownBy(upload::awaitReceipt).hasMessageContaining("No space left on device");
+    }
+  }
+
+  @Test
+  void refusesABlobWhoseUnsignedSizeOverflows() throws Exception {
+    Digest digest = Digests.createDigest(Digests.createHash().digest(), Long.MIN_VALUE);
+    try (BundleUpload upload = holder.client.startUpload(peer.address)) {
+      BlobFrames.writeBlob(digest, (_, _) -> {}, upload.getOutput());
+      upload.requestPin(Bundle.newBuilder().setId("bundle").build());
+
+      assertThatThrownBy(upload::awaitReceipt).hasMessageContaining("is out of range");
+    }
+    assertThat(peer.store.getSpace().getTotalBytes()).isZero();
+  }
+}
