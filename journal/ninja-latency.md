@@ -54,6 +54,23 @@ The client's CPU time did not change: 3.6 to 4.8 s for curl and libuv, and 7.5 s
 Submitting 300,000 edges took a median of 34 s before, 25 s with the parser's changes, and 18 s with the parallel collector too (two runs
 each). The JIT options were indeed the cause of the earlier loss: with the JDK's defaults, the old code took 21 s.
 
+## The cost of the early scan
+
+With nothing to do, the scan during the parse is wasted, but that is known only after the parse. It stays, because a build with work gains
+as much time as one without loses. Medians on 8 cores at load averages of 9 to 24, alternating: three series of 8 runs with nothing to do, and 11 runs after an edit.
+
+| Build | With the early scan, ms | Without, ms |
+| --- | --- | --- |
+| curl, nothing to do | 376, 431, 600 | 335, 423, 493 |
+| libgit2, nothing to do | 687, 550, 531 | 550, 445, 415 |
+| curl, one edited source | 1,402 | 1,446 |
+| libgit2, one edited source | 1,510 | 1,660 |
+
+The wasted scan costs 0.5 to 1.3 CPU seconds.
+
+`FilePacker` hashes its array directly. `Digests.computeDigest` copies through a read-only buffer, and took 32 to 34 ms instead of 24 for 32 MiB
+in pieces of 8 KiB.
+
 ## Why packs have this form
 
 - Raising the size of inline files would make an edit resend its whole directory, and every traversal parse all content.
