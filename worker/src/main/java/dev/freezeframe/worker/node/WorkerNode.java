@@ -67,7 +67,7 @@ public final class WorkerNode implements AutoCloseable {
     channels = ChannelService.start(transport, dataDirectory.resolve("channels"), storage);
     execution = ExecutionService.start(storage, launcher, channels, dataDirectory);
     // Only now, because the files of the previous incarnation may have filled the disk.
-    storage.getStore().evictBlobs(0);
+    storage.getStore().getSpace().evictBlobs(0);
     launcher.probeOverlays();
     storage.registerMethods(
         transport.getRpcServer(), () -> execution.getAttemptCount() >= Math.max(1, config.slots()));
