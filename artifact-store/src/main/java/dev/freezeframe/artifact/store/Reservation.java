@@ -8,7 +8,6 @@ import java.util.Set;
 public final class Reservation implements AutoCloseable {
   private final BlobStore store;
   private final Set<Digest> digests = new HashSet<>();
-  private final Set<Digest> verifiedDigests = new HashSet<>();
 
   Reservation(BlobStore store) {
     this.store = store;
@@ -20,19 +19,9 @@ public final class Reservation implements AutoCloseable {
     }
   }
 
-  /** Records that the blob was hashed on its way into the store, after it had been reserved. */
-  public synchronized void markVerified(Digest digest) {
-    verifiedDigests.add(digest);
-  }
-
-  public synchronized boolean isVerified(Digest digest) {
-    return verifiedDigests.contains(digest);
-  }
-
   @Override
   public synchronized void close() {
     digests.forEach(store::removeReference);
     digests.clear();
-    verifiedDigests.clear();
   }
 }

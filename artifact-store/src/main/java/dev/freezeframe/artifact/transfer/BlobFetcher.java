@@ -125,7 +125,6 @@ public final class BlobFetcher {
               earlierConsumers.getOrDefault(digest, List.of())));
     }
     receiveFromSources(sources);
-    missing.forEach(reservation::markVerified);
   }
 
   private List<Digest> listMissing(Collection<Digest> digests) {

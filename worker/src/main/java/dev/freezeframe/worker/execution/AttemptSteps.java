@@ -28,6 +28,9 @@ import org.slf4j.LoggerFactory;
 final class AttemptSteps {
   private static final Logger LOGGER = LoggerFactory.getLogger(AttemptSteps.class);
 
+  private static final String INPUT_WRITER_MESSAGE =
+      "another process opened an input's file in the worker's blob store for writing";
+
   private final AttemptId attempt;
   private final WorkerStorage storage;
   private final SandboxLauncher launcher;
@@ -76,6 +79,7 @@ final class AttemptSteps {
         prepareFiles();
         break;
       } catch (IOException e) {
+        workspace.releaseInputLeases();
         backoff.awaitRetry(e);
       }
     }
@@ -87,6 +91,9 @@ final class AttemptSteps {
   }
 
   Sandbox launchCommand(Consumer<SandboxExit> exitListener) throws IOException {
+    if (workspace.hasInputWriter()) {
+      throw new IOException(INPUT_WRITER_MESSAGE);
+    }
     launchNanos = System.nanoTime();
     storage.getLogs().startLimiting(log);
     Sandbox sandbox =
@@ -102,8 +109,30 @@ final class AttemptSteps {
     return sandbox;
   }
 
+  /** Returns whether {@link #hasInputWriter} has to be polled. */
+  boolean hasInputLeases() {
+    return workspace.hasInputLeases();
+  }
+
+  boolean hasInputWriter() {
+    return workspace.hasInputWriter();
+  }
+
+  void releaseInputLeases() {
+    workspace.releaseInputLeases();
+  }
+
   /** Completes the logs once no process is left, and returns how the attempt has really ended. */
   Termination concludeAttempt(Termination reported) {
+    Termination termination = checkTermination(reported);
+    boolean hasWriter = workspace.hasInputWriter();
+    workspace.releaseInputLeases();
+    return hasWriter
+        ? Terminations.createFailure(Termination.Cause.LOST, INPUT_WRITER_MESSAGE)
+        : termination;
+  }
+
+  private Termination checkTermination(Termination reported) {
     try {
       endpoint.seal();
       storage.getLogs().completeLog(log);

@@ -9,16 +9,23 @@ import dev.freezeframe.artifact.store.ParallelTasks;
 import dev.freezeframe.artifact.store.Reservation;
 import dev.freezeframe.protocol.Digest;
 import dev.freezeframe.protocol.FileEntry;
+import dev.freezeframe.protocol.files.CorruptBlobException;
+import dev.freezeframe.protocol.files.Digests;
 import dev.freezeframe.protocol.files.FileTrees;
 import dev.freezeframe.protocol.files.TreeWriter;
 import dev.freezeframe.worker.linux.OverlayMarkers;
+import dev.freezeframe.worker.linux.ReadLease;
 import dev.freezeframe.worker.sandbox.OverlayMount;
 import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.ConcurrentLinkedQueue;
@@ -26,7 +33,8 @@ import java.util.stream.Collectors;
 
 /**
  * Input files as hard links into the blob store. They form the lower layer of an overlay on the
- * working directory, so the kernel copies a file before a task can modify it.
+ * working directory, so the kernel copies a file before a task can modify it. A write through any
+ * other link would reach the task, so each file is verified and used under a {@link ReadLease}.
  */
 final class LinkedInputs {
   /** Below this total, copying the inputs costs less than mounting an overlay. */
@@ -34,6 +42,21 @@ final class LinkedInputs {
 
   private static final int VERIFICATION_THREAD_COUNT =
       Math.min(4, Runtime.getRuntime().availableProcessors());
+
+  private record LeasedFile(Digest digest, ReadLease lease) {
+    boolean matchesDigest() throws IOException {
+      Path file = lease.getProcPath();
+      if (Files.size(file) != digest.getSizeBytes()) {
+        return false;
+      }
+      try (InputStream input = Files.newInputStream(file)) {
+        Digests.copyAndVerify(input, digest, OutputStream.nullOutputStream());
+        return true;
+      } catch (CorruptBlobException _) {
+        return false;
+      }
+    }
+  }
 
   private final BlobStore store;
   private final Path workingDirectory;
@@ -45,6 +68,8 @@ final class LinkedInputs {
   private final Reservation linkedBlobs;
 
   private final Set<String> linkedPaths = new HashSet<>();
+  private final List<LeasedFile> leasedFiles = new ArrayList<>();
+  private boolean writerSeen;
 
   LinkedInputs(BlobStore store, Path workingDirectory) {
     this.store = store;
@@ -73,24 +98,45 @@ final class LinkedInputs {
         : Set.of();
   }
 
-  /** Hashes those of {@code inputs} that {@code fetched} has not just hashed, largest first. */
-  void verifyFiles(Set<FileEntry> inputs, Reservation fetched)
-      throws IOException, InterruptedException {
-    List<Digest> digests =
-        inputs.stream()
-            .map(FileEntry::getFile)
-            .filter(digest -> !fetched.isVerified(digest))
-            .distinct()
-            .sorted(Comparator.comparingLong(Digest::getSizeBytes).reversed())
+  /** Returns whether {@code input} was linked. It must not be read before {@link #verifyFiles}. */
+  boolean tryLinkFile(FileEntry input) throws IOException {
+    if (linkedPaths.isEmpty()) {
+      Files.createDirectories(lowerDirectory);
+      Files.createDirectories(overlayWorkDirectory);
+    }
+    Path file = lowerWriter.clearPath(input.getPath());
+    linkedPaths.remove(input.getPath());
+    if (!store.tryLinkBlob(input.getFile(), file, input.getExecutable())) {
+      return false;
+    }
+    Optional<ReadLease> lease = ReadLease.tryAcquire(file);
+    if (lease.isEmpty()) {
+      Files.delete(file);
+      return false;
+    }
+    leasedFiles.add(new LeasedFile(input.getFile(), lease.get()));
+    linkedBlobs.addBlob(input.getFile());
+    linkedPaths.add(input.getPath());
+    return true;
+  }
+
+  /**
+   * Hashes the leased files, largest first. The store may by now have other files of their blobs.
+   */
+  void verifyFiles() throws IOException, InterruptedException {
+    List<LeasedFile> largestFirst =
+        leasedFiles.stream()
+            .sorted(Comparator.comparingLong(file -> -file.digest().getSizeBytes()))
             .toList();
     // Every damaged blob is discarded, so that one retry replaces all of them.
     Queue<Digest> damaged = new ConcurrentLinkedQueue<>();
     ParallelTasks.runUntilFailure(
-        digests,
+        largestFirst,
         VERIFICATION_THREAD_COUNT,
-        digest -> {
-          if (!store.verifyBlob(digest)) {
-            damaged.add(digest);
+        file -> {
+          if (!file.matchesDigest()) {
+            store.verifyBlob(file.digest());
+            damaged.add(file.digest());
           }
         });
     if (!damaged.isEmpty()) {
@@ -98,19 +144,20 @@ final class LinkedInputs {
     }
   }
 
-  /** Returns whether {@code input}, which must have passed {@link #verifyFiles}, was linked. */
-  boolean tryLinkFile(FileEntry input) throws IOException {
-    Digest digest = input.getFile();
-    if (linkedPaths.isEmpty()) {
-      Files.createDirectories(lowerDirectory);
-      Files.createDirectories(overlayWorkDirectory);
-    }
-    if (!store.tryLinkBlob(digest, lowerWriter.clearPath(input.getPath()), input.getExecutable())) {
-      return false;
-    }
-    linkedBlobs.addBlob(digest);
-    linkedPaths.add(input.getPath());
-    return true;
+  boolean hasLeases() {
+    return !leasedFiles.isEmpty();
+  }
+
+  /** Returns whether a process has asked to write to a file while it was leased. */
+  boolean hasWriter() {
+    writerSeen |= leasedFiles.stream().anyMatch(file -> file.lease().isBroken());
+    return writerSeen;
+  }
+
+  /** Lets writers proceed, so no process of the task may be left. */
+  void releaseLeases() {
+    leasedFiles.forEach(file -> file.lease().close());
+    leasedFiles.clear();
   }
 
   /** Returns the overlay to mount, if any file is linked. */
@@ -139,7 +186,8 @@ final class LinkedInputs {
     linkedPaths.clear();
   }
 
-  void releaseBlobs() {
+  void releaseFiles() {
+    releaseLeases();
     linkedBlobs.close();
   }
 

@@ -83,10 +83,7 @@ final class PrivateWorkspace implements Workspace {
       }
       fetcher.fetchTrees(inputs, earlierConsumers, reservation);
       writeInputs(
-          inputs.stream().map(RemoteTree::entry).toList(),
-          specification.getOutputsList(),
-          writer,
-          reservation);
+          inputs.stream().map(RemoteTree::entry).toList(), specification.getOutputsList(), writer);
     }
     for (String output : specification.getOutputsList()) {
       writer.createParents(output);
@@ -152,16 +149,30 @@ final class PrivateWorkspace implements Workspace {
   }
 
   @Override
-  public void releaseSharedFiles() {
-    linkedInputs.releaseBlobs();
+  public boolean hasInputLeases() {
+    return linkedInputs.hasLeases();
   }
 
-  private void writeInputs(
-      List<FileEntry> inputs, List<String> outputs, TreeWriter writer, Reservation reservation)
+  @Override
+  public boolean hasInputWriter() {
+    return linkedInputs.hasWriter();
+  }
+
+  @Override
+  public void releaseInputLeases() {
+    linkedInputs.releaseLeases();
+  }
+
+  @Override
+  public void releaseSharedFiles() {
+    linkedInputs.releaseFiles();
+  }
+
+  private void writeInputs(List<FileEntry> inputs, List<String> outputs, TreeWriter writer)
       throws IOException, InterruptedException {
     Set<FileEntry> linkable =
         supportsOverlays ? LinkedInputs.selectInputs(inputs, outputs) : Set.of();
-    linkedInputs.verifyFiles(linkable, reservation);
+
     long copiedBytes = 0;
     for (FileEntry input : inputs) {
       if (!linkable.contains(input) || BlobStore.isSmall(input.getFile().getSizeBytes())) {
@@ -182,6 +193,7 @@ final class PrivateWorkspace implements Workspace {
           writer.writeTree(input, blobs);
         }
       }
+      linkedInputs.verifyFiles();
     }
   }
 

@@ -42,6 +42,19 @@ interface Workspace {
     return 0;
   }
 
+  /** Returns whether a writer of an input would wait for {@link #releaseInputLeases}. */
+  default boolean hasInputLeases() {
+    return false;
+  }
+
+  /** Returns whether a process outside the sandbox has asked to write to a leased input. */
+  default boolean hasInputWriter() {
+    return false;
+  }
+
+  /** Lets such a process write, once no process of the task is left. */
+  default void releaseInputLeases() {}
+
   /** Releases the files that are shared with other attempts, once no process is left. */
   default void releaseSharedFiles() throws IOException {}
 

@@ -1,26 +1,37 @@
 package dev.freezeframe.worker.linux;
 
+import static java.lang.foreign.ValueLayout.JAVA_LONG;
+
+import java.lang.foreign.Arena;
+import java.lang.foreign.MemorySegment;
+
 /** The kernel's table of this process's file descriptors. */
 public final class DescriptorTable {
-  /** Enough for connections to thousands of workers, and 128 KiB of kernel memory. */
-  private static final int RESERVED_ENTRY_COUNT = 16_384;
+  /** Enough for thousands of connections and a link's inputs, and 512 KiB of kernel memory. */
+  private static final int MAX_ENTRY_COUNT = 65_536;
+
+  private static final int RLIMIT_NOFILE = 7;
 
   private DescriptorTable() {}
 
   /**
-   * Grows the table in advance, within the limit on open files. Otherwise a thread that opens the
-   * 513th or 1,025th descriptor, for example during a stop, waits for an RCU grace period.
+   * Grows the table in advance. Otherwise a thread that opens the 513th or 1,025th descriptor, for
+   * example during a stop, waits for an RCU grace period.
    */
   public static void reserveEntries() throws ErrnoException {
     try (Descriptor nullDevice = Descriptor.openNullDevice()) {
-      for (int entryCount = RESERVED_ENTRY_COUNT; entryCount > 0; entryCount /= 2) {
-        try {
-          nullDevice.duplicate(entryCount - 1).close();
-          return;
-        } catch (ErrnoException _) {
-          // entryCount exceeds RLIMIT_NOFILE.
-        }
-      }
+      nullDevice.duplicate(getEntryCount() - 1).close();
+    }
+  }
+
+  /**
+   * Returns the size that {@link #reserveEntries} gives the table, within the limit on open files.
+   */
+  static int getEntryCount() {
+    try (Arena arena = Arena.ofConfined()) {
+      MemorySegment limits = arena.allocate(JAVA_LONG, 2);
+      SystemCall.PRLIMIT64.tryInvoke(0, RLIMIT_NOFILE, 0, limits.address());
+      return Math.clamp(limits.get(JAVA_LONG, 0), 1, MAX_ENTRY_COUNT);
     }
   }
 }

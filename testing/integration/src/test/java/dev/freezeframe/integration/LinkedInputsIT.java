@@ -1,0 +1,104 @@
+package dev.freezeframe.integration;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import dev.freezeframe.fixture.TaskProbe;
+import dev.freezeframe.fixture.TestCluster;
+import dev.freezeframe.fixture.TestRun;
+import dev.freezeframe.fixture.TestWorkflow;
+import java.io.IOException;
+import java.nio.file.Path;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
+
+/** A large input shares its file with the blob store, but damage to the store reaches no task. */
+class LinkedInputsIT {
+  @RegisterExtension
+  static final TestCluster cluster = new TestCluster("--coordinators", 1, "--workers", 3);
+
+  private final TaskProbe probe = cluster.createProbe();
+
+  @BeforeAll
+  static void requireOverlays() {
+    assumeTrue(NinjaProject.areNamespacesPermitted(), "mount namespaces are not permitted");
+  }
+
+  @Test
+  void aRunningTaskIsRetriedBeforeItsInputChanges() throws IOException {
+    TestRun run = createWorkflow().submit();
+    probe.waitForStart("consumer");
+
+    corruptInput(run);
+
+    expectOneIntactRead(run);
+    assertThat(probe.listStartedAttempts("consumer")).containsExactly(1, 2);
+  }
+
+  @Test
+  void aFrozenTaskIsRetriedBeforeItsInputChanges() throws IOException {
+    TestRun run = createWorkflow().submit();
+    probe.waitForStart("consumer");
+    run.pause();
+    run.waitUntilFrozen();
+
+    corruptInput(run);
+    run.resume();
+
+    expectOneIntactRead(run);
+    assertThat(probe.listStartedAttempts("consumer")).containsExactly(1, 2);
+  }
+
+  @Test
+  void aTaskAtABreakpointDoesNotStartWithAChangedInput() throws IOException {
+    TestRun run = createWorkflow().submit("--paused");
+    run.runJson("break", "consumer", "--once");
+    run.resume();
+    run.waitUntilFrozen();
+
+    corruptInput(run);
+    run.resume();
+
+    expectOneIntactRead(run);
+    assertThat(probe.listStartedAttempts("consumer")).containsExactly(2);
+  }
+
+  private TestWorkflow createWorkflow() {
+    TestWorkflow workflow = cluster.createWorkflow();
+    workflow
+        .addTask("producer", "head -c 9000000 /dev/urandom > input; sha256sum input > digest")
+        .outputs("input", "digest");
+    workflow
+        .addTask(
+            "consumer",
+            probe.createCommand("wait_for_gate read; sha256sum -c digest >> $PROBE/reads"))
+        .inputs("input", "digest");
+    return workflow;
+  }
+
+  /** Overwrites the input's blob on the consumer's worker. */
+  private static void corruptInput(TestRun run) throws IOException {
+    StoredBlobs blobs = new StoredBlobs(cluster);
+    JsonNode input =
+        run.readResource("artifacts")
+            .path("artifacts")
+            .valueStream()
+            .filter(artifact -> artifact.path("path").asText().equals("input"))
+            .findFirst()
+            .orElseThrow();
+    Path dataDirectory = blobs.getDataDirectory(run.getTask("consumer").path("worker").asText());
+    StoredBlobs.corruptFile(
+        blobs.listFiles(input.path("sha256").asText()).stream()
+            .filter(file -> file.startsWith(dataDirectory))
+            .findFirst()
+            .orElseThrow());
+  }
+
+  private void expectOneIntactRead(TestRun run) {
+    probe.openGate("read");
+    run.waitUntilSucceeded();
+    assertThat(probe.readLines("reads")).containsExactly("input: OK");
+  }
+}
