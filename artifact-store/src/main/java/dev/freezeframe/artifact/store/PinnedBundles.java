@@ -46,6 +46,9 @@ public final class PinnedBundles implements Closeable {
     int pinCount;
     boolean logged;
 
+    /** Set once the synced file is gone. A fetch may bring another, but does not sync it. */
+    volatile boolean discarded;
+
     PinnedBlob(Digest digest) {
       this.digest = digest;
     }
@@ -86,10 +89,15 @@ public final class PinnedBundles implements Closeable {
                 }
               });
     }
-    pinnedBlobs.values().forEach(blob -> blob.logged = loggedBlobs.contains(blob.digest));
+    for (PinnedBlob blob : pinnedBlobs.values()) {
+      blob.logged = loggedBlobs.contains(blob.digest);
+      blob.discarded = !store.containsBlob(blob.digest);
+    }
     store.setCorruptionListener(
         digest -> {
-          if (pinnedBlobs.containsKey(digest)) {
+          PinnedBlob blob = pinnedBlobs.get(digest);
+          if (blob != null) {
+            blob.discarded = true;
             damageListener.run();
           }
         });
@@ -152,10 +160,10 @@ public final class PinnedBundles implements Closeable {
     log.close();
   }
 
-  /** A small blob that a compaction found missing may since have been fetched into the cache. */
+  /** A blob that was found corrupt or missing may since have been fetched into the cache. */
   private boolean isDurable(Digest pinned) {
-    return store.containsBlob(pinned)
-        && (!isSmall(pinned) || requireNonNull(pinnedBlobs.get(pinned)).logged);
+    PinnedBlob blob = requireNonNull(pinnedBlobs.get(pinned));
+    return store.containsBlob(pinned) && (isSmall(pinned) ? blob.logged : !blob.discarded);
   }
 
   private void syncLargeBlobs(Set<Digest> blobs) throws IOException {
@@ -186,7 +194,10 @@ public final class PinnedBundles implements Closeable {
           }
           records.acceptRecord(createPinRecord(bundleId, blobs));
         });
-    addPin(bundleId, blobs).forEach(blob -> blob.logged = isSmall(blob.digest));
+    for (PinnedBlob blob : addPin(bundleId, blobs)) {
+      blob.logged = isSmall(blob.digest);
+      blob.discarded = false;
+    }
     // A blob that was discarded before it counted as pinned is reported to nobody else.
     checkStored(blobs);
   }

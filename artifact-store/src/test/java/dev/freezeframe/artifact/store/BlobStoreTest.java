@@ -182,6 +182,20 @@ class BlobStoreTest {
   }
 
   @Test
+  void reportsALargeBlobAsDamagedWhileItIsOnlyCached() throws IOException {
+    Digest digest = pinBlob("live", BlobStore.MAX_SMALL_BLOB_BYTES + 1);
+    ByteString content = store.readContent(digest);
+    Files.write(store.getBlobFile(digest), new byte[content.size()]);
+    assertThat(store.verifyBlob(digest)).isFalse();
+
+    cacheBlob(content);
+
+    assertThat(pins.getInventory().getPins(0).getDamaged()).isTrue();
+    pins.pinBundle(createBundle("live", digest));
+    assertThat(pins.getInventory().getPins(0).getDamaged()).isFalse();
+  }
+
+  @Test
   void keepsEarlierAndLaterPinsAroundATornTail() throws IOException {
     pinBlob("before", 100);
     pinBlob("torn", 100);
