@@ -106,7 +106,8 @@ final class LinkedInputs {
     }
     Path file = lowerWriter.clearPath(input.getPath());
     linkedPaths.remove(input.getPath());
-    if (!store.tryLinkBlob(input.getFile(), file, input.getExecutable())) {
+    if (!ReadLease.hasCapacity()
+        || !store.tryLinkBlob(input.getFile(), file, input.getExecutable())) {
       return false;
     }
     Optional<ReadLease> lease = ReadLease.tryAcquire(file);

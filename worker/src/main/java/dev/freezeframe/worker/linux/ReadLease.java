@@ -27,6 +27,11 @@ public final class ReadLease implements AutoCloseable {
     this.file = file;
   }
 
+  /** Returns whether this process can currently hold another lease. */
+  public static boolean hasCapacity() {
+    return CAPACITY.availablePermits() > 0;
+  }
+
   /**
    * Returns nothing if the file is open for writing or belongs to another user, if its file system
    * has no leases, or if this process holds too many.
