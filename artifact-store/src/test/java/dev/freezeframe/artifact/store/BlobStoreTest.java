@@ -196,6 +196,23 @@ class BlobStoreTest {
   }
 
   @Test
+  void oneFailedReadDiscardsEveryCorruptBlobOfTheReservation() throws IOException {
+    Digest first = pinBlob("first", 100);
+    Digest second = pinBlob("second", 100);
+    Digest intact = pinBlob("intact", BlobStore.MAX_SMALL_BLOB_BYTES + 1);
+    Files.write(store.getLayout().getExtentFile(), new byte[0]);
+
+    try (Reservation reservation = store.createReservation()) {
+      List.of(first, second, intact).forEach(reservation::addBlob);
+      assertThatThrownBy(() -> reservation.readBlobs(() -> store.readContent(first)))
+          .isInstanceOf(MissingBlobException.class);
+    }
+
+    assertThat(store.containsBlob(second)).isFalse();
+    assertThat(store.containsBlob(intact)).isTrue();
+  }
+
+  @Test
   void keepsEarlierAndLaterPinsAroundATornTail() throws IOException {
     pinBlob("before", 100);
     pinBlob("torn", 100);

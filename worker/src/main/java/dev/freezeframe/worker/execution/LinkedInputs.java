@@ -26,9 +26,7 @@ import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
-import java.util.Queue;
 import java.util.Set;
-import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.stream.Collectors;
 
 /**
@@ -129,20 +127,14 @@ final class LinkedInputs {
         leasedFiles.stream()
             .sorted(Comparator.comparingLong(file -> -file.digest().getSizeBytes()))
             .toList();
-    // Every damaged blob is discarded, so that one retry replaces all of them.
-    Queue<Digest> damaged = new ConcurrentLinkedQueue<>();
     ParallelTasks.runUntilFailure(
         largestFirst,
         VERIFICATION_THREAD_COUNT,
         file -> {
           if (!file.matchesDigest()) {
-            store.verifyBlob(file.digest());
-            damaged.add(file.digest());
+            throw new MissingBlobException(file.digest());
           }
         });
-    if (!damaged.isEmpty()) {
-      throw new MissingBlobException(damaged.remove());
-    }
   }
 
   boolean hasLeases() {

@@ -66,24 +66,10 @@ final class PrivateWorkspace implements Workspace {
     // The copies of a failed call would count against the space for this one.
     TreeWriter writer = new TreeWriter(LocalFiles.recreateDirectory(directory));
     try (Reservation reservation = store.createReservation()) {
-      List<RemoteTree> inputs = new ArrayList<>();
-      Map<Digest, List<WorkerAddress>> earlierConsumers = new HashMap<>();
-      for (InputHandle handle : specification.getInputsList()) {
-        if (handle.getEarlierConsumersCount() > 0) {
-          earlierConsumers.put(
-              handle.getEntry().getFile(),
-              handle.getEarlierConsumersList().stream().map(specification::getWorkers).toList());
-        }
-        RemoteTree tree =
-            new RemoteTree(
-                handle.getEntry(),
-                handle.getHoldersList().stream().map(specification::getWorkers).toList());
-        inputs.add(
-            handle.hasInnerPath() ? findSubtree(tree, handle.getInnerPath(), reservation) : tree);
-      }
-      fetcher.fetchTrees(inputs, earlierConsumers, reservation);
-      writeInputs(
-          inputs.stream().map(RemoteTree::entry).toList(), specification.getOutputsList(), writer);
+      reservation.readBlobs(
+          () ->
+              writeInputs(
+                  fetchInputs(specification, reservation), specification.getOutputsList(), writer));
     }
     for (String output : specification.getOutputsList()) {
       writer.createParents(output);
@@ -166,6 +152,27 @@ final class PrivateWorkspace implements Workspace {
   @Override
   public void releaseSharedFiles() {
     linkedInputs.releaseFiles();
+  }
+
+  private List<FileEntry> fetchInputs(AttemptSpecification specification, Reservation reservation)
+      throws IOException, InterruptedException {
+    List<RemoteTree> inputs = new ArrayList<>();
+    Map<Digest, List<WorkerAddress>> earlierConsumers = new HashMap<>();
+    for (InputHandle handle : specification.getInputsList()) {
+      if (handle.getEarlierConsumersCount() > 0) {
+        earlierConsumers.put(
+            handle.getEntry().getFile(),
+            handle.getEarlierConsumersList().stream().map(specification::getWorkers).toList());
+      }
+      RemoteTree tree =
+          new RemoteTree(
+              handle.getEntry(),
+              handle.getHoldersList().stream().map(specification::getWorkers).toList());
+      inputs.add(
+          handle.hasInnerPath() ? findSubtree(tree, handle.getInnerPath(), reservation) : tree);
+    }
+    fetcher.fetchTrees(inputs, earlierConsumers, reservation);
+    return inputs.stream().map(RemoteTree::entry).toList();
   }
 
   private void writeInputs(List<FileEntry> inputs, List<String> outputs, TreeWriter writer)

@@ -61,25 +61,33 @@ final class LayerWriter {
     layout.createRoots(layer);
     List<RemoteTree> trees = selectLastVersions(layout, content);
     try (Reservation reservation = store.createReservation()) {
-      fetcher.fetchTrees(trees, reservation);
-      TreeWriter writer = new TreeWriter(layer);
-      List<FileEntry> files = new ArrayList<>();
-      for (RemoteTree tree : trees) {
-        writeExceptFiles(tree.entry(), writer, files);
-      }
-      List<FileEntry> unpackedFiles = new ArrayList<>();
-      List<FileEntry> packedFiles = new ArrayList<>();
-      for (FileEntry file : files) {
-        if (file.hasPacked()) {
-          packedFiles.add(file);
-        } else {
-          writer.createParents(file.getPath());
-          unpackedFiles.add(file);
-        }
-      }
-      writeFilesInParallel(layer, unpackedFiles);
-      extractPacks(layer, PackExtractor.groupFiles(packedFiles));
+      reservation.readBlobs(
+          () -> {
+            fetcher.fetchTrees(trees, reservation);
+            writeTrees(layer, trees);
+          });
     }
+  }
+
+  private void writeTrees(Path layer, List<RemoteTree> trees)
+      throws IOException, InterruptedException {
+    TreeWriter writer = new TreeWriter(layer);
+    List<FileEntry> files = new ArrayList<>();
+    for (RemoteTree tree : trees) {
+      writeExceptFiles(tree.entry(), writer, files);
+    }
+    List<FileEntry> unpackedFiles = new ArrayList<>();
+    List<FileEntry> packedFiles = new ArrayList<>();
+    for (FileEntry file : files) {
+      if (file.hasPacked()) {
+        packedFiles.add(file);
+      } else {
+        writer.createParents(file.getPath());
+        unpackedFiles.add(file);
+      }
+    }
+    writeFilesInParallel(layer, unpackedFiles);
+    extractPacks(layer, PackExtractor.groupFiles(packedFiles));
   }
 
   private void extractPacks(Path layer, List<List<FileEntry>> packs)
