@@ -15,6 +15,8 @@
 | A Ninja build succeeded with an output built from a corrupt input. Layers had begun to hard-link the store's blobs, and a reused layer is not verified again. | History checker, in 5 of 5 corruption faults | Blobs are copied into layers again. |
 | A run failed on a briefly full disk. The task exited with an empty log about 30 ms before space returned, so the worker probably saw no sign of the cause and granted no retry. | History checker, once | A failure is retried if any check since the launch found the disk full, and checks are 200 ms apart instead of 1 s. |
 | Tasks ran twice without any fault. A worker filled its own disk with the copies of 200 attempts' inputs. | History checker, in CI | [Attempts wait for space](data-path.md#copies-of-inputs). |
+| A task read a corrupt input, and its output was accepted. The store's file was overwritten while it was linked into the sandbox. | History checker, in 3 of 28 runs | [Linked files are leased](linked-inputs.md). |
+| A discarded copy counted as durable again once a task had fetched the blob, although that file was not synced. | Reading the code | The pin stays damaged until it is repaired. |
 | `drain` reported `drained` while one of the two other copies was on a dead worker that had not been fenced yet. | Reading the code while adding the drain check; reproduced on a local cluster | It waits until the machine has been removed as a holder, which needs two reachable copies. |
 | A run's elapsed time was wrong (0 ms, or 42 minutes for a run of seconds) while the replicas' wall clocks jumped. | `list` after the same run | Open. |
 
