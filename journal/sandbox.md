@@ -13,7 +13,8 @@ These options were rejected by reasoning, not measured.
 
 Chosen: the setup process forks PID 1 (`cat` on a pipe from the worker, with SIGCHLD ignored) and the command, and exits.
 The worker, as subreaper, becomes the parent of both. The pipe replaces the parent-death signal and its dependence on
-the spawning thread.
+the spawning thread. Each sandbox later got a parent thread after all, and PID 1 that signal too, for
+[another reason](watchdog.md#a-dying-worker-continued-its-stopped-tasks).
 
 **Wrong guess:** orphans go to the thread that spawned their ancestor, so a dedicated thread would keep them apart from
 the JVM's other children. The kernel gives them to the first live thread of the process. The thread was removed, and

@@ -37,15 +37,66 @@ thread until the child has closed its copy, and only that thread opens a task's 
 
 Creating a watchdog and starting its script took a p50 of 1.1, 1.3 and 1.3 ms before and 1.4, 1.9 and 1.6 ms after, in alternating runs of 60.
 
-## Open: a dying worker continues its stopped tasks
+## A dying worker continued its stopped tasks
 
 `WatchdogTest` failed to delete its directory in 2 of 576 runs, once with `posix_spawn`. A task's process group is in the worker's session,
 so the worker's death orphans it, and the kernel sends SIGHUP and SIGCONT to an orphaned group that has a stopped member. After a SIGKILL
 of the worker, a stopped loop with `trap '' HUP` and `sleep 0.002` made 7 to 16 further iterations in each of 48 trials without namespaces.
-With namespaces it made 1 to 6 in 7 of 48 trials, and none in the others. That contradicts P1 for such tasks under the signal freezer.
+With namespaces it made 1 to 6 in 7 of 48 trials, and none in the others. That contradicted P1 for such tasks under the signal freezer.
 
-No fix was built. A session per task would prevent the signals, but it also creates an autogroup, in which `SCHED_IDLE` no longer yields to the
-worker. The alternative is a subreaper in the worker's session that outlives the worker, so that the groups are never orphaned.
+These options were rejected by reasoning from `kernel/exit.c`, not measured.
+
+- A session per task creates an autogroup, in which `SCHED_IDLE` no longer yields to the worker.
+- A subreaper that outlives the worker must be its ancestor, so it depends on how the JVM is started.
+- An anchor: a member of the task's group whose parent, such as PID 1, is in another group and survives the worker. It costs an exec of
+  about 1 ms, and two without namespaces. The task can kill it with `kill 0`, and leaves its group with `exec timeout`. It would have
+  kept the shell stopped, though, which lets a watchdog that kills children first cover the other groups without namespaces.
+- `F_SETSIG` with SIGKILL and `F_SETOWN` with the group, on a descriptor in the JVM's table. `do_exit` closes descriptors before it reparents
+  children, but per thread: children leave the process once all threads have begun to exit, and the table is closed when the last one
+  releases it, possibly after freeing the address space.
+
+Chosen: that signal, on descriptors that belong to the children's parent thread alone (`CLOSE_RANGE_UNSHARE`). The group cannot become
+orphaned before this thread's `exit_notify`, and by then SIGKILL is pending for every member. The descriptors are sockets, because pipes
+would count against `pipe-user-pages-soft` and shrink those of the tasks. A second pair covers the group that the shell may come to lead.
+The price is a JVM thread that must not touch the JVM's descriptors. The first version did, by loading `Signal` from an open jar, and no
+worker without namespaces could start. Only the integration tests showed it, because the unit tests load classes from directories.
+
+Trials out of 40 in which a stopped loop with `trap '' HUP` made an iteration after a SIGKILL of the worker, at normal priority:
+
+| The loop runs | Namespaces, before | Sockets only | And `PR_SET_PDEATHSIG` for PID 1 | No namespaces, before | After |
+| --- | --- | --- | --- | --- | --- |
+| In the shell | 5 | 0 | 0 | 40 | 0 |
+| Under `exec timeout` | 5 | 0 | 0 | 40 | 0 |
+| Under `timeout`, a child of the shell | 0 | 0 | 0 | 40 | 39 |
+| As a job of `bash` with `set -m` | 0 | 0 | 0 | 40 | 39 |
+| Under `timeout` in `setsid sh`, a child of the shell | 0 | 0 | 0 | 3 | 3 |
+| Under `timeout` in `exec setsid sh` | 0 | 32 | 12 | 4 | 40 |
+
+**The last row got worse.** The second pair also kills a shell that has become a session leader, whose exit orphans the other groups of
+that session. A signal cannot be made to depend on the session, and `exec timeout` is the more common command. Covering every group would
+take a socket pair per group at each stop, closed children first, and the kernel promises no order for that.
+
+The worker's own kill had the same flaw for that last command, because it killed the shell first: the loop ran in 2 of 100 trials with
+namespaces and 43 without. It now kills only PID 1, or else the groups children first.
+
+`OrphanedGroupTest` stops the watchdog and holds PID 1's pipe open, so its test of a worker's death failed in 12 of 12 runs in each mode
+before. Its test of a kill failed in 11 and 12. The class passed 60 of 60 runs afterwards, 30 of them beside 16 CPU burners on eight cores.
+
+Costs with namespaces, in alternating runs on eight shared cores at a load average of 40 to 110, with the worker's main JVM options:
+
+| | Before | After |
+| --- | --- | --- |
+| JVM CPU per launch of `true`, ms | 0.81, 0.87, 1.05 | 1.44, 1.28, 1.37 |
+| Child CPU per launch, ms | 2.33, 2.54, 2.85 | 2.75, 2.46, 2.65 |
+| Stop of 4 sandboxes, p50, ms | 3.41, 3.47, 3.47 | 3.48, 3.50, 3.46 |
+| Stop of 200 sandboxes, p50, ms | 22.1, 24.3, 20.9 | 22.7, 24.9, 19.5 |
+| The same with both JVMs running and taking turns, p50, ms | 21.4, 22.8, 23.1, 20.7 | 21.1, 22.1, 23.0, 20.6 |
+| The same, p99, ms | 28.7, 32.9, 28.5, 27.5 | 29.6, 30.2, 29.6, 29.3 |
+| Young collection with 200 sandboxes, ms | 0.08, 0.10, 0.12 | 0.22, 0.31, 0.24 |
+| Resident memory with 200 sandboxes, MB | 73, 74, 73 | 92, 89, 92 |
+
+An earlier series without those options had the stop of 200 sandboxes slower by 0.6, 1.5 and 0.6 ms. Taking turns every 60 ms, which
+exposes both versions to the same load, did not confirm that.
 
 ## Starved tasks
 

@@ -16,13 +16,13 @@ public final class Descriptor implements AutoCloseable {
   static final int O_CLOEXEC = 0x80000;
 
   static final int AT_FDCWD = -100;
+  static final int POLLIN = 1;
   private static final int CREATION_MODE = 0666;
   private static final int MFD_CLOEXEC = 1;
   private static final int F_DUPFD_CLOEXEC = 1030;
   private static final int LOCK_SH = 1;
   private static final int LOCK_EX = 2;
   private static final int LOCK_NB = 4;
-  private static final int POLLIN = 1;
   private static final int FALLOC_FL_KEEP_SIZE = 1;
   private static final int FALLOC_FL_PUNCH_HOLE = 2;
   private static final int POSIX_FADV_DONTNEED = 4;

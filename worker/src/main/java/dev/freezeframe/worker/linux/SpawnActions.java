@@ -23,6 +23,7 @@ public final class SpawnActions {
   private static final int SIGCHLD = 17;
   private static final int LINUX_CAPABILITY_VERSION_3 = 0x20080522;
   private static final int CAP_SYS_PTRACE = 19;
+  private static final int PR_SET_PDEATHSIG = 1;
   private static final int PR_CAP_AMBIENT = 47;
   private static final int PR_CAP_AMBIENT_RAISE = 2;
 
@@ -153,6 +154,12 @@ public final class SpawnActions {
         "change to the directory " + directory,
         SystemCall.CHDIR,
         allocateString(directory.toString()));
+  }
+
+  /** Makes the kernel kill the process when its parent thread exits. */
+  public void killOnParentExit() {
+    addCall(
+        "set the parent-death signal", SystemCall.PRCTL, PR_SET_PDEATHSIG, Signal.KILL.getNumber());
   }
 
   /** Makes the kernel reap the children of the process, also after it executes a program. */

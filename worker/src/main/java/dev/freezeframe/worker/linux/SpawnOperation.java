@@ -30,7 +30,7 @@ public final class SpawnOperation implements AutoCloseable {
    */
   private static final Duration COPY_TIMEOUT = Duration.ofSeconds(30);
 
-  private static final DescriptorCopies DESCRIPTOR_COPIES = new DescriptorCopies(COPY_TIMEOUT);
+  static final DescriptorCopies DESCRIPTOR_COPIES = new DescriptorCopies(COPY_TIMEOUT);
 
   private final ProcessSpawner spawner;
   private final List<Descriptor> descriptors = new ArrayList<>();

@@ -321,6 +321,7 @@ final class LinuxSandbox implements Sandbox {
   }
 
   private void killProcesses() {
+    boolean stopped = isStartedAndStopped();
     killRequested = true;
     cancelStop();
     if (phase == Phase.SETTING_UP) {
@@ -329,8 +330,7 @@ final class LinuxSandbox implements Sandbox {
     processes.ifPresent(
         current -> {
           beginExit();
-          current.main().kill();
-          current.init().ifPresent(ChildProcess::kill);
+          current.scope().killProcesses(current.main(), stopped);
         });
   }
 

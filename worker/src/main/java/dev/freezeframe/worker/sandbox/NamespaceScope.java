@@ -38,6 +38,12 @@ final class NamespaceScope implements ProcessScope {
     return orphanTag != tag && supervisor.getTags().isWorkerTag(orphanTag);
   }
 
+  /** The exit of the init process kills the whole namespace atomically. */
+  @Override
+  public void killProcesses(ChildProcess main, boolean stopped) {
+    init.kill();
+  }
+
   @Override
   public void killRemainingProcesses(EventLoop.Action listener) throws IOException {
     init.kill();

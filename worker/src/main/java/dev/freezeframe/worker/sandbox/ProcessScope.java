@@ -1,5 +1,6 @@
 package dev.freezeframe.worker.sandbox;
 
+import dev.freezeframe.worker.linux.ChildProcess;
 import dev.freezeframe.worker.linux.EventLoop;
 import dev.freezeframe.worker.linux.ReadBuffer;
 import java.io.IOException;
@@ -9,6 +10,12 @@ import java.util.List;
 interface ProcessScope extends AutoCloseable {
   /** Lists the sandbox's orphans, without their descendants. Thread-safe. */
   List<Integer> listOrphans(ReadBuffer buffer) throws IOException;
+
+  /**
+   * Kills at least {@code main}. If the sandbox is {@code stopped}, this orphans no live process
+   * group, because the kernel would continue that.
+   */
+  void killProcesses(ChildProcess main, boolean stopped);
 
   /**
    * Kills what remains once the main process is reaped, and runs {@code listener} when it is gone.

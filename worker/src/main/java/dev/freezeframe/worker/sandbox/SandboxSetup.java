@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.freezeframe.worker.linux.ChildProcess;
 import dev.freezeframe.worker.linux.Descriptor;
+import dev.freezeframe.worker.linux.ParentThread;
 import dev.freezeframe.worker.linux.SpawnActions;
 import dev.freezeframe.worker.linux.SpawnOperation;
 import java.io.IOException;
@@ -125,7 +126,8 @@ final class SandboxSetup implements AutoCloseable {
     try (operation) {
       operation.waitForDescriptorCopies();
       processes =
-          operation.startPrograms(
+          ParentThread.startPrograms(
+              operation,
               actions.setup(),
               Stream.concat(actions.init().stream(), Stream.of(actions.main())).toList());
     }

@@ -1,5 +1,6 @@
 package dev.freezeframe.worker.sandbox;
 
+import dev.freezeframe.worker.linux.ChildProcess;
 import dev.freezeframe.worker.linux.EventLoop;
 import dev.freezeframe.worker.linux.ProcessTable;
 import dev.freezeframe.worker.linux.ProcessTags;
@@ -30,21 +31,38 @@ final class SubreaperScope implements ProcessScope {
   }
 
   @Override
+  public void killProcesses(ChildProcess main, boolean stopped) {
+    try {
+      // A running main process would see its children die.
+      if (stopped) {
+        killTrees(List.of(main.getPid()));
+      }
+    } finally {
+      main.kill();
+    }
+  }
+
+  @Override
   public void killRemainingProcesses(EventLoop.Action listener) throws IOException {
     List<Integer> orphans = listOrphans(supervisor.getBuffer());
     if (orphans.isEmpty()) {
       listener.run();
       return;
     }
-    // Killing whole groups is atomic with respect to fork.
-    new ProcessTable()
-        .listTrees(orphans).stream()
-            .map(ProcessTable::readGroupId)
-            .distinct()
-            .forEach(Signal.KILL::sendToGroup);
+    killTrees(orphans);
     supervisor
         .getLoop()
         .scheduleAction(KILL_POLL_INTERVAL.toNanos(), () -> killRemainingProcesses(listener));
+  }
+
+  /**
+   * Kills whole groups, which is atomic with respect to fork. Children come first, because the exit
+   * of a parent can orphan their group.
+   */
+  private static void killTrees(List<Integer> rootPids) {
+    List<Integer> pids = new ProcessTable().listTrees(rootPids);
+    List<Integer> groupIds = pids.stream().map(ProcessTable::readGroupId).distinct().toList();
+    groupIds.reversed().forEach(Signal.KILL::sendToGroup);
   }
 
   @Override

@@ -78,6 +78,7 @@ class UnprivilegedUserTest {
             SandboxTest.class.getName(),
             FreezerTest.class.getName(),
             WatchdogTest.class.getName(),
+            OrphanedGroupTest.class.getName(),
             "dev.freezeframe.worker.debug.DebugTest");
 
     String output = Files.readString(directory.resolve("output"));

@@ -33,20 +33,21 @@ class WatchdogTest {
   @TempDir private Path directory;
 
   /**
-   * A worker process that prints the PIDs of one running task and one stopped task. At the end of
-   * its input, it sets a short deadline and stops its own process group.
+   * A worker process that prints a PID of one running task and of one stopped task. Each has a
+   * session of its own, so the exit of a parent thread does not kill it. At the end of its input,
+   * the worker sets a short deadline and stops its own process group.
    */
   static final class WorkerMain {
     public static void main(String[] arguments) throws Exception {
       try (var fixture =
           new LauncherFixture(Path.of(arguments[0]), LauncherKind.valueOf(arguments[1]))) {
-        TestTask runningTask = fixture.launchTask(HEARTBEAT_LOOP);
-        TestTask stoppedTask = fixture.launchTask("trap '' HUP; " + HEARTBEAT_LOOP);
+        String command = "setsid sh -c '" + HEARTBEAT_LOOP + "' & wait";
+        TestTask runningTask = fixture.launchTask(command);
+        TestTask stoppedTask = fixture.launchTask(command);
         runningTask.waitForHeartbeat();
         stoppedTask.waitForHeartbeat();
         stoppedTask.stopSandbox();
-        System.out.println(
-            runningTask.listPids().getFirst() + " " + stoppedTask.listPids().getFirst());
+        System.out.println(runningTask.listPids().get(1) + " " + stoppedTask.listPids().get(1));
         System.in.readAllBytes();
         fixture.feedWatchdog(Duration.ofMillis(500));
         sendSignal("STOP", -ProcessHandle.current().pid());
@@ -152,14 +153,11 @@ class WatchdogTest {
 
   @Test
   void killsExecutingSandboxWhileWorkerGroupIsStopped() throws Exception {
-    Worker worker = startWorker();
-    try (worker) {
+    try (Worker worker = startWorker()) {
       worker.process().getOutputStream().close();
       waitUntil(() -> !isAlive(worker.runningPid()));
       assertThat(isAlive(worker.stoppedPid())).isTrue();
     }
-    // The worker's death continues this task, which can write to its directory until it is killed.
-    waitUntil(() -> !isAlive(worker.stoppedPid()));
   }
 
   @Test
