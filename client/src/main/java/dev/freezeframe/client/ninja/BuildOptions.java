@@ -38,6 +38,6 @@ public record BuildOptions(
         .setName(name)
         .setCommand(command)
         .putAllEnvironment(environment)
-        .setRequirements(Requirements.newBuilder().putAllLabels(labels));
+        .setRequirements(Requirements.newBuilder().putAllLabels(labels).setOverlays(true));
   }
 }

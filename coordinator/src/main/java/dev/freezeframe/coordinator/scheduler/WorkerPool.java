@@ -40,7 +40,7 @@ final class WorkerPool {
     OVERCOMMITTED
   }
 
-  private static final class Load {
+  private final class Load {
     WorkerDescriptor registration = WorkerDescriptor.getDefaultInstance();
     long milliCpus;
     long excessMilliCpus;
@@ -53,8 +53,12 @@ final class WorkerPool {
       return (long) registration.getSlots() * MILLI_CPUS_PER_SLOT - milliCpus;
     }
 
+    /** If no worker has overlays, a task that needs them is assigned, and fails with that cause. */
     boolean matches(Requirements requirements) {
-      return MemoryPacking.matches(registration, requirements);
+      return MemoryPacking.matches(registration, requirements)
+          && (!requirements.getOverlays()
+              || !registration.getLacksOverlays()
+              || withOverlays.isEmpty());
     }
 
     boolean fits(Requirements requirements, Scope scope) {
@@ -81,6 +85,9 @@ final class WorkerPool {
   /** Workers that accept work, but have no committed attempt to start when a slot becomes free. */
   private final Set<Load> withoutSuccessor = new HashSet<>();
 
+  /** Workers with slots that can mount overlays, including those that accept no work for now. */
+  private final Set<Load> withOverlays = new HashSet<>();
+
   private boolean hasNewWorkers;
   private long totalExcessMilliCpus;
 
@@ -90,6 +97,11 @@ final class WorkerPool {
     workersByMachine
         .computeIfAbsent(registration.getAddress().getMachine(), _ -> new LinkedHashSet<>())
         .add(registration.getIncarnation().getWorker());
+    if (registration.getSlots() > 0 && !registration.getLacksOverlays()) {
+      withOverlays.add(load);
+    } else if (withOverlays.remove(load)) {
+      markAllGrown();
+    }
     load.acceptsWork = acceptsWork;
     if (acceptsWork) {
       hasNewWorkers |= accepting.add(load);

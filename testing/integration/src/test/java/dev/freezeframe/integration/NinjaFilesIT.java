@@ -7,12 +7,15 @@ import static org.junit.jupiter.api.Assumptions.assumeTrue;
 import dev.freezeframe.fixture.CommandRunner;
 import dev.freezeframe.fixture.TestCluster;
 import dev.freezeframe.fixture.TestRun;
+import dev.freezeframe.transport.config.NodeDirectory;
+import dev.freezeframe.transport.config.NodeProperties;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Random;
 import java.util.stream.Collectors;
@@ -306,6 +309,23 @@ class NinjaFilesIT {
 
       assertThat(refused.runNinja().expectExitCode(1).stdout()).contains("needs overlay mounts");
       assertThat(refused.resolveOutput("out")).doesNotExist();
+    }
+  }
+
+  @Test
+  void tasksAvoidAWorkerWithoutOverlays() throws IOException {
+    try (TestCluster mixed =
+        new TestCluster("--coordinators", 1, "--workers", 2, "--slots", 1).start()) {
+      mixed.terminateNode("worker-1");
+      NodeDirectory directory = new NodeDirectory(mixed.getDirectory().resolve("worker-1"));
+      NodeProperties.load(directory).withEntries(Map.of("sandbox", "none")).save(directory);
+      mixed.start();
+      NinjaProject build = new NinjaProject(mixed);
+      build.writeManifest(
+          "build a: sh\n  c = touch a\nbuild b: sh\n  c = touch b\nbuild c: sh\n  c = touch c\n");
+
+      assertThat(build.buildTargets()).hasSize(3);
+      assertThat(mixed.readNodeLog("worker-1")).contains("namespaces=\"false\"");
     }
   }
 

@@ -84,7 +84,11 @@ public final class WorkerNode implements AutoCloseable {
     JvmThreads.adjustPriorities();
     DescriptorTable.reserveEntries();
     ControllerWarmUp.runCycles(node.channels);
-    node.controlThread.execute(() -> node.startController(descriptor, config));
+    boolean lacksOverlays = !node.launcher.getCapabilities().overlays();
+    node.controlThread.execute(
+        () ->
+            node.startController(
+                descriptor.toBuilder().setLacksOverlays(lacksOverlays).build(), config));
     LOGGER
         .atInfo()
         .addKeyValue("worker", config.address().getWorker())

@@ -184,6 +184,9 @@ final class WaitExplainer {
     if (requirements.getMemoryBytes() > 0) {
       text.add("memory=" + Math.ceilDiv(requirements.getMemoryBytes(), 1 << 20) + "MiB");
     }
+    if (requirements.getOverlays()) {
+      text.add("overlay mounts");
+    }
     new TreeMap<>(requirements.getLabelsMap())
         .forEach((name, value) -> text.add(name + "=" + value));
     return text.toString();
