@@ -132,9 +132,8 @@ final class SetupSpawner implements AutoCloseable {
     actions.rearrangeDescriptors(List.of(INIT_LINK_NUMBER, NULL_DEVICE_NUMBER, NULL_DEVICE_NUMBER));
     mounts.addActions(actions);
     actions.ignoreChildExits();
-    // The exit of PID 1 kills the namespace. The signal precedes the end of the pipe, which covers
-    // a
-    // worker that has died already.
+    // The exit of PID 1 kills the namespace. The signal precedes the end of the pipe, which
+    // covers a worker that has died already.
     actions.killOnParentExit();
     actions.executeProgram(List.of(catProgram), List.of());
   }
