@@ -212,3 +212,33 @@ and the cgroup freezer were not checked, and no check aimed at the watchdog's ex
 - **That earlier run was abandoned.** The restart script took unreaped processes for live nodes, so half of the workers and two
   replicas stayed down, and 16 of 87 runs never finished. The remaining replica correctly kept waiting for the other two.
 - A worker listens before it has registered its services, so peers briefly see "method is not registered". They retry.
+
+## After input leases, the wait for space and the parent thread
+
+Commit b2d3d09 was checked on twelve cores of one loaded host. The harness found no violation in `random` (seeds 6101, 6103 with five
+replicas, and 6106), F1, F2 or F3: 225 runs, 16,285 attempts, 2,237 frozen epochs and 600 restarts. Scripts outside the repository found
+four faults, which were open when the check ended:
+
+| Fault | Reproduction |
+| --- | --- |
+| P5: a task reads a truncated input, and its output is saved. | Open a running task's linked blob with `O_RDONLY` and `O_TRUNC`, which breaks no read lease. 3 of 3. |
+| `exec` reads a damaged input once the command has ended, because the leases are released then. | At an `after` breakpoint, overwrite the blob and run `exec -- cp input out`. The run succeeds with that output. 5 of 5. A held failure also shows the damage. |
+| On an unprivileged worker, `exec` fails for an ended task that had an overlay, a Ninja edge included. The error is only a path. | Run the nodes as `nobody`, and join a failed edge. `discardVolatileMarker` cannot move a directory of mode 0. 0c9edee has this too. |
+| A paused run makes another run fail, and so do long tasks of the same run. | On disks of 256 MiB, one frozen task per worker holds a copy of 100 MiB. A task with that input fails after 11 attempts and 269 s, and after 48 s on 0c9edee. |
+
+| Check | Result |
+| --- | --- |
+| 52 cases of a blob that is overwritten, truncated or replaced while its consumer runs, is frozen, stepped, held, has a channel or is joined. As root, as `nobody` with 512 descriptors, and with shared machine IDs. | Nine showed the first three faults. In the others no read was wrong, also with a worker stopped for longer than `lease-break-time`. |
+| 700 writes to the blobs of 48 consumers with 400 inputs each | 183 intact reads, and no lease or descriptor left |
+| 1,809 corrupt copies of a directory input | At most two retries of a preparation |
+| Copies that wait for space, with a pause of 25 s, a restart, a step, a cancel, and a ring of 22 tasks | No hang and no lost attempt. Copies that can never fit fail after 47 s and name their size. |
+| SIGKILL of all workers under 70 frozen JVM and Python tasks, with namespaces | None executed |
+| The same without namespaces | Only the 20 in a group that `timeout` had created, which is a stated exception |
+| 3,000 short tasks and 15 kinds of exit, with and without namespaces, and signals to the workers | Each executed once with the expected code, and no parent thread or descriptor was left |
+| Eight starts with a full disk, few inodes or descriptors, no namespaces or no overlays | The worker exited with the cause, or warned and ran |
+| Data directories of 0c9edee with a finished and a paused run | Intact |
+| zstd and libgit2 with pauses, a restart, a killed worker, a corrupt store and a worker without overlays, then rebuilt with another corrupt store | Identical to `ninja` |
+
+No changed test is less strict. The waits of the transfer tests that rose from 10 s to 30 s check no promised time. Power loss, clock
+jumps, separate machines, the cgroup freezer, and a ring whose copies can never fit together were not checked. The first two ring
+workflows are void, because their tasks did not have to be live at the same time.
