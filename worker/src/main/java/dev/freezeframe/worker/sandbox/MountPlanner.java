@@ -180,7 +180,8 @@ final class MountPlanner implements AutoCloseable {
   private static void discardVolatileMarker(OverlayMount overlay) throws IOException {
     Path kernelDirectory = overlay.workDirectory().resolve("work");
     if (Files.exists(kernelDirectory)) {
-      // Its directories have mode 0, so moving it aside is simpler than deleting it.
+      // The kernel gives it mode 0, and Files.move requires write access to a directory.
+      Files.setPosixFilePermissions(kernelDirectory, PosixFilePermissions.fromString("rwx------"));
       Files.move(kernelDirectory, kernelDirectory.resolveSibling("used-" + UUID.randomUUID()));
     }
   }

@@ -247,6 +247,19 @@ class SandboxTest {
     }
   }
 
+  @Test
+  void mountsTheDirectoriesOfAnEndedSandboxAgain() throws Exception {
+    assumeTrue(fixture.launcher.getCapabilities().overlays(), "overlays are not permitted");
+    List<OverlayMount> overlays = List.of(createOverlay(directory));
+    fixture
+        .launchTask("printf changed >file", List.of(), overlays, Optional.of(directory))
+        .waitForOutput();
+
+    TestTask task = fixture.launchTask("cat file", List.of(), overlays, Optional.of(directory));
+
+    assertThat(task.waitForOutput()).isEqualTo("changed");
+  }
+
   private OverlayMount createOverlay(Path target) throws IOException {
     List<Path> layers = List.of(fixture.createDirectory(), fixture.createDirectory());
     Files.writeString(layers.get(0).resolve("file"), "top");
