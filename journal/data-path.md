@@ -76,6 +76,10 @@ its own copy of a program of about 1 MB. Only fetches checked for space. Copies 
 
 The timeout does not run during a pause. Otherwise every breakpoint would admit all waiting attempts and fill the disk before the resume.
 
+A refusal first counted toward the limit of ten full disks. The independent check then failed one run by pausing another, whose
+copies held the space. It now counts only if the copies would not fit without the worker's other attempts. The price is that a cycle of channels
+whose copies never fit together is retried until it is cancelled.
+
 Outside the faults that fill a disk on purpose, the fullest disk of two runs peaked at 248 and 232 MiB before, and one of those runs failed. It
 peaked at 210 and 208 MiB after. Tasks that outlast the timeout can still take all but 2 MiB, and outputs are not estimated at all.
 

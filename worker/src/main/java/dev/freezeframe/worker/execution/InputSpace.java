@@ -27,8 +27,12 @@ final class InputSpace {
   static final class InsufficientSpaceException extends IOException {
     private static final long serialVersionUID = 1;
 
-    private InsufficientSpaceException(long sizeBytes) {
+    /** Whether they would not fit without the other attempts either. */
+    final boolean exceedsDisk;
+
+    private InsufficientSpaceException(long sizeBytes, boolean exceedsDisk) {
       super("No space left on device for " + sizeBytes + " bytes of inputs");
+      this.exceedsDisk = exceedsDisk;
     }
   }
 
@@ -109,7 +113,8 @@ final class InputSpace {
           return Optional.empty();
         }
         if (remainingBytes < DiskMonitor.MIN_START_BYTES) {
-          throw new InsufficientSpaceException(sizeBytes);
+          throw new InsufficientSpaceException(
+              sizeBytes, remainingBytes + heldBytes < DiskMonitor.MIN_START_BYTES);
         }
         shareBytes = sizeBytes;
         heldBytes += sizeBytes;

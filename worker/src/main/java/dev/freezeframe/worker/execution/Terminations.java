@@ -40,10 +40,13 @@ final class Terminations {
     boolean workerAtFault = exception instanceof IOException failure && !isPermanent(failure);
     String message =
         exception instanceof InvalidTreeException
+                || exception instanceof InputSpace.InsufficientSpaceException
             ? String.valueOf(exception.getMessage())
             : exception.toString();
     return createFailure(workerAtFault ? Termination.Cause.LOST : cause, message).toBuilder()
-        .setDiskFull(exception instanceof InputSpace.InsufficientSpaceException)
+        .setDiskFull(
+            exception instanceof InputSpace.InsufficientSpaceException refusal
+                && refusal.exceedsDisk)
         .build();
   }
 

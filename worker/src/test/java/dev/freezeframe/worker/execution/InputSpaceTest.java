@@ -14,6 +14,8 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 @Timeout(60)
 class InputSpaceTest {
@@ -100,16 +102,21 @@ class InputSpaceTest {
     assertThat(pollCount).hasValue(TIMEOUT_POLL_COUNT);
   }
 
-  @Test
-  void aRefusalCountsTowardTheLimitOnFullDisks() {
+  @ParameterizedTest
+  @CsvSource({"200, true", "60, false"})
+  void aRefusalCountsTowardTheLimitOnFullDisksUnlessOtherAttemptsCausedIt(
+      long mebibytes, boolean expectedDiskFull) throws Exception {
+    writeCopies(60 * MEBIBYTE, () -> false);
     IOException refusal =
-        catchThrowableOfType(IOException.class, () -> writeCopies(200 * MEBIBYTE, () -> false));
+        catchThrowableOfType(
+            IOException.class, () -> writeCopies(mebibytes * MEBIBYTE, () -> false));
 
     Termination termination =
         Terminations.describeException(refusal, Termination.Cause.SETUP_FAILED);
 
     assertThat(termination.getCause()).isEqualTo(Termination.Cause.LOST);
-    assertThat(termination.getDiskFull()).isTrue();
+    assertThat(termination.getDiskFull()).isEqualTo(expectedDiskFull);
+    assertThat(termination.getMessage()).startsWith("No space left on device");
   }
 
   private InputSpace.Share writeCopies(long sizeBytes, BooleanSupplier isHeld)
