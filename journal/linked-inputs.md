@@ -17,6 +17,10 @@ A lease costs a descriptor. The worker polls its leases instead of handling SIGI
 supported way to handle signals. A file is now hashed after its lease is taken, also if it has just been fetched. Neither a lease nor a copy
 protects against a disk that returns wrong bytes after the verification.
 
+The independent check found two gaps. The leases ended with the command, although `exec` can mount the inputs again and change an
+output; they now last until the sandbox is deleted. And `open` with `O_RDONLY | O_TRUNC` truncates a file without breaking a read lease,
+because the kernel looks only at the access mode. That cannot be delayed, so the poll also compares sizes and the result is discarded.
+
 ## Cost
 
 Seconds from the last producer's end, or from `restart`, to the start of a task with these inputs. A default local cluster ran on an

@@ -65,6 +65,23 @@ class LinkedInputsIT {
     assertThat(probe.listStartedAttempts("consumer")).containsExactly(2);
   }
 
+  @Test
+  void execDoesNotReadAChangedInputAfterTheCommandHasEnded() throws IOException {
+    TestRun run = createWorkflow().submit("--paused");
+    run.runJson("break", "consumer", "--at", "after", "--once");
+    probe.openGate("read");
+    run.resume();
+    run.waitUntilFrozen();
+
+    corruptInput(run);
+
+    assertThat(cluster.getCli().run("exec", run.id(), "consumer", "--", "ls").stdout())
+        .isEqualToIgnoringNewLines("digest");
+    run.resume();
+    run.waitUntilSucceeded();
+    assertThat(probe.listStartedAttempts("consumer")).containsExactly(1, 2);
+  }
+
   private TestWorkflow createWorkflow() {
     TestWorkflow workflow = cluster.createWorkflow();
     workflow

@@ -189,8 +189,13 @@ final class AttemptExecution implements TaskExecution {
    * not be.
    */
   private void checkInputLeases() {
-    if (steps.hasInputWriter()) {
-      sandbox.ifPresentOrElse(Sandbox::kill, steps::releaseInputLeases);
+    if (!steps.hasInputWriter()) {
+      return;
+    }
+    if (sandbox.isPresent() && !processesGone.isDone()) {
+      kill();
+    } else {
+      steps.removeLeasedInputs();
     }
   }
 

@@ -79,7 +79,7 @@ final class AttemptSteps {
         prepareFiles();
         break;
       } catch (IOException e) {
-        workspace.releaseInputLeases();
+        removeLeasedInputs();
         backoff.awaitRetry(e);
       }
     }
@@ -118,18 +118,26 @@ final class AttemptSteps {
     return workspace.hasInputWriter();
   }
 
-  void releaseInputLeases() {
-    workspace.releaseInputLeases();
+  void removeLeasedInputs() {
+    try {
+      workspace.removeLeasedInputs();
+    } catch (IOException e) {
+      LOGGER.atWarn().addKeyValue("directory", directory).setCause(e).log("cannot unlink an input");
+    }
   }
 
   /** Completes the logs once no process is left, and returns how the attempt has really ended. */
   Termination concludeAttempt(Termination reported) {
-    Termination termination = checkTermination(reported);
-    boolean hasWriter = workspace.hasInputWriter();
-    workspace.releaseInputLeases();
-    return hasWriter
-        ? Terminations.createFailure(Termination.Cause.LOST, INPUT_WRITER_MESSAGE)
-        : termination;
+    return applyInputWriter(checkTermination(reported));
+  }
+
+  /** An attempt whose input may have changed is lost, however it ended. */
+  private Termination applyInputWriter(Termination termination) {
+    if (!workspace.hasInputWriter()) {
+      return termination;
+    }
+    removeLeasedInputs();
+    return Terminations.createFailure(Termination.Cause.LOST, INPUT_WRITER_MESSAGE);
   }
 
   private Termination checkTermination(Termination reported) {
@@ -153,7 +161,12 @@ final class AttemptSteps {
     }
   }
 
+  /** Checks the inputs again, because {@code exec} can read them after the command has ended. */
   AttemptResult saveResult(Termination termination) throws InterruptedException {
+    return saveFiles(applyInputWriter(termination));
+  }
+
+  private AttemptResult saveFiles(Termination termination) throws InterruptedException {
     if (termination.getCause() == Termination.Cause.LOST) {
       return AttemptResult.newBuilder().setTermination(termination).build();
     }
@@ -173,7 +186,7 @@ final class AttemptSteps {
                       workspace.estimateOutputBytes(outputs)));
       return result.toBuilder().setSkipped(specification.getSkipped()).build();
     } catch (IOException | RuntimeException e) {
-      return saveResult(
+      return saveFiles(
           Terminations.isSuccess(termination)
               ? describeOutputFailure(e, termination)
               : Terminations.describeException(e, Termination.Cause.LOST));

@@ -41,7 +41,7 @@ final class LinkedInputs {
   private static final int VERIFICATION_THREAD_COUNT =
       Math.min(4, Runtime.getRuntime().availableProcessors());
 
-  private record LeasedFile(Digest digest, ReadLease lease) {
+  private record LeasedFile(String path, Digest digest, ReadLease lease) {
     boolean matchesDigest() throws IOException {
       Path file = lease.getProcPath();
       if (Files.size(file) != digest.getSizeBytes()) {
@@ -113,7 +113,7 @@ final class LinkedInputs {
       Files.delete(file);
       return false;
     }
-    leasedFiles.add(new LeasedFile(input.getFile(), lease.get()));
+    leasedFiles.add(new LeasedFile(input.getPath(), input.getFile(), lease.get()));
     linkedBlobs.addBlob(input.getFile());
     linkedPaths.add(input.getPath());
     return true;
@@ -147,8 +147,18 @@ final class LinkedInputs {
     return writerSeen;
   }
 
-  /** Lets writers proceed, so no process of the task may be left. */
-  void releaseLeases() {
+  /** Lets writers proceed. The links go first, because {@code exec} can mount them again. */
+  void unlinkFiles() throws IOException {
+    try {
+      for (LeasedFile file : leasedFiles) {
+        Files.deleteIfExists(lowerDirectory.resolve(file.path()));
+      }
+    } finally {
+      closeLeases();
+    }
+  }
+
+  private void closeLeases() {
     leasedFiles.forEach(file -> file.lease().close());
     leasedFiles.clear();
   }
@@ -180,7 +190,7 @@ final class LinkedInputs {
   }
 
   void releaseFiles() {
-    releaseLeases();
+    closeLeases();
     linkedBlobs.close();
   }
 

@@ -145,8 +145,8 @@ final class PrivateWorkspace implements Workspace {
   }
 
   @Override
-  public void releaseInputLeases() {
-    linkedInputs.releaseLeases();
+  public void removeLeasedInputs() throws IOException {
+    linkedInputs.unlinkFiles();
   }
 
   @Override

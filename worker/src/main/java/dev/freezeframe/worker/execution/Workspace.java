@@ -42,7 +42,7 @@ interface Workspace {
     return 0;
   }
 
-  /** Returns whether a writer of an input would wait for {@link #releaseInputLeases}. */
+  /** Returns whether a writer of an input would wait for {@link #removeLeasedInputs}. */
   default boolean hasInputLeases() {
     return false;
   }
@@ -52,8 +52,8 @@ interface Workspace {
     return false;
   }
 
-  /** Lets such a process write, once no process of the task is left. */
-  default void releaseInputLeases() {}
+  /** Lets such a process write. The task must not be executing. */
+  default void removeLeasedInputs() throws IOException {}
 
   /** Releases the files that are shared with other attempts, once no process is left. */
   default void releaseSharedFiles() throws IOException {}

@@ -5,15 +5,16 @@ import java.util.Optional;
 import java.util.concurrent.Semaphore;
 
 /**
- * A read lease of {@code fcntl(2)}. A process that opens the file for writing or truncates it, even
- * as root, blocks until the lease is closed or {@code fs.lease-break-time} has passed, which is 45
- * s by default. Not thread-safe.
+ * A read lease of {@code fcntl(2)}. A process that opens the file for writing or calls {@code
+ * truncate(2)}, even as root, blocks until the lease is closed or {@code fs.lease-break-time} has
+ * passed, which is 45 s by default. Not thread-safe.
  */
 public final class ReadLease implements AutoCloseable {
   private static final int F_SETSIG = 10;
   private static final int F_SETLEASE = 1024;
   private static final int F_GETLEASE = 1025;
   private static final int F_RDLCK = 0;
+  private static final int SEEK_END = 2;
 
   /** Announces a writer instead of SIGIO, which would end the JVM. It is ignored by default. */
   private static final int SIGURG = 23;
@@ -22,9 +23,11 @@ public final class ReadLease implements AutoCloseable {
   private static final Semaphore CAPACITY = new Semaphore(DescriptorTable.getEntryCount() / 2);
 
   private final Descriptor file;
+  private final long sizeBytes;
 
   private ReadLease(Descriptor file) {
     this.file = file;
+    this.sizeBytes = readSizeBytes();
   }
 
   /** Returns whether this process can currently hold another lease. */
@@ -52,9 +55,17 @@ public final class ReadLease implements AutoCloseable {
     return file.getProcPath();
   }
 
-  /** Returns whether a writer has asked for the file, or the lease is closed. */
+  /**
+   * Returns whether a writer has asked for the file, or the lease is closed. It also notices {@code
+   * O_RDONLY | O_TRUNC}, with which Linux truncates a file despite a lease.
+   */
   public boolean isBroken() {
-    return SystemCall.FCNTL.tryInvoke(file.getNumber(), F_GETLEASE) != F_RDLCK;
+    return SystemCall.FCNTL.tryInvoke(file.getNumber(), F_GETLEASE) != F_RDLCK
+        || readSizeBytes() != sizeBytes;
+  }
+
+  private long readSizeBytes() {
+    return SystemCall.LSEEK.tryInvoke(file.getNumber(), 0, SEEK_END);
   }
 
   @Override

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
 import java.io.OutputStream;
+import java.lang.foreign.Arena;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.concurrent.FutureTask;
@@ -14,6 +15,8 @@ import org.junit.jupiter.api.io.TempDir;
 
 @Timeout(40)
 class ReadLeaseTest {
+  private static final int O_TRUNC = 0x200;
+
   private Path file;
 
   @BeforeEach
@@ -45,6 +48,17 @@ class ReadLeaseTest {
 
       assertThat(lease.getProcPath()).hasContent("old");
       assertThat(lease.isBroken()).isFalse();
+    }
+  }
+
+  @Test
+  void aTruncationThatBypassesTheLeaseIsNoticed() throws Exception {
+    try (ReadLease lease = acquireLease();
+        Arena arena = Arena.ofConfined()) {
+      long path = arena.allocateFrom(file.toString()).address();
+      new Descriptor(SystemCall.OPENAT.invoke(Descriptor.AT_FDCWD, path, O_TRUNC)).close();
+
+      assertThat(lease.isBroken()).isTrue();
     }
   }
 
