@@ -98,6 +98,18 @@ Costs with namespaces, in alternating runs on eight shared cores at a load avera
 An earlier series without those options had the stop of 200 sandboxes slower by 0.6, 1.5 and 0.6 ms. Taking turns every 60 ms, which
 exposes both versions to the same load, did not confirm that.
 
+Whole clusters were then compared on a 32-vCPU machine, before and after this change and the leases on inputs, with the commands of the
+[performance page](../docs/reference/performance.md) (500 pauses) and of the [Ninja guide](../docs/guides/ninja.md#speed). The host was
+contended in the second and third pair, in which each run's vCPUs waited for 700 to 2,100 s. The first pair waited for less than 40 s.
+
+| | Before | After |
+| --- | --- | --- |
+| Freeze of 3,000 tasks on 32 workers, p50, ms | 31, 32, 39 | 28, 66, 36 |
+| The same, p99, ms | 43, 140, 67 | 41, 181, 63 |
+| Peak memory of a worker, MiB | 152, 150, 151 | 157, 159, 153 |
+| OpenBLAS, ratio to `ninja` | 1.23, 1.47, 1.36 | 1.23, 1.16, 1.15 |
+| zstd, ratio to `ninja` | 1.04, 1.03, 0.96 | 1.08, 1.06, 1.05 |
+
 ## Starved tasks
 
 A lease lapse on saturated cores once killed 170 attempts, although a coordinator outage is promised to rerun nothing. To reproduce it,
