@@ -242,3 +242,20 @@ four faults, which were open when the check ended:
 No changed test is less strict. The waits of the transfer tests that rose from 10 s to 30 s check no promised time. Power loss, clock
 jumps, separate machines, the cgroup freezer, and a ring whose copies can never fit together were not checked. The first two ring
 workflows are void, because their tasks did not have to be live at the same time.
+
+## After the fixes for those four faults
+
+On 083fb7c, the harness found no violation in `random` (seeds 7101, 7103, and 7102 with five replicas, four workers, leases of 5 s and disks
+of 256 MiB), F1, F2 or F3: 213 runs, 15,042 attempts, 2,069 frozen epochs and 532 restarts. The first start of seed 7102 is void, because two
+harnesses built in one checkout at once. The four reproductions no longer save a wrong output or fail. The task behind the paused run was on
+its 15th attempt after 360 s, and succeeded after the resume. Three gaps were open when the check ended:
+
+| Gap | Reproduction |
+| --- | --- |
+| A paused run still makes another run fail if it holds the space in files that it wrote, since `InputSpace` counts only copies of inputs. | On disks of 256 MiB, one frozen task per worker has written 100 MiB. A task with a directory input of 100 MiB fails after 11 attempts and 48 s, and succeeds alone. 2 of 2. |
+| An `exec` that is already running in an ended task reads damage, because the leases are closed without killing it. The result is discarded. | At an `after` breakpoint, start an `exec` that reads the input, overwrite the blob, and let it read again. 2 of 2. |
+| After `O_RDONLY` with `O_TRUNC`, a task or an `exec` reads the truncated input until the next poll. The result is discarded, but P5 states no exception. | The 52 lease cases, of which the other 51 passed. |
+
+No lease or descriptor was left after those cases and 700 further writes. Four frozen or held failures kept their 400 leases until a cancel,
+deletion or restart, and then left none, as root and as `nobody`. No changed test is less strict. Power loss, clock jumps, separate machines,
+the cgroup freezer and a ring whose copies never fit together were not checked.
