@@ -75,6 +75,16 @@ public final class BlobStore implements BlobSource {
     return sizeBytes <= MAX_SMALL_BLOB_BYTES;
   }
 
+  /** Returns whether {@code file}, which need not be in a store, has the content of a blob. */
+  public static boolean verifyFile(Path file, Digest digest) throws IOException {
+    try {
+      BlobFile.copyAndVerifyFile(file, digest, OutputStream.nullOutputStream());
+      return true;
+    } catch (CorruptBlobException _) {
+      return false;
+    }
+  }
+
   public FileAdvisor getFileAdvisor() {
     return fileAdvisor;
   }

@@ -9,16 +9,12 @@ import dev.freezeframe.artifact.store.ParallelTasks;
 import dev.freezeframe.artifact.store.Reservation;
 import dev.freezeframe.protocol.Digest;
 import dev.freezeframe.protocol.FileEntry;
-import dev.freezeframe.protocol.files.CorruptBlobException;
-import dev.freezeframe.protocol.files.Digests;
 import dev.freezeframe.protocol.files.FileTrees;
 import dev.freezeframe.protocol.files.TreeWriter;
 import dev.freezeframe.worker.linux.OverlayMarkers;
 import dev.freezeframe.worker.linux.ReadLease;
 import dev.freezeframe.worker.sandbox.OverlayMount;
 import java.io.IOException;
-import java.io.InputStream;
-import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -41,20 +37,7 @@ final class LinkedInputs {
   private static final int VERIFICATION_THREAD_COUNT =
       Math.min(4, Runtime.getRuntime().availableProcessors());
 
-  private record LeasedFile(String path, Digest digest, ReadLease lease) {
-    boolean matchesDigest() throws IOException {
-      Path file = lease.getProcPath();
-      if (Files.size(file) != digest.getSizeBytes()) {
-        return false;
-      }
-      try (InputStream input = Files.newInputStream(file)) {
-        Digests.copyAndVerify(input, digest, OutputStream.nullOutputStream());
-        return true;
-      } catch (CorruptBlobException _) {
-        return false;
-      }
-    }
-  }
+  private record LeasedFile(String path, Digest digest, ReadLease lease) {}
 
   private final BlobStore store;
   private final Path workingDirectory;
@@ -131,7 +114,7 @@ final class LinkedInputs {
         largestFirst,
         VERIFICATION_THREAD_COUNT,
         file -> {
-          if (!file.matchesDigest()) {
+          if (!BlobStore.verifyFile(file.lease().getProcPath(), file.digest())) {
             throw new MissingBlobException(file.digest());
           }
         });

@@ -37,17 +37,17 @@ final class Terminations {
 
   /** Blames the task with {@code cause} if it would fail in the same way on any worker. */
   static Termination describeException(Exception exception, Termination.Cause cause) {
+    if (exception instanceof InputSpace.InsufficientSpaceException refusal) {
+      return createFailure(Termination.Cause.LOST, String.valueOf(refusal.getMessage())).toBuilder()
+          .setDiskFull(refusal.exceedsDisk)
+          .build();
+    }
     boolean workerAtFault = exception instanceof IOException failure && !isPermanent(failure);
     String message =
         exception instanceof InvalidTreeException
-                || exception instanceof InputSpace.InsufficientSpaceException
             ? String.valueOf(exception.getMessage())
             : exception.toString();
-    return createFailure(workerAtFault ? Termination.Cause.LOST : cause, message).toBuilder()
-        .setDiskFull(
-            exception instanceof InputSpace.InsufficientSpaceException refusal
-                && refusal.exceedsDisk)
-        .build();
+    return createFailure(workerAtFault ? Termination.Cause.LOST : cause, message);
   }
 
   static Termination createFailure(Termination.Cause cause, String message) {

@@ -79,16 +79,17 @@ public final class WorkerNode implements AutoCloseable {
   /** Starts the local services and connects to the coordinators. The caller owns the transport. */
   public static WorkerNode start(NodeDirectory directory, WorkerConfig config, Transport transport)
       throws IOException {
-    WorkerDescriptor descriptor = createDescriptor(config);
-    WorkerNode node = new WorkerNode(directory, config, descriptor.getIncarnation(), transport);
+    Incarnation incarnation =
+        Incarnation.newBuilder()
+            .setWorker(config.address().getWorker())
+            .setNonce(new SecureRandom().nextLong())
+            .build();
+    WorkerNode node = new WorkerNode(directory, config, incarnation, transport);
     JvmThreads.adjustPriorities();
     DescriptorTable.reserveEntries();
     ControllerWarmUp.runCycles(node.channels);
-    boolean lacksOverlays = !node.launcher.getCapabilities().overlays();
-    node.controlThread.execute(
-        () ->
-            node.startController(
-                descriptor.toBuilder().setLacksOverlays(lacksOverlays).build(), config));
+    WorkerDescriptor descriptor = node.createDescriptor(config, incarnation);
+    node.controlThread.execute(() -> node.startController(descriptor, config));
     LOGGER
         .atInfo()
         .addKeyValue("worker", config.address().getWorker())
@@ -143,12 +144,9 @@ public final class WorkerNode implements AutoCloseable {
         isLow -> controlThread.execute(() -> controller.setLowDiskSpace(isLow)));
   }
 
-  private static WorkerDescriptor createDescriptor(WorkerConfig config) {
+  private WorkerDescriptor createDescriptor(WorkerConfig config, Incarnation incarnation) {
     return WorkerDescriptor.newBuilder()
-        .setIncarnation(
-            Incarnation.newBuilder()
-                .setWorker(config.address().getWorker())
-                .setNonce(new SecureRandom().nextLong()))
+        .setIncarnation(incarnation)
         .setAddress(config.address())
         .setSlots(config.slots())
         .setNinjaJobs(config.ninjaJobCount().orElse(0))
@@ -157,6 +155,7 @@ public final class WorkerNode implements AutoCloseable {
         .setPid(ProcessHandle.current().pid())
         .setVersion(Release.VERSION)
         .setTreeFormatVersion(FileTrees.FORMAT_VERSION)
+        .setLacksOverlays(!launcher.getCapabilities().overlays())
         .build();
   }
 
