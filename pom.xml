@@ -18,6 +18,7 @@
 
   <modules>
     <module>protocol</module>
+    <module>actions</module>
     <module>workflow</module>
     <module>transport</module>
     <module>artifact-store</module>
@@ -68,6 +69,11 @@
       <dependency>
         <groupId>dev.freezeframe</groupId>
         <artifactId>freezeframe-artifact-store</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>dev.freezeframe</groupId>
+        <artifactId>freezeframe-actions</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

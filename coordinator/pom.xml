@@ -16,6 +16,10 @@
   <dependencies>
     <dependency>
       <groupId>dev.freezeframe</groupId>
+      <artifactId>freezeframe-actions</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>dev.freezeframe</groupId>
       <artifactId>freezeframe-api</artifactId>
     </dependency>
     <dependency>

@@ -43,12 +43,13 @@ class ImportRulesTest {
           protocol,    ''
           api,         ''
           task,        ''
+          action,      protocol
           workflow,    protocol
           transport,   protocol
           artifact,    protocol transport
-          client,      protocol api workflow
-          worker,      protocol transport artifact condition task
-          coordinator, protocol transport artifact condition api workflow web
+          client,      protocol action api workflow
+          worker,      protocol action transport artifact condition task
+          coordinator, protocol action transport artifact condition api workflow web
           """)
   void modulesDependOnlyOnLowerModules(String module, String lowerModules) {
     checkDependsOnlyOn(module, lowerModules);

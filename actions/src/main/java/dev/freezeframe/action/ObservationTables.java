@@ -1,0 +1,99 @@
+package dev.freezeframe.action;
+
+import com.google.protobuf.ByteString;
+import dev.freezeframe.protocol.Observation;
+import dev.freezeframe.protocol.ObservationSet;
+import dev.freezeframe.protocol.ObservationTable;
+import dev.freezeframe.protocol.files.BlobSink;
+import dev.freezeframe.protocol.files.BlobSource;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.zip.Deflater;
+import java.util.zip.DeflaterOutputStream;
+import java.util.zip.InflaterInputStream;
+
+/** The stored form of observations. */
+public final class ObservationTables {
+  public static final int FORMAT_VERSION = 1;
+
+  /** An inline table is part of the replicated state, which every coordinator keeps in memory. */
+  private static final int MAX_INLINE_BYTES = 256;
+
+  private ObservationTables() {}
+
+  /** Returns a table with one selection for each of {@code results}, which share observations. */
+  public static ObservationTable createTable(List<? extends Collection<Observation>> results) {
+    ObservationTable.Builder table = ObservationTable.newBuilder().setFormatVersion(FORMAT_VERSION);
+    Map<Observation, Integer> indexes = new HashMap<>();
+    for (Collection<Observation> result : results) {
+      ObservationTable.Selection.Builder selection = table.addSelectionsBuilder();
+      for (Observation observation : result) {
+        selection.addIndexes(
+            indexes.computeIfAbsent(
+                observation, added -> table.addObservations(added).getObservationsCount() - 1));
+      }
+    }
+    return table.build();
+  }
+
+  public static ByteString encodeTable(ObservationTable table) throws IOException {
+    ByteString.Output encoded = ByteString.newOutput();
+    try (Deflater deflater = new Deflater(Deflater.BEST_SPEED);
+        OutputStream output = new DeflaterOutputStream(encoded, deflater)) {
+      table.writeTo(output);
+    }
+    return encoded.toByteString();
+  }
+
+  public static ObservationTable decodeTable(ByteString encoded) throws IOException {
+    try (InputStream input = new InflaterInputStream(encoded.newInput())) {
+      ObservationTable table = ObservationTable.parseFrom(input);
+      if (table.getFormatVersion() != FORMAT_VERSION) {
+        throw new IOException(
+            "an observation table has format version %d instead of %d"
+                .formatted(table.getFormatVersion(), FORMAT_VERSION));
+      }
+      return table;
+    }
+  }
+
+  /** Stores the observations of one result: inline if they are small, or else in {@code sink}. */
+  public static ObservationSet storeObservations(
+      Collection<Observation> observations, BlobSink sink) throws IOException {
+    if (observations.isEmpty()) {
+      return ObservationSet.getDefaultInstance();
+    }
+    ByteString encoded = encodeTable(createTable(List.of(observations)));
+    return encoded.size() <= MAX_INLINE_BYTES
+        ? ObservationSet.newBuilder().setInlineContent(encoded).build()
+        : ObservationSet.newBuilder().setBlob(sink.addContent(encoded)).build();
+  }
+
+  public static List<Observation> loadObservations(ObservationSet set, BlobSource blobs)
+      throws IOException {
+    return switch (set.getTableCase()) {
+      case TABLE_NOT_SET -> List.of();
+      case INLINE_CONTENT ->
+          selectObservations(decodeTable(set.getInlineContent()), set.getSelectionIndex());
+      case BLOB ->
+          selectObservations(
+              decodeTable(blobs.readContent(set.getBlob())), set.getSelectionIndex());
+    };
+  }
+
+  public static List<Observation> selectObservations(ObservationTable table, int selectionIndex)
+      throws IOException {
+    try {
+      return table.getSelections(selectionIndex).getIndexesList().stream()
+          .map(table::getObservations)
+          .toList();
+    } catch (IndexOutOfBoundsException e) {
+      throw new IOException("selection " + selectionIndex + " is not in its observation table", e);
+    }
+  }
+}

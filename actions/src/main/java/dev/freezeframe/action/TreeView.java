@@ -1,0 +1,81 @@
+package dev.freezeframe.action;
+
+import dev.freezeframe.protocol.Digest;
+import dev.freezeframe.protocol.FileEntry;
+import dev.freezeframe.protocol.files.BlobSource;
+import dev.freezeframe.protocol.files.FileTrees;
+import java.io.IOException;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Collectors;
+
+/**
+ * Merkle trees at given paths. It covers those paths and everything below them. Where the trees are
+ * nested, the innermost one answers. Thread-safe.
+ */
+public final class TreeView implements FileView {
+  private final Map<String, FileEntry> roots = new HashMap<>();
+  private final BlobSource blobs;
+  private final Map<Digest, Map<String, FileEntry>> directories = new ConcurrentHashMap<>();
+
+  /** Of {@code roots} with the same path, the last one counts. */
+  public TreeView(List<FileEntry> roots, BlobSource blobs) {
+    roots.forEach(root -> this.roots.put(root.getPath(), root));
+    this.blobs = blobs;
+  }
+
+  @Override
+  public boolean covers(String path) {
+    return findRoot(path).isPresent();
+  }
+
+  @Override
+  public Optional<FileEntry> findEntry(String path) throws IOException {
+    Optional<FileEntry> root = findRoot(path);
+    if (root.isEmpty()) {
+      return root;
+    }
+    FileEntry entry = root.get();
+    int end = entry.getPath().length();
+    while (end < path.length() && !entry.hasSymlinkTarget()) {
+      int start = end + 1;
+      int separator = path.indexOf('/', start);
+      end = separator < 0 ? path.length() : separator;
+      entry = entry.hasDirectory() ? readChildren(entry).get(path.substring(start, end)) : null;
+      if (entry == null) {
+        return Optional.empty();
+      }
+    }
+    return Optional.of(entry.toBuilder().setPath(path.substring(0, end)).build());
+  }
+
+  @Override
+  public List<FileEntry> listEntries(String directory) throws IOException {
+    Optional<FileEntry> entry = findEntry(directory).filter(FileEntry::hasDirectory);
+    return entry.isEmpty() ? List.of() : List.copyOf(readChildren(entry.get()).values());
+  }
+
+  private Optional<FileEntry> findRoot(String path) {
+    for (int end = path.length(); end > 0; end = path.lastIndexOf('/', end - 1)) {
+      FileEntry root = roots.get(path.substring(0, end));
+      if (root != null) {
+        return Optional.of(root);
+      }
+    }
+    return Optional.empty();
+  }
+
+  private Map<String, FileEntry> readChildren(FileEntry directory) throws IOException {
+    Map<String, FileEntry> children = directories.get(directory.getDirectory());
+    if (children == null) {
+      children =
+          FileTrees.readEntries(directory, blobs).stream()
+              .collect(Collectors.toMap(FileEntry::getPath, entry -> entry, (_, later) -> later));
+      directories.put(directory.getDirectory(), children);
+    }
+    return children;
+  }
+}
