@@ -72,6 +72,13 @@ final class ManifestLexer {
     return name;
   }
 
+  void expectName(String expected) {
+    String name = readName("\"" + expected + "\"");
+    if (!name.equals(expected)) {
+      throw getLocation().createError("expected \"" + expected + "\", found \"" + name + "\"");
+    }
+  }
+
   /** Reads the rest of the line. */
   Template readValue() {
     Template value = readTemplate(/* isPath= */ false);
@@ -137,6 +144,10 @@ final class ManifestLexer {
     if (first == '$' || first == ' ' || first == ':') {
       offset++;
       return new Template.Part(String.valueOf(first), false);
+    }
+    if (first == '^') {
+      offset++;
+      return new Template.Part("\n", false);
     }
     if (isSimpleNameCharacter(first)) {
       return new Template.Part(readNameCharacters(/* allowsDots= */ false), true);

@@ -18,6 +18,8 @@ import java.util.regex.Pattern;
 
 /** Parses a Ninja manifest. Every error names the file, the line and the cause. */
 final class ManifestParser {
+  private static final NinjaVersion SUPPORTED_VERSION = new NinjaVersion(1, 14);
+
   private static final int MAX_INCLUDE_DEPTH = 64;
 
   /** Files that include each other twice would otherwise take exponential time. */
@@ -79,13 +81,22 @@ final class ManifestParser {
         case "default" -> parseDefaults(lexer, scope, location);
         case "include" -> parseInclude(lexer, scope, depth, location);
         case "subninja" -> parseInclude(lexer, new FileScope(scope), depth, location);
-        default -> {
-          lexer.expectSymbol("=");
-          scope.variables.put(
-              keyword, expandTemplate(lexer.readValue(), scope::getVariable, location));
-        }
+        default -> parseVariable(lexer, keyword, scope, location);
       }
     }
+  }
+
+  private void parseVariable(
+      ManifestLexer lexer, String name, FileScope scope, ManifestLocation location) {
+    lexer.expectSymbol("=");
+    String value = expandTemplate(lexer.readValue(), scope::getVariable, location);
+    if (name.equals("ninja_required_version")
+        && NinjaVersion.parseVersion(value).isAfter(SUPPORTED_VERSION)) {
+      throw location.createError(
+          "ninja_required_version is %s, but the latest supported version is %s"
+              .formatted(value, SUPPORTED_VERSION));
+    }
+    scope.variables.put(name, value);
   }
 
   private void parseInclude(

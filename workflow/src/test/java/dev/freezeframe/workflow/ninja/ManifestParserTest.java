@@ -31,6 +31,13 @@ class ManifestParserTest {
   }
 
   @Test
+  void expandsTheNewlineEscape() throws IOException {
+    assertThat(
+            listCommands("ninja_required_version = 1.14\nrule r\n  command = a$^b\nbuild o: r\n"))
+        .containsExactly("a\nb");
+  }
+
+  @Test
   void includeSharesItsScopeAndSubninjaDoesNot() throws IOException {
     Files.writeString(directory.resolve("shared.ninja"), "x = included\n");
     Files.writeString(directory.resolve("sub.ninja"), "x = ${x}-sub\nbuild a: r\n");
@@ -86,6 +93,8 @@ class ManifestParserTest {
             "rule s\n  command = $depfile\n  depfile = $command\nbuild a: s\n",
             "6: the variables of rule \"s\" form a cycle"),
         Arguments.of("pool p\n  depth = -1\n", "3: pool \"p\" must have one variable"),
+        Arguments.of("ninja_required_version = 1.15.2\n", "3: ninja_required_version is 1.15.2"),
+        Arguments.of("ninja_required_version = 2\n", "3: ninja_required_version is 2"),
         Arguments.of("default a\n", "3: unknown default target \"a\""),
         Arguments.of("include absent.ninja\n", "3: cannot read \"absent.ninja\""),
         Arguments.of("subninja build.ninja\n", "3: includes form a cycle"),
