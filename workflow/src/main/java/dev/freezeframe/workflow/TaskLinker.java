@@ -12,8 +12,13 @@ import java.util.Set;
 
 /** Resolves the task IDs and input paths of task definitions to task indexes and source paths. */
 final class TaskLinker {
-  /** A task whose plan lacks only its sources. */
-  record LinkedTask(TaskPlan plan, List<String> sourcePaths) {}
+  /**
+   * A task whose plan lacks only its sources.
+   *
+   * @param namedSourcePaths the inputs as the workflow file lists them
+   * @param sourcePaths the same without nested paths, and with the root replaced by its entries
+   */
+  record LinkedTask(TaskPlan plan, Set<String> namedSourcePaths, List<String> sourcePaths) {}
 
   private final FieldReader reader;
   private final List<TaskDefinition> definitions;
@@ -60,7 +65,7 @@ final class TaskLinker {
         sources.containsKey(WorkflowPaths.ROOT)
             ? sourceDirectory.listChildren()
             : WorkflowPaths.removeNested(sources.keySet());
-    return new LinkedTask(plan.build(), sourcePaths);
+    return new LinkedTask(plan.build(), Set.copyOf(sources.keySet()), sourcePaths);
   }
 
   private void checkSource(int index, String path, Node.Scalar input, Set<String> artifactPaths) {

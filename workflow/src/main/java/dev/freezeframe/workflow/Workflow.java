@@ -1,7 +1,5 @@
 package dev.freezeframe.workflow;
 
-import static java.util.Objects.requireNonNull;
-
 import dev.freezeframe.protocol.FileEntry;
 import dev.freezeframe.protocol.TaskPlan;
 import dev.freezeframe.protocol.WorkflowPlan;
@@ -12,7 +10,9 @@ import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
+import java.util.TreeSet;
 
 /** A valid workflow file whose source inputs have not been read yet. */
 public final class Workflow {
@@ -50,7 +50,14 @@ public final class Workflow {
     return List.copyOf(paths);
   }
 
-  /** Returns the plan to submit, given one entry for each of {@link #getSourcePaths}. */
+  /** Returns the sources that the workflow file names, including those inside others. */
+  public Set<String> getNamedSourcePaths() {
+    Set<String> paths = new TreeSet<>();
+    tasks.forEach(task -> paths.addAll(task.namedSourcePaths()));
+    return paths;
+  }
+
+  /** Returns the plan to submit, given the entries of the uploaded {@link #getSourcePaths}. */
   public WorkflowPlan toPlan(List<FileEntry> sources) {
     Map<String, FileEntry> entriesByPath = new HashMap<>();
     for (FileEntry entry : sources) {
@@ -67,7 +74,7 @@ public final class Workflow {
   private static TaskPlan addSources(LinkedTask task, Map<String, FileEntry> entriesByPath) {
     TaskPlan.Builder builder = task.plan().toBuilder();
     for (String path : task.sourcePaths()) {
-      builder.addSources(requireNonNull(entriesByPath.get(path), path));
+      Optional.ofNullable(entriesByPath.get(path)).ifPresent(builder::addSources);
     }
     TaskPlan plan = builder.build();
     // The size is cached, which takes half of the serialization off the calling thread.

@@ -56,7 +56,9 @@ public final class DebugCommand extends CliCommand {
     Workflow workflow = WorkflowReader.read(Path.of(target));
     try (ClusterAccess cluster = ClusterAccess.connectOrStart(context)) {
       SubmitOptions options = new SubmitOptions(true, onFailure, null);
-      RunStatus status = WorkflowSubmitter.submitWorkflow(cluster.getClient(), workflow, options);
+      RunStatus status =
+          WorkflowSubmitter.submitWorkflow(
+              cluster.getClient(), workflow, options, output::printProgress);
       // A terminal takes over SIGINT, which until here removes a temporary cluster.
       try (DebuggerConsole console = openConsole(output)) {
         return debugRun(cluster, status, console, output);

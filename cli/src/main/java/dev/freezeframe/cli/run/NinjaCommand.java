@@ -19,7 +19,6 @@ import dev.freezeframe.client.text.StatusText;
 import dev.freezeframe.client.text.Units;
 import dev.freezeframe.workflow.ninja.NinjaPaths;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -27,7 +26,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -126,7 +124,7 @@ public final class NinjaCommand extends CliCommand {
     try (PendingAccess access = PendingAccess.startConnecting(context);
         NinjaBuild build =
             NinjaBuild.openForNewRun(
-                buildDirectory, manifestName, createBuildOptions(context), output::printProgress)) {
+                buildDirectory, manifestName, createBuildOptions(), output::printProgress)) {
       Optional<NinjaBuild.Submission> submission = build.planRun();
       if (submission.isPresent()) {
         return submitBuild(build, submission.get(), access, context);
@@ -175,15 +173,11 @@ public final class NinjaCommand extends CliCommand {
     return ExitCode.forState(status.state(), RunState.SUCCEEDED);
   }
 
-  private BuildOptions createBuildOptions(CommandContext context) {
-    // The client's configuration holds its token.
-    List<Path> excluded =
-        Stream.concat(excludedPaths.stream(), context.configFile().filter(Files::exists).stream())
-            .toList();
+  private BuildOptions createBuildOptions() {
     return new BuildOptions(
         targets,
         sourceDirectories,
-        excluded,
+        excludedPaths,
         environment,
         labels,
         rebuild,

@@ -61,7 +61,9 @@ public final class RunCommand extends CliCommand {
     try (ClusterAccess cluster = ClusterAccess.connectOrStart(context)) {
       FreezeframeClient client = cluster.getClient();
       String run =
-          WorkflowSubmitter.submitWorkflow(client, workflow, submission.toSubmitOptions()).run();
+          WorkflowSubmitter.submitWorkflow(
+                  client, workflow, submission.toSubmitOptions(), output::printProgress)
+              .run();
       output.printProgress(
           "Started run " + run + " with " + Units.formatCount(workflow.getTaskCount(), "task"));
       RunStatus status = ProgressPrinter.followRun(client, run, output, _ -> {});

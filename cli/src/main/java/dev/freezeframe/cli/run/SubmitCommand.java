@@ -40,7 +40,8 @@ public final class SubmitCommand extends CliCommand {
     Workflow workflow = WorkflowReader.read(file);
     try (FreezeframeClient client = pendingClient.join()) {
       RunStatus status =
-          WorkflowSubmitter.submitWorkflow(client, workflow, submission.toSubmitOptions());
+          WorkflowSubmitter.submitWorkflow(
+              client, workflow, submission.toSubmitOptions(), context.output()::printProgress);
       context.output().printResult(status, () -> StatusText.formatStatus(status));
       return ExitCode.SUCCESS;
     }

@@ -28,6 +28,9 @@ final class FileDigests {
   /** A file that has just changed can change again within one tick of its file system's clock. */
   private static final Duration TIMESTAMP_GRANULARITY = Duration.ofSeconds(2);
 
+  /** A cached pack is not read again, so this changes with the rules of what a pack may hold. */
+  private static final byte PACK_KEY_VERSION = 2;
+
   private final BuildState previous;
   private final Map<String, HashedFile> files;
   private final Map<String, Digest> packs;
@@ -136,6 +139,7 @@ final class FileDigests {
 
   private static String computePackKey(List<Digest> parts) {
     MessageDigest hash = Digests.createHash();
+    hash.update(PACK_KEY_VERSION);
     for (Digest part : parts) {
       hash.update(part.getSha256().toByteArray());
     }

@@ -2,6 +2,7 @@ package dev.freezeframe.client.ninja;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
+import dev.freezeframe.client.storage.CredentialFilter;
 import dev.freezeframe.protocol.Digest;
 import dev.freezeframe.protocol.FileEntry;
 import dev.freezeframe.protocol.PackRange;
@@ -39,11 +40,13 @@ final class FilePacker {
   private static final long MAX_RETAINED_BYTES = 128 << 20;
 
   private final FileDigests digests;
+  private final CredentialFilter filter;
   private final ScannedBlobs blobs;
   private final AtomicLong readBytes = new AtomicLong();
   private final Map<Path, FileEntry.Builder> entries = new ConcurrentHashMap<>();
 
-  FilePacker(FileDigests digests, ScannedBlobs blobs) {
+  FilePacker(FileDigests digests, CredentialFilter filter, ScannedBlobs blobs) {
+    this.filter = filter;
     this.digests = digests;
     this.blobs = blobs;
   }
@@ -61,7 +64,7 @@ final class FilePacker {
             });
   }
 
-  /** Returns an entry without a path, or nothing if the file was deleted before it was read. */
+  /** Returns an entry without a path, or nothing for a deleted file or a credential. */
   Optional<FileEntry.Builder> removeEntry(Path file) {
     return Optional.ofNullable(entries.remove(file));
   }
@@ -129,9 +132,13 @@ final class FilePacker {
     List<Digest> parts = new ArrayList<>();
     for (FileStatus file : files) {
       try {
-        parts.add(readFile(file, buffer, length));
-        existingFiles.add(file);
-        length += (int) file.sizeBytes();
+        Digest digest = readFile(file, buffer, length);
+        // A pack that has lost a credential matches no group of files, so it is always read again.
+        if (filter.acceptContent(file.path(), buffer, length, (int) file.sizeBytes())) {
+          parts.add(digest);
+          existingFiles.add(file);
+          length += (int) file.sizeBytes();
+        }
       } catch (NoSuchFileException _) {
         // A temporary file has been deleted since its directory was listed.
       } catch (IOException e) {

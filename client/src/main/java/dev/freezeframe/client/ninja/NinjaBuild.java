@@ -151,9 +151,11 @@ public final class NinjaBuild implements Closeable {
     if (tests.isEmpty() && executedEdges.isEmpty()) {
       return Optional.empty();
     }
-    List<Path> roots = SourceRoots.selectRoots(graph, options.sourceDirectories());
-    roots.forEach(root -> printLine.accept("Uploading what has changed in " + root));
+    SourceRoots roots = SourceRoots.selectRoots(graph, options.sourceDirectories());
+    roots.describeUploads().forEach(printLine);
     WorkspaceScanner.Scan scan = scanner.orElseThrow().scanRoots(roots);
+    scan.checkInputs(executedEdges, graph.getBuildDirectory());
+    scan.filter().describeOmissions().forEach(printLine);
     ScannedBlobs blobs = scan.blobs();
     BuildWorkspace workspace =
         BuildWorkspace.newBuilder()

@@ -1,6 +1,7 @@
 package dev.freezeframe.client.ninja;
 
 import com.google.protobuf.ByteString;
+import dev.freezeframe.client.storage.CredentialFilter;
 import dev.freezeframe.protocol.Digest;
 import dev.freezeframe.protocol.Directory;
 import dev.freezeframe.protocol.FileEntry;
@@ -22,7 +23,6 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ForkJoinTask;
 import java.util.function.Function;
-import java.util.stream.Stream;
 
 /**
  * Turns source and build directories into Merkle trees, in parallel and with cached digests. Unlike
@@ -36,14 +36,17 @@ final class RootScanner {
   private record Node(String name, FileStatus status, List<Node> children, String linkTarget) {}
 
   private final Set<Path> excludedPaths;
+  private final CredentialFilter filter;
   private final ScannedBlobs blobs;
   private final FilePacker packer;
   private final Set<Digest> referencedBlobs = ConcurrentHashMap.newKeySet();
 
-  RootScanner(FileDigests digests, Set<Path> excludedPaths, ScannedBlobs blobs) {
+  RootScanner(
+      FileDigests digests, Set<Path> excludedPaths, CredentialFilter filter, ScannedBlobs blobs) {
+    this.filter = filter;
     this.excludedPaths = excludedPaths;
     this.blobs = blobs;
-    this.packer = new FilePacker(digests, blobs);
+    this.packer = new FilePacker(digests, filter, blobs);
   }
 
   static InvalidWorkflowException createReadError(Path file, IOException cause) {
@@ -88,11 +91,11 @@ final class RootScanner {
       if (status.isRegularFile()) {
         return Optional.of(new Node(name, status, List.of(), ""));
       }
-      if (status.isSymbolicLink()) {
+      if (status.isSymbolicLink() && filter.acceptEntry(file)) {
         String target = TreeScanner.decodePath(Files.readSymbolicLink(file), file);
         return Optional.of(new Node(name, status, List.of(), target));
       }
-      return status.isDirectory() && !holdsClusterKeys(file)
+      return status.isDirectory() && filter.acceptDirectory(file)
           ? Optional.of(new Node(name, status, listDirectory(file), ""))
           : Optional.empty();
     } catch (NoSuchFileException _) {
@@ -147,16 +150,5 @@ final class RootScanner {
       items.parallelStream().map(function).toList().forEach(item -> item.ifPresent(results::add));
     }
     return results;
-  }
-
-  /**
-   * Recognizes the directory of a cluster or a node, which a user may have started inside the
-   * project.
-   */
-  private static boolean holdsClusterKeys(Path directory) {
-    return Files.exists(directory.resolve("ca.pem"))
-        && Stream.of("join-token", "node.properties")
-            .map(directory::resolve)
-            .anyMatch(Files::exists);
   }
 }

@@ -1,139 +1,110 @@
 package dev.freezeframe.client.ninja;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.stream.Collectors.joining;
 
-import dev.freezeframe.api.Json;
+import dev.freezeframe.protocol.files.LocalFiles;
 import dev.freezeframe.workflow.InvalidWorkflowException;
 import dev.freezeframe.workflow.ninja.BuildGraph;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashSet;
 import java.util.List;
-import java.util.Objects;
-import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
-import java.util.stream.Stream;
 
-/** Chooses the directories that the tasks of a build get from this machine. */
-final class SourceRoots {
-  private static final String CMAKE_SOURCE_PREFIX = "CMAKE_HOME_DIRECTORY:INTERNAL=";
+/**
+ * What the tasks of a build get from this machine. All paths are real paths.
+ *
+ * @param uploadedPaths disjoint files and directories, which are uploaded whole
+ * @param roots disjoint directories that contain those. A file's directory is a root without its
+ *     other entries.
+ */
+record SourceRoots(List<Path> uploadedPaths, List<Path> roots) {
 
-  /** These hold more than one project, as do their ancestors and all top-level directories. */
-  private static final List<Path> SHARED_DIRECTORIES =
-      Stream.of(
-              System.getProperty("user.home"),
-              "/usr/local/src",
-              "/usr/src",
-              "/usr/share",
-              "/var/tmp",
-              "/var/lib")
-          .map(Path::of)
-          .toList();
-
-  private SourceRoots() {}
-
-  /** Returns disjoint real paths that contain the build directory and the source directories. */
-  static List<Path> selectRoots(BuildGraph graph, List<Path> sourceDirectories) throws IOException {
-    return combineDirectories(
-        graph.getBuildDirectory(),
-        sourceDirectories.isEmpty()
-            ? detectDirectories(graph.getBuildDirectory(), listInputDirectories(graph))
-            : sourceDirectories);
-  }
-
-  /** Returns what {@link #selectRoots} returns unless the manifest's inputs widen the project. */
-  static List<Path> predictRoots(Path buildDirectory, List<Path> sourceDirectories)
+  static SourceRoots selectRoots(BuildGraph graph, List<Path> sourceDirectories)
       throws IOException {
-    return combineDirectories(
-        buildDirectory,
-        sourceDirectories.isEmpty()
-            ? detectDirectories(buildDirectory, List.of())
-            : sourceDirectories);
-  }
-
-  private static List<Path> combineDirectories(Path buildDirectory, List<Path> sourceDirectories)
-      throws IOException {
-    Set<Path> directories = new TreeSet<>(List.of(buildDirectory));
-    for (Path directory : sourceDirectories) {
-      if (!Files.isDirectory(directory)) {
-        throw new InvalidWorkflowException(
-            "the source directory " + directory + " is not a directory");
-      }
-      directories.add(directory.toRealPath());
+    Path buildDirectory = graph.getBuildDirectory();
+    if (!sourceDirectories.isEmpty()) {
+      return predictRoots(buildDirectory, sourceDirectories);
     }
-    return directories.stream()
-        .filter(directory -> listAncestors(directory).skip(1).noneMatch(directories::contains))
+    ProjectLayout project = ProjectLayout.detectLayout(buildDirectory);
+    List<Path> paths = new ArrayList<>(project.listExternalPaths(graph));
+    paths.add(buildDirectory);
+    paths.add(resolveSourceDirectory(project.directory()));
+    return combinePaths(paths);
+  }
+
+  /** Returns what {@link #selectRoots} returns unless the manifest names paths near the project. */
+  static SourceRoots predictRoots(Path buildDirectory, List<Path> sourceDirectories)
+      throws IOException {
+    List<Path> paths = new ArrayList<>(List.of(buildDirectory));
+    for (Path directory :
+        sourceDirectories.isEmpty()
+            ? List.of(ProjectLayout.detectLayout(buildDirectory).directory())
+            : sourceDirectories) {
+      paths.add(resolveSourceDirectory(directory));
+    }
+    return combinePaths(paths);
+  }
+
+  /** Returns one line for each root. */
+  List<String> describeUploads() {
+    return roots.stream()
+        .map(root -> uploadedPaths.contains(root) ? root.toString() : describePartialRoot(root))
+        .map("Uploading what has changed in "::concat)
         .toList();
   }
 
-  /**
-   * Starts from the generator's source directory. In a Git work tree the project is that tree, and
-   * otherwise it is the directory that also contains the inputs near it.
-   */
-  private static List<Path> detectDirectories(Path buildDirectory, List<Path> inputDirectories)
-      throws IOException {
-    Path start = findGeneratorSourceDirectory(buildDirectory).orElse(buildDirectory);
-    Optional<Path> workTree =
-        listAncestors(start)
-            .takeWhile(directory -> !isShared(directory))
-            .filter(directory -> Files.exists(directory.resolve(".git")))
-            .findFirst();
-    Path project = workTree.orElse(start);
-    List<Path> directories = new ArrayList<>();
-    for (Path written : inputDirectories) {
-      Path directory = buildDirectory.resolve(written).normalize();
-      if (directory.startsWith(buildDirectory) || !Files.isDirectory(directory)) {
-        continue;
-      }
-      Path common = listAncestors(project).filter(directory::startsWith).findFirst().orElseThrow();
-      if (workTree.isEmpty() && !isShared(common)) {
-        project = common;
-      } else if (!written.isAbsolute() && !isShared(directory)) {
-        directories.add(directory);
-      }
-    }
-    directories.add(project);
-    return directories;
+  private String describePartialRoot(Path root) {
+    return uploadedPaths.stream()
+        .filter(path -> path.startsWith(root))
+        .map(path -> root.relativize(path).toString())
+        .collect(joining(",", root + "/{", "}"));
   }
 
-  /** Returns the directories of the commands' inputs, as the manifest writes them. */
-  private static List<Path> listInputDirectories(BuildGraph graph) {
-    return graph.getEdges().stream()
-        .filter(edge -> !edge.isPhony() && !graph.isManifestProducer(edge))
-        .flatMap(edge -> edge.statement().getPaths().listInputs().stream())
-        .map(input -> input.substring(0, input.lastIndexOf('/') + 1))
-        .distinct()
-        .map(Path::of)
+  /** Returns the entries inside the roots that neither are nor lead to an uploaded path. */
+  Set<Path> listUnrelatedPaths() throws IOException {
+    Set<Path> partialDirectories = new HashSet<>();
+    for (Path path : uploadedPaths) {
+      ProjectLayout.listAncestors(path)
+          .skip(1)
+          .filter(directory -> roots.stream().anyMatch(directory::startsWith))
+          .forEach(partialDirectories::add);
+    }
+    Set<Path> entries = new HashSet<>();
+    for (Path directory : partialDirectories) {
+      entries.addAll(LocalFiles.listChildren(directory));
+    }
+    entries.removeAll(partialDirectories);
+    uploadedPaths.forEach(entries::remove);
+    return entries;
+  }
+
+  private static Path resolveSourceDirectory(Path directory) throws IOException {
+    if (!Files.isDirectory(directory)) {
+      throw new InvalidWorkflowException(
+          "the source directory " + directory + " is not a directory");
+    }
+    return directory.toRealPath();
+  }
+
+  private static SourceRoots combinePaths(List<Path> paths) {
+    List<Path> uploadedPaths = removeNestedPaths(paths);
+    return new SourceRoots(
+        uploadedPaths,
+        removeNestedPaths(
+            uploadedPaths.stream()
+                .map(path -> Files.isDirectory(path) ? path : path.resolveSibling(""))
+                .toList()));
+  }
+
+  private static List<Path> removeNestedPaths(Collection<Path> paths) {
+    Set<Path> sorted = new TreeSet<>(paths);
+    return sorted.stream()
+        .filter(path -> ProjectLayout.listAncestors(path).skip(1).noneMatch(sorted::contains))
         .toList();
-  }
-
-  private static Optional<Path> findGeneratorSourceDirectory(Path buildDirectory)
-      throws IOException {
-    Path cmakeCache = buildDirectory.resolve("CMakeCache.txt");
-    if (Files.exists(cmakeCache)) {
-      return new String(Files.readAllBytes(cmakeCache), UTF_8)
-          .lines()
-          .filter(line -> line.startsWith(CMAKE_SOURCE_PREFIX))
-          .findFirst()
-          .map(line -> buildDirectory.resolve(line.substring(CMAKE_SOURCE_PREFIX.length())));
-    }
-    Path mesonInfo = buildDirectory.resolve("meson-info/meson-info.json");
-    return Files.exists(mesonInfo)
-        ? Optional.of(
-            buildDirectory.resolve(
-                Json.getMapper().readTree(mesonInfo.toFile()).at("/directories/source").asText()))
-        : Optional.empty();
-  }
-
-  private static boolean isShared(Path directory) {
-    return directory.getNameCount() <= 1
-        || SHARED_DIRECTORIES.stream().anyMatch(shared -> shared.startsWith(directory));
-  }
-
-  /** Starts with {@code directory} itself. */
-  private static Stream<Path> listAncestors(Path directory) {
-    return Stream.iterate(directory, Objects::nonNull, Path::getParent);
   }
 }

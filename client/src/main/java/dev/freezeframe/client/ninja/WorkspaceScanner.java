@@ -1,9 +1,11 @@
 package dev.freezeframe.client.ninja;
 
+import dev.freezeframe.client.storage.CredentialFilter;
 import dev.freezeframe.protocol.Digest;
 import dev.freezeframe.protocol.FileEntry;
 import dev.freezeframe.protocol.files.ScannedBlobs;
 import dev.freezeframe.workflow.InvalidWorkflowException;
+import dev.freezeframe.workflow.ninja.BuildEdge;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
@@ -21,9 +23,25 @@ import java.util.concurrent.CompletionException;
  */
 final class WorkspaceScanner {
   /** {@code digests} names every blob that the trees of {@code roots} refer to. */
-  record Scan(List<FileEntry> roots, ScannedBlobs blobs, Set<Digest> digests) {}
+  record Scan(
+      List<FileEntry> roots, ScannedBlobs blobs, Set<Digest> digests, CredentialFilter filter) {
+    /** Throws if one of {@code edges} has an input that the scan has omitted. */
+    void checkInputs(List<BuildEdge> edges, Path buildDirectory) throws IOException {
+      if (filter.describeOmissions().isEmpty()) {
+        return;
+      }
+      Set<String> inputs = new HashSet<>();
+      edges.forEach(edge -> inputs.addAll(edge.statement().getPaths().listInputs()));
+      for (String input : inputs) {
+        Path path = buildDirectory.resolve(input).normalize();
+        if (filter.isOmitted(path)) {
+          filter.checkNamedPath(path);
+        }
+      }
+    }
+  }
 
-  private record EarlyScan(List<Path> roots, CompletableFuture<Scan> result) {}
+  private record EarlyScan(SourceRoots roots, CompletableFuture<Scan> result) {}
 
   private final StateDirectory stateDirectory;
   private final BuildOptions options;
@@ -43,7 +61,7 @@ final class WorkspaceScanner {
   /** The caller must not use this scanner or its digests after running a local command. */
   void startEarlyScan(Path buildDirectory) {
     try {
-      List<Path> roots = SourceRoots.predictRoots(buildDirectory, options.sourceDirectories());
+      SourceRoots roots = SourceRoots.predictRoots(buildDirectory, options.sourceDirectories());
       earlyScan =
           Optional.of(
               new EarlyScan(
@@ -61,7 +79,7 @@ final class WorkspaceScanner {
     }
   }
 
-  Scan scanRoots(List<Path> roots) throws IOException {
+  Scan scanRoots(SourceRoots roots) throws IOException {
     Optional<EarlyScan> matching = earlyScan.filter(scan -> scan.roots().equals(roots));
     earlyScan = Optional.empty();
     if (matching.isPresent()) {
@@ -74,17 +92,20 @@ final class WorkspaceScanner {
     return scanNow(roots);
   }
 
-  private Scan scanNow(List<Path> roots) throws IOException {
-    Set<Path> excludedPaths = new HashSet<>(List.of(stateDirectory.getPath()));
+  private Scan scanNow(SourceRoots roots) throws IOException {
+    Set<Path> excludedPaths = roots.listUnrelatedPaths();
+    excludedPaths.add(stateDirectory.getPath());
     for (Path path : options.excludedPaths()) {
       excludedPaths.add(path.toRealPath());
     }
     ScannedBlobs blobs = new ScannedBlobs();
-    RootScanner scanner = new RootScanner(digests, excludedPaths, blobs);
+    CredentialFilter filter = new CredentialFilter(stateDirectory.getPath().resolveSibling(""));
+    RootScanner scanner = new RootScanner(digests, excludedPaths, filter, blobs);
     List<FileEntry> entries = new ArrayList<>();
-    for (Path root : roots) {
+    for (Path root : roots.roots()) {
+      filter.checkNamedPath(root);
       entries.add(scanner.scanRoot(root));
     }
-    return new Scan(entries, blobs, scanner.getReferencedBlobs());
+    return new Scan(entries, blobs, scanner.getReferencedBlobs(), filter);
   }
 }

@@ -3,6 +3,7 @@ package dev.freezeframe.client.submission;
 import dev.freezeframe.api.command.CommandRequest;
 import dev.freezeframe.api.run.RunStatus;
 import dev.freezeframe.client.FreezeframeClient;
+import dev.freezeframe.client.storage.CredentialFilter;
 import dev.freezeframe.client.storage.UploadClient;
 import dev.freezeframe.protocol.FileEntry;
 import dev.freezeframe.protocol.files.ScannedBlobs;
@@ -39,14 +40,16 @@ public record TaskRestart(
 
   private String uploadSources(FreezeframeClient client) throws IOException, InterruptedException {
     ScannedBlobs blobs = new ScannedBlobs();
-    TreeScanner scanner = new TreeScanner(blobs);
+    Path directory = Path.of("").toAbsolutePath();
+    CredentialFilter filter = new CredentialFilter(directory);
+    TreeScanner scanner = new TreeScanner(blobs, filter::acceptEntry);
     List<FileEntry> entries = new ArrayList<>();
     for (Map.Entry<String, Path> source : sources.entrySet()) {
+      filter.checkNamedPath(source.getValue());
       entries.add(
           scanner.scanFile(
               source.getValue().toRealPath(), NinjaPaths.canonicalizePath(source.getKey())));
     }
-    return new UploadClient(client.getConnection())
-        .uploadSources(entries, blobs, Path.of("").toAbsolutePath());
+    return new UploadClient(client.getConnection()).uploadSources(entries, blobs, directory);
   }
 }

@@ -3,6 +3,7 @@ package dev.freezeframe.client.ninja;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.freezeframe.client.storage.CredentialFilter;
 import dev.freezeframe.protocol.BuildState;
 import dev.freezeframe.protocol.Bundle;
 import dev.freezeframe.protocol.Digest;
@@ -84,7 +85,7 @@ class RootScannerTest {
   private Set<Digest> scanBlobs() throws IOException {
     FileDigests digests = FileDigests.forNewRun(state.build());
     blobs = new ScannedBlobs();
-    RootScanner scanner = new RootScanner(digests, Set.of(), blobs);
+    RootScanner scanner = new RootScanner(digests, Set.of(), new CredentialFilter(root), blobs);
     Bundle bundle = Bundle.newBuilder().addEntries(scanner.scanRoot(root)).build();
     state.clear().mergeFrom(digests.serializeState());
     assertThat(scanner.getReferencedBlobs()).isEqualTo(FileTrees.listBlobs(bundle, blobs));

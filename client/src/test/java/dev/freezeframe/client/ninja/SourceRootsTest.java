@@ -15,9 +15,41 @@ class SourceRootsTest {
   @TempDir Path directory;
 
   @Test
-  void widensTheGeneratorsSourceDirectoryToItsInputsButNotToSystemFiles() throws IOException {
-    assertThat(selectRoots("project/cmake", "project/lib", "/usr/lib"))
-        .containsExactly("build", "project");
+  void addsTheDirectoriesOfNearbyInputsButNeitherTheirParentNorSystemFiles() throws IOException {
+    assertThat(selectRoots("project/cmake", "project/lib", "tools/bin", "/usr/lib"))
+        .containsExactly("build", "project/cmake", "project/lib", "tools/bin");
+  }
+
+  @Test
+  void takesAVirtualEnvironmentWhole() throws IOException {
+    Files.createFile(createDirectory("venv").resolve("pyvenv.cfg"));
+    assertThat(selectRoots("project", "venv/bin")).containsExactly("build", "project", "venv");
+  }
+
+  @Test
+  void takesOnlyTheNamedFileFromADirectoryAboveTheProject() throws IOException {
+    Path unrelated = createDirectory("unrelated");
+    Path notes = Files.createFile(unrelated.resolveSibling("notes"));
+    Files.createFile(directory.resolve("input"));
+
+    assertThat(selectRoots("project", ".")).containsExactly("build", "input", "project");
+    assertThat(loadRoots().roots()).containsExactly(directory.toRealPath());
+    assertThat(loadRoots().listUnrelatedPaths()).containsExactlyInAnyOrder(unrelated, notes);
+  }
+
+  @Test
+  void handwrittenManifestGetsItsHeadersAndOutputDirectories() throws IOException {
+    for (String name : List.of("bin", "include", "src", "unrelated")) {
+      createDirectory(name);
+    }
+    Files.createFile(directory.resolve("main.c"));
+    Files.createFile(directory.resolve("main.h"));
+    Files.writeString(
+        createDirectory("build").resolve("build.ninja"),
+        "rule r\n  command = cc -I.. -I../include $in\nbuild ../bin/app: r ../main.c ../src/a.c\n");
+
+    assertThat(listUploadedPaths())
+        .containsExactly("bin", "build", "include", "main.c", "main.h", "src");
   }
 
   @Test
@@ -37,7 +69,16 @@ class SourceRootsTest {
       manifest.append(' ').append(createDirectory(inputDirectory).resolve("input"));
     }
     Files.writeString(build.resolve("build.ninja"), manifest);
-    return SourceRoots.selectRoots(BuildGraph.loadGraph(build, "build.ninja"), List.of()).stream()
+    return listUploadedPaths();
+  }
+
+  private SourceRoots loadRoots() throws IOException {
+    return SourceRoots.selectRoots(
+        BuildGraph.loadGraph(createDirectory("build"), "build.ninja"), List.of());
+  }
+
+  private List<String> listUploadedPaths() throws IOException {
+    return loadRoots().uploadedPaths().stream()
         .map(directory.toRealPath()::relativize)
         .map(Path::toString)
         .toList();

@@ -15,23 +15,36 @@ import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
 
 /** Turns files into Merkle trees. Symbolic links are recorded and not followed. Not thread-safe. */
 public final class TreeScanner {
   private final BlobSink sink;
+  private final Predicate<Path> filter;
 
   /** A file that is named by itself and again through its directory is read once. */
   private final Map<Path, FileEntry> scannedEntries = new HashMap<>();
 
   public TreeScanner(BlobSink sink) {
-    this.sink = sink;
+    this(sink, _ -> true);
   }
 
-  /** Returns one entry for each of {@code paths}, which are relative to {@code root}. */
+  /** Omits the files, directories and links that {@code filter} rejects. */
+  public TreeScanner(BlobSink sink, Predicate<Path> filter) {
+    this.sink = sink;
+    this.filter = filter;
+  }
+
+  /**
+   * Returns one entry for each accepted one of {@code paths}, which are relative to {@code root}.
+   */
   public List<FileEntry> scanPaths(Path root, List<String> paths) throws IOException {
     List<FileEntry> entries = new ArrayList<>();
     for (String path : paths) {
-      entries.add(scanFile(root.resolve(path), path));
+      Path file = root.resolve(path);
+      if (filter.test(file)) {
+        entries.add(scanFile(file, path));
+      }
     }
     return entries;
   }

@@ -1,0 +1,104 @@
+package dev.freezeframe.integration;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
+
+import dev.freezeframe.client.ClientConfig;
+import dev.freezeframe.fixture.CommandResult;
+import dev.freezeframe.fixture.TestCluster;
+import dev.freezeframe.fixture.TestRun;
+import dev.freezeframe.fixture.TestWorkflow;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
+
+/** No upload contains what gives access to a cluster, whatever its name. */
+class UploadedCredentialsIT {
+  private static final List<String> UPLOADED_FILES =
+      List.of("./files/settings-ca.pem", "./files/template.json", "./files/transform.c");
+
+  @RegisterExtension
+  static final TestCluster cluster = new TestCluster("--coordinators", 1, "--workers", 2);
+
+  @Test
+  void workflowOmitsCredentialsInItsDirectoriesAndRefusesNamedOnes() throws IOException {
+    TestWorkflow workflow = cluster.createWorkflow();
+    writeFiles(workflow.getDirectory());
+    workflow.addTask("list", "find . -path './*/*' -o -type l > out").inputs(".").outputs("out");
+    TestRun run = workflow.submit();
+    run.waitUntilSucceeded();
+    assertThat(run.readArtifact("out").lines()).hasSameElementsAs(UPLOADED_FILES);
+
+    workflow.addTask("read", "true").inputs("files", "linked/coordinator-1/node.properties");
+    expectRefusal(cluster.runCommand("submit", workflow.writeFile()), "the directory of a node");
+  }
+
+  @Test
+  void restartRefusesACredentialAsASource() throws IOException {
+    TestWorkflow workflow = cluster.createWorkflow();
+    writeFiles(workflow.getDirectory());
+    workflow.addTask("read", "true").inputs("files/transform.c");
+    TestRun run = workflow.submit();
+    run.waitUntilSucceeded();
+
+    Path link = workflow.getDirectory().resolve("files/link");
+    expectRefusal(
+        run.runCommand("restart", "read", "--source", "files/transform.c=" + link),
+        "a client configuration with a token");
+  }
+
+  @Test
+  void ninjaBuildOmitsCredentialsInItsRootsAndRefusesNamedOnes() throws IOException {
+    assumeTrue(NinjaProject.areNamespacesPermitted());
+    NinjaProject project = new NinjaProject(cluster);
+    writeFiles(project.directory());
+    project.writeManifest(
+        """
+        build out: sh
+          c = cd .. && find . -path ./build -prune -o '(' -path './*/*' -o -type l ')' -print > build/out
+        build copy: sh ../files/signing
+          c = cp ../files/signing copy
+        """);
+
+    CommandResult result = project.runNinja("--source-directory", project.directory(), "out");
+
+    assertThat(result.expectSuccess().stderr()).contains("files/settings: a client configuration");
+    assertThat(Files.readAllLines(project.resolveOutput("out"))).hasSameElementsAs(UPLOADED_FILES);
+    expectRefusal(project.runNinja("copy"), "a private key");
+  }
+
+  private static void expectRefusal(CommandResult result, String cause) {
+    assertThat(result.expectExitCode(2).stderr()).contains("cannot upload", cause);
+  }
+
+  /** Writes credentials of every kind, and {@link #UPLOADED_FILES}, which resemble them. */
+  private static void writeFiles(Path directory) throws IOException {
+    Path files = Files.createDirectory(directory.resolve("files"));
+    Path source = cluster.getDirectory();
+    String user = "user-" + directory.getFileName();
+    cluster
+        .getCli()
+        .run("token", "create", user, "--output", files.resolve("settings"))
+        .expectSuccess();
+    Files.writeString(
+        files.resolve("environment"),
+        "TOKEN=" + ClientConfig.load(cluster.getClientConfigFile()).token());
+    Files.copy(source.resolve("join-token"), files.resolve("joining"));
+    Files.copy(source.resolve("coordinator-1/ca-key.pem"), files.resolve("signing"));
+    Files.copy(source.resolve("client.json"), directory.resolve("client.json"));
+    Files.createSymbolicLink(files.resolve("link"), source.resolve("client.json"));
+    Files.createSymbolicLink(directory.resolve("linked"), source);
+    Path node = Files.createDirectory(directory.resolve("node"));
+    for (String name : List.of("ca.pem", "node.properties")) {
+      Files.copy(source.resolve("worker-1").resolve(name), node.resolve(name));
+    }
+    Files.writeString(
+        files.resolve("template.json"),
+        "{\"endpoints\": [], \"token\": \"\", \"ca_certificate\": \"ca.pem\"}");
+    Files.writeString(
+        files.resolve("transform.c"), "int fft_radix4_decimation_in_frequency_butterfly_64;");
+  }
+}
