@@ -3,6 +3,7 @@ package dev.freezeframe.worker.execution;
 import dev.freezeframe.protocol.AttemptId;
 import dev.freezeframe.protocol.AttemptResult;
 import dev.freezeframe.protocol.AttemptSpecification;
+import dev.freezeframe.protocol.Observation;
 import dev.freezeframe.protocol.OverlaySpecification;
 import dev.freezeframe.protocol.Termination;
 import dev.freezeframe.protocol.files.InvalidTreeException;
@@ -176,8 +177,11 @@ final class AttemptSteps {
           Terminations.isSuccess(termination) && workspace.hasOutputs(outputs)
               ? Optional.of(sink -> workspace.collectOutputs(outputs, sink))
               : Optional.empty();
+      Optional<List<Observation>> observations =
+          Terminations.isSuccess(termination) ? workspace.collectObservations() : Optional.empty();
       AttemptResult result =
-          new ResultSaver(attempt, storage.getSaver(), log, endpoint.seal(), collector)
+          new ResultSaver(
+                  attempt, storage.getSaver(), log, endpoint.seal(), collector, observations)
               .saveResult(
                   termination,
                   new BundleSaver.ReplicaHints(

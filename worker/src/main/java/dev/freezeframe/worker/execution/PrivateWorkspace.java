@@ -11,6 +11,7 @@ import dev.freezeframe.protocol.AttemptSpecification;
 import dev.freezeframe.protocol.Digest;
 import dev.freezeframe.protocol.FileEntry;
 import dev.freezeframe.protocol.InputHandle;
+import dev.freezeframe.protocol.Observation;
 import dev.freezeframe.protocol.WorkerAddress;
 import dev.freezeframe.protocol.files.BlobSink;
 import dev.freezeframe.protocol.files.BlobSource;
@@ -20,6 +21,7 @@ import dev.freezeframe.protocol.files.LocalFiles;
 import dev.freezeframe.protocol.files.TreeScanner;
 import dev.freezeframe.protocol.files.TreeWriter;
 import dev.freezeframe.worker.linux.SchedulingPolicy;
+import dev.freezeframe.worker.observation.DeclaredInputs;
 import dev.freezeframe.worker.sandbox.ExposedDirectory;
 import dev.freezeframe.worker.sandbox.SandboxSpecification;
 import java.io.IOException;
@@ -45,6 +47,7 @@ final class PrivateWorkspace implements Workspace {
   private final InputSpace.Share inputSpace;
   private final LinkedInputs linkedInputs;
   private final boolean supportsOverlays;
+  private List<FileEntry> inputEntries = List.of();
 
   PrivateWorkspace(
       Path directory,
@@ -135,6 +138,11 @@ final class PrivateWorkspace implements Workspace {
   }
 
   @Override
+  public Optional<List<Observation>> collectObservations() throws IOException {
+    return Optional.of(DeclaredInputs.observeTrees(inputEntries, store));
+  }
+
+  @Override
   public boolean hasInputLeases() {
     return linkedInputs.hasLeases();
   }
@@ -172,7 +180,8 @@ final class PrivateWorkspace implements Workspace {
           handle.hasInnerPath() ? findSubtree(tree, handle.getInnerPath(), reservation) : tree);
     }
     fetcher.fetchTrees(inputs, earlierConsumers, reservation);
-    return inputs.stream().map(RemoteTree::entry).toList();
+    inputEntries = inputs.stream().map(RemoteTree::entry).toList();
+    return inputEntries;
   }
 
   private void writeInputs(List<FileEntry> inputs, List<String> outputs, TreeWriter writer)

@@ -1,15 +1,19 @@
 package dev.freezeframe.worker.execution;
 
+import dev.freezeframe.action.ObservationTables;
 import dev.freezeframe.protocol.AttemptId;
 import dev.freezeframe.protocol.AttemptResult;
 import dev.freezeframe.protocol.Bundle;
 import dev.freezeframe.protocol.EndpointState;
 import dev.freezeframe.protocol.FileEntry;
 import dev.freezeframe.protocol.Identifiers;
+import dev.freezeframe.protocol.Observation;
+import dev.freezeframe.protocol.ObservationSet;
 import dev.freezeframe.protocol.OutboundState;
 import dev.freezeframe.protocol.Termination;
 import dev.freezeframe.protocol.files.BlobSink;
 import dev.freezeframe.protocol.files.InvalidTreeException;
+import dev.freezeframe.protocol.files.ScannedBlobs;
 import dev.freezeframe.transport.rpc.RpcException;
 import dev.freezeframe.worker.channel.AttemptEndpoint;
 import java.io.IOException;
@@ -18,7 +22,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
 
-/** Stores the outputs and logs of one terminated attempt. */
+/** Stores the outputs, observations and logs of one terminated attempt. */
 final class ResultSaver {
   /** A result must fit in one Raft entry, which travels in a frame of 64 MiB. */
   private static final int MAX_OUTPUT_LIST_MIB = 32;
@@ -28,6 +32,10 @@ final class ResultSaver {
   private final TaskLog log;
   private final AttemptEndpoint.Sealed endpoint;
   private final Optional<OutputCollector> outputs;
+  private final Optional<ObservationSet> observations;
+
+  /** Holds the table of {@link #observations} unless that is inline. */
+  private final ScannedBlobs observationBlobs = new ScannedBlobs();
 
   /** Adds the blobs of a successful attempt's outputs to a sink. */
   interface OutputCollector {
@@ -39,22 +47,29 @@ final class ResultSaver {
       BundleSaver saver,
       TaskLog log,
       AttemptEndpoint.Sealed endpoint,
-      Optional<OutputCollector> outputs) {
+      Optional<OutputCollector> outputs,
+      Optional<List<Observation>> observations)
+      throws IOException {
     this.attempt = attempt;
     this.saver = saver;
     this.log = log;
     this.endpoint = endpoint;
     this.outputs = outputs;
+    this.observations =
+        observations.isEmpty()
+            ? Optional.empty()
+            : Optional.of(
+                ObservationTables.storeObservations(observations.get(), observationBlobs));
   }
 
   /** Retries until a success is on two machines, or a failure on at least one. */
   AttemptResult saveResult(Termination termination, BundleSaver.ReplicaHints hints)
       throws IOException, InterruptedException {
-    if (outputs.isEmpty() && log.getSizeBytes() == 0 && endpoint.logFiles().isEmpty()) {
-      return AttemptResult.newBuilder()
-          .setTermination(termination)
-          .setEndpoint(endpoint.state())
-          .build();
+    if (outputs.isEmpty()
+        && log.getSizeBytes() == 0
+        && endpoint.logFiles().isEmpty()
+        && observations.filter(ObservationSet::hasBlob).isEmpty()) {
+      return createResult(termination).setEndpoint(endpoint.state()).build();
     }
     RetryBackoff backoff = new RetryBackoff(attempt, "save outputs");
     while (true) {
@@ -66,9 +81,15 @@ final class ResultSaver {
     }
   }
 
+  private AttemptResult.Builder createResult(Termination termination) {
+    AttemptResult.Builder result = AttemptResult.newBuilder().setTermination(termination);
+    observations.ifPresent(result::setObservations);
+    return result;
+  }
+
   private AttemptResult saveOnce(Termination termination, BundleSaver.ReplicaHints hints)
       throws IOException, InterruptedException {
-    AttemptResult.Builder result = AttemptResult.newBuilder().setTermination(termination);
+    AttemptResult.Builder result = createResult(termination);
     BundleSaver.BundleContent content = sink -> addBlobs(sink, result);
     try {
       return result.setSaved(saver.saveReplicated(content, hints)).build();
@@ -86,6 +107,10 @@ final class ResultSaver {
     if (outputs.isPresent()) {
       bundle.addAllEntries(outputs.get().collectOutputs(sink));
       checkOutputListSize(bundle.build());
+    }
+    if (result.getObservations().hasBlob()) {
+      bundle.addBlobs(
+          sink.addContent(observationBlobs.readContent(result.getObservations().getBlob())));
     }
     if (log.getSizeBytes() > 0) {
       result.setLog(sink.addFile(log.getFile(), log.getSizeBytes()));

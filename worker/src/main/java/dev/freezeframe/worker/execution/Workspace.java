@@ -2,6 +2,7 @@ package dev.freezeframe.worker.execution;
 
 import dev.freezeframe.protocol.AttemptSpecification;
 import dev.freezeframe.protocol.FileEntry;
+import dev.freezeframe.protocol.Observation;
 import dev.freezeframe.protocol.files.BlobSink;
 import dev.freezeframe.worker.linux.SchedulingPolicy;
 import dev.freezeframe.worker.sandbox.ExposedDirectory;
@@ -10,6 +11,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 
 /** How an attempt's inputs become files, and how its files become outputs. Methods block. */
 interface Workspace {
@@ -40,6 +42,11 @@ interface Workspace {
    */
   default long estimateOutputBytes(List<String> outputs) {
     return 0;
+  }
+
+  /** Returns what the command has read, if all of that is known. */
+  default Optional<List<Observation>> collectObservations() throws IOException {
+    return Optional.empty();
   }
 
   /** Returns whether a writer of an input would wait for {@link #removeLeasedInputs}. */
