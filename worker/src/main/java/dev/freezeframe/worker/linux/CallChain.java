@@ -43,7 +43,7 @@ final class CallChain {
   private static final long STACK_SIZE_OFFSET = 32;
   private static final long ALIGNMENT_BYTES = 16;
 
-  /** Holds a signal frame, since the child has the JVM's handlers until it executes a program. */
+  /** Far more than the called functions use. */
   private static final long STACK_BYTES = 32 * 1024;
 
   /** More than {@code makecontext} writes at the top of a stack. */
@@ -61,6 +61,7 @@ final class CallChain {
   private final long errnoAddress = Libc.callFunction(ERRNO_LOCATION);
   private final List<Call> calls = new ArrayList<>();
   private final List<Check> checks = new ArrayList<>();
+  private int blockedCallCount;
   private boolean errnoCleared;
 
   CallChain(Arena arena) {
@@ -73,6 +74,14 @@ final class CallChain {
   /** Returns the arena for the calls' arguments, which must outlive the child. */
   Arena getArena() {
     return arena;
+  }
+
+  /**
+   * Makes the child unblock all signals after the calls so far, which must have reset its handlers.
+   * A handler would act on the memory of the JVM, as if the JVM had received the signal.
+   */
+  void unblockSignals() {
+    blockedCallCount = calls.size();
   }
 
   /** Adds a call whose failure is ignored. */
@@ -131,8 +140,14 @@ final class CallChain {
    * @param pid receives the child's PID before the child starts
    */
   void runChildProcess(MemorySegment pid) throws ErrnoException {
-    if ((int) Libc.callFunction(CLONE, createCloneArguments(0, pid)) < 0) {
-      throw new ErrnoException("cannot create a process", Libc.getErrno());
+    long[] arguments = createCloneArguments(0, pid);
+    SignalMask threadMask = SignalMask.ASYNCHRONOUS.applyToCurrentThread();
+    try {
+      if ((int) Libc.callFunction(CLONE, arguments) < 0) {
+        throw new ErrnoException("cannot create a process", Libc.getErrno());
+      }
+    } finally {
+      threadMask.applyToCurrentThread();
     }
   }
 
@@ -141,12 +156,20 @@ final class CallChain {
     addUncheckedCall(EXIT, 0);
     MemorySegment contexts = arena.allocate(CONTEXT_BYTES * calls.size(), ALIGNMENT_BYTES);
     MemorySegment stack = arena.allocate(STACK_BYTES + FRAME_BYTES * calls.size(), ALIGNMENT_BYTES);
-    for (int index = 0; index < calls.size(); index++) {
-      // Each call starts higher in the stack, so it overwrites only the frames of earlier calls.
-      initializeContext(
-          contexts.asSlice(index * CONTEXT_BYTES, CONTEXT_BYTES),
-          stack.asSlice(0, STACK_BYTES + FRAME_BYTES * (index + 1)),
-          calls.get(index));
+    SignalMask threadMask = SignalMask.ASYNCHRONOUS.applyToCurrentThread();
+    try {
+      for (int index = 0; index < calls.size(); index++) {
+        if (index == blockedCallCount) {
+          SignalMask.EMPTY.applyToCurrentThread();
+        }
+        // Each call starts higher in the stack, so it overwrites only the frames of earlier calls.
+        initializeContext(
+            contexts.asSlice(index * CONTEXT_BYTES, CONTEXT_BYTES),
+            stack.asSlice(0, STACK_BYTES + FRAME_BYTES * (index + 1)),
+            calls.get(index));
+      }
+    } finally {
+      threadMask.applyToCurrentThread();
     }
     return new long[] {
       SETCONTEXT.address(),

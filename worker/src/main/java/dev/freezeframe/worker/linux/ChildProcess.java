@@ -4,6 +4,7 @@ import static java.lang.foreign.ValueLayout.JAVA_INT;
 
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
+import java.util.List;
 import java.util.function.Consumer;
 
 /** A child of this process. Its PID cannot be reused before {@link #reap}. */
@@ -17,6 +18,17 @@ public final class ChildProcess {
     this.pid = pid;
     this.pidDescriptor = new Descriptor(SystemCall.PIDFD_OPEN.invoke(pid));
     this.reapListener = reapListener;
+  }
+
+  /**
+   * Takes {@code processes} in the order of their start and ends them in reverse, because PID 1
+   * cannot exit before the rest of its namespace is reaped.
+   */
+  static void killAndReap(List<ChildProcess> processes) throws ErrnoException {
+    for (ChildProcess process : processes.reversed()) {
+      process.kill();
+      process.reap();
+    }
   }
 
   public int getPid() {

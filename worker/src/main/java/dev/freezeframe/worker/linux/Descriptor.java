@@ -20,6 +20,9 @@ public final class Descriptor implements AutoCloseable {
   private static final int CREATION_MODE = 0666;
   private static final int MFD_CLOEXEC = 1;
   private static final int F_DUPFD_CLOEXEC = 1030;
+  private static final int F_OFD_SETLK = 37;
+  private static final int F_WRLCK = 1;
+  private static final int F_UNLCK = 2;
   private static final int LOCK_SH = 1;
   private static final int LOCK_EX = 2;
   private static final int LOCK_NB = 4;
@@ -176,6 +179,26 @@ public final class Descriptor implements AutoCloseable {
     long result =
         SystemCall.FLOCK.tryInvoke(getNumber(), (exclusive ? LOCK_EX : LOCK_SH) | LOCK_NB);
     return result != -ErrnoException.EAGAIN && SystemCall.FLOCK.checkResult(result) == 0;
+  }
+
+  /**
+   * Locks the bytes from {@code start} up to, but excluding, {@code end} until this descriptor and
+   * its duplicates are closed, and returns whether that succeeded.
+   */
+  boolean tryLockRange(long start, long end) {
+    return trySetRangeLock(F_WRLCK, start, end);
+  }
+
+  void unlockRange(long start, long end) {
+    trySetRangeLock(F_UNLCK, start, end);
+  }
+
+  private boolean trySetRangeLock(int type, long start, long end) {
+    try (Arena arena = Arena.ofConfined()) {
+      // A little-endian struct flock: the type and SEEK_SET, the start, the length and the PID.
+      MemorySegment lock = arena.allocateFrom(JAVA_LONG, type, start, end - start, 0);
+      return SystemCall.FCNTL.tryInvoke(getNumber(), F_OFD_SETLK, lock.address()) == 0;
+    }
   }
 
   /** Returns a duplicate whose number is at least {@code minimumNumber}. */

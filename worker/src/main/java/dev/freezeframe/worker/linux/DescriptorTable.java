@@ -10,7 +10,10 @@ public final class DescriptorTable {
   /** Enough for thousands of connections and a link's inputs, and 512 KiB of kernel memory. */
   private static final int MAX_ENTRY_COUNT = 65_536;
 
-  private static final int RLIMIT_NOFILE = 7;
+  static final int RLIMIT_NOFILE = 7;
+
+  /** The values of {@code RLIMIT_NOFILE}. */
+  record Limits(long soft, long hard) {}
 
   private DescriptorTable() {}
 
@@ -28,10 +31,14 @@ public final class DescriptorTable {
    * Returns the size that {@link #reserveEntries} gives the table, within the limit on open files.
    */
   static int getEntryCount() {
+    return Math.clamp(readLimits().soft(), 1, MAX_ENTRY_COUNT);
+  }
+
+  static Limits readLimits() {
     try (Arena arena = Arena.ofConfined()) {
       MemorySegment limits = arena.allocate(JAVA_LONG, 2);
       SystemCall.PRLIMIT64.tryInvoke(0, RLIMIT_NOFILE, 0, limits.address());
-      return Math.clamp(limits.get(JAVA_LONG, 0), 1, MAX_ENTRY_COUNT);
+      return new Limits(limits.getAtIndex(JAVA_LONG, 0), limits.getAtIndex(JAVA_LONG, 1));
     }
   }
 }

@@ -20,7 +20,7 @@ import java.util.concurrent.CompletionException;
  * code that uses the JVM's descriptors: it must not log, load a class from the class path, start a
  * thread or call a listener.
  */
-public final class ParentThread {
+public final class ParentThread implements AutoCloseable {
   private static final int FIRST_NONSTANDARD_DESCRIPTOR = 3;
   private static final int CLOSE_RANGE_UNSHARE = 2;
   private static final int AF_UNIX = 1;
@@ -34,17 +34,20 @@ public final class ParentThread {
   private static final int SIGKILL = Signal.KILL.getNumber();
 
   /** Has no dependent actions, which would run on the parent thread. */
-  private final CompletableFuture<List<ChildProcess>> result = new CompletableFuture<>();
+  private final CompletableFuture<Boolean> started = new CompletableFuture<>();
+
+  private final CompletableFuture<Boolean> sessionCreated = new CompletableFuture<>();
+  private final CompletableFuture<Boolean> closed = new CompletableFuture<>();
 
   private volatile List<ChildProcess> processes = List.of();
 
   private ParentThread() {}
 
   /**
-   * Calls {@link SpawnOperation#startPrograms} on a new parent thread, which exits when the last of
-   * {@code programs} does.
+   * Calls {@link SpawnOperation#startPrograms} on a new parent thread, which exits when the result
+   * is closed.
    */
-  public static List<ChildProcess> startPrograms(
+  public static ParentThread startPrograms(
       SpawnOperation operation, SpawnActions.Source setup, List<SpawnActions.Source> programs)
       throws IOException {
     var parent = new ParentThread();
@@ -57,18 +60,44 @@ public final class ParentThread {
       // The JVM reports a limit on processes in this way.
       throw new IOException("cannot create a thread: " + e.getMessage(), e);
     }
-    return parent.waitForStart();
+    parent.waitForStart();
+    return parent;
   }
 
-  private List<ChildProcess> waitForStart() throws IOException {
+  /** Returns the processes, in the order of their programs. */
+  public List<ChildProcess> getProcesses() {
+    return processes;
+  }
+
+  /**
+   * Exempts the last process, which must not have been reaped, from the kill if it has come to lead
+   * a session. Its group is orphaned already, and its exit would orphan the others in that session.
+   */
+  public void spareSessionLeader() {
+    int pid = processes.getLast().getPid();
+    if (SystemCall.GETSID.tryInvoke(pid) == pid) {
+      sessionCreated.complete(true);
+    }
+  }
+
+  /** Also closes this thread. */
+  public void killAndReap() throws ErrnoException {
+    close();
+    ChildProcess.killAndReap(processes);
+  }
+
+  /** Ends the thread, and thereby kills the process groups. */
+  @Override
+  public void close() {
+    closed.complete(true);
+    sessionCreated.complete(false);
+  }
+
+  private void waitForStart() throws IOException {
     try {
-      return result.join();
+      started.join();
     } catch (CompletionException e) {
-      // In reverse, because PID 1 cannot exit before the rest of its namespace is reaped.
-      for (ChildProcess process : processes.reversed()) {
-        process.kill();
-        process.reap();
-      }
+      killAndReap();
       throw e.getCause() instanceof IOException cause ? cause : new IOException(e);
     }
   }
@@ -81,13 +110,16 @@ public final class ParentThread {
       unshareDescriptorTable();
       killGroupAtExit(SystemCall.GETPGID.invoke(pid), arena);
       // The process may yet become a group leader, as it does by executing timeout(1).
-      killGroupAtExit(pid, arena);
-      int pidDescriptorNumber = (int) SystemCall.PIDFD_OPEN.invoke(pid);
-      MemorySegment request = arena.allocateFrom(JAVA_INT, pidDescriptorNumber, Descriptor.POLLIN);
-      result.complete(processes);
-      SystemCall.PPOLL.invoke(request.address(), 1);
+      int[] leaderSockets = killGroupAtExit(pid, arena);
+      started.complete(true);
+      if (sessionCreated.join()) {
+        for (int socket : leaderSockets) {
+          SystemCall.FCNTL.invoke(socket, F_SETFL, 0);
+        }
+      }
+      closed.join();
     } catch (IOException | RuntimeException e) {
-      result.completeExceptionally(e);
+      started.completeExceptionally(e);
     }
   }
 
@@ -101,8 +133,11 @@ public final class ParentThread {
     }
   }
 
-  /** The kernel holds a reference to {@code groupId}, so a reuse of the number is harmless. */
-  private static void killGroupAtExit(long groupId, Arena arena) throws ErrnoException {
+  /**
+   * Returns the sockets. The kernel holds a reference to {@code groupId}, so a reuse of the number
+   * is harmless.
+   */
+  private static int[] killGroupAtExit(long groupId, Arena arena) throws ErrnoException {
     MemorySegment sockets = arena.allocate(JAVA_INT, 2);
     SystemCall.SOCKETPAIR.invoke(AF_UNIX, SOCK_STREAM, 0, sockets.address());
     // Whichever socket is closed first triggers the signal of the other.
@@ -111,5 +146,6 @@ public final class ParentThread {
       SystemCall.FCNTL.invoke(socket, F_SETSIG, SIGKILL);
       SystemCall.FCNTL.invoke(socket, F_SETFL, O_ASYNC);
     }
+    return sockets.toArray(JAVA_INT);
   }
 }

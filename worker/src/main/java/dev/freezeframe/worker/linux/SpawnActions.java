@@ -68,8 +68,7 @@ public final class SpawnActions {
   }
 
   public void setTag(long tag) {
-    long limits = chain.getArena().allocateFrom(JAVA_LONG, tag, tag).address();
-    addCall("set RLIMIT_LOCKS", SystemCall.PRLIMIT64, 0, ProcessTags.RLIMIT_LOCKS, limits, 0);
+    setLimits("RLIMIT_LOCKS", ProcessTags.RLIMIT_LOCKS, tag, tag);
   }
 
   /**
@@ -93,6 +92,15 @@ public final class SpawnActions {
   public void createMountAndPidNamespaces() throws IOException {
     addCall("create mount and PID namespaces", SystemCall.UNSHARE, CLONE_NEWNS | CLONE_NEWPID);
     addMountCall("change the propagation of /", "none", Path.of("/"), "", MS_REC | MS_SLAVE, "");
+  }
+
+  /**
+   * Makes the process's PID namespace, whose procfs must be mounted, continue at {@code pid}.
+   *
+   * @param freeDescriptorNumber the lowest descriptor number that is not in use
+   */
+  public void setNextPid(int pid, int freeDescriptorNumber) throws IOException {
+    writeFile("/proc/sys/kernel/ns_last_pid", Integer.toString(pid - 1), freeDescriptorNumber);
   }
 
   /** Enters the mount and PID namespaces, and optionally the user namespace, of a pidfd. */
@@ -188,10 +196,24 @@ public final class SpawnActions {
     addCall("create a process group", SystemCall.SETPGID, 0, 0);
   }
 
+  void setDescriptorLimits(DescriptorTable.Limits limits) {
+    setLimits("RLIMIT_NOFILE", DescriptorTable.RLIMIT_NOFILE, limits.soft(), limits.hard());
+  }
+
+  /** Has no effect if it would raise the priority and the process is not permitted to. */
+  void trySetNiceValue(long niceValue) {
+    chain.addUncheckedCall(
+        SystemCall.FUNCTION,
+        SystemCall.SETPRIORITY.prependNumber(SchedulingPolicy.PRIO_PROCESS, 0, niceValue));
+  }
+
+  /** Cannot fail for a signal whose action can be changed. */
   void setSignalIgnored(int signalNumber, boolean ignored) {
     // The handler, which is SIG_IGN or SIG_DFL, and then the flags, the restorer and the mask.
     long action = chain.getArena().allocateFrom(JAVA_LONG, ignored ? 1 : 0, 0, 0, 0).address();
-    addCall("set a signal's action", SystemCall.RT_SIGACTION, signalNumber, action, 0, Long.BYTES);
+    chain.addUncheckedCall(
+        SystemCall.FUNCTION,
+        SystemCall.RT_SIGACTION.prependNumber(signalNumber, action, 0, Long.BYTES));
   }
 
   /**
@@ -213,6 +235,11 @@ public final class SpawnActions {
         allocateString(text),
         text.length());
     addCall("close " + path, SystemCall.CLOSE, freeDescriptorNumber);
+  }
+
+  private void setLimits(String name, int resource, long softLimit, long hardLimit) {
+    long limits = chain.getArena().allocateFrom(JAVA_LONG, softLimit, hardLimit).address();
+    addCall("set " + name, SystemCall.PRLIMIT64, 0, resource, limits, 0);
   }
 
   private static String formatIdMap(int id) {

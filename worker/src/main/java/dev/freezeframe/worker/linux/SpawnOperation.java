@@ -1,7 +1,6 @@
 package dev.freezeframe.worker.linux;
 
 import static java.lang.foreign.ValueLayout.JAVA_INT;
-import static java.lang.foreign.ValueLayout.JAVA_LONG;
 
 import java.io.IOException;
 import java.lang.foreign.Arena;
@@ -9,20 +8,14 @@ import java.lang.foreign.MemorySegment;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.stream.IntStream;
 
 /**
  * Starts programs that share a new process group and what a short-lived setup process has prepared,
- * such as namespaces. They become children of the JVM, with no ignored or blocked signals.
+ * such as namespaces. They become children of the JVM, with no ignored or blocked signals, and with
+ * the descriptor limit and nice value that the JVM was started with.
  */
 public final class SpawnOperation implements AutoCloseable {
   private static final int CLONE_PARENT = 0x8000;
-  private static final int SIG_SETMASK = 2;
-  private static final long SIG_IGN = 1;
-
-  /** The JVM never changes these, and executing a program resets all other signals. */
-  private static final List<Integer> IGNORED_SIGNALS =
-      IntStream.rangeClosed(1, Long.SIZE).filter(SpawnOperation::isIgnored).boxed().toList();
 
   /**
    * Half of a sandbox's setup timeout, so that a setup that has waited can still succeed. After it,
@@ -79,17 +72,12 @@ public final class SpawnOperation implements AutoCloseable {
   public List<ChildProcess> startPrograms(
       SpawnActions.Source setup, List<SpawnActions.Source> programs) throws IOException {
     try (Arena arena = Arena.ofConfined()) {
-      MemorySegment signalMask = arena.allocate(JAVA_LONG);
-      SystemCall.RT_SIGPROCMASK.invoke(
-          SIG_SETMASK, arena.allocate(JAVA_LONG).address(), signalMask.address(), Long.BYTES);
       MemorySegment pids = arena.allocate(JAVA_INT, programs.size());
       try (DescriptorCopies.Copy copy = DESCRIPTOR_COPIES.beginCopy()) {
         CallChain chain = createChain(arena, copy, setup, programs, pids);
         checkNotAborted();
         chain.runChildProcess(setupPid);
         return adoptPrograms(chain, pids.toArray(JAVA_INT));
-      } finally {
-        SystemCall.RT_SIGPROCMASK.invoke(SIG_SETMASK, signalMask.address(), 0, Long.BYTES);
       }
     }
   }
@@ -117,11 +105,14 @@ public final class SpawnOperation implements AutoCloseable {
       throws IOException {
     var chain = new CallChain(arena);
     var actions = new SpawnActions(chain);
+    InheritedAttributes.resetSignals(actions);
+    chain.unblockSignals();
     actions.createProcessGroup();
     // Before anything that can hang, or the worker's pipes and locks would outlive the worker.
     actions.rearrangeDescriptors(descriptors.stream().map(Descriptor::getNumber).toList());
     chain.addMemoryFill(copy.getClosedFlag(), 1);
-    IGNORED_SIGNALS.forEach(signal -> actions.setSignalIgnored(signal, /* ignored= */ false));
+    InheritedAttributes.restoreDescriptorLimit(actions);
+    InheritedAttributes.restoreNiceValue(actions);
     setup.addActions(actions);
     for (int index = 0; index < programs.size(); index++) {
       var programChain = new CallChain(arena);
@@ -144,16 +135,14 @@ public final class SpawnOperation implements AutoCloseable {
     } catch (IOException e) {
       // The processes may still use the chain's memory, which must not be freed before they exit.
       killSetupGroup();
-      // A program may have left that group.
-      IntStream.of(pids).filter(pid -> pid > 0).forEach(Signal.KILL::sendToPid);
-      // In reverse, because PID 1 cannot exit before the rest of its namespace is reaped.
-      for (int index = pids.length - 1; index >= 0; index--) {
-        if (index < processes.size()) {
-          processes.get(index).reap();
-        } else if (pids[index] > 0) {
+      for (int index = pids.length - 1; index >= processes.size(); index--) {
+        if (pids[index] > 0) {
+          // The program may have left that group.
+          Signal.KILL.sendToPid(pids[index]);
           SystemCall.WAIT4.tryInvoke(pids[index]);
         }
       }
+      ChildProcess.killAndReap(processes);
       throw e;
     } finally {
       SystemCall.WAIT4.tryInvoke(takeSetupPid());
@@ -171,14 +160,6 @@ public final class SpawnOperation implements AutoCloseable {
     int pid = setupPid.get(JAVA_INT, 0);
     setupPid.set(JAVA_INT, 0, 0);
     return pid;
-  }
-
-  private static boolean isIgnored(int signalNumber) {
-    try (Arena arena = Arena.ofConfined()) {
-      MemorySegment action = arena.allocate(JAVA_LONG, 4);
-      SystemCall.RT_SIGACTION.tryInvoke(signalNumber, 0, action.address(), Long.BYTES);
-      return action.get(JAVA_LONG, 0) == SIG_IGN;
-    }
   }
 
   @Override

@@ -48,6 +48,7 @@ public final class AttachedCommand implements Closeable {
     for (ChildProcess process : processes.listProcesses()) {
       statuses.add(process.reap());
     }
+    processes.parent().close();
     if (processes.init().isEmpty()) {
       ProcessTags.killProcesses(otherTag -> otherTag == tag);
     }

@@ -5,6 +5,7 @@ import dev.freezeframe.worker.freezer.Freezer;
 import dev.freezeframe.worker.freezer.KernelWaits;
 import dev.freezeframe.worker.freezer.SignalFreezer;
 import dev.freezeframe.worker.linux.ChildProcess;
+import dev.freezeframe.worker.linux.ParentThread;
 import dev.freezeframe.worker.linux.ProcessTable;
 import dev.freezeframe.worker.linux.ReadBuffer;
 import dev.freezeframe.worker.linux.SchedulingPolicy;
@@ -265,7 +266,7 @@ final class LinuxSandbox implements Sandbox {
     ChildProcess main = result.main();
     processes = Optional.of(new Processes(main, result.init(), scope));
     phase = Phase.GATED;
-    supervisor.getLoop().watchExit(main, () -> handleMainExit(main, scope));
+    supervisor.getLoop().watchExit(main, () -> handleMainExit(main, result.parent(), scope));
     if (killRequested) {
       killProcesses();
     } else {
@@ -339,7 +340,8 @@ final class LinuxSandbox implements Sandbox {
     cancelStop();
   }
 
-  private void handleMainExit(ChildProcess main, ProcessScope scope) throws IOException {
+  private void handleMainExit(ChildProcess main, ParentThread parent, ProcessScope scope)
+      throws IOException {
     beginExit();
     processes = Optional.empty();
     WaitStatus status = main.reap();
@@ -348,6 +350,7 @@ final class LinuxSandbox implements Sandbox {
             status.isSignaled()
                 ? new SandboxExit.Signaled(status.getSignal())
                 : new SandboxExit.Exited(status.getExitCode()));
+    parent.close();
     scope.killRemainingProcesses(() -> finishExit(scope, exit));
   }
 

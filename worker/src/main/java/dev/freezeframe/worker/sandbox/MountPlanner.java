@@ -120,8 +120,8 @@ final class MountPlanner implements AutoCloseable {
   }
 
   /**
-   * Each JVM locks a file that is named after its PID. PIDs repeat across namespaces, and a JVM
-   * that finds its file locked prints a warning to standard output, which may be an artifact.
+   * Each JVM keeps a file that is named after its PID, and deletes those of the processes that it
+   * cannot see, which are all that run in other namespaces.
    */
   private static void isolateJvmStatistics(MountTable table) {
     if (Files.isDirectory(JVM_STATISTICS_DIRECTORY, LinkOption.NOFOLLOW_LINKS)

@@ -27,22 +27,19 @@ final class SandboxSetup implements AutoCloseable {
       Executors.newCachedThreadPool(Thread.ofPlatform().name("sandbox-setup").daemon().factory());
 
   /**
-   * The started processes, which the caller must reap.
+   * The started processes, which the caller must reap before it closes {@code parent}.
    *
    * @param init PID 1 of the sandbox, if the setup created namespaces
    * @param main the process that becomes the command's shell
    */
-  record Result(Optional<ChildProcess> init, ChildProcess main) {
+  record Result(Optional<ChildProcess> init, ChildProcess main, ParentThread parent) {
     /** Lists {@code main} first, because {@code init} cannot exit before that is reaped. */
     List<ChildProcess> listProcesses() {
       return Stream.concat(Stream.of(main), init.stream()).toList();
     }
 
     void killAndReap() throws IOException {
-      for (ChildProcess process : listProcesses()) {
-        process.kill();
-        process.reap();
-      }
+      parent.killAndReap();
     }
   }
 
@@ -122,16 +119,18 @@ final class SandboxSetup implements AutoCloseable {
 
   private Result startProcesses(Actions actions, Optional<Path> cgroupProcessList)
       throws IOException {
-    List<ChildProcess> processes;
+    ParentThread parent;
     try (operation) {
       operation.waitForDescriptorCopies();
-      processes =
+      parent =
           ParentThread.startPrograms(
               operation,
               actions.setup(),
               Stream.concat(actions.init().stream(), Stream.of(actions.main())).toList());
     }
-    var started = new Result(actions.init().map(_ -> processes.getFirst()), processes.getLast());
+    List<ChildProcess> processes = parent.getProcesses();
+    var started =
+        new Result(actions.init().map(_ -> processes.getFirst()), processes.getLast(), parent);
     if (cgroupProcessList.isPresent()) {
       try (var file = Descriptor.openFile(cgroupProcessList.get(), Descriptor.Access.WRITE)) {
         file.writeFully(Integer.toString(started.main().getPid()).getBytes(UTF_8));

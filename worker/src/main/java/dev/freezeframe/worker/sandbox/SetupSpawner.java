@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.freezeframe.worker.linux.ChildProcess;
 import dev.freezeframe.worker.linux.Descriptor;
+import dev.freezeframe.worker.linux.PidRanges;
 import dev.freezeframe.worker.linux.ProcessSpawner;
 import dev.freezeframe.worker.linux.SpawnActions;
 import dev.freezeframe.worker.linux.SpawnOperation;
@@ -32,7 +33,8 @@ final class SetupSpawner implements AutoCloseable {
   private static final int COMMAND_FILE_NUMBER = 4;
   private static final int NULL_DEVICE_NUMBER = 5;
   private static final int INIT_LINK_NUMBER = 6;
-  private static final int DESCRIPTOR_COUNT = 7;
+  private static final int PID_RANGE_LOCK_NUMBER = 7;
+  private static final int DESCRIPTOR_COUNT = 8;
 
   /**
    * Precedes the command and waits at the gate. A shell of its own would cost another exec, and a
@@ -45,14 +47,19 @@ final class SetupSpawner implements AutoCloseable {
    * How a command gets into its namespaces.
    *
    * @param initLink the liveness pipe for a new PID 1, or the pidfd of an existing one
+   * @param pidRangeLock what a new PID 1 keeps open to reserve the PIDs of its namespace
    * @param setup creates or joins the namespaces
    * @param init the actions of PID 1, if the namespaces are new
    */
   private record NamespaceEntry(
-      Descriptor initLink, SpawnActions.Source setup, Optional<SpawnActions.Source> init) {}
+      Descriptor initLink,
+      Descriptor pidRangeLock,
+      SpawnActions.Source setup,
+      Optional<SpawnActions.Source> init) {}
 
   private final ProcessSpawner spawner;
   private final Optional<MountPlanner> mountPlanner;
+  private final PidRanges pidRanges = PidRanges.create();
   private final Descriptor.Pipe livenessPipe;
   private final Descriptor nullDevice;
   private final String catProgram = ProcessSpawner.findProgram("cat");
@@ -92,23 +99,35 @@ final class SetupSpawner implements AutoCloseable {
       long tag,
       Optional<Path> cgroupProcessList)
       throws IOException {
-    NamespaceEntry entry = new NamespaceEntry(nullDevice, _ -> {}, Optional.empty());
-    if (mountPlanner.isPresent()) {
-      MountTable mounts = mountPlanner.get().planMounts(specification);
-      entry =
-          new NamespaceEntry(
-              livenessPipe.readEnd(),
-              this::createNamespaces,
-              Optional.of(actions -> runInit(actions, mounts)));
+    if (mountPlanner.isEmpty()) {
+      var entry = new NamespaceEntry(nullDevice, nullDevice, _ -> {}, Optional.empty());
+      return startSetup(entry, specification, streams, tag, cgroupProcessList);
     }
-    return startSetup(entry, specification, streams, tag, cgroupProcessList);
+    MountTable mounts = mountPlanner.get().planMounts(specification);
+    Descriptor pidRangeLock = PidRanges.openLock();
+    // The actions are recorded on the sandbox's new parent thread, as the allocation requires.
+    SpawnActions.Source init =
+        actions -> runInit(actions, mounts, pidRanges.allocateRange(pidRangeLock));
+    var entry =
+        new NamespaceEntry(
+            livenessPipe.readEnd(), pidRangeLock, this::createNamespaces, Optional.of(init));
+    try {
+      SandboxSetup setup = startSetup(entry, specification, streams, tag, cgroupProcessList);
+      setup.addCompletionListener(pidRangeLock::close);
+      return setup;
+    } catch (IOException e) {
+      pidRangeLock.close();
+      throw e;
+    }
   }
 
   /** Sets up a further command in the namespaces of {@code init}. */
   SandboxSetup joinSandbox(
       ChildProcess init, SandboxSpecification specification, StandardStreams streams, long tag)
       throws IOException {
-    var entry = new NamespaceEntry(init.getDescriptor(), this::joinNamespaces, Optional.empty());
+    var entry =
+        new NamespaceEntry(
+            init.getDescriptor(), nullDevice, this::joinNamespaces, Optional.empty());
     return startSetup(entry, specification, streams, tag, Optional.empty());
   }
 
@@ -128,9 +147,12 @@ final class SetupSpawner implements AutoCloseable {
   }
 
   /** Only a process inside the PID namespace can mount its procfs, so PID 1 does all mounts. */
-  private void runInit(SpawnActions actions, MountTable mounts) throws IOException {
-    actions.rearrangeDescriptors(List.of(INIT_LINK_NUMBER, NULL_DEVICE_NUMBER, NULL_DEVICE_NUMBER));
+  private void runInit(SpawnActions actions, MountTable mounts, int firstPid) throws IOException {
+    List<Integer> descriptorNumbers =
+        List.of(INIT_LINK_NUMBER, NULL_DEVICE_NUMBER, NULL_DEVICE_NUMBER, PID_RANGE_LOCK_NUMBER);
+    actions.rearrangeDescriptors(descriptorNumbers);
     mounts.addActions(actions);
+    actions.setNextPid(firstPid, descriptorNumbers.size());
     actions.ignoreChildExits();
     // The exit of PID 1 kills the namespace. The signal precedes the end of the pipe, which
     // covers a worker that has died already.
@@ -181,7 +203,8 @@ final class SetupSpawner implements AutoCloseable {
               gate.readEnd(),
               commandFile == null ? nullDevice : commandFile,
               nullDevice,
-              entry.initLink());
+              entry.initLink(),
+              entry.pidRangeLock());
       return new SandboxSetup(
           new SpawnOperation(spawner, descriptors),
           gate,

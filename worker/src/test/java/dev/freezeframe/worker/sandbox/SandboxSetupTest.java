@@ -24,6 +24,8 @@ import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Setups that fail or hang after their first program has started, and the gate. */
 class SandboxSetupTest {
@@ -146,6 +148,20 @@ class SandboxSetupTest {
     assertThat(listTaggedPids()).isEmpty();
   }
 
+  /** With the JVM's handlers, each of these signals would end or disturb the JVM instead. */
+  @ParameterizedTest
+  @ValueSource(strings = {"HUP", "INT", "TERM", "USR2", "PIPE"})
+  void signalEndsOnlyTheSetup(String signal) throws Exception {
+    try (SandboxSetup setup = startSetup(LauncherFixture.TIMEOUT, createHangingActions())) {
+      LauncherFixture.waitUntil(() -> listTaggedPids().size() == 3);
+
+      LauncherFixture.sendSignal(signal, -ProcessTable.readGroupId(listTaggedPids().getFirst()));
+
+      assertThatThrownBy(setup::waitForResult).hasMessageContaining("killed");
+    }
+    assertThat(listTaggedPids()).isEmpty();
+  }
+
   @Test
   void loadsNoLibraryOfTheTaskBeforeTheGateOpens() throws Exception {
     Path log = directory.resolve("log");
@@ -179,6 +195,7 @@ class SandboxSetupTest {
       setup.openGate();
 
       assertThat(main.reap().isSuccess()).isTrue();
+      setup.waitForResult().parent().close();
       assertThat(log).content().contains("cannot be preloaded").contains("/missing.so was set");
     }
   }

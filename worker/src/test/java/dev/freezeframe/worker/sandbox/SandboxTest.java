@@ -11,6 +11,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.locks.LockSupport;
@@ -191,6 +192,34 @@ class SandboxTest {
     Files.createFile(task.directory().resolve("finish"));
     assertThat(task.waitForOutput()).isEmpty();
     assertThat(pids).noneMatch(LauncherFixture::isAlive);
+  }
+
+  @Test
+  void givesNoTwoProcessesOfTwoWorkersTheSamePid(@TempDir Path otherDirectory) throws Exception {
+    String command =
+        "echo $$; for _ in $(seq 20); do sh -c 'echo $$'; done; until [ -e finish ]; do echo >>heartbeat; sleep 0.05; done";
+    List<TestTask> tasks = new ArrayList<>();
+    List<String> pids = new ArrayList<>();
+    try (var otherFixture = new LauncherFixture(otherDirectory, kind)) {
+      for (int index = 0; index < 4; index++) {
+        Collections.addAll(tasks, fixture.launchTask(command), otherFixture.launchTask(command));
+      }
+      tasks.forEach(TestTask::waitForHeartbeat);
+      for (TestTask task : tasks) {
+        Files.createFile(task.directory().resolve("finish"));
+        pids.addAll(task.waitForOutput().lines().toList());
+      }
+    }
+    assertThat(pids).hasSize(8 * 21).doesNotHaveDuplicates();
+  }
+
+  @Test
+  void givesSuccessiveShellsDifferentPids() throws Exception {
+    List<String> pids = new ArrayList<>();
+    for (int index = 0; index < 20; index++) {
+      pids.add(fixture.launchTask("echo $$").waitForOutput());
+    }
+    assertThat(pids).doesNotHaveDuplicates();
   }
 
   @Test

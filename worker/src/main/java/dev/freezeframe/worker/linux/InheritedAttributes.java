@@ -1,0 +1,51 @@
+package dev.freezeframe.worker.linux;
+
+import static java.lang.foreign.ValueLayout.JAVA_LONG;
+
+import java.lang.foreign.Arena;
+import java.lang.foreign.MemorySegment;
+
+/**
+ * Undoes, in a new process, what the JVM has changed about the attributes that children inherit.
+ */
+final class InheritedAttributes {
+  /** Set by the launcher script, because the JVM raises its soft limit before Java code runs. */
+  private static final String DESCRIPTOR_LIMIT_VARIABLE = "FREEZEFRAME_DESCRIPTOR_LIMIT";
+
+  private static final long SIG_DFL = 0;
+
+  /** {@code getpriority(2)} returns this number minus the nice value. */
+  private static final int NICE_VALUE_OFFSET = 20;
+
+  private InheritedAttributes() {}
+
+  /** Looks the signals up each time, because the JDK installs some handlers on first use. */
+  static void resetSignals(SpawnActions actions) {
+    try (Arena arena = Arena.ofConfined()) {
+      MemorySegment action = arena.allocate(JAVA_LONG, 4);
+      for (int signal = 1; signal <= Long.SIZE; signal++) {
+        SystemCall.RT_SIGACTION.tryInvoke(signal, 0, action.address(), Long.BYTES);
+        if (action.get(JAVA_LONG, 0) != SIG_DFL) {
+          actions.setSignalIgnored(signal, /* ignored= */ false);
+        }
+      }
+    }
+  }
+
+  /** {@code select(2)} fails on descriptors above 1023, which the usual soft limit rules out. */
+  static void restoreDescriptorLimit(SpawnActions actions) {
+    String initialLimit = System.getenv(DESCRIPTOR_LIMIT_VARIABLE);
+    if (initialLimit != null) {
+      long hardLimit = DescriptorTable.readLimits().hard();
+      long softLimit = Math.min(Long.parseLong(initialLimit), hardLimit);
+      actions.setDescriptorLimits(new DescriptorTable.Limits(softLimit, hardLimit));
+    }
+  }
+
+  /** The first thread keeps its nice value, whereas a favored thread resets that of new ones. */
+  static void restoreNiceValue(SpawnActions actions) throws ErrnoException {
+    long priority =
+        SystemCall.GETPRIORITY.invoke(SchedulingPolicy.PRIO_PROCESS, ProcessHandle.current().pid());
+    actions.trySetNiceValue(NICE_VALUE_OFFSET - priority);
+  }
+}
