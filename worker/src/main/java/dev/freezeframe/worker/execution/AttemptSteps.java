@@ -104,7 +104,8 @@ final class AttemptSteps {
                 createEnvironment(),
                 log.getFile(),
                 List.of(socketDirectory, pythonDirectory),
-                specification.getCritical() ? SchedulingPolicy.BATCH : SchedulingPolicy.IDLE),
+                specification.getCritical() ? SchedulingPolicy.BATCH : SchedulingPolicy.IDLE,
+                specification.getOutputsList()),
             exitListener);
     endpoint.markLaunched(sandbox::listProcesses);
     return sandbox;

@@ -112,7 +112,8 @@ final class OverlayWorkspace implements Workspace {
       Map<String, String> environment,
       Path logFile,
       List<ExposedDirectory> exposedDirectories,
-      SchedulingPolicy policy) {
+      SchedulingPolicy policy,
+      List<String> outputs) {
     List<OverlayMount> mounts =
         layout.getRoots().stream()
             .map(
@@ -132,7 +133,8 @@ final class OverlayWorkspace implements Workspace {
         exposedDirectories,
         mounts,
         Optional.of(layout.getBuildDirectory()),
-        policy);
+        policy,
+        outputs);
   }
 
   /** Ninja does not require a command to create its outputs. */

@@ -85,7 +85,8 @@ final class PrivateWorkspace implements Workspace {
       Map<String, String> environment,
       Path logFile,
       List<ExposedDirectory> exposedDirectories,
-      SchedulingPolicy policy) {
+      SchedulingPolicy policy,
+      List<String> outputs) {
     return new SandboxSpecification(
         command,
         environment,
@@ -94,7 +95,8 @@ final class PrivateWorkspace implements Workspace {
         exposedDirectories,
         linkedInputs.listMounts(),
         Optional.empty(),
-        policy);
+        policy,
+        outputs);
   }
 
   @Override

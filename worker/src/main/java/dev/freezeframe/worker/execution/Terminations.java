@@ -24,6 +24,8 @@ final class Terminations {
           createFailure(Termination.Cause.SIGNAL, "terminated by signal " + signal).toBuilder()
               .setExitCode(SIGNAL_EXIT_CODE_BASE + signal)
               .build();
+      case SandboxExit.OutputIncomplete(String message) ->
+          createFailure(Termination.Cause.BAD_OUTPUT, message);
       case SandboxExit.KilledByWatchdog() ->
           createFailure(Termination.Cause.LOST, "killed because the worker's lease had expired");
       case SandboxExit.SetupFailed(String message) ->

@@ -27,7 +27,8 @@ interface Workspace {
       Map<String, String> environment,
       Path logFile,
       List<ExposedDirectory> exposedDirectories,
-      SchedulingPolicy policy);
+      SchedulingPolicy policy,
+      List<String> outputs);
 
   /**
    * Throws {@code InvalidTreeException} if a command that exited with 0 lacks a required output.

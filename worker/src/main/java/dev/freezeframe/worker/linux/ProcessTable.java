@@ -20,6 +20,10 @@ public final class ProcessTable {
     return listNumericEntries("/proc/" + pid + "/task");
   }
 
+  static List<Integer> listDescriptorNumbers(int pid) {
+    return listNumericEntries("/proc/" + pid + "/fd");
+  }
+
   /** Returns the process group of {@code pid}, or a negative number if that process is gone. */
   public static int readGroupId(int pid) {
     return (int) SystemCall.GETPGID.tryInvoke(pid);

@@ -41,13 +41,24 @@ public final class ReadLease implements AutoCloseable {
    */
   public static Optional<ReadLease> tryAcquire(Path path) throws ErrnoException {
     Descriptor file = Descriptor.openFile(path, Descriptor.Access.READ);
-    if (SystemCall.FCNTL.tryInvoke(file.getNumber(), F_SETSIG, SIGURG) == 0
-        && SystemCall.FCNTL.tryInvoke(file.getNumber(), F_SETLEASE, F_RDLCK) == 0
-        && CAPACITY.tryAcquire()) {
+    if (trySetLease(file) == 0 && CAPACITY.tryAcquire()) {
       return Optional.of(new ReadLease(file));
     }
     file.close();
     return Optional.empty();
+  }
+
+  /** Returns whether any process has the file open for writing, or false if it permits no lease. */
+  public static boolean isOpenForWriting(Path path) throws ErrnoException {
+    try (Descriptor file = Descriptor.openFile(path, Descriptor.Access.READ)) {
+      return trySetLease(file) == -ErrnoException.EAGAIN;
+    }
+  }
+
+  /** Returns 0 or the negated {@code errno}. */
+  private static long trySetLease(Descriptor file) throws ErrnoException {
+    SystemCall.FCNTL.invoke(file.getNumber(), F_SETSIG, SIGURG);
+    return SystemCall.FCNTL.tryInvoke(file.getNumber(), F_SETLEASE, F_RDLCK);
   }
 
   /** Returns a path to the leased file that is valid whatever happens to its names. */

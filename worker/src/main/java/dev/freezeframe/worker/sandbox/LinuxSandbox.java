@@ -36,18 +36,24 @@ final class LinuxSandbox implements Sandbox {
     SETTING_UP,
     /** The main process waits at the gate. */
     GATED,
-    /** The command has started. */
+    /** The command has started, and its shell or a background process has yet to end. */
     STARTED,
-    /** The main process has exited or been killed. */
+    /** The processes have been killed. */
     EXITING,
     /** All processes are gone. */
     EXITED
   }
 
-  private record Processes(ChildProcess main, Optional<ChildProcess> init, ProcessScope scope) {}
+  /** The processes of a sandbox, among which {@code main} is present until it is reaped. */
+  private record Processes(
+      Optional<ChildProcess> main,
+      Optional<ChildProcess> init,
+      ParentThread parent,
+      ProcessScope scope) {}
 
   private final Supervisor supervisor;
   private final CommandAttacher attacher;
+  private final OutputFiles outputFiles;
   private final long tag;
   private final SandboxSetup setup;
   private final SchedulingPolicy policy;
@@ -57,20 +63,22 @@ final class LinuxSandbox implements Sandbox {
   private final CompletableFuture<Boolean> commandStarted = new CompletableFuture<>();
   private Phase phase = Phase.SETTING_UP;
 
-  /** Present from the end of the setup until the main process is reaped. */
+  /** Present from the end of the setup until the remaining processes are killed. */
   private volatile Optional<Processes> processes = Optional.empty();
 
   private Optional<StopRequest> stopRequest = Optional.empty();
+  private Optional<BackgroundMonitor> backgroundMonitor = Optional.empty();
 
-  /** Replaces the main process's wait status if the worker ended the sandbox before it started. */
-  private Optional<SandboxExit> forcedExit = Optional.empty();
+  /** What the sandbox reports if the worker kills it. */
+  private SandboxExit killedExit = new SandboxExit.Signaled(Signal.KILL.getNumber());
 
   private boolean killRequested;
-  private boolean needsThaw;
+  private volatile boolean needsThaw;
 
   LinuxSandbox(
       Supervisor supervisor,
       CommandAttacher attacher,
+      OutputFiles outputFiles,
       long tag,
       SandboxSetup setup,
       SchedulingPolicy policy,
@@ -78,6 +86,7 @@ final class LinuxSandbox implements Sandbox {
       Consumer<SandboxExit> exitListener) {
     this.supervisor = supervisor;
     this.attacher = attacher;
+    this.outputFiles = outputFiles;
     this.tag = tag;
     this.setup = setup;
     this.policy = policy;
@@ -222,9 +231,60 @@ final class LinuxSandbox implements Sandbox {
     return false;
   }
 
+  /** Lets the parent thread adapt to what the shell has become, once that cannot change. */
+  void protectStopFromWorkerDeath() {
+    supervisor
+        .getLoop()
+        .submitAction(
+            () ->
+                processes
+                    .filter(current -> current.main().isPresent())
+                    .ifPresent(current -> current.parent().spareSessionLeader()));
+  }
+
+  /** Returns whether a stop has been requested and not yet undone. Thread-safe. */
+  boolean needsThaw() {
+    return needsThaw;
+  }
+
+  /** Like {@link #requestStop}, but yields to every other stop, earlier or later. Thread-safe. */
+  void stopForInspection(StopListener listener) {
+    supervisor
+        .getLoop()
+        .submitAction(
+            () -> {
+              if (!needsThaw) {
+                beginStop(listener);
+              }
+            });
+  }
+
+  /** Ends with {@code exit} or else thaws, unless another stop has taken over. Thread-safe. */
+  void finishInspection(StopListener listener, Optional<SandboxExit> exit) {
+    supervisor
+        .getLoop()
+        .submitAction(
+            () -> {
+              if (stopRequest.filter(request -> request.hasListener(listener)).isEmpty()) {
+                return;
+              }
+              if (exit.isPresent()) {
+                killRemainingProcesses(exit.get());
+              } else {
+                cancelStop();
+                executeIfPermitted();
+              }
+            });
+  }
+
   List<Integer> listPids(ProcessTable table) {
+    return table.listTrees(listRootPids());
+  }
+
+  /** Lists the processes whose parent is not part of the task. Thread-safe. */
+  List<Integer> listRootPids() {
     try {
-      return table.listTrees(listRootPids(new ReadBuffer()));
+      return listRootPids(new ReadBuffer());
     } catch (IOException e) {
       if (processes.isEmpty()) {
         return List.of();
@@ -242,7 +302,7 @@ final class LinuxSandbox implements Sandbox {
     Optional<Processes> current = processes;
     List<Integer> pids = new ArrayList<>();
     if (current.isPresent()) {
-      pids.add(current.get().main().getPid());
+      current.get().main().map(ChildProcess::getPid).ifPresent(pids::add);
       pids.addAll(current.get().scope().listOrphans(buffer));
     }
     return pids;
@@ -259,14 +319,15 @@ final class LinuxSandbox implements Sandbox {
       finishExit(
           createSubreaperScope(),
           killRequested
-              ? new SandboxExit.Signaled(Signal.KILL.getNumber())
+              ? killedExit
               : new SandboxExit.SetupFailed("Sandbox setup failed: " + e.getMessage()));
       return;
     }
     ChildProcess main = result.main();
-    processes = Optional.of(new Processes(main, result.init(), scope));
+    processes =
+        Optional.of(new Processes(Optional.of(main), result.init(), result.parent(), scope));
     phase = Phase.GATED;
-    supervisor.getLoop().watchExit(main, () -> handleMainExit(main, result.parent(), scope));
+    supervisor.getLoop().watchExit(main, () -> handleMainExit(main));
     if (killRequested) {
       killProcesses();
     } else {
@@ -316,23 +377,28 @@ final class LinuxSandbox implements Sandbox {
     stopRequest = Optional.empty();
   }
 
-  private void abortStart(SandboxExit exit) {
-    forcedExit = Optional.of(exit);
+  private void abortStart(SandboxExit exit) throws IOException {
+    killedExit = exit;
     killProcesses();
   }
 
-  private void killProcesses() {
+  private void killProcesses() throws IOException {
     boolean stopped = isStartedAndStopped();
     killRequested = true;
     cancelStop();
     if (phase == Phase.SETTING_UP) {
       setup.abort();
     }
-    processes.ifPresent(
-        current -> {
-          beginExit();
-          current.scope().killProcesses(current.main(), stopped);
-        });
+    if (processes.isEmpty()) {
+      return;
+    }
+    Optional<ChildProcess> main = processes.get().main();
+    if (main.isPresent()) {
+      beginExit();
+      processes.get().scope().killProcesses(main.get(), stopped);
+    } else {
+      killRemainingProcesses(killedExit);
+    }
   }
 
   private void beginExit() {
@@ -340,18 +406,43 @@ final class LinuxSandbox implements Sandbox {
     cancelStop();
   }
 
-  private void handleMainExit(ChildProcess main, ParentThread parent, ProcessScope scope)
-      throws IOException {
-    beginExit();
-    processes = Optional.empty();
+  private void handleMainExit(ChildProcess main) throws IOException {
+    Processes current = processes.orElseThrow();
+    processes =
+        Optional.of(
+            new Processes(Optional.empty(), current.init(), current.parent(), current.scope()));
     WaitStatus status = main.reap();
-    SandboxExit exit =
-        forcedExit.orElse(
-            status.isSignaled()
-                ? new SandboxExit.Signaled(status.getSignal())
-                : new SandboxExit.Exited(status.getExitCode()));
-    parent.close();
-    scope.killRemainingProcesses(() -> finishExit(scope, exit));
+    if (killRequested) {
+      // Even if the shell has succeeded, the kill may have interrupted a background process.
+      killRemainingProcesses(killedExit);
+    } else if (status.isSignaled()) {
+      killRemainingProcesses(new SandboxExit.Signaled(status.getSignal()));
+    } else {
+      awaitBackgroundProcesses(new SandboxExit.Exited(status.getExitCode()));
+    }
+  }
+
+  private void awaitBackgroundProcesses(SandboxExit.Exited exit) throws IOException {
+    if (listRootPids(supervisor.getBuffer()).isEmpty()) {
+      killRemainingProcesses(exit);
+    } else {
+      backgroundMonitor = Optional.of(new BackgroundMonitor(this, outputFiles, exit));
+      backgroundMonitor.get().start();
+    }
+  }
+
+  private void killRemainingProcesses(SandboxExit exit) throws IOException {
+    Processes current = processes.orElseThrow();
+    beginExit();
+    backgroundMonitor.ifPresent(BackgroundMonitor::close);
+    processes = Optional.empty();
+    current
+        .scope()
+        .killRemainingProcesses(
+            () -> {
+              current.parent().close();
+              finishExit(current.scope(), exit);
+            });
   }
 
   private void finishExit(ProcessScope scope, SandboxExit exit) throws IOException {

@@ -128,9 +128,18 @@ public final class LinuxSandboxLauncher implements SandboxLauncher {
               tag,
               cgroup.map(CgroupFreezer::getProcessListFile));
       var attacher = new CommandAttacher(setupSpawner, tags, specification);
+      var outputFiles =
+          new OutputFiles(specification, setupSpawner.getWorkingDirectory(specification));
       var sandbox =
           new LinuxSandbox(
-              supervisor, attacher, tag, setup, specification.policy(), cgroup, exitListener);
+              supervisor,
+              attacher,
+              outputFiles,
+              tag,
+              setup,
+              specification.policy(),
+              cgroup,
+              exitListener);
       supervisor.getLoop().submitAction(() -> supervisor.addSandbox(sandbox));
       return sandbox;
     } catch (IOException e) {

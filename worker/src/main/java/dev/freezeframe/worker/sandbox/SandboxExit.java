@@ -8,6 +8,9 @@ public sealed interface SandboxExit {
   /** The command's shell was terminated by {@code signal}; {@link Sandbox#kill} gives 9. */
   record Signaled(int signal) implements SandboxExit {}
 
+  /** The shell succeeded, but a process had to be killed while it had an output open. */
+  record OutputIncomplete(String message) implements SandboxExit {}
+
   /** The sandbox was killed, or never started, because the watchdog deadline had passed. */
   record KilledByWatchdog() implements SandboxExit {}
 

@@ -112,6 +112,7 @@ final class SandboxProbe {
         List.of(),
         overlays,
         overlays.stream().findFirst().map(OverlayMount::target),
-        SchedulingPolicy.IDLE);
+        SchedulingPolicy.IDLE,
+        List.of());
   }
 }

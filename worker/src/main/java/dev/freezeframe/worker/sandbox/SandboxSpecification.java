@@ -17,6 +17,8 @@ import java.util.Optional;
  * @param overlays overlay mounts, whose targets may be nested
  * @param taskWorkingDirectory the directory in which the command starts, as the task sees it; by
  *     default {@code hostWorkingDirectory}, which namespaces show at one path on every machine
+ * @param outputs the files and directories that no process may still be writing when the sandbox
+ *     succeeds, relative to the directory in which the command starts
  */
 public record SandboxSpecification(
     String command,
@@ -26,11 +28,13 @@ public record SandboxSpecification(
     List<ExposedDirectory> exposedDirectories,
     List<OverlayMount> overlays,
     Optional<Path> taskWorkingDirectory,
-    SchedulingPolicy policy) {
+    SchedulingPolicy policy,
+    List<String> outputs) {
   public SandboxSpecification {
     environment = Map.copyOf(environment);
     exposedDirectories = List.copyOf(exposedDirectories);
     overlays = List.copyOf(overlays);
+    outputs = List.copyOf(outputs);
   }
 
   SandboxSpecification withCommand(String newCommand) {
@@ -42,6 +46,7 @@ public record SandboxSpecification(
         exposedDirectories,
         overlays,
         taskWorkingDirectory,
-        policy);
+        policy,
+        outputs);
   }
 }

@@ -232,7 +232,8 @@ final class SetupSpawner implements AutoCloseable {
     actions.executeProgram(arguments, List.of());
   }
 
-  private Path getWorkingDirectory(SandboxSpecification specification) {
+  /** Returns the directory in which the command starts, as the task sees it. */
+  Path getWorkingDirectory(SandboxSpecification specification) {
     Path defaultDirectory =
         usesNamespaces() ? MountPlanner.WORKING_DIRECTORY : specification.hostWorkingDirectory();
     return specification.taskWorkingDirectory().orElse(defaultDirectory).toAbsolutePath();

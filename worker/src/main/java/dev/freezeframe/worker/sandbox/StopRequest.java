@@ -51,6 +51,10 @@ final class StopRequest {
     return sandbox.isWaitingForCpu();
   }
 
+  boolean hasListener(StopListener candidate) {
+    return listener.equals(candidate);
+  }
+
   boolean isConfirmed() {
     return confirmed;
   }
@@ -80,6 +84,7 @@ final class StopRequest {
 
   void reportStop() {
     listener.onStopped();
+    sandbox.protectStopFromWorkerDeath();
   }
 
   /** Returns whether the confirmed stop still holds. */

@@ -109,7 +109,8 @@ public final class LauncherFixture implements AutoCloseable {
             exposed,
             overlays,
             taskDirectory,
-            policy);
+            policy,
+            List.of("output"));
     return new TestTask(launcher.launch(specification, exit::complete), directory, exit);
   }
 

@@ -31,6 +31,11 @@ import org.junit.jupiter.params.provider.EnumSource;
 class OrphanedGroupTest {
   private static final String LOOP = "trap '' HUP; " + HEARTBEAT_LOOP;
   private static final String TIMEOUT_COMMAND = "timeout 600 sh -c \"" + LOOP + "\"";
+
+  /** No process outside the new session can keep the group of timeout from being orphaned. */
+  private static final String NEW_SESSION_COMMAND =
+      "exec setsid sh -c '\"$@\"; true' sh " + TIMEOUT_COMMAND;
+
   private static final Duration OBSERVATION_TIME = Duration.ofMillis(300);
 
   /** Stops one task per argument after the second, and prints the directory of each. */
@@ -91,9 +96,7 @@ class OrphanedGroupTest {
     try (var fixture = new LauncherFixture(directory, kind)) {
       fixture.policy = SchedulingPolicy.NORMAL;
       for (int trial = 0; trial < 20; trial++) {
-        // No process outside the new session can keep the group of timeout from being orphaned.
-        TestTask task =
-            fixture.launchTask("exec setsid sh -c '\"$@\"; true' sh " + TIMEOUT_COMMAND);
+        TestTask task = fixture.launchTask(NEW_SESSION_COMMAND);
         task.waitForHeartbeat();
         task.stopSandbox();
         long expectedCount = task.getHeartbeatCount();
@@ -135,12 +138,16 @@ class OrphanedGroupTest {
         commands,
         LOOP,
         "(" + LOOP + ") & wait",
+        "(while kill -0 $$; do sleep 0.01; done; " + LOOP + ") &",
         "( (" + LOOP + ") & ); sleep 600",
         "exec " + TIMEOUT_COMMAND,
         "setsid sh -c \"" + LOOP + "\" & wait");
     if (kind.namespaces) {
       Collections.addAll(
-          commands, TIMEOUT_COMMAND + "; true", "(" + TIMEOUT_COMMAND + " &); sleep 600");
+          commands,
+          TIMEOUT_COMMAND + "; true",
+          "(" + TIMEOUT_COMMAND + " &); sleep 600",
+          NEW_SESSION_COMMAND);
     }
     return commands;
   }

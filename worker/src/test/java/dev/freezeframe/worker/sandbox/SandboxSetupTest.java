@@ -175,7 +175,8 @@ class SandboxSetupTest {
             List.of(),
             List.of(),
             Optional.empty(),
-            SchedulingPolicy.NORMAL);
+            SchedulingPolicy.NORMAL,
+            List.of());
     try (var spawner =
             new SetupSpawner(
                 ProcessSpawner.getInstance(), options, directory, /* namespaces= */ false);

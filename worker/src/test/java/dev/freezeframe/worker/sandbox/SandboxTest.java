@@ -181,7 +181,7 @@ class SandboxTest {
   void killsDaemonsBeforeReportingExit() throws Exception {
     TestTask task =
         fixture.launchTask(
-            "(setsid sleep 600 &); until [ -e finish ]; do echo >>heartbeat; sleep 0.01; done");
+            "(setsid sleep 600 >/dev/null 2>&1 &); until [ -e finish ]; do echo >>heartbeat; sleep 0.01; done");
     task.waitForHeartbeat();
     // The daemon has no command line while it is in exec.
     LauncherFixture.waitUntil(

@@ -76,6 +76,7 @@ class UnprivilegedUserTest {
             copyClassPath(directory),
             TestRunnerMain.class.getName(),
             SandboxTest.class.getName(),
+            BackgroundProcessTest.class.getName(),
             FreezerTest.class.getName(),
             WatchdogTest.class.getName(),
             OrphanedGroupTest.class.getName(),

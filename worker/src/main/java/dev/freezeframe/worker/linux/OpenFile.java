@@ -1,0 +1,70 @@
+package dev.freezeframe.worker.linux;
+
+import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
+
+import java.io.IOException;
+import java.nio.file.AccessDeniedException;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.nio.file.attribute.BasicFileAttributes;
+import java.nio.file.attribute.PosixFilePermission;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+
+/**
+ * A file that another process has open. The methods block, also on that file's file system.
+ *
+ * @param path the path as that process sees it, or a name such as {@code socket:[INODE]}
+ * @param writable whether it is a regular file that is open for writing
+ */
+public record OpenFile(Path path, Object fileKey, boolean writable) {
+  /** In both formats, the fourth column holds the state. */
+  private static final int STATE_COLUMN = 3;
+
+  private record SocketTable(String name, String listeningState, int inodeColumn) {}
+
+  private static final List<SocketTable> SOCKET_TABLES =
+      List.of(
+          new SocketTable("tcp", "0A", 9),
+          new SocketTable("tcp6", "0A", 9),
+          new SocketTable("unix", "00010000", 6));
+
+  /** Returns nothing for a process that is gone or that forbids inspection. */
+  public static List<OpenFile> listFiles(int pid) throws IOException {
+    List<OpenFile> files = new ArrayList<>();
+    for (int number : ProcessTable.listDescriptorNumbers(pid)) {
+      Path link = Path.of("/proc/" + pid + "/fd/" + number);
+      try {
+        BasicFileAttributes attributes = Files.readAttributes(link, BasicFileAttributes.class);
+        // The mode of the link itself shows the access mode of the descriptor.
+        boolean writable =
+            attributes.isRegularFile()
+                && Files.getPosixFilePermissions(link, NOFOLLOW_LINKS)
+                    .contains(PosixFilePermission.OWNER_WRITE);
+        files.add(new OpenFile(Files.readSymbolicLink(link), attributes.fileKey(), writable));
+      } catch (NoSuchFileException | AccessDeniedException _) {
+        // The descriptor has been closed, or the process has exited.
+      }
+    }
+    return files;
+  }
+
+  /** Returns the {@link #path} of each socket that waits for connections. */
+  public static Set<Path> listListeningSockets() {
+    Set<Path> sockets = new HashSet<>();
+    for (SocketTable table : SOCKET_TABLES) {
+      new ProcessTable()
+          .readText((int) ProcessHandle.current().pid(), "net/" + table.name())
+          .lines()
+          .map(line -> line.strip().split(" +"))
+          .filter(columns -> columns.length > table.inodeColumn())
+          .filter(columns -> columns[STATE_COLUMN].equals(table.listeningState()))
+          .forEach(
+              columns -> sockets.add(Path.of("socket:[" + columns[table.inodeColumn()] + "]")));
+    }
+    return sockets;
+  }
+}

@@ -1,0 +1,218 @@
+package dev.freezeframe.worker.sandbox;
+
+import dev.freezeframe.worker.linux.OpenFile;
+import dev.freezeframe.worker.linux.ProcessTable;
+import dev.freezeframe.worker.linux.ProcessUsage;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Collectors;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Decides when a sandbox ends whose shell has exited and left processes behind. It waits for those
+ * that have the log open, as Ninja waits for the writers of its pipe, and then for a limited time
+ * for those that have an output open. It runs on its own thread, so that it delays no stop.
+ */
+final class BackgroundMonitor {
+  private static final Logger LOGGER = LoggerFactory.getLogger(BackgroundMonitor.class);
+
+  /** Bounds each wait that could otherwise last forever. Stopped time does not count. */
+  private static final Duration GRACE_PERIOD = Duration.ofSeconds(5);
+
+  /** The CPU time that idle servers may use for their timers in one grace period. */
+  private static final Duration MAX_IDLE_CPU_TIME = GRACE_PERIOD.dividedBy(50);
+
+  private static final Duration MIN_POLL_DELAY = Duration.ofMillis(1);
+  private static final Duration MAX_POLL_DELAY = Duration.ofMillis(100);
+
+  /** The delay as a fraction of the time since the shell's exit, which bounds the added latency. */
+  private static final int AGE_TO_DELAY_RATIO = 8;
+
+  private interface Condition {
+    boolean isMet() throws IOException;
+  }
+
+  private final LinuxSandbox sandbox;
+  private final OutputFiles files;
+  private final SandboxExit.Exited shellExit;
+  private final ProcessTable table = new ProcessTable();
+  private final Thread thread =
+      Thread.ofVirtual().name("sandbox-background").unstarted(this::runUntilClosed);
+  private Duration executionTime = Duration.ZERO;
+
+  BackgroundMonitor(LinuxSandbox sandbox, OutputFiles files, SandboxExit.Exited shellExit) {
+    this.sandbox = sandbox;
+    this.files = files;
+    this.shellExit = shellExit;
+  }
+
+  void start() {
+    thread.start();
+  }
+
+  void close() {
+    thread.interrupt();
+  }
+
+  private void runUntilClosed() {
+    try {
+      while (true) {
+        try {
+          endSandbox();
+        } catch (IOException | UncheckedIOException e) {
+          // Fails with the interrupt if the error is due to the end of the sandbox.
+          Thread.sleep(GRACE_PERIOD);
+          LOGGER.warn("Cannot inspect the background processes of a task; trying again", e);
+        }
+      }
+    } catch (InterruptedException _) {
+      // The sandbox has ended.
+    }
+  }
+
+  /** Never returns normally, because the end of the sandbox interrupts this thread. */
+  private void endSandbox() throws IOException, InterruptedException {
+    boolean succeeded = shellExit.exitCode() == 0;
+    // After a failure, nothing that these processes do can change the result.
+    if (!waitUntil(this::isLogClosed, executionTime.plus(GRACE_PERIOD)) && succeeded) {
+      waitForLogWriters();
+    }
+    Duration deadline = executionTime.plus(succeeded ? GRACE_PERIOD : Duration.ZERO);
+    while (true) {
+      boolean closed = waitUntil(() -> files.findSavedFileWriter(listPids()).isEmpty(), deadline);
+      // A running process could open an output between the last inspection and the kill.
+      StopListener stop = stopProcesses();
+      Optional<SandboxExit> exit = Optional.empty();
+      try {
+        if (!closed || files.findSavedFileWriter(listPids()).isEmpty()) {
+          exit = Optional.of(succeeded ? checkOutputs() : shellExit);
+        }
+      } finally {
+        sandbox.finishInspection(stop, exit);
+      }
+      waitOnePoll();
+    }
+  }
+
+  /** Something other than the task may have the log open too. */
+  private boolean isLogClosed() throws IOException {
+    return !files.isLogOpen(listPids()) || sandbox.listRootPids().isEmpty();
+  }
+
+  private void waitForLogWriters() throws IOException, InterruptedException {
+    files.appendNotice(
+        "the command has exited; waiting until its background processes close standard output and"
+            + " standard error: "
+            + describeProcesses(listPids()));
+    ProcessUsage previousUsage = ProcessUsage.readUsage(listPids());
+    while (!waitUntil(this::isLogClosed, executionTime.plus(GRACE_PERIOD))) {
+      ProcessUsage usage = ProcessUsage.readUsage(listPids());
+      if (usage.isIdleSince(previousUsage, MAX_IDLE_CPU_TIME) && areAllLogWritersServers()) {
+        files.appendNotice("ending the background processes, which are idle servers");
+        return;
+      }
+      previousUsage = usage;
+    }
+  }
+
+  /** Returns whether each background job that has the log open also listens on a socket. */
+  private boolean areAllLogWritersServers() throws IOException {
+    Set<Path> listeningSockets = OpenFile.listListeningSockets();
+    boolean serverFound = false;
+    for (int rootPid : sandbox.listRootPids()) {
+      boolean writesLog = false;
+      boolean listens = false;
+      for (int pid : table.listTrees(List.of(rootPid))) {
+        writesLog |= files.isLogWriter(pid);
+        listens |=
+            OpenFile.listFiles(pid).stream()
+                .map(OpenFile::path)
+                .anyMatch(listeningSockets::contains);
+      }
+      if (writesLog && !listens) {
+        return false;
+      }
+      serverFound |= writesLog;
+    }
+    return serverFound;
+  }
+
+  private SandboxExit checkOutputs() throws IOException {
+    return files
+        .findOutputWriter(listPids())
+        .<SandboxExit>map(
+            writer ->
+                new SandboxExit.OutputIncomplete(
+                    ("the background process %s still has the output %s open for writing; the command"
+                            + " must wait for that process or end it")
+                        .formatted(describeProcesses(List.of(writer.pid())), writer.file())))
+        .orElse(shellExit);
+  }
+
+  /** Returns the listener that identifies the stop. */
+  private StopListener stopProcesses() throws InterruptedException {
+    var stopped = new CountDownLatch(1);
+    var listener =
+        new StopListener() {
+          @Override
+          public void onStopped() {
+            stopped.countDown();
+          }
+
+          @Override
+          public void onStopDelayed(DelayReason reason) {}
+
+          @Override
+          public void onContinued() {}
+        };
+    do {
+      sandbox.stopForInspection(listener);
+    } while (!stopped.await(MAX_POLL_DELAY.toNanos(), TimeUnit.NANOSECONDS));
+    return listener;
+  }
+
+  /** Returns false if {@link #executionTime} reaches {@code deadline} first. */
+  private boolean waitUntil(Condition condition, Duration deadline)
+      throws IOException, InterruptedException {
+    while (!condition.isMet()) {
+      if (executionTime.compareTo(deadline) >= 0) {
+        return false;
+      }
+      waitOnePoll();
+    }
+    return true;
+  }
+
+  private void waitOnePoll() throws InterruptedException {
+    long delayNanos =
+        Math.clamp(
+            executionTime.toNanos() / AGE_TO_DELAY_RATIO,
+            MIN_POLL_DELAY.toNanos(),
+            MAX_POLL_DELAY.toNanos());
+    TimeUnit.NANOSECONDS.sleep(delayNanos);
+    executionTime = executionTime.plusNanos(delayNanos);
+    while (sandbox.needsThaw()) {
+      Thread.sleep(MAX_POLL_DELAY);
+    }
+  }
+
+  private List<Integer> listPids() {
+    return sandbox.listPids(table);
+  }
+
+  private String describeProcesses(List<Integer> pids) {
+    return pids.stream()
+        .map(
+            pid ->
+                "\"%.200s\"".formatted(SetupSpawner.removeGatePrefix(table.readCommandLine(pid))))
+        .collect(Collectors.joining(", "));
+  }
+}

@@ -1,0 +1,134 @@
+package dev.freezeframe.worker.sandbox;
+
+import static dev.freezeframe.worker.sandbox.LauncherFixture.waitUntil;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/** When a sandbox ends whose shell leaves processes behind. Each task declares {@code output}. */
+class BackgroundProcessTest {
+  /** Writes heartbeats from the shell's exit until the file {@code finish} exists. */
+  private static final String GATE =
+      "while kill -0 $$ 2>/dev/null; do sleep 0.01; done;"
+          + " until [ -e finish ]; do echo >>heartbeat; sleep 0.02; done";
+
+  private static final String SERVER =
+      "python3 -c 'import socket; server = socket.create_server((\"127.0.0.1\", 0));"
+          + " open(\"ready\", \"w\").close(); server.accept()' &"
+          + " until [ -e ready ]; do sleep 0.01; done; ";
+
+  @TempDir private Path directory;
+
+  @ParameterizedTest
+  @EnumSource
+  void waitsForWritersAndStopsThem(LauncherKind kind) throws Exception {
+    List<String> commands =
+        List.of(
+            "(%s; echo complete >output) &",
+            "(%s; echo complete) >output &",
+            "(%s; echo complete >output) 2>/dev/null &",
+            "(%s; echo complete >output) >>/dev/stderr 2>&1 &",
+            "(%s; echo complete) >output 2>&1 &",
+            "(%s; echo complete) | cat >output 2>&1 &",
+            "bash -c 'echo complete > >(%s; cat >output)'; true");
+    try (var fixture = new LauncherFixture(directory, kind)) {
+      for (String command : commands) {
+        TestTask task = fixture.launchTask(command.formatted(GATE));
+        task.waitForHeartbeat();
+        task.stopSandbox();
+        task.assertNoHeartbeat();
+        task.sandbox().thaw();
+        task.waitForHeartbeat();
+
+        assertThat(finishTask(task)).as(command).isEmpty();
+        assertThat(task.directory().resolve("output")).as(command).hasContent("complete");
+      }
+    }
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void reportsKillOfBackgroundProcessAsSignal(LauncherKind kind) throws Exception {
+    try (var fixture = new LauncherFixture(directory, kind)) {
+      TestTask task = fixture.launchTask("(" + GATE + ") &");
+      task.waitForHeartbeat();
+      List<Integer> pids = task.listPids();
+
+      task.sandbox().kill();
+
+      assertThat(task.waitForExit()).isEqualTo(new SandboxExit.Signaled(9));
+      assertThat(pids).noneMatch(LauncherFixture::isAlive);
+    }
+  }
+
+  /** The daemons open their output at about the time at which they are killed. */
+  @ParameterizedTest
+  @EnumSource(names = {"NAMESPACES_SIGNAL", "SUBREAPER_SIGNAL"})
+  void neverSucceedsWithPartialOutput(LauncherKind kind) throws Exception {
+    try (var fixture = new LauncherFixture(directory, kind)) {
+      for (int delayMs = 0; delayMs < 20; delayMs++) {
+        TestTask task =
+            fixture.launchTask(
+                "(sleep 0.%03d; (sleep 0.03; echo complete) >output) >/dev/null 2>&1 &"
+                    .formatted(delayMs));
+        task.waitForOutput();
+        assertThat(task.directory().resolve("output"))
+            .satisfiesAnyOf(
+                file -> assertThat(file).doesNotExist(),
+                file -> assertThat(file).hasContent("complete"));
+      }
+    }
+  }
+
+  /** The cases run concurrently, because each takes one or two grace periods. */
+  @Test
+  void endsOrSaysWhatItWaitsFor() throws Exception {
+    try (var fixture = new LauncherFixture(directory, LauncherKind.NAMESPACES_SIGNAL)) {
+      TestTask stopped = fixture.launchTask("(" + GATE + "; echo complete) >output 2>&1 &");
+      stopped.waitForHeartbeat();
+      stopped.stopSandbox();
+      TestTask serverAndWriter = fixture.launchTask(SERVER + "(" + GATE + ") &");
+      TestTask sleeper = fixture.launchTask("sleep 600 &");
+      TestTask failure = fixture.launchTask("sleep 600 & exit 3");
+      TestTask daemon = fixture.launchTask("sleep 600 >daemon.log 2>&1 & echo >output");
+      TestTask server = fixture.launchTask(SERVER);
+      List<TestTask> outputWriters = new ArrayList<>();
+      for (String command :
+          List.of(
+              "sleep 600 >output 2>&1 &",
+              "mkdir -p output/a; sleep 600 >output/a/b 2>&1 &",
+              ": >file; ln file output; sleep 600 >file 2>&1 &")) {
+        outputWriters.add(fixture.launchTask(command));
+      }
+
+      assertThat(daemon.waitForOutput()).isEmpty();
+      assertThat(failure.waitForExit()).isEqualTo(new SandboxExit.Exited(3));
+      for (TestTask task : outputWriters) {
+        assertThat(task.waitForExit())
+            .isInstanceOf(SandboxExit.OutputIncomplete.class)
+            .asString()
+            .contains("\"sleep 600\" still has the output");
+      }
+      assertThat(server.waitForOutput()).contains("idle servers");
+      waitUntil(() -> Files.readString(sleeper.directory().resolve("log")).contains("sleep 600"));
+      assertThat(sleeper.exit()).isNotDone();
+      assertThat(finishTask(serverAndWriter)).contains("idle servers");
+      stopped.sandbox().thaw();
+      finishTask(stopped);
+      assertThat(stopped.directory().resolve("output")).hasContent("complete");
+    }
+  }
+
+  private static String finishTask(TestTask task) throws Exception {
+    task.waitForHeartbeat();
+    Files.createFile(task.directory().resolve("finish"));
+    return task.waitForOutput();
+  }
+}
