@@ -3,10 +3,13 @@ package dev.freezeframe.artifact.store;
 import dev.freezeframe.protocol.Digest;
 import dev.freezeframe.protocol.files.CorruptBlobException;
 import dev.freezeframe.protocol.files.Digests;
+import dev.freezeframe.protocol.files.LocalFiles;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
+import java.io.SyncFailedException;
+import java.nio.channels.AsynchronousFileChannel;
 import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
@@ -20,10 +23,59 @@ import java.util.Set;
 final class BlobFile implements StoredBlob {
   private final BlobStore store;
   private final Digest digest;
+  private final long directoryFailureCount;
 
-  BlobFile(BlobStore store, Digest digest) {
+  /** Whether another descriptor may have received the report of a failed write-back. */
+  private volatile boolean mayHaveLostWrites;
+
+  private BlobFile(BlobStore store, Digest digest, boolean mayHaveLostWrites) {
     this.store = store;
     this.digest = digest;
+    this.directoryFailureCount = store.getSyncer().getDirectoryFailureCount();
+    this.mayHaveLostWrites = mayHaveLostWrites;
+  }
+
+  /** Moves a file that no other process has synced to the path of the blob. */
+  static BlobFile install(BlobStore store, TemporaryFile file, Digest digest) throws IOException {
+    return new BlobFile(store, digest, /* mayHaveLostWrites= */ false).moveFrom(file);
+  }
+
+  /** Returns a file that another store, or an earlier start of this one, has written. */
+  static BlobFile createForeign(BlobStore store, Digest digest) {
+    return new BlobFile(store, digest, /* mayHaveLostWrites= */ true);
+  }
+
+  BlobFile moveFrom(TemporaryFile file) throws IOException {
+    Files.move(file.path(), store.getBlobFile(digest), StandardCopyOption.ATOMIC_MOVE);
+    return this;
+  }
+
+  /** Returns whether successful fsyncs of the file and its directory make the blob durable. */
+  boolean isSyncReliable(long currentDirectoryFailureCount) {
+    return !mayHaveLostWrites && directoryFailureCount == currentDirectoryFailureCount;
+  }
+
+  /** Records that an earlier start of the store has synced the file. */
+  void markSynced() {
+    mayHaveLostWrites = false;
+  }
+
+  /** Synchronized, because the kernel may report an error to only one of two concurrent fsyncs. */
+  synchronized void syncContent() throws IOException {
+    Path file = store.getBlobFile(digest);
+    if (mayHaveLostWrites) {
+      throw new SyncFailedException("an earlier fsync of " + file + " failed");
+    }
+    try (AsynchronousFileChannel channel = AsynchronousFileChannel.open(file)) {
+      // The path may by now be that of another copy, whose errors must not be consumed here.
+      if (!store.getBlob(digest).equals(this)) {
+        throw new MissingBlobException(digest);
+      }
+      LocalFiles.syncChannel(channel, file);
+    } catch (SyncFailedException e) {
+      mayHaveLostWrites = true;
+      throw e;
+    }
   }
 
   static void copyAndVerifyFile(Path file, Digest digest, OutputStream output) throws IOException {

@@ -5,7 +5,6 @@ import static java.util.Objects.requireNonNull;
 import dev.freezeframe.protocol.Digest;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
-import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.SequencedSet;
@@ -65,10 +64,6 @@ final class BlobIndex {
 
   synchronized int getEvictableCount() {
     return evictable.size();
-  }
-
-  synchronized List<Digest> listEvictable() {
-    return List.copyOf(evictable);
   }
 
   synchronized Optional<Digest> findLeastRecentlyUsed() {

@@ -13,7 +13,6 @@ import java.io.InputStream;
 import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -43,6 +42,7 @@ public final class BlobStore implements BlobSource {
   private final ExtentFile smallBlobs;
   private final BlobIndex index = new BlobIndex();
   private final StoreSpace space;
+  private final BlobSyncer syncer;
 
   /** Serialize changes to one blob without blocking {@link #index}. Taken before its lock. */
   private final List<Object> blobLocks = Stream.generate(Object::new).limit(256).toList();
@@ -51,13 +51,21 @@ public final class BlobStore implements BlobSource {
   private final AtomicLong temporaryFileCount = new AtomicLong();
   private volatile Consumer<Digest> corruptionListener = _ -> {};
 
+  /** Puts a copy of a blob in place. */
+  interface BlobWriter {
+    StoredBlob writeBlob() throws IOException;
+  }
+
   private BlobStore(StoreLayout layout, long quotaBytes, FileAdvisor fileAdvisor)
       throws IOException {
     this.layout = layout;
     this.fileAdvisor = fileAdvisor;
-    this.smallBlobs = new ExtentFile(Files.createFile(layout.getExtentFile()), fileAdvisor);
+    this.smallBlobs = new ExtentFile(layout.getExtentFile(), fileAdvisor);
     this.space = new StoreSpace(this, index, layout.root(), quotaBytes);
-    layout.scanBlobs().forEach(digest -> index.addBlob(digest, new BlobFile(this, digest)));
+    this.syncer = new BlobSyncer(this, layout.getBlobDirectory());
+    layout
+        .scanBlobs()
+        .forEach(digest -> index.addBlob(digest, BlobFile.createForeign(this, digest)));
   }
 
   /** Opens or creates a store that evicts cached blobs when it exceeds {@code quotaBytes}. */
@@ -149,7 +157,7 @@ public final class BlobStore implements BlobSource {
         return false;
       }
       BlobFile.copyAndVerifyFile(link.path(), digest, OutputStream.nullOutputStream());
-      installFile(link, digest);
+      installFile(link, digest, () -> BlobFile.createForeign(this, digest).moveFrom(link));
       return true;
     } catch (IOException e) {
       LOGGER.atDebug().setCause(e).log("cannot link to the blob of another store");
@@ -159,6 +167,10 @@ public final class BlobStore implements BlobSource {
 
   /** Moves {@code file}, whose content the caller has hashed, into the store. */
   public void installFile(TemporaryFile file, Digest digest) throws IOException {
+    installFile(file, digest, () -> BlobFile.install(this, file, digest));
+  }
+
+  private void installFile(TemporaryFile file, Digest digest, BlobWriter mover) throws IOException {
     if (isSmall(digest.getSizeBytes())) {
       installContent(ByteString.copyFrom(Files.readAllBytes(file.path())), digest);
       return;
@@ -169,8 +181,7 @@ public final class BlobStore implements BlobSource {
     }
     synchronized (getBlobLock(digest)) {
       if (!containsBlob(digest)) {
-        Files.move(file.path(), getBlobFile(digest), StandardCopyOption.ATOMIC_MOVE);
-        index.addBlob(digest, new BlobFile(this, digest));
+        index.addBlob(digest, mover.writeBlob());
       }
     }
     space.evictBlobs(0);
@@ -272,10 +283,37 @@ public final class BlobStore implements BlobSource {
     }
   }
 
-  Reservation reserveAllBlobs() {
-    Reservation reservation = createReservation();
-    index.listEvictable().forEach(reservation::addBlob);
-    return reservation;
+  /** Replaces {@code original}, unless that has been done, and returns the current copy. */
+  StoredBlob replaceBlob(Digest digest, StoredBlob original, BlobWriter writer) throws IOException {
+    synchronized (getBlobLock(digest)) {
+      synchronized (index) {
+        if (getBlob(digest).equals(original)) {
+          StoredBlob replacement = writer.writeBlob();
+          index.removeBlob(digest);
+          index.addBlob(digest, replacement);
+        }
+        return getBlob(digest);
+      }
+    }
+  }
+
+  /** Adds a small blob that is read from the pin log, and so takes no further space. */
+  void addLoggedBlob(Digest digest, long logOffset) {
+    index.addBlob(digest, new FileRange(layout.getPinLog(), logOffset, digest, () -> {}));
+  }
+
+  /** Moves a blob of {@link #addLoggedBlob} to the extent file, so the log can be replaced. */
+  void detachFromLog(Digest digest, ByteString content) throws IOException {
+    if (getBlob(digest) instanceof FileRange range && range.isInFile(layout.getPinLog())) {
+      replaceBlob(digest, range, () -> smallBlobs.writeBlob(content, digest));
+    }
+  }
+
+  /** Returns whether a large blob is stored, and records that an earlier start has synced it. */
+  boolean markSynced(Digest digest) {
+    Optional<StoredBlob> blob = index.findBlob(digest);
+    blob.map(BlobFile.class::cast).ifPresent(BlobFile::markSynced);
+    return blob.isPresent();
   }
 
   void addReference(Digest digest) {
@@ -294,7 +332,11 @@ public final class BlobStore implements BlobSource {
     return layout;
   }
 
-  private StoredBlob getBlob(Digest digest) throws MissingBlobException {
+  BlobSyncer getSyncer() {
+    return syncer;
+  }
+
+  StoredBlob getBlob(Digest digest) throws MissingBlobException {
     return index.findBlob(digest).orElseThrow(() -> new MissingBlobException(digest));
   }
 

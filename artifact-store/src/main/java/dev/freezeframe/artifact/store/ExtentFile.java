@@ -1,17 +1,10 @@
 package dev.freezeframe.artifact.store;
 
 import com.google.protobuf.ByteString;
-import com.google.protobuf.UnsafeByteOperations;
 import dev.freezeframe.protocol.Digest;
-import dev.freezeframe.protocol.files.CorruptBlobException;
-import dev.freezeframe.protocol.files.Digests;
-import java.io.Closeable;
 import java.io.IOException;
-import java.io.InputStream;
-import java.io.OutputStream;
 import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
-import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.ArrayDeque;
@@ -44,22 +37,10 @@ final class ExtentFile {
     try (FileChannel channel =
         FileChannel.open(file, StandardOpenOption.CREATE, StandardOpenOption.WRITE)) {
       content.writeTo(Channels.newOutputStream(channel.position(offset)));
-      return new Extent(offset, digest);
+      return new FileRange(file, offset, digest, () -> freeContent(offset, digest.getSizeBytes()));
     } catch (IOException e) {
       freeContent(offset, content.size());
       throw e;
-    }
-  }
-
-  /** Returns other or fewer bytes if the content has been freed or damaged. */
-  private ByteString readContent(long offset, long sizeBytes) throws IOException {
-    try (FileChannel channel = FileChannel.open(file)) {
-      byte[] content = new byte[Math.toIntExact(sizeBytes)];
-      int byteCount =
-          Channels.newInputStream(channel.position(offset)).readNBytes(content, 0, content.length);
-      return UnsafeByteOperations.unsafeWrap(content, 0, byteCount);
-    } catch (NoSuchFileException _) {
-      return ByteString.EMPTY;
     }
   }
 
@@ -82,39 +63,5 @@ final class ExtentFile {
 
   private static long getExtentBytes(long sizeBytes) {
     return Math.ceilDiv(sizeBytes, BLOCK_BYTES) * BLOCK_BYTES;
-  }
-
-  /** Every read is verified before it returns any bytes, because a freed extent is reused. */
-  private final class Extent implements StoredBlob {
-    private final long offset;
-    private final Digest digest;
-
-    Extent(long offset, Digest digest) {
-      this.offset = offset;
-      this.digest = digest;
-    }
-
-    @Override
-    public void copyAndVerify(OutputStream output) throws IOException {
-      readAndVerify().writeTo(output);
-    }
-
-    @Override
-    public InputStream openContent() throws IOException {
-      return readAndVerify().newInput();
-    }
-
-    @Override
-    public Closeable beginDeletion() {
-      return () -> freeContent(offset, digest.getSizeBytes());
-    }
-
-    private ByteString readAndVerify() throws IOException {
-      ByteString content = readContent(offset, digest.getSizeBytes());
-      if (!Digests.computeDigest(content).equals(digest)) {
-        throw new CorruptBlobException(digest);
-      }
-      return content;
-    }
   }
 }

@@ -12,7 +12,6 @@ import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.zip.CRC32C;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -33,23 +32,31 @@ final class PinLog implements Closeable {
     void acceptRecord(PinRecord record) throws IOException;
   }
 
+  /** Receives the stored records in order, each with the offset at which it ends. */
+  interface ReplayConsumer {
+    void acceptRecord(PinRecord record, long endOffset) throws IOException;
+  }
+
   /** Generates records one at a time, so that they are never all in memory. */
   interface RecordProducer {
     void produceRecords(RecordConsumer consumer) throws IOException;
   }
 
+  /** No count of failures has this value. */
+  private static final long NOT_REWRITTEN = -1;
+
   private final Path path;
-  private final Object syncLock = new Object();
-  private final AtomicLong appendCount = new AtomicLong();
+  private final Object fileLock = new Object();
+  private final SharedSync sharedSync;
   private RandomAccessFile file;
   private long sizeBytes;
-  private long syncedAppendCount;
-  private volatile boolean syncFailed;
+  private volatile long failureCountAtRewrite = NOT_REWRITTEN;
 
-  /** Replays the log up to its first incomplete or corrupt record, and drops the rest. */
-  PinLog(Path path, RecordConsumer replay) throws IOException {
+  /** Replays the log up to its first incomplete or corrupt record. Writes no data. */
+  PinLog(Path path, ReplayConsumer replay) throws IOException {
     this.path = path;
     this.file = new RandomAccessFile(path.toFile(), "rw");
+    this.sharedSync = new SharedSync(path, this::syncFile);
     this.sizeBytes = replayRecords(path, replay);
     if (sizeBytes < file.length()) {
       LOGGER
@@ -58,8 +65,6 @@ final class PinLog implements Closeable {
           .log("dropped the torn tail of the pin log");
       file.setLength(sizeBytes);
     }
-    file.getFD().sync();
-    LocalFiles.syncFile(path.resolveSibling("."));
   }
 
   long getSizeBytes() {
@@ -67,10 +72,11 @@ final class PinLog implements Closeable {
   }
 
   /**
-   * After a failed fsync the kernel may have dropped pages, so only a rewrite makes the log usable.
+   * After a failed fsync the file may have a gap, at which a replay would end. An earlier process
+   * may have left such a gap too, so only a rewrite makes the log usable.
    */
   boolean needsRewrite() {
-    return syncFailed;
+    return failureCountAtRewrite != sharedSync.getFailureCount();
   }
 
   /** Appends all of the records or none. */
@@ -79,7 +85,6 @@ final class PinLog implements Closeable {
     try {
       records.produceRecords(record -> writeRecord(file, record));
       sizeBytes = file.getFilePointer();
-      appendCount.incrementAndGet();
     } catch (IOException e) {
       file.setLength(sizeBytes);
       throw e;
@@ -88,38 +93,23 @@ final class PinLog implements Closeable {
 
   /** Makes all earlier appends durable. Concurrent callers share one fsync. */
   void sync() throws IOException {
-    long requiredCount = appendCount.get();
-    synchronized (syncLock) {
-      if (syncFailed) {
-        throw new IOException("an earlier fsync of " + path + " failed");
-      }
-      if (syncedAppendCount < requiredCount) {
-        long coveredCount = appendCount.get();
-        try {
-          file.getFD().sync();
-        } catch (IOException e) {
-          syncFailed = true;
-          throw e;
-        }
-        syncedAppendCount = coveredCount;
-      }
-    }
+    sharedSync.syncChanges(failureCountAtRewrite);
   }
 
   /** Atomically and durably replaces the whole log. */
   void rewrite(RecordProducer records, TemporaryFile replacement) throws IOException {
     try (RandomAccessFile output = new RandomAccessFile(replacement.path().toFile(), "rw")) {
       records.produceRecords(record -> writeRecord(output, record));
-      output.getFD().sync();
     }
-    synchronized (syncLock) {
-      syncFailed = true;
+    LocalFiles.syncFile(replacement.path());
+    synchronized (fileLock) {
+      failureCountAtRewrite = NOT_REWRITTEN;
       file.close();
       Files.move(replacement.path(), path, StandardCopyOption.ATOMIC_MOVE);
       file = new RandomAccessFile(path.toFile(), "rw");
       sizeBytes = file.length();
       LocalFiles.syncFile(path.resolveSibling("."));
-      syncFailed = false;
+      failureCountAtRewrite = sharedSync.getFailureCount();
     }
   }
 
@@ -128,8 +118,14 @@ final class PinLog implements Closeable {
     file.close();
   }
 
+  private void syncFile() throws IOException {
+    synchronized (fileLock) {
+      file.getFD().sync();
+    }
+  }
+
   /** Returns the length of the valid prefix. */
-  private static long replayRecords(Path path, RecordConsumer replay) throws IOException {
+  private static long replayRecords(Path path, ReplayConsumer replay) throws IOException {
     long fileBytes = Files.size(path);
     long validBytes = 0;
     try (DataInputStream input =
@@ -145,8 +141,8 @@ final class PinLog implements Closeable {
         if (computeChecksum(payload) != checksum) {
           break;
         }
-        replay.acceptRecord(PinRecord.parseFrom(payload));
         validBytes += HEADER_BYTES + length;
+        replay.acceptRecord(PinRecord.parseFrom(payload), validBytes);
       }
     }
     return validBytes;

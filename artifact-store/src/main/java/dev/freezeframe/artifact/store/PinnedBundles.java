@@ -8,6 +8,7 @@ import dev.freezeframe.protocol.Incarnation;
 import dev.freezeframe.protocol.PinInventory;
 import dev.freezeframe.protocol.PinRecord;
 import dev.freezeframe.protocol.PinStatus;
+import dev.freezeframe.protocol.files.Digests;
 import dev.freezeframe.protocol.files.FileTrees;
 import java.io.Closeable;
 import java.io.IOException;
@@ -58,6 +59,11 @@ public final class PinnedBundles implements Closeable {
   private final Incarnation incarnation;
   private final Map<String, Pin> pins = new HashMap<>();
   private final Map<Digest, PinnedBlob> pinnedBlobs = new ConcurrentHashMap<>();
+
+  /** The bundles whose records may be missing from the disk, until the log is rewritten. */
+  private final Set<String> unsyncedBundles = new HashSet<>();
+
+  private final Runnable damageListener;
   private final PinLog log;
   private long lastRevision;
 
@@ -65,34 +71,41 @@ public final class PinnedBundles implements Closeable {
   private long liveLogBytes;
 
   /**
-   * Restores the pins of {@code store}.
+   * Restores the pins of {@code store}, which needs no free space.
    *
-   * @param damageListener called when a pinned blob is found corrupt; must not block
+   * @param damageListener called when a pin turns out to be damaged; must not block
    */
   public PinnedBundles(BlobStore store, Incarnation incarnation, Runnable damageListener)
       throws IOException {
     this.store = store;
     this.incarnation = incarnation;
-    Set<Digest> loggedBlobs = new HashSet<>();
-    // Until the replay ends, any blob may turn out to be pinned.
-    try (Reservation reservation = store.reserveAllBlobs()) {
-      this.log =
-          new PinLog(
-              store.getLayout().getPinLog(),
-              record -> {
-                switch (record.getKindCase()) {
-                  case BLOB -> loggedBlobs.add(store.addContent(record.getBlob(), reservation));
-                  case PIN -> addPin(record.getPin().getBundleId(), record.getPin().getBlobsList());
-                  case UNPINNED_BUNDLE_ID -> releasePin(pins.remove(record.getUnpinnedBundleId()));
-                  case KIND_NOT_SET ->
-                      throw new IOException("the pin log has a record of an unknown kind");
-                }
-              });
-    }
+    this.damageListener = damageListener;
+    Map<Digest, Long> logOffsets = new HashMap<>();
+    this.log =
+        new PinLog(
+            store.getLayout().getPinLog(),
+            (record, endOffset) -> {
+              switch (record.getKindCase()) {
+                case BLOB ->
+                    logOffsets.put(
+                        Digests.computeDigest(record.getBlob()),
+                        endOffset - record.getBlob().size());
+                case PIN -> addPin(record.getPin().getBundleId(), record.getPin().getBlobsList());
+                case UNPINNED_BUNDLE_ID -> releasePin(pins.remove(record.getUnpinnedBundleId()));
+                case KIND_NOT_SET ->
+                    throw new IOException("the pin log has a record of an unknown kind");
+              }
+            });
     for (PinnedBlob blob : pinnedBlobs.values()) {
-      blob.logged = loggedBlobs.contains(blob.digest);
-      blob.discarded = !store.containsBlob(blob.digest);
+      Long logOffset = logOffsets.get(blob.digest);
+      if (logOffset != null) {
+        store.addLoggedBlob(blob.digest, logOffset);
+        blob.logged = true;
+      } else {
+        blob.discarded = !store.markSynced(blob.digest);
+      }
     }
+    tryCompactLog();
     store.setCorruptionListener(
         digest -> {
           PinnedBlob blob = pinnedBlobs.get(digest);
@@ -115,7 +128,12 @@ public final class PinnedBundles implements Closeable {
       syncLargeBlobs(blobs);
       appendPin(bundle.getId(), blobs);
     }
-    log.sync();
+    try {
+      log.sync();
+    } catch (IOException e) {
+      markUnsynced(bundle.getId());
+      throw e;
+    }
     return incarnation;
   }
 
@@ -135,7 +153,9 @@ public final class PinnedBundles implements Closeable {
                     .setBundleId(bundleId)
                     .setRevision(pin.revision())
                     .setAgeMs(TimeUnit.NANOSECONDS.toMillis(nowNanos - pin.pinnedNanos()))
-                    .setDamaged(!pin.blobs().stream().allMatch(this::isDurable))));
+                    .setDamaged(
+                        unsyncedBundles.contains(bundleId)
+                            || !pin.blobs().stream().allMatch(this::isDurable))));
     return inventory.build();
   }
 
@@ -152,12 +172,19 @@ public final class PinnedBundles implements Closeable {
         store.evictBlob(digest);
       }
     }
-    compactLogIfDue();
+    tryCompactLog();
   }
 
   @Override
   public synchronized void close() throws IOException {
     log.close();
+  }
+
+  private synchronized void markUnsynced(String bundleId) {
+    if (log.needsRewrite()) {
+      unsyncedBundles.add(bundleId);
+      damageListener.run();
+    }
   }
 
   /** A blob that was found corrupt or missing may since have been fetched into the cache. */
@@ -170,7 +197,7 @@ public final class PinnedBundles implements Closeable {
     checkStored(blobs);
     List<Digest> largeBlobs = blobs.stream().filter(digest -> !isSmall(digest)).toList();
     if (!largeBlobs.isEmpty()) {
-      store.getLayout().syncBlobs(largeBlobs);
+      store.getSyncer().syncBlobs(largeBlobs);
     }
   }
 
@@ -253,6 +280,16 @@ public final class PinnedBundles implements Closeable {
     }
   }
 
+  private void tryCompactLog() {
+    try {
+      compactLogIfDue();
+    } catch (IOException e) {
+      LOGGER
+          .atWarn()
+          .log("cannot rewrite the pin log, which the next pin retries: {}", e.getMessage());
+    }
+  }
+
   private synchronized void compactLogIfDue() throws IOException {
     if (!log.needsRewrite() && log.getSizeBytes() < MIN_COMPACTION_BYTES + 2 * liveLogBytes) {
       return;
@@ -260,13 +297,16 @@ public final class PinnedBundles implements Closeable {
     try (TemporaryFile replacement = store.createTemporaryFile()) {
       log.rewrite(this::produceLiveRecords, replacement);
     }
+    unsyncedBundles.clear();
   }
 
   private void produceLiveRecords(PinLog.RecordConsumer records) throws IOException {
     for (PinnedBlob blob : pinnedBlobs.values()) {
       try {
         if (blob.logged) {
-          records.acceptRecord(createBlobRecord(blob.digest));
+          PinRecord record = createBlobRecord(blob.digest);
+          store.detachFromLog(blob.digest, record.getBlob());
+          records.acceptRecord(record);
         }
       } catch (MissingBlobException _) {
         blob.logged = false;

@@ -4,16 +4,16 @@ import dev.freezeframe.protocol.Digest;
 import dev.freezeframe.protocol.files.Digests;
 import dev.freezeframe.protocol.files.LocalFiles;
 import java.io.IOException;
-import java.io.InterruptedIOException;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import java.util.stream.Stream;
 
 /** The files of a blob store. */
 record StoreLayout(Path root) {
@@ -21,8 +21,6 @@ record StoreLayout(Path root) {
 
   /** Version 2 adds kinds of directory entries, so a store of this version needs no conversion. */
   private static final String PREVIOUS_FORMAT_VERSION = "1";
-
-  private static final int MAX_CONCURRENT_SYNCS = 16;
 
   /** Creating a file locks its directory, and a rename that waits for it blocks all renames. */
   private static final int TEMPORARY_SHARD_COUNT = 16;
@@ -43,10 +41,7 @@ record StoreLayout(Path root) {
               .formatted(root, version, PREVIOUS_FORMAT_VERSION, FORMAT_VERSION));
     }
     Files.createDirectories(layout.getBlobDirectory());
-    LocalFiles.recreateDirectory(layout.getTemporaryDirectory());
-    for (int number = 0; number < TEMPORARY_SHARD_COUNT; number++) {
-      Files.createDirectory(layout.getTemporaryShard(number));
-    }
+    layout.clearTemporaryDirectory();
     // The store and the data directory around it may both be new.
     for (String directory : List.of(".", "..", "../..")) {
       LocalFiles.syncFile(root.resolve(directory));
@@ -54,19 +49,16 @@ record StoreLayout(Path root) {
     return layout;
   }
 
-  /**
-   * Syncs blobs and their directory entries concurrently, so the file system can merge the commits.
-   */
-  void syncBlobs(List<Digest> digests) throws IOException {
-    List<Path> paths =
-        Stream.concat(Stream.of(getBlobDirectory()), digests.stream().map(this::getBlobFile))
-            .toList();
-
-    try {
-      ParallelTasks.runUntilFailure(paths, MAX_CONCURRENT_SYNCS, LocalFiles::syncFile);
-    } catch (InterruptedException _) {
-      Thread.currentThread().interrupt();
-      throw new InterruptedIOException("the sync of blobs was interrupted");
+  /** Keeps the shards, since a full disk has no space for a new directory. */
+  private void clearTemporaryDirectory() throws IOException {
+    Set<Path> shards = new HashSet<>();
+    for (int number = 0; number < TEMPORARY_SHARD_COUNT; number++) {
+      shards.add(Files.createDirectories(getTemporaryShard(number)));
+    }
+    for (Path child : LocalFiles.listChildren(getTemporaryDirectory())) {
+      for (Path file : shards.contains(child) ? LocalFiles.listChildren(child) : List.of(child)) {
+        LocalFiles.deleteRecursively(file);
+      }
     }
   }
 

@@ -7,9 +7,8 @@ import java.io.InputStream;
 import java.io.OutputStream;
 
 /**
- * One copy of a blob: a {@link BlobFile}, or an extent of the {@link ExtentFile}. It never equals
- * an earlier or later copy. A read throws {@link CorruptBlobException} if the copy is damaged or
- * gone.
+ * One copy of a blob: a {@link BlobFile}, or a {@link FileRange}. It never equals an earlier or
+ * later copy. A read throws {@link CorruptBlobException} if the copy is damaged or gone.
  */
 interface StoredBlob {
   void copyAndVerify(OutputStream output) throws IOException;

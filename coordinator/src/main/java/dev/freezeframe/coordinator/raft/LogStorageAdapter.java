@@ -20,6 +20,9 @@ final class LogStorageAdapter implements LogStorage {
   private final SegmentedLog log;
   private final Consumer<Throwable> failureHandler;
 
+  /** The process halts only some time after a failure, and no write may succeed until then. */
+  private volatile boolean hasFailed;
+
   LogStorageAdapter(SegmentedLog log, Consumer<Throwable> failureHandler) {
     this.log = log;
     this.failureHandler = failureHandler;
@@ -96,10 +99,14 @@ final class LogStorageAdapter implements LogStorage {
   }
 
   private boolean tryWrite(LogWrite write) {
+    if (hasFailed) {
+      return false;
+    }
     try {
       write.run();
       return true;
     } catch (IOException e) {
+      hasFailed = true;
       failureHandler.accept(new IOException("cannot write the Raft log: " + e.getMessage(), e));
       return false;
     }

@@ -49,7 +49,7 @@ final class ReplicaStorage implements JRaftServiceFactory, Closeable {
     log = new SegmentedLog(directory.resolve("log"), options.snapshotIntervalBytes() / 2);
     snapshotDirectory = directory.resolve("snapshots");
     snapshots = new OpenedSnapshotStorage(snapshotDirectory);
-    for (Path path = directory;
+    for (Path path = snapshotDirectory;
         path != null && path.startsWith(existingAncestor);
         path = path.getParent()) {
       Utils.fsync(path.toFile());

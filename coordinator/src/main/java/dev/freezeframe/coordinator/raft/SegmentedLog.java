@@ -7,6 +7,7 @@ import com.alipay.sofa.jraft.entity.LogEntry;
 import com.alipay.sofa.jraft.entity.codec.LogEntryCodecFactory;
 import com.alipay.sofa.jraft.entity.codec.v2.LogEntryV2CodecFactory;
 import com.alipay.sofa.jraft.util.Utils;
+import dev.freezeframe.protocol.files.LocalFiles;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -38,7 +39,12 @@ final class SegmentedLog implements Closeable {
   SegmentedLog(Path directory, int segmentBytes) throws IOException {
     this.directory = Files.createDirectories(directory);
     this.segmentBytes = segmentBytes;
-    for (long firstIndex : listSegments()) {
+    List<Long> firstIndexes = listSegments();
+    if (!firstIndexes.isEmpty()) {
+      // The last process may have ended because it could not sync this segment.
+      LocalFiles.replaceWithSyncedCopy(getSegmentFile(firstIndexes.getLast()));
+    }
+    for (long firstIndex : firstIndexes) {
       if (!segments.isEmpty() && firstIndex != lastDurableIndex + 1) {
         throw new IOException(
             "log entries %d to %d are missing from %s"

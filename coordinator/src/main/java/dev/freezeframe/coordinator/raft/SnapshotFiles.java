@@ -4,6 +4,7 @@ import com.alipay.sofa.jraft.entity.LocalFileMetaOutter.LocalFileMeta;
 import com.alipay.sofa.jraft.storage.snapshot.SnapshotReader;
 import com.alipay.sofa.jraft.storage.snapshot.SnapshotWriter;
 import com.alipay.sofa.jraft.util.Utils;
+import dev.freezeframe.protocol.files.LocalFiles;
 import java.io.BufferedInputStream;
 import java.io.BufferedOutputStream;
 import java.io.IOException;
@@ -38,6 +39,8 @@ final class SnapshotFiles {
   static long restoreSnapshot(SnapshotReader reader, ReplicatedStateMachine stateMachine)
       throws IOException {
     Path file = Path.of(reader.getPath(), FILE_NAME);
+    // SOFAJRaft ignores a failed fsync of a snapshot that it has copied from the leader.
+    LocalFiles.replaceWithSyncedCopy(file);
     var checksum = new CRC32C();
     long sizeBytes =
         Files.copy(file, new CheckedOutputStream(OutputStream.nullOutputStream(), checksum));

@@ -31,9 +31,9 @@ final class VoteStore implements RaftMetaStorage {
     this.failureHandler = failureHandler;
     if (Files.exists(file)) {
       readFile();
-    } else {
-      writeFile(term, votedFor);
     }
+    // The last process may have ended because it could not sync the directory entry of this vote.
+    writeFile(term, votedFor);
   }
 
   /** Enters {@code newTerm} without being able to vote in it. */

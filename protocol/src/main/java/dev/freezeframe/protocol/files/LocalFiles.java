@@ -3,12 +3,16 @@ package dev.freezeframe.protocol.files;
 import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
 
 import java.io.IOException;
-import java.nio.channels.FileChannel;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.io.SyncFailedException;
+import java.nio.channels.AsynchronousFileChannel;
 import java.nio.file.DirectoryIteratorException;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.nio.file.attribute.PosixFileAttributes;
 import java.nio.file.attribute.PosixFilePermission;
 import java.nio.file.attribute.PosixFilePermissions;
@@ -20,6 +24,8 @@ import java.util.Set;
 public final class LocalFiles {
   private static final Set<PosixFilePermission> OWNER_ACCESS =
       PosixFilePermissions.fromString("rwx------");
+
+  private static final int COPY_BUFFER_BYTES = 1 << 18;
 
   private LocalFiles() {}
 
@@ -64,8 +70,42 @@ public final class LocalFiles {
 
   /** Makes the content of a file, or the entries of a directory, durable. */
   public static void syncFile(Path path) throws IOException {
-    try (FileChannel channel = FileChannel.open(path)) {
-      channel.force(true);
+    // Unlike a FileChannel, it does not turn the result into a ClosedByInterruptException.
+    try (AsynchronousFileChannel channel = AsynchronousFileChannel.open(path)) {
+      syncChannel(channel, path);
     }
+  }
+
+  /** Like {@link #syncFile}, for a channel that is open on {@code path}. */
+  public static void syncChannel(AsynchronousFileChannel channel, Path path)
+      throws SyncFailedException {
+    try {
+      channel.force(true);
+    } catch (IOException e) {
+      var failure = new SyncFailedException("cannot sync " + path + ": " + e.getMessage());
+      failure.initCause(e);
+      throw failure;
+    }
+  }
+
+  /**
+   * Atomically replaces {@code file} with a durable copy of its content. That is the only way to
+   * make it durable if an earlier fsync may have failed, since the kernel then keeps the pages
+   * readable but never writes them.
+   */
+  public static void replaceWithSyncedCopy(Path file) throws IOException {
+    Path copy = file.resolveSibling(file.getFileName() + ".copy");
+    Files.deleteIfExists(copy);
+    // Files.copy may share the extents of the original instead of writing its cached pages.
+    try (InputStream input = Files.newInputStream(file);
+        OutputStream output = Files.newOutputStream(copy)) {
+      byte[] buffer = new byte[COPY_BUFFER_BYTES];
+      for (int count = input.read(buffer); count > 0; count = input.read(buffer)) {
+        output.write(buffer, 0, count);
+      }
+    }
+    syncFile(copy);
+    Files.move(copy, file, StandardCopyOption.ATOMIC_MOVE);
+    syncFile(file.resolveSibling("."));
   }
 }

@@ -3,6 +3,7 @@ package dev.freezeframe.worker.execution;
 import dev.freezeframe.protocol.AttemptId;
 import dev.freezeframe.transport.rpc.RpcException;
 import java.io.IOException;
+import java.io.SyncFailedException;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -31,7 +32,10 @@ final class RetryBackoff {
     if (!(failure instanceof RpcException) && Terminations.mentionsFullDisk(failure.toString())) {
       fullDiskMs += delayMs;
     }
-    if (Terminations.isPermanent(failure) || fullDiskMs > FULL_DISK_TIMEOUT_MS) {
+    // After a failed fsync, the files of the sandbox may no longer read as they were written.
+    if (failure instanceof SyncFailedException
+        || Terminations.isPermanent(failure)
+        || fullDiskMs > FULL_DISK_TIMEOUT_MS) {
       throw failure;
     }
     Thread.sleep(delayMs);

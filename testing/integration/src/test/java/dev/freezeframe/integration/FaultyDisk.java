@@ -1,0 +1,99 @@
+package dev.freezeframe.integration;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+
+/**
+ * An ext4 file system on a loop device whose writes of new data can be made to fail. Its image is a
+ * sparse file on a tmpfs, so filling the tmpfs fails the write-back, and not the write, of a file.
+ */
+final class FaultyDisk implements AutoCloseable {
+  private static final int SIZE_MIB = 160;
+
+  private final Path backingDirectory;
+  private final Path mountPoint;
+
+  /** Mounts an empty disk at {@code mountPoint}, or skips the test. */
+  FaultyDisk(Path backingDirectory, Path mountPoint) throws IOException {
+    assumeTrue(Files.isWritable(Path.of("/dev/loop-control")), "loop devices are not permitted");
+    this.backingDirectory = Files.createDirectories(backingDirectory);
+    this.mountPoint = Files.createDirectories(mountPoint);
+    assumeTrue(
+        runScript("mount -t tmpfs -o size=%dm tmpfs \"$0\"".formatted(SIZE_MIB + 1)) == 0,
+        "mounts are not permitted");
+    // Only the free blocks are holes, so the journal remains writable.
+    expectSuccess(
+        """
+        truncate -s %1$dM "$0/image"
+        mkfs.ext4 -q -b 4096 -m 0 -E lazy_itable_init=0,lazy_journal_init=0 "$0/image"
+        fallocate -l %1$dM "$0/image"
+        mount -o loop "$0/image" "$1"
+        fstrim "$1"
+        """
+            .formatted(SIZE_MIB));
+  }
+
+  Path getMountPoint() {
+    return mountPoint;
+  }
+
+  /** Fails the write-back of every block that is free now. */
+  void failWriteback() {
+    expectSuccess("sync -f \"$1\"; fstrim \"$1\"; cat /dev/zero > \"$0/filler\" || true");
+  }
+
+  void restoreWriteback() throws IOException {
+    Files.delete(backingDirectory.resolve("filler"));
+  }
+
+  /** Makes reads return what the disk holds. A remount would not while a sandbox has the mount. */
+  void dropCachedPages() {
+    expectSuccess(
+        """
+        sync -f "$1" || true
+        find "$1" -type f -exec dd if={} iflag=nocache count=0 ';'
+        """);
+  }
+
+  /** Takes every free block, including those that a deletion has just freed. */
+  void fillFreeSpace() {
+    expectSuccess(
+        """
+        sync -f "$1"
+        for bytes in 1M 4K; do dd if=/dev/zero bs=$bytes >> "$1/filler" || true; sync -f "$1"; done
+        """);
+  }
+
+  void restoreFreeSpace() {
+    expectSuccess("rm \"$1/filler\"; sync -f \"$1\"");
+  }
+
+  @Override
+  public void close() {
+    expectSuccess("umount --lazy \"$1\" \"$0\"");
+  }
+
+  private void expectSuccess(String script) {
+    assertThat(runScript(script)).as(script).isZero();
+  }
+
+  private int runScript(String script) {
+    try {
+      return new ProcessBuilder(
+              "sh", "-ec", script, backingDirectory.toString(), mountPoint.toString())
+          .redirectOutput(ProcessBuilder.Redirect.DISCARD)
+          .redirectError(ProcessBuilder.Redirect.DISCARD)
+          .start()
+          .onExit()
+          .join()
+          .exitValue();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+}

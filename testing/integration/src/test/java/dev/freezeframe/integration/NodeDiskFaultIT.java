@@ -1,0 +1,105 @@
+package dev.freezeframe.integration;
+
+import static dev.freezeframe.fixture.Polling.waitUntil;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.freezeframe.fixture.TaskProbe;
+import dev.freezeframe.fixture.TestCluster;
+import dev.freezeframe.fixture.TestRun;
+import dev.freezeframe.fixture.TestWorkflow;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.api.io.TempDir;
+
+/** What a node confirms after a failed fsync survives the loss of its page cache. */
+class NodeDiskFaultIT {
+  private static final String WORKER = "worker-1";
+
+  @RegisterExtension
+  final TestCluster cluster = new TestCluster("--coordinators", 1, "--workers", 2, "--slots", 1);
+
+  @TempDir Path backingDirectory;
+
+  @Test
+  void commitAfterAFailedFsyncOfTheRaftLogIsDurable() throws IOException {
+    String coordinator = cluster.findLeader().id();
+    try (FaultyDisk disk = moveToFaultyDisk(coordinator)) {
+      ProcessHandle process = cluster.getProcess(coordinator);
+      TestWorkflow workflow = cluster.createWorkflow();
+      workflow.addTask("task", "true").env("PADDING", "x".repeat(100_000));
+      disk.failWriteback();
+      CompletableFuture<TestRun> submission = CompletableFuture.supplyAsync(workflow::submit);
+      waitUntil("the replica has halted", () -> !process.isAlive());
+      disk.restoreWriteback();
+      cluster.start();
+      TestRun run = submission.join();
+      run.waitUntilSucceeded();
+
+      restartWithoutCache(disk, coordinator);
+
+      assertThat(run.getState()).isEqualTo("succeeded");
+    }
+  }
+
+  @Test
+  void taskRunsAgainAfterAFailedFsyncOfItsOutput() throws IOException {
+    try (FaultyDisk disk = moveToFaultyDisk(WORKER)) {
+      TaskProbe probe = cluster.createProbe();
+      TestWorkflow workflow = cluster.createWorkflow();
+      List<String> tasks = List.of("first", "second");
+      for (String task : tasks) {
+        workflow
+            .addTask(
+                task,
+                probe.createCommand(
+                    "wait_for_gate write; yes %1$s | head -c 4000000 > %1$s".formatted(task)))
+            .outputs(task);
+      }
+      TestRun run = workflow.submit();
+      tasks.forEach(probe::waitForStart);
+      disk.failWriteback();
+      probe.openGate("write");
+      waitUntil(
+          "a task has started again",
+          () -> tasks.stream().anyMatch(task -> probe.listStartedAttempts(task).size() > 1));
+      disk.restoreWriteback();
+      run.waitUntilSucceeded();
+
+      restartWithoutCache(disk, WORKER);
+
+      cluster.killNode("worker-2");
+      for (String task : tasks) {
+        assertThat(
+                run.readArtifact(task)
+                    .equals((task + "\n").repeat(1_000_000).substring(0, 4_000_000)))
+            .isTrue();
+      }
+    }
+  }
+
+  private FaultyDisk moveToFaultyDisk(String node) throws IOException {
+    Path dataDirectory = cluster.getDirectory().resolve(node).resolve("data");
+    cluster.terminateNode(node);
+    Path original = Files.move(dataDirectory, dataDirectory.resolveSibling("original-data"));
+    var disk = new FaultyDisk(backingDirectory, dataDirectory);
+    try (Stream<Path> files = Files.walk(original)) {
+      for (Path file : files.filter(file -> file.startsWith(original.resolve("raft"))).toList()) {
+        Files.copy(file, dataDirectory.resolve(original.relativize(file)));
+      }
+    }
+    cluster.start();
+    return disk;
+  }
+
+  private void restartWithoutCache(FaultyDisk disk, String node) {
+    cluster.terminateNode(node);
+    disk.dropCachedPages();
+    cluster.start();
+  }
+}
