@@ -1,16 +1,19 @@
 package dev.freezeframe.client.ninja;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.protobuf.ByteString;
+import dev.freezeframe.action.DigestSource;
+import dev.freezeframe.action.FileStatus;
 import dev.freezeframe.protocol.BuildState;
 import dev.freezeframe.protocol.Digest;
+import dev.freezeframe.protocol.FileEntry;
 import dev.freezeframe.protocol.HashedFile;
 import dev.freezeframe.protocol.files.Digests;
 import dev.freezeframe.protocol.files.ScannedBlobs;
 import java.io.IOException;
 import java.nio.file.Path;
-import java.nio.file.attribute.FileTime;
 import java.security.MessageDigest;
-import java.time.Duration;
 import java.time.Instant;
 import java.util.HashMap;
 import java.util.HexFormat;
@@ -18,16 +21,12 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.TimeUnit;
 
 /**
  * The digests of files as one run sees them. The first digest of a file holds for the whole run, so
  * an edit during a build makes the next build run its readers again. Thread-safe.
  */
-final class FileDigests {
-  /** A file that has just changed can change again within one tick of its file system's clock. */
-  private static final Duration TIMESTAMP_GRANULARITY = Duration.ofSeconds(2);
-
+final class FileDigests implements DigestSource {
   /** A cached pack is not read again, so this changes with the rules of what a pack may hold. */
   private static final byte PACK_KEY_VERSION = 2;
 
@@ -38,8 +37,7 @@ final class FileDigests {
   private ByteString serializedState = ByteString.EMPTY;
 
   /** No file is read before this time, so one with an earlier ctime has a reliable one. */
-  private final long maxStableTimeNanos =
-      FileTime.from(Instant.now().minus(TIMESTAMP_GRANULARITY)).to(TimeUnit.NANOSECONDS);
+  private final Instant startTime = Instant.now();
 
   private FileDigests(BuildState previous, BuildState current) {
     this.previous = previous;
@@ -62,7 +60,8 @@ final class FileDigests {
     return known.isPresent() ? known.get() : getDigest(FileStatus.readStatus(file));
   }
 
-  Digest getDigest(FileStatus file) throws IOException {
+  @Override
+  public Digest getDigest(FileStatus file) throws IOException {
     Optional<Digest> cached = findCachedDigest(file);
     return cached.isPresent() ? cached.get() : recordDigest(file, hashFile(file));
   }
@@ -85,11 +84,8 @@ final class FileDigests {
   /** Returns the first digest of the file in this run, which is usually {@code digest}. */
   Digest recordDigest(FileStatus file, Digest digest) {
     HashedFile hashed =
-        HashedFile.newBuilder()
-            .setDigest(digest)
-            .setInode(file.inode())
-            .setChangeTimeNs(
-                file.changeTimeNanos() < maxStableTimeNanos ? file.changeTimeNanos() : 0)
+        describeFile(file, digest, file.isStableSince(startTime))
+            .setMinModifiedTimeNs(selectMinModifiedTime(file, digest))
             .build();
     HashedFile first = files.putIfAbsent(file.path().toString(), hashed);
     return first == null ? digest : first.getDigest();
@@ -107,6 +103,33 @@ final class FileDigests {
   /** Records that a task or a restart has replaced the file within the run. */
   void replaceDigest(Path file, Digest digest) {
     files.put(file.toString(), HashedFile.newBuilder().setDigest(digest).build());
+  }
+
+  /**
+   * Spares the next build the hashing of {@code file}, if it is still the published {@code output}.
+   */
+  void confirmOutput(Path file, FileEntry output) {
+    try {
+      FileStatus status = FileStatus.readStatus(file);
+      // Any write since the publication has set the mtime to at least the ctime.
+      if (status.isRegularFile()
+          && status.modifiedTimeNanos() == output.getModifiedTimeNs()
+          && status.modifiedTimeNanos() < status.changeTimeNanos()
+          && findDigest(file).equals(Optional.of(output.getFile()))) {
+        files.put(
+            file.toString(), describeFile(status, output.getFile(), /* stable= */ true).build());
+      }
+    } catch (IOException _) {
+      // A later task has deleted the file.
+    }
+  }
+
+  /** Returns the modification time that tasks see. The digest of {@code file} must be known. */
+  long getSubmittedTimeNanos(FileStatus file) {
+    long minTimeNanos = requireNonNull(files.get(file.path().toString())).getMinModifiedTimeNs();
+    return minTimeNanos == 0
+        ? file.modifiedTimeNanos()
+        : Math.max(minTimeNanos, file.modifiedTimeNanos());
   }
 
   /** Returns the digest of the concatenation of {@code parts}, if the previous run has had it. */
@@ -137,6 +160,29 @@ final class FileDigests {
     return serializedState;
   }
 
+  /**
+   * A file that was edited during the last run, or that a restart replaced, is older than the
+   * outputs that were made from another version. A nested {@code make} would keep those.
+   */
+  private long selectMinModifiedTime(FileStatus file, Digest digest) {
+    HashedFile seen =
+        previous.getFilesOrDefault(file.path().toString(), HashedFile.getDefaultInstance());
+    if (!seen.hasDigest() || seen.getDigest().equals(digest)) {
+      return seen.getMinModifiedTimeNs();
+    }
+    return file.changeTimeNanos() <= previous.getPublicationTimeNs()
+        ? previous.getPublicationTimeNs()
+        : 0;
+  }
+
+  private static HashedFile.Builder describeFile(FileStatus file, Digest digest, boolean stable) {
+    return HashedFile.newBuilder()
+        .setDigest(digest)
+        .setInode(file.inode())
+        .setModifiedTimeNs(file.modifiedTimeNanos())
+        .setChangeTimeNs(stable ? file.changeTimeNanos() : 0);
+  }
+
   private static String computePackKey(List<Digest> parts) {
     MessageDigest hash = Digests.createHash();
     hash.update(PACK_KEY_VERSION);
@@ -149,6 +195,7 @@ final class FileDigests {
   private static boolean isUnchanged(FileStatus file, HashedFile hashed) {
     return hashed.getChangeTimeNs() != 0
         && hashed.getChangeTimeNs() == file.changeTimeNanos()
+        && hashed.getModifiedTimeNs() == file.modifiedTimeNanos()
         && hashed.getInode() == file.inode();
   }
 

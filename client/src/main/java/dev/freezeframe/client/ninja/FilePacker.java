@@ -2,6 +2,7 @@ package dev.freezeframe.client.ninja;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
+import dev.freezeframe.action.FileStatus;
 import dev.freezeframe.client.storage.CredentialFilter;
 import dev.freezeframe.protocol.Digest;
 import dev.freezeframe.protocol.FileEntry;
@@ -188,7 +189,7 @@ final class FilePacker {
         FileEntry.newBuilder()
             .setFile(digest)
             .setExecutable(file.isExecutable())
-            .setModifiedTimeNs(file.modifiedTimeNanos());
+            .setModifiedTimeNs(digests.getSubmittedTimeNanos(file));
     entries.put(file.path(), entry);
     return entry;
   }

@@ -1,6 +1,7 @@
 package dev.freezeframe.client.ninja;
 
 import com.google.protobuf.ByteString;
+import dev.freezeframe.action.FileStatus;
 import dev.freezeframe.client.storage.CredentialFilter;
 import dev.freezeframe.protocol.Digest;
 import dev.freezeframe.protocol.Directory;

@@ -3,6 +3,7 @@ package dev.freezeframe.client.ninja;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.freezeframe.action.FileStatus;
 import dev.freezeframe.client.storage.CredentialFilter;
 import dev.freezeframe.protocol.BuildState;
 import dev.freezeframe.protocol.Bundle;
@@ -65,6 +66,22 @@ class RootScannerTest {
     writeFile("d0/f0", 10);
     assertThatThrownBy(() -> readAndVerifyBlobs(earlier))
         .hasMessageEndingWith("f0 changed while it was being read");
+  }
+
+  @Test
+  void fileEditedDuringARunStaysNewerThanItsOutputs() throws IOException {
+    scanBlobs();
+    writeFile("d0/f0", 10);
+    FileStatus edited = FileStatus.readStatus(root.resolve("d0/f0"));
+    FileStatus unchanged = FileStatus.readStatus(root.resolve("d1/f1"));
+    long publicationTimeNanos = edited.changeTimeNanos() + 5;
+    state.setPublicationTimeNs(publicationTimeNanos);
+    scanBlobs();
+    scanBlobs();
+
+    FileDigests digests = FileDigests.forSubmittedRun(state.build());
+    assertThat(digests.getSubmittedTimeNanos(edited)).isEqualTo(publicationTimeNanos);
+    assertThat(digests.getSubmittedTimeNanos(unchanged)).isEqualTo(unchanged.modifiedTimeNanos());
   }
 
   private void readAndVerifyBlobs(Set<Digest> digests) throws IOException {
