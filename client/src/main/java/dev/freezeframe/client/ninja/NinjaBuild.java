@@ -266,7 +266,8 @@ public final class NinjaBuild implements Closeable {
   private void publishResults(List<StagedResult> results, List<FileEntry> sourceOverrides)
       throws IOException {
     HistoryRecorder recorder = new HistoryRecorder(graph, results, digests);
-    OutputPublisher publisher = new OutputPublisher(submittedWorkspace, digests);
+    OutputPublisher publisher =
+        new OutputPublisher(submittedWorkspace, digests, graph::isGenerated);
     List<StagedResult> published = new ArrayList<>();
     for (StagedResult staged : results) {
       if (publisher.publishOutputs(staged)) {
@@ -281,6 +282,7 @@ public final class NinjaBuild implements Closeable {
                 graph.getBuildDirectory().resolve(source.getPath()), source.getFile()));
     recorder.recordExecutions(published, new Fingerprints(graph, digests), history);
     saveState();
+    publisher.reportWithheldFiles(printLine);
     publisher.checkConflicts();
   }
 

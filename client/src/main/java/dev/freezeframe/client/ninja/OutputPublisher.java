@@ -1,57 +1,85 @@
 package dev.freezeframe.client.ninja;
 
 import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
-import static java.util.Objects.requireNonNull;
 
 import dev.freezeframe.protocol.BuildWorkspace;
 import dev.freezeframe.protocol.Digest;
 import dev.freezeframe.protocol.EdgePlan;
+import dev.freezeframe.protocol.EdgeResult;
 import dev.freezeframe.protocol.FileEntry;
-import dev.freezeframe.protocol.files.InvalidTreeException;
-import dev.freezeframe.protocol.files.LocalFiles;
-import dev.freezeframe.protocol.files.ScannedBlobs;
-import dev.freezeframe.protocol.files.TreeWriter;
+import dev.freezeframe.protocol.files.FileMetadata;
 import java.io.IOException;
-import java.nio.file.AtomicMoveNotSupportedException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
-import java.util.HashMap;
-import java.util.Map;
+import java.util.BitSet;
+import java.util.Collections;
+import java.util.HashSet;
+import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
 
-/** Applies the changes that tasks have made to the source and build directories of this machine. */
+/** Decides which of the changes that tasks have made reach this machine, and with which times. */
 final class OutputPublisher {
+  private static final int MAX_REPORTED_PATH_COUNT = 10;
+
   private final Path buildDirectory;
+  private final List<Path> roots;
   private final FileDigests digests;
-  private final Map<Path, TreeWriter> writersByRoot = new HashMap<>();
+  private final Predicate<String> isDeclaredOutput;
   private final Set<Path> conflicts = new TreeSet<>();
 
-  OutputPublisher(BuildWorkspace workspace, FileDigests digests) {
+  /** The tasks in whose sandboxes {@code exec} has run, and their descendants. */
+  private final BitSet execDependentTasks = new BitSet();
+
+  private final Set<Path> execDependentFiles = new HashSet<>();
+  private final Set<Path> withheldFiles = new TreeSet<>();
+
+  /** {@code isDeclaredOutput} takes a path as a plan writes it. */
+  OutputPublisher(
+      BuildWorkspace workspace, FileDigests digests, Predicate<String> isDeclaredOutput) {
     this.buildDirectory = Path.of(workspace.getBuildDirectory());
+    this.roots = workspace.getRootsList().stream().map(root -> Path.of(root.getPath())).toList();
     this.digests = digests;
-    workspace
-        .getRootsList()
-        .forEach(root -> writersByRoot.computeIfAbsent(Path.of(root.getPath()), TreeWriter::new));
+    this.isDeclaredOutput = isDeclaredOutput;
   }
 
   /** Returns whether all outputs were published. Call it for each task after its dependencies. */
   boolean publishOutputs(StagedResult staged) throws IOException {
-    EdgePlan edge = staged.result().getEdge();
+    EdgeResult result = staged.result();
+    boolean dependsOnExec =
+        result.getTouchedByExec()
+            || result.getDependenciesList().stream().anyMatch(execDependentTasks::get);
+    execDependentTasks.set(result.getTask(), dependsOnExec);
+    List<FileEntry> outputs = clampTimes(result.getOutputsList());
     boolean complete = true;
-    for (int index = 0; index < staged.result().getOutputsCount(); index++) {
-      FileEntry output = staged.result().getOutputs(index);
-      Path file = buildDirectory.resolve(output.getPath()).normalize();
-      if (wasEditedDuringRun(file, output)) {
-        conflicts.add(file);
-        complete = false;
-      } else if (!edge.getDiscardsDepfile() || !output.getPath().equals(edge.getDepfile())) {
-        publishOutput(output, staged.getOutputFile(index), file);
+    try (ChangeWriter writer = new ChangeWriter(roots)) {
+      for (int index = 0; index < outputs.size(); index++) {
+        FileEntry output = outputs.get(index);
+        Path file = buildDirectory.resolve(output.getPath()).normalize();
+        if (isDiscardedDepfile(output, result.getEdge())) {
+          continue;
+        }
+        if (dependsOnExec && !admitExecDependentChange(output, file)) {
+          withheldFiles.add(file);
+          complete = false;
+        } else if (!publishOutput(output, staged.getOutputFile(index), file, writer)) {
+          conflicts.add(file);
+          complete = false;
+        }
       }
     }
     return complete;
+  }
+
+  void reportWithheldFiles(Consumer<String> printLine) {
+    if (!withheldFiles.isEmpty()) {
+      printLine.accept(
+          "These files were left as they are, because their changes may come from exec: "
+              + withheldFiles.stream().limit(MAX_REPORTED_PATH_COUNT).toList());
+    }
   }
 
   /** Throws if an output was left out to preserve a local edit. */
@@ -59,55 +87,70 @@ final class OutputPublisher {
     if (!conflicts.isEmpty()) {
       throw new IOException(
           "the build changed files that were also changed on this machine meanwhile, and the local versions were kept: "
-              + conflicts.stream().limit(10).toList());
+              + conflicts.stream().limit(MAX_REPORTED_PATH_COUNT).toList());
     }
   }
 
-  private static void moveFile(Path source, Path target) throws IOException {
-    try {
-      Files.move(source, target, StandardCopyOption.ATOMIC_MOVE);
-    } catch (AtomicMoveNotSupportedException _) {
-      Files.move(source, target, StandardCopyOption.REPLACE_EXISTING);
-    }
+  private static boolean isDiscardedDepfile(FileEntry output, EdgePlan edge) {
+    return edge.getDiscardsDepfile() && output.getPath().equals(edge.getDepfile());
   }
 
-  private boolean wasEditedDuringRun(Path file, FileEntry output) throws IOException {
-    Optional<Digest> expected = digests.findDigest(file);
-    if (expected.isEmpty() || !Files.isRegularFile(file, NOFOLLOW_LINKS)) {
-      return false;
-    }
-    Digest actual = digests.readCurrentDigest(file);
-    return !actual.equals(expected.get()) && !actual.equals(output.getFile());
+  /**
+   * Moves the times that a worker's clock has put in the future to the present, in the same order.
+   * To {@code make}, such a file would look up to date even after an edit of its source.
+   */
+  static List<FileEntry> clampTimes(List<FileEntry> outputs) {
+    long nowNanos = FileMetadata.getCurrentTimeNanos();
+    List<Long> futureTimes =
+        outputs.stream()
+            .map(FileEntry::getModifiedTimeNs)
+            .filter(
+                time -> time > nowNanos && time - nowNanos <= FileMetadata.MAX_CLOCK_SKEW.toNanos())
+            .sorted()
+            .distinct()
+            .toList();
+    return outputs.stream()
+        .map(
+            output -> {
+              int rank = Collections.binarySearch(futureTimes, output.getModifiedTimeNs());
+              return rank < 0
+                  ? output
+                  : output.toBuilder().setModifiedTimeNs(nowNanos + rank).build();
+            })
+        .toList();
   }
 
-  private void publishOutput(FileEntry output, Path stagedFile, Path file) throws IOException {
-    Path root =
-        writersByRoot.keySet().stream()
-            .filter(file::startsWith)
-            .findFirst()
-            .orElseThrow(
-                () ->
-                    new InvalidTreeException(
-                        "output " + file + " is outside the source and build directories"));
-    TreeWriter writer = requireNonNull(writersByRoot.get(root));
-    String path = root.relativize(file).toString();
-    writer.createParents(path);
-    if (!output.hasDirectory() && Files.exists(file) && Files.isDirectory(file, NOFOLLOW_LINKS)) {
-      // The task has deleted each file that it saw. Any other was excluded or is new.
-      if (output.getDeleted() && !LocalFiles.listChildren(file).isEmpty()) {
-        return;
+  /** Any other path than a declared output or a new one in the build directory may be a source. */
+  private boolean admitExecDependentChange(FileEntry output, Path file) {
+    if (file.startsWith(buildDirectory) && !Files.exists(file, NOFOLLOW_LINKS)) {
+      execDependentFiles.add(file);
+    }
+    String path = output.getPath();
+    for (int end = path.length(); end > 0; end = path.lastIndexOf('/', end - 1)) {
+      if (isDeclaredOutput.test(path.substring(0, end))) {
+        return true;
       }
-      Files.delete(file);
-      // The old writer takes the directory for existing.
-      writer = new TreeWriter(root);
-      writersByRoot.put(root, writer);
     }
-    if (output.hasFile()) {
+    return execDependentFiles.contains(file)
+        || (output.hasDirectory() && Files.isDirectory(file, NOFOLLOW_LINKS));
+  }
 
-      moveFile(stagedFile, file);
-      digests.replaceDigest(file, output.getFile());
-    } else {
-      writer.writeEntry(output.toBuilder().setPath(path).build(), new ScannedBlobs());
+  /** Returns false if the local file has been edited since the submission. */
+  private boolean publishOutput(FileEntry output, Path stagedFile, Path file, ChangeWriter writer)
+      throws IOException {
+    Optional<Digest> submitted = digests.findDigest(file);
+    boolean hasContent = false;
+    if (submitted.isPresent() && Files.isRegularFile(file, NOFOLLOW_LINKS)) {
+      Digest current = digests.readCurrentDigest(file);
+      hasContent = current.equals(output.getFile());
+      if (!hasContent && !current.equals(submitted.get())) {
+        return false;
+      }
     }
+    writer.writeChange(output, file, stagedFile, hasContent);
+    if (output.hasFile()) {
+      digests.replaceDigest(file, output.getFile());
+    }
+    return true;
   }
 }

@@ -7,6 +7,7 @@ import dev.freezeframe.protocol.Digest;
 import dev.freezeframe.protocol.Directory;
 import dev.freezeframe.protocol.FileEntry;
 import dev.freezeframe.protocol.files.Digests;
+import dev.freezeframe.protocol.files.FileMetadata;
 import dev.freezeframe.protocol.files.FileTrees;
 import dev.freezeframe.protocol.files.LocalFiles;
 import dev.freezeframe.protocol.files.ScannedBlobs;
@@ -18,7 +19,9 @@ import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
@@ -27,11 +30,13 @@ import java.util.function.Function;
 
 /**
  * Turns source and build directories into Merkle trees, in parallel and with cached digests. Unlike
- * a {@link TreeScanner} it records modification times, stores small files and directories without
- * blobs of their own, and leaves out sockets, FIFOs and devices.
+ * a {@link TreeScanner} it records modes, times and hard links, stores small files and directories
+ * without blobs of their own, and leaves out sockets, FIFOs and devices.
  */
 final class RootScanner {
   private static final int MAX_INLINE_DIRECTORY_BYTES = 32 << 10;
+  private static final int DEFAULT_UMASK = 0022;
+  private static final int GROUP_WRITE_BIT = 0020;
 
   /** {@code children} are sorted by name. */
   private record Node(String name, FileStatus status, List<Node> children, String linkTarget) {}
@@ -40,6 +45,7 @@ final class RootScanner {
   private final CredentialFilter filter;
   private final ScannedBlobs blobs;
   private final FilePacker packer;
+  private final Map<Path, Long> hardLinkIds = new HashMap<>();
   private final Set<Digest> referencedBlobs = ConcurrentHashMap.newKeySet();
 
   RootScanner(
@@ -60,6 +66,7 @@ final class RootScanner {
     List<FileStatus> files = new ArrayList<>();
     collectFiles(children, files);
     packer.addFiles(files);
+    findHardLinks(files);
     return finishEntry(
         FileEntry.newBuilder().setDirectory(blobs.addContent(serializeDirectory(children))),
         root.toString());
@@ -116,6 +123,20 @@ final class RootScanner {
     }
   }
 
+  private void findHardLinks(List<FileStatus> files) {
+    Map<List<Long>, FileStatus> firstNames = new HashMap<>();
+    for (FileStatus file : files) {
+      FileStatus first =
+          firstNames.putIfAbsent(List.of(file.inode(), file.changeTimeNanos()), file);
+      if (first != null) {
+        long id =
+            FileMetadata.computeHardLinkId(first.path().toString(), first.modifiedTimeNanos());
+        hardLinkIds.put(first.path(), id);
+        hardLinkIds.put(file.path(), id);
+      }
+    }
+  }
+
   private ByteString serializeDirectory(List<Node> children) {
     return Directory.newBuilder()
         .addAllEntries(
@@ -127,18 +148,28 @@ final class RootScanner {
   }
 
   private Optional<FileEntry.Builder> describeNode(Node node) {
-    if (node.status().isRegularFile()) {
-      return packer.removeEntry(node.status().path());
+    FileStatus status = node.status();
+    if (status.isRegularFile()) {
+      return packer
+          .removeEntry(status.path())
+          .map(
+              entry ->
+                  FileMetadata.recordMode(entry, status.mode(), DEFAULT_UMASK)
+                      .setHardLinkId(hardLinkIds.getOrDefault(status.path(), 0L)));
     }
-    FileEntry.Builder entry = FileEntry.newBuilder();
-    if (node.status().isSymbolicLink()) {
+    FileEntry.Builder entry = FileEntry.newBuilder().setModifiedTimeNs(status.modifiedTimeNanos());
+    if (status.isSymbolicLink()) {
       return Optional.of(entry.setSymlinkTarget(node.linkTarget()));
     }
     ByteString content = serializeDirectory(node.children());
-    return Optional.of(
-        content.size() <= MAX_INLINE_DIRECTORY_BYTES
-            ? entry.setDirectory(Digests.computeDigest(content)).setInlineContent(content)
-            : entry.setDirectory(blobs.addContent(content)));
+    if (content.size() <= MAX_INLINE_DIRECTORY_BYTES) {
+      entry.setDirectory(Digests.computeDigest(content)).setInlineContent(content);
+    } else {
+      entry.setDirectory(blobs.addContent(content));
+    }
+    // Every task that writes below a directory with a mode reports that directory as an output.
+    int umask = DEFAULT_UMASK & ~(status.mode() & GROUP_WRITE_BIT);
+    return Optional.of(FileMetadata.recordMode(entry, status.mode(), umask));
   }
 
   /** Returns the results that are present, in the order of {@code items}. */

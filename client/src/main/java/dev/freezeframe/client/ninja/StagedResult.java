@@ -8,12 +8,8 @@ import dev.freezeframe.workflow.ninja.BuildGraph;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.attribute.FileTime;
-import java.time.Instant;
-import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
-import java.util.concurrent.TimeUnit;
 
 /**
  * The result of one task, whose files have been downloaded to a staging directory.
@@ -22,7 +18,7 @@ import java.util.concurrent.TimeUnit;
  */
 record StagedResult(
     EdgeResult result, Path stagingDirectory, Optional<List<String>> discoveredInputs) {
-  /** Gives the files their times, and deletes the depfile after reading it if Ninja would. */
+  /** Deletes the depfile after reading it if Ninja would. */
   static StagedResult readResult(EdgeResult result, Path stagingDirectory, BuildGraph graph)
       throws IOException {
     EdgePlan plan = result.getEdge();
@@ -31,7 +27,6 @@ record StagedResult(
     Optional<List<String>> inputs =
         !plan.hasDepfile() || plan.getDiscardsDepfile() ? Optional.of(List.of()) : Optional.empty();
     StagedResult staged = new StagedResult(result, stagingDirectory, inputs);
-    staged.applyModifiedTimes();
     int depfileIndex =
         result.getOutputsList().stream()
             .map(FileEntry::getPath)
@@ -46,19 +41,6 @@ record StagedResult(
       Files.deleteIfExists(depfile);
     }
     return new StagedResult(result, stagingDirectory, inputs);
-  }
-
-  private void applyModifiedTimes() throws IOException {
-    for (int index = 0; index < result.getOutputsCount(); index++) {
-      FileEntry output = result.getOutputs(index);
-      if (output.hasFile()) {
-        // A worker's clock may be ahead, and a file from the future would look up to date to make.
-        FileTime modifiedTime = FileTime.from(output.getModifiedTimeNs(), TimeUnit.NANOSECONDS);
-        Files.setLastModifiedTime(
-            getOutputFile(index),
-            Collections.min(List.of(modifiedTime, FileTime.from(Instant.now()))));
-      }
-    }
   }
 
   Path getOutputFile(int outputIndex) {

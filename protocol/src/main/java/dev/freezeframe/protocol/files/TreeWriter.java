@@ -79,6 +79,14 @@ public final class TreeWriter {
     } catch (FileAlreadyExistsException _) {
       file = Files.newByteChannel(clearPath(entry.getPath()), CREATE_OPTIONS, mode);
     }
+    if (entry.hasMode()) {
+      try {
+        FileMetadata.applyMode(entry, createParents(entry.getPath()));
+      } catch (IOException e) {
+        file.close();
+        throw e;
+      }
+    }
     return Channels.newOutputStream(file);
   }
 

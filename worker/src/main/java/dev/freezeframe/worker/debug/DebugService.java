@@ -17,6 +17,7 @@ import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.Semaphore;
+import java.util.function.Consumer;
 import java.util.function.Function;
 
 /** Serves {@link DebugMethods}. */
@@ -24,9 +25,13 @@ public final class DebugService {
   private static final int MAX_OPERATION_COUNT = 32;
 
   private final Function<AttemptId, Optional<Sandbox>> sandboxFinder;
+  private final Consumer<AttemptId> execListener;
   private final Semaphore operationPermits = new Semaphore(MAX_OPERATION_COUNT);
 
-  public DebugService(Function<AttemptId, Optional<Sandbox>> sandboxFinder) {
+  /** {@code execListener} runs before each command of {@code exec}. */
+  public DebugService(
+      Function<AttemptId, Optional<Sandbox>> sandboxFinder, Consumer<AttemptId> execListener) {
+    this.execListener = execListener;
     this.sandboxFinder = sandboxFinder;
   }
 
@@ -49,6 +54,7 @@ public final class DebugService {
   private void runSession(ExecRequest request, RpcStream stream)
       throws RpcException, InterruptedException {
     Sandbox sandbox = getSandbox(request.getAttempt());
+    execListener.accept(request.getAttempt());
     runOperation(
         () -> {
           try (var session =

@@ -21,6 +21,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -32,6 +33,13 @@ final class AttemptSteps {
   private static final String INPUT_WRITER_MESSAGE =
       "another process opened an input's file in the worker's blob store for writing";
 
+  private static final Set<Termination.Cause> CAUSES_WITH_OUTPUTS =
+      Set.of(
+          Termination.Cause.SUCCESS,
+          Termination.Cause.EXIT_CODE,
+          Termination.Cause.SIGNAL,
+          Termination.Cause.TIMEOUT);
+
   private final AttemptId attempt;
   private final WorkerStorage storage;
   private final SandboxLauncher launcher;
@@ -41,6 +49,7 @@ final class AttemptSteps {
   private final ExposedDirectory pythonDirectory;
   private final TaskLog log;
   private final InputSpace.Share inputSpace;
+  private volatile boolean touchedByExec;
   private Workspace workspace;
   private long launchNanos = System.nanoTime();
   private AttemptSpecification specification = AttemptSpecification.getDefaultInstance();
@@ -111,6 +120,11 @@ final class AttemptSteps {
     return sandbox;
   }
 
+  /** Any thread may call this, before it starts a command of {@code exec} in the sandbox. */
+  void recordExec() {
+    touchedByExec = true;
+  }
+
   /** Returns whether {@link #hasInputWriter} has to be polled. */
   boolean hasInputLeases() {
     return workspace.hasInputLeases();
@@ -165,18 +179,25 @@ final class AttemptSteps {
 
   /** Checks the inputs again, because {@code exec} can read them after the command has ended. */
   AttemptResult saveResult(Termination termination) throws InterruptedException {
-    return saveFiles(applyInputWriter(termination));
+    AttemptResult result =
+        saveFiles(
+            applyInputWriter(termination), CAUSES_WITH_OUTPUTS.contains(termination.getCause()));
+    // Read last, because exec can also start while the outputs are being saved.
+    return touchedByExec
+        ? result.toBuilder().setTouchedByExec(true).clearObservations().build()
+        : result;
   }
 
-  private AttemptResult saveFiles(Termination termination) throws InterruptedException {
+  private AttemptResult saveFiles(Termination termination, boolean withOutputs)
+      throws InterruptedException {
     if (termination.getCause() == Termination.Cause.LOST) {
       return AttemptResult.newBuilder().setTermination(termination).build();
     }
     List<String> outputs = specification.getOutputsList();
     try {
       Optional<ResultSaver.OutputCollector> collector =
-          Terminations.isSuccess(termination) && workspace.hasOutputs(outputs)
-              ? Optional.of(sink -> workspace.collectOutputs(outputs, sink))
+          withOutputs
+              ? workspace.findOutputs(outputs, Terminations.isSuccess(termination))
               : Optional.empty();
       Optional<List<Observation>> observations =
           Terminations.isSuccess(termination) ? workspace.collectObservations() : Optional.empty();
@@ -191,10 +212,13 @@ final class AttemptSteps {
                       workspace.estimateOutputBytes(outputs)));
       return result.toBuilder().setSkipped(specification.getSkipped()).build();
     } catch (IOException | RuntimeException e) {
+      if (Terminations.isSuccess(termination)) {
+        return saveFiles(describeOutputFailure(e, termination), /* withOutputs= */ false);
+      }
+      // The failure of a command matters more than the files that it has left.
       return saveFiles(
-          Terminations.isSuccess(termination)
-              ? describeOutputFailure(e, termination)
-              : Terminations.describeException(e, Termination.Cause.LOST));
+          withOutputs ? termination : Terminations.describeException(e, Termination.Cause.LOST),
+          /* withOutputs= */ false);
     }
   }
 

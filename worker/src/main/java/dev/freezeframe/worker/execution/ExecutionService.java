@@ -19,13 +19,15 @@ import java.util.concurrent.ConcurrentHashMap;
 
 /** Creates the files, processes and endpoints of a worker's attempts. */
 public final class ExecutionService implements AttemptPorts.Factory {
+  private record Entry(AttemptSteps steps, AttemptExecution execution) {}
+
   private final WorkerStorage storage;
   private final SandboxLauncher launcher;
   private final AttemptEndpoint.Factory endpoints;
   private final Path attemptsDirectory;
   private final ExposedDirectory pythonDirectory;
   private final InputSpace inputSpace;
-  private final Map<AttemptId, AttemptExecution> executions = new ConcurrentHashMap<>();
+  private final Map<AttemptId, Entry> executions = new ConcurrentHashMap<>();
 
   private ExecutionService(
       WorkerStorage storage,
@@ -76,8 +78,13 @@ public final class ExecutionService implements AttemptPorts.Factory {
               executions.remove(attempt);
               endpoint.destroy();
             });
-    executions.put(attempt, execution);
+    executions.put(attempt, new Entry(steps, execution));
     return new AttemptPorts(execution, endpoint.getTaskEndpoint());
+  }
+
+  /** Marks the result of {@code attempt} as one that need not follow from its inputs. */
+  public void recordExec(AttemptId attempt) {
+    Optional.ofNullable(executions.get(attempt)).ifPresent(entry -> entry.steps().recordExec());
   }
 
   /** Counts the attempts that have not been destroyed. */
@@ -90,6 +97,7 @@ public final class ExecutionService implements AttemptPorts.Factory {
    * exited.
    */
   public Optional<Sandbox> findSandbox(AttemptId attempt) {
-    return Optional.ofNullable(executions.get(attempt)).flatMap(AttemptExecution::findSandbox);
+    return Optional.ofNullable(executions.get(attempt))
+        .flatMap(entry -> entry.execution().findSandbox());
   }
 }

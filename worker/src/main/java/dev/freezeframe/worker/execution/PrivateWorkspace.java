@@ -123,8 +123,11 @@ final class PrivateWorkspace implements Workspace {
   }
 
   @Override
-  public boolean hasOutputs(List<String> outputs) {
-    return !outputs.isEmpty();
+  public Optional<ResultSaver.OutputCollector> findOutputs(
+      List<String> outputs, boolean succeeded) {
+    return succeeded && !outputs.isEmpty()
+        ? Optional.of(sink -> collectOutputs(outputs, sink))
+        : Optional.empty();
   }
 
   @Override
@@ -132,8 +135,7 @@ final class PrivateWorkspace implements Workspace {
     return outputs.stream().mapToLong(output -> directory.resolve(output).toFile().length()).sum();
   }
 
-  @Override
-  public List<FileEntry> collectOutputs(List<String> outputs, BlobSink sink) throws IOException {
+  private List<FileEntry> collectOutputs(List<String> outputs, BlobSink sink) throws IOException {
     // An engineer may have changed the files while a breakpoint held the attempt.
     checkOutputs(outputs);
     return new TreeScanner(sink).scanPaths(directory, outputs);

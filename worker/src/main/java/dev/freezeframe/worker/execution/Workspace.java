@@ -1,9 +1,7 @@
 package dev.freezeframe.worker.execution;
 
 import dev.freezeframe.protocol.AttemptSpecification;
-import dev.freezeframe.protocol.FileEntry;
 import dev.freezeframe.protocol.Observation;
-import dev.freezeframe.protocol.files.BlobSink;
 import dev.freezeframe.worker.linux.SchedulingPolicy;
 import dev.freezeframe.worker.sandbox.ExposedDirectory;
 import dev.freezeframe.worker.sandbox.SandboxSpecification;
@@ -35,8 +33,12 @@ interface Workspace {
    */
   void checkOutputs(List<String> outputs) throws IOException;
 
-  /** Returns whether {@link #collectOutputs} would return any entry. */
-  boolean hasOutputs(List<String> outputs) throws IOException;
+  /**
+   * Returns nothing if a command that has ended, and has or has not {@code succeeded}, left no file
+   * to save.
+   */
+  Optional<ResultSaver.OutputCollector> findOutputs(List<String> outputs, boolean succeeded)
+      throws IOException;
 
   /**
    * Returns a cheap lower bound on the size of the outputs, which guides the choice of a replica.
@@ -65,9 +67,4 @@ interface Workspace {
 
   /** Releases the files that are shared with other attempts, once no process is left. */
   default void releaseSharedFiles() throws IOException {}
-
-  /**
-   * Adds the blobs of the outputs to {@code sink} and returns their entries. It may be repeated.
-   */
-  List<FileEntry> collectOutputs(List<String> outputs, BlobSink sink) throws IOException;
 }

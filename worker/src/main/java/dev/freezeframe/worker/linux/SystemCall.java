@@ -26,6 +26,7 @@ enum SystemCall {
   IOCTL(16, 29),
   KILL(62, 129),
   LGETXATTR(192, 9),
+  LLISTXATTR(195, 12),
   LSEEK(8, 62),
   MEMFD_CREATE(319, 279),
   MKDIRAT(258, 34),

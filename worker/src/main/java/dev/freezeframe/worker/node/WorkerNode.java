@@ -73,7 +73,8 @@ public final class WorkerNode implements AutoCloseable {
         transport.getRpcServer(), () -> execution.getAttemptCount() >= Math.max(1, config.slots()));
     new MetricsService(execution, storage.getStore(), config.diskQuotaBytes())
         .registerMethods(transport.getRpcServer());
-    new DebugService(execution::findSandbox).registerMethods(transport.getRpcServer());
+    new DebugService(execution::findSandbox, execution::recordExec)
+        .registerMethods(transport.getRpcServer());
   }
 
   /** Starts the local services and connects to the coordinators. The caller owns the transport. */

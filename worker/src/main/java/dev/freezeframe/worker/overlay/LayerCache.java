@@ -19,6 +19,7 @@ import java.util.SequencedMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.ReentrantLock;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -40,15 +41,24 @@ public final class LayerCache {
     LayerContent fetchContent() throws IOException, InterruptedException;
   }
 
-  private static final class Layer {
+  private static final class CacheEntry {
     final Path directory;
     final ReentrantLock writeLock = new ReentrantLock();
-    volatile boolean complete;
+    volatile @Nullable Layer complete;
     int referenceCount;
     long releaseTimeNanos;
 
-    Layer(Path directory) {
+    CacheEntry(Path directory) {
       this.directory = directory;
+    }
+
+    Path getWhiteoutDirectory() {
+      return directory.resolveSibling(directory.getFileName() + "w");
+    }
+
+    void deleteFiles() throws IOException {
+      LocalFiles.deleteRecursively(directory);
+      LocalFiles.deleteRecursively(getWhiteoutDirectory());
     }
   }
 
@@ -57,7 +67,7 @@ public final class LayerCache {
   private final LayerWriter writer;
 
   /** Least recently released first. */
-  private final SequencedMap<ByteString, Layer> layers = new LinkedHashMap<>();
+  private final SequencedMap<ByteString, CacheEntry> layers = new LinkedHashMap<>();
 
   private long lastLayerNumber;
   private boolean evictionScheduled;
@@ -70,15 +80,13 @@ public final class LayerCache {
     this.writer = new LayerWriter(directory.resolve("copies"), store, fetcher);
   }
 
-  /** Returns the layer's directory, which stays unchanged until {@link #releaseLayer}. */
-  public Path acquireLayer(ByteString key, LayerLayout layout, ContentSource source)
+  /** The layer stays unchanged until {@link #releaseLayer}. */
+  public Layer acquireLayer(ByteString key, LayerLayout layout, ContentSource source)
       throws IOException, InterruptedException {
-    Layer layer = addReference(key);
+    CacheEntry layer = addReference(key);
     try {
-      if (!layer.complete) {
-        completeLayer(layer, layout, source);
-      }
-      return layer.directory;
+      Layer complete = layer.complete;
+      return complete != null ? complete : completeLayer(layer, layout, source);
     } catch (IOException | InterruptedException | RuntimeException e) {
       releaseLayer(key);
       throw e;
@@ -94,31 +102,35 @@ public final class LayerCache {
   }
 
   public synchronized void releaseLayer(ByteString key) {
-    Layer layer = requireNonNull(layers.get(key));
+    CacheEntry layer = requireNonNull(layers.get(key));
     layer.referenceCount--;
     layer.releaseTimeNanos = System.nanoTime();
     layers.putLast(key, layer);
     scheduleEviction();
   }
 
-  private synchronized Layer addReference(ByteString key) {
-    Layer layer =
+  private synchronized CacheEntry addReference(ByteString key) {
+    CacheEntry layer =
         layers.computeIfAbsent(
-            key, _ -> new Layer(directory.resolve(Long.toString(++lastLayerNumber))));
+            key, _ -> new CacheEntry(directory.resolve(Long.toString(++lastLayerNumber))));
     layer.referenceCount++;
     return layer;
   }
 
-  private void completeLayer(Layer layer, LayerLayout layout, ContentSource source)
+  private Layer completeLayer(CacheEntry layer, LayerLayout layout, ContentSource source)
       throws IOException, InterruptedException {
     layer.writeLock.lockInterruptibly();
     try {
-      if (!layer.complete) {
+      Layer complete = layer.complete;
+      if (complete == null) {
         // An attempt that failed or was destroyed may have left a part.
-        LocalFiles.deleteRecursively(layer.directory);
-        writer.writeLayer(layer.directory, layout, source.fetchContent());
-        layer.complete = true;
+        layer.deleteFiles();
+        complete =
+            writer.writeLayer(
+                layer.directory, layer.getWhiteoutDirectory(), layout, source.fetchContent());
+        layer.complete = complete;
       }
+      return complete;
     } finally {
       layer.writeLock.unlock();
     }
@@ -135,13 +147,13 @@ public final class LayerCache {
 
   private void evictLayers() {
     try {
-      List<Layer> evicted =
+      List<CacheEntry> evicted =
           removeUnusedLayers(
               store.getSpace().getFreeBytes() < store.getSpace().getHeadroomBytes()
                   ? 0
                   : MAX_UNUSED_LAYERS);
-      for (Layer layer : evicted) {
-        LocalFiles.deleteRecursively(layer.directory);
+      for (CacheEntry layer : evicted) {
+        layer.deleteFiles();
       }
       if (!evicted.isEmpty()) {
         writer.deleteUnusedCopies();
@@ -155,11 +167,12 @@ public final class LayerCache {
     }
   }
 
-  private synchronized List<Layer> removeUnusedLayers(int maxRetainedCount) {
-    List<Layer> removed = new ArrayList<>();
+  private synchronized List<CacheEntry> removeUnusedLayers(int maxRetainedCount) {
+    List<CacheEntry> removed = new ArrayList<>();
     int unusedCount = 0;
-    for (Iterator<Layer> iterator = layers.reversed().values().iterator(); iterator.hasNext(); ) {
-      Layer layer = iterator.next();
+    for (Iterator<CacheEntry> iterator = layers.reversed().values().iterator();
+        iterator.hasNext(); ) {
+      CacheEntry layer = iterator.next();
       boolean expired = System.nanoTime() - layer.releaseTimeNanos > UNUSED_LAYER_TIMEOUT.toNanos();
       if (layer.referenceCount == 0 && (expired || ++unusedCount > maxRetainedCount)) {
         iterator.remove();

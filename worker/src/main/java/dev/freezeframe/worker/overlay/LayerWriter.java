@@ -10,7 +10,7 @@ import dev.freezeframe.protocol.FileEntry;
 import dev.freezeframe.protocol.InputHandle;
 import dev.freezeframe.protocol.LayerContent;
 import dev.freezeframe.protocol.files.Digests;
-import dev.freezeframe.protocol.files.FileTrees;
+import dev.freezeframe.protocol.files.FileMetadata;
 import dev.freezeframe.protocol.files.InvalidTreeException;
 import dev.freezeframe.protocol.files.TreeWriter;
 import dev.freezeframe.worker.linux.OverlayMarkers;
@@ -19,15 +19,10 @@ import java.nio.file.DirectoryStream;
 import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.attribute.BasicFileAttributeView;
-import java.nio.file.attribute.FileTime;
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Queue;
-import java.util.Set;
 import java.util.concurrent.ConcurrentLinkedQueue;
-import java.util.concurrent.TimeUnit;
 import java.util.stream.Gatherers;
 
 /**
@@ -56,29 +51,52 @@ final class LayerWriter {
     this.extractor = new PackExtractor(store);
   }
 
-  void writeLayer(Path layer, LayerLayout layout, LayerContent content)
+  /** Creates {@code directory}, and {@code whiteoutDirectory} if the layer deletes anything. */
+  Layer writeLayer(Path directory, Path whiteoutDirectory, LayerLayout layout, LayerContent content)
       throws IOException, InterruptedException {
-    layout.createRoots(layer);
-    List<RemoteTree> trees = selectLastVersions(layout, content);
+    layout.createRoots(directory);
+    NetChanges changes = combineChanges(layout, content);
+    List<Path> directories = new ArrayList<>(List.of(directory));
+    if (!changes.listDeletedPaths().isEmpty()) {
+      writeWhiteouts(directory, whiteoutDirectory, changes.listDeletedPaths());
+      directories.add(whiteoutDirectory);
+    }
+    List<RemoteTree> trees = changes.listEntries();
+    LayerEntries entries = new LayerEntries();
     try (Reservation reservation = store.createReservation()) {
       reservation.readBlobs(
           () -> {
             fetcher.fetchTrees(trees, reservation);
-            writeTrees(layer, trees);
+            for (RemoteTree tree : trees) {
+              entries.addTree(tree.entry(), store);
+            }
+            writeEntries(directory, entries);
           });
+    }
+    return new Layer(directories, entries.listHardLinks(), entries.getNewestTimeNanos());
+  }
+
+  /**
+   * The whiteouts are mounted beneath the layer's entries, so a directory that was deleted and
+   * created again needs no marker. Their parents are in both parts, because an overlay lists the
+   * whiteouts of a directory that it does not merge with another.
+   */
+  private static void writeWhiteouts(Path directory, Path whiteoutDirectory, List<String> paths)
+      throws IOException {
+    TreeWriter entryWriter = new TreeWriter(directory);
+    TreeWriter whiteoutWriter = new TreeWriter(Files.createDirectory(whiteoutDirectory));
+    for (String path : paths) {
+      entryWriter.createParents(path);
+      OverlayMarkers.createWhiteout(whiteoutWriter.createParents(path));
     }
   }
 
-  private void writeTrees(Path layer, List<RemoteTree> trees)
+  private void writeEntries(Path layer, LayerEntries entries)
       throws IOException, InterruptedException {
     TreeWriter writer = new TreeWriter(layer);
-    List<FileEntry> files = new ArrayList<>();
-    for (RemoteTree tree : trees) {
-      writeExceptFiles(tree.entry(), writer, files);
-    }
     List<FileEntry> unpackedFiles = new ArrayList<>();
     List<FileEntry> packedFiles = new ArrayList<>();
-    for (FileEntry file : files) {
+    for (FileEntry file : entries.getFiles()) {
       if (file.hasPacked()) {
         packedFiles.add(file);
       } else {
@@ -87,7 +105,20 @@ final class LayerWriter {
       }
     }
     writeFilesInParallel(layer, unpackedFiles);
+    // The parallel threads create most directories of a source tree.
     extractPacks(layer, PackExtractor.groupFiles(packedFiles));
+    for (List<FileEntry> names : entries.getLinkedFiles()) {
+      for (FileEntry name : names.subList(1, names.size())) {
+        Files.createLink(
+            writer.clearPath(name.getPath()), layer.resolve(names.getFirst().getPath()));
+      }
+    }
+    // Children first, since they change the time of their directory and need it to be writable.
+    for (FileEntry entry : entries.getDirectoriesAndSymbolicLinks().reversed()) {
+      writer.writeEntry(entry, store);
+      FileMetadata.applyModifiedTime(entry, layer.resolve(entry.getPath()));
+      FileMetadata.applyMode(entry, layer.resolve(entry.getPath()));
+    }
   }
 
   private void extractPacks(Path layer, List<List<FileEntry>> packs)
@@ -112,12 +143,11 @@ final class LayerWriter {
     }
   }
 
-  /** Omits the files that a later entry replaces, and gives each entry its path in the layer. */
-  private static List<RemoteTree> selectLastVersions(LayerLayout layout, LayerContent content)
+  /** Gives each entry its path in the layer. */
+  private static NetChanges combineChanges(LayerLayout layout, LayerContent content)
       throws InvalidTreeException {
-    Set<Path> laterPaths = new HashSet<>();
-    List<RemoteTree> trees = new ArrayList<>();
-    for (InputHandle input : content.getInputsList().reversed()) {
+    NetChanges changes = new NetChanges();
+    for (InputHandle input : content.getInputsList()) {
       FileEntry entry = input.getEntry();
       Path path =
           layout
@@ -128,35 +158,12 @@ final class LayerWriter {
                           "input \""
                               + entry.getPath()
                               + "\" is outside the source and build directories"));
-      if (laterPaths.add(path)) {
-        trees.add(
-            new RemoteTree(
-                entry.toBuilder().setPath(path.toString()).build(),
-                input.getHoldersList().stream().map(content::getWorkers).toList()));
-      }
+      changes.addChange(
+          new RemoteTree(
+              entry.toBuilder().setPath(path.toString()).build(),
+              input.getHoldersList().stream().map(content::getWorkers).toList()));
     }
-    return trees.reversed();
-  }
-
-  /**
-   * Writes directories, symbolic links and whiteouts, and adds the regular files to {@code files}.
-   */
-  private void writeExceptFiles(FileEntry entry, TreeWriter writer, List<FileEntry> files)
-      throws IOException {
-    if (entry.hasFile()) {
-      files.add(entry);
-    } else if (entry.getDeleted()) {
-      OverlayMarkers.createWhiteout(writer.clearPath(entry.getPath()));
-    } else {
-      List<FileEntry> children = FileTrees.listChildren(entry, store);
-      // Any other directory is created with its first descendant, usually by a parallel thread.
-      if (children.isEmpty()) {
-        writer.writeEntry(entry, store);
-      }
-      for (FileEntry child : children) {
-        writeExceptFiles(child, writer, files);
-      }
-    }
+    return changes;
   }
 
   /** Each thread gets one range, because the kernel serializes the changes to a directory. */
@@ -176,9 +183,9 @@ final class LayerWriter {
   }
 
   private void writeFile(FileEntry entry, TreeWriter writer) throws IOException {
-    if (entry.hasInlineContent() || !entry.hasModifiedTimeNs()) {
+    if (entry.hasInlineContent() || !entry.hasModifiedTimeNs() || entry.getHardLinkId() != 0) {
       writer.writeEntry(entry, store);
-      applyModifiedTime(entry, writer.createParents(entry.getPath()));
+      FileMetadata.applyModifiedTime(entry, writer.createParents(entry.getPath()));
       return;
     }
     Path file = writer.createParents(entry.getPath());
@@ -187,16 +194,8 @@ final class LayerWriter {
       return;
     }
     writer.writeEntry(entry, store);
-    applyModifiedTime(entry, file);
+    FileMetadata.applyModifiedTime(entry, file);
     tryLink(copy, file);
-  }
-
-  static void applyModifiedTime(FileEntry entry, Path file) throws IOException {
-    if (entry.hasModifiedTimeNs()) {
-      FileTime time = FileTime.from(entry.getModifiedTimeNs(), TimeUnit.NANOSECONDS);
-      // Without an access time, the JDK would first read the file's.
-      Files.getFileAttributeView(file, BasicFileAttributeView.class).setTimes(time, time, null);
-    }
   }
 
   /**

@@ -32,6 +32,21 @@ record MergedDirectory(List<Path> parts) {
     return new MergedDirectory(subdirectories);
   }
 
+  /** Resolves the names of {@code path} from this directory, even if it is absolute. */
+  MergedDirectory getDescendant(Path path) {
+    MergedDirectory descendant = this;
+    for (Path name : path) {
+      descendant = descendant.getSubdirectory(name);
+    }
+    return descendant;
+  }
+
+  /** Like {@link #findChild}, for a relative path. */
+  Optional<Path> findDescendant(Path path) throws IOException {
+    Path parent = path.getParent();
+    return (parent == null ? this : getDescendant(parent)).findChild(path.getFileName());
+  }
+
   /** Returns the topmost file of that name, unless it has been deleted. */
   Optional<Path> findChild(Path name) throws IOException {
     for (Path part : parts) {

@@ -5,6 +5,7 @@ import dev.freezeframe.artifact.store.BlobStore;
 import dev.freezeframe.protocol.Directory;
 import dev.freezeframe.protocol.FileEntry;
 import dev.freezeframe.protocol.files.Digests;
+import dev.freezeframe.protocol.files.FileMetadata;
 import dev.freezeframe.protocol.files.InvalidTreeException;
 import dev.freezeframe.protocol.files.TreeWriter;
 import java.io.IOException;
@@ -133,7 +134,7 @@ final class PackExtractor {
           return;
         }
         close();
-        LayerWriter.applyModifiedTime(pendingFiles.remove(), layer.resolve(file.getPath()));
+        FileMetadata.applyModifiedTime(pendingFiles.remove(), layer.resolve(file.getPath()));
       }
     }
 

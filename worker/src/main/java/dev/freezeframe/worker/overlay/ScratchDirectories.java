@@ -26,7 +26,10 @@ import java.util.concurrent.atomic.AtomicLong;
 public final class ScratchDirectories {
   private static final int MAX_IDLE_TREES = 256;
 
-  /** What a task could have changed about a directory that it has not replaced. */
+  /**
+   * What a task could have changed about a directory that it has not replaced, besides its extended
+   * attributes.
+   */
   private static final String COMPARED_ATTRIBUTES = "unix:mode,uid,gid";
 
   /**
@@ -85,9 +88,7 @@ public final class ScratchDirectories {
     while (!pending.isEmpty()) {
       Path path = pending.pop();
       Map<String, Object> original = tree.attributesByDirectory().get(path);
-      if (original != null
-          && original.equals(readAttributes(path))
-          && !OverlayMarkers.isOpaque(path)) {
+      if (original != null && original.equals(readAttributes(path))) {
         intactCount++;
         pending.addAll(LocalFiles.listChildren(path));
       } else {
@@ -98,7 +99,10 @@ public final class ScratchDirectories {
   }
 
   private static Map<String, Object> readAttributes(Path path) throws IOException {
-    return Files.readAttributes(path, COMPARED_ATTRIBUTES, NOFOLLOW_LINKS);
+    Map<String, Object> attributes =
+        new HashMap<>(Files.readAttributes(path, COMPARED_ATTRIBUTES, NOFOLLOW_LINKS));
+    attributes.put("extended", OverlayMarkers.listEffectiveAttributes(path));
+    return attributes;
   }
 
   private synchronized Optional<Tree> takeIdleTree(Set<Path> subdirectories) {

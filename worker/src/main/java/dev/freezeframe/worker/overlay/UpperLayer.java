@@ -2,8 +2,8 @@ package dev.freezeframe.worker.overlay;
 
 import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
 
+import dev.freezeframe.protocol.files.FileMetadata;
 import dev.freezeframe.protocol.files.TreeScanner;
-import dev.freezeframe.worker.linux.OverlayMarkers;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -12,7 +12,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
-import java.util.TreeSet;
 
 /** The writable layer of one attempt, which receives everything that the task changes. */
 public final class UpperLayer {
@@ -21,17 +20,27 @@ public final class UpperLayer {
    *
    * @param file empty if the path was deleted; a directory stands for itself without its children
    */
-  public record Change(String path, Optional<Path> file) {}
+  public record Change(String path, Optional<Path> file, Kind kind) {}
+
+  /** Why a path is among the changes. */
+  public enum Kind {
+    /** It has been created, written or deleted. */
+    CONTENT,
+    /** The directory has another mode than before. */
+    MODE,
+    /** The directory has kept a mode that it would lose in a layer with changes below it. */
+    PARENT
+  }
 
   private final Path directory;
   private final LayerLayout layout;
-  private final List<Path> lowerLayers;
+  private final MergedDirectory lowerRoot;
 
   /** {@code lowerLayers} are topmost first. */
-  public UpperLayer(Path directory, LayerLayout layout, List<Path> lowerLayers) {
+  UpperLayer(Path directory, LayerLayout layout, List<Path> lowerLayers) {
     this.directory = directory;
     this.layout = layout;
-    this.lowerLayers = lowerLayers;
+    this.lowerRoot = new MergedDirectory(lowerLayers);
   }
 
   /**
@@ -39,7 +48,7 @@ public final class UpperLayer {
    * the roots, or behind a symbolic link of {@code lowerLayers}, which a directory above them would
    * hide.
    */
-  public static Optional<Path> findParent(String path, LayerLayout layout, List<Path> lowerLayers)
+  static Optional<Path> findParent(String path, LayerLayout layout, List<Path> lowerLayers)
       throws IOException {
     Path parent = layout.findLayerPath(path).map(Path::getParent).orElse(null);
     if (parent == null) {
@@ -57,61 +66,93 @@ public final class UpperLayer {
     return Optional.of(parent);
   }
 
+  /**
+   * Gives {@code subdirectory} and its ancestors the modes of their lower directories, since an
+   * overlay shows the attributes of the topmost one.
+   */
+  void copyLowerModes(Path subdirectory) throws IOException {
+    Path upper = directory;
+    MergedDirectory lower = lowerRoot;
+    for (Path name : subdirectory) {
+      upper = upper.resolve(name);
+      lower = lower.getSubdirectory(name);
+      if (lower.parts().isEmpty()) {
+        return;
+      }
+      FileMetadata.setPermissions(upper, FileMetadata.readMode(lower.parts().getFirst()));
+    }
+  }
+
+  /** Returns the lower file that the task found at {@code path}. */
+  Optional<Path> findOriginal(String path) throws IOException {
+    return lowerRoot.findDescendant(layout.findLayerPath(path).orElseThrow());
+  }
+
   /** Lists the changes in the order in which to apply them. Each deleted descendant is listed. */
-  public List<Change> listChanges() throws IOException {
+  List<Change> listChanges() throws IOException {
     List<Change> changes = new ArrayList<>();
+    OverlayDirectory overlay = OverlayDirectory.openRoot(directory, lowerRoot);
     for (Path root : layout.getRoots()) {
+      Path name = layout.resolveRoot(Path.of(""), root);
       compareDirectory(
-          root,
-          layout.resolveRoot(directory, root),
-          new MergedDirectory(layout.resolveRoots(lowerLayers, root)),
-          /* opaque= */ false,
-          changes);
+          root, overlay.getSubdirectory(name), lowerRoot.getSubdirectory(name), changes);
     }
     return changes;
   }
 
   private void compareDirectory(
-      Path path, Path upper, MergedDirectory lower, boolean opaque, List<Change> changes)
+      Path path, OverlayDirectory current, MergedDirectory original, List<Change> changes)
       throws IOException {
-    Set<Path> upperNames = new MergedDirectory(List.of(upper)).listNames();
-    Set<Path> names = new TreeSet<>(upperNames);
-    if (opaque) {
-      names.addAll(lower.listNames());
+    Set<Path> names = current.listUpperNames();
+    if (!current.lower().equals(original)) {
+      // The directory has been replaced by a new or a renamed one.
+      names.addAll(current.lower().listNames());
+      names.addAll(original.listNames());
     }
     for (Path name : names) {
-      Path file = upper.resolve(name);
       Path childPath = path.resolve(TreeScanner.decodePath(name, path.resolve(name)));
-      if (!upperNames.contains(name)) {
-        deleteTree(childPath, lower, changes);
+      Optional<Path> file = current.findChild(name);
+      if (file.isEmpty()) {
+        deleteTree(childPath, original, changes);
         continue;
       }
       BasicFileAttributes attributes =
-          Files.readAttributes(file, BasicFileAttributes.class, NOFOLLOW_LINKS);
-      if (attributes.isDirectory()) {
-        MergedDirectory subdirectory = lower.getSubdirectory(name);
-        if (subdirectory.parts().isEmpty()) {
-          changes.add(new Change(layout.toBuildPath(childPath), Optional.of(file)));
-        }
-        compareDirectory(
-            childPath, file, subdirectory, opaque || OverlayMarkers.isOpaque(file), changes);
-      } else if (!attributes.isOther() || !OverlayMarkers.isWhiteout(file)) {
-        deleteChildren(childPath, lower.getSubdirectory(name), changes);
+          Files.readAttributes(file.get(), BasicFileAttributes.class, NOFOLLOW_LINKS);
+      if (attributes.isOther()) {
         // A socket or FIFO is of no use to another task.
-        if (!attributes.isOther()) {
-          changes.add(new Change(layout.toBuildPath(childPath), Optional.of(file)));
-        }
+        deleteTree(childPath, original, changes);
+        continue;
+      }
+      MergedDirectory originalChild = original.getSubdirectory(name);
+      String buildPath = layout.toBuildPath(childPath);
+      if (attributes.isDirectory()) {
+        classifyDirectory(file.get(), originalChild)
+            .ifPresent(kind -> changes.add(new Change(buildPath, file, kind)));
+        compareDirectory(childPath, current.getSubdirectory(name), originalChild, changes);
       } else {
-        deleteTree(childPath, lower, changes);
+        deleteChildren(childPath, originalChild, changes);
+        changes.add(new Change(buildPath, file, Kind.CONTENT));
       }
     }
+  }
+
+  private Optional<Kind> classifyDirectory(Path subdirectory, MergedDirectory original)
+      throws IOException {
+    if (original.parts().isEmpty()) {
+      return Optional.of(Kind.CONTENT);
+    }
+    int mode = FileMetadata.readMode(subdirectory);
+    if (mode != FileMetadata.readMode(original.parts().getFirst())) {
+      return Optional.of(Kind.MODE);
+    }
+    return mode == FileMetadata.readMode(directory) ? Optional.empty() : Optional.of(Kind.PARENT);
   }
 
   private void deleteTree(Path path, MergedDirectory parent, List<Change> changes)
       throws IOException {
     if (parent.findChild(path.getFileName()).isPresent()) {
       deleteChildren(path, parent.getSubdirectory(path.getFileName()), changes);
-      changes.add(new Change(layout.toBuildPath(path), Optional.empty()));
+      changes.add(new Change(layout.toBuildPath(path), Optional.empty(), Kind.CONTENT));
     }
   }
 

@@ -42,14 +42,17 @@ final class MountPlanner implements AutoCloseable {
   private final Path dataDirectory;
   private final LauncherOptions.HiddenPaths hiddenPaths;
   private final MountPoints mountPoints;
-  private final boolean usesUserNamespace;
+
+  /** Only root of the initial user namespace may use the extended attributes "trusted.*". */
+  private final boolean hasTrustedAttributes;
+
   private final Descriptor sandboxRootLock;
 
   MountPlanner(LauncherOptions options, Path stateDirectory, boolean usesUserNamespace)
       throws IOException {
     this.dataDirectory = options.dataDirectory().toRealPath();
     this.mountPoints = new MountPoints(stateDirectory);
-    this.usesUserNamespace = usesUserNamespace;
+    this.hasTrustedAttributes = !usesUserNamespace && isInInitialUserNamespace();
     this.hiddenPaths = options.hiddenPaths();
     createSandboxRoot();
     // Deleting the directory would detach every sandbox's mounts; systemd-tmpfiles honors the lock.
@@ -160,20 +163,27 @@ final class MountPlanner implements AutoCloseable {
     }
     // Without "volatile", every unmount would sync the whole file system of the upper directory.
     // The disabled features would leave files in it that are incomplete without the lower layers.
+    // A lower directory can be renamed only with redirects, which "userxattr" rules out.
     String options =
-        "volatile,index=off,metacopy=off,redirect_dir=nofollow,lowerdir="
+        "volatile,index=off,metacopy=off,lowerdir="
             + String.join(":", lowerDirectories)
             + ",upperdir="
             + formatLayer(overlay.upperDirectory())
             + ",workdir="
             + formatLayer(overlay.workDirectory())
-            + (usesUserNamespace ? ",userxattr" : "");
+            + (hasTrustedAttributes ? ",redirect_dir=on" : ",redirect_dir=nofollow,userxattr");
     if (options.getBytes(UTF_8).length > MAX_OPTION_BYTES) {
       throw new IOException(
           "the paths of the %d layers of overlay %s exceed %d bytes"
               .formatted(lowerDirectories.size(), overlay.target(), MAX_OPTION_BYTES));
     }
     return options;
+  }
+
+  private static boolean isInInitialUserNamespace() throws IOException {
+    Path userMap = Path.of("/proc/self/uid_map");
+    return Files.notExists(userMap)
+        || Files.readString(userMap).matches("\\s*0\\s+0\\s+4294967295\\s*");
   }
 
   /** A volatile mount leaves a marker that forbids mounting the same directories again. */

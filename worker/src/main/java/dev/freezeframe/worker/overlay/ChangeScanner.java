@@ -1,0 +1,63 @@
+package dev.freezeframe.worker.overlay;
+
+import dev.freezeframe.action.FileStatus;
+import dev.freezeframe.protocol.Directory;
+import dev.freezeframe.protocol.FileEntry;
+import dev.freezeframe.protocol.files.BlobSink;
+import dev.freezeframe.protocol.files.FileMetadata;
+import dev.freezeframe.protocol.files.TreeScanner;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/** Turns the changes of one task into file entries with modes, times and hard links. */
+final class ChangeScanner {
+  private final BlobSink sink;
+  private final int umask;
+  private final List<FileEntry.Builder> entries = new ArrayList<>();
+
+  /** The first entry of each regular file, by device and inode number. */
+  private final Map<List<Long>, FileEntry.Builder> entriesByInode = new HashMap<>();
+
+  ChangeScanner(BlobSink sink, int umask) {
+    this.sink = sink;
+    this.umask = umask;
+  }
+
+  List<FileEntry> scanChanges(List<UpperLayer.Change> changes) throws IOException {
+    for (UpperLayer.Change change : changes) {
+      FileEntry.Builder entry =
+          change.file().isPresent()
+              ? scanFile(FileStatus.readStatus(change.file().get()), change)
+              : FileEntry.newBuilder().setDeleted(true);
+      entries.add(entry.setPath(change.path()));
+    }
+    return entries.stream().map(FileEntry.Builder::build).toList();
+  }
+
+  private FileEntry.Builder scanFile(FileStatus status, UpperLayer.Change change)
+      throws IOException {
+    List<Long> inode = List.of(status.device(), status.inode());
+    FileEntry.Builder first = entriesByInode.get(inode);
+    if (first != null) {
+      return first
+          .setHardLinkId(FileMetadata.computeHardLinkId(first.getPath(), first.getModifiedTimeNs()))
+          .clone();
+    }
+    FileEntry.Builder entry =
+        status.isDirectory()
+            ? FileEntry.newBuilder()
+                .setDirectory(sink.addContent(Directory.getDefaultInstance().toByteString()))
+            : new TreeScanner(sink).scanFile(status.path(), change.path()).toBuilder();
+    if (status.isRegularFile()) {
+      entriesByInode.put(inode, entry);
+    } else if (change.kind() == UpperLayer.Kind.MODE) {
+      // Even the default mode has to replace the earlier one.
+      entry.setMode(status.mode() & FileMetadata.PERMISSION_BITS);
+    }
+    return FileMetadata.recordMode(entry, status.mode(), umask)
+        .setModifiedTimeNs(status.modifiedTimeNanos());
+  }
+}

@@ -1,0 +1,130 @@
+package dev.freezeframe.worker.overlay;
+
+import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
+import static java.nio.file.StandardCopyOption.COPY_ATTRIBUTES;
+
+import dev.freezeframe.action.FileStatus;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+
+/**
+ * Copies of lower files that an upper layer gets before its task starts.
+ *
+ * <p>An overlay copies only one name of a file that is about to change, which would separate it
+ * from its other hard links. It also reports the links that layers have to each other's files, and
+ * {@code gzip} and {@code xz} refuse an input with other links.
+ */
+final class HardLinkCopies {
+  /** For files that the task does not declare, so that a tree full of links slows no task down. */
+  private static final int MAX_UNDECLARED_NAME_COUNT = 64;
+
+  private static final long MAX_UNDECLARED_BYTES = 1 << 20;
+
+  private final Path upperLayer;
+  private final MergedDirectory lowerRoot;
+  private final Set<Path> copiedNames = new LinkedHashSet<>();
+
+  /** For each copy, the initial status of each of its names. */
+  private final List<List<FileStatus>> copies = new ArrayList<>();
+
+  HardLinkCopies(Path upperLayer, MergedDirectory lowerRoot) {
+    this.upperLayer = upperLayer;
+    this.lowerRoot = lowerRoot;
+  }
+
+  /** Copies the files of {@code layer} that have several names. Paths are relative to a layer. */
+  void copyLinkedFiles(Layer layer, List<Path> declaredPaths) throws IOException {
+    Path directory = layer.directories().getFirst();
+    for (Path path : declaredPaths) {
+      copyVisibleNames(directory, layer.hardLinks().getOrDefault(path, List.of()));
+    }
+    int nameCount = 0;
+    long sizeBytes = 0;
+    for (List<Path> names :
+        layer.hardLinks().values().stream().limit(MAX_UNDECLARED_NAME_COUNT).distinct().toList()) {
+      long fileBytes = Files.size(directory.resolve(names.getFirst()));
+      if (nameCount + names.size() <= MAX_UNDECLARED_NAME_COUNT
+          && sizeBytes + fileBytes <= MAX_UNDECLARED_BYTES) {
+        copyVisibleNames(directory, names);
+        nameCount += names.size();
+        sizeBytes += fileBytes;
+      }
+    }
+  }
+
+  /** Copies the file at {@code path} if layers share it, so that its link count is 1. */
+  void copySharedFile(Path path, long maxSizeBytes) throws IOException {
+    Optional<Path> file = lowerRoot.findDescendant(path);
+    if (file.isPresent()
+        && Files.isRegularFile(file.get(), NOFOLLOW_LINKS)
+        && (int) Files.getAttribute(file.get(), "unix:nlink") > 1
+        && Files.size(file.get()) <= maxSizeBytes) {
+      copyFile(file.get(), List.of(path));
+    }
+  }
+
+  Set<Path> getCopiedNames() {
+    return copiedNames;
+  }
+
+  /** Returns the names in the upper layer of each copy that the task has left alone. */
+  Set<Path> listUnchangedFiles() throws IOException {
+    Set<Path> unchanged = new HashSet<>();
+    for (List<FileStatus> names : copies) {
+      List<FileStatus> current = new ArrayList<>();
+      for (FileStatus name : names) {
+        if (Files.exists(name.path(), NOFOLLOW_LINKS)) {
+          current.add(FileStatus.readStatus(name.path()));
+        }
+      }
+      if (current.equals(names) && hasLinkCount(names.getFirst().path(), names.size())) {
+        names.forEach(name -> unchanged.add(name.path()));
+      }
+    }
+    return unchanged;
+  }
+
+  /** A link that the task adds in its first milliseconds need not change the ctime. */
+  private static boolean hasLinkCount(Path file, int count) throws IOException {
+    return Files.getAttribute(file, "unix:nlink").equals(count);
+  }
+
+  /** Leaves out the names that a higher layer has replaced or deleted. */
+  private void copyVisibleNames(Path layer, List<Path> names) throws IOException {
+    List<Path> visibleNames = new ArrayList<>();
+    for (Path name : names) {
+      if (lowerRoot.findDescendant(name).equals(Optional.of(layer.resolve(name)))) {
+        visibleNames.add(name);
+      }
+    }
+    if (!visibleNames.isEmpty()) {
+      copyFile(layer.resolve(visibleNames.getFirst()), visibleNames);
+    }
+  }
+
+  private void copyFile(Path file, List<Path> names) throws IOException {
+    if (!copiedNames.addAll(names)) {
+      return;
+    }
+    List<Path> files = names.stream().map(upperLayer::resolve).toList();
+    for (Path name : files) {
+      Files.createDirectories(name.getParent());
+    }
+    Path copy = Files.copy(file, files.getFirst(), COPY_ATTRIBUTES);
+    for (Path name : files.subList(1, files.size())) {
+      Files.createLink(name, copy);
+    }
+    List<FileStatus> statuses = new ArrayList<>();
+    for (Path name : files) {
+      statuses.add(FileStatus.readStatus(name));
+    }
+    copies.add(statuses);
+  }
+}

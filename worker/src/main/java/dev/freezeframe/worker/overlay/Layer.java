@@ -1,0 +1,19 @@
+package dev.freezeframe.worker.overlay;
+
+import java.nio.file.Path;
+import java.util.List;
+import java.util.SequencedMap;
+
+/**
+ * A read-only layer on disk.
+ *
+ * @param directories what the overlay mounts, topmost first
+ * @param hardLinks for each file with several names in the layer, all of them, relative to it
+ * @param newestTimeNanos the latest modification time that some machine's clock can have assigned
+ */
+public record Layer(
+    List<Path> directories, SequencedMap<Path, List<Path>> hardLinks, long newestTimeNanos) {
+  public static List<Path> listDirectories(List<Layer> layers) {
+    return layers.stream().flatMap(layer -> layer.directories().stream()).toList();
+  }
+}
