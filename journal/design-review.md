@@ -44,7 +44,7 @@ Unless a row says otherwise, a test failed before the fix.
 | Repeating `pause --ttl` with the same value did not extend the pause. | It restarts the countdown. |
 | A step did not end when its worker was lost. | It ends at the fence or restart. |
 | After a task fails under `step`, a resumed run with `--on-failure stop` behaves as with `continue`. | The leader stops the run after the resume, with a record of a new kind. Stopping it in the resume itself would be simpler, but a replica of 0.1.0 would silently diverge, and an old log would replay differently. At the new kind it stops instead. |
-| A receiver can be placed while its sender waits for a dependency, and keep memory that the sender needs. The run then hangs. | [Fixed later](memory-deadlock.md). |
+| A receiver can be placed while its sender waits for a dependency, and keep memory that the sender needs. The run then hangs. | [Fixed later](scheduler-liveness.md). |
 | Fenced workers stay in replicated state, which grows with each new worker ID. | [Fixed later](retention.md#fenced-workers). |
 | A worker whose report exceeds 64 MiB halts. | One result is bounded: a list of outputs over 32 MiB fails its task. That alone is not enough, because a new session repeats all results in one report, and 65 tasks with 1 MiB of variables each exceed a frame. Such a report is sent in fragments, paced by the connection, whose send queue would otherwise overflow in every session. |
 

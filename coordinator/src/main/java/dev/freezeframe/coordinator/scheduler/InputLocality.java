@@ -38,7 +38,7 @@ record InputLocality(String machine, long localBytes) {
     return Duration.ofMillis(fetchMs < MIN_SLOT_WAIT_MS ? 0 : Math.min(fetchMs, MAX_SLOT_WAIT_MS));
   }
 
-  /** Returns the machines worth preferring, best first. */
+  /** Returns the machines that could run the task and are worth preferring, best first. */
   static List<InputLocality> rankMachines(Run run, int task, WorkerPool workers) {
     int examinedCount =
         Math.min(run.getGraph().getDependencyCount(task), MAX_EXAMINED_DEPENDENCIES);
@@ -62,6 +62,10 @@ record InputLocality(String machine, long localBytes) {
         localBytes.merge(workers.getMachine(holder.getWorker()), sizeBytes, Long::sum);
       }
     }
+    localBytes
+        .keySet()
+        .removeIf(
+            machine -> !workers.hasEligibleWorkerOn(machine, run.getGraph().getRequirements(task)));
     long maxLocalBytes = localBytes.values().stream().reduce(0L, Math::max);
     long minLocalBytes = Math.max(MIN_LOCAL_BYTES, maxLocalBytes / MAX_LOCAL_BYTES_RATIO);
     return localBytes.entrySet().stream()

@@ -1,7 +1,5 @@
 package dev.freezeframe.coordinator.scheduler;
 
-import static java.util.Objects.requireNonNull;
-
 import dev.freezeframe.coordinator.state.Run;
 import dev.freezeframe.coordinator.state.RunStates;
 import dev.freezeframe.coordinator.state.SnapshotList;
@@ -17,6 +15,8 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.OptionalInt;
 import java.util.stream.Stream;
 
 /**
@@ -44,6 +44,7 @@ final class RunSchedule {
 
   final PlacementPlan placementPlan;
   final WaitGraph waitGraph;
+  final ReceiverDeferral deferral;
 
   private final Run run;
   private final WorkerPool workers;
@@ -53,17 +54,16 @@ final class RunSchedule {
 
   private final Map<Integer, Reservation> reservations = new LinkedHashMap<>();
 
-  private final Map<String, Integer> poolOccupancy = new HashMap<>();
+  private final PoolOccupancy poolOccupancy;
   private final SnapshotList<ActivityReport.Activity> activities;
   private final BitSet proposedTasks = new BitSet();
 
-  /** Receivers that stay out of the queues. Views share the set, so it is only ever replaced. */
-  private BitSet deferredReceivers = new BitSet();
+  /** Polling attempts that have given back their CPU slots. */
+  private final BitSet yieldingTasks = new BitSet();
 
-  private boolean defersReceivers;
-  private boolean reservesMemory;
   private boolean holdsCpus;
   private long usedMilliCpus;
+  private long claimedMilliCpus;
   private double meanDurationMs = MAX_QUEUED_TASK_DURATION_MS;
 
   RunSchedule(Run run, WorkerPool workers, Timers timers) {
@@ -72,6 +72,8 @@ final class RunSchedule {
     this.timers = timers;
     this.placementPlan = new PlacementPlan(run, workers);
     this.waitGraph = new WaitGraph(run);
+    this.deferral = new ReceiverDeferral(run, waitGraph, timers, this::synchronizeTask);
+    this.poolOccupancy = countPoolTasks(Stream.empty());
     TaskGraph graph = run.getGraph();
     this.priorityOrder = ReadyQueue.createPriorityOrder(graph::getPriority);
     this.activities =
@@ -79,7 +81,6 @@ final class RunSchedule {
             Collections.nCopies(graph.getTaskCount(), ActivityReport.Activity.FETCHING_INPUTS));
     this.holdsCpus = RunStates.isRunning(run.getHeader());
     for (int task = 0; task < graph.getTaskCount(); task++) {
-      reservesMemory |= getRequirements(task).getMemoryBytes() > 0;
       synchronizeTask(task);
     }
   }
@@ -88,8 +89,13 @@ final class RunSchedule {
     return run;
   }
 
-  long getUsedMilliCpus() {
-    return usedMilliCpus;
+  /** Returns the CPUs that count toward the run's fair share. */
+  long getChargedMilliCpus() {
+    return usedMilliCpus + claimedMilliCpus;
+  }
+
+  void changeClaimCount(ReadyQueue queue, long change) {
+    claimedMilliCpus += change * queue.requirements.getMilliCpus();
   }
 
   Requirements getRequirements(int task) {
@@ -107,7 +113,7 @@ final class RunSchedule {
     } else {
       releaseCapacity(task);
     }
-    if (run.isReady(task) && !deferredReceivers.get(task)) {
+    if (run.isReady(task) && !deferral.isDeferred(task)) {
       enqueueTask(task);
     } else {
       dequeueTask(task);
@@ -156,22 +162,26 @@ final class RunSchedule {
     if (previous == null || !previous.worker().equals(worker)) {
       releaseCapacity(task);
       previous = new Reservation(worker, WorkerPool.Usage.NONE);
-      poolOccupancy.merge(getRequirements(task).getPool(), 1, Integer::sum);
+      poolOccupancy.changeCount(getRequirements(task), 1);
     }
     WorkerPool.Usage usage = computeUsage(task, worker);
     reservations.put(task, new Reservation(worker, usage));
     changeUsage(previous, usage);
   }
 
-  long getReservedMilliCpus(int task) {
-    return requireNonNull(reservations.get(task)).usage().milliCpus();
+  WorkerPool.Usage getUsage(int task, String worker) {
+    Reservation reservation = reservations.get(task);
+    return reservation != null && reservation.worker().equals(worker)
+        ? reservation.usage()
+        : WorkerPool.Usage.NONE;
   }
 
   void releaseCapacity(int task) {
     Reservation reservation = reservations.remove(task);
     if (reservation != null) {
       changeUsage(reservation, WorkerPool.Usage.NONE);
-      poolOccupancy.merge(getRequirements(task).getPool(), -1, Integer::sum);
+      poolOccupancy.changeCount(getRequirements(task), -1);
+      yieldingTasks.clear(task);
       activities.set(task, ActivityReport.Activity.FETCHING_INPUTS);
     }
   }
@@ -193,7 +203,8 @@ final class RunSchedule {
             : requirements.getMilliCpus();
     ActivityReport.Activity activity = activities.get(task);
     boolean saving = activity == ActivityReport.Activity.SAVING_OUTPUTS;
-    boolean computing = !saving && activity != ActivityReport.Activity.RECEIVING;
+    boolean computing =
+        !saving && activity != ActivityReport.Activity.RECEIVING && !yieldingTasks.get(task);
     return new WorkerPool.Usage(
         holdsCpus && computing ? milliCpus : 0,
         requirements.getMemoryBytes(),
@@ -202,6 +213,13 @@ final class RunSchedule {
 
   void setActivity(int task, ActivityReport.Activity activity) {
     activities.set(task, activity);
+    yieldingTasks.clear(task);
+    synchronizeTask(task);
+  }
+
+  /** Gives back the attempt's CPU slots until its activity changes. */
+  void yieldCpus(int task) {
+    yieldingTasks.set(task);
     synchronizeTask(task);
   }
 
@@ -249,16 +267,49 @@ final class RunSchedule {
   }
 
   boolean isPoolFull(Requirements requirements) {
-    return requirements.hasPool()
-        && poolOccupancy.getOrDefault(requirements.getPool(), 0)
-            >= run.getGraph().getPlan().getSettings().getPoolDepthsOrThrow(requirements.getPool());
+    return poolOccupancy.getFreeSlotCount(requirements) <= 0;
   }
 
-  /** Returns the other ready tasks on a cycle of channels with {@code task}. */
-  List<Integer> getReadyCyclePeers(int task) {
-    return run.getGraph().getChannelCycle(task).stream()
-        .filter(peer -> peer != task && isPlaceable(peer) && !deferredReceivers.get(peer))
+  PoolOccupancy countPoolTasks(Stream<Integer> tasks) {
+    return new PoolOccupancy(
+        run.getGraph().getPlan().getSettings().getPoolDepthsMap(),
+        tasks.map(this::getRequirements));
+  }
+
+  boolean hasPoolSlotsFor(List<Integer> tasks) {
+    return tasks.size() == 1
+        ? !isPoolFull(getRequirements(tasks.getFirst()))
+        : poolOccupancy.hasRoomFor(countPoolTasks(tasks.stream()));
+  }
+
+  /** Returns whether the queue has a task that waits neither for a pool nor for locality. */
+  boolean lacksOnlyCapacity(ReadyQueue queue) {
+    OptionalInt task = queue.findFirstUnrestrictedTask();
+    return task.isPresent() && hasPoolSlotsFor(getStartGroup(task.getAsInt()));
+  }
+
+  /** Returns how many of the queue's tasks would start now if workers had the capacity. */
+  int countStartableTasks(ReadyQueue queue) {
+    return RunStates.isRunning(run.getHeader()) && !queue.isDeadlocked
+        ? Math.clamp(poolOccupancy.getFreeSlotCount(queue.requirements), 0, queue.getTaskCount())
+        : 0;
+  }
+
+  /** Returns {@code task}, and after it the other ready tasks on its cycle of channels. */
+  List<Integer> getStartGroup(int task) {
+    List<Integer> cycle = run.getGraph().getChannelCycle(task);
+    if (cycle.isEmpty()) {
+      return List.of(task);
+    }
+    return Stream.concat(
+            Stream.of(task),
+            cycle.stream()
+                .filter(peer -> peer != task && isPlaceable(peer) && !deferral.isDeferred(peer)))
         .toList();
+  }
+
+  Optional<ReadyQueue> findQueue(int task) {
+    return Optional.ofNullable(queues.get(getRequirements(task)));
   }
 
   boolean isQueued(int task) {
@@ -270,38 +321,18 @@ final class RunSchedule {
     return run.isReady(task) && !proposedTasks.get(task);
   }
 
-  boolean reservesMemory() {
-    return reservesMemory;
-  }
-
-  Stream<MemoryDeadlockResolver.Receiver> getWaitingReceivers() {
+  /** Returns the attempts that wait for a message, in {@code receive} or by polling. */
+  Stream<DeadlockResolver.Receiver> getWaitingReceivers() {
     return reservations.entrySet().stream()
         .filter(
             entry ->
-                entry.getValue().usage().memoryBytes() > 0
-                    && activities.get(entry.getKey()) == ActivityReport.Activity.RECEIVING)
+                switch (activities.get(entry.getKey())) {
+                  case RECEIVING, POLLING -> true;
+                  default -> false;
+                })
         .map(
             entry ->
-                new MemoryDeadlockResolver.Receiver(
-                    this, entry.getKey(), entry.getValue().worker()));
-  }
-
-  /** From now on, the tasks of {@link WaitGraph#findDeferrableReceivers} are not placed. */
-  void startDeferringReceivers() {
-    defersReceivers = true;
-    updateDeferredReceivers();
-  }
-
-  /** Returns whether the set of deferred receivers has changed. */
-  boolean updateDeferredReceivers() {
-    if (!defersReceivers) {
-      return false;
-    }
-    BitSet changed = (BitSet) deferredReceivers.clone();
-    deferredReceivers = waitGraph.findDeferrableReceivers();
-    changed.xor(deferredReceivers);
-    changed.stream().forEach(this::synchronizeTask);
-    return !changed.isEmpty();
+                new DeadlockResolver.Receiver(this, entry.getKey(), entry.getValue().worker()));
   }
 
   SchedulingView createView() {
@@ -314,7 +345,9 @@ final class RunSchedule {
                     ? SchedulingView.Obstacle.CYCLE_MEMORY
                     : findObstacle(requirements)));
     return new SchedulingView(
-        activities.takeSnapshot(), Collections.unmodifiableMap(obstacles), deferredReceivers::get);
+        activities.takeSnapshot(),
+        Collections.unmodifiableMap(obstacles),
+        deferral.getDeferredTasks());
   }
 
   private SchedulingView.Obstacle findObstacle(Requirements requirements) {

@@ -38,7 +38,8 @@ import java.util.function.Consumer;
  * Proposes assignments. The run that uses the fewest CPUs goes first, and within it the task with
  * the longest remaining path, on a machine that holds its inputs if one is free. A machine may take
  * a somewhat less urgent task instead, if it holds that task's inputs, and a task with large inputs
- * waits briefly for one of their holders.
+ * waits briefly for one of their holders. {@link WorkerClaims} prevents starvation, and {@link
+ * ReceiverDeferral} and {@link DeadlockResolver} prevent and resolve deadlocks.
  */
 public final class Scheduler implements StateListener, SessionListener {
   /** The author of the scheduler's own commands in a run's history. No token can have this name. */
@@ -54,14 +55,43 @@ public final class Scheduler implements StateListener, SessionListener {
   private static final Duration SLOT_RELEASE_DELAY = Duration.ofSeconds(1);
 
   /** A run's queues that may still yield a placement in this pass. */
-  private record Candidate(RunSchedule schedule, Deque<ReadyQueue> queues) {}
+  private final class Candidate {
+    final RunSchedule schedule;
+    final Deque<ReadyQueue> queues;
+
+    /** Where the first queue's search has failed. For the rest of its turns it claims workers. */
+    private Optional<WorkerPool.Scope> exhaustedScope = Optional.empty();
+
+    Candidate(RunSchedule schedule) {
+      this.schedule = schedule;
+      this.queues = new ArrayDeque<>(schedule.getQueues());
+    }
+
+    /** Places a task of the first queue, or claims a worker for one, or else removes that queue. */
+    void takeTurn() {
+      ReadyQueue queue = queues.getFirst();
+      if (exhaustedScope.isEmpty()) {
+        WorkerPool.Scope scope =
+            queue.waitingForCapacity ? WorkerPool.Scope.GROWN : WorkerPool.Scope.AVAILABLE;
+        if (placeFirstTask(schedule, queue, scope)) {
+          return;
+        }
+        exhaustedScope = Optional.of(scope).filter(_ -> schedule.lacksOnlyCapacity(queue));
+      }
+      if (exhaustedScope.isEmpty() || !claims.claimWorker(schedule, queue, exhaustedScope.get())) {
+        exhaustedScope = Optional.empty();
+        queues.removeFirst();
+      }
+    }
+  }
 
   private final ClusterState cluster;
   private final Proposals proposals;
   private final Sessions sessions;
   private final ControlThread thread;
   private final CoalescedAction pass;
-  private final MemoryDeadlockResolver deadlocks;
+  private final DeadlockResolver deadlocks;
+  private final WorkerClaims claims;
   private final WorkerPool workers = new WorkerPool();
   private final Map<Run, RunSchedule> schedules = new LinkedHashMap<>();
 
@@ -79,7 +109,9 @@ public final class Scheduler implements StateListener, SessionListener {
     this.thread = thread;
     this.pass = new CoalescedAction(thread, this::runPass);
     this.deadlocks =
-        new MemoryDeadlockResolver(schedules.values(), workers, proposals, thread, pass);
+        new DeadlockResolver(
+            schedules.values(), workers, proposals, thread, pass, this::placeBeyondPools);
+    this.claims = new WorkerClaims(schedules.values(), workers, thread, pass);
   }
 
   @Override
@@ -128,6 +160,7 @@ public final class Scheduler implements StateListener, SessionListener {
       updateSchedule(
           run, schedule -> schedule.recordDuration(state.getCurrent().getResult().getElapsedMs()));
     }
+    updateSchedule(run, schedule -> schedule.deferral.requestUpdate());
     onReadinessChanged(run, task);
   }
 
@@ -208,9 +241,11 @@ public final class Scheduler implements StateListener, SessionListener {
 
   private void placeReadyTasks() {
     deadlocks.requestCheck();
+    claims.releaseObsoleteClaims();
+    claims.placeClaimants(this::placeChosenTask);
     Queue<Candidate> candidates =
         new PriorityQueue<>(
-            Comparator.comparingLong(candidate -> candidate.schedule().getUsedMilliCpus()));
+            Comparator.comparingLong(candidate -> candidate.schedule.getChargedMilliCpus()));
     for (RunSchedule schedule : schedules.values()) {
       RunHeader header = schedule.getRun().getHeader();
       if (RunStates.isRunning(header)) {
@@ -222,7 +257,7 @@ public final class Scheduler implements StateListener, SessionListener {
       } else if (RunStates.isRunning(header)
           && schedule.hasReadyTasks()
           && workers.hasFreeCapacity()) {
-        candidates.add(new Candidate(schedule, new ArrayDeque<>(schedule.getQueues())));
+        candidates.add(new Candidate(schedule));
       }
     }
     while (!candidates.isEmpty() && workers.hasFreeCapacity()) {
@@ -230,10 +265,8 @@ public final class Scheduler implements StateListener, SessionListener {
         return;
       }
       Candidate candidate = candidates.remove();
-      if (!placeFirstTask(candidate.schedule(), candidate.queues().getFirst())) {
-        candidate.queues().removeFirst();
-      }
-      if (!candidate.queues().isEmpty()) {
+      candidate.takeTurn();
+      if (!candidate.queues.isEmpty()) {
         candidates.add(candidate);
       }
     }
@@ -276,7 +309,7 @@ public final class Scheduler implements StateListener, SessionListener {
   /** The worker does not need the attempt yet, so its assignment may share a later commit. */
   private void queueTask(RunSchedule schedule, int task, String worker) {
     schedule.reserveCapacity(task, worker);
-    long milliCpus = schedule.getReservedMilliCpus(task);
+    long milliCpus = schedule.getUsage(task, worker).milliCpus();
     workers.changeUncommittedQueue(worker, milliCpus);
     uncommittedCount++;
     proposals.defer(
@@ -311,9 +344,7 @@ public final class Scheduler implements StateListener, SessionListener {
     }
   }
 
-  private boolean placeFirstTask(RunSchedule schedule, ReadyQueue queue) {
-    WorkerPool.Scope scope =
-        queue.waitingForCapacity ? WorkerPool.Scope.GROWN : WorkerPool.Scope.AVAILABLE;
+  private boolean placeFirstTask(RunSchedule schedule, ReadyQueue queue, WorkerPool.Scope scope) {
     queue.waitingForCapacity = false;
     if (queue.isEmpty() || schedule.isPoolFull(queue.requirements)) {
       return false;
@@ -353,11 +384,21 @@ public final class Scheduler implements StateListener, SessionListener {
     return task.isPresent() && placeWithCyclePeers(schedule, task.getAsInt(), worker);
   }
 
-  /** Tasks on a cycle of channels wait for each other, so all of them are placed or none. */
   private boolean placeWithCyclePeers(RunSchedule schedule, int task, String worker) {
-    Map<Integer, String> placements = new LinkedHashMap<>(Map.of(task, worker));
-    schedule.reserveCapacity(task, worker);
-    for (int peer : schedule.getReadyCyclePeers(task)) {
+    List<Integer> group = schedule.getStartGroup(task);
+    return schedule.hasPoolSlotsFor(group) && placeGroup(schedule, group, worker);
+  }
+
+  private boolean placeBeyondPools(RunSchedule schedule, int task) {
+    Optional<String> worker = findAnyWorker(schedule.getRequirements(task));
+    return worker.isPresent() && placeGroup(schedule, schedule.getStartGroup(task), worker.get());
+  }
+
+  /** Tasks on a cycle of channels wait for each other, so all of them are placed or none. */
+  private boolean placeGroup(RunSchedule schedule, List<Integer> group, String firstWorker) {
+    Map<Integer, String> placements = new LinkedHashMap<>(Map.of(group.getFirst(), firstWorker));
+    schedule.reserveCapacity(group.getFirst(), firstWorker);
+    for (int peer : group.subList(1, group.size())) {
       Optional<String> peerWorker = findAnyWorker(schedule.getRequirements(peer));
       if (peerWorker.isEmpty()) {
         placements.keySet().forEach(schedule::releaseCapacity);
@@ -389,6 +430,7 @@ public final class Scheduler implements StateListener, SessionListener {
   }
 
   private void proposeAssignment(RunSchedule schedule, int task, String worker) {
+    schedule.findQueue(task).ifPresent(queue -> claims.recordPlacement(queue, worker));
     LogRecord.Builder record = beginAssignment(schedule, task, worker);
     Runnable proposal = () -> proposals.propose(record, () -> endProposal(schedule.getRun(), task));
     if (++uncommittedCount <= MAX_UNCOMMITTED_ASSIGNMENTS) {

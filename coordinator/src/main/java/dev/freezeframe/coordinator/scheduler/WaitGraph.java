@@ -9,6 +9,7 @@ import dev.freezeframe.protocol.TaskState;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
+import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -33,15 +34,25 @@ final class WaitGraph {
     return downstream;
   }
 
+  boolean isReceiver(int task) {
+    return run.getGraph().getSenders(task).length > 0;
+  }
+
+  /** Returns an ID that two tasks share if each of them may wait for the other. */
+  int getComponent(int task) {
+    return getComponents()[task];
+  }
+
   /**
-   * Returns the receivers that reserve memory and are downstream of a failed task, or of a pending
-   * one which cannot in turn wait for them. Deferring their start therefore blocks no run.
+   * Returns the receivers among {@code candidates} that are downstream of a failed task, or of a
+   * pending candidate which cannot in turn wait for them. Deferring their start therefore blocks no
+   * run.
    */
-  BitSet findDeferrableReceivers() {
-    TaskGraph graph = run.getGraph();
+  BitSet findDeferrableReceivers(IntPredicate candidates) {
     int[] componentsByTask = getComponents();
     IntStream roots =
-        IntStream.range(0, graph.getTaskCount())
+        IntStream.range(0, run.getGraph().getTaskCount())
+            .filter(candidates)
             .filter(task -> run.getTask(task).getPhase() == TaskState.Phase.PENDING);
     IntStream laterComponentEntries =
         findDownstreamTasks(roots).stream()
@@ -53,10 +64,7 @@ final class WaitGraph {
     BitSet waiting = findDownstreamTasks(laterComponentEntries);
     waiting.or(run.getBlockedTasks());
     return waiting.stream()
-        .filter(
-            task ->
-                graph.getRequirements(task).getMemoryBytes() > 0
-                    && graph.getSenders(task).length > 0)
+        .filter(candidates.and(this::isReceiver))
         .collect(BitSet::new, BitSet::set, BitSet::or);
   }
 

@@ -49,6 +49,9 @@ final class WorkerPool {
     int savingCount;
     boolean acceptsWork;
 
+    /** The requirements of the task for which capacity accumulates. See {@link WorkerClaims}. */
+    Optional<Requirements> claim = Optional.empty();
+
     long getFreeMilliCpus() {
       return (long) registration.getSlots() * MILLI_CPUS_PER_SLOT - milliCpus;
     }
@@ -62,15 +65,29 @@ final class WorkerPool {
     }
 
     boolean fits(Requirements requirements, Scope scope) {
-      // A task that asks for more CPUs than the worker has gets the whole worker.
-      boolean hasCpus =
-          scope == Scope.OVERCOMMITTED
-              || scope == Scope.QUEUEING
-              || milliCpus == 0
-              || requirements.getMilliCpus() <= getFreeMilliCpus();
-      return hasCpus
-          && memoryBytes + requirements.getMemoryBytes() <= registration.getMemoryBytes()
+      boolean ignoresSlots = scope == Scope.OVERCOMMITTED || scope == Scope.QUEUEING;
+      return (ignoresSlots || (hasCpusFor(requirements) && !delaysClaim(requirements)))
+          && hasMemoryFor(requirements)
           && matches(requirements);
+    }
+
+    /** A task that asks for more CPUs than the worker has gets the whole worker. */
+    private boolean hasCpusFor(Requirements requirements) {
+      return milliCpus == 0 || requirements.getMilliCpus() <= getFreeMilliCpus();
+    }
+
+    boolean hasMemoryFor(Requirements requirements) {
+      return memoryBytes + requirements.getMemoryBytes() <= registration.getMemoryBytes();
+    }
+
+    /**
+     * While the claim lacks memory, tasks without a reservation keep using the CPUs. The claimant
+     * is served first, so no task with the same requirements can overtake it.
+     */
+    private boolean delaysClaim(Requirements requirements) {
+      return claim.isPresent()
+          && !claim.get().equals(requirements)
+          && (requirements.getMemoryBytes() > 0 || hasMemoryFor(claim.get()));
     }
   }
 
@@ -127,13 +144,20 @@ final class WorkerPool {
     lowOnDiskSpace.forEach(load -> updateAvailability(load, true));
   }
 
-  /** A worker that is low on disk space takes only tasks that no other worker could ever run. */
   private boolean isSuitable(Load load, Requirements requirements, Scope scope) {
-    return load.fits(requirements, scope)
-        && (!lowOnDiskSpace.contains(load)
-            || accepting.stream()
-                .noneMatch(
-                    other -> !lowOnDiskSpace.contains(other) && other.matches(requirements)));
+    return load.fits(requirements, scope) && !isAvoided(load, requirements);
+  }
+
+  /** A worker that is low on disk space takes only tasks that no other worker could ever run. */
+  private boolean isAvoided(Load load, Requirements requirements) {
+    return lowOnDiskSpace.contains(load)
+        && accepting.stream()
+            .anyMatch(other -> !lowOnDiskSpace.contains(other) && other.matches(requirements));
+  }
+
+  /** Returns whether the worker would take the task if it were idle. */
+  private boolean isEligible(Load load, Requirements requirements) {
+    return load.acceptsWork && load.matches(requirements) && !isAvoided(load, requirements);
   }
 
   void changeUsage(String worker, Usage from, Usage to) {
@@ -216,6 +240,35 @@ final class WorkerPool {
     return accepting.stream().anyMatch(load -> load.matches(requirements));
   }
 
+  boolean hasEligibleWorkerOn(String machine, Requirements requirements) {
+    return workersByMachine.getOrDefault(machine, Set.of()).stream()
+        .anyMatch(worker -> isEligible(getLoad(worker), requirements));
+  }
+
+  boolean hasMemoryFor(String worker, Requirements requirements) {
+    return getLoad(worker).hasMemoryFor(requirements);
+  }
+
+  /** Claims and returns a worker that has a free CPU, passes the filter and has no claim yet. */
+  Optional<String> claimWorker(
+      Requirements requirements, Scope scope, Predicate<String> workerFilter) {
+    Optional<String> worker =
+        searchWorkers(
+            scope,
+            load ->
+                load.claim.isEmpty()
+                    && isEligible(load, requirements)
+                    && workerFilter.test(load.registration.getIncarnation().getWorker()));
+    worker.ifPresent(claimed -> getLoad(claimed).claim = Optional.of(requirements));
+    return worker;
+  }
+
+  void releaseClaim(String worker) {
+    Load load = getLoad(worker);
+    load.claim = Optional.empty();
+    updateAvailability(load, true);
+  }
+
   List<WorkerDescriptor> getAcceptingWorkers() {
     return accepting.stream().map(load -> load.registration).toList();
   }
@@ -249,6 +302,10 @@ final class WorkerPool {
         .forEach(grown::add);
   }
 
+  List<String> listGrownWorkers() {
+    return grown.stream().map(load -> load.registration.getIncarnation().getWorker()).toList();
+  }
+
   void markAllGrown() {
     grown.addAll(available);
   }
@@ -259,6 +316,14 @@ final class WorkerPool {
 
   Optional<String> findWorker(
       Requirements requirements, Scope scope, Predicate<String> machineFilter) {
+    return searchWorkers(
+        scope,
+        load ->
+            isSuitable(load, requirements, scope)
+                && machineFilter.test(load.registration.getAddress().getMachine()));
+  }
+
+  private Optional<String> searchWorkers(Scope scope, Predicate<Load> filter) {
     if (hasNewWorkers) {
       hasNewWorkers = false;
       interleaveMachines(available);
@@ -274,8 +339,7 @@ final class WorkerPool {
     for (int remaining = candidates.size(); remaining > 0; remaining--) {
       Load load = candidates.getFirst();
       candidates.addLast(load);
-      if (isSuitable(load, requirements, scope)
-          && machineFilter.test(load.registration.getAddress().getMachine())) {
+      if (filter.test(load)) {
         return Optional.of(load.registration.getIncarnation().getWorker());
       }
     }

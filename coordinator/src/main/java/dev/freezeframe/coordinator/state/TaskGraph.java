@@ -136,6 +136,10 @@ public final class TaskGraph {
     return isNinjaBuild();
   }
 
+  public boolean hasChannels() {
+    return senders.origins.length > 0;
+  }
+
   public boolean hasTask(int task) {
     return task >= 0 && task < getTaskCount();
   }

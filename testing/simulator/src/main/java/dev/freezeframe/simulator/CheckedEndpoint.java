@@ -65,6 +65,11 @@ final class CheckedEndpoint implements TaskEndpoint {
   }
 
   @Override
+  public boolean isPolling() {
+    return attempt.endpoint.isPolling();
+  }
+
+  @Override
   public long getReceiveWaitNanos() {
     return attempt.endpoint.getReceiveWaitNanos();
   }

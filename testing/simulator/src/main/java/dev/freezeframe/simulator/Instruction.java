@@ -17,6 +17,9 @@ sealed interface Instruction {
   /** Receives until the end of the stream. */
   record Drain(int batchSize) implements Instruction {}
 
+  /** Receives until the end of the stream without blocking, and computes between the calls. */
+  record Poll(Duration interval) implements Instruction {}
+
   /** Exits with a failure. */
   record Fail() implements Instruction {}
 }

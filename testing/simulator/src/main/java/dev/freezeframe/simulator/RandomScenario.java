@@ -14,20 +14,21 @@ final class RandomScenario {
   private final long seed;
   private final EventQueue events;
   private final Simulation simulation;
-  private final boolean reservesMemory;
+  private final Contention contention;
   private boolean faulty = true;
 
   RandomScenario(long seed, Interceptor interceptor) {
-    this(seed, interceptor, /* reservesMemory= */ false);
+    this(seed, interceptor, Contention.NONE);
   }
 
-  /** With {@code reservesMemory}, tasks compete for the memory of two workers. */
-  RandomScenario(long seed, Interceptor interceptor, boolean reservesMemory) {
+  RandomScenario(long seed, Interceptor interceptor, Contention contention) {
     this.seed = seed;
-    this.reservesMemory = reservesMemory;
+    this.contention = contention;
     events = new EventQueue(seed);
     ClusterShape shape =
-        reservesMemory ? new ClusterShape(2, 2, 4, false) : ClusterShape.generate(events);
+        contention != Contention.NONE
+            ? new ClusterShape(2, 2, 4, false)
+            : ClusterShape.generate(events);
     simulation = new Simulation(events, shape, interceptor);
   }
 
@@ -41,7 +42,7 @@ final class RandomScenario {
       runWithFaults();
       simulation.runFor(RECOVERY_PERIOD);
       var progress = new ProgressCheck(simulation);
-      if (reservesMemory) {
+      if (contention != Contention.NONE) {
         // A paused run keeps its memory, so other runs may have to wait for its resume.
         progress.resumeAllRuns();
       }
@@ -73,6 +74,6 @@ final class RandomScenario {
   }
 
   private void submitRun() {
-    simulation.client.submit(RandomWorkload.generate(events, () -> faulty, reservesMemory));
+    simulation.client.submit(RandomWorkload.generate(events, () -> faulty, contention));
   }
 }

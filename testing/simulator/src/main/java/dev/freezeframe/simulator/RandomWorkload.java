@@ -7,7 +7,9 @@ import dev.freezeframe.protocol.TaskPlan;
 import dev.freezeframe.worker.channel.endpoint.Request;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.OptionalLong;
 import java.util.function.BooleanSupplier;
 
@@ -24,24 +26,30 @@ final class RandomWorkload {
   private static final int MAX_COMPUTE_MS = 1500;
   private static final int LARGE_PADDING_BYTES = 50_000;
   private static final Duration TASK_TIMEOUT = Duration.ofSeconds(2);
+  private static final Duration POLL_INTERVAL = Duration.ofMillis(200);
 
   private final EventQueue events;
   private final BooleanSupplier mayFail;
   private final int maxProgramLength;
+  private final Contention contention;
+  private final Map<String, Integer> poolDepths = new HashMap<>();
   private final List<TaskPlan.Builder> tasks = new ArrayList<>();
 
-  private RandomWorkload(EventQueue events, BooleanSupplier mayFail, int maxProgramLength) {
+  private RandomWorkload(
+      EventQueue events, BooleanSupplier mayFail, int maxProgramLength, Contention contention) {
+    this.contention = contention;
     this.events = events;
     this.mayFail = mayFail;
     this.maxProgramLength = maxProgramLength;
   }
 
   /** Returns a workload whose attempts sometimes fail if they start while {@code mayFail} holds. */
-  static Workload generate(EventQueue events, BooleanSupplier mayFail, boolean reservesMemory) {
+  static Workload generate(EventQueue events, BooleanSupplier mayFail, Contention contention) {
     // Many short tasks without channels, as in a Ninja build, fill the queues of the workers.
     boolean isBuild = events.drawBoolean(0.25);
     var generator =
-        new RandomWorkload(events, mayFail, isBuild ? 2 : events.drawElement(List.of(4, 12, 60)));
+        new RandomWorkload(
+            events, mayFail, isBuild ? 2 : events.drawElement(List.of(4, 12, 60)), contention);
     int taskCount = events.drawInt(1, isBuild ? MAX_BUILD_TASK_COUNT : MAX_TASK_COUNT);
     while (generator.tasks.size() < taskCount) {
       if (isBuild) {
@@ -55,8 +63,12 @@ final class RandomWorkload {
         task.addOutputs("output");
       }
     }
-    if (reservesMemory) {
+    if (contention != Contention.NONE) {
       generator.tasks.forEach(generator::reserveMemory);
+    }
+    if (contention == Contention.ALL) {
+      generator.tasks.forEach(generator::requireCpusAndPool);
+      generator.shufflePriorities();
     }
     RunCreated options =
         RunCreated.newBuilder()
@@ -65,6 +77,7 @@ final class RandomWorkload {
             .build();
     return new Workload(
         generator.tasks.stream().map(TaskPlan.Builder::build).toList(),
+        generator.poolDepths,
         options,
         generator::createProgram);
   }
@@ -74,6 +87,21 @@ final class RandomWorkload {
     int quarterCount = events.drawInt(0, task.hasChannelCycle() ? 1 : 4);
     task.getRequirementsBuilder()
         .setMemoryBytes(ClusterShape.WORKER_MEMORY_BYTES / 4 * quarterCount);
+  }
+
+  private void requireCpusAndPool(TaskPlan.Builder task) {
+    task.getRequirementsBuilder()
+        .setMilliCpus(events.drawElement(List.of(500, 1000, 1000, 2000, 4000, 8000)));
+    if (events.drawBoolean(0.6)) {
+      String pool = "pool-" + events.drawInt(1, 2);
+      poolDepths.computeIfAbsent(pool, _ -> events.drawInt(1, 2));
+      task.getRequirementsBuilder().setPool(pool);
+    }
+  }
+
+  /** Priorities that ignore the channels let receivers start before their senders. */
+  private void shufflePriorities() {
+    tasks.forEach(task -> task.setPriority(events.drawInt(1, 1000)));
   }
 
   private void addBuildTask() {
@@ -125,7 +153,11 @@ final class RandomWorkload {
       }
     }
     if (events.drawBoolean(0.8)) {
-      program.add(new Instruction.Drain(events.drawInt(1, 3)));
+      boolean polls = contention == Contention.ALL && events.drawBoolean(0.3);
+      program.add(
+          polls
+              ? new Instruction.Poll(POLL_INTERVAL)
+              : new Instruction.Drain(events.drawInt(1, 3)));
     }
     program.add(new Instruction.Compute(events.drawDuration(MAX_COMPUTE_MS / 5.0)));
     if (fails) {

@@ -92,8 +92,12 @@ final class SimulatedTask implements TaskConnection {
     simulation.messageChecker.recordCall(attempt, pendingRequest.orElseThrow(), reply);
     cooperative |= pendingRequest.equals(Optional.of(new Request.Connect(true)));
     pendingRequest = Optional.empty();
-    if (!(program.getFirst() instanceof Instruction.Drain) || reply == Reply.Status.END_OF_STREAM) {
+    Instruction current = program.getFirst();
+    boolean repeats = current instanceof Instruction.Drain || current instanceof Instruction.Poll;
+    if (!repeats || reply == Reply.Status.END_OF_STREAM) {
       program.removeFirst();
+    } else if (current instanceof Instruction.Poll poll && reply == Reply.Status.TIMEOUT) {
+      program.addFirst(new Instruction.Compute(poll.interval()));
     }
     wakeUpAfter(simulation.events.drawDuration(MAX_WAKE_UP_MS));
   }
@@ -134,6 +138,7 @@ final class SimulatedTask implements TaskConnection {
       case Instruction.Call call -> sendRequest(call.request());
       case Instruction.Drain drain ->
           sendRequest(new Request.Receive(drain.batchSize(), OptionalLong.empty()));
+      case Instruction.Poll _ -> sendRequest(new Request.Receive(1, OptionalLong.of(0)));
       case Instruction.Fail _ -> attempt.terminate(Termination.Cause.EXIT_CODE);
     }
   }

@@ -30,6 +30,9 @@ import java.util.function.Consumer;
  * simulated ports, and a watchdog that continues while the process is stalled.
  */
 final class SimulatedWorker implements SimulatedNode, WorkerPorts {
+  /** The label whose value is the worker's ID. */
+  static final String ID_LABEL = "id";
+
   private final Simulation simulation;
   private final SimulatedProcess process;
   private final WorkerDescriptor registration;
@@ -55,6 +58,7 @@ final class SimulatedWorker implements SimulatedNode, WorkerPorts {
             .setAddress(address)
             .setSlots(simulation.shape.slotCount())
             .setMemoryBytes(ClusterShape.WORKER_MEMORY_BYTES)
+            .putLabels(ID_LABEL, address.getWorker())
             .build();
     logStorage = new SimulatedLogStorage(simulation, process);
     hub = new ChannelHub(process, new SimulatedPeerNetwork(simulation, this), logStorage);

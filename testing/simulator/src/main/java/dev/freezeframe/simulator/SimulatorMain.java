@@ -34,13 +34,14 @@ public final class SimulatorMain implements Callable<Integer> {
   @Option(names = "--trace", description = "Print every frame, record and task event.")
   boolean trace;
 
-  @Option(
-      names = "--memory",
-      description = "Let tasks reserve so much memory that they compete for it.")
-  boolean reservesMemory;
+  @Option(names = "--contention", description = "What tasks compete for: ${COMPLETION-CANDIDATES}.")
+  Contention contention = Contention.NONE;
 
   public static void main(String[] arguments) {
-    System.exit(new CommandLine(new SimulatorMain()).execute(arguments));
+    System.exit(
+        new CommandLine(new SimulatorMain())
+            .setCaseInsensitiveEnumValuesAllowed(true)
+            .execute(arguments));
   }
 
   @Override
@@ -55,7 +56,7 @@ public final class SimulatorMain implements Callable<Integer> {
   }
 
   private void runSeed(long seed) {
-    var scenario = new RandomScenario(seed, Interceptor.NONE, reservesMemory);
+    var scenario = new RandomScenario(seed, Interceptor.NONE, contention);
     if (trace) {
       scenario.enableTrace(System.out::println);
     }

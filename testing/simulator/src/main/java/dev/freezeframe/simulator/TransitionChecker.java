@@ -58,7 +58,9 @@ final class TransitionChecker {
     EpochCommand command = record.getEpochCommand();
     if (after != before && record.hasEpochCommand()) {
       if (command.getUser().equals(Scheduler.USER)) {
-        simulation.countEvent("receivers restarted to free memory");
+        simulation.countEvent(
+            "receivers restarted to free "
+                + (command.getReason().contains("pool") ? "a pool slot" : "memory"));
       }
       OptionalLong expectedEpoch = simulation.client.getExpectedEpoch(command);
       Property.P3_MONOTONIC_EPOCHS.check(

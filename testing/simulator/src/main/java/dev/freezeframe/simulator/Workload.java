@@ -7,6 +7,7 @@ import dev.freezeframe.protocol.RunCreated;
 import dev.freezeframe.protocol.TaskPlan;
 import dev.freezeframe.protocol.WorkflowPlan;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Function;
 
 /**
@@ -15,16 +16,26 @@ import java.util.function.Function;
  * @param scripts returns the program of an attempt when it is launched
  */
 record Workload(
-    List<TaskPlan> tasks, RunCreated options, Function<AttemptId, List<Instruction>> scripts) {
+    List<TaskPlan> tasks,
+    Map<String, Integer> poolDepths,
+    RunCreated options,
+    Function<AttemptId, List<Instruction>> scripts) {
   /** A consumer of such an output waits five seconds for a slot on one of its holders. */
   static final long DECLARED_OUTPUT_BYTES = 500_000_000;
 
   private static final String TASK_NAME_PREFIX = "task-";
 
-  /** A workflow without channels is submitted as a Ninja build, whose tasks workers may queue. */
+  /**
+   * A workflow of one-slot tasks without channels is submitted as a Ninja build, whose tasks
+   * workers may queue.
+   */
   WorkflowPlan createPlan() {
     WorkflowPlan.Builder plan = WorkflowPlan.newBuilder().addAllTasks(tasks);
-    if (tasks.stream().allMatch(task -> task.getReceiversCount() == 0)) {
+    plan.getSettingsBuilder().putAllPoolDepths(poolDepths);
+    if (tasks.stream()
+        .allMatch(
+            task ->
+                task.getReceiversCount() == 0 && task.getRequirements().getMilliCpus() == 1000)) {
       plan.getSettingsBuilder().setWorkspace(BuildWorkspace.getDefaultInstance());
     }
     return plan.build();

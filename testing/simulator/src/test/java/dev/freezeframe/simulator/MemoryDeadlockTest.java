@@ -2,6 +2,7 @@ package dev.freezeframe.simulator;
 
 import static dev.freezeframe.simulator.Scenario.CONNECT;
 import static dev.freezeframe.simulator.Scenario.DRAIN;
+import static dev.freezeframe.simulator.Scenario.closeChannelTo;
 import static dev.freezeframe.simulator.Scenario.computeFor;
 import static dev.freezeframe.simulator.Scenario.sendTo;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -11,7 +12,6 @@ import dev.freezeframe.coordinator.scheduler.SchedulingView;
 import dev.freezeframe.protocol.RunHeader;
 import dev.freezeframe.protocol.TaskPlan;
 import dev.freezeframe.protocol.TaskState;
-import dev.freezeframe.worker.channel.endpoint.Request;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
 
@@ -119,9 +119,5 @@ final class MemoryDeadlockTest {
     TaskPlan.Builder task = scenario.addTask(program);
     task.getRequirementsBuilder().setMemoryBytes(memoryGib << 30);
     return task;
-  }
-
-  private static Instruction closeChannelTo(int receiver) {
-    return new Instruction.Call(new Request.CloseChannel(Workload.getTaskName(receiver)));
   }
 }

@@ -37,6 +37,21 @@ final class PlacementTest {
   }
 
   @Test
+  void consumerDoesNotWaitForHoldersThatCannotRunIt() {
+    scenario.addTask(computeFor(1)).addOutputs("output");
+    for (SimulatedWorker worker : scenario.simulation.getWorkers()) {
+      scenario
+          .addTask(computeFor(60))
+          .addDependencies(0)
+          .getRequirementsBuilder()
+          .putLabels(SimulatedWorker.ID_LABEL, worker.getId());
+    }
+    scenario.startRun();
+
+    assertThat(listPendingTasksAfter(1)).isEmpty();
+  }
+
+  @Test
   void consumersOfAHotOutputUseEveryMachineAtOnce() {
     scenario.addTask(computeFor(1)).addOutputs("output");
     for (int consumer = 1; consumer <= 40; consumer++) {

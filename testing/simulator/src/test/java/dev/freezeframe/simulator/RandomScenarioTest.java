@@ -32,9 +32,19 @@ final class RandomScenarioTest {
     Set<String> exercised = new HashSet<>();
     for (long seed = 1; seed <= SEED_COUNT; seed++) {
       exercised.addAll(
-          new RandomScenario(seed, Interceptor.NONE, /* reservesMemory= */ true).run().keySet());
+          new RandomScenario(seed, Interceptor.NONE, Contention.MEMORY).run().keySet());
     }
     assertThat(exercised).contains("receivers restarted to free memory");
+  }
+
+  @Test
+  void finishesEveryRunWhenMemoryCpusAndPoolsAreScarce() {
+    Set<String> exercised = new HashSet<>();
+    for (long seed = 1; seed <= SEED_COUNT; seed++) {
+      exercised.addAll(new RandomScenario(seed, Interceptor.NONE, Contention.ALL).run().keySet());
+    }
+    assertThat(exercised)
+        .contains("receivers restarted to free memory", "receivers restarted to free a pool slot");
   }
 
   @Test

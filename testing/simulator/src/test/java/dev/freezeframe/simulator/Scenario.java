@@ -17,6 +17,7 @@ import dev.freezeframe.protocol.TaskState;
 import dev.freezeframe.worker.channel.endpoint.Request;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BooleanSupplier;
@@ -33,6 +34,7 @@ final class Scenario {
   private static final Duration TIMEOUT = Duration.ofMinutes(5);
 
   final Simulation simulation;
+  final Map<String, Integer> poolDepths = new HashMap<>();
   private final List<TaskPlan.Builder> tasks = new ArrayList<>();
   private final List<List<Instruction>> programs = new ArrayList<>();
   private String run;
@@ -45,6 +47,19 @@ final class Scenario {
   Scenario(ClusterShape shape, Interceptor interceptor) {
     simulation = new Simulation(new EventQueue(1), shape, interceptor);
     simulation.runFor(Duration.ofSeconds(1));
+  }
+
+  private Scenario(Simulation simulation) {
+    this.simulation = simulation;
+  }
+
+  /** Returns a scenario for a further run on the same cluster. */
+  Scenario createAnotherRun() {
+    return new Scenario(simulation);
+  }
+
+  static Instruction closeChannelTo(int receiver) {
+    return new Instruction.Call(new Request.CloseChannel(Workload.getTaskName(receiver)));
   }
 
   static Instruction computeFor(int seconds) {
@@ -71,7 +86,11 @@ final class Scenario {
     run =
         awaitReply(
             simulation.client.submit(
-                new Workload(plans, options.build(), attempt -> programs.get(attempt.getTask()))));
+                new Workload(
+                    plans,
+                    poolDepths,
+                    options.build(),
+                    attempt -> programs.get(attempt.getTask()))));
     simulation.runFor(Duration.ofMillis(500));
   }
 

@@ -152,7 +152,9 @@ public final class Attempt {
   /** Must be called about once per {@code interval}. */
   public void onTick(Duration interval) {
     if (stage == Stage.EXECUTING && mayAdvance()) {
-      clock.sampleActivity(ports.endpoint().getReceiveWaitNanos()).ifPresent(this::setActivity);
+      clock
+          .sampleActivity(ports.endpoint().getReceiveWaitNanos(), ports.endpoint().isPolling())
+          .ifPresent(this::setActivity);
       // A timer for the whole timeout would keep the attempt in memory long after it has finished.
       findRemainingTime()
           .filter(remaining -> remaining.compareTo(interval) < 0)

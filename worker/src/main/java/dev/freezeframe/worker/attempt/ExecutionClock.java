@@ -32,13 +32,16 @@ final class ExecutionClock {
   }
 
   /** Returns what the task has mostly done since the last sample, if that is clear. */
-  Optional<ActivityReport.Activity> sampleActivity(long totalWaitNanos) {
+  Optional<ActivityReport.Activity> sampleActivity(long totalWaitNanos, boolean isPolling) {
     long elapsedNanos = getElapsed().toNanos() - sampledElapsedNanos;
     long waitNanos = totalWaitNanos - sampledWaitNanos;
     sampledElapsedNanos += elapsedNanos;
     sampledWaitNanos = totalWaitNanos;
     if (waitNanos > elapsedNanos * RECEIVING_SHARE) {
       return Optional.of(ActivityReport.Activity.RECEIVING);
+    }
+    if (isPolling) {
+      return Optional.of(ActivityReport.Activity.POLLING);
     }
     return waitNanos < elapsedNanos * EXECUTING_SHARE
         ? Optional.of(ActivityReport.Activity.EXECUTING)

@@ -62,6 +62,9 @@ public interface TaskEndpoint {
    */
   long getReceiveWaitNanos();
 
+  /** Returns whether the last receive that returned had reached its timeout. */
+  boolean isPolling();
+
   /** Events that no call asked for. */
   interface Listener {
     /**

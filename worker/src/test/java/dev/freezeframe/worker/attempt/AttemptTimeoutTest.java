@@ -140,6 +140,11 @@ class AttemptTimeoutTest {
     }
 
     @Override
+    public boolean isPolling() {
+      return false;
+    }
+
+    @Override
     public long getReceiveWaitNanos() {
       return 0;
     }

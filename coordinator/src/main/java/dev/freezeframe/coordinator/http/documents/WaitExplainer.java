@@ -110,7 +110,8 @@ final class WaitExplainer {
       return createWait(WaitReason.RESUME, "a resume");
     }
     if (scheduling.isDeferred().test(task)) {
-      return createWait(WaitReason.CAPACITY, "the start of its senders, which may need its memory");
+      return createWait(
+          WaitReason.CAPACITY, "the start of its senders, which may need its resources");
     }
     Requirements requirements = run.graph().getTask(task).getRequirements();
     return switch (scheduling
@@ -156,7 +157,7 @@ final class WaitExplainer {
           availableMachineCount < 2
               ? createWait(WaitReason.SECOND_MACHINE, "a second machine to save its outputs on")
               : createWait(WaitReason.SAVE, "its outputs being saved on two machines");
-      case EXECUTING, UNRECOGNIZED -> Optional.empty();
+      case EXECUTING, POLLING, UNRECOGNIZED -> Optional.empty();
     };
   }
 

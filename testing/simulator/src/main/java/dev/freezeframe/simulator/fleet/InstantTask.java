@@ -117,6 +117,11 @@ final class InstantTask implements TaskExecution, TaskEndpoint {
   }
 
   @Override
+  public boolean isPolling() {
+    return false;
+  }
+
+  @Override
   public long getReceiveWaitNanos() {
     return 0;
   }

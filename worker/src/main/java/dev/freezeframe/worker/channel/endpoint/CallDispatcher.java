@@ -61,6 +61,7 @@ final class CallDispatcher {
   private GateState gateState = GateState.CLOSED;
   private int receiveCount;
   private boolean stepBlockReported;
+  private boolean isPolling;
   private OptionalLong timerDueNanos = OptionalLong.empty();
 
   CallDispatcher(
@@ -164,11 +165,18 @@ final class CallDispatcher {
     return receiveWaitTime.getElapsedNanos();
   }
 
+  boolean isPolling() {
+    return isPolling;
+  }
+
   private void dispatchCall(Call call) {
     boolean permitted =
         call.request.isGated() ? gateState == GateState.OPEN : gateState != GateState.SUSPENDED;
     Reply reply = permitted ? executeCall(call) : null;
     if (reply != null) {
+      if (call.request instanceof Request.Receive) {
+        isPolling = reply == Reply.Status.TIMEOUT;
+      }
       removeCall(call.connection);
       call.connection.sendReply(reply);
     }

@@ -176,6 +176,13 @@ public final class Endpoint implements TaskEndpoint {
     }
   }
 
+  @Override
+  public boolean isPolling() {
+    synchronized (context) {
+      return dispatcher.isPolling();
+    }
+  }
+
   /** Returns the part recorded since the gate was last open, without its processes. */
   public Optional<CutPart> getRecordedPart() {
     synchronized (context) {

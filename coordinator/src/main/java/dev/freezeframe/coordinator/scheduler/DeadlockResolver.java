@@ -1,0 +1,331 @@
+package dev.freezeframe.coordinator.scheduler;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.freezeframe.coordinator.state.Proposals;
+import dev.freezeframe.coordinator.state.Run;
+import dev.freezeframe.coordinator.state.RunStates;
+import dev.freezeframe.protocol.CoalescedAction;
+import dev.freezeframe.protocol.ControlThread;
+import dev.freezeframe.protocol.EpochCommand;
+import dev.freezeframe.protocol.LogRecord;
+import dev.freezeframe.protocol.Requirements;
+import dev.freezeframe.protocol.RestartCommand;
+import dev.freezeframe.protocol.WorkerDescriptor;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.OptionalInt;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/**
+ * Finds ready tasks that can never be placed because receivers that wait for such tasks hold the
+ * resources. Their runs start senders first from then on, and the resource is obtained as follows.
+ *
+ * <ul>
+ *   <li>CPU slots: a receiver that polls gives them back, as one that blocks always does.
+ *   <li>Memory and pool slots: as few receivers as possible are restarted.
+ *   <li>Pool slots, if the task may in turn wait for those receivers: it exceeds the pool's depth.
+ * </ul>
+ */
+final class DeadlockResolver {
+
+  private static final Duration CHECK_DELAY = Duration.ofSeconds(1);
+
+  /** Starts a task, with its cycle of channels, if workers have the memory. */
+  interface Placer {
+    boolean placeBeyondPools(RunSchedule schedule, int task);
+  }
+
+  /** An attempt that waits for a message. */
+  record Receiver(RunSchedule schedule, int task, String worker) {
+    Requirements getRequirements() {
+      return schedule.getRequirements(task);
+    }
+
+    long getMemoryBytes() {
+      return getRequirements().getMemoryBytes();
+    }
+  }
+
+  /** A ready queue, and the requirements of its first task and of those that start with it. */
+  private record Demand(
+      RunSchedule schedule,
+      ReadyQueue queue,
+      Map<Requirements, Long> taskCounts,
+      PoolOccupancy poolTasks) {
+    static Demand create(RunSchedule schedule, ReadyQueue queue) {
+      List<Integer> group = schedule.getStartGroup(queue.getFirstTask());
+      return new Demand(
+          schedule,
+          queue,
+          MemoryPacking.countRequirements(group.stream().map(schedule::getRequirements)),
+          schedule.countPoolTasks(group.stream()));
+    }
+  }
+
+  /** The memory and the pool slots of some receivers. */
+  private static final class Holdings {
+    final Map<String, Long> bytesByWorker = new HashMap<>();
+    private final Map<RunSchedule, PoolOccupancy> poolsByRun = new HashMap<>();
+
+    Holdings(Stream<Receiver> receivers) {
+      receivers.forEach(
+          receiver -> {
+            bytesByWorker.merge(receiver.worker(), receiver.getMemoryBytes(), Long::sum);
+            getPools(receiver.schedule()).changeCount(receiver.getRequirements(), 1);
+          });
+    }
+
+    PoolOccupancy getPools(RunSchedule schedule) {
+      return poolsByRun.computeIfAbsent(schedule, _ -> schedule.countPoolTasks(Stream.empty()));
+    }
+
+    Optional<Requirements> findOverflow(Demand demand, List<WorkerDescriptor> workers) {
+      return MemoryPacking.findOverflow(demand.taskCounts(), workers, bytesByWorker);
+    }
+
+    boolean leaveRoomFor(Demand demand, List<WorkerDescriptor> workers) {
+      return getPools(demand.schedule()).hasRoomFor(demand.poolTasks())
+          && findOverflow(demand, workers).isEmpty();
+    }
+  }
+
+  private final Collection<RunSchedule> schedules;
+  private final WorkerPool pool;
+  private final Proposals proposals;
+  private final CoalescedAction placementPass;
+  private final Placer placer;
+  private final CoalescedAction check;
+  private boolean isRestartInFlight;
+
+  /** {@code schedules} is a live view. */
+  DeadlockResolver(
+      Collection<RunSchedule> schedules,
+      WorkerPool pool,
+      Proposals proposals,
+      ControlThread thread,
+      CoalescedAction placementPass,
+      Placer placer) {
+    this.schedules = schedules;
+    this.pool = pool;
+    this.proposals = proposals;
+    this.placementPass = placementPass;
+    this.placer = placer;
+    this.check = new CoalescedAction(thread, CHECK_DELAY, this::checkRuns);
+  }
+
+  void requestCheck() {
+    if (schedules.stream().anyMatch(schedule -> schedule.getRun().getGraph().hasChannels())) {
+      check.request();
+    }
+  }
+
+  private void checkRuns() {
+    List<RunSchedule> running =
+        schedules.stream()
+            .filter(schedule -> RunStates.isRunning(schedule.getRun().getHeader()))
+            .toList();
+    List<Demand> demands = new ArrayList<>();
+    for (RunSchedule schedule : running) {
+      for (ReadyQueue queue : schedule.getQueues()) {
+        queue.isDeadlocked = false;
+        demands.add(Demand.create(schedule, queue));
+      }
+    }
+    if (!demands.isEmpty() && !isRestartInFlight) {
+      List<Receiver> receivers =
+          running.stream().flatMap(RunSchedule::getWaitingReceivers).toList();
+      if (!reclaimCpus(demands, receivers)) {
+        resolveDeadlock(demands, receivers);
+      }
+    }
+  }
+
+  /** Returns whether it has reclaimed any, which outdates {@code demands}. */
+  private boolean reclaimCpus(List<Demand> demands, List<Receiver> receivers) {
+    List<Receiver> polling = new ArrayList<>(receivers);
+    polling.removeIf(
+        receiver ->
+            receiver.schedule().getUsage(receiver.task(), receiver.worker()).milliCpus() == 0);
+    removeIndependentReceivers(polling, demands);
+    if (!polling.isEmpty()) {
+      polling.forEach(receiver -> receiver.schedule().yieldCpus(receiver.task()));
+      polling.stream()
+          .map(Receiver::schedule)
+          .distinct()
+          .forEach(schedule -> schedule.deferral.extendToAllTasks());
+      placementPass.request();
+    }
+    return !polling.isEmpty();
+  }
+
+  /**
+   * Discards demands that fit beside the receivers, and receivers that wait for no remaining
+   * demand, until neither changes.
+   */
+  private void resolveDeadlock(List<Demand> demands, List<Receiver> receivers) {
+    List<WorkerDescriptor> workers = pool.getAcceptingWorkers();
+    List<Demand> blocked = new ArrayList<>(demands);
+    List<Receiver> holders = new ArrayList<>(receivers);
+    holders.removeIf(
+        receiver -> receiver.getMemoryBytes() == 0 && !receiver.getRequirements().hasPool());
+    do {
+      var holdings = new Holdings(holders.stream());
+      blocked.removeIf(demand -> holdings.leaveRoomFor(demand, workers));
+    } while (!blocked.isEmpty() && removeIndependentReceivers(holders, blocked));
+    if (blocked.isEmpty()) {
+      return;
+    }
+
+    Map<Boolean, List<Receiver>> byRestartability = partitionByRestartability(holders);
+    List<Receiver> restartable = requireNonNull(byRestartability.get(true));
+    List<Receiver> permanent = requireNonNull(byRestartability.get(false));
+    var allHoldings = new Holdings(holders.stream());
+    var permanentHoldings = new Holdings(permanent.stream());
+    for (Demand demand : blocked) {
+      if (permanentHoldings.leaveRoomFor(demand, workers)) {
+        Optional<Receiver> poolVictim = choosePoolVictim(demand, restartable, allHoldings);
+        Optional<Receiver> victim =
+            poolVictim.or(
+                () ->
+                    chooseMemoryVictim(
+                        demand, workers, restartable, allHoldings, permanentHoldings));
+        if (victim.isPresent()) {
+          restartReceiver(victim.get(), demand, poolVictim.isPresent() ? "a pool slot" : "memory");
+          return;
+        }
+      }
+      if (placeAwaitedTask(demand, permanent)) {
+        // The other demands may have been placed with it. The resulting pass requests a check.
+        return;
+      }
+      demand.queue().isDeadlocked = permanentHoldings.findOverflow(demand, workers).isPresent();
+    }
+  }
+
+  /** A receiver is restartable if it can start again after the tasks that it waits for. */
+  private static Map<Boolean, List<Receiver>> partitionByRestartability(List<Receiver> receivers) {
+    Map<RunSchedule, BitSet> deferrable = new HashMap<>();
+    return receivers.stream()
+        .collect(
+            Collectors.partitioningBy(
+                receiver ->
+                    deferrable
+                        .computeIfAbsent(
+                            receiver.schedule(),
+                            schedule -> schedule.waitGraph.findDeferrableReceivers(_ -> true))
+                        .get(receiver.task())));
+  }
+
+  /** Places a task of the demand that one of {@code receivers} waits for, and vice versa. */
+  private boolean placeAwaitedTask(Demand demand, List<Receiver> receivers) {
+    RunSchedule schedule = demand.schedule();
+    Set<Integer> components =
+        receivers.stream()
+            .filter(receiver -> receiver.schedule().equals(schedule))
+            .map(receiver -> schedule.waitGraph.getComponent(receiver.task()))
+            .collect(Collectors.toSet());
+    OptionalInt task =
+        demand
+            .queue()
+            .getTasks()
+            .filter(queued -> components.contains(schedule.waitGraph.getComponent(queued)))
+            .findFirst();
+    return task.isPresent() && placer.placeBeyondPools(schedule, task.getAsInt());
+  }
+
+  private static boolean removeIndependentReceivers(
+      List<Receiver> receivers, List<Demand> blocked) {
+    Map<RunSchedule, BitSet> downstream = new HashMap<>();
+    return receivers.removeIf(
+        receiver ->
+            !downstream
+                .computeIfAbsent(
+                    receiver.schedule(), schedule -> findDownstreamTasks(schedule, blocked))
+                .get(receiver.task()));
+  }
+
+  private static BitSet findDownstreamTasks(RunSchedule schedule, List<Demand> blocked) {
+    BitSet downstream =
+        schedule.waitGraph.findDownstreamTasks(
+            blocked.stream()
+                .filter(demand -> demand.schedule().equals(schedule))
+                .flatMapToInt(demand -> demand.queue().getTasks()));
+    // A receiver of a failed sender keeps its resources until the run ends.
+    downstream.or(schedule.getRun().getBlockedTasks());
+    return downstream;
+  }
+
+  private static Optional<Receiver> choosePoolVictim(
+      Demand demand, List<Receiver> restartable, Holdings holdings) {
+    PoolOccupancy pools = holdings.getPools(demand.schedule());
+    return restartable.stream()
+        .filter(
+            receiver ->
+                receiver.schedule().equals(demand.schedule())
+                    && !pools.hasRoomFor(demand.poolTasks(), receiver.getRequirements().getPool()))
+        .findFirst();
+  }
+
+  /** Returns the largest restartable receiver on the worker that is closest to taking a task. */
+  private static Optional<Receiver> chooseMemoryVictim(
+      Demand demand,
+      List<WorkerDescriptor> workers,
+      List<Receiver> restartable,
+      Holdings allHoldings,
+      Holdings permanentHoldings) {
+    Requirements overflow = allHoldings.findOverflow(demand, workers).orElseThrow();
+    Map<String, Long> spareBytes = new HashMap<>();
+    for (WorkerDescriptor worker : workers) {
+      String id = worker.getIncarnation().getWorker();
+      if (MemoryPacking.matches(worker, overflow)
+          && permanentHoldings.bytesByWorker.getOrDefault(id, 0L) + overflow.getMemoryBytes()
+              <= worker.getMemoryBytes()) {
+        spareBytes.put(
+            id,
+            (worker.getMemoryBytes() - allHoldings.bytesByWorker.getOrDefault(id, 0L))
+                % overflow.getMemoryBytes());
+      }
+    }
+    return restartable.stream()
+        .filter(
+            receiver -> receiver.getMemoryBytes() > 0 && spareBytes.containsKey(receiver.worker()))
+        .max(
+            Comparator.<Receiver>comparingLong(
+                    receiver -> requireNonNull(spareBytes.get(receiver.worker())))
+                .thenComparingLong(Receiver::getMemoryBytes));
+  }
+
+  private void restartReceiver(Receiver receiver, Demand demand, String resource) {
+    Run run = receiver.schedule().getRun();
+    Run blockedRun = demand.schedule().getRun();
+    EpochCommand.Builder command =
+        EpochCommand.newBuilder()
+            .setExpectedEpoch(run.getHeader().getEpoch())
+            .setUser(Scheduler.USER)
+            .setReason(
+                "it waited for a message while it held %s that task %s of run %s needs"
+                    .formatted(
+                        resource,
+                        blockedRun.getGraph().getTaskName(demand.queue().getFirstTask()),
+                        blockedRun.getId()))
+            .setRestart(RestartCommand.newBuilder().setTask(receiver.task()));
+    receiver.schedule().deferral.extendToAllTasks();
+    isRestartInFlight = true;
+    proposals.propose(
+        LogRecord.newBuilder().setRun(run.getId()).setEpochCommand(command),
+        () -> {
+          isRestartInFlight = false;
+          checkRuns();
+        });
+  }
+}
