@@ -9,7 +9,7 @@ import dev.freezeframe.workflow.ninja.EdgeSorter;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.attribute.FileTime;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -43,11 +43,11 @@ final class ManifestRegenerator {
       Path buildDirectory, String manifestName, Consumer<String> printLine)
       throws IOException, InterruptedException {
     for (int count = 0; count < MAX_REGENERATION_COUNT; count++) {
-      FileTime loadedTime = Files.getLastModifiedTime(buildDirectory.resolve(manifestName));
       BuildGraph graph = BuildGraph.loadGraph(buildDirectory, manifestName);
       ManifestRegenerator regenerator = new ManifestRegenerator(graph, printLine);
+      List<Optional<Long>> loadedTimes = regenerator.listManifestTimes();
       regenerator.updateManifest(graph.unifyPath(manifestName));
-      if (Files.getLastModifiedTime(buildDirectory.resolve(manifestName)).equals(loadedTime)) {
+      if (!regenerator.hasRunCommand || regenerator.listManifestTimes().equals(loadedTimes)) {
         return new Result(graph, count > 0 || regenerator.hasRunCommand);
       }
     }
@@ -56,11 +56,19 @@ final class ManifestRegenerator {
             .formatted(manifestName, MAX_REGENERATION_COUNT));
   }
 
+  private List<Optional<Long>> listManifestTimes() throws IOException {
+    List<Optional<Long>> times = new ArrayList<>();
+    for (Path file : graph.getManifestFiles()) {
+      times.add(findFileTimeNanos(file));
+    }
+    return times;
+  }
+
   private void updateManifest(String manifest) throws IOException, InterruptedException {
     for (BuildEdge edge : EdgeSorter.sortEdges(graph, List.of(manifest), _ -> List.of())) {
       long newestInputNanos = Long.MIN_VALUE;
       for (String input : listInputs(edge)) {
-        newestInputNanos = Math.max(newestInputNanos, findTimeNanos(input).orElse(Long.MAX_VALUE));
+        newestInputNanos = Math.max(newestInputNanos, getInputTimeNanos(input));
       }
       if (!edge.isPhony()) {
         // CMake lists further outputs, which it leaves untouched if their content is unchanged.
@@ -79,15 +87,32 @@ final class ManifestRegenerator {
   private List<String> listInputs(BuildEdge edge) throws IOException {
     Path depfile =
         graph.getBuildDirectory().resolve(edge.statement().expandPathVariable("depfile"));
-    return edge.withDiscoveredInputs(Depfiles.readInputs(depfile, edge, graph).orElse(List.of()))
-        .inputs();
+    List<String> inputs = new ArrayList<>(edge.inputs());
+    Depfiles.readInputs(depfile, edge, graph).ifPresent(inputs::addAll);
+    return inputs;
+  }
+
+  /** A missing input is newer than any output. A missing directory is as old as its parent. */
+  private long getInputTimeNanos(String input) throws IOException {
+    Optional<Long> timeNanos = findTimeNanos(input);
+    Path path = graph.getBuildDirectory().resolve(input);
+    while (timeNanos.isEmpty() && graph.isDirectoryInput(input)) {
+      path = path.resolveSibling("");
+      timeNanos = findFileTimeNanos(path);
+    }
+    return timeNanos.orElse(Long.MAX_VALUE);
   }
 
   private Optional<Long> findTimeNanos(String path) throws IOException {
-    Path file = graph.getBuildDirectory().resolve(path);
-    return phonyTimesNanos.containsKey(path) || !Files.exists(file)
-        ? Optional.ofNullable(phonyTimesNanos.get(path))
-        : Optional.of(Files.getLastModifiedTime(file).to(TimeUnit.NANOSECONDS));
+    return phonyTimesNanos.containsKey(path)
+        ? Optional.of(phonyTimesNanos.get(path))
+        : findFileTimeNanos(graph.getBuildDirectory().resolve(path));
+  }
+
+  private static Optional<Long> findFileTimeNanos(Path file) throws IOException {
+    return Files.exists(file)
+        ? Optional.of(Files.getLastModifiedTime(file).to(TimeUnit.NANOSECONDS))
+        : Optional.empty();
   }
 
   private void runIfOlder(BuildEdge edge, List<String> outputs, long inputTimeNanos)

@@ -8,6 +8,7 @@ import dev.freezeframe.fixture.TestRun;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledIf;
 import org.junit.jupiter.api.extension.RegisterExtension;
@@ -88,6 +89,26 @@ class NinjaRebuildIT {
     project.buildTargets("copy");
 
     assertThat(project.resolveOutput("copy")).hasContent("new");
+  }
+
+  @Test
+  void regeneratedIncludeAppliesToTheSameBuild() throws IOException {
+    Files.setLastModifiedTime(
+        project.writeFile("build/settings.ninja", "value = old\n"), FileTime.fromMillis(1000));
+    project.writeFile("settings", "value = new\n");
+    project.writeManifest(
+        """
+        include settings.ninja
+        build settings.ninja: sh ../settings ../absent/
+          c = cp ../settings settings.ninja
+        build build.ninja: phony settings.ninja
+        build result: sh
+          c = echo $value > result
+        """);
+
+    project.buildTargets("result");
+
+    assertThat(project.resolveOutput("result")).hasContent("new");
   }
 
   @Test

@@ -19,6 +19,8 @@ public final class BuildGraph {
   private final String manifestPath;
   private final Map<String, Integer> poolDepths;
   private final List<String> defaultTargets;
+  private final Set<Path> manifestFiles;
+  private final Set<String> directoryInputs;
   private final List<BuildEdge> edges = new ArrayList<>();
   private final Map<String, BuildEdge> producers = new HashMap<>();
 
@@ -30,6 +32,8 @@ public final class BuildGraph {
     this.manifestPath = unifyPath(manifestName);
     this.poolDepths = manifest.poolDepths();
     this.defaultTargets = unifyPaths(manifest.defaultTargets());
+    this.manifestFiles = manifest.files();
+    this.directoryInputs = Set.copyOf(unifyPaths(List.copyOf(manifest.directoryInputs())));
     manifest.edges().forEach(this::addEdge);
   }
 
@@ -45,6 +49,16 @@ public final class BuildGraph {
 
   public List<BuildEdge> getEdges() {
     return edges;
+  }
+
+  /** Returns the manifest and the files that it includes. */
+  public Set<Path> getManifestFiles() {
+    return manifestFiles;
+  }
+
+  /** Returns whether the manifest writes {@code path} with a trailing "/", so it may be missing. */
+  public boolean isDirectoryInput(String path) {
+    return directoryInputs.contains(path);
   }
 
   /** Returns 0 for a pool without a limit. */

@@ -9,8 +9,10 @@ import java.nio.file.InvalidPathException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
@@ -37,6 +39,8 @@ final class ManifestParser {
   private final Map<String, NinjaEdge> producers = new HashMap<>();
   private final List<String> defaultTargets = new ArrayList<>();
   private final Map<String, Integer> poolDepths = new HashMap<>(Map.of("console", 1));
+  private final Set<Path> files = new HashSet<>();
+  private final Set<String> directoryInputs = new HashSet<>();
 
   /** Most paths and compiler flags appear in many edges, and are stored once. */
   private final Map<String, String> knownPaths = new HashMap<>();
@@ -56,7 +60,12 @@ final class ManifestParser {
     FileScope scope = new FileScope(null);
     scope.rules.put(NinjaRule.PHONY.name(), NinjaRule.PHONY);
     parser.parseFile(manifestName, scope, 0);
-    return new NinjaManifest(parser.edges, parser.defaultTargets, parser.poolDepths);
+    return new NinjaManifest(
+        parser.edges,
+        parser.defaultTargets,
+        parser.poolDepths,
+        parser.files,
+        parser.directoryInputs);
   }
 
   private void parseFile(String name, FileScope scope, int depth) throws IOException {
@@ -66,6 +75,7 @@ final class ManifestParser {
       throw new InvalidTreeException(
           file + " is not a regular file of at most " + MAX_FILE_BYTES + " bytes");
     }
+    files.add(file);
     expansionBudget += MAX_EXPANSION_FACTOR * sizeBytes;
     ManifestLexer lexer = new ManifestLexer(file, new String(Files.readAllBytes(file), UTF_8));
     while (!lexer.isAtEnd()) {
@@ -252,6 +262,9 @@ final class ManifestParser {
   private String internPath(String path, ManifestLocation location) {
     if (path.isEmpty()) {
       throw location.createError("a path expands to the empty string");
+    }
+    if (path.endsWith("/")) {
+      directoryInputs.add(NinjaPaths.canonicalizePath(path));
     }
     String known = knownPaths.get(path);
     return known != null
