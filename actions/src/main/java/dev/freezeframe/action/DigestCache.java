@@ -21,9 +21,9 @@ public final class DigestCache implements DigestSource {
   private static final class LazyDigest {
     private Optional<Digest> digest = Optional.empty();
 
-    synchronized Digest getDigest(FileStatus file) throws IOException {
+    synchronized Digest getDigest(FileStatus file, DigestSource source) throws IOException {
       if (digest.isEmpty()) {
-        digest = Optional.of(hashFile(file));
+        digest = Optional.of(source.getDigest(file));
       }
       return digest.orElseThrow();
     }
@@ -35,7 +35,25 @@ public final class DigestCache implements DigestSource {
 
   @Override
   public Digest getDigest(FileStatus file) throws IOException {
-    return file.isStableSince(Instant.now()) ? findOrAddFile(file).getDigest(file) : hashFile(file);
+    return file.isStableSince(Instant.now())
+        ? findOrAddFile(file).getDigest(file, DigestCache::hashMutableFile)
+        : hashMutableFile(file);
+  }
+
+  /**
+   * Ignores the ctime, which a new hard link changes, of a file whose path has only one content.
+   */
+  public Digest getImmutableDigest(FileStatus file) throws IOException {
+    var key =
+        new FileStatus(
+            file.path(),
+            file.mode(),
+            file.sizeBytes(),
+            file.modifiedTimeNanos(),
+            /* changeTimeNanos= */ 0,
+            file.device(),
+            file.inode());
+    return findOrAddFile(key).getDigest(file, DigestCache::hashFile);
   }
 
   private synchronized LazyDigest findOrAddFile(FileStatus file) {
@@ -47,7 +65,13 @@ public final class DigestCache implements DigestSource {
 
   private static Digest hashFile(FileStatus file) throws IOException {
     try (InputStream input = Files.newInputStream(file.path())) {
-      Digest digest = Digests.copyAndHash(input, file.sizeBytes(), OutputStream.nullOutputStream());
+      return Digests.copyAndHash(input, file.sizeBytes(), OutputStream.nullOutputStream());
+    }
+  }
+
+  private static Digest hashMutableFile(FileStatus file) throws IOException {
+    try {
+      Digest digest = hashFile(file);
       if (FileStatus.readStatus(file.path()).equals(file)) {
         return digest;
       }

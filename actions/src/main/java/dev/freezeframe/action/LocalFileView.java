@@ -6,6 +6,7 @@ import dev.freezeframe.protocol.files.InvalidTreeException;
 import dev.freezeframe.protocol.files.LocalFiles;
 import dev.freezeframe.protocol.files.TreeScanner;
 import java.io.IOException;
+import java.nio.file.AccessDeniedException;
 import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
@@ -78,7 +79,8 @@ public final class LocalFileView implements FileView {
     }
     try {
       return Optional.of(FileStatus.readStatus(Path.of(path)));
-    } catch (NoSuchFileException _) {
+    } catch (NoSuchFileException | AccessDeniedException _) {
+      // A search path may include another user's directory, in which nothing is found.
       return Optional.empty();
     } catch (FileSystemException e) {
       throw new UnknownAnswerException("cannot read the status of " + path + ": " + e);

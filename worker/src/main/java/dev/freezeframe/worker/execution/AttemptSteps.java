@@ -115,6 +115,7 @@ final class AttemptSteps {
                 List.of(socketDirectory, pythonDirectory),
                 specification.getCritical() ? SchedulingPolicy.BATCH : SchedulingPolicy.IDLE,
                 specification.getOutputsList()),
+            workspace.findCallHandler(),
             exitListener);
     endpoint.markLaunched(sandbox::listProcesses);
     return sandbox;
@@ -200,7 +201,9 @@ final class AttemptSteps {
               ? workspace.findOutputs(outputs, Terminations.isSuccess(termination))
               : Optional.empty();
       Optional<List<Observation>> observations =
-          Terminations.isSuccess(termination) ? workspace.collectObservations() : Optional.empty();
+          Terminations.isSuccess(termination)
+              ? workspace.collectObservations(specification)
+              : Optional.empty();
       AttemptResult result =
           new ResultSaver(
                   attempt, storage.getSaver(), log, endpoint.seal(), collector, observations)

@@ -1,19 +1,25 @@
 package dev.freezeframe.worker.execution;
 
 import com.google.protobuf.ByteString;
+import dev.freezeframe.action.DigestCache;
 import dev.freezeframe.protocol.AttemptId;
 import dev.freezeframe.protocol.AttemptSpecification;
+import dev.freezeframe.protocol.Observation;
 import dev.freezeframe.protocol.OverlaySpecification;
 import dev.freezeframe.worker.linux.SchedulingPolicy;
+import dev.freezeframe.worker.observation.AccessRecorder;
+import dev.freezeframe.worker.observation.BuildScopes;
 import dev.freezeframe.worker.overlay.BuildOverlay;
 import dev.freezeframe.worker.overlay.GitRepositories;
 import dev.freezeframe.worker.overlay.Layer;
 import dev.freezeframe.worker.overlay.LayerLayout;
+import dev.freezeframe.worker.overlay.LayerView;
 import dev.freezeframe.worker.overlay.ScratchDirectories;
 import dev.freezeframe.worker.overlay.UpperLayer;
 import dev.freezeframe.worker.sandbox.ExposedDirectory;
 import dev.freezeframe.worker.sandbox.OverlayMount;
 import dev.freezeframe.worker.sandbox.SandboxSpecification;
+import dev.freezeframe.worker.sandbox.SystemCallHandler;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -36,6 +42,7 @@ final class OverlayWorkspace implements Workspace {
   private final OverlaySpecification overlay;
   private final WorkerStorage storage;
   private final LayerLayout layout;
+  private final AccessRecorder recorder = new AccessRecorder();
 
   /** The layers that have been acquired, in the order of their keys. */
   private final List<Layer> layers = new ArrayList<>();
@@ -113,6 +120,18 @@ final class OverlayWorkspace implements Workspace {
     return changes.isEmpty()
         ? Optional.empty()
         : Optional.of(sink -> prepared.scanOutputs(changes, sink));
+  }
+
+  @Override
+  public Optional<SystemCallHandler> findCallHandler() {
+    return Optional.of(recorder);
+  }
+
+  @Override
+  public Optional<List<Observation>> collectObservations(AttemptSpecification specification) {
+    DigestCache digests = storage.getDigests();
+    var roots = new LayerView(layout, Layer.listDirectories(layers), digests::getImmutableDigest);
+    return recorder.collectObservations(BuildScopes.createScope(specification, roots), digests);
   }
 
   @Override

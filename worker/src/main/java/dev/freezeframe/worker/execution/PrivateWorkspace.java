@@ -24,6 +24,7 @@ import dev.freezeframe.worker.linux.SchedulingPolicy;
 import dev.freezeframe.worker.observation.DeclaredInputs;
 import dev.freezeframe.worker.sandbox.ExposedDirectory;
 import dev.freezeframe.worker.sandbox.SandboxSpecification;
+import dev.freezeframe.worker.sandbox.SystemCallHandler;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -142,7 +143,13 @@ final class PrivateWorkspace implements Workspace {
   }
 
   @Override
-  public Optional<List<Observation>> collectObservations() throws IOException {
+  public Optional<SystemCallHandler> findCallHandler() {
+    return Optional.empty();
+  }
+
+  @Override
+  public Optional<List<Observation>> collectObservations(AttemptSpecification specification)
+      throws IOException {
     return Optional.of(DeclaredInputs.observeTrees(inputEntries, store));
   }
 

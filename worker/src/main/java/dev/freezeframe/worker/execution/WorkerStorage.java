@@ -1,6 +1,7 @@
 package dev.freezeframe.worker.execution;
 
 import com.google.protobuf.Empty;
+import dev.freezeframe.action.DigestCache;
 import dev.freezeframe.artifact.store.BlobStore;
 import dev.freezeframe.artifact.store.PinnedBundles;
 import dev.freezeframe.artifact.store.Reservation;
@@ -40,6 +41,7 @@ public final class WorkerStorage implements SavedLogFetcher, Closeable {
   private final DiskMonitor diskMonitor;
   private final LayerCache layers;
   private final ScratchDirectories scratchDirectories;
+  private final DigestCache digests = new DigestCache();
 
   /** Opens the store below {@code dataDirectory}. */
   public WorkerStorage(
@@ -138,6 +140,10 @@ public final class WorkerStorage implements SavedLogFetcher, Closeable {
 
   ScratchDirectories getScratchDirectories() {
     return scratchDirectories;
+  }
+
+  DigestCache getDigests() {
+    return digests;
   }
 
   TaskLogs getLogs() {

@@ -5,6 +5,7 @@ import dev.freezeframe.protocol.Observation;
 import dev.freezeframe.worker.linux.SchedulingPolicy;
 import dev.freezeframe.worker.sandbox.ExposedDirectory;
 import dev.freezeframe.worker.sandbox.SandboxSpecification;
+import dev.freezeframe.worker.sandbox.SystemCallHandler;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -47,10 +48,12 @@ interface Workspace {
     return 0;
   }
 
+  /** Returns what must see the command's system calls for {@link #collectObservations}. */
+  Optional<SystemCallHandler> findCallHandler();
+
   /** Returns what the command has read, if all of that is known. */
-  default Optional<List<Observation>> collectObservations() throws IOException {
-    return Optional.empty();
-  }
+  Optional<List<Observation>> collectObservations(AttemptSpecification specification)
+      throws IOException;
 
   /** Returns whether a writer of an input would wait for {@link #removeLeasedInputs}. */
   default boolean hasInputLeases() {

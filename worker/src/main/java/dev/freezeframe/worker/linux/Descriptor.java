@@ -17,6 +17,7 @@ public final class Descriptor implements AutoCloseable {
 
   static final int AT_FDCWD = -100;
   static final int POLLIN = 1;
+  static final int POLLHUP = 0x10;
   private static final int CREATION_MODE = 0666;
   private static final int MFD_CLOEXEC = 1;
   private static final int F_DUPFD_CLOEXEC = 1030;
@@ -120,6 +121,15 @@ public final class Descriptor implements AutoCloseable {
       long result = SystemCall.READ.tryInvoke(getNumber(), buffer.address(), maxBytes);
       // A pseudo-terminal reports the end of its stream as EIO.
       long byteCount = result == -ErrnoException.EIO ? 0 : SystemCall.READ.checkResult(result);
+      return buffer.asSlice(0, byteCount).toArray(JAVA_BYTE);
+    }
+  }
+
+  /** Reads with one system call, which for a regular file stops early only at its end. */
+  public byte[] readAt(long offset, int maxBytes) throws ErrnoException {
+    try (Arena arena = Arena.ofConfined()) {
+      MemorySegment buffer = arena.allocate(maxBytes);
+      long byteCount = SystemCall.PREAD64.invoke(getNumber(), buffer.address(), maxBytes, offset);
       return buffer.asSlice(0, byteCount).toArray(JAVA_BYTE);
     }
   }

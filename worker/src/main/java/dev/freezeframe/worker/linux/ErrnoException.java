@@ -9,6 +9,7 @@ public final class ErrnoException extends IOException {
   static final int EINTR = 4;
   static final int EIO = 5;
   static final int EAGAIN = 11;
+  static final int ENOTDIR = 20;
   private static final int EPERM = 1;
   private static final int EACCES = 13;
   private static final int ENODEV = 19;

@@ -26,6 +26,9 @@ public final class SpawnActions {
   private static final int PR_SET_PDEATHSIG = 1;
   private static final int PR_CAP_AMBIENT = 47;
   private static final int PR_CAP_AMBIENT_RAISE = 2;
+  private static final int SECCOMP_SET_MODE_FILTER = 1;
+  private static final int SECCOMP_FILTER_FLAG_SPEC_ALLOW = 4;
+  private static final int SECCOMP_FILTER_FLAG_NEW_LISTENER = 8;
 
   /** The flags {@code nosuid}, {@code nodev} and {@code noexec}. */
   public static final int MOUNT_DATA_ONLY = 0x2 | 0x4 | 0x8;
@@ -173,6 +176,28 @@ public final class SpawnActions {
   /** Makes the kernel reap the children of the process, also after it executes a program. */
   public void ignoreChildExits() {
     setSignalIgnored(SIGCHLD, /* ignored= */ true);
+  }
+
+  /**
+   * Installs {@code filter}, which takes {@code CAP_SYS_ADMIN} in the process's user namespace, and
+   * sends its listener over a socket. If the kernel refuses the filter, nothing is sent.
+   *
+   * @param freeDescriptorNumber the lowest descriptor number that is not in use
+   */
+  public void tryInstallFilter(SeccompFilter filter, int socketNumber, int freeDescriptorNumber) {
+    // Before Linux 5.16, a filter would otherwise turn on slow mitigations of speculation.
+    int flags = SECCOMP_FILTER_FLAG_NEW_LISTENER | SECCOMP_FILTER_FLAG_SPEC_ALLOW;
+    long message = DescriptorSockets.createMessage(chain.getArena(), List.of(freeDescriptorNumber));
+    chain.addUncheckedCall(
+        SystemCall.FUNCTION,
+        SystemCall.SECCOMP.prependNumber(
+            SECCOMP_SET_MODE_FILTER, flags, filter.getProgramAddress()));
+    chain.addUncheckedCall(
+        SystemCall.FUNCTION,
+        SystemCall.SENDMSG.prependNumber(socketNumber, message, DescriptorSockets.SEND_FLAGS));
+    // A listener that nobody else holds would make the process wait forever.
+    chain.addUncheckedCall(
+        SystemCall.FUNCTION, SystemCall.CLOSE.prependNumber(freeDescriptorNumber));
   }
 
   /**

@@ -16,7 +16,8 @@ record CommandAttacher(
     try (SandboxSetup setup =
         init.isPresent()
             ? setupSpawner.joinSandbox(init.get(), attached, streams, tag)
-            : setupSpawner.createSandbox(attached, streams, tag, Optional.empty())) {
+            : setupSpawner.createSandbox(
+                attached, streams, tag, Optional.empty(), Optional.empty())) {
       var attachedCommand = new AttachedCommand(setup.waitForResult(), tags, tag);
       setup.openGate();
       return attachedCommand;

@@ -33,6 +33,7 @@ public final class LinuxSandboxLauncher implements SandboxLauncher {
   private final SandboxProbe probe;
   private final SetupSpawner setupSpawner;
   private final Supervisor supervisor;
+  private final HandlerThreads handlerThreads;
   private volatile boolean overlaysEnabled;
 
   private LinuxSandboxLauncher(LauncherOptions options, Deque<AutoCloseable> resources)
@@ -58,6 +59,7 @@ public final class LinuxSandboxLauncher implements SandboxLauncher {
     probe = new SandboxProbe(stateDirectory, tags);
     setupSpawner = selectSetupSpawner(spawner, options, stateDirectory);
     supervisor = addResource(new Supervisor(spawner, tags, setupSpawner.usesNamespaces()));
+    handlerThreads = new HandlerThreads(supervisor.getWatchdog().getKeeper());
   }
 
   /** Kills every process that an earlier launcher of the data directory left, and starts anew. */
@@ -107,7 +109,10 @@ public final class LinuxSandboxLauncher implements SandboxLauncher {
   }
 
   @Override
-  public Sandbox launch(SandboxSpecification specification, Consumer<SandboxExit> exitListener)
+  public Sandbox launch(
+      SandboxSpecification specification,
+      Optional<SystemCallHandler> handler,
+      Consumer<SandboxExit> exitListener)
       throws IOException {
     if (!specification.overlays().isEmpty() && !overlaysEnabled) {
       throw new IOException(
@@ -116,7 +121,8 @@ public final class LinuxSandboxLauncher implements SandboxLauncher {
     long tag = tags.allocateTag();
     Optional<CgroupFreezer> cgroup = Optional.empty();
     try (var input = Descriptor.openNullDevice();
-        var log = Descriptor.openFile(specification.logFile(), Descriptor.Access.APPEND)) {
+        var log = Descriptor.openFile(specification.logFile(), Descriptor.Access.APPEND);
+        var connection = handler.isPresent() ? handlerThreads.startHandler(handler.get()) : null) {
       if (cgroups.isPresent()) {
         cgroup =
             Optional.of(cgroups.get().createFreezer(Long.toString(tag), supervisor.getBuffer()));
@@ -126,7 +132,8 @@ public final class LinuxSandboxLauncher implements SandboxLauncher {
               specification,
               new StandardStreams(input, log, log),
               tag,
-              cgroup.map(CgroupFreezer::getProcessListFile));
+              cgroup.map(CgroupFreezer::getProcessListFile),
+              Optional.ofNullable(connection));
       var attacher = new CommandAttacher(setupSpawner, tags, specification);
       var outputFiles =
           new OutputFiles(specification, setupSpawner.getWorkingDirectory(specification));

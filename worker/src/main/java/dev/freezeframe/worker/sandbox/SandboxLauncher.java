@@ -2,10 +2,16 @@ package dev.freezeframe.worker.sandbox;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.Optional;
 import java.util.function.Consumer;
 
 /** Starts the sandboxes of one worker. All methods are thread-safe. */
 public interface SandboxLauncher extends AutoCloseable {
+  /**
+   * With namespaces, the ancestor of the working directory and of each {@link ExposedDirectory}.
+   */
+  Path SANDBOX_ROOT = MountPlanner.SANDBOX_ROOT;
+
   /** Returns what this machine permits. */
   SandboxCapabilities getCapabilities();
 
@@ -24,11 +30,21 @@ public interface SandboxLauncher extends AutoCloseable {
    * call it. If the watchdog deadline has passed, the command does not run and the exit is {@link
    * SandboxExit.KilledByWatchdog}.
    *
+   * @param handler sees no call of an attached command
    * @param exitListener called once, on the supervisor thread, when every process of the sandbox is
    *     gone, which may be before this method returns; not called if this method throws
    */
-  Sandbox launch(SandboxSpecification specification, Consumer<SandboxExit> exitListener)
+  Sandbox launch(
+      SandboxSpecification specification,
+      Optional<SystemCallHandler> handler,
+      Consumer<SandboxExit> exitListener)
       throws IOException;
+
+  /** Starts a sandbox whose system calls no handler sees. */
+  default Sandbox launch(SandboxSpecification specification, Consumer<SandboxExit> exitListener)
+      throws IOException {
+    return launch(specification, Optional.empty(), exitListener);
+  }
 
   /**
    * Permits sandboxes to execute until {@code deadlineNanos}, a value of {@link System#nanoTime}.

@@ -34,7 +34,8 @@ final class SetupSpawner implements AutoCloseable {
   private static final int NULL_DEVICE_NUMBER = 5;
   private static final int INIT_LINK_NUMBER = 6;
   private static final int PID_RANGE_LOCK_NUMBER = 7;
-  private static final int DESCRIPTOR_COUNT = 8;
+  private static final int LISTENER_SOCKET_NUMBER = 8;
+  private static final int DESCRIPTOR_COUNT = 9;
 
   /**
    * Precedes the command and waits at the gate. A shell of its own would cost another exec, and a
@@ -97,11 +98,12 @@ final class SetupSpawner implements AutoCloseable {
       SandboxSpecification specification,
       StandardStreams streams,
       long tag,
-      Optional<Path> cgroupProcessList)
+      Optional<Path> cgroupProcessList,
+      Optional<HandlerThreads.Connection> handler)
       throws IOException {
     if (mountPlanner.isEmpty()) {
       var entry = new NamespaceEntry(nullDevice, nullDevice, _ -> {}, Optional.empty());
-      return startSetup(entry, specification, streams, tag, cgroupProcessList);
+      return startSetup(entry, specification, streams, tag, cgroupProcessList, handler);
     }
     MountTable mounts = mountPlanner.get().planMounts(specification);
     Descriptor pidRangeLock = PidRanges.openLock();
@@ -112,7 +114,8 @@ final class SetupSpawner implements AutoCloseable {
         new NamespaceEntry(
             livenessPipe.readEnd(), pidRangeLock, this::createNamespaces, Optional.of(init));
     try {
-      SandboxSetup setup = startSetup(entry, specification, streams, tag, cgroupProcessList);
+      SandboxSetup setup =
+          startSetup(entry, specification, streams, tag, cgroupProcessList, handler);
       setup.addCompletionListener(pidRangeLock::close);
       return setup;
     } catch (IOException e) {
@@ -128,7 +131,7 @@ final class SetupSpawner implements AutoCloseable {
     var entry =
         new NamespaceEntry(
             init.getDescriptor(), nullDevice, this::joinNamespaces, Optional.empty());
-    return startSetup(entry, specification, streams, tag, Optional.empty());
+    return startSetup(entry, specification, streams, tag, Optional.empty(), Optional.empty());
   }
 
   private void createNamespaces(SpawnActions actions) throws IOException {
@@ -165,7 +168,8 @@ final class SetupSpawner implements AutoCloseable {
       SandboxSpecification specification,
       StandardStreams streams,
       long tag,
-      Optional<Path> cgroupProcessList)
+      Optional<Path> cgroupProcessList,
+      Optional<HandlerThreads.Connection> handler)
       throws IOException {
     List<String> environment = new ArrayList<>();
     new TreeMap<>(specification.environment())
@@ -184,6 +188,10 @@ final class SetupSpawner implements AutoCloseable {
             },
             entry.init(),
             main -> {
+              if (handler.isPresent()) {
+                main.tryInstallFilter(
+                    handler.get().filter(), LISTENER_SOCKET_NUMBER, DESCRIPTOR_COUNT);
+              }
               main.closeDescriptorsFrom(commandInFile ? COMMAND_FILE_NUMBER + 1 : GATE_NUMBER + 1);
               main.changeDirectory(getWorkingDirectory(specification));
               String argument = commandInFile ? ". /proc/self/fd/" + COMMAND_FILE_NUMBER : command;
@@ -204,7 +212,8 @@ final class SetupSpawner implements AutoCloseable {
               commandFile == null ? nullDevice : commandFile,
               nullDevice,
               entry.initLink(),
-              entry.pidRangeLock());
+              entry.pidRangeLock(),
+              handler.map(HandlerThreads.Connection::socket).orElse(nullDevice));
       return new SandboxSetup(
           new SpawnOperation(spawner, descriptors),
           gate,

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import dev.freezeframe.worker.linux.ChildProcess;
 import dev.freezeframe.worker.linux.DeadlineTimer;
 import dev.freezeframe.worker.linux.Descriptor;
+import dev.freezeframe.worker.linux.DescriptorKeeper;
 import dev.freezeframe.worker.linux.EventLoop;
 import dev.freezeframe.worker.linux.ProcessSpawner;
 import dev.freezeframe.worker.linux.ProcessTags;
@@ -34,7 +35,8 @@ import org.slf4j.LoggerFactory;
  * script reads the table <em>after</em> the deadline. However long the JVM stalls between its check
  * and the start or thaw, the script therefore sees that sandbox.
  *
- * <p>Only {@link #feed} and {@link #close} may be called outside the event loop.
+ * <p>Only {@link #feed}, {@link #getKeeper} and {@link #close} may be called outside the event
+ * loop.
  */
 public final class Watchdog implements AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(Watchdog.class);
@@ -55,6 +57,7 @@ public final class Watchdog implements AutoCloseable {
   private final Descriptor armedTable = Descriptor.createMemoryFile("watchdog-armed", "");
   private final Descriptor killLog = Descriptor.createMemoryFile("watchdog-killed", "");
   private final Descriptor.Pipe livenessPipe = Descriptor.createPipe();
+  private final DescriptorKeeper keeper = new DescriptorKeeper();
   private final ReadBuffer buffer = new ReadBuffer();
   private final Map<Long, Integer> rowByTag = new HashMap<>();
   private final BitSet usedRows = new BitSet();
@@ -77,9 +80,15 @@ public final class Watchdog implements AutoCloseable {
                   nullDevice,
                   timer.getDescriptor(),
                   armedTable,
-                  killLog));
+                  killLog,
+                  keeper.getSocket()));
     }
     startScript();
+  }
+
+  /** Returns what keeps files open until the script has killed a dead worker's sandboxes. */
+  public DescriptorKeeper getKeeper() {
+    return keeper;
   }
 
   /** Moves the deadline to a value of {@link System#nanoTime}, with one system call. */
@@ -194,5 +203,6 @@ public final class Watchdog implements AutoCloseable {
     timer.close();
     armedTable.close();
     killLog.close();
+    keeper.close();
   }
 }

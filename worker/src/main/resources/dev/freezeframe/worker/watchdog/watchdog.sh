@@ -6,6 +6,7 @@
 # descriptor 3  a timerfd that expires at the deadline and periodically after it
 # descriptor 4  the tags of the sandboxes that may be executing, one per line
 # descriptor 5  the log of killed tags
+# descriptor 6  a socket whose queue holds files that must stay open while a sandbox exists
 
 # Takes the state, parent and process group of a process. A group is killed atomically with respect
 # to fork, and never spans sandboxes.
@@ -36,9 +37,9 @@ is_renewed() {
 
 cd /proc && read -r _ || exit
 
-exec 6<&0
+exec 7<&0
 {
-  while read -r _ <&6; do :; done
+  while read -r _ <&7; do :; done
   kill_tagged "$1"
   kill -KILL 0
 } &

@@ -84,7 +84,11 @@ public final class LauncherFixture implements AutoCloseable {
     launcher.feedWatchdog(System.nanoTime() + remainingTime.toNanos());
   }
 
-  Path createDirectory() throws IOException {
+  public boolean supportsOverlays() {
+    return launcher.getCapabilities().overlays();
+  }
+
+  public Path createDirectory() throws IOException {
     return Files.createTempDirectory(dataDirectory, "task");
   }
 
@@ -97,6 +101,16 @@ public final class LauncherFixture implements AutoCloseable {
       List<ExposedDirectory> exposed,
       List<OverlayMount> overlays,
       Optional<Path> taskDirectory)
+      throws IOException {
+    return launchTask(command, exposed, overlays, taskDirectory, Optional.empty());
+  }
+
+  public TestTask launchTask(
+      String command,
+      List<ExposedDirectory> exposed,
+      List<OverlayMount> overlays,
+      Optional<Path> taskDirectory,
+      Optional<SystemCallHandler> handler)
       throws IOException {
     Path directory = createDirectory();
     var exit = new CompletableFuture<SandboxExit>();
@@ -111,7 +125,7 @@ public final class LauncherFixture implements AutoCloseable {
             taskDirectory,
             policy,
             List.of("output"));
-    return new TestTask(launcher.launch(specification, exit::complete), directory, exit);
+    return new TestTask(launcher.launch(specification, handler, exit::complete), directory, exit);
   }
 
   static Path createCgroup() throws IOException {

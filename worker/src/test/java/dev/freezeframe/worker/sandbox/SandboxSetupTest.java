@@ -186,6 +186,7 @@ class SandboxSetupTest {
                 specification,
                 new StandardStreams(output, output, output),
                 tag,
+                Optional.empty(),
                 Optional.empty())) {
       ChildProcess main = setup.waitForResult().main();
       LauncherFixture.waitUntil(

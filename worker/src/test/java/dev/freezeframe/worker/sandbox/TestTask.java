@@ -17,7 +17,7 @@ public record TestTask(Sandbox sandbox, Path directory, CompletableFuture<Sandbo
     return exit.get(LauncherFixture.TIMEOUT.toSeconds(), TimeUnit.SECONDS);
   }
 
-  String waitForOutput() throws Exception {
+  public String waitForOutput() throws Exception {
     SandboxExit actualExit = waitForExit();
     String output = Files.readString(directory.resolve("log"));
     assertThat(actualExit).as(output).isEqualTo(new SandboxExit.Exited(0));

@@ -1,0 +1,68 @@
+package dev.freezeframe.worker.linux;
+
+import static java.lang.foreign.ValueLayout.JAVA_BYTE;
+import static java.lang.foreign.ValueLayout.JAVA_LONG;
+
+import java.lang.foreign.Arena;
+import java.lang.foreign.MemorySegment;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+
+/** Reads and writes the memory of processes that this one may trace. Not thread-safe. */
+public final class ProcessMemory {
+  static final int PATH_MAX = 4096;
+
+  /** Divides every page size, so an aligned block is readable either entirely or not at all. */
+  private static final int BLOCK_BYTES = 4096;
+
+  private final Arena arena = Arena.ofAuto();
+  private final MemorySegment buffer = arena.allocate(PATH_MAX + 1, Long.BYTES);
+
+  /** The local and the remote {@code struct iovec}. */
+  private final MemorySegment vectors = arena.allocate(JAVA_LONG, 4);
+
+  /** Returns at most {@link #PATH_MAX} bytes of a string. Invalid UTF-8 becomes U+FFFD. */
+  public String readString(int threadId, long address) throws ErrnoException {
+    int firstBytes = BLOCK_BYTES - (int) (address & (BLOCK_BYTES - 1));
+    transferBytes(SystemCall.PROCESS_VM_READV, threadId, address, 0, firstBytes);
+    if (!containsNul(firstBytes)) {
+      transferBytes(
+          SystemCall.PROCESS_VM_READV, threadId, address, firstBytes, PATH_MAX - firstBytes);
+    }
+    return buffer.getString(0);
+  }
+
+  /** Returns {@code byteCount} bytes, which must not exceed {@link #PATH_MAX}. */
+  public ByteBuffer readBytes(int threadId, long address, int byteCount) throws ErrnoException {
+    transferBytes(SystemCall.PROCESS_VM_READV, threadId, address, 0, byteCount);
+    return ByteBuffer.wrap(buffer.asSlice(0, byteCount).toArray(JAVA_BYTE))
+        .order(ByteOrder.nativeOrder());
+  }
+
+  public void writeLong(int threadId, long address, long value) throws ErrnoException {
+    buffer.set(JAVA_LONG, 0, value);
+    transferBytes(SystemCall.PROCESS_VM_WRITEV, threadId, address, 0, Long.BYTES);
+  }
+
+  private boolean containsNul(int byteCount) {
+    for (int offset = 0; offset < byteCount; offset++) {
+      if (buffer.get(JAVA_BYTE, offset) == 0) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** {@code offset} applies to both {@code address} and the buffer. */
+  private void transferBytes(SystemCall call, int threadId, long address, int offset, int byteCount)
+      throws ErrnoException {
+    vectors.setAtIndex(JAVA_LONG, 0, buffer.address() + offset);
+    vectors.setAtIndex(JAVA_LONG, 1, byteCount);
+    vectors.setAtIndex(JAVA_LONG, 2, address + offset);
+    vectors.setAtIndex(JAVA_LONG, 3, byteCount);
+    long local = vectors.address();
+    if (call.invoke(threadId, local, 1, local + 2 * Long.BYTES, 1, 0) < byteCount) {
+      throw new ErrnoException(call.name(), ErrnoException.EIO);
+    }
+  }
+}

@@ -1,0 +1,89 @@
+package dev.freezeframe.worker.linux;
+
+import static java.lang.foreign.ValueLayout.JAVA_LONG;
+
+import java.lang.foreign.Arena;
+import java.lang.foreign.MemorySegment;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * A classic BPF program that reports selected system calls to a {@link SeccompListener}. It also
+ * reports all calls of another ABI, and those that are newer than {@link #MAX_KNOWN_NUMBER}.
+ */
+public final class SeccompFilter {
+  /** {@code file_setattr}, of Linux 6.17. */
+  private static final int MAX_KNOWN_NUMBER = 469;
+
+  /** {@code AUDIT_ARCH_X86_64} or {@code AUDIT_ARCH_AARCH64}. */
+  static final int NATIVE_ARCHITECTURE = SystemCall.isX86() ? 0xC000003E : 0xC00000B7;
+
+  // The offsets in struct seccomp_data.
+  static final int NUMBER_OFFSET = 0;
+  static final int ARCHITECTURE_OFFSET = 4;
+  static final int ARGUMENTS_OFFSET = 16;
+
+  private static final int LOAD_WORD = 0x20;
+  private static final int JUMP_IF_EQUAL = 0x15;
+  private static final int JUMP_IF_GREATER = 0x25;
+  private static final long ALLOW = encodeInstruction(0x06, 0, 0, 0x7FFF0000);
+  private static final long NOTIFY = encodeInstruction(0x06, 0, 0, 0x7FC00000);
+
+  /**
+   * Selects a system call.
+   *
+   * @param firstArguments unless empty, the only values of the first argument that are reported
+   */
+  public record Rule(int number, List<Integer> firstArguments) {}
+
+  private final MemorySegment program;
+
+  public SeccompFilter(List<Rule> rules) {
+    List<Long> code = new ArrayList<>();
+    code.add(encodeInstruction(LOAD_WORD, 0, 0, ARCHITECTURE_OFFSET));
+    code.add(encodeInstruction(JUMP_IF_EQUAL, 1, 0, NATIVE_ARCHITECTURE));
+    code.add(NOTIFY);
+    code.add(encodeInstruction(LOAD_WORD, 0, 0, NUMBER_OFFSET));
+    code.add(encodeInstruction(JUMP_IF_GREATER, 0, 1, MAX_KNOWN_NUMBER));
+    code.add(NOTIFY);
+    for (Rule rule : rules) {
+      List<Long> body = compileBody(rule.firstArguments());
+      code.add(encodeInstruction(JUMP_IF_EQUAL, 0, body.size(), rule.number()));
+      code.addAll(body);
+    }
+    code.add(ALLOW);
+    Arena arena = Arena.ofAuto();
+    MemorySegment instructions =
+        arena.allocateFrom(JAVA_LONG, code.stream().mapToLong(Long::longValue).toArray());
+    program = arena.allocateFrom(JAVA_LONG, code.size(), instructions.address());
+  }
+
+  /** Returns the number that a system call has on this machine. */
+  public static int selectNumber(int x86Number, int aarch64Number) {
+    return SystemCall.isX86() ? x86Number : aarch64Number;
+  }
+
+  /** Returns the address of a {@code struct sock_fprog}, which lives as long as this object. */
+  long getProgramAddress() {
+    return program.address();
+  }
+
+  private static List<Long> compileBody(List<Integer> firstArguments) {
+    List<Long> code = new ArrayList<>();
+    if (!firstArguments.isEmpty()) {
+      code.add(encodeInstruction(LOAD_WORD, 0, 0, ARGUMENTS_OFFSET));
+      for (int index = 0; index < firstArguments.size(); index++) {
+        int distance = firstArguments.size() - index;
+        code.add(encodeInstruction(JUMP_IF_EQUAL, distance, 0, firstArguments.get(index)));
+      }
+      code.add(ALLOW);
+    }
+    code.add(NOTIFY);
+    return code;
+  }
+
+  /** Returns a little-endian {@code struct sock_filter}. A jump skips that many instructions. */
+  private static long encodeInstruction(int opcode, int jumpIfTrue, int jumpIfFalse, int operand) {
+    return opcode | (long) jumpIfTrue << 16 | (long) jumpIfFalse << 24 | (long) operand << 32;
+  }
+}

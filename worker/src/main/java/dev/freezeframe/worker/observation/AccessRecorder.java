@@ -1,0 +1,132 @@
+package dev.freezeframe.worker.observation;
+
+import dev.freezeframe.action.DigestSource;
+import dev.freezeframe.protocol.Observation;
+import dev.freezeframe.worker.linux.ProcessMemory;
+import dev.freezeframe.worker.linux.RootDirectory;
+import dev.freezeframe.worker.linux.SeccompFilter;
+import dev.freezeframe.worker.linux.SeccompListener;
+import dev.freezeframe.worker.sandbox.SystemCallHandler;
+import java.io.IOException;
+import java.time.Instant;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.SequencedMap;
+import java.util.concurrent.locks.Lock;
+import java.util.concurrent.locks.ReentrantLock;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Records the file accesses of one attempt. While a call waits, it gathers only what cannot be
+ * found out later.
+ */
+public final class AccessRecorder implements SystemCallHandler {
+  private static final Logger LOGGER = LoggerFactory.getLogger(AccessRecorder.class);
+
+  /** Takes about 60 MB. A compile makes a thousand distinct accesses. */
+  private static final int MAX_ACCESS_COUNT = 200_000;
+
+  private final Instant startTime = Instant.now();
+
+  /** Held while there are processes, and guards the fields below. */
+  private final Lock recordingLock = new ReentrantLock();
+
+  private final SequencedMap<FileAccess, FileAccess.Lookup> accesses = new LinkedHashMap<>();
+  private Optional<String> incompletenessReason = Optional.of("the kernel has refused the filter");
+  private @Nullable CallArguments arguments;
+
+  @Override
+  public SeccompFilter getFilter() {
+    return ObservedCall.FILTER;
+  }
+
+  @Override
+  public void handleCalls(SeccompListener listener) {
+    recordingLock.lock();
+    try {
+      incompletenessReason = Optional.empty();
+      while (listener.receiveCall()) {
+        handleCall(listener);
+      }
+    } finally {
+      if (arguments != null) {
+        arguments.root().close();
+      }
+      recordingLock.unlock();
+    }
+  }
+
+  /**
+   * Returns the attempt's observations, or nothing if it may have read more. Its sandbox must have
+   * exited.
+   */
+  public Optional<List<Observation>> collectObservations(
+      ObservationScope scope, DigestSource hostDigests) {
+    recordingLock.lock();
+    try {
+      if (incompletenessReason.isPresent()) {
+        throw new UnobservableException(incompletenessReason.get());
+      }
+      var files = new InitialFiles(scope, hostDigests);
+      return Optional.of(new ObservationCollector(files, startTime).collectObservations(accesses));
+    } catch (IOException e) {
+      LOGGER.debug("The reads of a task are unknown: {}", e.getMessage());
+      return Optional.empty();
+    } finally {
+      recordingLock.unlock();
+    }
+  }
+
+  private void handleCall(SeccompListener listener) {
+    try {
+      Map<FileAccess, FileAccess.Lookup> added = inspectCall(listener);
+      // An interrupted call has not executed. If it is restarted, it arrives again.
+      if (listener.continueCall()) {
+        accesses.putAll(added);
+      }
+    } catch (IOException | RuntimeException e) {
+      if (listener.continueCall() && incompletenessReason.isEmpty()) {
+        incompletenessReason = Optional.of(String.valueOf(e.getMessage()));
+        accesses.clear();
+      }
+    }
+  }
+
+  /** Returns the accesses that the task makes for the first time. */
+  private Map<FileAccess, FileAccess.Lookup> inspectCall(SeccompListener listener)
+      throws IOException {
+    if (arguments == null) {
+      arguments =
+          new CallArguments(
+              listener, new ProcessMemory(), new RootDirectory(listener.getThreadId()));
+    }
+    ObservedCall call =
+        ObservedCall.findCall(listener.getNumber())
+            .filter(_ -> listener.hasNativeArchitecture())
+            .orElseThrow(
+                () -> new UnobservableException("it makes a 32-bit or an unknown system call"));
+    if (call == ObservedCall.RT_SIGACTION) {
+      SignalRestarts.addRestartFlag(listener, arguments.memory());
+    }
+    if (incompletenessReason.isPresent()) {
+      return Map.of();
+    }
+    if (accesses.size() >= MAX_ACCESS_COUNT) {
+      throw new UnobservableException("it makes over " + MAX_ACCESS_COUNT + " distinct accesses");
+    }
+    Map<FileAccess, FileAccess.Lookup> added = new LinkedHashMap<>();
+    for (FileAccess access : CallDecoder.decodeCall(call, arguments)) {
+      if (!accesses.containsKey(access)) {
+        added.put(
+            access,
+            new FileAccess.Lookup(
+                arguments.root().findVersion(access.path(), access.followsLink()), Instant.now()));
+      }
+    }
+    return added;
+  }
+}

@@ -1,0 +1,141 @@
+package dev.freezeframe.worker.observation;
+
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+
+/**
+ * Resolves paths as the kernel may have done at any time during a task.
+ *
+ * <p>It is not known which of the task's changes succeeded, nor how they were ordered with the
+ * lookups of other threads. So where the task has put a link or a directory, a lookup continues
+ * both through that and through what the task started with, and can have several results.
+ */
+final class AccessResolver {
+  /** Far more than the 40 links of the kernel's limit, since alternatives count too. */
+  private static final int MAX_LINKS_PER_LOOKUP = 1000;
+
+  /** The possible results of one lookup. */
+  static final class Resolution {
+    private final Set<String> paths = HashSet.newHashSet(1);
+    private boolean dependsOnChanges;
+
+    /** Normalized, and empty if the lookup fails at ".." or in a cycle of links. */
+    Set<String> getPaths() {
+      return paths;
+    }
+
+    /** Returns whether the result can have differed before and after a change by the task. */
+    boolean dependsOnChanges() {
+      return dependsOnChanges;
+    }
+
+    private void addResults(Resolution other) {
+      paths.addAll(other.paths);
+      dependsOnChanges |= other.dependsOnChanges;
+    }
+  }
+
+  private final InitialFiles files;
+  private final CreatedPaths created;
+  private final Set<String> traversedPaths = new HashSet<>();
+  private final Map<String, Resolution> directories = new HashMap<>();
+  private final Set<String> linksInProgress = new HashSet<>();
+  private int followedLinkCount;
+
+  /** An addition to {@code created} requires a new resolver. */
+  AccessResolver(InitialFiles files, CreatedPaths created) {
+    this.files = files;
+    this.created = created;
+  }
+
+  /** Returns every link that a lookup has followed, and every directory that it left by "..". */
+  Set<String> getTraversedPaths() {
+    return traversedPaths;
+  }
+
+  Resolution resolvePath(String path, boolean followsLink) throws IOException {
+    followedLinkCount = 0;
+    int separator = path.lastIndexOf('/');
+    String parent = path.substring(0, separator);
+    Resolution directory = directories.get(parent);
+    if (directory == null) {
+      directory = resolveNames("/", parent);
+      directories.put(parent, directory);
+    }
+    return resolveName(directory, path.substring(separator + 1), followsLink);
+  }
+
+  static String getParent(String path) {
+    return path.substring(0, Math.max(1, path.lastIndexOf('/')));
+  }
+
+  private Resolution resolveNames(String directory, String relativePath) throws IOException {
+    var result = new Resolution();
+    result.paths.add(directory);
+    for (String name : relativePath.split("/", -1)) {
+      result = resolveName(result, name, /* followsLink= */ true);
+    }
+    return result;
+  }
+
+  private Resolution resolveName(Resolution parent, String name, boolean followsLink)
+      throws IOException {
+    if (name.isEmpty() || name.equals(".")) {
+      return parent;
+    }
+    var result = new Resolution();
+    result.dependsOnChanges = parent.dependsOnChanges;
+    for (String directory : parent.paths) {
+      if (directory.startsWith("/proc/")
+          && CallArguments.PROCESS_LINK.matcher(directory).matches()) {
+        throw new UnobservableException("it reaches " + directory + " in an indirect way");
+      }
+      if (name.equals("..")) {
+        leaveDirectory(directory, result);
+      } else if (followsLink) {
+        followLinks(CallArguments.joinPath(directory, name), result);
+      } else {
+        result.paths.add(CallArguments.joinPath(directory, name));
+      }
+    }
+    return result;
+  }
+
+  private void leaveDirectory(String directory, Resolution result) throws IOException {
+    traversedPaths.add(directory);
+    if (files.isDirectory(directory) || files.isPreparedDirectory(directory)) {
+      result.paths.add(getParent(directory));
+    } else if (created.mayBeDirectory(directory)) {
+      result.paths.add(getParent(directory));
+      result.dependsOnChanges = true;
+    }
+  }
+
+  private void followLinks(String path, Resolution result) throws IOException {
+    Optional<String> initialTarget = files.findLinkTarget(path);
+    List<String> targets = new ArrayList<>(created.getLinkTargets(path));
+    boolean mayBeReplaced = initialTarget.isPresent() && created.mayBeDirectory(path);
+    result.dependsOnChanges |= mayBeReplaced || !targets.isEmpty();
+    if (initialTarget.isEmpty() || mayBeReplaced) {
+      result.paths.add(path);
+    }
+    initialTarget.ifPresent(targets::add);
+    if (targets.isEmpty() || !linksInProgress.add(path)) {
+      return;
+    }
+    traversedPaths.add(path);
+    for (String target : targets) {
+      if (++followedLinkCount > MAX_LINKS_PER_LOOKUP) {
+        throw new UnobservableException("a lookup follows over " + MAX_LINKS_PER_LOOKUP + " links");
+      }
+      result.addResults(resolveNames(target.startsWith("/") ? "/" : getParent(path), target));
+    }
+    linksInProgress.remove(path);
+  }
+}

@@ -1,0 +1,39 @@
+package dev.freezeframe.worker.observation;
+
+import dev.freezeframe.worker.linux.RootDirectory.FileVersion;
+import java.time.Instant;
+import java.util.Optional;
+
+/**
+ * Something that a task has tried with a path. Whether it succeeded is not known.
+ *
+ * @param path absolute, but not normalized
+ * @param followsLink whether a symbolic link at the last name is followed
+ * @param operand the target of a new link, the absolute source of a move, or else empty
+ */
+record FileAccess(Operation operation, String path, boolean followsLink, String operand) {
+  enum Operation {
+    /** Reads the status or the link target, or tests for existence. */
+    INSPECT,
+    READ,
+    DELETE,
+    LIST,
+    /** Renames or hard-links {@code path}, after which all of it is readable under another name. */
+    READ_TREE,
+    /** Creates a file, or changes its attributes or a part of its content. */
+    MODIFY,
+    /** Creates a file, or replaces all of its content. */
+    OVERWRITE,
+    CREATE_DIRECTORY,
+    CREATE_LINK,
+    /** Gives {@code operand} the name {@code path}. */
+    MOVE
+  }
+
+  /** What was at the path just before the task first made an access. */
+  record Lookup(Optional<FileVersion> version, Instant time) {}
+
+  FileAccess(Operation operation, String path, boolean followsLink) {
+    this(operation, path, followsLink, "");
+  }
+}

@@ -1,0 +1,72 @@
+package dev.freezeframe.worker.observation;
+
+import dev.freezeframe.protocol.files.FileTrees;
+import dev.freezeframe.worker.sandbox.SandboxLauncher;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+
+/** The files of a worker's machine that differ between machines and do not determine outputs. */
+final class HostPaths {
+  static final String SANDBOX_ROOT = SandboxLauncher.SANDBOX_ROOT.toString();
+
+  private static final List<String> OMITTED_TREES =
+      List.of(
+          SANDBOX_ROOT,
+          "/tmp/hsperfdata_" + System.getProperty("user.name"),
+          "/dev",
+          "/proc",
+          "/run",
+          "/sys",
+          "/var/run",
+          // The libraries that it locates are observed.
+          "/etc/ld.so.cache",
+          // The machine, its users and its network.
+          "/etc/gai.conf",
+          "/etc/group",
+          "/etc/host.conf",
+          "/etc/hostname",
+          "/etc/hosts",
+          "/etc/machine-id",
+          "/etc/mtab",
+          "/etc/nsswitch.conf",
+          "/etc/passwd",
+          "/etc/resolv.conf",
+          "/var/lib/sss",
+          // Time zones and translations.
+          "/etc/locale.alias",
+          "/etc/localtime",
+          "/etc/timezone",
+          "/usr/lib/locale",
+          "/usr/share/locale",
+          "/usr/share/locale-langpack",
+          "/usr/share/zoneinfo");
+
+  /** The caches of tools that also look at the files from which an entry was derived. */
+  private static final List<String> CACHE_DIRECTORIES =
+      List.of("/__pycache__/", "/.cache/ccache/", "/.ccache/", "/.cache/go-build/");
+
+  private HostPaths() {}
+
+  /** Returns where {@code environment} has moved such caches. */
+  static List<String> listCacheDirectories(Map<String, String> environment) {
+    List<String> directories = new ArrayList<>();
+    for (String variable : List.of("CCACHE_DIR", "CCACHE_TEMPDIR", "GOCACHE")) {
+      String directory = environment.getOrDefault(variable, "");
+      if (directory.startsWith("/")) {
+        directories.add(Path.of(directory).normalize().toString());
+      }
+    }
+    return directories;
+  }
+
+  static boolean isOmitted(String path) {
+    for (String tree : OMITTED_TREES) {
+      if (FileTrees.isWithin(path, tree)) {
+        return true;
+      }
+    }
+    return CACHE_DIRECTORIES.stream().anyMatch((path + "/")::contains);
+  }
+}

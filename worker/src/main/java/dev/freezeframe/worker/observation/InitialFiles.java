@@ -1,0 +1,99 @@
+package dev.freezeframe.worker.observation;
+
+import dev.freezeframe.action.DigestSource;
+import dev.freezeframe.action.FileStatus;
+import dev.freezeframe.action.FileView;
+import dev.freezeframe.action.LocalFileView;
+import dev.freezeframe.protocol.FileEntry;
+import dev.freezeframe.protocol.files.FileTrees;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * The files that a task started with: the roots, and the host's files elsewhere. The latter are
+ * read after the task has ended, so {@link HostChanges} has to confirm them.
+ */
+final class InitialFiles {
+  private final ObservationScope scope;
+  private final LocalFileView host;
+
+  InitialFiles(ObservationScope scope, DigestSource hostDigests) {
+    this.scope = scope;
+    this.host = new LocalFileView(hostDigests);
+  }
+
+  ObservationScope getScope() {
+    return scope;
+  }
+
+  LocalFileView getHost() {
+    return host;
+  }
+
+  boolean isHostPath(String path) {
+    return !scope.roots().covers(path);
+  }
+
+  FileView selectView(String path) {
+    return isHostPath(path) ? host : scope.roots();
+  }
+
+  boolean isOmitted(String path) {
+    return scope.isOmitted().test(path) || (isHostPath(path) && HostPaths.isOmitted(path));
+  }
+
+  /** Returns whether {@code path} is a directory whatever files the task is given. */
+  boolean isPreparedDirectory(String path) throws IOException {
+    return scope.preparedDirectories().contains(path)
+        && (isHostPath(path) || findLinkTarget(path).isEmpty());
+  }
+
+  boolean isDirectory(String path) throws IOException {
+    return isHostPath(path)
+        ? isInProcfs(path) || host.findStatus(path).filter(FileStatus::isDirectory).isPresent()
+        : scope.roots().findEntry(path).filter(FileEntry::hasDirectory).isPresent();
+  }
+
+  Optional<String> findLinkTarget(String path) throws IOException {
+    return findLink(path)
+        .filter(link -> link.getPath().equals(path))
+        .map(FileEntry::getSymlinkTarget);
+  }
+
+  /** A task can reach such a path only after it has replaced the link with a directory. */
+  boolean isBelowLink(String path) throws IOException {
+    return findLink(path).filter(link -> !link.getPath().equals(path)).isPresent();
+  }
+
+  /** Returns {@code path} and everything below it that is not omitted. No link is followed. */
+  List<String> listTree(String path) throws IOException {
+    List<String> paths = new ArrayList<>(List.of(path));
+    for (int index = 0; index < paths.size(); index++) {
+      String parent = paths.get(index);
+      if (!isOmitted(parent) && isDirectory(parent)) {
+        for (FileEntry child : selectView(parent).listEntries(parent)) {
+          paths.add(CallArguments.joinPath(parent, child.getPath()));
+        }
+      }
+    }
+    return paths;
+  }
+
+  /** Returns the link at {@code path} or at one of its ancestors, without hashing a host file. */
+  private Optional<FileEntry> findLink(String path) throws IOException {
+    if (isHostPath(path)
+        && (isInProcfs(path)
+            || scope.preparedDirectories().contains(path)
+            || host.findStatus(path).filter(FileStatus::isSymbolicLink).isEmpty())) {
+      return Optional.empty();
+    }
+    return selectView(path).findEntry(path).filter(FileEntry::hasSymlinkTarget);
+  }
+
+  /** The worker's procfs says nothing about the task's. */
+  private static boolean isInProcfs(String path) {
+    return FileTrees.isWithin(path, "/proc");
+  }
+}

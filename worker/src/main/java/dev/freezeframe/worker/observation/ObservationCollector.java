@@ -1,0 +1,188 @@
+package dev.freezeframe.worker.observation;
+
+import static dev.freezeframe.protocol.Observation.Kind.ENTRY;
+import static dev.freezeframe.protocol.Observation.Kind.LISTING;
+import static dev.freezeframe.protocol.Observation.Kind.TIMESTAMP;
+
+import dev.freezeframe.action.Observations;
+import dev.freezeframe.protocol.Observation;
+import dev.freezeframe.worker.observation.AccessResolver.Resolution;
+import dev.freezeframe.worker.observation.FileAccess.Lookup;
+import java.io.IOException;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SequencedMap;
+
+/** Turns the accesses of a task that has ended into observations of the files it started with. */
+final class ObservationCollector {
+  private record Question(String path, Observation.Kind kind) {}
+
+  /**
+   * What the accesses say about a question.
+   *
+   * @param hasChanged the host's present answer may not be the one that the task got
+   * @param dependsOnAnswer the task has read content. Otherwise the question may be only the
+   *     preparation of a write, and a write to a host file is no part of the result.
+   */
+  private record Evidence(boolean hasChanged, boolean dependsOnAnswer) {
+    static final Evidence CERTAIN = new Evidence(false, true);
+
+    Evidence mergeWith(Evidence other) {
+      return new Evidence(hasChanged || other.hasChanged, dependsOnAnswer || other.dependsOnAnswer);
+    }
+  }
+
+  private final InitialFiles files;
+  private final HostChanges hostChanges;
+  private final Map<Question, Evidence> questions = new HashMap<>();
+
+  ObservationCollector(InitialFiles files, Instant startTime) {
+    this.files = files;
+    this.hostChanges = new HostChanges(files.getHost(), startTime);
+  }
+
+  /** Returns the observations sorted by path, so that equal reads give equal bytes. */
+  List<Observation> collectObservations(SequencedMap<FileAccess, Lookup> accesses)
+      throws IOException {
+    var resolver = new AccessResolver(files, CreatedPaths.collectPaths(accesses.keySet(), files));
+    for (Map.Entry<FileAccess, Lookup> entry : accesses.entrySet()) {
+      FileAccess access = entry.getKey();
+      addAccess(
+          access, entry.getValue(), resolver.resolvePath(access.path(), access.followsLink()));
+    }
+    for (String input : files.getScope().declaredInputs()) {
+      for (String path : resolver.resolvePath(input, /* followsLink= */ true).getPaths()) {
+        addTree(path);
+      }
+    }
+    for (String path : resolver.getTraversedPaths()) {
+      addTraversal(path);
+    }
+    List<Observation> observations = new ArrayList<>();
+    for (Map.Entry<Question, Evidence> entry : questions.entrySet()) {
+      answerQuestion(entry.getKey(), entry.getValue(), observations);
+    }
+    observations.sort(
+        Comparator.comparing(Observation::getPath).thenComparing(Observation::getKind));
+    return observations;
+  }
+
+  private void addAccess(FileAccess access, Lookup lookup, Resolution resolution)
+      throws IOException {
+    if (resolution.getPaths().isEmpty() && lookup.version().isPresent()) {
+      throw new UnobservableException("a directory of " + access.path() + " has disappeared");
+    }
+    boolean foundFile = lookup.version().isPresent();
+    for (String path : resolution.getPaths()) {
+      switch (access.operation()) {
+        case INSPECT -> addRead(path, ENTRY, lookup, resolution, /* readsContent= */ false);
+        case READ -> addRead(path, ENTRY, lookup, resolution, foundFile);
+        case LIST -> addRead(path, LISTING, lookup, resolution, /* readsContent= */ false);
+        case READ_TREE -> {
+          addRead(path, ENTRY, lookup, resolution, foundFile);
+          if (!files.isHostPath(path)) {
+            addTree(path);
+          }
+        }
+        case DELETE -> {
+          addRead(path, ENTRY, lookup, resolution, /* readsContent= */ false);
+          hostChanges.addDeletion(path);
+        }
+        case MODIFY, CREATE_DIRECTORY, CREATE_LINK ->
+            addWrite(path, lookup, /* replacesContent= */ false);
+        case OVERWRITE, MOVE -> addWrite(path, lookup, /* replacesContent= */ true);
+      }
+    }
+  }
+
+  private void addRead(
+      String path,
+      Observation.Kind kind,
+      Lookup lookup,
+      Resolution resolution,
+      boolean readsContent)
+      throws IOException {
+    if (!needsAnswer(path)) {
+      return;
+    }
+    if (!files.isHostPath(path)) {
+      addQuestion(path, kind, Evidence.CERTAIN);
+      return;
+    }
+    boolean isUnchanged =
+        resolution.dependsOnChanges()
+            ? hostChanges.isUnchangedSinceStart(path, kind)
+            : hostChanges.matchesLookup(path, kind, lookup);
+    addQuestion(path, kind, new Evidence(!isUnchanged, readsContent));
+  }
+
+  /** What a write keeps of a file becomes part of an output, unless the file is the host's. */
+  private void addWrite(String path, Lookup lookup, boolean replacesContent) throws IOException {
+    if (!files.isHostPath(path)) {
+      String requiredPath = replacesContent ? AccessResolver.getParent(path) : path;
+      if (needsAnswer(path)) {
+        addQuestion(requiredPath, ENTRY, Evidence.CERTAIN);
+      }
+    } else if (!files.isOmitted(path)) {
+      hostChanges.addWrite(path, lookup, replacesContent);
+    }
+  }
+
+  private void addTree(String root) throws IOException {
+    if (!needsAnswer(root)) {
+      return;
+    }
+    for (String path : files.listTree(root)) {
+      if (needsAnswer(path)) {
+        addQuestion(path, files.isDirectory(path) ? LISTING : ENTRY, Evidence.CERTAIN);
+      }
+    }
+  }
+
+  private void addTraversal(String path) throws IOException {
+    if (needsAnswer(path)) {
+      boolean hasChanged =
+          files.isHostPath(path)
+              && files.findLinkTarget(path).isPresent()
+              && !hostChanges.isUnchangedSinceStart(path, ENTRY);
+      addQuestion(path, ENTRY, new Evidence(hasChanged, /* dependsOnAnswer= */ true));
+    }
+  }
+
+  private boolean needsAnswer(String path) throws IOException {
+    return !files.isOmitted(path)
+        && !(files.isHostPath(path) && hostChanges.isOwnPath(path))
+        && !files.isBelowLink(path);
+  }
+
+  private void addQuestion(String path, Observation.Kind kind, Evidence evidence)
+      throws IOException {
+    if (kind != ENTRY || !files.isPreparedDirectory(path)) {
+      questions.merge(new Question(path, kind), evidence, Evidence::mergeWith);
+    }
+  }
+
+  private void answerQuestion(Question question, Evidence evidence, List<Observation> answers)
+      throws IOException {
+    String path = question.path();
+    if (!evidence.dependsOnAnswer() && hostChanges.isWritten(path)) {
+      return;
+    }
+    if (evidence.hasChanged()) {
+      answers.add(Observation.newBuilder().setPath(path).setKind(question.kind()).build());
+      return;
+    }
+    Observation answer = Observations.observePath(files.selectView(path), path, question.kind());
+    answers.add(answer);
+    boolean isFile =
+        answer.getType() == Observation.Type.FILE
+            || answer.getType() == Observation.Type.EXECUTABLE;
+    if (isFile && files.getScope().observesTimestamps() && !files.isHostPath(path)) {
+      answers.add(Observations.observePath(files.selectView(path), path, TIMESTAMP));
+    }
+  }
+}

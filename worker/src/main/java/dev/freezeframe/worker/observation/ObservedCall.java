@@ -1,0 +1,113 @@
+package dev.freezeframe.worker.observation;
+
+import dev.freezeframe.worker.linux.SeccompFilter;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.stream.Collectors;
+
+/**
+ * The system calls that take a path or give access to files in another way, with their numbers on
+ * x86-64 and AArch64. A negative number means that the architecture lacks the call.
+ */
+enum ObservedCall {
+  // The most frequent calls come first, because the filter compares the numbers in this order.
+  OPENAT(257, 56),
+  NEWFSTATAT(262, 79),
+  READLINK(89, -1),
+  READLINKAT(267, 78),
+  ACCESS(21, -1),
+  STAT(4, -1),
+  LSTAT(6, -1),
+  STATX(332, 291),
+  CHDIR(80, 49),
+  CHMOD(90, -1),
+  CHOWN(92, -1),
+  CHROOT(161, 51),
+  CONNECT(42, 203),
+  CREAT(85, -1),
+  EXECVE(59, 221),
+  EXECVEAT(322, 281),
+  FACCESSAT(269, 48),
+  FACCESSAT2(439, 439),
+  FCHMODAT(268, 53),
+  FCHMODAT2(452, 452),
+  FCHOWNAT(260, 54),
+  FILE_GETATTR(468, 468),
+  FILE_SETATTR(469, 469),
+  FSMOUNT(432, 432),
+  FUTIMESAT(261, -1),
+  GETDENTS(78, -1),
+  GETDENTS64(217, 61),
+  GETXATTR(191, 8),
+  GETXATTRAT(464, 464),
+  INOTIFY_ADD_WATCH(254, 27),
+  IO_URING_SETUP(425, 425),
+  LCHOWN(94, -1),
+  LGETXATTR(192, 9),
+  LINK(86, -1),
+  LINKAT(265, 37),
+  LISTXATTR(194, 11),
+  LISTXATTRAT(465, 465),
+  LLISTXATTR(195, 12),
+  LREMOVEXATTR(198, 15),
+  LSETXATTR(189, 6),
+  MKDIR(83, -1),
+  MKDIRAT(258, 34),
+  MKNOD(133, -1),
+  MKNODAT(259, 33),
+  MOUNT(165, 40),
+  MOVE_MOUNT(429, 429),
+  OPEN(2, -1),
+  OPENAT2(437, 437),
+  OPEN_BY_HANDLE_AT(304, 265),
+  OPEN_TREE(428, 428),
+  OPEN_TREE_ATTR(467, 467),
+  PIVOT_ROOT(155, 41),
+  REMOVEXATTR(197, 14),
+  REMOVEXATTRAT(466, 466),
+  RENAME(82, -1),
+  RENAMEAT(264, 38),
+  RENAMEAT2(316, 276),
+  RMDIR(84, -1),
+  /** Gives no access to files. See {@link SignalRestarts}. */
+  RT_SIGACTION(13, 134),
+  SETNS(308, 268),
+  SETXATTR(188, 5),
+  SETXATTRAT(463, 463),
+  STATFS(137, 43),
+  SYMLINK(88, -1),
+  SYMLINKAT(266, 36),
+  TRUNCATE(76, 45),
+  UMOUNT2(166, 39),
+  UNLINK(87, -1),
+  UNLINKAT(263, 35),
+  USELIB(134, -1),
+  UTIME(132, -1),
+  UTIMENSAT(280, 88),
+  UTIMES(235, -1);
+
+  private static final List<ObservedCall> EXISTING_CALLS =
+      Arrays.stream(values()).filter(call -> call.number >= 0).toList();
+  private static final Map<Integer, ObservedCall> CALLS_BY_NUMBER =
+      EXISTING_CALLS.stream().collect(Collectors.toMap(call -> call.number, call -> call));
+
+  static final SeccompFilter FILTER =
+      new SeccompFilter(EXISTING_CALLS.stream().map(ObservedCall::createRule).toList());
+
+  private final int number;
+
+  ObservedCall(int x86Number, int aarch64Number) {
+    number = SeccompFilter.selectNumber(x86Number, aarch64Number);
+  }
+
+  static Optional<ObservedCall> findCall(int number) {
+    return Optional.ofNullable(CALLS_BY_NUMBER.get(number));
+  }
+
+  private SeccompFilter.Rule createRule() {
+    return new SeccompFilter.Rule(
+        number, this == RT_SIGACTION ? SignalRestarts.SIGNAL_NUMBERS : List.of());
+  }
+}

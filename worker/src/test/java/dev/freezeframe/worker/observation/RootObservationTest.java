@@ -1,0 +1,149 @@
+package dev.freezeframe.worker.observation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.params.provider.Arguments.arguments;
+
+import com.google.protobuf.ByteString;
+import dev.freezeframe.protocol.Observation;
+import dev.freezeframe.protocol.OverlaySpecification;
+import dev.freezeframe.protocol.files.Digests;
+import dev.freezeframe.worker.sandbox.LauncherKind;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.Arguments;
+import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** What real commands observe in the roots of a build. */
+class RootObservationTest {
+  private ObservedBuild build;
+
+  @BeforeEach
+  void createBuild(@TempDir Path directory) throws Exception {
+    build = new ObservedBuild(directory, LauncherKind.NAMESPACES_SIGNAL);
+    build.createFiles(
+        """
+        mkdir -p d/e empty
+        echo old >a; echo b >b; echo f >d/f; echo g >d/e/g; echo x >'ü x'
+        ln -s d/e link; ln -s link chain; ln -s ../a d/up; ln -s loop loop; ln -s gone dangling
+        cp /bin/sh shell; printf '#! ./shell -e\\n' >script; chmod +x script
+        """);
+  }
+
+  @AfterEach
+  void closeBuild() throws Exception {
+    build.close();
+  }
+
+  static List<Arguments> listCommands() {
+    return List.of(
+        arguments(":", ""),
+        arguments("cat a ./d//f ü*", "FILE a, FILE d/f, FILE ü x, LISTING "),
+        arguments("test -e a; test -e x/y/z; test -e b/c; :", "FILE a, ABSENT x/y/z, ABSENT b/c"),
+        arguments("cd d && cat f", "DIRECTORY d, FILE d/f"),
+        arguments("echo d/*", "DIRECTORY d, LISTING d"),
+        arguments("cat chain/g", "SYMLINK chain, SYMLINK link, FILE d/e/g"),
+        arguments("cat link/../f", "SYMLINK link, DIRECTORY d/e, FILE d/f"),
+        arguments("! cat x/../a", "ABSENT x"),
+        arguments("readlink chain", "SYMLINK chain"),
+        arguments("test -h link/; :", "SYMLINK link, DIRECTORY d/e"),
+        arguments("! cat loop dangling", "SYMLINK loop, SYMLINK dangling, ABSENT gone"),
+        arguments("./script", "EXECUTABLE script, EXECUTABLE shell"),
+        arguments("echo >a; echo >d/new", "DIRECTORY d"),
+        arguments("echo >>a; echo 1<>b", "FILE a, FILE b"),
+        arguments("set -C; echo >new", "ABSENT new"),
+        arguments("unlink a; rmdir empty", "FILE a, LISTING empty, DIRECTORY empty"),
+        arguments("chmod +x a", "FILE a"),
+        arguments("link a new", "FILE a, ABSENT new"),
+        arguments("cat /proc/self/cwd/a /proc/$$/cwd/b", "FILE a, FILE b"),
+        arguments("exec 5<d; cat /dev/fd/5/f", "DIRECTORY d, FILE d/f"));
+  }
+
+  @ParameterizedTest
+  @MethodSource("listCommands")
+  void observesExactly(String command, String expected) throws Exception {
+    assertThat(build.describeCommand(command))
+        .containsExactlyInAnyOrder(expected.isEmpty() ? new String[0] : expected.split(", "));
+  }
+
+  static List<Arguments> listIndirectReads() {
+    return List.of(
+        arguments("ln -s d/f new; cat new; rm new", "FILE d/f"),
+        arguments("ln -s d new; ln -s ../../b new/e/second; cat d/e/second", "FILE b"),
+        arguments("ln -s a new; ln -sf b new; cat new", "FILE b"),
+        arguments("mkdir new; cat new/../a", "FILE a"),
+        arguments("rm link; mkdir link; cat link/../b", "FILE b"),
+        arguments("mv d/up d/e/up; cat d/e/up; :", "ABSENT d/a"),
+        arguments("mkdir n; ln -s ../b n/l; mv n m; cat m/l", "FILE b"),
+        arguments("mv d new", "FILE d/e/g"),
+        arguments("mv d new", "LISTING d/e"),
+        arguments("mv a new", "FILE a"),
+        arguments("ln -s \"$PWD/d\" ../host/in; cat ../host/in/f; rm ../host/in", "FILE d/f"),
+        arguments("find d -name g -execdir cat {} +", "FILE d/e/g"),
+        arguments("printf '#!./shell\\n' >new; chmod +x new; ./new; rm new", "EXECUTABLE shell"),
+        arguments("(setsid cat a) | cat", "FILE a"));
+  }
+
+  @ParameterizedTest
+  @MethodSource("listIndirectReads")
+  void observesAnIndirectRead(String command, String expected) throws Exception {
+    assertThat(build.describeCommand(command)).contains(expected);
+  }
+
+  @Test
+  void answersWithTheContentThatTheTaskStartedWith() throws Exception {
+    assertThat(build.observeCommand("echo new >>a; cat a"))
+        .contains(
+            Observation.newBuilder()
+                .setPath(build.root + "/a")
+                .setType(Observation.Type.FILE)
+                .setDetail(Digests.computeDigest(ByteString.copyFromUtf8("old\n")).getSha256())
+                .build());
+  }
+
+  @Test
+  void addsDeclaredInputsAndTimestamps() throws Exception {
+    OverlaySpecification.Builder overlay = build.specification.getOverlayBuilder();
+    overlay.addAllDeclaredInputs(List.of("link", "missing"));
+    overlay.getEdgeBuilder().setObservesTimestamps(true);
+
+    assertThat(build.describeCommand("cat a"))
+        .containsExactly(
+            "FILE a",
+            "TIMESTAMP a",
+            "LISTING d/e",
+            "FILE d/e/g",
+            "TIMESTAMP d/e/g",
+            "SYMLINK link",
+            "ABSENT missing");
+  }
+
+  @Test
+  void omitsTheResponseFileScratchPathsAndOutputDirectories() throws Exception {
+    OverlaySpecification.Builder overlay = build.specification.getOverlayBuilder();
+    overlay.getEdgeBuilder().setResponseFile("a");
+    overlay.getWorkspaceBuilder().addScratchGlobs("d");
+    build.specification.addOutputs("empty/output");
+
+    assertThat(build.describeCommand("cat a b d/f; test -d empty")).containsExactly("FILE b");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "test -e \"$(printf '\\377')\"",
+        "python3 -c 'import os; os.chroot(\"/\")'",
+        "python3 -c 'import ctypes; ctypes.CDLL(None).syscall(425, 0, 0)'",
+        "python3 -c 'import ctypes; ctypes.CDLL(None).syscall(0x40000027)'",
+        "python3 -c 'import socket as s; l = s.create_server((\"127.0.0.1\", 0)); s.create_connection(l.getsockname())'",
+        "ln -s /proc/self/cwd new; cat new/a"
+      })
+  void reportsNothingIfReadsCannotBeFollowed(String command) throws Exception {
+    assertThat(build.waitForObservations(build.launchCommand(command + "; cat a"))).isEmpty();
+  }
+}
