@@ -144,7 +144,10 @@ public final class PinnedBundles implements Closeable {
   }
 
   public synchronized PinInventory getInventory() {
-    PinInventory.Builder inventory = PinInventory.newBuilder().setIncarnation(incarnation);
+    PinInventory.Builder inventory =
+        PinInventory.newBuilder()
+            .setIncarnation(incarnation)
+            .setCapacityBytes(store.getSpace().getCapacityBytes());
     long nowNanos = System.nanoTime();
     pins.forEach(
         (bundleId, pin) ->
@@ -152,6 +155,7 @@ public final class PinnedBundles implements Closeable {
                 PinStatus.newBuilder()
                     .setBundleId(bundleId)
                     .setRevision(pin.revision())
+                    .setSizeBytes(pin.blobs().stream().mapToLong(this::getBytesPerPin).sum())
                     .setAgeMs(TimeUnit.NANOSECONDS.toMillis(nowNanos - pin.pinnedNanos()))
                     .setDamaged(
                         unsyncedBundles.contains(bundleId)
@@ -178,6 +182,10 @@ public final class PinnedBundles implements Closeable {
   @Override
   public synchronized void close() throws IOException {
     log.close();
+  }
+
+  private long getBytesPerPin(Digest pinned) {
+    return pinned.getSizeBytes() / requireNonNull(pinnedBlobs.get(pinned)).pinCount;
   }
 
   private synchronized void markUnsynced(String bundleId) {

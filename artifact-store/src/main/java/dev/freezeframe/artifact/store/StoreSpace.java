@@ -35,12 +35,17 @@ public final class StoreSpace {
     this.index = index;
     this.directory = directory;
     this.quotaBytes = quotaBytes;
-    this.headroomBytes = Math.min(directory.toFile().getTotalSpace() / 5, MAX_HEADROOM_BYTES);
+    this.headroomBytes = Math.min(getCapacityBytes() / 5, MAX_HEADROOM_BYTES);
   }
 
   /** Returns the size of all stored blobs. */
   public long getTotalBytes() {
     return index.getTotalBytes();
+  }
+
+  /** Returns the size of the file system. */
+  long getCapacityBytes() {
+    return directory.toFile().getTotalSpace();
   }
 
   public long getFreeBytes() {

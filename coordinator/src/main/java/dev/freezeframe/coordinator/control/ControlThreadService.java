@@ -87,6 +87,11 @@ final class ControlThreadService implements CoordinatorService {
   }
 
   @Override
+  public CompletableFuture<SubmissionRefusals> restrictSubmissions(SubmissionRefusals refusals) {
+    return callLeader(leader -> leader.submissions.replaceRefusals(refusals));
+  }
+
+  @Override
   public CompletableFuture<CommandResult> execute(
       String run, EpochCommand command, Duration timeout) {
     return awaitLeader(

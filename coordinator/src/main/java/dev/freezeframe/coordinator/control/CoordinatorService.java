@@ -46,6 +46,12 @@ public interface CoordinatorService {
   CompletableFuture<String> submit(WorkflowPlan plan, RunCreated options);
 
   /**
+   * Sets which submissions this leader refuses, and returns the previous value. A repeated
+   * idempotency key is never refused.
+   */
+  CompletableFuture<SubmissionRefusals> restrictSubmissions(SubmissionRefusals refusals);
+
+  /**
    * Commits a command and waits up to {@code timeout} for its effect: a pause or step until the run
    * is frozen, a resume until the reachable workers have confirmed it, a restart until it is
    * acknowledged. A pause that a resume has overtaken is refused as stale.

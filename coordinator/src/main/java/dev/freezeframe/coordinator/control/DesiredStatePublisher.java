@@ -83,7 +83,7 @@ final class DesiredStatePublisher implements StateListener, SessionListener {
   public void onSessionEstablished(WorkerSession session) {
     // The first frame states everything, so it is sent even if that is nothing.
     getUrgentFrame(session);
-    for (Run run : cluster.getRuns()) {
+    for (Run run : cluster.getActiveRuns()) {
       // Channel sources are most of the bytes that a new leader sends before a freeze can complete.
       boolean needsSources = run.mayHaveTaskChangesAfter(session.getInitialAppliedBatch());
       run.getPlacements(session.getWorker())

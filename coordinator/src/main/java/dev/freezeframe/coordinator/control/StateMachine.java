@@ -54,7 +54,7 @@ final class StateMachine {
       case WORKER_JOINED -> {
         membership.applyJoined(record.getWorkerJoined());
         epochs.endLostSteps(timeMs);
-        cluster.getRuns().forEach(run -> runs.finishIfDone(run, timeMs));
+        cluster.getActiveRuns().forEach(run -> runs.finishIfDone(run, timeMs));
       }
       case WORKER_FENCED -> {
         membership.applyFenced(record.getWorkerFenced());
@@ -65,7 +65,7 @@ final class StateMachine {
       case USER_SAVED -> cluster.putUser(record.getUserSaved());
       case TASKS_STAGED -> cluster.stageTasks(record.getTasksStaged());
       case RUN_CANCELLED -> runs.applyCancelled(getRun(record), record.getRunCancelled(), timeMs);
-      case RUN_DELETED -> runs.applyDeleted(getRun(record));
+      case RUN_DELETED -> runs.applyDeleted(getRun(record), record.getRunDeleted());
       case HOLDERS_CHANGED -> {
         runs.applyHoldersChanged(getRun(record), record.getHoldersChanged());
         runs.finishIfDone(getRun(record), timeMs);
@@ -93,6 +93,6 @@ final class StateMachine {
   }
 
   private Run getRun(LogRecord record) {
-    return cluster.getRun(record.getRun());
+    return cluster.activateRun(record.getRun());
   }
 }

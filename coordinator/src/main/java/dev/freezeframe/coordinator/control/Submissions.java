@@ -13,6 +13,7 @@ import dev.freezeframe.protocol.TasksStaged;
 import dev.freezeframe.protocol.WorkflowPlan;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 
 /**
@@ -31,6 +32,8 @@ final class Submissions {
 
   /** The size of the admitted plans whose runs do not exist yet. */
   private long admittedBytes;
+
+  private SubmissionRefusals refusals = SubmissionRefusals.NONE;
 
   Submissions(ClusterState cluster, Proposals proposals, long maxUnfinishedPlanBytes) {
     this.cluster = cluster;
@@ -60,9 +63,20 @@ final class Submissions {
     return new ChunkedPlan(chunks, sizeBytes, CycleDemand.listDemands(plan));
   }
 
+  /** Returns the refusals that {@code next} replaces. */
+  SubmissionRefusals replaceRefusals(SubmissionRefusals next) {
+    SubmissionRefusals previous = refusals;
+    refusals = next;
+    return previous;
+  }
+
   /** Returns the ID of the run. */
   CompletableFuture<String> submitRun(ChunkedPlan plan, RunCreated created) {
     if (RunManager.findEarlierSubmission(cluster, created).isEmpty()) {
+      Optional<String> reason = refusals.findReason(created.getUser());
+      if (reason.isPresent()) {
+        throw new RefusalException(RefusalException.Code.INVALID_STATE, reason.get());
+      }
       checkCapacity(plan.sizeBytes());
       CycleDemand.checkMemory(plan.cycles(), cluster);
     }
@@ -89,7 +103,7 @@ final class Submissions {
   private void checkCapacity(long planBytes) {
     long usedBytes =
         admittedBytes
-            + cluster.getRuns().stream()
+            + cluster.getActiveRuns().stream()
                 .filter(run -> !RunStates.isFinished(run.getHeader()))
                 .mapToLong(run -> run.getGraph().getPlanBytes())
                 .sum();

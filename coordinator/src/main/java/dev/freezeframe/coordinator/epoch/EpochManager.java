@@ -183,7 +183,7 @@ public final class EpochManager {
 
   /** Ends each step whose worker has been fenced or restarted, and so will never report its end. */
   public void endLostSteps(long timeMs) {
-    for (Run run : cluster.getRuns()) {
+    for (Run run : cluster.getActiveRuns()) {
       RunHeader header = run.getHeader();
       if (header.hasSteppingTask()) {
         AttemptState attempt = run.getTask(header.getSteppingTask()).getCurrent();

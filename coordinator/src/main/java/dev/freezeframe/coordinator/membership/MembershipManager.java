@@ -51,7 +51,7 @@ public final class MembershipManager {
     String worker = incarnation.getWorker();
     if (!cluster.isCurrent(incarnation)
         || cluster.isLive(incarnation)
-        || cluster.getRuns().stream().anyMatch(run -> run.getWorkers().contains(worker))) {
+        || cluster.getActiveRuns().stream().anyMatch(run -> run.getWorkers().contains(worker))) {
       throw new RefusalException(
           RefusalException.Code.CONFLICT,
           "worker " + worker + " has returned or still has attempts");
@@ -60,7 +60,7 @@ public final class MembershipManager {
   }
 
   private void releaseLostAttempts(String worker) {
-    for (Run run : cluster.getRuns()) {
+    for (Run run : cluster.getActiveRuns()) {
       run.getPlacements(worker)
           .forEach(
               (task, placement) -> {

@@ -16,6 +16,7 @@ import dev.freezeframe.protocol.Location;
 import dev.freezeframe.protocol.PauseDetails;
 import dev.freezeframe.protocol.RunCancelled;
 import dev.freezeframe.protocol.RunCreated;
+import dev.freezeframe.protocol.RunDeleted;
 import dev.freezeframe.protocol.RunHeader;
 import dev.freezeframe.protocol.RunSnapshot;
 import dev.freezeframe.protocol.SavedBundle;
@@ -91,7 +92,7 @@ public final class RunManager {
 
   private void checkCapacity(RunCreated created) {
     long taskCount =
-        cluster.getRuns().stream()
+        cluster.getActiveRuns().stream()
             .filter(run -> !RunStates.isFinished(run.getHeader()))
             .mapToLong(run -> run.getGraph().getTaskCount())
             .sum();
@@ -200,9 +201,12 @@ public final class RunManager {
     }
   }
 
-  public void applyDeleted(Run run) {
+  public void applyDeleted(Run run, RunDeleted deleted) {
     if (!RunStates.isFinished(run.getHeader())) {
       throw run.createStateRefusal("delete");
+    }
+    if (deleted.hasExpectedEpoch() && deleted.getExpectedEpoch() != run.getHeader().getEpoch()) {
+      throw new RefusalException(RefusalException.Code.STALE_EPOCH, "the run has been restarted");
     }
     for (int task : run.getPlacedTasks()) {
       run.setTask(task, NEW_TASK.toBuilder());

@@ -17,6 +17,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
@@ -29,6 +30,7 @@ import org.jspecify.annotations.Nullable;
 public final class ClusterState {
   private final List<StateListener> listeners = new ArrayList<>();
   private final Map<String, Run> runs = new LinkedHashMap<>();
+  private final NavigableMap<Long, Run> activeRunsByNumber = new TreeMap<>();
   private final Map<String, WorkerState> workers = new LinkedHashMap<>();
   private final Set<String> drainedMachines = new TreeSet<>();
   private final Map<String, TaskGraph.Builder> stagedPlans = new TreeMap<>();
@@ -59,6 +61,7 @@ public final class ClusterState {
             (id, plan) ->
                 stagedPlans.put(id, new TaskGraph.Builder().addTasks(plan.getTasksList())));
     runs.clear();
+    activeRunsByNumber.clear();
     snapshot.runs().stream()
         .map(Supplier::get)
         .forEach(run -> addRun(run, new TaskGraph(run.getPlan())));
@@ -81,7 +84,10 @@ public final class ClusterState {
   public void finishBatch(RecordBatch batch) {
     appliedBatch =
         BatchId.newBuilder().setTerm(batch.getTerm()).setSequence(batch.getSequence()).build();
-    runs.values().forEach(run -> run.finishBatch(appliedBatch));
+    activeRunsByNumber.values().forEach(run -> run.finishBatch(appliedBatch));
+    activeRunsByNumber
+        .values()
+        .removeIf(run -> RunStates.isFinished(run.getHeader()) && run.getWorkers().isEmpty());
   }
 
   public BatchId getAppliedBatch() {
@@ -99,6 +105,21 @@ public final class ClusterState {
 
   public Collection<Run> getRuns() {
     return Collections.unmodifiableCollection(runs.values());
+  }
+
+  /**
+   * Returns, in order of submission, at least the runs that are unfinished or have something on a
+   * worker. Frequent events visit only these, since tens of thousands of others may be retained.
+   */
+  public Collection<Run> getActiveRuns() {
+    return Collections.unmodifiableCollection(activeRunsByNumber.values());
+  }
+
+  /** Returns the run that a record is about to change, or refuses if there is none. */
+  public Run activateRun(String id) {
+    Run run = getRun(id);
+    activeRunsByNumber.put(run.getHeader().getNumber(), run);
+    return run;
   }
 
   public Optional<Run> findRun(String id) {
@@ -122,12 +143,14 @@ public final class ClusterState {
   public Run addRun(RunSnapshot snapshot, TaskGraph graph) {
     Run run = new Run(snapshot, graph, listeners);
     runs.put(run.getId(), run);
+    activeRunsByNumber.put(run.getHeader().getNumber(), run);
     listeners.forEach(listener -> listener.onRunAdded(run));
     return run;
   }
 
   public void removeRun(Run run) {
     runs.remove(run.getId());
+    activeRunsByNumber.remove(run.getHeader().getNumber());
     listeners.forEach(listener -> listener.onRunRemoved(run));
   }
 

@@ -5,14 +5,24 @@ import dev.freezeframe.artifact.transfer.StorageMethods;
 import dev.freezeframe.coordinator.control.CoordinatorService;
 import dev.freezeframe.coordinator.http.RouteGroup;
 import dev.freezeframe.coordinator.http.SourceUploads;
+import dev.freezeframe.coordinator.storage.maintenance.MaintenanceSettings;
 import dev.freezeframe.coordinator.storage.maintenance.StorageMaintenance;
+import dev.freezeframe.transport.HaltingControlThread;
 import dev.freezeframe.transport.Transport;
 import dev.freezeframe.transport.config.CoordinatorConfig;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
 
 /** Assembles the storage services of one coordinator replica. They act only while it leads. */
 public final class StorageService implements AutoCloseable {
   private final UploadService uploads;
   private final StorageRoutes routes;
+
+  /** A platform thread, because scanning large runs would occupy a carrier of virtual threads. */
+  private final ScheduledExecutorService maintenanceExecutor =
+      Executors.newSingleThreadScheduledExecutor(
+          Thread.ofPlatform().name("storage-maintenance").daemon().factory());
+
   private final StorageMaintenance maintenance;
   private final InputPrefetcher prefetcher;
   private final SpecificationService specifications;
@@ -26,7 +36,13 @@ public final class StorageService implements AutoCloseable {
     this.prefetcher = new InputPrefetcher(coordinator, client, recentViews);
     this.specifications =
         new SpecificationService(coordinator, recentViews, prefetcher, layerPrefetcher);
-    this.maintenance = StorageMaintenance.start(coordinator, client, config);
+    this.maintenance =
+        new StorageMaintenance(
+            coordinator,
+            new MaintenanceSettings(
+                config.retention(), config.cluster().timeouts().artifactLossGrace()),
+            new HaltingControlThread(maintenanceExecutor),
+            new RpcMaintenancePorts(client));
   }
 
   /** Registers the methods that workers call, and starts maintenance. */
@@ -43,6 +59,7 @@ public final class StorageService implements AutoCloseable {
               service.maintenance.requestAudit(worker.nodeId());
               return request;
             });
+    service.maintenance.start();
     return service;
   }
 
@@ -56,7 +73,7 @@ public final class StorageService implements AutoCloseable {
 
   @Override
   public void close() {
-    maintenance.close();
+    maintenanceExecutor.shutdownNow();
     prefetcher.close();
   }
 }

@@ -163,7 +163,8 @@ public record NodeProperties(Map<String, String> entries) {
             reader.takeNumber(
                 "retention-seconds", 1, Integer.MAX_VALUE, defaults.maxAge().toSeconds())),
         reader.takeOptionalCount("retention-run-count").orElse(defaults.maxRunCount()),
-        reader.takeNumber("retention-memory-bytes", 1, Long.MAX_VALUE, defaults.maxMemoryBytes()),
+        reader.takeNumber(
+            "retention-memory-bytes", 1, Long.MAX_VALUE, defaults.targetMemoryBytes()),
         Duration.ofSeconds(
             reader.takeNumber(
                 "retention-worker-seconds",

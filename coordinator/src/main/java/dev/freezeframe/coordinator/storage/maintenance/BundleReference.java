@@ -55,11 +55,11 @@ public record BundleReference(RunView run, Optional<AttemptId> attempt, SavedBun
     return saved.getBundle().getId();
   }
 
-  LogRecord createHoldersRecord(List<Incarnation> added, List<Incarnation> removed) {
+  LogRecord.Builder createHoldersRecord(List<Incarnation> added, List<Incarnation> removed) {
     HoldersChanged.Builder change =
         HoldersChanged.newBuilder().addAllAdded(added).addAllRemoved(removed);
     attempt.ifPresentOrElse(change::setAttempt, () -> change.setSourceBundleId(getBundleId()));
-    return LogRecord.newBuilder().setRun(run.header().getId()).setHoldersChanged(change).build();
+    return LogRecord.newBuilder().setRun(run.header().getId()).setHoldersChanged(change);
   }
 
   /**

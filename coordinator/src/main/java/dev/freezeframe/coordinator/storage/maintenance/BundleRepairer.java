@@ -1,22 +1,19 @@
 package dev.freezeframe.coordinator.storage.maintenance;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import dev.freezeframe.artifact.store.ParallelTasks;
-import dev.freezeframe.artifact.transfer.StorageClient;
-import dev.freezeframe.coordinator.blocking.Futures;
-import dev.freezeframe.coordinator.blocking.RunViews;
 import dev.freezeframe.coordinator.control.ClusterView;
-import dev.freezeframe.coordinator.control.CoordinatorService;
 import dev.freezeframe.coordinator.state.RunStates;
 import dev.freezeframe.coordinator.state.RunView;
 import dev.freezeframe.protocol.AttemptId;
 import dev.freezeframe.protocol.Incarnation;
 import dev.freezeframe.protocol.LogRecord;
 import dev.freezeframe.protocol.RunHeader;
-import java.io.IOException;
+import dev.freezeframe.protocol.WorkerAddress;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -24,8 +21,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.concurrent.atomic.AtomicInteger;
-import java.util.function.Consumer;
+import java.util.concurrent.CompletableFuture;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -39,9 +35,8 @@ final class BundleRepairer {
   /** No repair starts later than this in a pass, so that its plan is recent. */
   private static final Duration MAX_PLAN_AGE = Duration.ofSeconds(5);
 
-  private final CoordinatorService coordinator;
-  private final StorageClient client;
-  private final Consumer<String> auditRequester;
+  private final MaintenanceContext context;
+  private final PinAuditor auditor;
   private final GraceTimers<AttemptId> unavailabilityTimers;
 
   /**
@@ -52,29 +47,22 @@ final class BundleRepairer {
   private ClusterView previousCluster = new ClusterView(Map.of(), Set.of(), Set.of(), List.of());
   private long round;
 
-  BundleRepairer(
-      CoordinatorService coordinator,
-      StorageClient client,
-      Duration lossGracePeriod,
-      Consumer<String> auditRequester) {
-    this.coordinator = coordinator;
-    this.client = client;
-    this.auditRequester = auditRequester;
+  BundleRepairer(MaintenanceContext context, PinAuditor auditor, Duration lossGracePeriod) {
+    this.context = context;
+    this.auditor = auditor;
     this.unavailabilityTimers = new GraceTimers<>(lossGracePeriod);
   }
 
-  /** Makes the next pass scan every run. */
-  void forgetHealthyRuns() {
-    healthyRuns.clear();
+  /** Takes one step for each bundle that needs repair, and returns whether any step succeeded. */
+  CompletableFuture<Boolean> repairBundles(ClusterView cluster, boolean auditsHaveFindings) {
+    // Workers are read after the runs, so no recorded holder is newer than its registration.
+    return context
+        .readRuns(selectRunsToScan(cluster, auditsHaveFindings))
+        .thenCompose(runs -> context.readCluster().thenCompose(latest -> repairRuns(runs, latest)));
   }
 
-  /** Takes one step for each bundle that needs repair, and returns whether any step succeeded. */
-  boolean repairBundles(ClusterView cluster, Map<String, PinAudit> audits)
-      throws InterruptedException {
-    List<RunView> runs = RunViews.readRuns(coordinator, selectRunsToScan(cluster));
-    // Read after the runs, so no recorded holder is a newer incarnation than the registered one.
-    RepairPlanner planner =
-        new RepairPlanner(Futures.await(coordinator.getCluster()), audits, round++);
+  private CompletableFuture<Boolean> repairRuns(List<RunView> runs, ClusterView cluster) {
+    RepairPlanner planner = new RepairPlanner(cluster, auditor.getAudits(), round++);
     List<BundleReference> unhealthy = new ArrayList<>();
     for (RunView run : runs) {
       List<BundleReference> bundles =
@@ -84,36 +72,44 @@ final class BundleRepairer {
         healthyRuns.add(run.header());
       }
     }
-    reportLosses(unhealthy, planner);
-    AtomicInteger stepCount = new AtomicInteger();
-    long deadlineNanos = System.nanoTime() + MAX_PLAN_AGE.toNanos();
-    ParallelTasks.runAll(
-        unhealthy,
-        MAX_CONCURRENT_REPAIRS,
-        bundle -> {
-          Optional<RepairAction> action =
-              deadlineNanos - System.nanoTime() > 0
-                  ? planner.planRepair(bundle.saved())
-                  : Optional.empty();
-          if (action.isPresent() && executeAction(bundle, action.get())) {
-            stepCount.incrementAndGet();
-          }
-        });
-    if (stepCount.get() > 0) {
-      LOGGER
-          .atInfo()
-          .addKeyValue("unhealthy", unhealthy.size())
-          .addKeyValue("steps", stepCount.get())
-          .log("repaired bundles");
-    }
-    return stepCount.get() > 0;
+    return MaintenanceContext.runAll(selectLosses(unhealthy, planner), 1, this::reportLoss)
+        .thenCompose(_ -> executePlans(unhealthy, planner));
+  }
+
+  private CompletableFuture<Boolean> executePlans(
+      List<BundleReference> unhealthy, RepairPlanner planner) {
+    List<Boolean> results = new ArrayList<>();
+    long deadlineNanos = context.thread().getNanoTime() + MAX_PLAN_AGE.toNanos();
+    return MaintenanceContext.runAll(
+            unhealthy,
+            MAX_CONCURRENT_REPAIRS,
+            bundle ->
+                Optional.of(bundle.saved())
+                    .filter(_ -> deadlineNanos - context.thread().getNanoTime() > 0)
+                    .flatMap(planner::planRepair)
+                    .map(action -> executeAction(bundle, action))
+                    .orElseGet(() -> completedFuture(false))
+                    .thenApply(results::add))
+        .thenApply(
+            _ -> {
+              int stepCount = Collections.frequency(results, true);
+              if (stepCount > 0) {
+                LOGGER
+                    .atInfo()
+                    .addKeyValue("unhealthy", unhealthy.size())
+                    .addKeyValue("steps", stepCount)
+                    .log("repaired bundles");
+              }
+              return stepCount > 0;
+            });
   }
 
   /** Returns unfinished runs first. */
-  private List<RunHeader> selectRunsToScan(ClusterView cluster) {
-    if (!cluster.workers().equals(previousCluster.workers())
+  private List<RunHeader> selectRunsToScan(ClusterView cluster, boolean auditsHaveFindings) {
+    if (auditsHaveFindings
+        || !cluster.workers().equals(previousCluster.workers())
         || !cluster.drainedMachines().equals(previousCluster.drainedMachines())) {
-      forgetHealthyRuns();
+      healthyRuns.clear();
     }
     previousCluster = cluster;
     healthyRuns.retainAll(new HashSet<>(cluster.runs()));
@@ -123,8 +119,7 @@ final class BundleRepairer {
         .toList();
   }
 
-  private void reportLosses(List<BundleReference> unhealthy, RepairPlanner planner)
-      throws InterruptedException {
+  private List<AttemptId> selectLosses(List<BundleReference> unhealthy, RepairPlanner planner) {
     Map<AttemptId, BundleReference> unavailable = new LinkedHashMap<>();
     for (BundleReference bundle : unhealthy) {
       bundle
@@ -132,48 +127,50 @@ final class BundleRepairer {
           .filter(_ -> !planner.isAvailable(bundle.saved()))
           .ifPresent(attempt -> unavailable.put(attempt, bundle));
     }
-    for (AttemptId attempt :
-        unavailabilityTimers.selectExpired(unavailable.keySet(), System.nanoTime())) {
-      if (requireNonNull(unavailable.get(attempt)).needsRebuild()
-          && CoordinatorCalls.tryCommit(
-              coordinator,
-              LogRecord.newBuilder().setRun(attempt.getRun()).setArtifactsLost(attempt).build())) {
-        LOGGER
-            .atWarn()
-            .addKeyValue("run", attempt.getRun())
-            .addKeyValue("task", attempt.getTask())
-            .addKeyValue("attempt", attempt.getNumber())
-            .log("every copy of the outputs is lost, so the task runs again");
-      }
-    }
+    return unavailabilityTimers
+        .selectExpired(unavailable.keySet(), context.thread().getNanoTime())
+        .stream()
+        .filter(attempt -> requireNonNull(unavailable.get(attempt)).needsRebuild())
+        .toList();
   }
 
-  private boolean executeAction(BundleReference bundle, RepairAction action)
-      throws InterruptedException {
+  private CompletableFuture<?> reportLoss(AttemptId attempt) {
+    return context
+        .tryCommit(LogRecord.newBuilder().setRun(attempt.getRun()).setArtifactsLost(attempt))
+        .thenAccept(
+            committed -> {
+              if (committed) {
+                LOGGER
+                    .atWarn()
+                    .addKeyValue("run", attempt.getRun())
+                    .addKeyValue("task", attempt.getTask())
+                    .addKeyValue("attempt", attempt.getNumber())
+                    .log("every copy of the outputs is lost, so the task runs again");
+              }
+            });
+  }
+
+  private CompletableFuture<Boolean> executeAction(BundleReference bundle, RepairAction action) {
     return switch (action) {
       case RepairAction.UpdateHolders update ->
-          CoordinatorCalls.tryCommit(
-              coordinator, bundle.createHoldersRecord(update.added(), update.removed()));
-      case RepairAction.Replicate replicate -> replicateBundle(bundle, replicate);
+          context.tryCommit(bundle.createHoldersRecord(update.added(), update.removed()));
+      case RepairAction.Replicate(WorkerAddress target, List<WorkerAddress> sources) ->
+          context
+              .awaitWorker(
+                  target,
+                  "replicate bundle " + bundle.getBundleId(),
+                  context.ports().replicateBundle(target, bundle.saved().getBundle(), sources))
+              .thenCompose(
+                  reply ->
+                      reply
+                          .map(receipt -> recordReceipt(bundle, receipt))
+                          .orElseGet(() -> completedFuture(false)));
     };
   }
 
-  private boolean replicateBundle(BundleReference bundle, RepairAction.Replicate action)
-      throws InterruptedException {
-    try {
-      Incarnation receipt =
-          client.replicateBundle(action.target(), bundle.saved().getBundle(), action.sources());
-      // Its last audit may list the bundle as damaged.
-      auditRequester.accept(receipt.getWorker());
-      return CoordinatorCalls.tryCommit(
-          coordinator, bundle.createHoldersRecord(List.of(receipt), List.of()));
-    } catch (IOException e) {
-      LOGGER
-          .atInfo()
-          .addKeyValue("bundle", bundle.getBundleId())
-          .addKeyValue("worker", action.target().getWorker())
-          .log("replication failed: {}", e.getMessage());
-      return false;
-    }
+  private CompletableFuture<Boolean> recordReceipt(BundleReference bundle, Incarnation receipt) {
+    // Its last audit may list the bundle as damaged.
+    auditor.requestAudit(receipt.getWorker());
+    return context.tryCommit(bundle.createHoldersRecord(List.of(receipt), List.of()));
   }
 }

@@ -19,17 +19,22 @@ public final class GarbagePlanner {
   /** Distinguishes the bundles of uploads from those of attempts, which begin with a run ID. */
   public static final String UPLOAD_ID_PREFIX = "upload-";
 
-  /** The time that a client has to turn an upload into a run or a restart. */
-  static final Duration UPLOAD_GRACE_PERIOD = Duration.ofMinutes(10);
-
+  private final Duration uploadGracePeriod;
   private final Set<String> runIds = new HashSet<>();
   private final Set<String> referencedUploads = new HashSet<>();
 
-  GarbagePlanner(List<RunHeader> runs) {
+  GarbagePlanner(List<RunHeader> runs, Duration uploadGracePeriod) {
+    this.uploadGracePeriod = uploadGracePeriod;
     for (RunHeader run : runs) {
       runIds.add(run.getId());
       run.getSourceBundlesList().forEach(saved -> referencedUploads.add(saved.getBundle().getId()));
     }
+  }
+
+  /** Returns the run ID in the ID of an attempt's bundle, and any other ID unchanged. */
+  static String getOwnerId(String bundleId) {
+    int separatorIndex = bundleId.indexOf('.');
+    return separatorIndex > 0 ? bundleId.substring(0, separatorIndex) : bundleId;
   }
 
   PinInventory selectGarbage(PinInventory inventory) {
@@ -42,10 +47,9 @@ public final class GarbagePlanner {
   private boolean isGarbage(PinStatus pin) {
     String bundleId = pin.getBundleId();
     if (bundleId.startsWith(UPLOAD_ID_PREFIX)) {
-      return !referencedUploads.contains(bundleId)
-          && pin.getAgeMs() > UPLOAD_GRACE_PERIOD.toMillis();
+      return !referencedUploads.contains(bundleId) && pin.getAgeMs() > uploadGracePeriod.toMillis();
     }
-    int separatorIndex = bundleId.indexOf('.');
-    return separatorIndex > 0 && !runIds.contains(bundleId.substring(0, separatorIndex));
+    String run = getOwnerId(bundleId);
+    return !run.equals(bundleId) && !runIds.contains(run);
   }
 }

@@ -1,62 +1,83 @@
 package dev.freezeframe.coordinator.storage.maintenance;
 
-import dev.freezeframe.artifact.store.ParallelTasks;
-import dev.freezeframe.artifact.transfer.StorageClient;
-import dev.freezeframe.coordinator.blocking.Futures;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
 import dev.freezeframe.coordinator.control.ClusterView;
-import dev.freezeframe.coordinator.control.CoordinatorService;
+import dev.freezeframe.coordinator.state.RunStates;
 import dev.freezeframe.protocol.Incarnation;
 import dev.freezeframe.protocol.PinInventory;
-import dev.freezeframe.protocol.RunHeader;
 import dev.freezeframe.protocol.WorkerAddress;
 import dev.freezeframe.protocol.WorkerDescriptor;
-import java.io.IOException;
 import java.time.Duration;
+import java.util.Collection;
 import java.util.Collections;
-import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
-import java.util.concurrent.ConcurrentHashMap;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
+import java.util.concurrent.CompletableFuture;
 
 /** Asks workers what they have pinned, remembers the answers, and has them unpin garbage. */
 final class PinAuditor {
-  private static final Logger LOGGER = LoggerFactory.getLogger(PinAuditor.class);
   private static final int MAX_CONCURRENT_CALLS = 8;
 
   /** Bounds how long one pass delays repair, and how many inventories are in memory. */
   private static final int MAX_WORKERS_PER_PASS = 128;
 
-  /** Finds abandoned uploads, and damage whose report was lost with a leader. */
-  private static final Duration MAX_SWEEP_INTERVAL = Duration.ofMinutes(10);
-
-  /** Limits the sweeps that deletions cause to 20 workers per second on average. */
+  /** Limits the sweeps that runs cause to 20 workers per second on average. */
   private static final Duration MIN_SWEEP_INTERVAL_PER_WORKER = Duration.ofMillis(50);
 
-  private final CoordinatorService coordinator;
-  private final StorageClient client;
-  private final Set<String> requestedWorkers;
-  private final Map<String, PinAudit> audits = new HashMap<>();
-  private final Set<String> runsSinceSweep = new HashSet<>();
-  private long lastSweepNanos = System.nanoTime();
+  /** Such a sweep only measures the use of the disks, so it can wait longer than a deletion's. */
+  private static final Duration MIN_SWEEP_INTERVAL_AFTER_FINISH = Duration.ofSeconds(10);
 
-  /** Any thread adds a worker to {@code requestedWorkers} to have it audited in the next pass. */
-  PinAuditor(CoordinatorService coordinator, StorageClient client, Set<String> requestedWorkers) {
-    this.coordinator = coordinator;
-    this.client = client;
-    this.requestedWorkers = requestedWorkers;
+  private final MaintenanceContext context;
+  private final MaintenanceSettings settings;
+  private final Set<String> requestedWorkers = new HashSet<>();
+  private final Map<String, PinAudit> audits = new LinkedHashMap<>();
+  private final DiskUsage diskUsage = new DiskUsage();
+  private final Set<String> runsSinceSweep = new HashSet<>();
+  private long lastSweepNanos;
+  private long finishedRunCountAtSweep;
+
+  PinAuditor(MaintenanceContext context, MaintenanceSettings settings) {
+    this.context = context;
+    this.settings = settings;
+    this.lastSweepNanos = context.thread().getNanoTime();
   }
 
   Map<String, PinAudit> getAudits() {
     return Collections.unmodifiableMap(audits);
   }
 
+  DiskUsage getDiskUsage() {
+    return diskUsage;
+  }
+
+  void requestAudit(String worker) {
+    requestedWorkers.add(worker);
+  }
+
   /** Returns whether an audit was an incarnation's first, or found damage. */
-  boolean auditWorkers(ClusterView cluster) throws InterruptedException {
+  CompletableFuture<Boolean> auditWorkers(ClusterView cluster) {
+    audits.keySet().retainAll(cluster.workers().keySet());
+    requestedWorkers.retainAll(cluster.workers().keySet());
+    diskUsage.retainWorkers(cluster.workers().keySet());
     requestSweepIfDue(cluster);
+    Map<WorkerAddress, PinInventory> inventories = new LinkedHashMap<>();
+    return MaintenanceContext.runAll(
+            selectDueWorkers(cluster),
+            MAX_CONCURRENT_CALLS,
+            worker -> fetchInventory(worker, inventories))
+        .thenCompose(
+            _ -> {
+              boolean hasFindings = recordAudits(inventories.values());
+              return collectGarbage(inventories).thenApply(_ -> hasFindings);
+            });
+  }
+
+  private List<WorkerAddress> selectDueWorkers(ClusterView cluster) {
     List<WorkerAddress> due =
         RepairPlanner.listReachableWorkers(cluster).stream()
             .filter(
@@ -65,18 +86,7 @@ final class PinAuditor {
                         || requestedWorkers.contains(worker.getAddress().getWorker()))
             .map(WorkerDescriptor::getAddress)
             .toList();
-    Map<WorkerAddress, PinInventory> inventories =
-        fetchInventories(client.sortByHealth(due).stream().limit(MAX_WORKERS_PER_PASS).toList());
-    boolean hasFindings = false;
-    for (PinInventory inventory : inventories.values()) {
-      PinAudit audit = PinAudit.fromInventory(inventory);
-      hasFindings |= !isAudited(audit.incarnation()) || !audit.damagedBundles().isEmpty();
-      audits.put(audit.incarnation().getWorker(), audit);
-    }
-    if (!inventories.isEmpty()) {
-      collectGarbage(inventories);
-    }
-    return hasFindings;
+    return context.ports().sortByHealth(due).stream().limit(MAX_WORKERS_PER_PASS).toList();
   }
 
   private boolean isAudited(Incarnation incarnation) {
@@ -85,61 +95,75 @@ final class PinAuditor {
   }
 
   private void requestSweepIfDue(ClusterView cluster) {
-    List<String> runIds = cluster.runs().stream().map(RunHeader::getId).toList();
-    runsSinceSweep.addAll(runIds);
-    boolean runDeleted = runsSinceSweep.size() > runIds.size();
-    Duration interval =
-        runDeleted
-            ? MIN_SWEEP_INTERVAL_PER_WORKER.multipliedBy(cluster.workers().size())
-            : MAX_SWEEP_INTERVAL;
-    if (System.nanoTime() - lastSweepNanos > interval.toNanos()) {
-      lastSweepNanos = System.nanoTime();
-      runsSinceSweep.retainAll(Set.copyOf(runIds));
+    long finishedRunCount = cluster.runs().stream().filter(RunStates::isFinished).count();
+    cluster.runs().forEach(run -> runsSinceSweep.add(run.getId()));
+    Duration minInterval = MIN_SWEEP_INTERVAL_PER_WORKER.multipliedBy(cluster.workers().size());
+    long nowNanos = context.thread().getNanoTime();
+    long elapsedNanos = nowNanos - lastSweepNanos;
+    boolean runsRequireSweep =
+        runsSinceSweep.size() > cluster.runs().size()
+            || (finishedRunCount != finishedRunCountAtSweep
+                && elapsedNanos > MIN_SWEEP_INTERVAL_AFTER_FINISH.toNanos());
+    if (elapsedNanos > (runsRequireSweep ? minInterval : settings.sweepInterval()).toNanos()) {
+      lastSweepNanos = nowNanos;
+      finishedRunCountAtSweep = finishedRunCount;
+      runsSinceSweep.clear();
+      cluster.runs().forEach(run -> runsSinceSweep.add(run.getId()));
       requestedWorkers.addAll(cluster.workers().keySet());
     }
   }
 
-  private Map<WorkerAddress, PinInventory> fetchInventories(List<WorkerAddress> workers)
-      throws InterruptedException {
-    Map<WorkerAddress, PinInventory> inventories = new ConcurrentHashMap<>();
-    ParallelTasks.runAll(
-        workers,
-        MAX_CONCURRENT_CALLS,
-        worker -> {
-          requestedWorkers.remove(worker.getWorker());
-          try {
-            inventories.put(worker, client.listPins(worker));
-          } catch (IOException e) {
-            repeatAudit(worker, e);
-          }
-        });
-    return inventories;
+  private CompletableFuture<?> fetchInventory(
+      WorkerAddress worker, Map<WorkerAddress, PinInventory> inventories) {
+    requestedWorkers.remove(worker.getWorker());
+    return callWorker(worker, "list pins", context.ports().listPins(worker))
+        .thenAccept(reply -> reply.ifPresent(inventory -> inventories.put(worker, inventory)));
   }
 
-  private void collectGarbage(Map<WorkerAddress, PinInventory> inventories)
-      throws InterruptedException {
-    Futures.await(coordinator.confirmLeadership());
-    GarbagePlanner planner = new GarbagePlanner(Futures.await(coordinator.getCluster()).runs());
-    ParallelTasks.runAll(
-        inventories.entrySet(),
-        MAX_CONCURRENT_CALLS,
-        inventory -> {
-          PinInventory garbage = planner.selectGarbage(inventory.getValue());
-          try {
-            if (garbage.getPinsCount() > 0) {
-              client.unpinBundles(inventory.getKey(), garbage);
-            }
-          } catch (IOException e) {
-            repeatAudit(inventory.getKey(), e);
-          }
-        });
+  private boolean recordAudits(Collection<PinInventory> inventories) {
+    boolean hasFindings = false;
+    for (PinInventory inventory : inventories) {
+      PinAudit audit = PinAudit.fromInventory(inventory);
+      hasFindings |= !isAudited(audit.incarnation()) || !audit.damagedBundles().isEmpty();
+      audits.put(audit.incarnation().getWorker(), audit);
+      diskUsage.recordInventory(inventory);
+    }
+    return hasFindings;
   }
 
-  private void repeatAudit(WorkerAddress worker, IOException failure) {
-    requestedWorkers.add(worker.getWorker());
-    LOGGER
-        .atInfo()
-        .addKeyValue("worker", worker.getWorker())
-        .log("the audit of pins failed: {}", failure.getMessage());
+  private CompletableFuture<?> collectGarbage(Map<WorkerAddress, PinInventory> inventories) {
+    if (inventories.isEmpty()) {
+      return completedFuture(true);
+    }
+    return context
+        .readClusterLinearizably()
+        .thenApply(cluster -> new GarbagePlanner(cluster.runs(), settings.uploadGracePeriod()))
+        .thenCompose(
+            planner ->
+                MaintenanceContext.runAll(
+                    inventories.entrySet(),
+                    MAX_CONCURRENT_CALLS,
+                    entry ->
+                        unpinBundles(entry.getKey(), planner.selectGarbage(entry.getValue()))));
+  }
+
+  private CompletableFuture<?> unpinBundles(WorkerAddress worker, PinInventory garbage) {
+    return garbage.getPinsCount() == 0
+        ? completedFuture(true)
+        : callWorker(worker, "unpin bundles", context.ports().unpinBundles(worker, garbage));
+  }
+
+  /** Repeats the audit in the next pass if the call fails. */
+  private <T> CompletableFuture<Optional<T>> callWorker(
+      WorkerAddress worker, String operation, CompletableFuture<T> call) {
+    return context
+        .awaitWorker(worker, operation, call)
+        .thenApply(
+            reply -> {
+              if (reply.isEmpty()) {
+                requestAudit(worker.getWorker());
+              }
+              return reply;
+            });
   }
 }

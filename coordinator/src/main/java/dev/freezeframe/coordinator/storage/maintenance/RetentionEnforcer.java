@@ -1,9 +1,8 @@
 package dev.freezeframe.coordinator.storage.maintenance;
 
-import dev.freezeframe.coordinator.blocking.Futures;
-import dev.freezeframe.coordinator.blocking.RunViews;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
 import dev.freezeframe.coordinator.control.ClusterView;
-import dev.freezeframe.coordinator.control.CoordinatorService;
 import dev.freezeframe.coordinator.state.RunStates;
 import dev.freezeframe.coordinator.state.RunView;
 import dev.freezeframe.protocol.Incarnation;
@@ -11,100 +10,167 @@ import dev.freezeframe.protocol.LogRecord;
 import dev.freezeframe.protocol.RunDeleted;
 import dev.freezeframe.protocol.RunHeader;
 import dev.freezeframe.transport.config.RetentionConfig;
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/**
- * Deletes the finished runs and removes the fenced workers that {@link RetentionPlanner} selects.
- */
+/** Measures the finished runs, and carries out what {@link RetentionPlanner} decides. */
 final class RetentionEnforcer {
   private static final Logger LOGGER = LoggerFactory.getLogger(RetentionEnforcer.class);
 
+  /** Makes the limit on memory also bound the number of runs, which every cluster view lists. */
+  private static final long MIN_RUN_BYTES = 32 << 10;
+
+  /** Parts of the capacity of all disks. The rest is for unfinished runs and sandboxes. */
+  private static final double TARGET_DISK_FRACTION = 0.4;
+
+  private static final double MAX_DISK_FRACTION = 0.8;
+
   /** A finished run grows only if a restart begins another epoch. */
-  private record Estimate(long epoch, long heapBytes) {}
+  private record Measurement(long epoch, long heapBytes, boolean holdsSandbox) {
+    Measurement(RunView run) {
+      this(
+          run.header().getEpoch(),
+          Math.max(MIN_RUN_BYTES, run.estimateHeapBytes()),
+          run.tasks().stream().anyMatch(task -> task.getCurrent().getSandboxRetained()));
+    }
+  }
 
-  private final CoordinatorService coordinator;
+  private final MaintenanceContext context;
+  private final PinAuditor auditor;
+  private final RetentionConfig config;
   private final RetentionPlanner planner;
-  private final Map<String, Estimate> estimates = new HashMap<>();
+  private Map<String, Measurement> measurements = new HashMap<>();
 
-  RetentionEnforcer(CoordinatorService coordinator, RetentionConfig config) {
-    this.coordinator = coordinator;
+  RetentionEnforcer(MaintenanceContext context, PinAuditor auditor, RetentionConfig config) {
+    this.context = context;
+    this.auditor = auditor;
+    this.config = config;
     this.planner = new RetentionPlanner(config);
   }
 
-  void enforceRetention(ClusterView cluster) throws InterruptedException {
-    for (String run :
-        planner.selectExpiredRuns(
-            cluster.runs(),
-            estimateHeapBytes(cluster),
-            System.currentTimeMillis(),
-            System.nanoTime())) {
-      deleteRun(run);
-    }
-    List<Incarnation> expiredWorkers =
-        planner.selectExpiredWorkers(cluster.workers().values(), System.nanoTime());
-    if (!expiredWorkers.isEmpty()) {
-      Set<String> holders = listHolders();
-      for (Incarnation worker : expiredWorkers) {
-        // Repair keeps a fenced holder recorded for as long as its copy may be needed.
-        if (!holders.contains(worker.getWorker())) {
-          removeWorker(worker);
-        }
+  CompletableFuture<?> enforceRetention(ClusterView cluster) {
+    return measureRuns(cluster.runs())
+        .thenApply(_ -> planRetention(cluster.runs()))
+        .thenCompose(
+            plan ->
+                context
+                    .restrictSubmissions(plan.refusals())
+                    .thenCompose(
+                        _ -> MaintenanceContext.runAll(plan.expiredRuns(), 1, this::deleteRun)))
+        .thenCompose(_ -> removeExpiredWorkers(cluster));
+  }
+
+  private CompletableFuture<?> measureRuns(List<RunHeader> runs) {
+    Map<String, Measurement> previous = measurements;
+    measurements = new HashMap<>();
+    List<RunHeader> unmeasured = new ArrayList<>();
+    for (RunHeader run : runs.stream().filter(RunStates::isFinished).toList()) {
+      Measurement measurement = previous.get(run.getId());
+      if (measurement != null && measurement.epoch() == run.getEpoch()) {
+        measurements.put(run.getId(), measurement);
+      } else {
+        unmeasured.add(run);
       }
     }
+    return context
+        .readRuns(unmeasured)
+        .thenAccept(
+            views ->
+                views.stream()
+                    .filter(run -> RunStates.isFinished(run.header()))
+                    .forEach(run -> measurements.put(run.header().getId(), new Measurement(run))));
   }
 
-  private Map<String, Long> estimateHeapBytes(ClusterView cluster) throws InterruptedException {
-    Map<String, Long> heapBytes = new HashMap<>();
-    for (RunHeader run : cluster.runs().stream().filter(RunStates::isFinished).toList()) {
-      Estimate estimate = estimates.get(run.getId());
-      if (estimate == null || estimate.epoch() != run.getEpoch()) {
-        estimate =
-            new Estimate(
-                run.getEpoch(),
-                RunViews.readRuns(coordinator, List.of(run)).stream()
-                    .mapToLong(RunView::estimateHeapBytes)
-                    .sum());
-        estimates.put(run.getId(), estimate);
-      }
-      heapBytes.put(run.getId(), estimate.heapBytes());
-    }
-    estimates.keySet().retainAll(heapBytes.keySet());
-    return heapBytes;
+  private RetentionPlanner.Plan planRetention(List<RunHeader> runs) {
+    Map<String, Long> heapBytesByRun = new HashMap<>();
+    Set<String> heldRuns = new HashSet<>();
+    measurements.forEach(
+        (run, measurement) -> {
+          heapBytesByRun.put(run, measurement.heapBytes());
+          if (measurement.holdsSandbox()) {
+            heldRuns.add(run);
+          }
+        });
+    DiskUsage disks = auditor.getDiskUsage();
+    List<RetentionBudget> budgets =
+        List.of(
+            new RetentionBudget(
+                "coordinator memory",
+                config.targetMemoryBytes(),
+                config.maxMemoryBytes(),
+                heapBytesByRun),
+            new RetentionBudget(
+                "the workers' disks",
+                (long) (TARGET_DISK_FRACTION * disks.getCapacityBytes()),
+                (long) (MAX_DISK_FRACTION * disks.getCapacityBytes()),
+                disks.computeBytesByRun(runs)));
+    return planner.planRetention(
+        runs, heldRuns, budgets, context.ports().getWallTimeMs(), context.thread().getNanoTime());
   }
 
-  private Set<String> listHolders() throws InterruptedException {
-    return RunViews.readRuns(coordinator, Futures.await(coordinator.getCluster()).runs()).stream()
-        .flatMap(run -> BundleReference.listBundles(run, _ -> true).stream())
-        .flatMap(bundle -> bundle.saved().getHoldersList().stream())
-        .map(Incarnation::getWorker)
-        .collect(Collectors.toSet());
-  }
-
-  private void deleteRun(String run) throws InterruptedException {
-    if (CoordinatorCalls.tryCommit(
-        coordinator,
+  private CompletableFuture<?> deleteRun(RunHeader run) {
+    return commitAndLog(
         LogRecord.newBuilder()
-            .setRun(run)
-            .setRunDeleted(RunDeleted.getDefaultInstance())
-            .build())) {
-      LOGGER.atInfo().addKeyValue("run", run).log("deleted a run that is past its retention");
-    }
+            .setRun(run.getId())
+            .setRunDeleted(RunDeleted.newBuilder().setExpectedEpoch(run.getEpoch())),
+        "run",
+        run.getId());
   }
 
-  private void removeWorker(Incarnation worker) throws InterruptedException {
-    if (CoordinatorCalls.tryCommit(
-        coordinator, LogRecord.newBuilder().setWorkerRemoved(worker).build())) {
-
-      LOGGER
-          .atInfo()
-          .addKeyValue("worker", worker.getWorker())
-          .log("removed a fenced worker that is past its retention");
+  private CompletableFuture<?> removeExpiredWorkers(ClusterView cluster) {
+    List<Incarnation> expired =
+        planner.selectExpiredWorkers(cluster.workers().values(), context.thread().getNanoTime());
+    if (expired.isEmpty()) {
+      return completedFuture(true);
     }
+    // Repair keeps a fenced holder recorded for as long as its copy may be needed.
+    return listHolders()
+        .thenCompose(
+            holders ->
+                MaintenanceContext.runAll(
+                    expired.stream()
+                        .filter(worker -> !holders.contains(worker.getWorker()))
+                        .toList(),
+                    1,
+                    worker ->
+                        commitAndLog(
+                            LogRecord.newBuilder().setWorkerRemoved(worker),
+                            "worker",
+                            worker.getWorker())));
+  }
+
+  private CompletableFuture<Set<String>> listHolders() {
+    return context
+        .readCluster()
+        .thenCompose(cluster -> context.readRuns(cluster.runs()))
+        .thenApply(
+            runs ->
+                runs.stream()
+                    .flatMap(run -> BundleReference.listBundles(run, _ -> true).stream())
+                    .flatMap(bundle -> bundle.saved().getHoldersList().stream())
+                    .map(Incarnation::getWorker)
+                    .collect(Collectors.toSet()));
+  }
+
+  private CompletableFuture<?> commitAndLog(LogRecord.Builder record, String kind, String id) {
+    return context
+        .tryCommit(record)
+        .thenAccept(
+            committed -> {
+              if (committed) {
+                LOGGER
+                    .atInfo()
+                    .addKeyValue(kind, id)
+                    .log("deleted a {} that is past its retention", kind);
+              }
+            });
   }
 }

@@ -1,83 +1,96 @@
 package dev.freezeframe.coordinator.storage.maintenance;
 
-import dev.freezeframe.artifact.transfer.StorageClient;
-import dev.freezeframe.coordinator.blocking.Futures;
 import dev.freezeframe.coordinator.control.ClusterView;
 import dev.freezeframe.coordinator.control.CoordinatorService;
 import dev.freezeframe.coordinator.state.RefusalException;
-import dev.freezeframe.transport.BackgroundLoop;
-import dev.freezeframe.transport.config.CoordinatorConfig;
-import dev.freezeframe.transport.config.RetentionConfig;
+import dev.freezeframe.protocol.ControlThread;
 import java.time.Duration;
-import java.util.Set;
-import java.util.concurrent.ConcurrentHashMap;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 
-/** Runs retention, audits and repair in passes, for as long as this replica leads. */
-public final class StorageMaintenance implements AutoCloseable {
-  private static final Logger LOGGER = LoggerFactory.getLogger(StorageMaintenance.class);
+/**
+ * Runs retention, audits and repair in passes, for as long as this replica leads. All of it runs on
+ * one thread and never blocks, so the simulator runs the same classes.
+ */
+public final class StorageMaintenance {
   private static final Duration PASS_INTERVAL = Duration.ofSeconds(1);
+  private static final Duration PASS_INTERVAL_AFTER_PROGRESS = Duration.ofMillis(50);
 
-  private final CoordinatorService coordinator;
-  private final StorageClient client;
-  private final Duration lossGracePeriod;
-  private final RetentionConfig retentionConfig;
-  private final Set<String> workersToAudit = ConcurrentHashMap.newKeySet();
+  private final MaintenanceContext context;
+  private final MaintenanceSettings settings;
+  private Services services;
 
-  /** A platform thread, because scanning large runs would occupy a carrier of virtual threads. */
-  private final BackgroundLoop loop =
-      new BackgroundLoop(
-          Thread.ofPlatform().name("storage-maintenance").daemon(), this::runIfLeader);
-
-  private StorageMaintenance(
-      CoordinatorService coordinator, StorageClient client, CoordinatorConfig config) {
-    this.coordinator = coordinator;
-    this.client = client;
-    this.lossGracePeriod = config.cluster().timeouts().artifactLossGrace();
-    this.retentionConfig = config.retention();
+  /** Audits and grace periods start afresh whenever this replica begins to lead. */
+  private record Services(
+      PinAuditor auditor, BundleRepairer repairer, RetentionEnforcer retention) {
+    static Services create(MaintenanceContext context, MaintenanceSettings settings) {
+      var auditor = new PinAuditor(context, settings);
+      return new Services(
+          auditor,
+          new BundleRepairer(context, auditor, settings.lossGracePeriod()),
+          new RetentionEnforcer(context, auditor, settings.retention()));
+    }
   }
 
-  public static StorageMaintenance start(
-      CoordinatorService coordinator, StorageClient client, CoordinatorConfig config) {
-    StorageMaintenance maintenance = new StorageMaintenance(coordinator, client, config);
-    maintenance.loop.start();
-    return maintenance;
+  /**
+   * {@code thread} should not be the coordinator's control thread, since a pass scans whole runs.
+   */
+  public StorageMaintenance(
+      CoordinatorService coordinator,
+      MaintenanceSettings settings,
+      ControlThread thread,
+      MaintenancePorts ports) {
+    this.context = new MaintenanceContext(coordinator, ports, thread);
+    this.settings = settings;
+    this.services = Services.create(context, settings);
   }
 
+  /** Retention has passes of its own, so that a long transfer does not delay it. */
+  public void start() {
+    schedulePass(PASS_INTERVAL, this::runRetentionPass);
+    schedulePass(PASS_INTERVAL, this::runRepairPass);
+  }
+
+  /** Thread-safe. */
   public void requestAudit(String worker) {
-    workersToAudit.add(worker);
+    context.thread().execute(() -> services.auditor().requestAudit(worker));
   }
 
-  @Override
-  public void close() {
-    loop.close();
+  private CompletableFuture<Duration> runRetentionPass(ClusterView cluster) {
+    return services.retention().enforceRetention(cluster).thenApply(_ -> PASS_INTERVAL);
   }
 
-  private void runIfLeader() throws InterruptedException {
-    Thread.sleep(PASS_INTERVAL);
-    try {
-      runWhileLeader();
-    } catch (RefusalException _) {
-      // This replica does not lead. Audits and grace periods start afresh when it does.
-    } catch (RuntimeException e) {
-      LOGGER.atError().setCause(e).log("storage maintenance failed and starts again");
+  private CompletableFuture<Duration> runRepairPass(ClusterView cluster) {
+    return services
+        .auditor()
+        .auditWorkers(cluster)
+        .thenCompose(hasFindings -> services.repairer().repairBundles(cluster, hasFindings))
+        .thenApply(progressed -> progressed ? PASS_INTERVAL_AFTER_PROGRESS : PASS_INTERVAL);
+  }
+
+  /** Repeats {@code pass}, each time after the delay that it returns. */
+  private void schedulePass(
+      Duration delay, Function<ClusterView, CompletableFuture<Duration>> pass) {
+    context
+        .thread()
+        .schedule(
+            delay,
+            () -> {
+              var _ =
+                  context
+                      .readCluster()
+                      .thenCompose(pass)
+                      .exceptionally(this::handleFailure)
+                      .thenAccept(nextDelay -> schedulePass(nextDelay, pass));
+            });
+  }
+
+  private Duration handleFailure(Throwable failure) {
+    Throwable cause = MaintenanceContext.unwrapFailure(failure);
+    if (!(cause instanceof RefusalException)) {
+      context.ports().reportFailure(cause);
     }
-  }
-
-  private void runWhileLeader() throws InterruptedException {
-    RetentionEnforcer retention = new RetentionEnforcer(coordinator, retentionConfig);
-    PinAuditor auditor = new PinAuditor(coordinator, client, workersToAudit);
-    BundleRepairer repairer =
-        new BundleRepairer(coordinator, client, lossGracePeriod, this::requestAudit);
-    while (true) {
-      ClusterView cluster = Futures.await(coordinator.getCluster());
-      retention.enforceRetention(cluster);
-      if (auditor.auditWorkers(cluster)) {
-        repairer.forgetHealthyRuns();
-      }
-      boolean progressed = repairer.repairBundles(cluster, auditor.getAudits());
-      Thread.sleep(progressed ? PASS_INTERVAL.dividedBy(20) : PASS_INTERVAL);
-    }
+    services = Services.create(context, settings);
+    return PASS_INTERVAL;
   }
 }

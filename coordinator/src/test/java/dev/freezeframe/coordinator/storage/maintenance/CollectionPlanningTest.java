@@ -2,6 +2,7 @@ package dev.freezeframe.coordinator.storage.maintenance;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.freezeframe.coordinator.control.SubmissionRefusals;
 import dev.freezeframe.protocol.Bundle;
 import dev.freezeframe.protocol.PinInventory;
 import dev.freezeframe.protocol.PinStatus;
@@ -9,18 +10,28 @@ import dev.freezeframe.protocol.RunHeader;
 import dev.freezeframe.protocol.SavedBundle;
 import dev.freezeframe.transport.config.RetentionConfig;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Random;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class CollectionPlanningTest {
   private static final Duration MAX_AGE = Duration.ofDays(1);
   private static final long HOUR_NANOS = Duration.ofHours(1).toNanos();
-  private static final Duration EXPIRED_AGE = GarbagePlanner.UPLOAD_GRACE_PERIOD.plusSeconds(1);
+  private static final Duration UPLOAD_GRACE_PERIOD = Duration.ofMinutes(10);
+  private static final Duration EXPIRED_AGE = UPLOAD_GRACE_PERIOD.plusSeconds(1);
+  private static final long TARGET_BYTES = 100;
+  private static final long MAX_BYTES = 300;
 
-  private final RetentionPlanner retention =
-      new RetentionPlanner(new RetentionConfig(MAX_AGE, 2, /* maxMemoryBytes= */ 100, MAX_AGE));
+  private RetentionPlanner retention = createPlanner(2);
+  private final List<RunHeader> userRuns = new ArrayList<>();
+  private final Map<String, Long> userRunSizes = new HashMap<>();
+  private final Set<String> heldRuns = new HashSet<>();
 
   @Test
   void collectsOnlyDeletedRunsAndAbandonedUploads() {
@@ -38,7 +49,8 @@ class CollectionPlanningTest {
                 inventory.addPins(
                     PinStatus.newBuilder().setBundleId(id).setAgeMs(EXPIRED_AGE.toMillis())));
 
-    PinInventory garbage = new GarbagePlanner(List.of(run)).selectGarbage(inventory.build());
+    PinInventory garbage =
+        new GarbagePlanner(List.of(run), UPLOAD_GRACE_PERIOD).selectGarbage(inventory.build());
 
     assertThat(garbage.getPinsList())
         .map(PinStatus::getBundleId)
@@ -54,7 +66,7 @@ class CollectionPlanningTest {
             createRun("first", RunHeader.State.SUCCEEDED, 1),
             createRun("second", RunHeader.State.CANCELLED, 2));
 
-    assertThat(retention.selectExpiredRuns(runs, Map.of(), 4, 0)).containsExactly("first");
+    assertThat(selectExpiredRuns(runs, Map.of(), 4, 0)).containsExactly("first");
   }
 
   @Test
@@ -65,12 +77,10 @@ class CollectionPlanningTest {
             createRun("finished", RunHeader.State.SUCCEEDED, 0));
     long lateMs = 2 * MAX_AGE.toMillis();
 
-    assertThat(retention.selectExpiredRuns(runs, Map.of(), lateMs, 0)).isEmpty();
-    assertThat(retention.selectExpiredRuns(runs, Map.of(), 1, Duration.ofMinutes(5).toNanos()))
-        .isEmpty();
-    assertThat(retention.selectExpiredRuns(runs, Map.of(), lateMs, Duration.ofHours(2).toNanos()))
-        .isEmpty();
-    assertThat(retention.selectExpiredRuns(runs, Map.of(), lateMs, Duration.ofHours(4).toNanos()))
+    assertThat(selectExpiredRuns(runs, Map.of(), lateMs, 0)).isEmpty();
+    assertThat(selectExpiredRuns(runs, Map.of(), 1, Duration.ofMinutes(5).toNanos())).isEmpty();
+    assertThat(selectExpiredRuns(runs, Map.of(), lateMs, Duration.ofHours(2).toNanos())).isEmpty();
+    assertThat(selectExpiredRuns(runs, Map.of(), lateMs, Duration.ofHours(4).toNanos()))
         .containsExactly("finished");
   }
 
@@ -83,12 +93,9 @@ class CollectionPlanningTest {
     Map<String, Long> largeSizes = Map.of("older", 1L, "newest", 200L);
     long lateMs = Duration.ofHours(1).toMillis();
 
-    assertThat(retention.selectExpiredRuns(runs, largeSizes, 2, 0)).isEmpty();
-    assertThat(retention.selectExpiredRuns(runs, largeSizes, lateMs, HOUR_NANOS))
-        .containsExactly("older");
-    assertThat(
-            retention.selectExpiredRuns(
-                runs, Map.of("older", 50L, "newest", 50L), lateMs, HOUR_NANOS))
+    assertThat(selectExpiredRuns(runs, largeSizes, 2, 0)).isEmpty();
+    assertThat(selectExpiredRuns(runs, largeSizes, lateMs, HOUR_NANOS)).containsExactly("older");
+    assertThat(selectExpiredRuns(runs, Map.of("older", 50L, "newest", 50L), lateMs, HOUR_NANOS))
         .isEmpty();
   }
 
@@ -101,10 +108,10 @@ class CollectionPlanningTest {
     Map<String, Long> sizes = Map.of("older", 200L, "newest", 200L);
     long steppedMs = Duration.ofHours(1).toMillis();
 
-    assertThat(retention.selectExpiredRuns(runs, sizes, steppedMs, 0)).isEmpty();
-    assertThat(retention.selectExpiredRuns(runs, sizes, steppedMs, Duration.ofMinutes(2).toNanos()))
+    assertThat(selectExpiredRuns(runs, sizes, steppedMs, 0)).isEmpty();
+    assertThat(selectExpiredRuns(runs, sizes, steppedMs, Duration.ofMinutes(2).toNanos()))
         .isEmpty();
-    assertThat(retention.selectExpiredRuns(runs, sizes, steppedMs, Duration.ofMinutes(3).toNanos()))
+    assertThat(selectExpiredRuns(runs, sizes, steppedMs, Duration.ofMinutes(3).toNanos()))
         .containsExactly("older");
   }
 
@@ -112,14 +119,14 @@ class CollectionPlanningTest {
   void restartsTheDownloadTimeOfARunThatFinishesAgainBetweenTwoPasses() {
     RunHeader restarted = createRun("restarted", RunHeader.State.FAILED, 0);
     Map<String, Long> sizes = Map.of("restarted", 200L, "newest", 200L);
-    assertThat(retention.selectExpiredRuns(List.of(restarted), sizes, 0, 0)).isEmpty();
+    assertThat(selectExpiredRuns(List.of(restarted), sizes, 0, 0)).isEmpty();
 
     List<RunHeader> runs =
         List.of(
             restarted.toBuilder().setEpoch(2).build(),
             createRun("newest", RunHeader.State.SUCCEEDED, 1));
 
-    assertThat(retention.selectExpiredRuns(runs, sizes, Duration.ofHours(1).toMillis(), HOUR_NANOS))
+    assertThat(selectExpiredRuns(runs, sizes, Duration.ofHours(1).toMillis(), HOUR_NANOS))
         .isEmpty();
   }
 
@@ -128,10 +135,132 @@ class CollectionPlanningTest {
     RunHeader first = createRun("first", RunHeader.State.SUCCEEDED, 1000);
     RunHeader second = createRun("second", RunHeader.State.SUCCEEDED, 1001);
     RunHeader last = createRun("last", RunHeader.State.SUCCEEDED, 0);
-    assertThat(retention.selectExpiredRuns(List.of(first, second), Map.of(), 1002, 0)).isEmpty();
+    assertThat(selectExpiredRuns(List.of(first, second), Map.of(), 1002, 0)).isEmpty();
 
-    assertThat(retention.selectExpiredRuns(List.of(first, second, last), Map.of(), 1, 1))
+    assertThat(selectExpiredRuns(List.of(first, second, last), Map.of(), 1, 1))
         .containsExactly("first");
+  }
+
+  @Test
+  void countsTheRunsOfEachUserSeparatelyAndKeepsHeldSandboxes() {
+    addRuns("alice", 1, 0);
+    addRuns("bob", 4, 0);
+    heldRuns.add("bob-1");
+
+    assertThat(planAfterDownloadTime().expiredRuns())
+        .map(RunHeader::getId)
+        .containsExactly("bob-2");
+  }
+
+  @Test
+  void laterRunsOfAnotherUserDeleteNothingEvenBeyondAnEqualShare() {
+    retention = createPlanner(Integer.MAX_VALUE);
+    addRuns("alice", 3, 30);
+    addRuns("bob", 20, 10);
+
+    RetentionPlanner.Plan plan = planAfterDownloadTime();
+
+    assertThat(plan.expiredRuns()).hasSize(15).allMatch(run -> run.getSubmittedBy().equals("bob"));
+    assertThat(plan.refusals()).isEqualTo(SubmissionRefusals.NONE);
+  }
+
+  @Test
+  void earlierRunsOfAnotherUserLeaveAnEqualShare() {
+    retention = createPlanner(Integer.MAX_VALUE);
+    addRuns("bob", 10, 10);
+    addRuns("alice", 6, 10);
+
+    assertThat(planAfterDownloadTime().expiredRuns())
+        .map(RunHeader::getId)
+        .containsExactly("alice-10");
+  }
+
+  @Test
+  void refusesOnlyTheUserWhoseRecentRunsExceedTheTarget() {
+    retention = createPlanner(Integer.MAX_VALUE);
+    addRuns("alice", 2, 10);
+    addRuns("bob", 12, 10);
+
+    RetentionPlanner.Plan plan = planRetention(userRuns, userRunSizes, 0, 0);
+
+    assertThat(plan.expiredRuns()).isEmpty();
+    assertThat(plan.refusals().findReason("alice")).isEmpty();
+    assertThat(plan.refusals().findReason("bob").orElseThrow())
+        .startsWith(
+            "the finished runs of user bob take 120 bytes of memory, which exceeds the limit of 100");
+  }
+
+  @Test
+  void refusesEverybodyInsteadOfDeletingHeldSandboxesAndNewestRuns() {
+    addRuns("alice", 2, 100);
+    addRuns("bob", 1, 101);
+    heldRuns.add("alice-0");
+
+    RetentionPlanner.Plan plan = planAfterDownloadTime();
+
+    assertThat(plan.expiredRuns()).isEmpty();
+    assertThat(plan.refusals().findReason("carol").orElseThrow())
+        .contains("all users take 301 bytes");
+  }
+
+  @Test
+  void fourHundredUsersStayWithinTheMaximumWithoutARefusal() {
+    retention = createPlanner(Integer.MAX_VALUE);
+    Random random = new Random(1);
+    Map<String, Long> sizes = new HashMap<>();
+    var budget = new RetentionBudget("memory", 100_000, 200_000, sizes);
+    for (int hour = 0; hour < 40; hour++) {
+      for (int index = 0; index < 400; index++) {
+        String id = hour + "-" + index;
+        sizes.put(id, random.nextInt(100) == 0 ? 1000 : random.nextLong(1, 40));
+        userRuns.add(
+            createRun(id, RunHeader.State.SUCCEEDED, 0).toBuilder()
+                .setSubmittedBy("user-" + random.nextInt(400))
+                .build());
+      }
+
+      RetentionPlanner.Plan plan =
+          retention.planRetention(userRuns, Set.of(), List.of(budget), 0, hour * HOUR_NANOS);
+
+      assertThat(plan.refusals()).isEqualTo(SubmissionRefusals.NONE);
+      userRuns.removeAll(new HashSet<>(plan.expiredRuns()));
+    }
+    assertThat(userRuns.stream().mapToLong(run -> sizes.getOrDefault(run.getId(), 0L)).sum())
+        .isBetween(90_000L, 150_000L);
+  }
+
+  /** The ID of each run is its user's name and its index among all runs. */
+  private void addRuns(String user, int runCount, long sizeBytes) {
+    for (int count = 0; count < runCount; count++) {
+      String id = user + "-" + userRuns.size();
+      userRunSizes.put(id, sizeBytes);
+      userRuns.add(
+          createRun(id, RunHeader.State.FAILED, userRuns.size()).toBuilder()
+              .setSubmittedBy(user)
+              .build());
+    }
+  }
+
+  private RetentionPlanner.Plan planAfterDownloadTime() {
+    planRetention(userRuns, userRunSizes, 0, 0);
+    return planRetention(userRuns, userRunSizes, 0, HOUR_NANOS);
+  }
+
+  private List<String> selectExpiredRuns(
+      List<RunHeader> runs, Map<String, Long> sizes, long wallTimeMs, long nowNanos) {
+    return planRetention(runs, sizes, wallTimeMs, nowNanos).expiredRuns().stream()
+        .map(RunHeader::getId)
+        .toList();
+  }
+
+  private RetentionPlanner.Plan planRetention(
+      List<RunHeader> runs, Map<String, Long> sizes, long wallTimeMs, long nowNanos) {
+    var budget = new RetentionBudget("memory", TARGET_BYTES, MAX_BYTES, sizes);
+    return retention.planRetention(runs, heldRuns, List.of(budget), wallTimeMs, nowNanos);
+  }
+
+  private static RetentionPlanner createPlanner(int maxRunCount) {
+    return new RetentionPlanner(new RetentionConfig(MAX_AGE, maxRunCount, TARGET_BYTES, MAX_AGE));
   }
 
   private static RunHeader createRun(String id, RunHeader.State state, long transitionTimeMs) {

@@ -1,0 +1,30 @@
+package dev.freezeframe.coordinator.storage.maintenance;
+
+import dev.freezeframe.protocol.Bundle;
+import dev.freezeframe.protocol.Incarnation;
+import dev.freezeframe.protocol.PinInventory;
+import dev.freezeframe.protocol.WorkerAddress;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * The effects of {@link StorageMaintenance} outside the coordinator. No method blocks. A future
+ * completes on any thread, and fails if the worker refuses or does not answer in time.
+ */
+public interface MaintenancePorts {
+  CompletableFuture<PinInventory> listPins(WorkerAddress worker);
+
+  CompletableFuture<?> unpinBundles(WorkerAddress worker, PinInventory garbage);
+
+  /** Makes {@code target} pin the bundle, fetching what it lacks, and returns its receipt. */
+  CompletableFuture<Incarnation> replicateBundle(
+      WorkerAddress target, Bundle bundle, List<WorkerAddress> sources);
+
+  /** Returns {@code workers} in their order, except that those that recently failed come last. */
+  List<WorkerAddress> sortByHealth(List<WorkerAddress> workers);
+
+  long getWallTimeMs();
+
+  /** Reports an unexpected exception, after which maintenance starts again. */
+  void reportFailure(Throwable failure);
+}
