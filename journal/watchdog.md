@@ -76,6 +76,10 @@ Trials out of 40 in which a stopped loop with `trap '' HUP` made an iteration af
 that session. A signal cannot be made to depend on the session, and `exec timeout` is the more common command. Covering every group would
 take a socket pair per group at each stop, closed children first, and the kernel promises no order for that.
 
+That row was later fixed for namespaces. A stopped shell cannot change its session, so after each stop the worker asks for it, and the parent
+thread disarms the second pair of a session leader. The loop then ran in 0 of 80 trials, against 2 of 80 before on the same, less loaded
+machine.
+
 The worker's own kill had the same flaw for that last command, because it killed the shell first: the loop ran in 2 of 100 trials with
 namespaces and 43 without. It now kills only PID 1, or else the groups children first.
 

@@ -1,0 +1,25 @@
+# When a task ends
+
+The worker killed what remained at the shell's exit. `seq 300000 | tee >(sort -n > out)` therefore succeeded with a truncated output, whereas
+Ninja waits until its pipe is closed.
+
+These options were rejected by reasoning, not measured.
+
+- A pipe for the log gives the end of the stream for free, and would keep `>/dev/stderr` from truncating the log. But the worker would copy every
+  byte, a frozen task's log would grow until the pipe is drained, and thousands of pipes exceed `pipe-user-pages-soft`.
+- A lock on the log's open file description misses a process that has reopened `/dev/stderr`, and blocks one that locks its output.
+- Searching `/proc/PID/fd` alone can miss a process that forks and exits. The kernel refuses a read lease on a file that anyone has open for
+  writing, which is atomic. The search remains for outputs, since a lease would not name the writer.
+- Waiting for every process never ends for a daemon.
+- Ending every task whose processes are idle would truncate the output of `(sleep 60; echo >>out) &`.
+- Keeping the shell as a zombie until the end would have been simpler, but `tail --pid=$$` would wait for it forever.
+
+Chosen: the [four steps](../docs/internals/task-processes.md#the-end-of-a-task). A shell that leaves nothing behind costs one read of a
+`children` file.
+
+`server & run-tests` used to succeed, and under Ninja's rule alone it would never end. Its clients are gone once the shell has exited, so a job
+that listens on a socket and stays idle is ended. This is a heuristic: it misjudges a job that listens, idles for 5 s with no output open, and
+only then changes an output. Other jobs, such as `tail -f log &`, are awaited and named in the log.
+
+The last inspection happens under a stop. Otherwise a daemon could open its output between the inspection and the kill, and an empty file
+would be saved.
