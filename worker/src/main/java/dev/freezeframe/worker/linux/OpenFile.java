@@ -3,9 +3,8 @@ package dev.freezeframe.worker.linux;
 import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
 
 import java.io.IOException;
-import java.nio.file.AccessDeniedException;
+import java.nio.file.FileSystemException;
 import java.nio.file.Files;
-import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.attribute.BasicFileAttributes;
 import java.nio.file.attribute.PosixFilePermission;
@@ -45,8 +44,8 @@ public record OpenFile(Path path, Object fileKey, boolean writable) {
                 && Files.getPosixFilePermissions(link, NOFOLLOW_LINKS)
                     .contains(PosixFilePermission.OWNER_WRITE);
         files.add(new OpenFile(Files.readSymbolicLink(link), attributes.fileKey(), writable));
-      } catch (NoSuchFileException | AccessDeniedException _) {
-        // The descriptor has been closed, or the process has exited.
+      } catch (FileSystemException _) {
+        // The descriptor has been closed, the process has exited, or the file is stale.
       }
     }
     return files;
