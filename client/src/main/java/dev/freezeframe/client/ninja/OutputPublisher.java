@@ -99,7 +99,7 @@ final class OutputPublisher {
    * Moves the times that a worker's clock has put in the future to the present, in the same order.
    * To {@code make}, such a file would look up to date even after an edit of its source.
    */
-  static List<FileEntry> clampTimes(List<FileEntry> outputs) {
+  private static List<FileEntry> clampTimes(List<FileEntry> outputs) {
     long nowNanos = FileMetadata.getCurrentTimeNanos();
     List<Long> futureTimes =
         outputs.stream()

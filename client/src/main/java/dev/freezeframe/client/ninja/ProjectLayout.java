@@ -56,6 +56,25 @@ record ProjectLayout(Path buildDirectory, Path directory, boolean isWorkTree) {
     return new ProjectLayout(buildDirectory, workTree.orElse(start), workTree.isPresent());
   }
 
+  /**
+   * Returns the real path of the Git directory of a linked work tree or a submodule, in which
+   * {@code .git} is a file. See gitrepository-layout(5).
+   */
+  static Optional<Path> findExternalRepository(Path workTree) throws IOException {
+    Path link = workTree.resolve(".git");
+    if (!Files.isRegularFile(link)) {
+      return Optional.empty();
+    }
+    Path repository = workTree.resolve(Files.readString(link).replaceFirst("^gitdir:", "").strip());
+    Path commonLink = repository.resolve("commondir");
+    if (Files.isRegularFile(commonLink)) {
+      repository = repository.resolve(Files.readString(commonLink).strip());
+    }
+    return Files.isRegularFile(repository.resolve("HEAD"))
+        ? Optional.of(repository.toRealPath())
+        : Optional.empty();
+  }
+
   /** Returns the real paths of the files and directories near the project that the edges use. */
   Set<Path> listExternalPaths(BuildGraph graph) throws IOException {
     Set<Path> paths = new HashSet<>();

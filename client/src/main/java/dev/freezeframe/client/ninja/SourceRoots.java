@@ -91,8 +91,12 @@ record SourceRoots(List<Path> uploadedPaths, List<Path> roots) {
     return directory.toRealPath();
   }
 
-  private static SourceRoots combinePaths(List<Path> paths) {
-    List<Path> uploadedPaths = removeNestedPaths(paths);
+  private static SourceRoots combinePaths(List<Path> paths) throws IOException {
+    List<Path> withRepositories = new ArrayList<>(paths);
+    for (Path path : paths) {
+      ProjectLayout.findExternalRepository(path).ifPresent(withRepositories::add);
+    }
+    List<Path> uploadedPaths = removeNestedPaths(withRepositories);
     return new SourceRoots(
         uploadedPaths,
         removeNestedPaths(

@@ -1,6 +1,7 @@
 package dev.freezeframe.worker.overlay;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import java.io.IOException;
 import java.nio.file.Files;
@@ -29,6 +30,21 @@ class ScratchDirectoriesTest {
     assertThat(pool.acquireTree(SUBDIRECTORIES).root()).isEqualTo(first.root());
     assertThat(first.root().resolve("upper/objects")).isEmptyDirectory();
     assertThat(pool.acquireTree(SUBDIRECTORIES).root()).isNotEqualTo(first.root());
+  }
+
+  @Test
+  void discardsATreeWhoseDirectoryHasGainedAnExtendedAttribute() throws IOException {
+    assumeTrue(Files.getFileStore(directory).supportsFileAttributeView("user"));
+    ScratchDirectories pool = new ScratchDirectories(directory.resolve("pool"));
+    ScratchDirectories.Tree tree = pool.acquireTree(SUBDIRECTORIES);
+    Files.setAttribute(tree.root().resolve("upper"), "user:overlay.impure", new byte[] {'y'});
+    pool.releaseTree(tree);
+    assertThat(pool.acquireTree(SUBDIRECTORIES).root()).isEqualTo(tree.root());
+
+    Files.setAttribute(tree.root().resolve("upper"), "user:comment", new byte[] {'y'});
+    pool.releaseTree(tree);
+
+    assertThat(tree.root()).doesNotExist();
   }
 
   @Test
