@@ -82,6 +82,34 @@ class LinkedInputsIT {
     assertThat(probe.listStartedAttempts("consumer")).containsExactly(1, 2);
   }
 
+  @Test
+  void anOutputCanBeARenamedDirectoryOfLinkedInputs() throws IOException {
+    checkRenamedInputs(cluster);
+  }
+
+  private static void checkRenamedInputs(TestCluster cluster) throws IOException {
+    TestWorkflow workflow = cluster.createWorkflow();
+    String[] inputs = {"data/deep/large", "data/deleted", "data/digest"};
+    workflow
+        .addTask(
+            "producer",
+            "cd data; head -c 9000000 /dev/urandom | tee deep/large > deleted; echo >> deleted; sha256sum deep/large > digest")
+        .outputs(inputs);
+    workflow
+        .addTask("mover", "rm data/deleted && perl -e 'rename \"data\", \"moved\" or die $!'")
+        .inputs(inputs)
+        .outputs("moved");
+    workflow
+        .addTask("reader", "(cd moved && ls && sha256sum -c digest) > listing")
+        .inputs("moved")
+        .outputs("listing");
+    TestRun run = workflow.submit();
+
+    run.waitUntilSucceeded();
+
+    assertThat(run.readArtifact("listing")).isEqualTo("deep\ndigest\ndeep/large: OK\n");
+  }
+
   private TestWorkflow createWorkflow() {
     TestWorkflow workflow = cluster.createWorkflow();
     workflow

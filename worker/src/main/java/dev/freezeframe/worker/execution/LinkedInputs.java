@@ -1,8 +1,5 @@
 package dev.freezeframe.worker.execution;
 
-import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
-import static java.util.Objects.requireNonNull;
-
 import dev.freezeframe.artifact.store.BlobStore;
 import dev.freezeframe.artifact.store.MissingBlobException;
 import dev.freezeframe.artifact.store.ParallelTasks;
@@ -11,8 +8,8 @@ import dev.freezeframe.protocol.Digest;
 import dev.freezeframe.protocol.FileEntry;
 import dev.freezeframe.protocol.files.FileTrees;
 import dev.freezeframe.protocol.files.TreeWriter;
-import dev.freezeframe.worker.linux.OverlayMarkers;
 import dev.freezeframe.worker.linux.ReadLease;
+import dev.freezeframe.worker.overlay.InputOverlay;
 import dev.freezeframe.worker.sandbox.OverlayMount;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -62,8 +59,8 @@ final class LinkedInputs {
   }
 
   /**
-   * Returns the inputs to link. Directories are left out because an overlay cannot rename those of
-   * a lower layer, and files within outputs because outputs are read from the upper layer.
+   * Returns the inputs to link. Directories are left out because they may hold more files than can
+   * be leased, and files within outputs because outputs are read from the upper layer.
    */
   static Set<FileEntry> selectInputs(List<FileEntry> inputs, List<String> outputs) {
     Set<FileEntry> files =
@@ -133,11 +130,15 @@ final class LinkedInputs {
   /** Lets writers proceed. The links go first, because {@code exec} can mount them again. */
   void unlinkFiles() throws IOException {
     try {
-      for (LeasedFile file : leasedFiles) {
-        Files.deleteIfExists(lowerDirectory.resolve(file.path()));
-      }
+      deleteLinks();
     } finally {
       closeLeases();
+    }
+  }
+
+  private void deleteLinks() throws IOException {
+    for (LeasedFile file : leasedFiles) {
+      Files.deleteIfExists(lowerDirectory.resolve(file.path()));
     }
   }
 
@@ -155,32 +156,24 @@ final class LinkedInputs {
                 List.of(lowerDirectory), workingDirectory, overlayWorkDirectory, workingDirectory));
   }
 
-  /** Copies to the upper layer the inputs that the task has not replaced or deleted. */
-  void copyUpFiles() throws IOException {
-    for (String path : linkedPaths) {
-      Path file = workingDirectory.resolve(path);
-      if (!isMergedDirectory(requireNonNull(file.getParent()))) {
-        continue;
-      }
-      if (!Files.exists(file, NOFOLLOW_LINKS)) {
-        Files.copy(lowerDirectory.resolve(path), file);
-      } else if (OverlayMarkers.isWhiteout(file)) {
-        Files.deleteIfExists(lowerDirectory.resolve(path));
-        Files.delete(file);
-      }
+  /**
+   * Makes sure that the outputs can be read from the working directory alone. They can contain
+   * linked inputs through a renamed directory, or if {@code hasLinkedParent} through a symbolic
+   * link.
+   */
+  void copyUpOutputs(boolean hasLinkedParent) throws IOException {
+    InputOverlay overlay = new InputOverlay(workingDirectory, lowerDirectory);
+    if (linkedPaths.stream()
+        .anyMatch(path -> hasLinkedParent || !overlay.hasOriginalParents(Path.of(path)))) {
+      overlay.copyUpFiles();
+      // Without its whiteout, a deleted input would be back when exec mounts the overlay again.
+      deleteLinks();
+      linkedPaths.clear();
     }
-    linkedPaths.clear();
   }
 
   void releaseFiles() {
     closeLeases();
     linkedBlobs.close();
-  }
-
-  private boolean isMergedDirectory(Path directory) {
-    return directory.equals(workingDirectory)
-        || (isMergedDirectory(requireNonNull(directory.getParent()))
-            && Files.isDirectory(directory, NOFOLLOW_LINKS)
-            && !OverlayMarkers.isOpaque(directory));
   }
 }

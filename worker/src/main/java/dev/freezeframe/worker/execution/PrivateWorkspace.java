@@ -103,13 +103,14 @@ final class PrivateWorkspace implements Workspace {
   @Override
   public void checkOutputs(List<String> outputs) throws IOException {
     Path realDirectory = directory.toRealPath();
+    boolean hasLinkedParent = false;
+    for (String output : outputs) {
+      Path parent = realDirectory.resolve(output).resolveSibling(".").normalize();
+      hasLinkedParent |= !Files.isDirectory(parent) || !parent.toRealPath().equals(parent);
+    }
+    linkedInputs.copyUpOutputs(hasLinkedParent);
     for (String output : outputs) {
       Path file = directory.resolve(output);
-      Path parent = realDirectory.resolve(output).resolveSibling(".").normalize();
-      if (Files.isDirectory(parent) && !parent.toRealPath().equals(parent)) {
-        // Through a symbolic link, an output can contain inputs.
-        linkedInputs.copyUpFiles();
-      }
       if (!Files.exists(file, NOFOLLOW_LINKS)) {
         throw new InvalidTreeException("the command did not create its output \"" + output + "\"");
       }

@@ -169,6 +169,11 @@ public final class Descriptor implements AutoCloseable {
     SystemCall.SYNC_FILE_RANGE.tryInvoke(getNumber(), 0, lengthBytes, SYNC_FILE_RANGE_WRITE);
   }
 
+  /** Syncs the whole file system, and ignores the write-back error that this reports. */
+  public void acknowledgeWriteErrors() {
+    SystemCall.SYNCFS.tryInvoke(getNumber());
+  }
+
   /** Like {@link #startWriteback}, and also frees the pages that are clean. */
   public void dropCachedPages(long lengthBytes) {
     SystemCall.FADVISE64.tryInvoke(getNumber(), 0, lengthBytes, POSIX_FADV_DONTNEED);

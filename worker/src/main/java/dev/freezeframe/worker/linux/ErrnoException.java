@@ -1,6 +1,9 @@
 package dev.freezeframe.worker.linux;
 
 import java.io.IOException;
+import java.util.Objects;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
 
 /** A failed system call. */
 public final class ErrnoException extends IOException {
@@ -28,6 +31,12 @@ public final class ErrnoException extends IOException {
     this.errno = errno;
   }
 
+  /** Returns whether {@code failure} or one of its causes is an error with {@code condition}. */
+  public static boolean isCauseOf(Throwable failure, Predicate<ErrnoException> condition) {
+    return Stream.iterate(failure, Objects::nonNull, Throwable::getCause)
+        .anyMatch(cause -> cause instanceof ErrnoException error && condition.test(error));
+  }
+
   /** Returns whether the error is one that procfs gives for a process that has been reaped. */
   public boolean isProcessGone() {
     return errno == ENOENT || errno == ESRCH;
@@ -39,6 +48,10 @@ public final class ErrnoException extends IOException {
       case EPERM, EACCES, ENODEV, EINVAL, EROFS, ENOSYS, EOPNOTSUPP -> true;
       default -> false;
     };
+  }
+
+  public boolean isIoError() {
+    return errno == EIO;
   }
 
   /** Returns whether a disk is full or a limit on namespaces or mounts is reached. */

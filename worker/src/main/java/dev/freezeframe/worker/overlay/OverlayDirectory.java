@@ -1,6 +1,7 @@
 package dev.freezeframe.worker.overlay;
 
 import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
+import static java.nio.file.StandardCopyOption.COPY_ATTRIBUTES;
 
 import dev.freezeframe.worker.linux.OverlayMarkers;
 import java.io.IOException;
@@ -13,7 +14,7 @@ import java.util.Set;
 /**
  * One directory as a task has left it, read from the layers after the overlay has been unmounted.
  *
- * @param upper its path in the upper layer, where it need not exist
+ * @param upper its path in the upper layer
  * @param lower the lower directories that show through it, which after a rename have another path
  */
 record OverlayDirectory(Path upper, MergedDirectory lower, MergedDirectory lowerRoot) {
@@ -21,16 +22,21 @@ record OverlayDirectory(Path upper, MergedDirectory lower, MergedDirectory lower
     return new OverlayDirectory(upperLayer, lowerRoot, lowerRoot);
   }
 
-  /** Returns the topmost file of that name, unless it has been deleted. */
-  Optional<Path> findChild(Path name) throws IOException {
+  /**
+   * Returns the upper file of that name, unless it has been deleted. A lower file is copied, so
+   * that the blob store, which may link to an output, shares no inode with a layer.
+   */
+  Optional<Path> copyUpChild(Path name) throws IOException {
     Path child = upper.resolve(name);
-    if (!Files.exists(child, NOFOLLOW_LINKS)) {
-      return lower.findChild(name);
+    if (Files.exists(child, NOFOLLOW_LINKS)) {
+      return OverlayMarkers.isWhiteout(child) ? Optional.empty() : Optional.of(child);
     }
-    return OverlayMarkers.isWhiteout(child) ? Optional.empty() : Optional.of(child);
+    Optional<Path> original = lower.findChild(name);
+    return original.isEmpty()
+        ? original
+        : Optional.of(Files.copy(original.get(), child, COPY_ATTRIBUTES, NOFOLLOW_LINKS));
   }
 
-  /** {@link #findChild} must return a directory for {@code name}. */
   OverlayDirectory getSubdirectory(Path name) {
     Path child = upper.resolve(name);
     if (OverlayMarkers.isOpaque(child)) {
@@ -43,6 +49,6 @@ record OverlayDirectory(Path upper, MergedDirectory lower, MergedDirectory lower
 
   /** Returns the sorted names in the upper layer, including those of deleted files. */
   Set<Path> listUpperNames() throws IOException {
-    return new MergedDirectory(Files.exists(upper) ? List.of(upper) : List.of()).listNames();
+    return new MergedDirectory(List.of(upper)).listNames();
   }
 }

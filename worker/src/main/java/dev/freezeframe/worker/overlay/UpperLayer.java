@@ -111,7 +111,7 @@ public final class UpperLayer {
     }
     for (Path name : names) {
       Path childPath = path.resolve(TreeScanner.decodePath(name, path.resolve(name)));
-      Optional<Path> file = current.findChild(name);
+      Optional<Path> file = current.copyUpChild(name);
       if (file.isEmpty()) {
         deleteTree(childPath, original, changes);
         continue;

@@ -3,6 +3,7 @@ package dev.freezeframe.worker.sandbox;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.freezeframe.worker.linux.Descriptor;
+import dev.freezeframe.worker.linux.ErrnoException;
 import java.io.IOException;
 import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.Files;
@@ -95,6 +96,17 @@ final class MountPlanner implements AutoCloseable {
     attachOverlays(table, overlayByTarget, skeletonByDirectory);
     Optional.ofNullable(skeletonByDirectory.get(FILE_SYSTEM_ROOT)).ifPresent(table::addRootChange);
     return table;
+  }
+
+  /** After a write-back error, the kernel refuses volatile mounts until a sync has reported it. */
+  void recoverFromFailure(Exception failure) {
+    if (ErrnoException.isCauseOf(failure, ErrnoException::isIoError)) {
+      try (Descriptor directory = Descriptor.openFile(dataDirectory, Descriptor.Access.READ)) {
+        directory.acknowledgeWriteErrors();
+      } catch (ErrnoException e) {
+        failure.addSuppressed(e);
+      }
+    }
   }
 
   private Map<Path, Path> stageSkeletons(MountTable table, Set<Path> targets) throws IOException {

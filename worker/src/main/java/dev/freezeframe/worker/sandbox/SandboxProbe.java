@@ -12,10 +12,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
-import java.util.function.Predicate;
-import java.util.stream.Stream;
 
 /** Finds out what a machine permits by running trivial sandboxes. */
 final class SandboxProbe {
@@ -45,8 +42,15 @@ final class SandboxProbe {
             Files.createDirectories(directory.resolve("upper")),
             Files.createDirectories(directory.resolve("work")),
             MountPlanner.SANDBOX_ROOT);
+    SandboxSpecification trial = createSpecification(": >file", List.of(overlay));
     try {
-      runCommand(spawner, createSpecification(": >file", List.of(overlay)));
+      runCommand(spawner, trial);
+    } catch (IOException e) {
+      if (!ErrnoException.isCauseOf(e, ErrnoException::isIoError)) {
+        throw e;
+      }
+      // See MountPlanner.recoverFromFailure.
+      runCommand(spawner, trial);
     } finally {
       runCommand(spawner, cleanup);
     }
@@ -54,12 +58,12 @@ final class SandboxProbe {
 
   /** Returns whether {@code failure} is a refusal by the kernel, which a retry would repeat. */
   static boolean isRefusal(IOException failure) {
-    return hasErrno(failure, ErrnoException::isRefusal);
+    return ErrnoException.isCauseOf(failure, ErrnoException::isRefusal);
   }
 
   /** Like {@link #isRefusal}, and also recognizes the settings that rule out namespaces. */
   static boolean isNamespaceRefusal(IOException failure) throws IOException {
-    if (hasErrno(failure, ErrnoException::isOutOfSpace)) {
+    if (ErrnoException.isCauseOf(failure, ErrnoException::isOutOfSpace)) {
       // The kernel gives the same error for a limit of 0 as for one that is used up.
       for (String type : List.of("user", "mnt", "pid")) {
         Path limitFile = Path.of("/proc/sys/user/max_" + type + "_namespaces");
@@ -71,11 +75,6 @@ final class SandboxProbe {
     Path mountPoint = MountPlanner.SANDBOX_ROOT;
     return isRefusal(failure)
         || (Files.notExists(mountPoint) && !Files.isWritable(mountPoint.resolveSibling(".")));
-  }
-
-  private static boolean hasErrno(Throwable failure, Predicate<ErrnoException> condition) {
-    return Stream.iterate(failure, Objects::nonNull, Throwable::getCause)
-        .anyMatch(cause -> cause instanceof ErrnoException error && condition.test(error));
   }
 
   /** Returns a sandbox of two sleeping processes. */

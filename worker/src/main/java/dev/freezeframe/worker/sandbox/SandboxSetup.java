@@ -18,6 +18,7 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 
 /** The start of a sandbox's processes, and the gate at which it leaves the command waiting. */
@@ -52,13 +53,17 @@ final class SandboxSetup implements AutoCloseable {
   private final Duration timeout;
   private final CompletableFuture<Result> result = new CompletableFuture<>();
 
-  /** Starts the setup in the background, and takes ownership of its first two parameters. */
+  /**
+   * Starts the setup in the background, and takes ownership of its first two parameters. {@code
+   * failureListener} may block, and runs before a failure is reported.
+   */
   SandboxSetup(
       SpawnOperation operation,
       Descriptor.Pipe gate,
       Actions actions,
       Optional<Path> cgroupProcessList,
-      Duration timeout) {
+      Duration timeout,
+      Consumer<Exception> failureListener) {
     this.operation = operation;
     this.gate = gate;
     this.timeout = timeout;
@@ -71,7 +76,7 @@ final class SandboxSetup implements AutoCloseable {
                     abort();
                   }
                 });
-    SETUP_THREADS.execute(() -> completeSetup(actions, cgroupProcessList));
+    SETUP_THREADS.execute(() -> completeSetup(actions, cgroupProcessList, failureListener));
   }
 
   /** Runs {@code listener}, on any thread, once {@link #waitForResult} no longer blocks. */
@@ -106,13 +111,15 @@ final class SandboxSetup implements AutoCloseable {
     close();
   }
 
-  private void completeSetup(Actions actions, Optional<Path> cgroupProcessList) {
+  private void completeSetup(
+      Actions actions, Optional<Path> cgroupProcessList, Consumer<Exception> failureListener) {
     try {
       Result started = startProcesses(actions, cgroupProcessList);
       if (!result.complete(started)) {
         started.killAndReap();
       }
     } catch (IOException | RuntimeException e) {
+      failureListener.accept(e);
       result.completeExceptionally(e);
     }
   }

@@ -219,7 +219,8 @@ final class SetupSpawner implements AutoCloseable {
           gate,
           actions,
           cgroupProcessList,
-          SETUP_TIMEOUT);
+          SETUP_TIMEOUT,
+          failure -> mountPlanner.ifPresent(planner -> planner.recoverFromFailure(failure)));
     } catch (IOException e) {
       gate.close();
       throw e;

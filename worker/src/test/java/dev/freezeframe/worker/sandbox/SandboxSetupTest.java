@@ -219,7 +219,8 @@ class SandboxSetupTest {
             Optional.of(actions -> actions.executeProgram(sleep, List.of())),
             main),
         Optional.empty(),
-        timeout);
+        timeout,
+        _ -> {});
   }
 
   /** Includes zombies. */
