@@ -167,7 +167,14 @@ final class AttemptExecution implements TaskExecution {
   private void onExit(SandboxExit exit) {
     processesGone.complete(true);
     pendingSteps.add(
-        () -> listener.onTerminated(steps.concludeAttempt(Terminations.describeExit(exit))));
+        () -> {
+          Termination termination = steps.concludeAttempt(Terminations.describeExit(exit));
+          listener.onTerminated(
+              sandbox
+                  .flatMap(Sandbox::findDisturbance)
+                  .map(disturbance -> Terminations.applyDisturbance(termination, disturbance))
+                  .orElse(termination));
+        });
   }
 
   private void reportSetupFailure(Exception failure) {

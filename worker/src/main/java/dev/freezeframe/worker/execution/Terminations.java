@@ -2,6 +2,7 @@ package dev.freezeframe.worker.execution;
 
 import dev.freezeframe.protocol.Termination;
 import dev.freezeframe.protocol.files.InvalidTreeException;
+import dev.freezeframe.worker.disturbance.Disturbance;
 import dev.freezeframe.worker.sandbox.SandboxExit;
 import java.io.IOException;
 import java.util.Arrays;
@@ -50,6 +51,18 @@ final class Terminations {
             ? String.valueOf(exception.getMessage())
             : exception.toString();
     return createFailure(workerAtFault ? Termination.Cause.LOST : cause, message);
+  }
+
+  /** A lost attempt runs again in any case. */
+  static Termination applyDisturbance(Termination termination, Disturbance disturbance) {
+    if (termination.getCause() == Termination.Cause.LOST
+        || (isSuccess(termination) && !disturbance.affectsSuccess())) {
+      return termination;
+    }
+    return termination.toBuilder()
+        .setCause(Termination.Cause.DISTURBED)
+        .setMessage(disturbance.message())
+        .build();
   }
 
   static Termination createFailure(Termination.Cause cause, String message) {

@@ -20,7 +20,7 @@ public final class ProcessTable {
     return listNumericEntries("/proc/" + pid + "/task");
   }
 
-  static List<Integer> listDescriptorNumbers(int pid) {
+  public static List<Integer> listDescriptorNumbers(int pid) {
     return listNumericEntries("/proc/" + pid + "/fd");
   }
 

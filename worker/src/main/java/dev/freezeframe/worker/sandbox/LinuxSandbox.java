@@ -1,5 +1,6 @@
 package dev.freezeframe.worker.sandbox;
 
+import dev.freezeframe.worker.disturbance.Disturbance;
 import dev.freezeframe.worker.freezer.CgroupFreezer;
 import dev.freezeframe.worker.freezer.Freezer;
 import dev.freezeframe.worker.freezer.KernelWaits;
@@ -59,6 +60,7 @@ final class LinuxSandbox implements Sandbox {
   private final SchedulingPolicy policy;
   private final Freezer freezer;
   private final TracingHold tracingHold;
+  private final StopInspector inspector;
   private final Consumer<SandboxExit> exitListener;
   private final CompletableFuture<Boolean> commandStarted = new CompletableFuture<>();
   private Phase phase = Phase.SETTING_UP;
@@ -72,6 +74,7 @@ final class LinuxSandbox implements Sandbox {
   /** What the sandbox reports if the worker kills it. */
   private SandboxExit killedExit = new SandboxExit.Signaled(Signal.KILL.getNumber());
 
+  private volatile Optional<Disturbance> disturbance = Optional.empty();
   private boolean killRequested;
   private volatile boolean needsThaw;
 
@@ -98,6 +101,12 @@ final class LinuxSandbox implements Sandbox {
             : supervisor.coverUntaggedOrphans(
                 new SignalFreezer(() -> listRootPids(buffer), buffer));
     tracingHold = new TracingHold(this, freezer, supervisor.getLoop());
+    inspector =
+        new StopInspector(
+            this,
+            supervisor.getLoop(),
+            attacher.specification().command(),
+            cgroupFreezer.isEmpty());
   }
 
   @Override
@@ -107,7 +116,15 @@ final class LinuxSandbox implements Sandbox {
 
   @Override
   public void requestStop(StopListener listener) {
-    supervisor.getLoop().submitAction(() -> beginStop(listener));
+    supervisor
+        .getLoop()
+        .submitAction(
+            () -> {
+              if (phase == Phase.STARTED) {
+                inspector.beginStop();
+              }
+              beginStop(listener);
+            });
   }
 
   @Override
@@ -124,6 +141,11 @@ final class LinuxSandbox implements Sandbox {
   @Override
   public void kill() {
     supervisor.getLoop().submitAction(this::killProcesses);
+  }
+
+  @Override
+  public Optional<Disturbance> findDisturbance() {
+    return disturbance;
   }
 
   @Override
@@ -161,10 +183,16 @@ final class LinuxSandbox implements Sandbox {
     setup.addCompletionListener(() -> supervisor.getLoop().submitAction(this::finishSetup));
   }
 
-  /** Starts or thaws the command, unless a stop, a debugger or the watchdog forbids it. */
+  /**
+   * Starts or thaws the command, unless a stop, a debugger, an inspection or the watchdog forbids
+   * it.
+   */
   void executeIfPermitted() throws IOException {
     boolean waiting = phase == Phase.GATED || (phase == Phase.STARTED && needsThaw);
-    if (!waiting || stopRequest.isPresent() || tracingHold.isHeld()) {
+    if (!waiting
+        || stopRequest.isPresent()
+        || tracingHold.isHeld()
+        || !inspector.tryCompleteInspection()) {
       return;
     }
     if (!supervisor.getWatchdog().tryArm(tag)) {
@@ -181,9 +209,15 @@ final class LinuxSandbox implements Sandbox {
       setup.openGate();
       commandStarted.complete(true);
       supervisor.getLoop().scheduleAction(STOP_PREPARATION_DELAY.toNanos(), this::prepareStop);
-    } else {
+    } else if (inspector.endStop()) {
       freezer.thaw();
+    } else {
+      killProcesses(/* stopped= */ true);
     }
+  }
+
+  StopInspector getInspector() {
+    return inspector;
   }
 
   boolean isStartedAndStopped() {
@@ -383,7 +417,10 @@ final class LinuxSandbox implements Sandbox {
   }
 
   private void killProcesses() throws IOException {
-    boolean stopped = isStartedAndStopped();
+    killProcesses(isStartedAndStopped());
+  }
+
+  private void killProcesses(boolean stopped) throws IOException {
     killRequested = true;
     cancelStop();
     if (phase == Phase.SETTING_UP) {
@@ -458,6 +495,7 @@ final class LinuxSandbox implements Sandbox {
     boolean killedByWatchdog = supervisor.getWatchdog().takeKillRecord(tag);
     supervisor.getTags().releaseTag(tag);
     supervisor.removeSandbox(this);
+    disturbance = inspector.findDisturbance();
     exitListener.accept(killedByWatchdog ? new SandboxExit.KilledByWatchdog() : exit);
   }
 }

@@ -1,8 +1,10 @@
 package dev.freezeframe.worker.sandbox;
 
+import dev.freezeframe.worker.disturbance.Disturbance;
 import java.io.Closeable;
 import java.io.IOException;
 import java.util.List;
+import java.util.Optional;
 
 /**
  * The processes of one attempt. Requests do not block, take effect in call order, and do nothing
@@ -24,12 +26,16 @@ public interface Sandbox {
 
   /**
    * Continues every process and cancels a pending stop. After the watchdog deadline, a stopped
-   * sandbox stays stopped until the watchdog is fed again.
+   * sandbox stays stopped until the watchdog is fed again. A sandbox that may hang because it has
+   * noticed the stop is killed instead.
    */
   void thaw();
 
   /** Kills every process, whether stopped or not. */
   void kill();
+
+  /** Returns how stops can have changed what the command did. Valid once the sandbox has exited. */
+  Optional<Disturbance> findDisturbance();
 
   /** Returns the task's processes, parents first. Reads procfs on the calling thread. */
   List<SandboxProcess> listProcesses();

@@ -85,6 +85,7 @@ final class StopRequest {
   void reportStop() {
     listener.onStopped();
     sandbox.protectStopFromWorkerDeath();
+    sandbox.getInspector().confirmStop();
   }
 
   /** Returns whether the confirmed stop still holds. */

@@ -46,6 +46,8 @@ final class StopWarmUp implements StopListener {
     for (int cycle = 0; cycle < CYCLE_COUNT && !exited; cycle++) {
       stopped = false;
       sandbox.thaw();
+      // The thaw follows an inspection, and an immediate stop would cancel it.
+      LockSupport.parkNanos(POLL_INTERVAL.toNanos() / 2);
       sandbox.requestStop(this);
       waitUntil(() -> stopped);
     }

@@ -38,7 +38,10 @@ final class TracingHold {
     loop.submitAction(
         () -> {
           boolean available = !held && sandbox.isStartedAndStopped();
-          held |= available;
+          if (available) {
+            held = true;
+            sandbox.getInspector().beginTracing();
+          }
           granted.complete(available);
         });
     if (!granted.join()) {

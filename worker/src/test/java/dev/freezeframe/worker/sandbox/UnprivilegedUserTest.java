@@ -78,6 +78,7 @@ class UnprivilegedUserTest {
             SandboxTest.class.getName(),
             BackgroundProcessTest.class.getName(),
             FreezerTest.class.getName(),
+            DisturbanceTest.class.getName(),
             WatchdogTest.class.getName(),
             OrphanedGroupTest.class.getName(),
             "dev.freezeframe.worker.debug.DebugTest");

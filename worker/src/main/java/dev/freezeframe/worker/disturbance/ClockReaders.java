@@ -1,0 +1,86 @@
+package dev.freezeframe.worker.disturbance;
+
+import dev.freezeframe.worker.disturbance.ThreadWait.Kind;
+import java.util.List;
+import java.util.Optional;
+
+/** Finds the processes that can tell that much time has passed during a stop. */
+final class ClockReaders {
+  private final List<StoppedProcess> processes;
+  private final Scripts scripts;
+
+  ClockReaders(String command, List<StoppedProcess> processes) {
+    this.processes = processes;
+    scripts = new Scripts(command, processes);
+  }
+
+  /** Describes one such process. Children come first, because they do the work. */
+  Optional<String> findClockReader() {
+    return processes.reversed().stream()
+        .filter(process -> !process.getKind().ignoresTime())
+        .flatMap(
+            process ->
+                findTimedWait(process)
+                    .or(() -> findClockRead(process))
+                    .or(() -> findNetworkConnection(process))
+                    .map(mechanism -> process.describeProcess() + " " + mechanism)
+                    .stream())
+        .findFirst()
+        .or(
+            () ->
+                scripts.findCommandClockUse() instanceof ClockUse.Evident(String reason)
+                    ? Optional.of("the command " + reason)
+                    : Optional.empty());
+  }
+
+  private static Optional<String> findTimedWait(StoppedProcess process) {
+    return process.getWaits().stream()
+        .filter(wait -> wait.kind() == Kind.TIMED)
+        .findFirst()
+        .map(wait -> "was in " + wait.callName() + " with a timeout");
+  }
+
+  private Optional<String> findClockRead(StoppedProcess process) {
+    return switch (findClockUse(process)) {
+      case ClockUse.None() -> Optional.empty();
+      case ClockUse.Possible(String reason) ->
+          waitsOnlyInTaskCall(process) ? Optional.empty() : Optional.of(reason);
+      case ClockUse.Evident(String reason) -> Optional.of(reason);
+    };
+  }
+
+  private ClockUse findClockUse(StoppedProcess process) {
+    return switch (process.getKind()) {
+      case BUILD_TOOL, UTILITY, TIMEOUT -> ClockUse.NONE;
+      case SHELL -> scripts.findShellClockUse(process);
+      case PYTHON -> scripts.findPythonClockUse(process);
+      case AWK -> Scripts.findAwkClockUse(process);
+      case CMAKE ->
+          process.readArguments().stream().anyMatch(List.of("-E", "--build")::contains)
+              ? ClockUse.NONE
+              : new ClockUse.Possible("may read a clock");
+      case JVM, EVENT_LOOP -> new ClockUse.Possible("may read a clock");
+      case OTHER ->
+          hasWait(process, Kind.UNKNOWN)
+              ? new ClockUse.Possible("cannot be inspected by the worker")
+              : NativeCode.findClockUse(process);
+    };
+  }
+
+  /** A program that waits for a message or at a safepoint expects to stay there for any time. */
+  private static boolean waitsOnlyInTaskCall(StoppedProcess process) {
+    return hasWait(process, Kind.IN_TASK_CALL)
+        && process.getWaits().stream()
+            .allMatch(wait -> wait.kind() == Kind.IN_TASK_CALL || wait.kind() == Kind.BLOCKED);
+  }
+
+  private static boolean hasWait(StoppedProcess process, Kind kind) {
+    return process.getWaits().stream().anyMatch(wait -> wait.kind() == kind);
+  }
+
+  private static Optional<String> findNetworkConnection(StoppedProcess process) {
+    return process.listDescriptors("socket:").stream().anyMatch(process::isNetworkConnection)
+        ? Optional.of("has a network connection, whose peer can time out")
+        : Optional.empty();
+  }
+}

@@ -1,0 +1,153 @@
+package dev.freezeframe.worker.disturbance;
+
+import dev.freezeframe.worker.disturbance.StopObservers.Observer;
+import java.time.Duration;
+import java.util.Locale;
+import java.util.Optional;
+
+/**
+ * Follows the stops of one command, says when they need an {@link Inspection}, and draws the
+ * conclusion. Not thread-safe. The command is disturbed if:
+ *
+ * <ul>
+ *   <li>a process has noticed a stop of any length ({@link StopObservers});
+ *   <li>one stop exceeded the tolerance, and a process can read a clock ({@link ClockReaders});
+ *   <li>a kernel timer has counted stopped time and then expired ({@link AdvancedTimers});
+ *   <li>it fails, and a process that can read a clock was found during a shorter stop.
+ * </ul>
+ */
+public final class DisturbanceDetector {
+  /** A saturated machine can delay a task for this long. See journal/frozen-time.md. */
+  public static final Duration TOLERANCE = Duration.ofSeconds(2);
+
+  /** Clocks and timers are inspected each time that this much stopped time has added up. */
+  public static final Duration SAMPLING_INTERVAL = Duration.ofMillis(500);
+
+  /** A stop that has not ended. Its processes do not change, so its findings stay valid. */
+  private static final class Stop {
+    final long startNanos = System.nanoTime();
+    boolean signaled;
+    boolean confirmed;
+    Optional<Findings> findings = Optional.empty();
+
+    Duration getLength() {
+      return Duration.ofNanos(System.nanoTime() - startNanos);
+    }
+  }
+
+  private final String command;
+  private final AdvancedTimers timers = new AdvancedTimers();
+  private Optional<Stop> currentStop = Optional.empty();
+  private int stopCount;
+  private Duration stoppedTime = Duration.ZERO;
+  private Duration unsampledTime = Duration.ZERO;
+  private Optional<String> firstClockReader = Optional.empty();
+  private Optional<String> message = Optional.empty();
+
+  public DisturbanceDetector(String command) {
+    this.command = command;
+  }
+
+  /** Begins a stop, or continues the current one, which is {@code signaled} if it uses SIGSTOP. */
+  public void beginStop(boolean signaled) {
+    if (currentStop.isEmpty()) {
+      checkTimerExpiry();
+      currentStop = Optional.of(new Stop());
+    }
+    currentStop.get().signaled |= signaled;
+  }
+
+  /** Does nothing before the command has started, when there is no stop to follow. */
+  public void confirmStop() {
+    currentStop.ifPresent(stop -> stop.confirmed = true);
+  }
+
+  /** Returns what must be inspected if the current stop is to end now. */
+  public Optional<Inspection> planInspection() {
+    return currentStop.flatMap(this::planInspection);
+  }
+
+  private Optional<Inspection> planInspection(Stop stop) {
+    boolean includesTime =
+        message.isEmpty() && unsampledTime.plus(stop.getLength()).compareTo(SAMPLING_INTERVAL) >= 0;
+    Optional<Inspection> inspection =
+        Optional.of(
+            new Inspection(command, stop.startNanos, stop.signaled, stop.confirmed, includesTime));
+    return stop.findings.map(Findings::inspection).equals(inspection)
+        ? Optional.empty()
+        : inspection;
+  }
+
+  /** The stop in which the inspection was planned must not have ended. */
+  public void recordFindings(Findings findings) {
+    currentStop.orElseThrow().findings = Optional.of(findings);
+  }
+
+  /**
+   * Ends the current stop, if any, which must have been inspected. Returns false if the command has
+   * to be killed instead of continued, because it might never end.
+   */
+  public boolean endStop() {
+    return currentStop.map(this::endStop).orElse(true);
+  }
+
+  private boolean endStop(Stop stop) {
+    currentStop = Optional.empty();
+    Duration length = stop.getLength();
+    Findings findings = stop.findings.orElseThrow();
+    stopCount++;
+    stoppedTime = stoppedTime.plus(length);
+    unsampledTime = unsampledTime.plus(length);
+    if (findings.inspection().includesTime()) {
+      timers.addStoppedTime(findings.timers(), unsampledTime);
+      unsampledTime = Duration.ZERO;
+      firstClockReader = firstClockReader.or(findings::clockReader);
+    }
+    Optional<String> cause =
+        findings
+            .observer()
+            .map(Observer::description)
+            .or(() -> findings.clockReader().filter(_ -> length.compareTo(TOLERANCE) > 0));
+    message = message.or(() -> cause.map(text -> describeStops(1, length, text)));
+    checkTimerExpiry();
+    return findings.observer().filter(Observer::mayHang).isEmpty();
+  }
+
+  /**
+   * Notes the advanced timers that have ended without expiring, and returns whether any is left to
+   * watch. One that ends after the last call before its expiry counts as expired.
+   */
+  public boolean watchTimers() {
+    timers.removeCancelledTimers();
+    return message.isEmpty() && timers.hasAdvancedTimer();
+  }
+
+  /** Concludes once the command has ended. A stop in which it was killed has changed nothing. */
+  public Optional<Disturbance> findDisturbance() {
+    if (currentStop.isEmpty()) {
+      checkTimerExpiry();
+    }
+    return message
+        .map(text -> new Disturbance(text, /* affectsSuccess= */ true))
+        .or(
+            () ->
+                firstClockReader
+                    .map(reader -> "failed after it was " + describeAllStops(reader))
+                    .map(text -> new Disturbance(text, /* affectsSuccess= */ false)));
+  }
+
+  private void checkTimerExpiry() {
+    message = message.or(() -> timers.findExpiredTimer().map(this::describeAllStops));
+  }
+
+  private String describeAllStops(String cause) {
+    return describeStops(stopCount, stoppedTime, cause);
+  }
+
+  private static String describeStops(int count, Duration length, String cause) {
+    String seconds = String.format(Locale.ROOT, "%.3f s", length.toMillis() / 1000.0);
+    return count == 1
+        ? "stopped for %s, and %s".formatted(seconds, cause)
+        : "stopped %d times for %s in total, and %s".formatted(count, seconds, cause);
+  }
+}

@@ -1,0 +1,158 @@
+package dev.freezeframe.worker.disturbance;
+
+import dev.freezeframe.worker.disturbance.ThreadWait.Kind;
+import dev.freezeframe.worker.disturbance.ThreadWait.Timeout;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/** Finds the timers and timed waits that keep running in the kernel during a stop. */
+final class KernelTimers {
+  private static final int SIGALRM = 14;
+  private static final Pattern TIMERFD_VALUE = Pattern.compile("it_value: \\((\\d+), (\\d+)\\)");
+  private static final Pattern TIMEOUT_DURATION =
+      Pattern.compile("(\\d+\\.?\\d*|\\.\\d+)([smhd]?)");
+  private static final Pattern TIMEOUT_OPTION_WITH_VALUE =
+      Pattern.compile("-[a-z]*[ks]|--[ks][a-z-]*");
+  private static final Map<String, Integer> SECONDS_BY_SUFFIX =
+      Map.of("", 1, "s", 1, "m", 60, "h", 3600, "d", 86_400);
+
+  /**
+   * One timer.
+   *
+   * @param ownerId the thread that waits, or the process for a timer that any thread can receive
+   * @param exact whether it is certain to expire at its earliest time, unless its owner ends
+   */
+  record Timer(int ownerId, String description, Timeout timeout, boolean exact) {}
+
+  private final List<StoppedProcess> processes;
+  private final long stopNanos;
+  private final List<Timer> timers = new ArrayList<>();
+
+  KernelTimers(List<StoppedProcess> processes, long stopNanos) {
+    this.processes = processes;
+    this.stopNanos = stopNanos;
+  }
+
+  List<Timer> listTimers() {
+    addRacingSleeps();
+    for (StoppedProcess process : processes) {
+      if (process.getKind() == ProgramKind.TIMEOUT) {
+        Optional<Timeout> timeout = findCommandTimeout(process);
+        timers.add(
+            new Timer(
+                process.getPid(),
+                process.describeProcess() + " had a timer that expired early",
+                timeout.orElseGet(Timeout::createUnknown),
+                timeout.isPresent()));
+      } else if (!process.getKind().ignoresTime()) {
+        addTimedWaits(process);
+        addTimerDescriptors(process);
+        addSignalTimers(process);
+      }
+    }
+    return timers;
+  }
+
+  /**
+   * A sleep ends early only in relation to other work, which {@code work & sleep 6; kill $!} turns
+   * into a timeout.
+   */
+  private void addRacingSleeps() {
+    long activeThreadCount =
+        processes.stream()
+            .flatMap(process -> process.getWaits().stream())
+            .filter(wait -> wait.kind() != Kind.BLOCKED)
+            .count();
+    if (activeThreadCount > 1) {
+      for (StoppedProcess process : processes) {
+        if (process.getKind() != ProgramKind.BUILD_TOOL) {
+          addWaits(process, Kind.SLEEPING, "was in %s while other work was stopped");
+        }
+      }
+    }
+  }
+
+  private void addTimedWaits(StoppedProcess process) {
+    addWaits(process, Kind.TIMED, "was in %s with a timeout");
+  }
+
+  private void addWaits(StoppedProcess process, Kind kind, String mechanismFormat) {
+    for (ThreadWait wait : process.getWaits()) {
+      if (wait.kind() == kind) {
+        String description =
+            process.describeProcess() + " " + mechanismFormat.formatted(wait.callName());
+        timers.add(new Timer(wait.threadId(), description, wait.timeout().orElseThrow(), false));
+      }
+    }
+  }
+
+  /** A timer that shows no remaining time is disarmed, or has expired during this stop. */
+  private void addTimerDescriptors(StoppedProcess process) {
+    for (int descriptorNumber : process.listDescriptors("anon_inode:[timerfd]")) {
+      String information = process.readText("fdinfo/" + descriptorNumber);
+      Matcher value = TIMERFD_VALUE.matcher(information);
+      Duration remaining =
+          value.find()
+              ? Duration.ofSeconds(Long.parseLong(value.group(1)), Long.parseLong(value.group(2)))
+              : Duration.ZERO;
+      if (remaining.isPositive() || !information.contains("ticks: 0\n")) {
+        Duration remainingAtStop = remaining.plusNanos(System.nanoTime() - stopNanos);
+        addTimer(process, "had a timerfd", Timeout.startingAt(stopNanos, remainingAtStop));
+      }
+    }
+  }
+
+  /** The kernel shows no POSIX timer's expiry, and nothing at all of an alarm. */
+  private void addSignalTimers(StoppedProcess process) {
+    if (!process.readText("timers").isEmpty()) {
+      addTimer(process, "had a POSIX timer", Timeout.createUnknown());
+    } else if (mayHaveAlarm(process)) {
+      addTimer(process, "may have set an alarm", Timeout.createUnknown());
+    }
+  }
+
+  /** An interpreter imports every function, and shells and Go's runtime handle every signal. */
+  private static boolean mayHaveAlarm(StoppedProcess process) {
+    boolean hasHandler = process.hasSignal("SigCgt", SIGALRM);
+    return process.getKind() == ProgramKind.OTHER
+        ? process
+            .readExecutable()
+            .map(file -> !file.isGoProgram() && (hasHandler || NativeCode.importsAlarm(file)))
+            .orElse(hasHandler)
+        : hasHandler && process.getKind() != ProgramKind.SHELL;
+  }
+
+  private void addTimer(StoppedProcess process, String mechanism, Timeout timeout) {
+    timers.add(
+        new Timer(process.getPid(), process.describeProcess() + " " + mechanism, timeout, false));
+  }
+
+  /** Parses {@code timeout [OPTION] DURATION COMMAND}, in which a duration of 0 means none. */
+  private static Optional<Timeout> findCommandTimeout(StoppedProcess process) {
+    List<String> arguments = process.readArguments();
+    int index = 1;
+    while (index < arguments.size() && arguments.get(index).startsWith("-")) {
+      index += TIMEOUT_OPTION_WITH_VALUE.matcher(arguments.get(index)).matches() ? 2 : 1;
+    }
+    Matcher duration =
+        TIMEOUT_DURATION.matcher(index < arguments.size() ? arguments.get(index) : "");
+    if (!duration.matches()) {
+      return Optional.empty();
+    }
+    double seconds =
+        Double.parseDouble(duration.group(1))
+            * SECONDS_BY_SUFFIX.getOrDefault(duration.group(2), 1);
+    long millis = seconds == 0 ? Long.MAX_VALUE : (long) (seconds * 1000);
+    try {
+      return Optional.of(Timeout.startingAt(process.readStartNanos(), Duration.ofMillis(millis)));
+    } catch (IOException _) {
+      return Optional.empty();
+    }
+  }
+}

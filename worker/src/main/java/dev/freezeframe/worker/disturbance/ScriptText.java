@@ -1,0 +1,109 @@
+package dev.freezeframe.worker.disturbance;
+
+import java.util.Optional;
+import java.util.Set;
+import java.util.regex.MatchResult;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+
+/** Searches the text of a script for its use of clocks. A false match costs only a rerun. */
+final class ScriptText {
+  private static final Pattern COMMENT_LINE = Pattern.compile("(?m)^[ \\t]*#.*$");
+
+  /** Also in other languages, because a shell script can contain their programs. */
+  private static final String CLOCK_CALL =
+      """
+      \\b(time|times|monotonic|perf_counter|clock_gettime|gettimeofday|localtime|gmtime|strftime
+         |systime|now|utcnow|today)(_ns)?\\(
+      | \\b(alarm|setitimer)\\b[\\ (] | /proc/uptime
+      """;
+
+  private static final Pattern SHELL_CLOCK_USE =
+      Pattern.compile(
+          CLOCK_CALL
+              + """
+              | (?<![\\w./-])((/usr)?/bin/)?(?<!to\\ |of\\ )(date|uptime)(?![\\w./=-])
+              | \\b(SECONDS|EPOCHSECONDS|EPOCHREALTIME|TMOUT|TIMEFORMAT|etimes)\\b
+              | %\\([^)\\n]*\\)T | \\bread\\ ([^;&|\\n]{0,80}\\ )?-[a-z]*t
+              | \\ -([acm]min|newer[aBcm]t)\\b
+              """,
+          Pattern.COMMENTS);
+
+  private static final Pattern PYTHON_CLOCK_USE =
+      Pattern.compile(
+          CLOCK_CALL
+              + """
+              | (?<![\\w.])time\\.(?!sleep\\b)\\w+ | \\bimport\\ [\\w,\\ ]*\\btime\\ as\\b
+              | \\bfrom\\ time\\ import\\ (?!sleep\\ *([;\\#\\r\\n]|$))
+              """,
+          Pattern.COMMENTS);
+
+  /** The library implements these timeouts by reading a clock. That of the task API does not. */
+  private static final Pattern PYTHON_TIMEOUT =
+      Pattern.compile(
+          "(?<!receive\\()\\btimeout *=|settimeout|defaulttimeout|\\.wait\\( *[^) ]"
+              + "|\\.communicate\\([^)]*,|__import__|\\b(exec|eval)\\(");
+
+  private static final Pattern PYTHON_IMPORT =
+      Pattern.compile("\\bfrom +([\\w.]+) +import\\b|\\bimport +([\\w., ]+)");
+
+  /** Modules that read a clock only through a call that the patterns above match. */
+  private static final Set<String> CLOCK_FREE_MODULES =
+      Set.of(
+          """
+          __future__ argparse array base64 binascii bisect collections contextlib copy csv dataclasses
+          decimal enum errno fcntl fnmatch fractions freezeframe functools glob hashlib heapq io
+          itertools json math operator os pathlib pickle random re shlex shutil socket stat string
+          struct subprocess sys tempfile textwrap time typing zlib"""
+              .split("\\s+", -1));
+
+  private final String text;
+
+  ScriptText(String text) {
+    this.text = COMMENT_LINE.matcher(text).replaceAll("");
+  }
+
+  ClockUse findShellClockUse() {
+    return findEvidence(SHELL_CLOCK_USE).orElse(ClockUse.NONE);
+  }
+
+  ClockUse findPythonClockUse() {
+    return findEvidence(PYTHON_CLOCK_USE)
+        .or(() -> findMatch(PYTHON_TIMEOUT).map(match -> describeDoubt("contains '" + match + "'")))
+        .or(
+            () ->
+                listPythonImports()
+                    .filter(module -> !CLOCK_FREE_MODULES.contains(module))
+                    .findFirst()
+                    .map(module -> describeDoubt("imports " + module)))
+        .orElse(ClockUse.NONE);
+  }
+
+  Stream<MatchResult> listMatches(Pattern pattern) {
+    return pattern.matcher(text).results();
+  }
+
+  /** Returns the top-level package of each import, which is empty for a relative one. */
+  private Stream<String> listPythonImports() {
+    return listMatches(PYTHON_IMPORT)
+        .flatMap(
+            match ->
+                match.group(1) != null
+                    ? Stream.of(match.group(1))
+                    : Stream.of(match.group(2).split(",", -1)))
+        .map(name -> name.strip().split("[. ]", -1)[0]);
+  }
+
+  private Optional<ClockUse> findEvidence(Pattern pattern) {
+    return findMatch(pattern)
+        .map(match -> new ClockUse.Evident("has a script that reads a clock: '" + match + "'"));
+  }
+
+  private static ClockUse describeDoubt(String reason) {
+    return new ClockUse.Possible("may read a clock: its script " + reason);
+  }
+
+  private Optional<String> findMatch(Pattern pattern) {
+    return listMatches(pattern).findFirst().map(match -> match.group().strip());
+  }
+}

@@ -1,0 +1,211 @@
+package dev.freezeframe.worker.disturbance;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.util.stream.Collectors.toMap;
+
+import dev.freezeframe.worker.linux.ProcessTable;
+import dev.freezeframe.worker.linux.SocketProperties;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.InvalidPathException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Reads one process through procfs, as far as it is asked to. What the worker may not read, or what
+ * has gone, is empty.
+ */
+final class StoppedProcess {
+  private static final int MAX_SCRIPT_BYTES = 4 << 20;
+  private static final int START_TIME_FIELD_INDEX = 19;
+  private static final long CLOCK_TICK_NANOS = 10_000_000;
+
+  private final int pid;
+  private final ProcessTable table;
+  private final Path directory;
+  private final String executablePath;
+  private final ProgramKind kind;
+  private final String status;
+  private final long stopNanos;
+  private @Nullable List<ThreadWait> waits;
+  private @Nullable Map<Integer, String> descriptorTargets;
+
+  StoppedProcess(int pid, ProcessTable table, long stopNanos) {
+    this.pid = pid;
+    this.table = table;
+    directory = Path.of("/proc/" + pid);
+    executablePath = readLink("exe");
+    kind = ProgramKind.classifyExecutable(executablePath);
+    status = "\n" + readText("status");
+    this.stopNanos = stopNanos;
+  }
+
+  int getPid() {
+    return pid;
+  }
+
+  int getParentPid() {
+    return getStatusNumber("PPid");
+  }
+
+  ProgramKind getKind() {
+    return kind;
+  }
+
+  String getExecutablePath() {
+    return executablePath;
+  }
+
+  Optional<ElfFile> readExecutable() {
+    return ElfFile.readFile(directory.resolve("exe"));
+  }
+
+  boolean isGoProgram() {
+    return readExecutable().filter(ElfFile::isGoProgram).isPresent();
+  }
+
+  /** Returns what each thread waits for, without the threads that a JVM has for itself. */
+  List<ThreadWait> getWaits() {
+    if (waits == null) {
+      waits = new WaitDecoder(this, stopNanos).decodeThreads();
+    }
+    return waits;
+  }
+
+  /** A process whose main thread has exited is alive while it has other threads. */
+  boolean isAlive() {
+    String state = getStatusField("State");
+    return !state.isEmpty() && !(state.startsWith("Z") && getStatusNumber("Threads") == 1);
+  }
+
+  /** Returns the program's name and PID, as the process lists of the debugger show them. */
+  String describeProcess() {
+    return "%s (PID %d)".formatted(getStatusField("Name"), pid);
+  }
+
+  /** Returns the decimal field {@code name} of the {@code status} file, or 0. */
+  int getStatusNumber(String name) {
+    return Integer.parseInt("0" + getStatusField(name));
+  }
+
+  /** Returns whether the mask {@code name} of the {@code status} file contains {@code signal}. */
+  boolean hasSignal(String name, int signal) {
+    return (Long.parseUnsignedLong("0" + getStatusField(name), 16) >>> (signal - 1) & 1) == 1;
+  }
+
+  private String getStatusField(String name) {
+    int start = status.indexOf("\n" + name + ":\t");
+    return start < 0
+        ? ""
+        : status.substring(start + name.length() + 3, status.indexOf('\n', start + 1));
+  }
+
+  List<String> readArguments() {
+    return List.of(readText("cmdline").replaceFirst("\0\\z", "").split("\0", -1));
+  }
+
+  /** Returns a variable of the environment with which the process was started. */
+  Optional<String> readVariable(String name) {
+    return Stream.of(readText("environ").split("\0", -1))
+        .filter(entry -> entry.startsWith(name + "="))
+        .findFirst()
+        .map(entry -> entry.substring(name.length() + 1));
+  }
+
+  /** Returns a lower bound of the process's creation time, on the scale of the monotonic clock. */
+  long readStartNanos() throws IOException {
+    long nowNanos = System.nanoTime();
+    String uptime = Files.readString(Path.of("/proc/uptime"));
+    long uptimeTicks = Long.parseLong(uptime.substring(0, uptime.indexOf(' ')).replace(".", ""));
+    String stat = Files.readString(directory.resolve("stat"), ISO_8859_1);
+    String[] fields = stat.substring(stat.lastIndexOf(')') + 2).split(" ", -1);
+    long startTicks = Long.parseLong(fields[START_TIME_FIELD_INDEX]);
+    return nowNanos - (uptimeTicks - startTicks + 1) * CLOCK_TICK_NANOS;
+  }
+
+  String readText(String name) {
+    try {
+      return table.readText(pid, name);
+    } catch (UncheckedIOException _) {
+      return "";
+    }
+  }
+
+  /** Returns a path, or a text such as {@code pipe:[12]}. */
+  String readDescriptorTarget(int descriptorNumber) {
+    return readLink("fd/" + descriptorNumber);
+  }
+
+  /** Returns the descriptors whose target starts with {@code targetPrefix}. */
+  List<Integer> listDescriptors(String targetPrefix) {
+    if (descriptorTargets == null) {
+      descriptorTargets =
+          ProcessTable.listDescriptorNumbers(pid).stream()
+              .collect(toMap(number -> number, this::readDescriptorTarget));
+    }
+    return descriptorTargets.entrySet().stream()
+        .filter(entry -> entry.getValue().startsWith(targetPrefix))
+        .map(Map.Entry::getKey)
+        .toList();
+  }
+
+  private String readLink(String name) {
+    try {
+      return Files.readSymbolicLink(directory.resolve(name)).toString();
+    } catch (IOException _) {
+      return "";
+    }
+  }
+
+  SocketProperties readSocket(int descriptorNumber) throws IOException {
+    return SocketProperties.readProperties(pid, descriptorNumber);
+  }
+
+  /** A socket that the worker may not examine counts as one. */
+  boolean isNetworkConnection(int descriptorNumber) {
+    try {
+      return readSocket(descriptorNumber).networkConnection();
+    } catch (IOException _) {
+      return true;
+    }
+  }
+
+  ByteBuffer readMemory(long address, int sizeBytes) throws IOException {
+    ByteBuffer buffer = ByteBuffer.allocate(sizeBytes).order(ByteOrder.nativeOrder());
+    try (FileChannel memory = FileChannel.open(directory.resolve("mem"))) {
+      if (address < 0 || memory.read(buffer, address) != sizeBytes) {
+        throw new IOException("cannot read " + sizeBytes + " bytes at address " + address);
+      }
+    }
+    return buffer;
+  }
+
+  /** Returns where the worker finds the file that the process calls {@code path}. */
+  Path resolvePath(String path) {
+    return directory.resolve(path.startsWith("/") ? "root" + path : "cwd/" + path);
+  }
+
+  /** Returns the regular file that the process calls {@code path}, unless it is very large. */
+  Optional<String> readScript(String path) {
+    try {
+      Path file = resolvePath(path);
+      if (!Files.isRegularFile(file) || Files.size(file) > MAX_SCRIPT_BYTES) {
+        return Optional.empty();
+      }
+      try (InputStream input = Files.newInputStream(file)) {
+        return Optional.of(new String(input.readNBytes(MAX_SCRIPT_BYTES), ISO_8859_1));
+      }
+    } catch (IOException | InvalidPathException _) {
+      return Optional.empty();
+    }
+  }
+}

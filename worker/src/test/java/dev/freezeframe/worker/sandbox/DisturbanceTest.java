@@ -1,0 +1,241 @@
+package dev.freezeframe.worker.sandbox;
+
+import static dev.freezeframe.worker.disturbance.DisturbanceDetector.SAMPLING_INTERVAL;
+import static dev.freezeframe.worker.disturbance.DisturbanceDetector.TOLERANCE;
+import static dev.freezeframe.worker.sandbox.LauncherFixture.waitUntil;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assertions.assertAll;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
+
+import dev.freezeframe.worker.disturbance.Disturbance;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.function.Executable;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.Parameter;
+import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/** Which stops disturb which commands. The commands of one test share its stops, to save time. */
+@ParameterizedClass
+@EnumSource(
+    value = LauncherKind.class,
+    names = {"NAMESPACES_SIGNAL", "SUBREAPER_CGROUP"})
+class DisturbanceTest {
+  private static final String UNDISTURBED = "undisturbed";
+  private static final String WORK_LOOP = "while :; do sleep 0.1; done";
+  private static final Duration LONG_STOP = TOLERANCE.plusMillis(100);
+
+  @TempDir static Path programDirectory;
+
+  @Parameter LauncherKind kind;
+  @AutoClose private LauncherFixture fixture;
+  private final List<Case> cases = new ArrayList<>();
+
+  private record Case(String command, String expectedPattern, TestTask task) {}
+
+  @BeforeAll
+  static void compilePrograms() throws Exception {
+    try (InputStream source = DisturbanceTest.class.getResourceAsStream("wait_in_call.c")) {
+      Files.copy(source, programDirectory.resolve("wait_in_call.c"));
+    }
+    String script =
+        "cc wait_in_call.c -o plain && cc -DWITH_TIMERS wait_in_call.c -o timed"
+            + " && cc -static wait_in_call.c -o static";
+    var compiler = new ProcessBuilder("sh", "-c", script).directory(programDirectory.toFile());
+    compiler.environment().put("PATH", "/usr/bin:/bin");
+    assertThat(compiler.inheritIO().start().waitFor()).isZero();
+  }
+
+  @BeforeEach
+  void createLauncher(@TempDir Path directory) throws IOException {
+    fixture = new LauncherFixture(directory, kind);
+  }
+
+  @Test
+  void longStopDisturbsOnlyWhatCanMeasureIt() throws Exception {
+    addCase("sleep 600", UNDISTURBED);
+    addCase("sleep 600 | sort | awk '{ print $1 }'", UNDISTURBED);
+    addCase(WORK_LOOP + " & sleep 600", UNDISTURBED);
+    addCase("mkfifo source; cc -c -x c source", UNDISTURBED);
+    addCase("timeout -k 5 10m sh -c '" + WORK_LOOP + "'", UNDISTURBED);
+    addCase("python3 -c 'import time; time.sleep(600)'", UNDISTURBED);
+    addCase("python3 - <<EOF\nimport os, time\nwhile True: time.sleep(0.1)\nEOF", UNDISTURBED);
+    addCase("plain sleep", UNDISTURBED);
+    addCase(
+        "static sleep", "stopped for \\d+\\.\\d+ s, and static \\(PID \\d+\\) may read a clock");
+    addCase("timed sleep", ".* timed .* imports .*");
+    addCase("plain poll", ".* plain .* was in poll with a timeout");
+    addCase("start=$(date +%s); " + WORK_LOOP, ".* reads a clock: 'date'");
+    addCase("printf 'echo $SEC%s; sleep 600; :' ONDS >script; bash script", ".*'SECONDS'");
+    addCase("printf 'd%s' ate >a; echo '. ./a; sleep 600; :' >b; sh b", ".*'date'");
+    addCase("python3 -c 'import time as t; t.sleep(600)'", ".* python3 .* reads a clock.*");
+    addCase("python3 -c 'import sched, time; time.sleep(600)'", ".* imports sched");
+    addCase(
+        "python3 -c 'import subprocess; subprocess.run([\"sleep\", \"600\"], timeout=500)'",
+        ".* python3 .* contains 'timeout='");
+
+    waitUntilBlocked();
+    stopAndThaw(LONG_STOP);
+
+    assertConclusions();
+  }
+
+  @Test
+  void timerDisturbsOnlyIfItExpires() throws Exception {
+    addCase("timeout 6 sleep 600; echo >ended", ".* timeout .* had a timer that expired early");
+    addCase(WORK_LOOP + " & sleep 6; echo >ended", ".* sleep .* while other work was stopped");
+    addCase("mkfifo gate; timeout 6 cat gate; sleep 6; echo >ended", UNDISTURBED);
+
+    waitUntilBlocked();
+    stopAndThaw(LONG_STOP);
+    Files.writeString(cases.getLast().task().directory().resolve("gate"), "");
+    for (Case current : cases) {
+      waitUntil(() -> Files.exists(current.task().directory().resolve("ended")));
+    }
+
+    assertConclusions();
+  }
+
+  @Test
+  void shortStopsAddUpOnlyForKernelTimers() throws Exception {
+    addCase("static sleep", UNDISTURBED);
+    addCase("python3 -c 'import time\nwhile time.time(): time.sleep(0.1)'", UNDISTURBED);
+    addCase("plain poll", UNDISTURBED);
+    addCase(
+        "timed alarm", "stopped \\d+ times for .* in total, and timed .* may have set an alarm");
+    addCase("timed posix_timer", ".* had a POSIX timer");
+
+    waitUntilBlocked();
+    for (int index = 0; index < 10; index++) {
+      stopAndThaw(Duration.ofMillis(300));
+    }
+
+    assertConclusions();
+  }
+
+  @Test
+  void stopOfAnyLengthDisturbsItsObservers() throws Exception {
+    addCase("plain wait_untraced", UNDISTURBED);
+    addCase("bash -c 'set -m; sleep 600; exit 1'", UNDISTURBED);
+    addSignalCase("plain trace", ".* has a tracer, .*");
+    addSignalCase("plain wait_continued", ".* is notified when a child stops or continues");
+    addSignalCase("plain signalfd", ".* is notified when a child stops or continues");
+    addSignalCase("sh -c 'trap : CONT; sleep 600; :'", ".* handles SIGCONT");
+    addCase("plain epoll", ".* was in epoll_p?wait, which a stop interrupts");
+    addCase("plain receive_timeout", ".* was in read, which a stop interrupts");
+    addCase("plain large_write", ".* was in write, which a stop interrupts");
+
+    waitUntilBlocked();
+    stopAndThaw(Duration.ZERO);
+
+    assertConclusions();
+  }
+
+  @Test
+  void watcherThatMayHangIsKilledAtTheThaw() throws Exception {
+    assumeTrue(!kind.cgroup, "a watcher does not see a cgroup stop");
+    TestTask task = addCase("plain signalfd", "");
+
+    waitUntilBlocked();
+    stopAndThaw(Duration.ZERO);
+
+    assertThat(task.waitForExit()).isEqualTo(new SandboxExit.Signaled(9));
+  }
+
+  @Test
+  void shortStopOfClockReaderLeavesOnlyFailureInDoubt() throws Exception {
+    TestTask clockReader = addCase("static sleep", UNDISTURBED);
+    TestTask sleeper = addCase("sleep 600", UNDISTURBED);
+
+    waitUntilBlocked();
+    stopAndThaw(SAMPLING_INTERVAL);
+
+    assertConclusions();
+    assertThat(clockReader.sandbox().findDisturbance().orElseThrow().message())
+        .startsWith("failed after it was stopped for ");
+    assertThat(sleeper.sandbox().findDisturbance()).isEmpty();
+  }
+
+  @Test
+  void stopThatEndsInKillDisturbsNothing() throws Exception {
+    TestTask task = addCase("plain epoll", UNDISTURBED);
+    waitUntilBlocked();
+    task.stopSandbox();
+
+    task.sandbox().kill();
+
+    task.waitForExit();
+    assertThat(task.sandbox().findDisturbance()).isEmpty();
+  }
+
+  /** The outer shell answers SIGUSR1 with a heartbeat, which shows that a thaw has taken effect. */
+  private TestTask addCase(String command, String expectedPattern) throws IOException {
+    TestTask task =
+        fixture.launchTask(
+            "PATH=$PATH:%s; trap 'echo >>heartbeat' USR1; { echo >>heartbeat; %s\n} & until wait; do :; done; sleep 600"
+                .formatted(programDirectory, command));
+    cases.add(new Case(command, expectedPattern, task));
+    return task;
+  }
+
+  private void addSignalCase(String command, String expectedPattern) throws IOException {
+    addCase(command, kind.cgroup ? UNDISTURBED : expectedPattern);
+  }
+
+  /** A list of processes is not atomic, so it takes two equal ones. */
+  private void waitUntilBlocked() {
+    for (Case current : cases) {
+      Sandbox sandbox = current.task().sandbox();
+      waitUntil(
+          () -> {
+            List<SandboxProcess> processes = sandbox.listProcesses();
+            return current.task().getHeartbeatCount() > 0
+                && processes.stream().allMatch(process -> process.state() == 'S')
+                && processes.equals(sandbox.listProcesses());
+          });
+    }
+  }
+
+  private void stopAndThaw(Duration length) throws Exception {
+    List<Long> heartbeatCounts = new ArrayList<>();
+    for (Case current : cases) {
+      current.task().stopSandbox();
+      heartbeatCounts.add(current.task().getHeartbeatCount());
+      LauncherFixture.sendSignal("USR1", current.task().listPids().getFirst());
+    }
+    Thread.sleep(length);
+    cases.forEach(current -> current.task().sandbox().thaw());
+    for (Case current : cases) {
+      long heartbeatCount = heartbeatCounts.removeFirst();
+      waitUntil(
+          () ->
+              current.task().exit().isDone()
+                  || current.task().getHeartbeatCount() > heartbeatCount);
+    }
+  }
+
+  private void assertConclusions() throws Exception {
+    List<Executable> assertions = new ArrayList<>();
+    for (Case current : cases) {
+      current.task().sandbox().kill();
+      current.task().waitForExit();
+      Optional<Disturbance> disturbance =
+          current.task().sandbox().findDisturbance().filter(Disturbance::affectsSuccess);
+      String message = disturbance.map(Disturbance::message).orElse(UNDISTURBED);
+      assertions.add(
+          () -> assertThat(message).as("%s", current.command()).matches(current.expectedPattern()));
+    }
+    assertAll(assertions);
+  }
+}
