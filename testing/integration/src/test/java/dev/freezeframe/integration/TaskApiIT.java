@@ -6,9 +6,6 @@ import com.fasterxml.jackson.databind.JsonNode;
 import dev.freezeframe.fixture.TestCluster;
 import dev.freezeframe.fixture.TestRun;
 import dev.freezeframe.fixture.TestWorkflow;
-import dev.freezeframe.task.Task;
-import java.net.URISyntaxException;
-import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -23,7 +20,7 @@ class TaskApiIT {
 
   @ParameterizedTest
   @ValueSource(ints = {1, 100})
-  void javaTasksExchangeMessagesInOrder(int batchSize) throws URISyntaxException {
+  void javaTasksExchangeMessagesInOrder(int batchSize) {
     TestWorkflow workflow = cluster.createWorkflow();
     addJavaTask(workflow, "sender", "send", batchSize).sendsTo("receiver");
     addJavaTask(workflow, "receiver", "receive", batchSize).sendsTo("sender");
@@ -78,17 +75,9 @@ class TaskApiIT {
   }
 
   private static TestWorkflow.TaskBuilder addJavaTask(
-      TestWorkflow workflow, String taskId, String role, int batchSize) throws URISyntaxException {
-    return workflow
-        .addTask(
-            taskId,
-            "\"$JAVA\" %s %s %d %d"
-                .formatted(NumberedMessagesTask.class.getName(), role, MESSAGE_COUNT, batchSize))
-        .env("JAVA", Path.of(System.getProperty("java.home"), "bin", "java"))
-        .env("CLASSPATH", getLocation(Task.class) + ":" + getLocation(NumberedMessagesTask.class));
-  }
-
-  private static Path getLocation(Class<?> type) throws URISyntaxException {
-    return Path.of(type.getProtectionDomain().getCodeSource().getLocation().toURI());
+      TestWorkflow workflow, String taskId, String role, int batchSize) {
+    String arguments = "%s %d %d".formatted(role, MESSAGE_COUNT, batchSize);
+    return JavaTasks.addEnvironment(
+        workflow.addTask(taskId, JavaTasks.createCommand(NumberedMessagesTask.class, arguments)));
   }
 }
