@@ -6,6 +6,8 @@ import com.fasterxml.jackson.databind.ObjectMapper;
 import com.google.protobuf.NullValue;
 import dev.cel.bundle.Cel;
 import dev.cel.bundle.CelFactory;
+import dev.cel.common.CelAbstractSyntaxTree;
+import dev.cel.common.CelErrorCode;
 import dev.cel.common.CelException;
 import dev.cel.common.CelOptions;
 import dev.cel.common.types.MapType;
@@ -13,6 +15,12 @@ import dev.cel.common.types.SimpleType;
 import dev.cel.parser.CelStandardMacro;
 import dev.cel.runtime.CelEvaluationException;
 import dev.cel.runtime.CelRuntime;
+import dev.cel.runtime.CelUnknownSet;
+import dev.cel.validator.CelValidator;
+import dev.cel.validator.CelValidatorFactory;
+import dev.cel.validator.validators.DurationLiteralValidator;
+import dev.cel.validator.validators.RegexLiteralValidator;
+import dev.cel.validator.validators.TimestampLiteralValidator;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
@@ -25,7 +33,7 @@ public final class Condition {
   private static final int MAX_ITERATIONS = 100_000;
 
   private static final Cel CEL =
-      CelFactory.standardCelBuilder()
+      MixedArithmetic.addOperators(CelFactory.standardCelBuilder())
           .setOptions(
               CelOptions.current()
                   .enableHeterogeneousNumericComparisons(true)
@@ -41,6 +49,14 @@ public final class Condition {
           .setResultType(SimpleType.BOOL)
           .build();
 
+  private static final CelValidator LITERAL_VALIDATOR =
+      CelValidatorFactory.standardCelValidatorBuilder(CEL)
+          .addAstValidators(
+              DurationLiteralValidator.INSTANCE,
+              RegexLiteralValidator.INSTANCE,
+              TimestampLiteralValidator.INSTANCE)
+          .build();
+
   private final CelRuntime.Program program;
   private final boolean usesVariables;
 
@@ -51,8 +67,9 @@ public final class Condition {
 
   public static Condition compile(String expression) throws InvalidConditionException {
     try {
+      CelAbstractSyntaxTree tree = CEL.compile(expression, "condition").getAst();
       return new Condition(
-          CEL.createProgram(CEL.compile(expression, "condition").getAst()),
+          CEL.createProgram(LITERAL_VALIDATOR.validate(tree).getAst()),
           expression.contains("variables"));
     } catch (CelException e) {
       throw new InvalidConditionException(e);
@@ -70,7 +87,8 @@ public final class Condition {
       int attempt,
       OptionalInt exitCode,
       Duration elapsed,
-      Map<String, String> variables) {
+      Map<String, String> variables)
+      throws ConditionEvaluationException {
     Map<String, Object> values = new HashMap<>();
     values.put("task", task);
     values.put("attempt", (long) attempt);
@@ -80,9 +98,18 @@ public final class Condition {
       values.put("variables", JsonValues.parseVariables(variables));
     }
     try {
-      return program.eval(values).equals(true);
-    } catch (CelEvaluationException _) {
-      return false;
+      return switch (program.eval(values)) {
+        case Boolean result -> result;
+        case CelUnknownSet _ -> false;
+        case Object result ->
+            throw new ConditionEvaluationException(
+                "the result is " + result + ", not true or false", null);
+      };
+    } catch (CelEvaluationException e) {
+      if (e.getErrorCode() == CelErrorCode.ATTRIBUTE_NOT_FOUND) {
+        return false;
+      }
+      throw new ConditionEvaluationException(e.getMessage(), e);
     }
   }
 

@@ -31,6 +31,12 @@ class ConditionTest {
         "variables.balance == 10",
         "variables.balance > 9.5 && variables.ratio < 1",
         "variables.done",
+        "variables.ratio * 100 == 50",
+        "variables.balance / 4.0 == 2.5",
+        "variables.balance + variables.ratio > 10",
+        "1 - variables.ratio == 0.5",
+        "variables.balance / 4 == 2",
+        "task.matches('^link/.*')",
         "variables.state.files.exists(file, file == 'b.o')",
         "variables.state.error == null",
         "!has(variables.unknown)",
@@ -47,10 +53,41 @@ class ConditionTest {
         "exit_code != 0",
         "exit_code == 0",
         "variables.unknown > 1",
-        "1 / (attempt - 2) == 0"
+        "variables.state.unknown > 1",
+        "variables['unknown'] * 2 > 1",
+        "!(variables.unknown > 1)"
       })
   void doesNotHoldWhenFalseOrUndefined(String expression) throws Exception {
     assertThat(evaluateExpression(expression, OptionalInt.empty())).isFalse();
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "1 / (attempt - 2) == 0",
+        "variables.balance > 'text'",
+        "variables.balance",
+        "variables.ratio % 2 == 0",
+        "variables.state.files[2] == 'c.o'",
+        "task.matches('*' + task)",
+        "int(task) > 0"
+      })
+  void reportsAnyErrorButAMissingKey(String expression) {
+    assertThatThrownBy(() -> evaluateExpression(expression, OptionalInt.empty()))
+        .isInstanceOf(ConditionEvaluationException.class);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "elapsed > duration('1d')",
+        "elapsed > duration('5')",
+        "task.matches('*')",
+        "!matches(task, '(')"
+      })
+  void refusesAnInvalidLiteral(String expression) {
+    assertThatThrownBy(() -> Condition.compile(expression))
+        .isInstanceOf(InvalidConditionException.class);
   }
 
   @Test
@@ -63,7 +100,7 @@ class ConditionTest {
   }
 
   private static boolean evaluateExpression(String expression, OptionalInt exitCode)
-      throws InvalidConditionException {
+      throws InvalidConditionException, ConditionEvaluationException {
     return Condition.compile(expression)
         .isSatisfied("link/app", 2, exitCode, Duration.ofSeconds(90), VARIABLES);
   }

@@ -1,6 +1,7 @@
 package dev.freezeframe.worker.execution;
 
 import dev.freezeframe.condition.Condition;
+import dev.freezeframe.condition.ConditionEvaluationException;
 import dev.freezeframe.condition.InvalidConditionException;
 import dev.freezeframe.protocol.Breakpoint;
 import dev.freezeframe.worker.attempt.ConditionEvaluator;
@@ -47,7 +48,7 @@ public final class CelConditionEvaluator implements ConditionEvaluator {
               context.exitCode(),
               context.elapsed(),
               context.variables());
-    } catch (InvalidConditionException | RuntimeException e) {
+    } catch (InvalidConditionException | ConditionEvaluationException | RuntimeException e) {
       // The coordinator has checked the expression. Stopping shows the problem; a missed hit does
       // not.
       LOGGER.atWarn().setCause(e).log("cannot evaluate a condition, so its breakpoint is hit");
