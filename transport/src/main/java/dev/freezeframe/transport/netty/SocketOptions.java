@@ -16,7 +16,7 @@ import org.slf4j.LoggerFactory;
 /**
  * Makes the kernel detect unreachable peers and limits its retransmission backoff, so traffic
  * resumes soon after a partition heals. A stalled peer process is not affected, since its kernel
- * still acknowledges.
+ * still acknowledges and a {@link StalledPeerGuard} covers a full receive buffer.
  */
 final class SocketOptions {
   private static final Logger LOGGER = LoggerFactory.getLogger(SocketOptions.class);
@@ -63,6 +63,7 @@ final class SocketOptions {
   }
 
   static void configureInbound(Channel channel, TrafficClass trafficClass) {
+    channel.pipeline().addFirst(new StalledPeerGuard((EpollSocketChannel) channel));
     EpollSocketChannelConfig config = (EpollSocketChannelConfig) channel.config();
     config
         .setTcpNoDelay(true)

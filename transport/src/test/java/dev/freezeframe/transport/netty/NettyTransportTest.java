@@ -23,6 +23,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -147,6 +148,24 @@ class NettyTransportTest {
 
     clientEvents.writable.acquire();
     assertThat(connection.isWritable()).isTrue();
+  }
+
+  @Test
+  void peerThatStopsReadingKeepsItsConnectionBeyondTheUserTimeout() throws Exception {
+    client.connect(address, CONTROL, clientEvents);
+    FrameConnection connection = clientEvents.opened.take();
+    Semaphore serverBlock = blockServer();
+    for (int index = 0; index < 32; index++) {
+      connection.send(new byte[1 << 20]);
+    }
+
+    var failure = clientEvents.closed.poll(4, TimeUnit.SECONDS);
+    serverBlock.release();
+
+    assertThat(failure).isNull();
+    for (int index = 0; index < 32; index++) {
+      assertThat(serverEvents.frames.take()).hasSize(1 << 20);
+    }
   }
 
   @Test
