@@ -120,7 +120,7 @@ final class EventTranslator {
       DownloadResult download =
           new DownloadClient(client.getConnection())
               .downloadOutputs(run, List.of(), outputDirectory.get());
-      editor.printLines(List.of(CommandText.formatDownload(download, outputDirectory.get())));
+      editor.printLines(CommandText.formatDownload(download, outputDirectory.get()));
       return true;
     } catch (IOException | ClientException e) {
       editor.printLines(List.of("Cannot download the outputs: " + e));

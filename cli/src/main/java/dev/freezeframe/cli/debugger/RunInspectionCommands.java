@@ -97,6 +97,6 @@ final class RunInspectionCommands {
     DownloadResult download =
         new DownloadClient(client.getConnection())
             .downloadOutputs(run, words.subList(1, words.size()), outputDirectory);
-    debugger.printLine(CommandText.formatDownload(download, outputDirectory));
+    CommandText.formatDownload(download, outputDirectory).forEach(debugger::printLine);
   }
 }

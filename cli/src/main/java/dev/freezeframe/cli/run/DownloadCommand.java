@@ -35,7 +35,7 @@ public final class DownloadCommand extends RunScopedCommand {
   protected ExitCode execute(FreezeframeClient client, Output output) throws IOException {
     DownloadResult result =
         new DownloadClient(client.getConnection()).downloadOutputs(run, paths, outputDirectory);
-    output.printResult(result, () -> List.of(CommandText.formatDownload(result, outputDirectory)));
+    output.printResult(result, () -> CommandText.formatDownload(result, outputDirectory));
     return ExitCode.SUCCESS;
   }
 }

@@ -67,13 +67,15 @@ public final class RunCommand extends CliCommand {
       output.printProgress(
           "Started run " + run + " with " + Units.formatCount(workflow.getTaskCount(), "task"));
       RunStatus status = ProgressPrinter.followRun(client, run, output, _ -> {});
+      // Even a download of nothing withdraws the outputs of an earlier run.
+      boolean mayHaveOldOutputs = workflow.hasOutputs() && Files.exists(outputDirectory);
       if (!downloadDisabled
           && status.state() != RunState.CANCELLED
-          && !client.listArtifacts(run).artifacts().isEmpty()) {
+          && (mayHaveOldOutputs || !client.listArtifacts(run).artifacts().isEmpty())) {
         DownloadResult download =
             new DownloadClient(client.getConnection())
                 .downloadOutputs(run, List.of(), outputDirectory);
-        output.printProgress(CommandText.formatDownload(download, outputDirectory));
+        CommandText.formatDownload(download, outputDirectory).forEach(output::printProgress);
       }
       output.printResult(status, () -> StatusText.formatStatus(status));
       return ExitCode.forState(status.state(), RunState.SUCCEEDED);

@@ -42,8 +42,8 @@ public final class DownloadClient {
 
   /**
    * Writes {@code paths}, or all outputs if there are none, below {@code outputDirectory}. No file
-   * appears there unless all were received and their attempts were still current afterwards. A
-   * failover starts the download again.
+   * appears there unless all were received and their attempts were still current afterwards. Each
+   * replaces what is at its path as a whole. A failover starts the download again.
    */
   public DownloadResult downloadOutputs(String run, List<String> paths, Path outputDirectory)
       throws IOException {
@@ -56,13 +56,22 @@ public final class DownloadClient {
           StagingDirectory staging = new StagingDirectory(outputDirectory)) {
         DownloadReader reader = new DownloadReader(input);
         reader.writeFiles(staging.getPath());
-        staging.publishFiles();
-        return reader.getResult();
+        return reader.createResult(
+            new OutputDirectory(outputDirectory, locateRecordDirectory())
+                .publishOutputs(run, staging.getPath(), reader.listOutputPaths(), paths.isEmpty()));
       } catch (ClientException e) {
         if (retryCount == MAX_RETRIES || !e.getError().hasCode(ErrorCode.NO_LEADER)) {
           throw e;
         }
       }
     }
+  }
+
+  private static Path locateRecordDirectory() {
+    String defaultDirectory = System.getProperty("user.home") + "/.cache";
+    return Path.of(
+        System.getenv().getOrDefault("XDG_CACHE_HOME", defaultDirectory),
+        "freezeframe",
+        "downloads");
   }
 }

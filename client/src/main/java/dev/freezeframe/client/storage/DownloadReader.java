@@ -16,11 +16,15 @@ import java.io.InputStream;
 import java.io.OutputStream;
 import java.nio.file.Path;
 import java.security.DigestOutputStream;
+import java.util.HashSet;
 import java.util.Locale;
+import java.util.Set;
+import java.util.stream.Collectors;
 
 /** Writes the files of one stream of {@link DownloadFrame}s. */
 final class DownloadReader {
   private final InputStream input;
+  private final Set<String> entryPaths = new HashSet<>();
   private int fileCount;
   private long sizeBytes;
 
@@ -34,6 +38,7 @@ final class DownloadReader {
     DownloadFrame frame = readFrame();
     for (; frame.hasEntry(); frame = readFrame()) {
       writer.writeEntry(frame.getEntry(), this::receiveFile);
+      entryPaths.add(frame.getEntry().getPath());
       if (frame.getEntry().hasSymlinkTarget()) {
         fileCount++;
       }
@@ -51,8 +56,20 @@ final class DownloadReader {
     }
   }
 
-  DownloadResult getResult() {
-    return new DownloadResult(fileCount, sizeBytes);
+  /** Returns the paths of the entries that are inside no other. */
+  Set<String> listOutputPaths() {
+    return entryPaths.stream()
+        .filter(
+            path -> OutputDirectory.listPrefixes(path).filter(entryPaths::contains).count() == 1)
+        .collect(Collectors.toSet());
+  }
+
+  DownloadResult createResult(OutputDirectory.Publication publication) {
+    return new DownloadResult(
+        fileCount,
+        sizeBytes,
+        publication.backupDirectory().map(Path::toString).orElse(null),
+        publication.otherRuns());
   }
 
   private void receiveFile(Digest expected, OutputStream output) throws IOException {

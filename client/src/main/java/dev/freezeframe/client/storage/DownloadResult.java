@@ -1,4 +1,13 @@
 package dev.freezeframe.client.storage;
 
-/** The number of files and symbolic links that a download wrote, and their total size. */
-public record DownloadResult(int fileCount, long sizeBytes) {}
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The number of files and symbolic links that a download wrote, and their total size.
+ *
+ * @param backupDirectory holds the user's files that were in the way, and stale outputs
+ * @param otherRuns the runs whose outputs remain in the directory after a partial download
+ */
+public record DownloadResult(
+    int fileCount, long sizeBytes, @Nullable String backupDirectory, List<String> otherRuns) {}

@@ -63,13 +63,23 @@ public final class CommandText {
     return lines;
   }
 
-  public static String formatDownload(DownloadResult result, Path outputDirectory) {
-    return "Downloaded "
-        + Units.formatCount(result.fileCount(), "file")
-        + " ("
-        + Units.formatBytes(result.sizeBytes())
-        + ") to "
-        + outputDirectory;
+  public static List<String> formatDownload(DownloadResult result, Path outputDirectory) {
+    List<String> lines = new ArrayList<>();
+    lines.add(
+        "Downloaded "
+            + Units.formatCount(result.fileCount(), "file")
+            + " ("
+            + Units.formatBytes(result.sizeBytes())
+            + ") to "
+            + outputDirectory);
+    if (result.backupDirectory() != null) {
+      lines.add(
+          "Moved stale outputs and files that were in the way to " + result.backupDirectory());
+    }
+    if (!result.otherRuns().isEmpty()) {
+      lines.add("The directory also holds outputs of " + String.join(", ", result.otherRuns()));
+    }
+    return lines;
   }
 
   private static String formatRange(MessageRange range) {
