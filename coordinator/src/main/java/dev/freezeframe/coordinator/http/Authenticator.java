@@ -1,7 +1,6 @@
 package dev.freezeframe.coordinator.http;
 
 import com.google.protobuf.ByteString;
-import dev.freezeframe.api.cluster.Tokens;
 import dev.freezeframe.coordinator.control.CoordinatorService;
 import dev.freezeframe.protocol.User;
 import java.util.Collections;
@@ -47,9 +46,9 @@ public final class Authenticator {
     return Objects.equals(user, getUsers().get(user.getName()));
   }
 
-  /** Looks up the token's hash, so the time that this takes reveals nothing about valid tokens. */
-  Optional<User> findUser(String token) {
-    return Optional.ofNullable(getIndex().usersByTokenHash().get(Tokens.hashToken(token)));
+  /** Looks up a token's hash, so the time that this takes reveals nothing about valid tokens. */
+  public Optional<User> findUser(String tokenHash) {
+    return Optional.ofNullable(getIndex().usersByTokenHash().get(tokenHash));
   }
 
   private Index getIndex() {

@@ -1,6 +1,7 @@
 package dev.freezeframe.coordinator.http;
 
 import dev.freezeframe.api.cluster.NodeInfo;
+import dev.freezeframe.protocol.User;
 import java.io.IOException;
 import java.net.URI;
 import java.time.Duration;
@@ -9,8 +10,22 @@ import java.util.Optional;
 
 /** What the HTTP API needs to know about the coordinator replicas. Thread-safe. */
 public interface ReplicaDirectory {
-  /** Returns whether this replica believes that it leads. Does not block. */
+  /**
+   * Returns whether this replica believes that it leads, and has applied all earlier terms. Does
+   * not block.
+   */
   boolean isLeader();
+
+  /** Returns whether this process has applied any committed entry. Does not block. */
+  boolean hasAppliedLog();
+
+  /**
+   * Returns the user that the token belongs to in the state of a leader that a quorum has
+   * confirmed.
+   *
+   * @throws IOException if no such leader answers promptly
+   */
+  Optional<User> fetchConfirmedUser(String tokenHash) throws IOException, InterruptedException;
 
   /** Returns when this replica may have become the leader, and after {@code timeout} at most. */
   void waitForLeadership(Duration timeout) throws InterruptedException;

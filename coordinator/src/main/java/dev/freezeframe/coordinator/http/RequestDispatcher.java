@@ -1,7 +1,6 @@
 package dev.freezeframe.coordinator.http;
 
 import dev.freezeframe.api.ErrorCode;
-import dev.freezeframe.api.Json;
 import dev.freezeframe.coordinator.blocking.Futures;
 import dev.freezeframe.coordinator.state.RefusalException;
 import dev.freezeframe.protocol.User;
@@ -27,6 +26,7 @@ final class RequestDispatcher extends Handler.Abstract {
   private final Router router;
   private final ApiServices services;
   private final RequestListener listener;
+  private final Authorizer authorizer;
   private final ErrorReplies errorReplies;
   private final RequestLimiter limiter = new RequestLimiter(System::nanoTime);
 
@@ -34,6 +34,7 @@ final class RequestDispatcher extends Handler.Abstract {
     this.router = router;
     this.services = services;
     this.listener = listener;
+    this.authorizer = new Authorizer(services.authenticator(), services.replicas());
     this.errorReplies = new ErrorReplies(services.replicas());
   }
 
@@ -77,8 +78,12 @@ final class RequestDispatcher extends Handler.Abstract {
           .handle(new ApiExchange(request, response, match.pathParameters(), Optional.empty()));
       return;
     }
-    User user = authenticateRequest(request, route);
-    checkRole(user, route.requiredRole().get());
+    // Read first, because a replica's users are current only once it leads.
+    boolean isLeader = services.replicas().isLeader();
+    User user = authorizeRequest(request, route);
+    if (route.consistency().requiresLeader() && !isLeader) {
+      throw RefusalException.createNotLeader();
+    }
     limiter.admitRequest(user.getName());
     try {
       callHandler(
@@ -88,7 +93,7 @@ final class RequestDispatcher extends Handler.Abstract {
     }
   }
 
-  private User authenticateRequest(Request request, Route route) throws InterruptedException {
+  private User authorizeRequest(Request request, Route route) throws InterruptedException {
     String header = request.getHeaders().get(HttpHeader.AUTHORIZATION);
     if (header == null
         || !header.regionMatches(true, 0, BEARER_PREFIX, 0, BEARER_PREFIX.length())) {
@@ -96,35 +101,12 @@ final class RequestDispatcher extends Handler.Abstract {
           ErrorCode.UNAUTHENTICATED, "the header \"Authorization: Bearer TOKEN\" is required");
     }
     String token = header.substring(BEARER_PREFIX.length()).strip();
-    Optional<User> user = services.authenticator().findUser(token);
-    if (user.isEmpty()
-        && route.consistency() != Route.Consistency.LOCAL
-        && !services.replicas().isFollowingLeader()) {
-      // A starting or cut-off replica may not have applied the record that created the token.
-      confirmLeadership();
-      user = services.authenticator().findUser(token);
-    }
-    return user.orElseThrow(
-        () ->
-            new ApiException(
-                ErrorCode.UNAUTHENTICATED, "the token is unknown or has been revoked"));
-  }
-
-  private static void checkRole(User user, User.Role requiredRole) {
-    if (user.getRoleValue() < requiredRole.getNumber()) {
-      throw new ApiException(
-          ErrorCode.FORBIDDEN,
-          "this request requires the role %s, but user %s has the role %s"
-              .formatted(
-                  Json.formatEnum(requiredRole), user.getName(), Json.formatEnum(user.getRole())));
-    }
+    return authorizer.authorizeToken(
+        token, route.requiredRole().orElseThrow(), route.consistency());
   }
 
   private void callHandler(Route route, ApiExchange exchange)
       throws IOException, InterruptedException {
-    if (route.consistency() != Route.Consistency.LOCAL && !services.replicas().isLeader()) {
-      throw RefusalException.createNotLeader();
-    }
     if (route.consistency() == Route.Consistency.CONFIRMED_LEADER) {
       confirmLeadership();
     }
@@ -132,6 +114,11 @@ final class RequestDispatcher extends Handler.Abstract {
       route.handler().handle(exchange);
     } catch (RefusalException e) {
       throw route.consistency() == Route.Consistency.LEADER ? verifyRefusal(e) : e;
+    } catch (ApiException e) {
+      if (route.consistency() == Route.Consistency.LEADER && e.getCode() == ErrorCode.NOT_FOUND) {
+        confirmLeadership();
+      }
+      throw e;
     }
   }
 

@@ -16,11 +16,19 @@ public record Route(
     RouteHandler handler) {
   /** What is established before the handler runs. */
   public enum Consistency {
-    /** Nothing: any replica serves the route. */
+    /** Nothing. The reply says no more than a redirect, and a failover waits for it. */
+    DISCOVERY,
+    /** Any replica serves the route, after asking the leader about the token if it can. */
     LOCAL,
+    /** Like {@link #LOCAL}, but also on a replica that cannot replay its log. */
+    RECOVERY,
     /** This replica believes that it leads. The handler's commit confirms that. */
     LEADER,
     /** A quorum has confirmed this leader, so the handler's reads are linearizable. */
-    CONFIRMED_LEADER
+    CONFIRMED_LEADER;
+
+    boolean requiresLeader() {
+      return this == LEADER || this == CONFIRMED_LEADER;
+    }
   }
 }

@@ -41,7 +41,16 @@ public final class Router {
 
   /** Adds a route that every replica serves, also while there is no leader. */
   public void addLocalRoute(String method, String template, User.Role role, RouteHandler handler) {
-    addRoute(new Route(method, template, Optional.of(role), Route.Consistency.LOCAL, handler));
+    addRoute(method, template, role, Route.Consistency.LOCAL, handler);
+  }
+
+  public void addRoute(
+      String method,
+      String template,
+      User.Role role,
+      Route.Consistency consistency,
+      RouteHandler handler) {
+    addRoute(new Route(method, template, Optional.of(role), consistency, handler));
   }
 
   /** Adds a GET route that needs no token. Its reply must not depend on the cluster's state. */

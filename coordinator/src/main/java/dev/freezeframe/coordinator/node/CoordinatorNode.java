@@ -85,11 +85,12 @@ public final class CoordinatorNode implements AutoCloseable {
       Transport transport)
       throws IOException {
     CoordinatorService service = coordinator.getService();
+    Authenticator authenticator = new Authenticator(config.adminTokenSha256(), service);
     ApiServices api =
         new ApiServices(
             service,
-            new RaftReplicaDirectory(coordinator, transport),
-            new Authenticator(config.adminTokenSha256(), service));
+            new RaftReplicaDirectory(coordinator, authenticator, transport),
+            authenticator);
     StorageService storage = StorageService.start(transport, service, config);
     services.push(storage);
     services.push(LeadershipDrainer.start(config.getEndpoint().host(), service, api.replicas()));

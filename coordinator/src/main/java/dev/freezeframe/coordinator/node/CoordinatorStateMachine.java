@@ -9,6 +9,7 @@ import dev.freezeframe.protocol.ClusterSnapshot;
 import dev.freezeframe.protocol.ControlThread;
 import dev.freezeframe.protocol.RecordBatch;
 import dev.freezeframe.protocol.RunSnapshot;
+import dev.freezeframe.transport.config.CoordinatorEndpoint;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
@@ -19,6 +20,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 
 /**
@@ -30,23 +32,40 @@ final class CoordinatorStateMachine implements ReplicatedStateMachine {
 
   private final Coordinator coordinator;
   private final ControlThread thread;
-  private final Runnable membershipListener;
+  private final Consumer<List<CoordinatorEndpoint>> membershipListener;
 
   private final Semaphore queueCapacity = new Semaphore(MAX_QUEUED_BATCHES);
   private final AtomicReference<CountDownLatch> nextTermStart =
       new AtomicReference<>(new CountDownLatch(1));
-  private long lastLeadingTerm;
+  private volatile long lastLeadingTerm;
+
+  /** The term in which the apply thread leads, or 0. The control thread follows it with a delay. */
+  private volatile long raftLeadingTerm;
+
+  private volatile boolean hasAppliedLog;
 
   CoordinatorStateMachine(
-      Coordinator coordinator, ControlThread thread, Runnable membershipListener) {
+      Coordinator coordinator,
+      ControlThread thread,
+      Consumer<List<CoordinatorEndpoint>> membershipListener) {
     this.coordinator = coordinator;
     this.thread = thread;
     this.membershipListener = membershipListener;
   }
 
-  /** Returns, on the control thread, the last term in which that thread began to lead. */
+  /** Returns the last term in which the control thread began to lead. */
   long getLastLeadingTerm() {
     return lastLeadingTerm;
+  }
+
+  /** Returns whether the control thread leads, and so has applied the entries of earlier terms. */
+  boolean isLeading() {
+    long term = raftLeadingTerm;
+    return term != 0 && term == lastLeadingTerm;
+  }
+
+  boolean hasAppliedLog() {
+    return hasAppliedLog;
   }
 
   /** Returns a latch that opens when the control thread next begins to lead. */
@@ -61,12 +80,14 @@ final class CoordinatorStateMachine implements ReplicatedStateMachine {
     thread.execute(
         () -> {
           coordinator.onCommitted(batch);
+          hasAppliedLog = true;
           queueCapacity.release();
         });
   }
 
   @Override
   public void onLeadershipStarted(long term) {
+    raftLeadingTerm = term;
     thread.execute(
         () -> {
           lastLeadingTerm = term;
@@ -77,12 +98,13 @@ final class CoordinatorStateMachine implements ReplicatedStateMachine {
 
   @Override
   public void onLeadershipStopped() {
+    raftLeadingTerm = 0;
     thread.execute(coordinator::onLeadershipStopped);
   }
 
   @Override
-  public void onMembersChanged() {
-    membershipListener.run();
+  public void onMembersChanged(List<CoordinatorEndpoint> members) {
+    membershipListener.accept(members);
   }
 
   @Override

@@ -3,10 +3,12 @@ package dev.freezeframe.coordinator.node;
 import com.google.protobuf.Empty;
 import dev.freezeframe.api.cluster.NodeInfo;
 import dev.freezeframe.coordinator.blocking.Futures;
+import dev.freezeframe.coordinator.http.Authenticator;
 import dev.freezeframe.coordinator.http.ReplicaDirectory;
 import dev.freezeframe.coordinator.raft.RaftReplica;
 import dev.freezeframe.protocol.Release;
 import dev.freezeframe.protocol.ReplicaDescription;
+import dev.freezeframe.protocol.User;
 import dev.freezeframe.transport.NodeRole;
 import dev.freezeframe.transport.Transport;
 import dev.freezeframe.transport.config.CoordinatorEndpoint;
@@ -36,8 +38,12 @@ final class RaftReplicaDirectory implements ReplicaDirectory {
   private final ReplicatedCoordinator coordinator;
   private final RaftReplica replica;
   private final RpcClient rpcClient;
+  private final ConfirmedUserLookup confirmedUsers;
 
-  RaftReplicaDirectory(ReplicatedCoordinator coordinator, Transport transport) {
+  RaftReplicaDirectory(
+      ReplicatedCoordinator coordinator, Authenticator authenticator, Transport transport) {
+    this.confirmedUsers =
+        new ConfirmedUserLookup(coordinator.getService(), authenticator, transport);
     this.ownId = transport.getIdentity().nodeId();
     this.coordinator = coordinator;
     this.replica = coordinator.getReplica();
@@ -51,7 +57,25 @@ final class RaftReplicaDirectory implements ReplicaDirectory {
   }
 
   private boolean isLeader(String replicaId) {
-    return replica.getLeader().filter(leader -> leader.id().equals(replicaId)).isPresent();
+    return findLeader().filter(leader -> leader.id().equals(replicaId)).isPresent();
+  }
+
+  private Optional<CoordinatorEndpoint> findLeader() {
+    return replica
+        .getLeader()
+        .filter(leader -> !leader.id().equals(ownId) || coordinator.isLeading());
+  }
+
+  @Override
+  public boolean hasAppliedLog() {
+    return coordinator.hasAppliedLog();
+  }
+
+  @Override
+  public Optional<User> fetchConfirmedUser(String tokenHash)
+      throws IOException, InterruptedException {
+    return confirmedUsers.fetchUser(
+        findLeader().orElseThrow(() -> new IOException("it knows of no leader")), tokenHash);
   }
 
   @Override
@@ -65,7 +89,7 @@ final class RaftReplicaDirectory implements ReplicaDirectory {
 
   @Override
   public Optional<URI> findLeaderUri() {
-    return replica.getLeader().map(CoordinatorEndpoint::getHttpsUri);
+    return findLeader().map(CoordinatorEndpoint::getHttpsUri);
   }
 
   @Override

@@ -7,6 +7,7 @@ import dev.freezeframe.api.cluster.ReplicaEndpoints;
 import dev.freezeframe.coordinator.http.ApiException;
 import dev.freezeframe.coordinator.http.ApiExchange;
 import dev.freezeframe.coordinator.http.RequestValues;
+import dev.freezeframe.coordinator.http.Route;
 import dev.freezeframe.coordinator.http.RouteGroup;
 import dev.freezeframe.coordinator.http.Router;
 import dev.freezeframe.coordinator.raft.RaftReplica;
@@ -26,8 +27,12 @@ record ReplicaRoutes(String ownId, RaftReplica replica) implements RouteGroup {
   @Override
   public void registerRoutes(Router router) {
     router.post("/v1/replicas/{replica}/replace", User.Role.ADMIN, this::replaceReplica);
-    router.addLocalRoute(
-        "POST", "/v1/replicas/{replica}/force-start", User.Role.ADMIN, this::forceStart);
+    router.addRoute(
+        "POST",
+        "/v1/replicas/{replica}/force-start",
+        User.Role.ADMIN,
+        Route.Consistency.RECOVERY,
+        this::forceStart);
   }
 
   private void replaceReplica(ApiExchange exchange) throws IOException, InterruptedException {

@@ -52,9 +52,9 @@ final class ReplicatedCoordinator implements Closeable {
   ReplicatedCoordinator(ReplicaOptions options, CoordinatorSettings settings, Transport transport)
       throws IOException {
     coordinator = new Coordinator(settings, thread, new Ports());
-    stateMachine = new CoordinatorStateMachine(coordinator, thread, this::announceMembers);
+    stateMachine = new CoordinatorStateMachine(coordinator, thread, workers::announceCoordinators);
     replica = RaftReplica.open(options, transport, stateMachine);
-    announceMembers();
+    workers.announceCoordinators(replica.getMembers());
     transport.registerService(
         ControlServices.COORDINATOR, () -> workers.createHandler(coordinator));
     replica.start();
@@ -67,6 +67,14 @@ final class ReplicatedCoordinator implements Closeable {
 
   RaftReplica getReplica() {
     return replica;
+  }
+
+  boolean isLeading() {
+    return stateMachine.isLeading();
+  }
+
+  boolean hasAppliedLog() {
+    return stateMachine.hasAppliedLog();
   }
 
   CountDownLatch getNextTermStart() {
@@ -85,14 +93,6 @@ final class ReplicatedCoordinator implements Closeable {
     if (workerCount >= FULL_WARM_UP_WORKER_COUNT && !fullWarmUpStarted) {
       fullWarmUpStarted = true;
       ProtocolWarmUp.start(FULL_WARM_UP_WORKER_COUNT, FULL_WARM_UP_ROUND_COUNT);
-    }
-  }
-
-  private void announceMembers() {
-    try {
-      workers.announceCoordinators(replica.getMembers());
-    } catch (IOException e) {
-      stateMachine.onFailure(e);
     }
   }
 

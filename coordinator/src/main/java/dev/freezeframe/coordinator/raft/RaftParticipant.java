@@ -60,7 +60,8 @@ final class RaftParticipant {
     context.storage().getVotes().abstainInTerm(survey.getHighestTerm());
     context.client().setMembers(survey.getMembers());
     var options = new RaftNodeOptions(context.storage(), context.client(), voteFilter);
-    options.setFsm(new StateMachineDriver(node, leadership, context, this::connectToMembers));
+    options.setFsm(
+        new StateMachineDriver(node, leadership, context, survey.ownStatus().getLastLogIndex()));
     // Used only with an empty log, so that such a replica can vote for an up-to-date candidate.
     options.setInitialConf(
         new Configuration(mostAdvanced.getMembersList().stream().map(PeerId::parsePeer).toList()));
@@ -196,14 +197,6 @@ final class RaftParticipant {
 
   private boolean isLeader(String replicaId) {
     return getLeader().filter(leader -> leader.id().equals(replicaId)).isPresent();
-  }
-
-  private void connectToMembers() {
-    try {
-      context.client().setMembers(PeerIds.decodeMembers(context.storage().readStatus()));
-    } catch (IOException e) {
-      context.stateMachine().onFailure(e);
-    }
   }
 
   /** A member keeps the peer ID that it joined with, even if its configured addresses change. */

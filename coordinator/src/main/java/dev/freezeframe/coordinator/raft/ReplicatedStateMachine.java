@@ -1,9 +1,11 @@
 package dev.freezeframe.coordinator.raft;
 
+import dev.freezeframe.transport.config.CoordinatorEndpoint;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
 import java.nio.ByteBuffer;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
 /**
@@ -20,8 +22,8 @@ public interface ReplicatedStateMachine {
   /** Ends the leadership that last started. Entries proposed during it may still be applied. */
   void onLeadershipStopped();
 
-  /** Called when {@link RaftReplica#getMembers} may have changed. */
-  void onMembersChanged();
+  /** Reports the members when they may have changed, which can be before they are on the disk. */
+  void onMembersChanged(List<CoordinatorEndpoint> members);
 
   /** Captures the state that the entries applied so far produce. */
   CompletableFuture<SnapshotContent> captureSnapshot();

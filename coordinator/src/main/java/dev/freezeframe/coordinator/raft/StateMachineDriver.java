@@ -10,9 +10,11 @@ import com.alipay.sofa.jraft.error.RaftError;
 import com.alipay.sofa.jraft.error.RaftException;
 import com.alipay.sofa.jraft.storage.snapshot.SnapshotReader;
 import com.alipay.sofa.jraft.storage.snapshot.SnapshotWriter;
+import dev.freezeframe.transport.config.CoordinatorEndpoint;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 
@@ -25,16 +27,19 @@ final class StateMachineDriver extends StateMachineAdapter {
   private final Leadership leadership;
   private final ReplicatedStateMachine stateMachine;
   private final Executor backgroundExecutor;
-  private final Runnable membershipListener;
+  private final ReplicaContext context;
+  private final long startupLogIndex;
   private final int snapshotIntervalBytes;
+  private long appliedIndex;
   private long bytesSinceSnapshot;
   private volatile long lastSnapshotBytes;
 
   StateMachineDriver(
-      Node node, Leadership leadership, ReplicaContext context, Runnable membershipListener) {
+      Node node, Leadership leadership, ReplicaContext context, long startupLogIndex) {
     this.node = node;
     this.leadership = leadership;
-    this.membershipListener = membershipListener;
+    this.context = context;
+    this.startupLogIndex = startupLogIndex;
     stateMachine = context.stateMachine();
     backgroundExecutor = context.backgroundExecutor();
     snapshotIntervalBytes = context.options().snapshotIntervalBytes();
@@ -48,7 +53,8 @@ final class StateMachineDriver extends StateMachineAdapter {
       if (entry.hasRemaining()) {
         applyEntry(entries.getIndex(), entry.slice());
       }
-      leadership.recordAppliedIndex(entries.getIndex());
+      appliedIndex = entries.getIndex();
+      leadership.recordAppliedIndex(appliedIndex);
       if (entries.done() != null) {
         entries.done().run(Status.OK());
       }
@@ -81,6 +87,7 @@ final class StateMachineDriver extends StateMachineAdapter {
   public boolean onSnapshotLoad(SnapshotReader reader) {
     try {
       lastSnapshotBytes = SnapshotFiles.restoreSnapshot(reader, stateMachine);
+      appliedIndex = reader.load().getLastIncludedIndex();
       bytesSinceSnapshot = 0;
       return true;
     } catch (IOException | RuntimeException e) {
@@ -103,10 +110,26 @@ final class StateMachineDriver extends StateMachineAdapter {
     }
   }
 
+  /**
+   * SOFAJRaft calls this with the new members of a joint entry, which this replica may not have
+   * synced yet, and after loading a snapshot. While the log of an earlier process is replayed, the
+   * disk has members that are at least as new.
+   */
   @Override
   public void onConfigurationCommitted(Configuration configuration) {
-    membershipListener.run();
-    stateMachine.onMembersChanged();
+    try {
+      List<CoordinatorEndpoint> members =
+          appliedIndex < startupLogIndex
+              ? PeerIds.decodeMembers(context.storage().readStatus())
+              : configuration.getPeers().stream()
+                  .map(peer -> PeerIds.decodeEndpoint(peer.toString()))
+                  .toList();
+      context.client().setMembers(members);
+      stateMachine.onMembersChanged(
+          members.stream().map(context.options()::resolveEndpoint).toList());
+    } catch (IOException e) {
+      stateMachine.onFailure(e);
+    }
   }
 
   @Override

@@ -25,6 +25,7 @@ import dev.freezeframe.protocol.Release;
 import dev.freezeframe.protocol.SavedBundle;
 import dev.freezeframe.protocol.SourceReplacement;
 import dev.freezeframe.protocol.TaskPlan;
+import dev.freezeframe.protocol.User;
 import dev.freezeframe.protocol.WorkflowPlan;
 import dev.freezeframe.protocol.WorkflowSettings;
 import dev.freezeframe.transport.HaltingControlThread;
@@ -151,6 +152,11 @@ final class ApiCluster implements AutoCloseable {
         .join();
   }
 
+  /** Makes a follower apply no further record. */
+  void stopApplying(int index) {
+    replicas.get(index).isLagging = true;
+  }
+
   FaultyProxy getProxy(int index) {
     return replicas.get(index).proxy;
   }
@@ -188,15 +194,17 @@ final class ApiCluster implements AutoCloseable {
     final int index;
     final Coordinator coordinator =
         new Coordinator(new CoordinatorSettings(Duration.ofDays(1)), thread, this);
+    final Authenticator authenticator;
     final FaultyProxy proxy;
+    volatile boolean isLagging;
     volatile int knownLeaderIndex = NO_LEADER;
 
     Replica(int index, NodeCredentials credentials, List<RouteGroup> extraRoutes)
         throws IOException {
       this.index = index;
       CoordinatorService service = coordinator.getService();
-      ApiServices services =
-          new ApiServices(service, this, new Authenticator(Tokens.hashToken(ADMIN_TOKEN), service));
+      authenticator = new Authenticator(Tokens.hashToken(ADMIN_TOKEN), service);
+      ApiServices services = new ApiServices(service, this, authenticator);
       ApiMetrics metrics = new ApiMetrics(service);
       List<RouteGroup> routes = new ArrayList<>(extraRoutes);
       routes.addAll(List.of(new CoreRoutes(services, this, (_, _) -> List.of()), metrics));
@@ -224,7 +232,7 @@ final class ApiCluster implements AutoCloseable {
       if (batch.getTerm() == term) {
         log.addAll(batch.getRecordsList());
         replicas.stream()
-            .filter(replica -> replica.knownLeaderIndex == leaderIndex)
+            .filter(replica -> replica.knownLeaderIndex == leaderIndex && !replica.isLagging)
             .forEach(replica -> replica.coordinator.onCommitted(batch));
       }
     }
@@ -252,6 +260,20 @@ final class ApiCluster implements AutoCloseable {
     @Override
     public boolean isLeader() {
       return knownLeaderIndex == index;
+    }
+
+    @Override
+    public boolean hasAppliedLog() {
+      return !isLagging;
+    }
+
+    @Override
+    public Optional<User> fetchConfirmedUser(String tokenHash) throws IOException {
+      int known = knownLeaderIndex;
+      if (known == NO_LEADER || known != leaderIndex) {
+        throw new IOException("no leader answers");
+      }
+      return replicas.get(known).authenticator.findUser(tokenHash);
     }
 
     @Override

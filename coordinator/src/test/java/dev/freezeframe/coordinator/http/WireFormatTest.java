@@ -6,9 +6,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.freezeframe.api.Json;
+import dev.freezeframe.api.cluster.UserRole;
+import dev.freezeframe.client.TokenClient;
 import dev.freezeframe.transport.tls.PemFiles;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
@@ -36,7 +39,11 @@ class WireFormatTest {
   private String run;
 
   @BeforeAll
-  static void createHttpClient() throws Exception {
+  static void connectToCluster() throws Exception {
+    http = createHttpClient(cluster);
+  }
+
+  private static HttpClient createHttpClient(ApiCluster cluster) throws Exception {
     KeyStore trusted = KeyStore.getInstance("PKCS12");
     trusted.load(null, null);
     trusted.setCertificateEntry(
@@ -44,13 +51,40 @@ class WireFormatTest {
     SslContextFactory.Client tls = new SslContextFactory.Client();
     tls.setTrustStore(trusted);
     tls.start();
-    http = HttpClient.newBuilder().sslContext(tls.getSslContext()).build();
+    return HttpClient.newBuilder().sslContext(tls.getSslContext()).build();
   }
 
   @BeforeEach
   void submitRun() {
     cluster.electLeader(0);
     run = startRun(cluster.connect(ADMIN_TOKEN), "a");
+  }
+
+  @Test
+  void laggingFollowerNeitherRefusesNorAcceptsATokenFromItsOwnState() throws Exception {
+    try (ApiCluster lagging = new ApiCluster()) {
+      TokenClient tokens = new TokenClient(lagging.connect(ADMIN_TOKEN).getConnection());
+      String revoked = tokens.createToken("former", UserRole.VIEWER, false);
+      lagging.stopApplying(1);
+      tokens.revokeToken("former");
+      String created = tokens.createToken("new", UserRole.VIEWER, false);
+      HttpClient client = createHttpClient(lagging);
+      URI follower = lagging.getProxy(1).getUri();
+
+      assertThat(fetchStatusCode(client, follower.resolve("/v1/runs"), created)).isEqualTo(307);
+      assertThat(fetchStatusCode(client, follower.resolve("/metrics"), created)).isEqualTo(200);
+      assertThat(fetchStatusCode(client, follower.resolve("/metrics"), revoked)).isEqualTo(401);
+      lagging.electLeader(ApiCluster.NO_LEADER);
+      assertThat(fetchStatusCode(client, follower.resolve("/v1/runs"), created)).isEqualTo(503);
+      assertThat(fetchStatusCode(client, follower.resolve("/metrics"), created)).isEqualTo(503);
+      assertThat(fetchStatusCode(client, follower.resolve("/metrics"), revoked)).isEqualTo(503);
+    }
+  }
+
+  private static int fetchStatusCode(HttpClient client, URI uri, String token) throws Exception {
+    HttpRequest request =
+        HttpRequest.newBuilder(uri).header("Authorization", "Bearer " + token).build();
+    return client.send(request, HttpResponse.BodyHandlers.discarding()).statusCode();
   }
 
   private static HttpResponse<String> sendRequest(

@@ -138,11 +138,13 @@ final class RaftReplicaTest {
       leader.replica.replaceMember(dead.id, replacement.endpoint);
       leader.replica.replaceMember(dead.id, replacement.endpoint);
       group.awaitConvergence();
+      assertThat(leader.state.getMemberIds()).contains(replacement.id).doesNotContain(dead.id);
 
       leader.crash();
       group.commitEntries(1);
       leader.start();
       group.awaitConvergence();
+      assertThat(leader.state.getMemberIds()).contains(replacement.id).doesNotContain(dead.id);
       assertThat(replacement.state.restoreCount).hasPositiveValue();
       assertThat(leader.replica.getMembers())
           .hasSize(3)

@@ -2,6 +2,7 @@ package dev.freezeframe.coordinator.raft;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.freezeframe.transport.config.CoordinatorEndpoint;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.ByteBuffer;
@@ -15,6 +16,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 
 /** A state machine whose state is the list of its entries. */
 final class RecordingStateMachine implements ReplicatedStateMachine {
+  private volatile List<String> memberIds = List.of();
   final Queue<Throwable> failures = new ConcurrentLinkedQueue<>();
   final Queue<Long> startedTerms = new ConcurrentLinkedQueue<>();
   final AtomicInteger restoreCount = new AtomicInteger();
@@ -42,7 +44,13 @@ final class RecordingStateMachine implements ReplicatedStateMachine {
   }
 
   @Override
-  public void onMembersChanged() {}
+  public void onMembersChanged(List<CoordinatorEndpoint> members) {
+    memberIds = members.stream().map(CoordinatorEndpoint::id).toList();
+  }
+
+  List<String> getMemberIds() {
+    return memberIds;
+  }
 
   @Override
   public CompletableFuture<SnapshotContent> captureSnapshot() {

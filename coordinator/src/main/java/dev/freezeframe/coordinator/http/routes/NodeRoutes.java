@@ -7,6 +7,7 @@ import dev.freezeframe.coordinator.blocking.Futures;
 import dev.freezeframe.coordinator.control.ClusterView;
 import dev.freezeframe.coordinator.http.ApiExchange;
 import dev.freezeframe.coordinator.http.ApiServices;
+import dev.freezeframe.coordinator.http.Route;
 import dev.freezeframe.coordinator.http.RouteGroup;
 import dev.freezeframe.coordinator.http.Router;
 import dev.freezeframe.coordinator.http.documents.NodeDocuments;
@@ -32,7 +33,12 @@ record NodeRoutes(ApiServices services) implements RouteGroup {
   @Override
   public void registerRoutes(Router router) {
     router.get("/v1/nodes", User.Role.VIEWER, this::listNodes);
-    router.addLocalRoute("GET", "/v1/leadership", User.Role.VIEWER, this::waitForLeadership);
+    router.addRoute(
+        "GET",
+        "/v1/leadership",
+        User.Role.VIEWER,
+        Route.Consistency.DISCOVERY,
+        this::waitForLeadership);
   }
 
   private void listNodes(ApiExchange exchange) throws IOException, InterruptedException {
