@@ -10,10 +10,12 @@ import dev.freezeframe.protocol.files.InvalidTreeException;
 import dev.freezeframe.protocol.files.LocalFiles;
 import dev.freezeframe.worker.channel.AttemptEndpoint;
 import dev.freezeframe.worker.linux.SchedulingPolicy;
+import dev.freezeframe.worker.observation.AccessRecorder;
 import dev.freezeframe.worker.sandbox.ExposedDirectory;
 import dev.freezeframe.worker.sandbox.Sandbox;
 import dev.freezeframe.worker.sandbox.SandboxExit;
 import dev.freezeframe.worker.sandbox.SandboxLauncher;
+import dev.freezeframe.worker.sandbox.SystemCallHandler;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -115,7 +117,7 @@ final class AttemptSteps {
                 List.of(socketDirectory, pythonDirectory),
                 specification.getCritical() ? SchedulingPolicy.BATCH : SchedulingPolicy.IDLE,
                 specification.getOutputsList()),
-            workspace.findCallHandler(),
+            findRecorder().map(SystemCallHandler.class::cast),
             exitListener);
     endpoint.markLaunched(sandbox::listProcesses);
     return sandbox;
@@ -202,7 +204,7 @@ final class AttemptSteps {
               : Optional.empty();
       Optional<List<Observation>> observations =
           Terminations.isSuccess(termination)
-              ? workspace.collectObservations(specification)
+              ? workspace.collectObservations(specification, storage.getDigests())
               : Optional.empty();
       AttemptResult result =
           new ResultSaver(
@@ -262,6 +264,13 @@ final class AttemptSteps {
           "a Ninja build needs overlay mounts in a mount namespace, which this worker's machine does not permit");
     }
     return new OverlayWorkspace(attempt, overlay, storage);
+  }
+
+  /** Without namespaces, the worker's own files could not be told from the host's. */
+  private Optional<AccessRecorder> findRecorder() {
+    return launcher.getCapabilities().namespaces() && !specification.getUnobserved()
+        ? workspace.findRecorder(specification)
+        : Optional.empty();
   }
 
   private Map<String, String> createEnvironment() {

@@ -19,7 +19,6 @@ import dev.freezeframe.worker.overlay.UpperLayer;
 import dev.freezeframe.worker.sandbox.ExposedDirectory;
 import dev.freezeframe.worker.sandbox.OverlayMount;
 import dev.freezeframe.worker.sandbox.SandboxSpecification;
-import dev.freezeframe.worker.sandbox.SystemCallHandler;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -123,13 +122,13 @@ final class OverlayWorkspace implements Workspace {
   }
 
   @Override
-  public Optional<SystemCallHandler> findCallHandler() {
+  public Optional<AccessRecorder> findRecorder(AttemptSpecification specification) {
     return Optional.of(recorder);
   }
 
   @Override
-  public Optional<List<Observation>> collectObservations(AttemptSpecification specification) {
-    DigestCache digests = storage.getDigests();
+  public Optional<List<Observation>> collectObservations(
+      AttemptSpecification specification, DigestCache digests) {
     var roots = new LayerView(layout, Layer.listDirectories(layers), digests::getImmutableDigest);
     return recorder.collectObservations(BuildScopes.createScope(specification, roots), digests);
   }

@@ -2,6 +2,7 @@ package dev.freezeframe.worker.execution;
 
 import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
 
+import dev.freezeframe.action.DigestCache;
 import dev.freezeframe.artifact.store.BlobStore;
 import dev.freezeframe.artifact.store.Reservation;
 import dev.freezeframe.artifact.store.SpaceClaim;
@@ -21,10 +22,10 @@ import dev.freezeframe.protocol.files.LocalFiles;
 import dev.freezeframe.protocol.files.TreeScanner;
 import dev.freezeframe.protocol.files.TreeWriter;
 import dev.freezeframe.worker.linux.SchedulingPolicy;
-import dev.freezeframe.worker.observation.DeclaredInputs;
+import dev.freezeframe.worker.observation.AccessRecorder;
+import dev.freezeframe.worker.observation.WorkflowObserver;
 import dev.freezeframe.worker.sandbox.ExposedDirectory;
 import dev.freezeframe.worker.sandbox.SandboxSpecification;
-import dev.freezeframe.worker.sandbox.SystemCallHandler;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -48,6 +49,7 @@ final class PrivateWorkspace implements Workspace {
   private final InputSpace.Share inputSpace;
   private final LinkedInputs linkedInputs;
   private final boolean supportsOverlays;
+  private final AccessRecorder recorder = new AccessRecorder();
   private List<FileEntry> inputEntries = List.of();
 
   PrivateWorkspace(
@@ -144,14 +146,17 @@ final class PrivateWorkspace implements Workspace {
   }
 
   @Override
-  public Optional<SystemCallHandler> findCallHandler() {
-    return Optional.empty();
+  public Optional<AccessRecorder> findRecorder(AttemptSpecification specification) {
+    return specification.getObservesHostFiles() ? Optional.of(recorder) : Optional.empty();
   }
 
   @Override
-  public Optional<List<Observation>> collectObservations(AttemptSpecification specification)
-      throws IOException {
-    return Optional.of(DeclaredInputs.observeTrees(inputEntries, store));
+  public Optional<List<Observation>> collectObservations(
+      AttemptSpecification specification, DigestCache digests) throws IOException {
+    var observer = new WorkflowObserver(inputEntries, store);
+    return specification.getObservesHostFiles()
+        ? observer.observeInputsAndHost(recorder, specification.getOutputsList(), digests)
+        : Optional.of(observer.observeInputs());
   }
 
   @Override

@@ -1,11 +1,12 @@
 package dev.freezeframe.worker.execution;
 
+import dev.freezeframe.action.DigestCache;
 import dev.freezeframe.protocol.AttemptSpecification;
 import dev.freezeframe.protocol.Observation;
 import dev.freezeframe.worker.linux.SchedulingPolicy;
+import dev.freezeframe.worker.observation.AccessRecorder;
 import dev.freezeframe.worker.sandbox.ExposedDirectory;
 import dev.freezeframe.worker.sandbox.SandboxSpecification;
-import dev.freezeframe.worker.sandbox.SystemCallHandler;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -49,11 +50,11 @@ interface Workspace {
   }
 
   /** Returns what must see the command's system calls for {@link #collectObservations}. */
-  Optional<SystemCallHandler> findCallHandler();
+  Optional<AccessRecorder> findRecorder(AttemptSpecification specification);
 
   /** Returns what the command has read, if all of that is known. */
-  Optional<List<Observation>> collectObservations(AttemptSpecification specification)
-      throws IOException;
+  Optional<List<Observation>> collectObservations(
+      AttemptSpecification specification, DigestCache digests) throws IOException;
 
   /** Returns whether a writer of an input would wait for {@link #removeLeasedInputs}. */
   default boolean hasInputLeases() {

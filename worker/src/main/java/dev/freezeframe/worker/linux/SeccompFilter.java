@@ -32,9 +32,10 @@ public final class SeccompFilter {
   /**
    * Selects a system call.
    *
-   * @param firstArguments unless empty, the only values of the first argument that are reported
+   * @param values unless empty, the only values of the argument at {@code argumentIndex} that are
+   *     reported
    */
-  public record Rule(int number, List<Integer> firstArguments) {}
+  public record Rule(int number, int argumentIndex, List<Integer> values) {}
 
   private final MemorySegment program;
 
@@ -47,7 +48,7 @@ public final class SeccompFilter {
     code.add(encodeInstruction(JUMP_IF_GREATER, 0, 1, MAX_KNOWN_NUMBER));
     code.add(NOTIFY);
     for (Rule rule : rules) {
-      List<Long> body = compileBody(rule.firstArguments());
+      List<Long> body = compileBody(rule);
       code.add(encodeInstruction(JUMP_IF_EQUAL, 0, body.size(), rule.number()));
       code.addAll(body);
     }
@@ -68,13 +69,15 @@ public final class SeccompFilter {
     return program.address();
   }
 
-  private static List<Long> compileBody(List<Integer> firstArguments) {
+  private static List<Long> compileBody(Rule rule) {
+    List<Integer> values = rule.values();
     List<Long> code = new ArrayList<>();
-    if (!firstArguments.isEmpty()) {
-      code.add(encodeInstruction(LOAD_WORD, 0, 0, ARGUMENTS_OFFSET));
-      for (int index = 0; index < firstArguments.size(); index++) {
-        int distance = firstArguments.size() - index;
-        code.add(encodeInstruction(JUMP_IF_EQUAL, distance, 0, firstArguments.get(index)));
+    if (!values.isEmpty()) {
+      code.add(
+          encodeInstruction(LOAD_WORD, 0, 0, ARGUMENTS_OFFSET + rule.argumentIndex() * Long.BYTES));
+      for (int index = 0; index < values.size(); index++) {
+        int distance = values.size() - index;
+        code.add(encodeInstruction(JUMP_IF_EQUAL, distance, 0, values.get(index)));
       }
       code.add(ALLOW);
     }

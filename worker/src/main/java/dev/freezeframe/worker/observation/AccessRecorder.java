@@ -36,6 +36,7 @@ public final class AccessRecorder implements SystemCallHandler {
   private final Lock recordingLock = new ReentrantLock();
 
   private final SequencedMap<FileAccess, FileAccess.Lookup> accesses = new LinkedHashMap<>();
+  private final SignalInterruptions interruptions = new SignalInterruptions();
   private Optional<String> incompletenessReason = Optional.of("the kernel has refused the filter");
   private @Nullable CallArguments arguments;
 
@@ -81,19 +82,40 @@ public final class AccessRecorder implements SystemCallHandler {
     }
   }
 
+  /**
+   * Returns whether the recording may have failed a call with {@code EINTR}, in which case the task
+   * has to run again without it. The sandbox must have exited.
+   */
+  public boolean mayHaveFailedCall() {
+    recordingLock.lock();
+    try {
+      return interruptions.mayHaveFailedCall();
+    } finally {
+      recordingLock.unlock();
+    }
+  }
+
   private void handleCall(SeccompListener listener) {
     try {
       Map<FileAccess, FileAccess.Lookup> added = inspectCall(listener);
       // An interrupted call has not executed. If it is restarted, it arrives again.
-      if (listener.continueCall()) {
+      if (continueCall(listener)) {
         accesses.putAll(added);
       }
     } catch (IOException | RuntimeException e) {
-      if (listener.continueCall() && incompletenessReason.isEmpty()) {
+      if (continueCall(listener) && incompletenessReason.isEmpty()) {
         incompletenessReason = Optional.of(String.valueOf(e.getMessage()));
         accesses.clear();
       }
     }
+  }
+
+  private boolean continueCall(SeccompListener listener) {
+    boolean continued = listener.continueCall();
+    if (continued) {
+      interruptions.recordContinuedCall(listener.getId());
+    }
+    return continued;
   }
 
   /** Returns the accesses that the task makes for the first time. */
@@ -109,8 +131,11 @@ public final class AccessRecorder implements SystemCallHandler {
             .filter(_ -> listener.hasNativeArchitecture())
             .orElseThrow(
                 () -> new UnobservableException("it makes a 32-bit or an unknown system call"));
-    if (call == ObservedCall.RT_SIGACTION) {
-      SignalRestarts.addRestartFlag(listener, arguments.memory());
+    switch (call) {
+      case RT_SIGACTION -> interruptions.handleSignalAction(listener, arguments.memory());
+      case KILL -> interruptions.recordSentSignal(arguments.getInteger(1));
+      case TGKILL -> interruptions.recordSentSignal(arguments.getInteger(2));
+      default -> {}
     }
     if (incompletenessReason.isPresent()) {
       return Map.of();

@@ -10,9 +10,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
-import java.util.Objects;
 import java.util.Set;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** Derives the {@link ObservationScope} of a task of a Ninja build. */
@@ -53,11 +51,9 @@ public final class BuildScopes {
             .map(file -> buildDirectory.resolve(file).normalize())
             .filter(file -> roots.covers(file.toString()))
             .map(Path::getParent);
-    return Stream.concat(
+    return ObservationScope.addAncestors(
+        Stream.concat(
             overlay.getWorkspace().getRootsList().stream().map(root -> Path.of(root.getPath())),
-            parents)
-        .flatMap(directory -> Stream.iterate(directory, Objects::nonNull, Path::getParent))
-        .map(Path::toString)
-        .collect(Collectors.toSet());
+            parents));
   }
 }

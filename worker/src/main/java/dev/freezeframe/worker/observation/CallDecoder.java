@@ -101,7 +101,7 @@ final class CallDecoder {
       case LINKAT ->
           addHardLink(arguments.readPathAt(0), arguments.readPathAt(2), arguments.getInteger(4));
       case CONNECT -> LocalServers.checkConnection(arguments);
-      case RT_SIGACTION -> {}
+      case KILL, RT_SIGACTION, TGKILL -> {}
       case CHROOT,
           FSMOUNT,
           IO_URING_SETUP,

@@ -1,9 +1,13 @@
 package dev.freezeframe.worker.observation;
 
 import dev.freezeframe.action.FileView;
+import java.nio.file.Path;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * What the worker has given to a task. All paths are absolute, as the task sees them.
@@ -20,4 +24,11 @@ public record ObservationScope(
     Set<String> preparedDirectories,
     Predicate<String> isOmitted,
     List<String> declaredInputs,
-    boolean observesTimestamps) {}
+    boolean observesTimestamps) {
+  static Set<String> addAncestors(Stream<Path> directories) {
+    return directories
+        .flatMap(directory -> Stream.iterate(directory, Objects::nonNull, Path::getParent))
+        .map(Path::toString)
+        .collect(Collectors.toSet());
+  }
+}

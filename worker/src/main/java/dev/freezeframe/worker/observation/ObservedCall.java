@@ -71,8 +71,6 @@ enum ObservedCall {
   RENAMEAT(264, 38),
   RENAMEAT2(316, 276),
   RMDIR(84, -1),
-  /** Gives no access to files. See {@link SignalRestarts}. */
-  RT_SIGACTION(13, 134),
   SETNS(308, 268),
   SETXATTR(188, 5),
   SETXATTRAT(463, 463),
@@ -86,7 +84,11 @@ enum ObservedCall {
   USELIB(134, -1),
   UTIME(132, -1),
   UTIMENSAT(280, 88),
-  UTIMES(235, -1);
+  UTIMES(235, -1),
+  // For SignalInterruptions.
+  KILL(62, 129),
+  RT_SIGACTION(13, 134),
+  TGKILL(234, 131);
 
   private static final List<ObservedCall> EXISTING_CALLS =
       Arrays.stream(values()).filter(call -> call.number >= 0).toList();
@@ -107,7 +109,11 @@ enum ObservedCall {
   }
 
   private SeccompFilter.Rule createRule() {
-    return new SeccompFilter.Rule(
-        number, this == RT_SIGACTION ? SignalRestarts.SIGNAL_NUMBERS : List.of());
+    return switch (this) {
+      case KILL -> new SeccompFilter.Rule(number, 1, SignalInterruptions.USER_SIGNALS);
+      case TGKILL -> new SeccompFilter.Rule(number, 2, SignalInterruptions.USER_SIGNALS);
+      case RT_SIGACTION -> new SeccompFilter.Rule(number, 0, SignalInterruptions.HANDLED_SIGNALS);
+      default -> new SeccompFilter.Rule(number, 0, List.of());
+    };
   }
 }

@@ -12,6 +12,9 @@ public interface SandboxLauncher extends AutoCloseable {
    */
   Path SANDBOX_ROOT = MountPlanner.SANDBOX_ROOT;
 
+  /** With namespaces, where a task sees its host working directory. */
+  Path WORKING_DIRECTORY = MountPlanner.WORKING_DIRECTORY;
+
   /** Returns what this machine permits. */
   SandboxCapabilities getCapabilities();
 

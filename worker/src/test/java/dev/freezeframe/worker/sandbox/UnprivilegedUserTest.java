@@ -79,6 +79,7 @@ class UnprivilegedUserTest {
             BackgroundProcessTest.class.getName(),
             FreezerTest.class.getName(),
             DisturbanceTest.class.getName(),
+            SystemCallHandlerTest.class.getName(),
             WatchdogTest.class.getName(),
             OrphanedGroupTest.class.getName(),
             "dev.freezeframe.worker.debug.DebugTest");

@@ -1,0 +1,153 @@
+package dev.freezeframe.worker.sandbox;
+
+import static dev.freezeframe.worker.sandbox.LauncherFixture.waitUntil;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.freezeframe.worker.linux.SeccompFilter;
+import dev.freezeframe.worker.linux.SeccompListener;
+import dev.freezeframe.worker.observation.AccessRecorder;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Collections;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.Semaphore;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/** Stops, signals and the worker's death while a task's system calls wait for a handler. */
+class SystemCallHandlerTest {
+  private static final SeccompFilter.Rule MKNODAT_RULE =
+      new SeccompFilter.Rule(SeccompFilter.selectNumber(259, 33), 0, List.of());
+
+  @TempDir Path directory;
+
+  /** Receives {@code mknodat} calls, and lets each one continue once it has a permit. */
+  private record GatedHandler(Semaphore receivedCalls, Semaphore permits, int ruleCount)
+      implements SystemCallHandler {
+    GatedHandler(int ruleCount) {
+      this(new Semaphore(0), new Semaphore(0), ruleCount);
+    }
+
+    @Override
+    public SeccompFilter getFilter() {
+      return new SeccompFilter(Collections.nCopies(ruleCount, MKNODAT_RULE));
+    }
+
+    @Override
+    public void handleCalls(SeccompListener listener) {
+      while (listener.receiveCall()) {
+        receivedCalls.release();
+        permits.acquireUninterruptibly();
+        listener.continueCall();
+      }
+    }
+  }
+
+  /** A worker whose task waits for its handler, in a session that no group signal reaches. */
+  static final class WorkerMain {
+    public static void main(String[] arguments) throws Exception {
+      var fixture = new LauncherFixture(Path.of(arguments[0]), LauncherKind.NAMESPACES_SIGNAL);
+      var handler = new GatedHandler(1);
+      TestTask task = launchTask(fixture, "setsid mkfifo fifo", handler);
+      handler.receivedCalls().acquire();
+      int pid = task.listPids().getLast();
+      System.out.println(pid + " " + task.directory());
+      System.in.read();
+    }
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"NAMESPACES_SIGNAL", "NAMESPACES_CGROUP"})
+  void stopsAThreadThatWaitsForTheHandlerAndRestartsItsCall(LauncherKind kind) throws Exception {
+    try (var fixture = new LauncherFixture(directory, kind)) {
+      var handler = new GatedHandler(1);
+      TestTask task = launchTask(fixture, "mkfifo fifo", handler);
+      waitUntil(handler.receivedCalls()::tryAcquire);
+
+      task.stopSandbox();
+      handler.permits().release(2);
+      waitUntil(() -> handler.permits().availablePermits() == 1);
+      assertThat(task.directory().resolve("fifo")).doesNotExist();
+      task.sandbox().thaw();
+
+      assertThat(task.waitForOutput()).isEmpty();
+      assertThat(task.directory().resolve("fifo")).exists();
+      assertThat(handler.receivedCalls().availablePermits()).isOne();
+    }
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"NAMESPACES_SIGNAL", "NAMESPACES_CGROUP"})
+  void failsNoCallOfAShellWhoseSignalHandlersRun(LauncherKind kind) throws Exception {
+    try (var fixture = new LauncherFixture(directory, kind)) {
+      String command =
+          """
+          trap : CONT; exec 3>heartbeat
+          until test -e end; do
+            sleep 0 &
+            for _ in 1 2 3 4 5 6 7 8 9; do test -d /usr || echo interrupted; done
+            echo >&3
+          done
+          """;
+      TestTask task = launchTask(fixture, command, new AccessRecorder());
+
+      for (int index = 0; index < 100; index++) {
+        task.waitForHeartbeat();
+        task.stopSandbox();
+        task.sandbox().thaw();
+      }
+      Files.createFile(task.directory().resolve("end"));
+
+      assertThat(task.waitForOutput()).isEmpty();
+    }
+  }
+
+  @Test
+  void runsTheCommandIfTheKernelRefusesTheFilter() throws Exception {
+    try (var fixture = new LauncherFixture(directory, LauncherKind.NAMESPACES_SIGNAL)) {
+      // A filter may have 4,096 instructions.
+      var handler = new GatedHandler(4096);
+
+      assertThat(launchTask(fixture, "mkfifo fifo && echo done", handler).waitForOutput())
+          .isEqualTo("done\n");
+    }
+  }
+
+  @Test
+  void passesNoDescriptorToTheCommand() throws Exception {
+    try (var fixture = new LauncherFixture(directory, LauncherKind.NAMESPACES_SIGNAL)) {
+      assertThat(launchTask(fixture, "ls /proc/$$/fd", new AccessRecorder()).waitForOutput())
+          .isEqualTo("0\n1\n2\n");
+    }
+  }
+
+  @Test
+  void failsNoCallWhenTheWorkerDies() throws Exception {
+    new LauncherFixture(directory, LauncherKind.NAMESPACES_SIGNAL).close();
+    Process worker =
+        LauncherFixture.createJvmBuilder(List.of("setsid"), WorkerMain.class, directory.toString())
+            .redirectError(directory.resolve("worker.log").toFile())
+            .start();
+    try {
+      String[] fields = worker.inputReader(StandardCharsets.UTF_8).readLine().split(" ", 2);
+
+      worker.destroyForcibly();
+
+      waitUntil(() -> !LauncherFixture.isAlive(Integer.parseInt(fields[0])));
+      assertThat(Path.of(fields[1], "log")).isEmptyFile();
+    } finally {
+      worker.destroyForcibly();
+    }
+  }
+
+  private static TestTask launchTask(
+      LauncherFixture fixture, String command, SystemCallHandler handler) throws IOException {
+    return fixture.launchTask(
+        command, List.of(), List.of(), Optional.empty(), Optional.of(handler));
+  }
+}
