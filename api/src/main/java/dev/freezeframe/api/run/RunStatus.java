@@ -81,8 +81,8 @@ public record RunStatus(
       @Nullable String source,
       @Nullable String sha256) {}
 
-  /** Retries that a task was granted because an attempt failed after being frozen. */
-  public record ExtraRetries(String task, int count) {}
+  /** How often a task ran again because a stop had disturbed it, and how the last stop did. */
+  public record ExtraRetries(String task, int count, @Nullable String reason) {}
 
   public int countTasks(TaskStatus taskStatus) {
     return taskCounts.getOrDefault(taskStatus, 0);

@@ -54,7 +54,7 @@ public final class RunVerifier {
     RunStatus status = run.getStatus();
     status
         .extraRetries()
-        .forEach(retry -> violations.add(retry.task() + " failed and was retried"));
+        .forEach(retry -> violations.add(retry.task() + " ran again: " + retry.reason()));
     List<GeneratedTask> tasks =
         run.getWorkload().getTasks().stream()
             .filter(

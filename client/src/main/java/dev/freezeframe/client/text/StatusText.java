@@ -40,9 +40,13 @@ public final class StatusText {
     lines.addAll(Lines.formatSection("Overrides", status.overrides(), StatusText::formatOverride));
     lines.addAll(
         Lines.formatSection(
-            "Extra retries after a freeze",
+            "Run again because a pause could have changed the result",
             status.extraRetries(),
-            extra -> extra.task() + ": " + extra.count()));
+            extra ->
+                extra.task()
+                    + ": "
+                    + extra.count()
+                    + (extra.reason() == null ? "" : " (" + extra.reason() + ")")));
     return lines;
   }
 

@@ -17,6 +17,7 @@ import dev.freezeframe.protocol.RunUpdate;
 import dev.freezeframe.protocol.SavedChannel;
 import dev.freezeframe.protocol.TaskPlan;
 import dev.freezeframe.protocol.TaskState;
+import dev.freezeframe.protocol.Termination;
 import java.util.LinkedHashSet;
 import java.util.Optional;
 import java.util.Set;
@@ -25,6 +26,9 @@ import java.util.Set;
  * The parts of one run that one worker has to be told about. Their values are read when sending.
  */
 final class RunChanges {
+  /** Rerunning every disturbed attempt would never end in a run that is paused often enough. */
+  private static final int MAX_CONSECUTIVE_DISTURBED_ATTEMPTS = 3;
+
   private final Run run;
   private final Set<AttemptId> attempts = new LinkedHashSet<>();
   private final Set<ChannelEnds> channels = new LinkedHashSet<>();
@@ -80,6 +84,11 @@ final class RunChanges {
   private Assignment createAssignment(AttemptId attempt, Placement placement) {
     AttemptState state = run.getTask(attempt.getTask()).getCurrent();
     TaskPlan plan = run.getGraph().getTask(attempt.getTask());
+    long disturbedCount =
+        run.getTask(attempt.getTask()).getEarlierList().reversed().stream()
+            .map(earlier -> earlier.getResult().getTermination().getCause())
+            .takeWhile(Termination.Cause.DISTURBED::equals)
+            .count();
     Assignment.Builder assignment =
         Assignment.newBuilder()
             .setAttempt(attempt)
@@ -87,6 +96,11 @@ final class RunChanges {
             .setReleasedHitOrdinal(state.getReleasedHitOrdinal())
             .setSaveRound(state.getSaveRound())
             .setTaskName(plan.getName())
+            .setFollowsDisturbed(disturbedCount > 0)
+            // A task with channels could wait for a frozen peer, and so defer the pause forever.
+            .setDefersPauses(
+                disturbedCount >= MAX_CONSECUTIVE_DISTURBED_ATTEMPTS
+                    && !run.getGraph().hasChannels(attempt.getTask()))
             .setQueueable(
                 run.getGraph().hasQueueableTasks() && !run.getGraph().isWide(attempt.getTask()));
     if (plan.hasTimeoutMs()) {

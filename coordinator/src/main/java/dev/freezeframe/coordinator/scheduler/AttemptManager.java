@@ -21,8 +21,8 @@ public final class AttemptManager {
   private static final Logger LOGGER = LoggerFactory.getLogger(AttemptManager.class);
   private static final int REQUIRED_MACHINE_COUNT = 2;
 
-  /** Without a bound, a broken task in a run that is paused often enough would never fail. */
-  private static final int MAX_EXTRA_RETRIES = 5;
+  /** The first release retried a failure after a freeze this often, and its logs must replay. */
+  private static final int MAX_STORED_FREEZE_RETRIES = 5;
 
   /** Without a bound, a task whose output fits on no disk would be retried forever. */
   private static final int MAX_FULL_DISK_RETRIES = 10;
@@ -136,8 +136,9 @@ public final class AttemptManager {
       return !result.getTermination().getDiskFull()
           || countFullDisks(state) < MAX_FULL_DISK_RETRIES;
     }
-    // The task's own clocks ran on during the freeze, which may be what failed it.
-    if (result.getFrozenInMidExecution() && state.getExtraRetries() < MAX_EXTRA_RETRIES) {
+    if (result.getTermination().getCause() == Termination.Cause.DISTURBED
+        || (result.getFrozenInMidExecution()
+            && state.getExtraRetries() < MAX_STORED_FREEZE_RETRIES)) {
       run.setTask(task, state.toBuilder().setExtraRetries(state.getExtraRetries() + 1));
       return true;
     }

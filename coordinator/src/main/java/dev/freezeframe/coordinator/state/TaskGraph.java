@@ -223,6 +223,10 @@ public final class TaskGraph {
     return senders.getOrigins(task);
   }
 
+  public boolean hasChannels(int task) {
+    return getTask(task).getReceiversCount() > 0 || senders.countOrigins(task) > 0;
+  }
+
   /** Edges grouped by their target, in compressed sparse row form. */
   private static final class ReverseEdges {
     private final int[] offsets;

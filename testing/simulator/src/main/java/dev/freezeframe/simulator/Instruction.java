@@ -22,4 +22,7 @@ sealed interface Instruction {
 
   /** Exits with a failure. */
   record Fail() implements Instruction {}
+
+  /** From here on, a stop disturbs the attempt. */
+  record ArmTimer() implements Instruction {}
 }

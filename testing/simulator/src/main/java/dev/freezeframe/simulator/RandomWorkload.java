@@ -144,6 +144,9 @@ final class RandomWorkload {
     }
     List<Instruction> program = new ArrayList<>();
     program.add(new Instruction.Call(new Request.Connect(events.drawBoolean(0.5))));
+    if (events.drawBoolean(0.2)) {
+      program.add(new Instruction.ArmTimer());
+    }
     for (int i = events.drawInt(1, plan.hasTimeoutMs() ? 1 : maxProgramLength); i > 0; i--) {
       program.add(createInstruction(plan));
     }

@@ -34,6 +34,8 @@ final class SimulatedTask implements TaskConnection {
   private Optional<Request> pendingRequest = Optional.empty();
   private boolean runnable;
   private boolean cooperative;
+  private boolean timerArmed;
+  private boolean disturbed;
   private int payloadCount;
 
   SimulatedTask(Simulation simulation, SimulatedProcess worker, SimulatedAttempt attempt) {
@@ -65,6 +67,7 @@ final class SimulatedTask implements TaskConnection {
   boolean stop() {
     if (state == State.EXECUTING) {
       enterState(State.STOPPED);
+      disturbed |= timerArmed;
     }
     return state == State.STOPPED;
   }
@@ -120,7 +123,7 @@ final class SimulatedTask implements TaskConnection {
 
   private void executeInstruction() {
     if (program.isEmpty()) {
-      attempt.terminate(Termination.Cause.SUCCESS);
+      exitWith(Termination.Cause.SUCCESS);
       return;
     }
     switch (program.getFirst()) {
@@ -139,8 +142,17 @@ final class SimulatedTask implements TaskConnection {
       case Instruction.Drain drain ->
           sendRequest(new Request.Receive(drain.batchSize(), OptionalLong.empty()));
       case Instruction.Poll _ -> sendRequest(new Request.Receive(1, OptionalLong.of(0)));
-      case Instruction.Fail _ -> attempt.terminate(Termination.Cause.EXIT_CODE);
+      case Instruction.Fail _ -> exitWith(Termination.Cause.EXIT_CODE);
+      case Instruction.ArmTimer _ -> {
+        timerArmed = true;
+        program.removeFirst();
+        wakeUpAfter(Duration.ZERO);
+      }
     }
+  }
+
+  private void exitWith(Termination.Cause cause) {
+    attempt.terminate(disturbed ? Termination.Cause.DISTURBED : cause);
   }
 
   private void sendRequest(Request request) {

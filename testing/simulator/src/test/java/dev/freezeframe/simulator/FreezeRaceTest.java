@@ -129,13 +129,31 @@ final class FreezeRaceTest {
   }
 
   @Test
-  void failureAfterFreezeGetsOneExtraRetry() {
+  void failureAfterAHarmlessFreezeIsNotRetried() {
     scenario.addTask(computeFor(1), new Instruction.Fail());
     scenario.startRun();
     scenario.freezeRun();
     scenario.executeCommand(createResume());
     scenario.awaitState(State.FAILED);
-    assertThat(scenario.getAttemptNumbers()).containsExactly(2);
+    assertThat(scenario.getAttemptNumbers()).containsExactly(1);
+  }
+
+  @Test
+  void fourthAttemptOfADisturbedTaskDefersThePauseUntilItsEnd() {
+    scenario.addTask(new Instruction.ArmTimer(), computeFor(10));
+    scenario.startRun();
+    for (int number = 1; number <= 3; number++) {
+      scenario.freezeRun();
+      scenario.executeCommand(createResume());
+      simulation.runFor(Duration.ofSeconds(12));
+      assertThat(scenario.getAttemptNumbers()).containsExactly(number + 1);
+    }
+
+    scenario.executeCommand(createPause());
+
+    assertThat(scenario.getMissingTasks()).isEqualTo(Map.of(0, Reason.PAUSE_DEFERRED));
+    scenario.awaitState(State.FROZEN);
+    assertThat(scenario.finishRun()).containsExactly(4);
   }
 
   @Test

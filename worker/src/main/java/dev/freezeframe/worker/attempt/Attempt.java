@@ -64,7 +64,7 @@ public final class Attempt {
   private AttemptResult result = AttemptResult.getDefaultInstance();
   private int saveRound;
   private boolean commandStarted;
-  private boolean expiredBeforeAnyStop;
+  private boolean launchedByStep;
   private volatile boolean held;
   private OptionalLong reportedResultEpoch = OptionalLong.empty();
   private OptionalLong endedStepEpoch = OptionalLong.empty();
@@ -172,7 +172,9 @@ public final class Attempt {
     }
     FreezeControl.Goal goal = chooseGoal();
     clock.setRunning(
-        stage == Stage.EXECUTING && commandStarted && goal instanceof FreezeControl.Execute);
+        stage == Stage.EXECUTING
+            && commandStarted
+            && (goal instanceof FreezeControl.Execute || goal instanceof FreezeControl.Defer));
     freeze.pursueGoal(goal, getProcesses());
   }
 
@@ -201,7 +203,9 @@ public final class Attempt {
   private FreezeControl.Goal chooseGoal() {
     RunDirective directive = context.getDirective();
     if (directive.getMode() == RunDirective.Mode.PAUSED) {
-      return new FreezeControl.Freeze(directive.getEpoch(), context.hasLease());
+      return defersPause()
+          ? new FreezeControl.Defer()
+          : new FreezeControl.Freeze(directive.getEpoch(), context.hasLease());
     }
     if (mayAdvance()) {
       return new FreezeControl.Execute(
@@ -209,6 +213,16 @@ public final class Attempt {
               directive.getEpoch(), breakpoints.getWatchedLabels(), isStepping()));
     }
     return new FreezeControl.Hold(isSelected() && context.hasLease());
+  }
+
+  /** The end of a step and a lapsed lease stop any attempt, and later pauses then do too. */
+  private boolean defersPause() {
+    return assignment.getDefersPauses()
+        && (stage == Stage.LAUNCHING || stage == Stage.EXECUTING)
+        && context.hasLease()
+        && !launchedByStep
+        && !breakpoints.isHeld()
+        && !freeze.wasEverStopped();
   }
 
   private FreezeControl.Processes getProcesses() {
@@ -240,6 +254,7 @@ public final class Attempt {
   private boolean mayPassEnd() {
     Termination.Cause cause = termination.orElseThrow().getCause();
     return cause == Termination.Cause.LOST
+        || cause == Termination.Cause.DISTURBED
         || breakpoints.mayPass(
             location ->
                 location.getKind() == Location.Kind.AFTER
@@ -256,6 +271,7 @@ public final class Attempt {
       setActivity(ActivityReport.Activity.WAITING_FOR_SLOT);
     } else if (mayPass(Location.Kind.BEFORE)) {
       stage = Stage.LAUNCHING;
+      launchedByStep = isStepping();
       ports.execution().launch(() -> postTransition(Stage.LAUNCHING, Stage.EXECUTING));
       setActivity(ActivityReport.Activity.EXECUTING);
     }
@@ -279,8 +295,6 @@ public final class Attempt {
     if (findRemainingTime().map(Duration::isPositive).orElse(true)) {
       return;
     }
-    // The freeze that a timeout breakpoint causes cannot be why the time ran out.
-    expiredBeforeAnyStop |= !freeze.wasEverStopped();
     if (mayPass(Location.Kind.TIMEOUT)) {
       stage = Stage.TIMING_OUT;
       ports.execution().kill();
@@ -306,11 +320,7 @@ public final class Attempt {
     stage = Stage.SAVED;
     setTermination(saved.getTermination());
     reportedResultEpoch = OptionalLong.empty();
-    result =
-        saved.toBuilder()
-            .setElapsedMs(clock.getElapsed().toMillis())
-            .setFrozenInMidExecution(freeze.wasEverStopped() && !expiredBeforeAnyStop)
-            .build();
+    result = saved.toBuilder().setElapsedMs(clock.getElapsed().toMillis()).build();
   }
 
   /**
@@ -424,7 +434,9 @@ public final class Attempt {
       postEvent(
           () -> {
             boolean timedOut =
-                stage == Stage.TIMING_OUT && reported.getCause() != Termination.Cause.SUCCESS;
+                stage == Stage.TIMING_OUT
+                    && reported.getCause() != Termination.Cause.SUCCESS
+                    && reported.getCause() != Termination.Cause.DISTURBED;
             setTermination(
                 timedOut
                     ? reported.toBuilder()

@@ -9,6 +9,7 @@ import dev.freezeframe.protocol.TaskGlob;
 import dev.freezeframe.protocol.Termination;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -23,6 +24,7 @@ import java.util.stream.Collectors;
 final class BreakpointHold {
   private final AttemptId attempt;
   private final String taskName;
+  private final Set<Location.Kind> ignoredKinds = EnumSet.noneOf(Location.Kind.class);
   private final AttemptContext context;
   private final ConditionEvaluator conditions;
   private final Supplier<ConditionEvaluator.Context> conditionValues;
@@ -42,6 +44,13 @@ final class BreakpointHold {
       Executor events) {
     this.attempt = assignment.getAttempt();
     this.taskName = assignment.getTaskName();
+    // A repeated hit would pause the run again, which could disturb this attempt or others.
+    if (assignment.getFollowsDisturbed()) {
+      ignoredKinds.add(Location.Kind.BEFORE);
+    }
+    if (assignment.getDefersPauses()) {
+      ignoredKinds.add(Location.Kind.SAFEPOINT);
+    }
     this.context = context;
     this.conditions = conditions;
     this.conditionValues = conditionValues;
@@ -89,6 +98,7 @@ final class BreakpointHold {
     found.removeIf(
         breakpoint ->
             !location.test(breakpoint.getLocation())
+                || ignoredKinds.contains(breakpoint.getLocation().getKind())
                 || !TaskGlob.matches(breakpoint.getGlob(), taskName));
     return found;
   }

@@ -28,6 +28,9 @@ final class FreezeControl {
   /** Acknowledge the epoch. Only if {@code mayExecute} may the task run on to its safepoint. */
   record Freeze(long epoch, boolean mayExecute) implements Goal {}
 
+  /** Keep executing in spite of a pause, and be reported as missing. */
+  record Defer() implements Goal {}
+
   enum Processes {
     NOT_STARTED,
     LAUNCHING,
@@ -37,6 +40,7 @@ final class FreezeControl {
 
   private enum Stage {
     IDLE,
+    DEFERRING,
     AWAITING_SAFEPOINT,
     STOPPING,
     BLOCKED_BY_IO,
@@ -99,6 +103,7 @@ final class FreezeControl {
         thawProcesses();
       }
       case Hold hold -> closeGate(hold.mayExecute());
+      case Defer _ -> stage = Stage.DEFERRING;
       case Freeze freeze -> {
         closeGate(freeze.mayExecute());
         beginFreeze(freeze);
@@ -233,6 +238,7 @@ final class FreezeControl {
     switch (stage) {
       case ACKNOWLEDGED -> addAcknowledgement(report);
       case AWAITING_SAFEPOINT -> addMissing(report, MissingAttempt.Reason.NOT_AT_SAFEPOINT);
+      case DEFERRING -> addMissing(report, MissingAttempt.Reason.PAUSE_DEFERRED);
       case BLOCKED_BY_IO -> addMissing(report, MissingAttempt.Reason.UNINTERRUPTIBLE_IO);
       case CONTINUED_EXTERNALLY -> addMissing(report, MissingAttempt.Reason.CONTINUED_EXTERNALLY);
       case IDLE, STOPPING, RECORDING -> addMissing(report, MissingAttempt.Reason.STOP_UNCONFIRMED);

@@ -76,9 +76,7 @@ public final class StatusBuilder {
         listNotableTasks(
             state -> state.getPhase() == TaskState.Phase.FAILED, this::describeFailure),
         listOverrides(),
-        listNotableTasks(
-            state -> state.getExtraRetries() > 0,
-            (name, state) -> new RunStatus.ExtraRetries(name, state.getExtraRetries())),
+        listNotableTasks(state -> state.getExtraRetries() > 0, StatusBuilder::describeExtraRetries),
         new TaskStatuses(report).countTasks(),
         BreakpointDocuments.listBreakpoints(header),
         summary.submittedBy(),
@@ -130,6 +128,18 @@ public final class StatusBuilder {
         findExitCode(termination),
         termination.getMessage(),
         takeLogTail(termination));
+  }
+
+  private static RunStatus.ExtraRetries describeExtraRetries(String name, TaskState state) {
+    return new RunStatus.ExtraRetries(
+        name,
+        state.getExtraRetries(),
+        state.getEarlierList().reversed().stream()
+            .map(attempt -> attempt.getResult().getTermination())
+            .filter(termination -> termination.getCause() == Termination.Cause.DISTURBED)
+            .map(Termination::getMessage)
+            .findFirst()
+            .orElse(null));
   }
 
   private static @Nullable Integer findExitCode(Termination termination) {
