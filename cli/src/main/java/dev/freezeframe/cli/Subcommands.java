@@ -11,6 +11,7 @@ import dev.freezeframe.cli.debugger.DapCommand;
 import dev.freezeframe.cli.debugger.DebugCommand;
 import dev.freezeframe.cli.demo.DemoCommand;
 import dev.freezeframe.cli.inspect.ChannelsCommand;
+import dev.freezeframe.cli.inspect.ExplainCommand;
 import dev.freezeframe.cli.inspect.InspectCommand;
 import dev.freezeframe.cli.inspect.MessagesCommand;
 import dev.freezeframe.cli.inspect.SnapshotCommand;
@@ -71,6 +72,7 @@ final class Subcommands {
       restart
       step
       inspect
+      explain
       channels
       messages
       snapshot
@@ -118,6 +120,7 @@ final class Subcommands {
       case "restart" -> new RestartCommand();
       case "step" -> new StepCommand();
       case "inspect" -> new InspectCommand();
+      case "explain" -> new ExplainCommand();
       case "channels" -> new ChannelsCommand();
       case "messages" -> new MessagesCommand();
       case "snapshot" -> new SnapshotCommand();

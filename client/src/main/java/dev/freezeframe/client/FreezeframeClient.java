@@ -14,6 +14,7 @@ import dev.freezeframe.api.run.RunList;
 import dev.freezeframe.api.run.RunStatus;
 import dev.freezeframe.api.run.SubmitOptions;
 import dev.freezeframe.api.run.WaitCondition;
+import dev.freezeframe.api.task.TaskExplanation;
 import dev.freezeframe.api.task.TaskList;
 import dev.freezeframe.api.task.TaskNeighbors;
 import dev.freezeframe.api.task.TaskQuery;
@@ -178,6 +179,11 @@ public final class FreezeframeClient implements AutoCloseable {
   public TaskNeighbors getNeighbors(String run, String task) {
     return connection.send(
         ApiCall.get("/v1/runs/{run}/neighbors", run).withQuery("task", task), TaskNeighbors.class);
+  }
+
+  public TaskExplanation explainTask(String run, String task) {
+    return connection.send(
+        ApiCall.get("/v1/runs/{run}/explain", run).withQuery("task", task), TaskExplanation.class);
   }
 
   public ArtifactList listArtifacts(String run) {

@@ -20,7 +20,7 @@ import { createTaskLink } from "./route.js";
 const PAGE_SIZE = 50;
 const STATES = ["running", "frozen", "failed", "pending", "succeeded"];
 const WAIT_REASONS =
-  "dependency failed_dependency previous_attempt resume capacity matching_worker pool worker inputs receive breakpoint save second_machine".split(
+  "dependency failed_dependency revalidation previous_attempt resume capacity matching_worker pool worker inputs receive breakpoint save second_machine".split(
     " ",
   );
 

@@ -44,6 +44,13 @@ public final class PlanVerifier {
     return graph;
   }
 
+  /** Throws {@link InvalidWorkflowException} if a run of {@code plan} cannot gain these tasks. */
+  public static void verifyAddedTasks(WorkflowPlan plan, List<TaskPlan> added) {
+    PlanVerifier verifier = new PlanVerifier(plan.toBuilder().addAllTasks(added).build());
+    verifier.checkSettings();
+    verifier.checkTasks();
+  }
+
   /** Throws {@link IllegalArgumentException} if a task cannot have this command. */
   public static void checkCommand(String command) {
     require(!command.isBlank(), "the command is empty");
@@ -94,6 +101,7 @@ public final class PlanVerifier {
     checkKey(index, "resources", task -> checkRequirements(task.getRequirements()));
     checkKey(
         index, "needs", task -> checkIndexes("a dependency index", task.getDependenciesList()));
+    checkKey(index, "needs", task -> checkIndexes("a needed index", task.getNeedsList()));
     checkKey(
         index,
         "sends_to",

@@ -54,6 +54,7 @@ final class TaskLinker {
 
     TaskPlan.Builder plan = task.plan().toBuilder();
     Set<Integer> dependencies = resolveNames(index, "needs", task.needs());
+    plan.addAllNeeds(dependencies);
     for (String path : WorkflowPaths.removeNested(artifactPaths)) {
       int producer = outputs.findProducer(path).orElseThrow();
       plan.addArtifactInputs(ArtifactInput.newBuilder().setProducer(producer).setPath(path));

@@ -15,7 +15,7 @@ public final class WorkflowLimits {
   static final int MAX_VALUES = 20_000_000;
 
   static final int MAX_NAME_BYTES = 4096;
-  static final int MAX_PATH_BYTES = 4096;
+  public static final int MAX_PATH_BYTES = 4096;
   static final int MAX_COMMAND_BYTES = 4 << 20;
 
   /** Linux limits one {@code NAME=value} string to 128 KiB, including its terminator. */

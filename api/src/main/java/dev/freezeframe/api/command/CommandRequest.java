@@ -2,6 +2,7 @@ package dev.freezeframe.api.command;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
@@ -18,6 +19,8 @@ import org.jspecify.annotations.Nullable;
  * @param command restart only: replaces the task's command
  * @param env restart only: added to the task's environment
  * @param sources restart only: the ID of an upload of replacement source files
+ * @param inputs restart only: sources or other tasks' outputs that are added to the task's inputs
+ * @param rerunConsumers restart only: consumers execute even if their inputs are identical
  * @param dryRun restart only: reports what would be superseded and changes nothing
  */
 @JsonInclude(JsonInclude.Include.NON_NULL)
@@ -31,6 +34,8 @@ public record CommandRequest(
     @Nullable String command,
     @Nullable Map<String, String> env,
     @Nullable String sources,
+    @Nullable List<String> inputs,
+    @Nullable Boolean rerunConsumers,
     @Nullable Boolean dryRun) {
   public static final Duration DEFAULT_PAUSE_TIMEOUT = Duration.ofSeconds(1);
   public static final Duration DEFAULT_RESTART_TIMEOUT = Duration.ofMinutes(1);
@@ -51,6 +56,8 @@ public record CommandRequest(
     private @Nullable String command;
     private @Nullable Map<String, String> env;
     private @Nullable String sources;
+    private @Nullable List<String> inputs;
+    private @Nullable Boolean rerunConsumers;
     private @Nullable Boolean dryRun;
 
     private Builder() {}
@@ -100,6 +107,16 @@ public record CommandRequest(
       return this;
     }
 
+    public Builder setInputs(List<String> inputs) {
+      this.inputs = inputs.isEmpty() ? null : List.copyOf(inputs);
+      return this;
+    }
+
+    public Builder setRerunConsumers(boolean rerunConsumers) {
+      this.rerunConsumers = rerunConsumers ? true : null;
+      return this;
+    }
+
     public Builder setDryRun(boolean dryRun) {
       this.dryRun = dryRun;
       return this;
@@ -107,7 +124,18 @@ public record CommandRequest(
 
     public CommandRequest build() {
       return new CommandRequest(
-          expectedEpoch, commandId, timeoutMs, reason, ttlMs, task, command, env, sources, dryRun);
+          expectedEpoch,
+          commandId,
+          timeoutMs,
+          reason,
+          ttlMs,
+          task,
+          command,
+          env,
+          sources,
+          inputs,
+          rerunConsumers,
+          dryRun);
     }
   }
 }

@@ -6,6 +6,8 @@ import java.util.List;
 /**
  * The effect of a restart.
  *
+ * @param superseded every attempt whose outputs are no longer visible, stale ones included
+ * @param stale the tasks whose result comes back if their inputs turn out identical
  * @param pending superseded attempts that may still have processes
  * @param messageRanges the messages that are replayed or discarded, as far as the workers reported
  *     them in time
@@ -13,6 +15,7 @@ import java.util.List;
 public record RestartResult(
     State state,
     List<SupersededAttempt> superseded,
+    List<String> stale,
     List<PendingAttempt> pending,
     List<MessageRange> messageRanges) {
   /** How far the restart has come. */

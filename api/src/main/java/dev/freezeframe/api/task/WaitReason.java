@@ -4,6 +4,8 @@ package dev.freezeframe.api.task;
 public enum WaitReason {
   DEPENDENCY,
   FAILED_DEPENDENCY,
+  /** It has a result that comes back if its inputs turn out identical. */
+  REVALIDATION,
   /** Its superseded attempt has not been reaped. */
   PREVIOUS_ATTEMPT,
   /** It is ready, but the run is paused. */

@@ -2,7 +2,9 @@ package dev.freezeframe.cli.command;
 
 import dev.freezeframe.client.submission.TaskRestart;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
@@ -24,10 +26,21 @@ public final class RestartOptions {
       description = "Replace the source at PATH with a local file, for every task that reads it.")
   Map<String, Path> sources = new LinkedHashMap<>();
 
+  @Option(
+      names = "--input",
+      paramLabel = "PATH",
+      description = "Add a source or another task's output to the task's inputs.")
+  List<String> inputs = new ArrayList<>();
+
+  @Option(
+      names = "--rerun-consumers",
+      description = "Execute consumers even if their inputs are identical.")
+  boolean rerunConsumers;
+
   @Option(names = "--dry-run", description = "Only show what would be superseded.")
   boolean dryRun;
 
   public TaskRestart toRestart(String task) {
-    return new TaskRestart(task, command, environment, sources, dryRun);
+    return new TaskRestart(task, command, environment, sources, inputs, rerunConsumers, dryRun);
   }
 }

@@ -1,7 +1,9 @@
 package dev.freezeframe.client.submission;
 
+import dev.freezeframe.api.ErrorCode;
 import dev.freezeframe.api.command.CommandRequest;
 import dev.freezeframe.api.run.RunStatus;
+import dev.freezeframe.client.ClientException;
 import dev.freezeframe.client.FreezeframeClient;
 import dev.freezeframe.client.storage.CredentialFilter;
 import dev.freezeframe.client.storage.UploadClient;
@@ -10,41 +12,93 @@ import dev.freezeframe.protocol.files.ScannedBlobs;
 import dev.freezeframe.protocol.files.TreeScanner;
 import dev.freezeframe.workflow.ninja.NinjaPaths;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * A restart of one task, and what it changes.
  *
  * @param sources maps the path of a source in the workflow to the local file that replaces it
+ * @param inputs the paths that the task gains as inputs. One that the run lacks is uploaded from
+ *     the working directory.
  */
 public record TaskRestart(
     String task,
     @Nullable String command,
     Map<String, String> environment,
     Map<String, Path> sources,
+    List<String> inputs,
+    boolean rerunConsumers,
     boolean dryRun) {
+
+  /** Creates a restart that adds no inputs, and spares the consumers of identical outputs. */
+  public TaskRestart(
+      String task,
+      @Nullable String command,
+      Map<String, String> environment,
+      Map<String, Path> sources,
+      boolean dryRun) {
+    this(task, command, environment, sources, List.of(), false, dryRun);
+  }
 
   /** Uploads the sources and sends the restart with the epoch and timeout of {@code request}. */
   public RunStatus send(FreezeframeClient client, String run, CommandRequest.Builder request)
       throws IOException, InterruptedException {
-    request.setTask(task).setCommand(command).setEnv(environment).setDryRun(dryRun);
-    if (!sources.isEmpty()) {
-      request.setSources(uploadSources(client));
+    request
+        .setTask(task)
+        .setCommand(command)
+        .setEnv(environment)
+        .setInputs(inputs)
+        .setRerunConsumers(rerunConsumers)
+        .setDryRun(dryRun);
+    Map<String, Path> files = new LinkedHashMap<>(sources);
+    for (String input : inputs) {
+      if (Files.exists(Path.of(input)) && !hasInput(client, run, input)) {
+        try (Stream<Path> tree = Files.walk(Path.of(input))) {
+          tree.filter(Files::isRegularFile)
+              .forEach(file -> files.putIfAbsent(file.toString(), file));
+        }
+      }
+    }
+    if (!files.isEmpty()) {
+      request.setSources(uploadSources(client, files));
     }
     return client.restartTask(run, request.build());
   }
 
-  private String uploadSources(FreezeframeClient client) throws IOException, InterruptedException {
+  /** Returns whether {@code path} is a source of the run or an output of one of its tasks. */
+  private boolean hasInput(FreezeframeClient client, String run, String path) {
+    try {
+      client.restartTask(
+          run,
+          CommandRequest.newBuilder()
+              .setTask(task)
+              .setInputs(List.of(path))
+              .setDryRun(true)
+              .build());
+      return true;
+    } catch (ClientException e) {
+      if (e.getError().hasCode(ErrorCode.NOT_FOUND)) {
+        return false;
+      }
+      throw e;
+    }
+  }
+
+  private static String uploadSources(FreezeframeClient client, Map<String, Path> files)
+      throws IOException, InterruptedException {
     ScannedBlobs blobs = new ScannedBlobs();
     Path directory = Path.of("").toAbsolutePath();
     CredentialFilter filter = new CredentialFilter(directory);
     TreeScanner scanner = new TreeScanner(blobs, filter::acceptEntry);
     List<FileEntry> entries = new ArrayList<>();
-    for (Map.Entry<String, Path> source : sources.entrySet()) {
+    for (Map.Entry<String, Path> source : files.entrySet()) {
       filter.checkNamedPath(source.getValue());
       entries.add(
           scanner.scanFile(

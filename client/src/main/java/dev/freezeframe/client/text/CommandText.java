@@ -7,10 +7,12 @@ import dev.freezeframe.api.breakpoint.BreakpointResult;
 import dev.freezeframe.api.command.RestartResult;
 import dev.freezeframe.api.inspection.MessageRange;
 import dev.freezeframe.api.run.RunStatus;
+import dev.freezeframe.api.task.TaskExplanation;
 import dev.freezeframe.client.storage.DownloadResult;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Function;
 
 /** Describes the results of debugger commands. */
@@ -45,11 +47,16 @@ public final class CommandText {
           case PENDING -> "Restart pending: " + attempts + " superseded";
           case DRY_RUN -> "Dry run: " + attempts + " would be superseded";
         });
+    Set<String> stale = Set.copyOf(restart.stale());
     lines.addAll(
         Lines.formatSection(
             "Attempts",
             restart.superseded(),
-            attempt -> StatusText.formatAttempt(attempt.task(), attempt.attempt())));
+            attempt ->
+                StatusText.formatAttempt(attempt.task(), attempt.attempt())
+                    + (stale.contains(attempt.task())
+                        ? ", unless its inputs turn out identical"
+                        : "")));
     lines.addAll(
         Lines.formatSection(
             "Waiting for",
@@ -80,6 +87,20 @@ public final class CommandText {
       lines.add("The directory also holds outputs of " + String.join(", ", result.otherRuns()));
     }
     return lines;
+  }
+
+  public static String formatExplanation(TaskExplanation explanation) {
+    return "%s: %s, because %s"
+        .formatted(
+            StatusText.formatAttempt(explanation.task(), explanation.attempt()),
+            switch (explanation.decision()) {
+              case EXECUTED -> "executed";
+              case RESTORED -> "reused";
+              case UP_TO_DATE -> "reused as up to date";
+              case CACHED -> "reused from the cache";
+              case UNDECIDED -> "waiting on revalidation";
+            },
+            explanation.reason());
   }
 
   private static String formatRange(MessageRange range) {

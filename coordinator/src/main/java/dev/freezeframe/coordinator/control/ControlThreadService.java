@@ -5,9 +5,9 @@ import dev.freezeframe.coordinator.state.ClusterState;
 import dev.freezeframe.coordinator.state.RefusalException;
 import dev.freezeframe.coordinator.state.Run;
 import dev.freezeframe.coordinator.state.RunView;
-import dev.freezeframe.protocol.AttemptId;
 import dev.freezeframe.protocol.ControlThread;
 import dev.freezeframe.protocol.EpochCommand;
+import dev.freezeframe.protocol.EpochEvent;
 import dev.freezeframe.protocol.LogRecord;
 import dev.freezeframe.protocol.RestartCommand;
 import dev.freezeframe.protocol.RunCreated;
@@ -17,7 +17,6 @@ import dev.freezeframe.protocol.WorkerAddress;
 import dev.freezeframe.protocol.WorkerState;
 import dev.freezeframe.protocol.WorkflowPlan;
 import java.time.Duration;
-import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -99,15 +98,14 @@ final class ControlThreadService implements CoordinatorService {
   }
 
   @Override
-  public CompletableFuture<List<AttemptId>> previewRestart(String runId, RestartCommand restart) {
+  public CompletableFuture<EpochEvent> previewRestart(String runId, RestartCommand restart) {
     return callLeader(
         leader -> {
           Run run = cluster.getRun(runId);
           RestartCommand proposed =
               restart.toBuilder().setCut(leader.freezes.collectEvidence(run, restart)).build();
-          return RestartManager.planRestart(run, proposed).stream()
-              .mapToObj(run::getCurrentAttempt)
-              .toList();
+          return RestartManager.describePlan(run, RestartManager.planRestart(run, proposed))
+              .build();
         });
   }
 

@@ -2,6 +2,8 @@ package dev.freezeframe.coordinator.control;
 
 import dev.freezeframe.protocol.CoordinatorFrame;
 import dev.freezeframe.protocol.RecordBatch;
+import dev.freezeframe.protocol.Verdict;
+import java.util.List;
 import java.util.function.Consumer;
 
 /**
@@ -24,6 +26,9 @@ public interface CoordinatorPorts {
 
   /** Sends over the worker's control connection, or drops the frame if there is none. */
   void sendToWorker(String worker, CoordinatorFrame frame);
+
+  /** See {@link Revalidator#reachVerdicts}. */
+  void reachVerdicts(Revalidator.Request request, Consumer<List<Verdict>> onReached);
 
   /** Returns the wall-clock time, which is only ever displayed. */
   long getWallTimeMs();

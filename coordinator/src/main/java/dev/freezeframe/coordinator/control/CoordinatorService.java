@@ -1,8 +1,8 @@
 package dev.freezeframe.coordinator.control;
 
 import dev.freezeframe.coordinator.state.RunView;
-import dev.freezeframe.protocol.AttemptId;
 import dev.freezeframe.protocol.EpochCommand;
+import dev.freezeframe.protocol.EpochEvent;
 import dev.freezeframe.protocol.LogRecord;
 import dev.freezeframe.protocol.RestartCommand;
 import dev.freezeframe.protocol.RunCreated;
@@ -12,7 +12,6 @@ import dev.freezeframe.protocol.WorkerAddress;
 import dev.freezeframe.protocol.WorkerState;
 import dev.freezeframe.protocol.WorkflowPlan;
 import java.time.Duration;
-import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -58,8 +57,8 @@ public interface CoordinatorService {
    */
   CompletableFuture<CommandResult> execute(String run, EpochCommand command, Duration timeout);
 
-  /** Returns the attempts that the restart would supersede now. */
-  CompletableFuture<List<AttemptId>> previewRestart(String run, RestartCommand restart);
+  /** Returns an event that lists the attempts which the restart would undo now. */
+  CompletableFuture<EpochEvent> previewRestart(String run, RestartCommand restart);
 
   /**
    * Returns the run's status once {@code condition} holds or {@code timeout} has passed. The

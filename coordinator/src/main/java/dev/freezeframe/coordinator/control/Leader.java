@@ -90,6 +90,7 @@ final class Leader {
             scheduler,
             leases,
             topology,
+            new RevalidationTracker(cluster, proposals, thread, ports::reachVerdicts),
             new PauseExpiry(proposals, thread),
             new DeferredFailureStop(proposals, thread))
         .forEach(cluster::addListener);

@@ -6,6 +6,7 @@ import dev.freezeframe.coordinator.membership.MembershipManager;
 import dev.freezeframe.coordinator.restart.RestartManager;
 import dev.freezeframe.coordinator.scheduler.AttemptManager;
 import dev.freezeframe.coordinator.scheduler.RunManager;
+import dev.freezeframe.coordinator.scheduler.VerdictManager;
 import dev.freezeframe.coordinator.state.ClusterState;
 import dev.freezeframe.coordinator.state.Run;
 import dev.freezeframe.protocol.LogRecord;
@@ -16,6 +17,7 @@ final class StateMachine {
   private final MembershipManager membership;
   private final RunManager runs;
   private final AttemptManager attempts;
+  private final VerdictManager verdicts;
   private final RestartManager restarts;
   private final EpochManager epochs;
   private final BreakpointManager breakpoints = new BreakpointManager();
@@ -25,6 +27,7 @@ final class StateMachine {
     this.membership = new MembershipManager(cluster);
     this.runs = new RunManager(cluster);
     this.attempts = new AttemptManager(cluster, runs);
+    this.verdicts = new VerdictManager(cluster, attempts, runs);
     this.restarts = new RestartManager(cluster);
     this.epochs = new EpochManager(cluster, restarts, runs);
   }
@@ -85,6 +88,10 @@ final class StateMachine {
       case ATTEMPT_FINISHED -> {
         attempts.applyFinished(getRun(record), record.getAttemptFinished(), timeMs);
         epochs.applyStepEnded(getRun(record), record.getAttemptFinished().getEpoch(), timeMs);
+      }
+      case VERDICT -> {
+        verdicts.applyVerdict(getRun(record), record.getVerdict(), timeMs);
+        epochs.endSettledStep(getRun(record), timeMs);
       }
       case ATTEMPT_REAPED -> restarts.applyReaped(getRun(record), record.getAttemptReaped());
       case ARTIFACTS_LOST -> restarts.applyArtifactsLost(getRun(record), record.getArtifactsLost());

@@ -2,6 +2,7 @@ package dev.freezeframe.coordinator.epoch;
 
 import dev.freezeframe.coordinator.restart.RestartManager;
 import dev.freezeframe.coordinator.restart.Supersession;
+import dev.freezeframe.coordinator.restart.SupersessionPlan;
 import dev.freezeframe.coordinator.scheduler.RunManager;
 import dev.freezeframe.coordinator.state.ClusterState;
 import dev.freezeframe.coordinator.state.RefusalException;
@@ -16,7 +17,6 @@ import dev.freezeframe.protocol.PauseDetails;
 import dev.freezeframe.protocol.RestartCommand;
 import dev.freezeframe.protocol.RunHeader;
 import dev.freezeframe.protocol.TaskState;
-import java.util.BitSet;
 import java.util.function.Predicate;
 
 /** Applies the records that begin an epoch or settle its freeze. */
@@ -121,20 +121,17 @@ public final class EpochManager {
   }
 
   private void restartTask(Run run, RestartCommand restart, EpochEvent.Builder event) {
-    BitSet closure = RestartManager.planRestart(run, restart);
-    event.setKind(EpochEvent.Kind.RESTART).setTask(restart.getTask());
-    closure.stream()
-        .forEach(
-            task ->
-                event
-                    .addSupersededTasks(task)
-                    .addSupersededAttempts(run.getTask(task).getCurrent().getNumber()));
+    SupersessionPlan plan = RestartManager.planRestart(run, restart);
+    event
+        .setKind(EpochEvent.Kind.RESTART)
+        .setTask(restart.getTask())
+        .mergeFrom(RestartManager.describePlan(run, plan).build());
     if (run.getHeader().hasPause()) {
       beginPausedEpoch(run, event);
     } else {
       run.beginEpoch(run.getHeader().toBuilder().setState(RunHeader.State.RUNNING), event);
     }
-    restarts.applyRestart(run, restart, closure);
+    restarts.applyRestart(run, restart, plan);
     runs.finishIfDone(run, event.getTimeMs());
   }
 
@@ -146,7 +143,7 @@ public final class EpochManager {
     boolean live =
         state.getPhase() == TaskState.Phase.ASSIGNED
             && cluster.isLive(state.getCurrent().getWorker());
-    if (!live && !run.isReady(task)) {
+    if (!live && !run.isReady(task) && !run.isVerdictDue(task)) {
       throw new RefusalException(
           RefusalException.Code.INVALID_STATE,
           "cannot step task \""
@@ -178,6 +175,15 @@ public final class EpochManager {
       beginPausedEpoch(
           run,
           run.getCurrentEvent().toBuilder().setKind(EpochEvent.Kind.STEP_END).setTimeMs(timeMs));
+    }
+  }
+
+  /** Ends a step whose task a verdict has finished, or has made wait for another task. */
+  public void endSettledStep(Run run, long timeMs) {
+    RunHeader header = run.getHeader();
+    int task = header.getSteppingTask();
+    if (header.hasSteppingTask() && !run.isReady(task) && !run.isVerdictDue(task)) {
+      applyStepEnded(run, header.getEpoch(), timeMs);
     }
   }
 

@@ -1,7 +1,6 @@
 package dev.freezeframe.coordinator.epoch;
 
-import dev.freezeframe.coordinator.restart.RestartManager;
-import dev.freezeframe.coordinator.restart.Supersession;
+import dev.freezeframe.coordinator.restart.SupersessionPlan;
 import dev.freezeframe.coordinator.state.ClusterState;
 import dev.freezeframe.coordinator.state.Placement;
 import dev.freezeframe.coordinator.state.Proposals;
@@ -145,9 +144,9 @@ public final class FreezeTracker implements StateListener {
     CutEvidence.Builder evidence = CutEvidence.newBuilder().setEpoch(run.getHeader().getEpoch());
     Freeze freeze = freezes.get(run);
     if (freeze != null) {
-      Supersession.computeClosure(
+      SupersessionPlan.forRestart(
           run,
-          RestartManager.getRoots(restart),
+          restart,
           (sender, receiver) -> {
             boolean exempt = freeze.round.hasConsumedNothing(sender, receiver);
             if (exempt) {

@@ -1,8 +1,7 @@
 package dev.freezeframe.coordinator.http;
 
-import dev.freezeframe.coordinator.state.RunView;
+import dev.freezeframe.coordinator.reuse.BundleReader;
 import dev.freezeframe.protocol.SavedBundle;
-import dev.freezeframe.protocol.SourceReplacement;
 import java.io.IOException;
 
 /**
@@ -13,9 +12,8 @@ public interface SourceUploads {
   /** Returns the upload's bundle, which is durable on two machines. */
   SavedBundle getSavedBundle(String uploadId) throws IOException, InterruptedException;
 
-  /**
-   * Returns the upload together with the tasks of {@code run} that read the files that it replaces.
-   */
-  SourceReplacement prepareReplacement(RunView run, String uploadId)
-      throws IOException, InterruptedException;
+  /** Returns the upload's bundle with its regular files as the entries. */
+  SavedBundle getReplacements(String uploadId) throws IOException, InterruptedException;
+
+  BundleReader createBundleReader() throws InterruptedException;
 }

@@ -4,18 +4,22 @@ import dev.freezeframe.coordinator.control.Coordinator;
 import dev.freezeframe.coordinator.control.CoordinatorPorts;
 import dev.freezeframe.coordinator.control.CoordinatorService;
 import dev.freezeframe.coordinator.control.CoordinatorSettings;
+import dev.freezeframe.coordinator.control.Revalidator;
 import dev.freezeframe.coordinator.raft.RaftReplica;
 import dev.freezeframe.coordinator.raft.ReplicaOptions;
+import dev.freezeframe.coordinator.storage.StorageService;
 import dev.freezeframe.coordinator.warmup.ProtocolWarmUp;
 import dev.freezeframe.protocol.ControlThread;
 import dev.freezeframe.protocol.CoordinatorFrame;
 import dev.freezeframe.protocol.RecordBatch;
+import dev.freezeframe.protocol.Verdict;
 import dev.freezeframe.transport.ControlServices;
 import dev.freezeframe.transport.HaltingControlThread;
 import dev.freezeframe.transport.Transport;
 import dev.freezeframe.transport.netty.EventLoops;
 import java.io.Closeable;
 import java.io.IOException;
+import java.util.List;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ScheduledExecutorService;
@@ -44,6 +48,7 @@ final class ReplicatedCoordinator implements Closeable {
   private final Executor proposalThread = new HaltingControlThread(proposalExecutor);
 
   private final WorkerConnections workers = new WorkerConnections(thread, this::onWorkerCountGrown);
+  private final Revalidator revalidator;
   private final Coordinator coordinator;
   private final CoordinatorStateMachine stateMachine;
   private final RaftReplica replica;
@@ -51,6 +56,7 @@ final class ReplicatedCoordinator implements Closeable {
 
   ReplicatedCoordinator(ReplicaOptions options, CoordinatorSettings settings, Transport transport)
       throws IOException {
+    revalidator = StorageService.createRevalidator(transport);
     coordinator = new Coordinator(settings, thread, new Ports());
     stateMachine = new CoordinatorStateMachine(coordinator, thread, workers::announceCoordinators);
     replica = RaftReplica.open(options, transport, stateMachine);
@@ -113,6 +119,11 @@ final class ReplicatedCoordinator implements Closeable {
     @Override
     public void sendToWorker(String worker, CoordinatorFrame frame) {
       workers.sendFrame(worker, frame);
+    }
+
+    @Override
+    public void reachVerdicts(Revalidator.Request request, Consumer<List<Verdict>> onReached) {
+      revalidator.reachVerdicts(request, onReached);
     }
 
     @Override

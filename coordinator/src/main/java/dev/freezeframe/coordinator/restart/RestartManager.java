@@ -1,12 +1,15 @@
 package dev.freezeframe.coordinator.restart;
 
 import dev.freezeframe.coordinator.state.ClusterState;
+import dev.freezeframe.coordinator.state.GraphChanges;
 import dev.freezeframe.coordinator.state.RefusalException;
 import dev.freezeframe.coordinator.state.Run;
 import dev.freezeframe.coordinator.state.RunStates;
+import dev.freezeframe.coordinator.state.TaskStates;
 import dev.freezeframe.protocol.AttemptId;
 import dev.freezeframe.protocol.ChannelEnds;
 import dev.freezeframe.protocol.CutEvidence;
+import dev.freezeframe.protocol.EpochEvent;
 import dev.freezeframe.protocol.FileEntry;
 import dev.freezeframe.protocol.Identifiers;
 import dev.freezeframe.protocol.RestartCommand;
@@ -14,13 +17,11 @@ import dev.freezeframe.protocol.RunHeader;
 import dev.freezeframe.protocol.SavedBundle;
 import dev.freezeframe.protocol.TaskOverride;
 import dev.freezeframe.protocol.TaskState;
-import java.util.BitSet;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.stream.Stream;
 
 /**
  * Applies the part of a restart that follows its new epoch, and completes it as attempts are
@@ -33,15 +34,8 @@ public final class RestartManager {
     this.cluster = cluster;
   }
 
-  /** Returns the tasks that the command restarts directly. */
-  public static List<Integer> getRoots(RestartCommand restart) {
-    return Stream.concat(
-            Stream.of(restart.getTask()), restart.getSources().getReadersList().stream())
-        .toList();
-  }
-
-  /** Returns the tasks that the restart supersedes, or refuses it. */
-  public static BitSet planRestart(Run run, RestartCommand restart) {
+  /** Returns what the restart undoes, or refuses it. */
+  public static SupersessionPlan planRestart(Run run, RestartCommand restart) {
     if (run.getHeader().getState() == RunHeader.State.CANCELLED) {
       throw run.createStateRefusal("restart a task");
     }
@@ -51,18 +45,31 @@ public final class RestartManager {
           RefusalException.Code.CONFLICT,
           "attempts were superseded while the readers of the sources were being computed");
     }
-    return Supersession.computeClosure(
-        run, getRoots(restart), verifyEvidence(run, restart.getCut()));
+    GraphChanges.checkAcyclic(run.getGraph(), restart.getTask(), restart.getAddedInputs());
+    return SupersessionPlan.forRestart(run, restart, verifyEvidence(run, restart.getCut()));
+  }
+
+  /** Returns an event that lists the attempts which {@code plan} undoes. */
+  public static EpochEvent.Builder describePlan(Run run, SupersessionPlan plan) {
+    EpochEvent.Builder event = EpochEvent.newBuilder();
+    plan.listAffectedTasks()
+        .forEach(
+            task ->
+                event
+                    .addSupersededTasks(task)
+                    .addSupersededAttempts(run.getTask(task).getCurrent().getNumber()));
+    plan.listNewlyStaleTasks().forEach(event::addStaleTasks);
+    return event;
   }
 
   /**
    * Returns what the command's evidence proves. Once the run has left the frozen epoch that it was
    * taken from, any receiver may have consumed more.
    */
-  private static Supersession.Exemption verifyEvidence(Run run, CutEvidence cut) {
+  private static SupersessionPlan.Exemption verifyEvidence(Run run, CutEvidence cut) {
     if (run.getHeader().getState() != RunHeader.State.FROZEN
         || run.getHeader().getEpoch() != cut.getEpoch()) {
-      return Supersession.Exemption.NONE;
+      return SupersessionPlan.Exemption.NONE;
     }
     Set<ChannelEnds> unconsumed = new HashSet<>(cut.getUnconsumedList());
     return (sender, receiver) ->
@@ -70,29 +77,31 @@ public final class RestartManager {
   }
 
   /** Stores the overrides and supersedes the tasks that {@link #planRestart} returned. */
-  public void applyRestart(Run run, RestartCommand restart, BitSet closure) {
+  public void applyRestart(Run run, RestartCommand restart, SupersessionPlan plan) {
     if (!restart.getOverride().equals(TaskOverride.getDefaultInstance())) {
       run.setTask(
           restart.getTask(),
           run.getTask(restart.getTask()).toBuilder().mergeOverride(restart.getOverride()));
     }
     if (restart.hasSources()) {
-      replaceSources(run, restart.getSources().getSaved());
+      run.setHeader(replaceSources(run.getHeader(), restart.getSources().getSaved()));
     }
-    Supersession.supersedeClosure(run, closure, cluster);
+    Supersession.applyPlan(run, plan, cluster);
+    if (restart.hasAddedInputs()) {
+      run.replaceGraph(
+          GraphChanges.addInputs(run.getGraph(), restart.getTask(), restart.getAddedInputs()));
+    }
   }
 
-  private static void replaceSources(Run run, SavedBundle sources) {
+  /** Returns {@code header} with the files of {@code sources} in place of those at their paths. */
+  public static RunHeader.Builder replaceSources(RunHeader header, SavedBundle sources) {
     Map<String, FileEntry> overrides = new LinkedHashMap<>();
-    run.getHeader()
-        .getSourceOverridesList()
-        .forEach(entry -> overrides.put(entry.getPath(), entry));
+    header.getSourceOverridesList().forEach(entry -> overrides.put(entry.getPath(), entry));
     sources.getBundle().getEntriesList().forEach(entry -> overrides.put(entry.getPath(), entry));
-    run.setHeader(
-        run.getHeader().toBuilder()
-            .addSourceBundles(sources)
-            .clearSourceOverrides()
-            .addAllSourceOverrides(overrides.values()));
+    return header.toBuilder()
+        .addSourceBundles(sources)
+        .clearSourceOverrides()
+        .addAllSourceOverrides(overrides.values());
   }
 
   public void applyReaped(Run run, AttemptId attempt) {
@@ -104,7 +113,10 @@ public final class RestartManager {
 
   public void applyArtifactsLost(Run run, AttemptId attempt) {
     // A failed attempt has no outputs, but a receiver may be waiting for its messages.
-    if (!run.isCurrent(attempt, TaskState.Phase.FAILED)) {
+    boolean stale =
+        run.isCurrent(attempt, TaskState.Phase.PENDING)
+            && TaskStates.isStale(run.getTask(attempt.getTask()));
+    if (!stale && !run.isCurrent(attempt, TaskState.Phase.FAILED)) {
       run.checkCurrent(attempt, TaskState.Phase.SUCCEEDED);
     }
     if (!RunStates.isRunning(run.getHeader())) {

@@ -2,17 +2,16 @@ package dev.freezeframe.coordinator.restart;
 
 import dev.freezeframe.coordinator.state.ClusterState;
 import dev.freezeframe.coordinator.state.Run;
+import dev.freezeframe.coordinator.state.TaskStates;
 import dev.freezeframe.protocol.Assignment;
 import dev.freezeframe.protocol.AttemptState;
 import dev.freezeframe.protocol.Bundle;
+import dev.freezeframe.protocol.Revalidation;
 import dev.freezeframe.protocol.RunHeader;
 import dev.freezeframe.protocol.TaskState;
 import dev.freezeframe.protocol.UnreapedAttempt;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.BitSet;
 import java.util.Collection;
-import java.util.Deque;
 import java.util.List;
 import java.util.function.IntPredicate;
 
@@ -21,57 +20,36 @@ public final class Supersession {
   /** Bounds a task's state, and with it how many earlier attempts' logs can be read. */
   private static final int MAX_EARLIER_ATTEMPTS = 20;
 
-  /** Knows that a live receiver has consumed nothing from a sender. */
-  public interface Exemption {
-    Exemption NONE = (_, _) -> false;
-
-    boolean hasConsumedNothing(int sender, int receiver);
-  }
-
   private Supersession() {}
-
-  /** Returns the started tasks among {@code roots} and their transitive consumers. */
-  public static BitSet computeClosure(Run run, Collection<Integer> roots, Exemption exemption) {
-    BitSet closure = new BitSet();
-    Deque<Integer> frontier = new ArrayDeque<>(roots);
-    while (!frontier.isEmpty()) {
-      int task = frontier.pop();
-      if (closure.get(task) || run.getTask(task).getPhase() == TaskState.Phase.PENDING) {
-        continue;
-      }
-      closure.set(task);
-      for (int dependent : run.getGraph().getDependents(task)) {
-        frontier.push(dependent);
-      }
-      for (int receiver : run.getGraph().getTask(task).getReceiversList()) {
-        if (!exemption.hasConsumedNothing(task, receiver)) {
-          frontier.push(receiver);
-        }
-      }
-    }
-    return closure;
-  }
 
   /** Supersedes {@code roots} and everything that may have consumed from them. */
   public static void supersedeWithConsumers(
       Run run, Collection<Integer> roots, ClusterState cluster) {
-    supersedeClosure(run, computeClosure(run, roots, Exemption.NONE), cluster);
+    applyPlan(run, SupersessionPlan.forTasks(run, roots), cluster);
   }
 
-  static void supersedeClosure(Run run, BitSet closure, ClusterState cluster) {
-    if (closure.isEmpty()) {
-      return;
+  /** Hides the result of {@code task}, which has gained a dependency, until its next verdict. */
+  public static void invalidateView(Run run, int task, ClusterState cluster) {
+    applyPlan(run, SupersessionPlan.forChangedView(run, task), cluster);
+  }
+
+  static void applyPlan(Run run, SupersessionPlan plan, ClusterState cluster) {
+    boolean undoesVisibleAttempt =
+        plan.listAffectedTasks()
+            .anyMatch(task -> run.getTask(task).getPhase() != TaskState.Phase.PENDING);
+    plan.superseded.stream().forEach(task -> replaceAttempt(run, task, cluster));
+    plan.stale.stream().forEach(task -> markStale(run, task));
+    if (undoesVisibleAttempt) {
+      RunHeader header = run.getHeader();
+      run.setHeader(
+          header.toBuilder()
+              .setSupersessionCount(header.getSupersessionCount() + 1)
+              .clearHits()
+              .addAllHits(
+                  header.getHitsList().stream()
+                      .filter(hit -> !plan.superseded.get(hit.getAttempt().getTask()))
+                      .toList()));
     }
-    closure.stream().forEach(task -> replaceAttempt(run, task, cluster));
-    RunHeader header = run.getHeader();
-    run.setHeader(
-        header.toBuilder()
-            .setSupersessionCount(header.getSupersessionCount() + 1)
-            .clearHits()
-            .addAllHits(
-                header.getHitsList().stream()
-                    .filter(hit -> !closure.get(hit.getAttempt().getTask()))
-                    .toList()));
   }
 
   /** Supersedes the attempts of those {@code workers} that have been fenced or restarted since. */
@@ -97,29 +75,45 @@ public final class Supersession {
         run.getPlacedTasks().stream()
             .filter(task -> run.getTask(task).getPhase() == TaskState.Phase.ASSIGNED)
             .toList();
-    BitSet closure = computeClosure(run, liveTasks, Exemption.NONE);
+    SupersessionPlan plan = SupersessionPlan.forTasks(run, liveTasks);
     // A failed consumer loses its messages but stays failed, since it explains the end of the run.
     IntPredicate hasFailed = task -> run.getTask(task).getPhase() == TaskState.Phase.FAILED;
     run.getNotableTasks()
         .filter(hasFailed)
         .forEach(
             task -> {
-              if (closure.get(task)) {
-                closure.clear(task);
+              if (plan.superseded.get(task)) {
+                plan.superseded.clear(task);
                 run.updateAttempt(task, Supersession::removeOutputs);
               }
             });
-    supersedeClosure(run, closure, cluster);
+    applyPlan(run, plan, cluster);
+  }
+
+  private static void markStale(Run run, int task) {
+    TaskState state = run.getTask(task);
+    TaskState.Builder next = state.toBuilder().setViewVersion(state.getViewVersion() + 1);
+    if (state.getPhase() == TaskState.Phase.SUCCEEDED) {
+      next.setPhase(TaskState.Phase.PENDING)
+          .setCurrent(AttemptState.newBuilder().setNumber(state.getCurrent().getNumber()))
+          .setRevalidation(Revalidation.newBuilder().setStale(state.getCurrent()));
+    }
+    run.setTask(task, next);
   }
 
   private static void replaceAttempt(Run run, int task, ClusterState cluster) {
     TaskState state = run.getTask(task);
-    AttemptState attempt = state.getCurrent();
-    TaskState.Builder next =
-        state.toBuilder()
-            .setPhase(TaskState.Phase.PENDING)
-            .setCurrent(AttemptState.newBuilder().setNumber(attempt.getNumber() + 1))
-            .addEarlier(removeOutputs(attempt.toBuilder().clearSandboxRetained()));
+    AttemptState attempt = TaskStates.getLatestAttempt(state);
+    TaskState.Builder next = state.toBuilder().clearRevalidation();
+    if (TaskStates.extendsGraph(run.getGraph().getTask(task))) {
+      next.setRevalidation(Revalidation.newBuilder().setMustExecute(true))
+          .setViewVersion(state.getViewVersion() + 1);
+    }
+    if (TaskStates.hasStarted(state)) {
+      next.setPhase(TaskState.Phase.PENDING)
+          .setCurrent(AttemptState.newBuilder().setNumber(attempt.getNumber() + 1))
+          .addEarlier(removeOutputs(attempt.toBuilder().clearSandboxRetained()));
+    }
     if (next.getEarlierCount() > MAX_EARLIER_ATTEMPTS) {
       next.removeEarlier(0);
     }
@@ -140,6 +134,7 @@ public final class Supersession {
           attempt
               .getResultBuilder()
               .clearEndpoint()
+              .clearObservations()
               .getSavedBuilder()
               .getBundleBuilder()
               .clearEntries()

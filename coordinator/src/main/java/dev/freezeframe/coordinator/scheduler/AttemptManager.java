@@ -1,6 +1,7 @@
 package dev.freezeframe.coordinator.scheduler;
 
 import dev.freezeframe.coordinator.restart.Supersession;
+import dev.freezeframe.coordinator.restart.WriteConflicts;
 import dev.freezeframe.coordinator.state.ClusterState;
 import dev.freezeframe.coordinator.state.RefusalException;
 import dev.freezeframe.coordinator.state.Run;
@@ -63,10 +64,9 @@ public final class AttemptManager {
     }
     AttemptResult result = finished.getResult();
     if (result.getTermination().getCause() != Termination.Cause.SUCCESS) {
-      storeResult(run, task, TaskState.Phase.FAILED, result);
-      retryOrFail(run, task, result, timeMs);
+      storeFailure(run, task, result, timeMs);
     } else if (isDurable(result.getSaved())) {
-      storeResult(run, task, TaskState.Phase.SUCCEEDED, result);
+      storeSuccess(run, task, result);
     } else {
       run.updateAttempt(
           task,
@@ -77,7 +77,7 @@ public final class AttemptManager {
   }
 
   /** A receipt from an incarnation that has since been replaced may be for a disk that is gone. */
-  private boolean isDurable(SavedBundle saved) {
+  boolean isDurable(SavedBundle saved) {
     boolean empty =
         saved.getBundle().getEntriesCount() == 0 && saved.getBundle().getBlobsCount() == 0;
     return empty
@@ -90,12 +90,23 @@ public final class AttemptManager {
             >= REQUIRED_MACHINE_COUNT;
   }
 
+  void storeSuccess(Run run, int task, AttemptResult result) {
+    storeResult(run, task, TaskState.Phase.SUCCEEDED, result);
+    WriteConflicts.orderAfterOtherWriters(run, task, cluster);
+  }
+
+  void storeFailure(Run run, int task, AttemptResult result, long timeMs) {
+    storeResult(run, task, TaskState.Phase.FAILED, result);
+    retryOrFail(run, task, result, timeMs);
+  }
+
   private static void storeResult(Run run, int task, TaskState.Phase phase, AttemptResult result) {
     TaskState.Builder next = run.getTask(task).toBuilder().setPhase(phase);
     next.getCurrentBuilder()
         .setResult(result)
         .setSandboxRetained(
             phase == TaskState.Phase.FAILED
+                && next.getCurrent().hasWorker()
                 && run.getHeader().getFailurePolicy() == FailurePolicy.FAILURE_POLICY_HOLD);
     run.setTask(task, next);
   }

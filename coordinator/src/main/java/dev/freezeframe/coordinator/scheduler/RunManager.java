@@ -6,6 +6,7 @@ import dev.freezeframe.coordinator.state.RefusalException;
 import dev.freezeframe.coordinator.state.Run;
 import dev.freezeframe.coordinator.state.RunStates;
 import dev.freezeframe.coordinator.state.TaskGraph;
+import dev.freezeframe.coordinator.state.TaskStates;
 import dev.freezeframe.protocol.AttemptState;
 import dev.freezeframe.protocol.Breakpoint;
 import dev.freezeframe.protocol.EpochEvent;
@@ -22,7 +23,6 @@ import dev.freezeframe.protocol.RunSnapshot;
 import dev.freezeframe.protocol.SavedBundle;
 import dev.freezeframe.protocol.TaskState;
 import dev.freezeframe.protocol.WorkerState;
-import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Optional;
@@ -32,8 +32,6 @@ import java.util.stream.Stream;
 public final class RunManager {
   private static final long FIRST_EPOCH = 1;
   private static final int MAX_TASKS_IN_UNFINISHED_RUNS = 3_000_000;
-  private static final TaskState NEW_TASK =
-      TaskState.newBuilder().setCurrent(AttemptState.newBuilder().setNumber(1)).build();
 
   private final ClusterState cluster;
 
@@ -59,11 +57,15 @@ public final class RunManager {
     }
     checkCapacity(created);
     RunHeader header = createHeader(created, cluster.allocateRunNumber(), timeMs);
+    TaskGraph graph = plan.build(created.getSettings());
     Run run =
         cluster.addRun(
             RunSnapshot.newBuilder()
                 .setHeader(header)
-                .addAllTasks(Collections.nCopies(created.getTaskCount(), NEW_TASK))
+                .addAllTasks(
+                    graph.getPlan().getTasksList().stream()
+                        .map(TaskStates::createInitialState)
+                        .toList())
                 .addHistory(
                     EpochEvent.newBuilder()
                         .setEpoch(FIRST_EPOCH)
@@ -71,7 +73,7 @@ public final class RunManager {
                         .setUser(created.getUser())
                         .setTimeMs(timeMs))
                 .build(),
-            plan.build(created.getSettings()));
+            graph);
     finishIfDone(run, timeMs);
     return header.getNumber();
   }
@@ -114,6 +116,8 @@ public final class RunManager {
             .setSubmittedBy(created.getUser())
             .setIdempotencyKey(created.getIdempotencyKey())
             .setFailurePolicy(created.getFailurePolicy())
+            .setOrdersConflictingWrites(
+                created.getOrdersConflictingWrites() && created.getSettings().hasWorkspace())
             .setSubmitTimeMs(timeMs)
             .setTransitionTimeMs(timeMs);
     if (created.hasSources()) {
@@ -209,7 +213,7 @@ public final class RunManager {
       throw new RefusalException(RefusalException.Code.STALE_EPOCH, "the run has been restarted");
     }
     for (int task : run.getPlacedTasks()) {
-      run.setTask(task, NEW_TASK.toBuilder());
+      run.setTask(task, TaskStates.NEW_TASK.toBuilder());
     }
     cluster.removeRun(run);
   }
@@ -222,7 +226,11 @@ public final class RunManager {
     if (change.hasAttempt()) {
       int task = change.getAttempt().getTask();
       TaskState.Builder state = run.getTask(task).toBuilder();
-      Stream.concat(Stream.of(state.getCurrentBuilder()), state.getEarlierBuilderList().stream())
+      AttemptState.Builder latest =
+          TaskStates.isStale(run.getTask(task))
+              ? state.getRevalidationBuilder().getStaleBuilder()
+              : state.getCurrentBuilder();
+      Stream.concat(Stream.of(latest), state.getEarlierBuilderList().stream())
           .filter(
               attempt ->
                   attempt.getNumber() == change.getAttempt().getNumber() && attempt.hasResult())

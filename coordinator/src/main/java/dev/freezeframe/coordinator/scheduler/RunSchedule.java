@@ -3,7 +3,6 @@ package dev.freezeframe.coordinator.scheduler;
 import dev.freezeframe.coordinator.state.Run;
 import dev.freezeframe.coordinator.state.RunStates;
 import dev.freezeframe.coordinator.state.SnapshotList;
-import dev.freezeframe.coordinator.state.TaskGraph;
 import dev.freezeframe.protocol.ActivityReport;
 import dev.freezeframe.protocol.Requirements;
 import dev.freezeframe.protocol.TaskState;
@@ -55,7 +54,7 @@ final class RunSchedule {
   private final Map<Integer, Reservation> reservations = new LinkedHashMap<>();
 
   private final PoolOccupancy poolOccupancy;
-  private final SnapshotList<ActivityReport.Activity> activities;
+  private final SnapshotList<ActivityReport.Activity> activities = new SnapshotList<>(List.of());
   private final BitSet proposedTasks = new BitSet();
 
   /** Polling attempts that have given back their CPU slots. */
@@ -74,15 +73,25 @@ final class RunSchedule {
     this.waitGraph = new WaitGraph(run);
     this.deferral = new ReceiverDeferral(run, waitGraph, timers, this::synchronizeTask);
     this.poolOccupancy = countPoolTasks(Stream.empty());
-    TaskGraph graph = run.getGraph();
-    this.priorityOrder = ReadyQueue.createPriorityOrder(graph::getPriority);
-    this.activities =
-        new SnapshotList<>(
-            Collections.nCopies(graph.getTaskCount(), ActivityReport.Activity.FETCHING_INPUTS));
+    this.priorityOrder = ReadyQueue.createPriorityOrder(this::getPriority);
     this.holdsCpus = RunStates.isRunning(run.getHeader());
-    for (int task = 0; task < graph.getTaskCount(); task++) {
+    synchronizeGraph();
+  }
+
+  /** Takes in the tasks and dependencies that the run has gained. */
+  void synchronizeGraph() {
+    int taskCount = run.getGraph().getTaskCount();
+    activities.addAll(
+        Collections.nCopies(
+            taskCount - activities.size(), ActivityReport.Activity.FETCHING_INPUTS));
+    waitGraph.clearComponents();
+    for (int task = 0; task < taskCount; task++) {
       synchronizeTask(task);
     }
+  }
+
+  private long getPriority(int task) {
+    return run.getGraph().getPriority(task);
   }
 
   Run getRun() {
@@ -124,8 +133,7 @@ final class RunSchedule {
   private void enqueueTask(int task) {
     ReadyQueue queue =
         queues.computeIfAbsent(
-            getRequirements(task),
-            requirements -> new ReadyQueue(requirements, run.getGraph()::getPriority));
+            getRequirements(task), requirements -> new ReadyQueue(requirements, this::getPriority));
     if (queue.containsTask(task)) {
       return;
     }

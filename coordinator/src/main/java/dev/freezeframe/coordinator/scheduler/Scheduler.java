@@ -169,6 +169,11 @@ public final class Scheduler implements StateListener, SessionListener {
     updateSchedule(run, schedule -> schedule.synchronizeTask(task));
   }
 
+  @Override
+  public void onGraphChanged(Run run) {
+    updateSchedule(run, RunSchedule::synchronizeGraph);
+  }
+
   public void onActivity(Run run, ActivityReport report) {
     updateSchedule(
         run, schedule -> schedule.setActivity(report.getAttempt().getTask(), report.getActivity()));

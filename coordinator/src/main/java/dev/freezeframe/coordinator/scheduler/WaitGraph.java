@@ -68,6 +68,10 @@ final class WaitGraph {
         .collect(BitSet::new, BitSet::set, BitSet::or);
   }
 
+  void clearComponents() {
+    components = null;
+  }
+
   private int[] getComponents() {
     if (components == null) {
       List<TaskPlan> tasks = run.getGraph().getPlan().getTasksList();

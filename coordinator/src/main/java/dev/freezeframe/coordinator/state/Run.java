@@ -43,16 +43,18 @@ public final class Run {
   private static final Comparator<BatchId> LOG_ORDER =
       Comparator.comparingLong(BatchId::getTerm).thenComparingLong(BatchId::getSequence);
 
-  private final TaskGraph graph;
+  private TaskGraph graph;
   private final SnapshotList<TaskState> tasks;
   private final SnapshotList<EpochEvent> history;
   private final Map<String, Long> commandResults;
   private final List<StateListener> listeners;
   private RunHeader header;
 
-  private final RunProgress progress;
+  private RunProgress progress;
   private final Map<String, WorkerPlacements> placementsByWorker = new LinkedHashMap<>();
   private final BitSet notableTasks = new BitSet();
+  private final BitSet revalidatingTasks = new BitSet();
+  private final OutputWriters outputWriters = new OutputWriters();
 
   /** Also set for a restored run, whose snapshot does not say when its tasks last changed. */
   private boolean tasksChangedInBatch = true;
@@ -78,6 +80,22 @@ public final class Run {
 
   public TaskGraph getGraph() {
     return graph;
+  }
+
+  /** Takes a graph from {@link GraphChanges}, whose further tasks start in their initial state. */
+  public void replaceGraph(TaskGraph next) {
+    int previousTaskCount = tasks.size();
+    graph = next;
+    for (int task = previousTaskCount; task < next.getTaskCount(); task++) {
+      tasks.add(TaskStates.createInitialState(next.getTask(task)));
+      revalidatingTasks.set(task, tasks.getLast().hasRevalidation());
+    }
+    progress = new RunProgress(graph, tasks);
+    for (int task = 0; task < tasks.size(); task++) {
+      progress.changePhase(task, TaskState.Phase.PENDING, tasks.get(task).getPhase(), _ -> {});
+    }
+    tasksChangedInBatch = true;
+    listeners.forEach(listener -> listener.onGraphChanged(this));
   }
 
   public RunHeader getHeader() {
@@ -174,6 +192,10 @@ public final class Run {
             || state.hasOverride()
             || state.getExtraRetries() > 0
             || state.hasUnreaped());
+    revalidatingTasks.set(task, state.hasRevalidation());
+    if (header.getOrdersConflictingWrites()) {
+      outputWriters.updateTask(task, previous, state);
+    }
     progress.changePhase(task, previous.getPhase(), state.getPhase(), onReadinessChanged);
   }
 
@@ -210,7 +232,23 @@ public final class Run {
     TaskState state = getTask(task);
     return state.getPhase() == TaskState.Phase.PENDING
         && !state.hasUnreaped()
+        && !state.hasRevalidation()
         && progress.haveDependenciesSucceeded(task);
+  }
+
+  /** Returns whether the task awaits a verdict, and its files are known. */
+  public boolean isVerdictDue(int task) {
+    return revalidatingTasks.get(task) && progress.haveDependenciesSucceeded(task);
+  }
+
+  /** See {@link #isVerdictDue}. */
+  public IntStream listTasksWithDueVerdict() {
+    return revalidatingTasks.stream().filter(progress::haveDependenciesSucceeded);
+  }
+
+  /** Returns the other tasks whose result, stale or not, changes a path that {@code task} does. */
+  public BitSet findOtherWriters(int task) {
+    return outputWriters.findOtherWriters(task, getTask(task));
   }
 
   /** Returns whether some task can still finish without a failed one being restarted. */

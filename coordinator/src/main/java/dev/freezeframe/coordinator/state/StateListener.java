@@ -20,6 +20,9 @@ public interface StateListener {
   /** The task's last dependency has succeeded, or one of them has been superseded since. */
   default void onReadinessChanged(Run run, int task) {}
 
+  /** The run has gained tasks or dependencies, so any task's readiness may have changed. */
+  default void onGraphChanged(Run run) {}
+
   /** The worker has joined or been fenced, or its machine's drain state has changed. */
   default void onWorkerChanged(String worker) {}
 }

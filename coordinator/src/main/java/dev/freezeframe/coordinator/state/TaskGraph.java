@@ -3,6 +3,8 @@ package dev.freezeframe.coordinator.state;
 import static java.util.Objects.requireNonNull;
 
 import dev.freezeframe.protocol.ArtifactInput;
+import dev.freezeframe.protocol.Digraph;
+import dev.freezeframe.protocol.EdgePlan;
 import dev.freezeframe.protocol.FileEntry;
 import dev.freezeframe.protocol.Requirements;
 import dev.freezeframe.protocol.TaskPlan;
@@ -12,16 +14,23 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalInt;
 import java.util.Set;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 
-/** An immutable workflow plan with its reverse edges and an index by task name. */
+/**
+ * An immutable workflow plan with its reverse edges and indexes. A run whose graph grows gets a new
+ * one from {@link GraphChanges}.
+ */
 public final class TaskGraph {
   private static final int MIN_WIDE_INPUT_COUNT = 256;
 
@@ -29,6 +38,7 @@ public final class TaskGraph {
   private final long planBytes;
   private final Map<String, Integer> indexesByName;
   private final ReverseEdges dependents;
+  private final ReverseEdges orderedDependents;
   private final ReverseEdges senders;
 
   // Copied from the plan, where reading one of them costs several cache misses.
@@ -38,11 +48,17 @@ public final class TaskGraph {
   private final Map<Integer, List<Integer>> channelCycles;
   private final BitSet wideTasks;
 
+  // Few runs need these, so they are computed on first use, by any thread.
+  private final Supplier<int[]> topologicalRanks = new Lazy<>(this::computeTopologicalRanks);
+  private final Supplier<Map<String, Integer>> producersByOutput = new Lazy<>(this::indexOutputs);
+  private final Supplier<List<String>> dyndepFiles = new Lazy<>(this::collectDyndepFiles);
+
   /** Indexes tasks as they are staged, so that creating the run does not visit them again. */
   public static final class Builder {
     private final List<TaskPlan> tasks = new ArrayList<>();
     private final Map<String, Integer> indexesByName = new HashMap<>();
     private final IntStream.Builder dependencyEdges = IntStream.builder();
+    private final IntStream.Builder orderingEdges = IntStream.builder();
     private final IntStream.Builder channelEdges = IntStream.builder();
     private final IntStream.Builder dependencyCounts = IntStream.builder();
     private final LongStream.Builder priorities = LongStream.builder();
@@ -63,6 +79,7 @@ public final class TaskGraph {
       taskBytes += task.getSerializedSize();
       indexesByName.put(task.getName(), index);
       task.getDependenciesList().forEach(target -> dependencyEdges.add(index).add(target));
+      listOrderingDependencies(task).forEach(target -> orderingEdges.add(index).add(target));
       task.getReceiversList().forEach(target -> channelEdges.add(index).add(target));
       dependencyCounts.add(task.getDependenciesCount());
       priorities.add(task.getPriority());
@@ -74,6 +91,17 @@ public final class TaskGraph {
       if (task.hasChannelCycle()) {
         channelCycles.computeIfAbsent(task.getChannelCycle(), _ -> new ArrayList<>()).add(index);
       }
+    }
+
+    /** A Ninja edge sees the files of all its dependencies, so none of them only orders it. */
+    private static Set<Integer> listOrderingDependencies(TaskPlan task) {
+      if (task.hasEdge() || task.getDependenciesCount() == 0) {
+        return Set.of();
+      }
+      Set<Integer> ordering = new HashSet<>(task.getDependenciesList());
+      task.getArtifactInputsList().forEach(input -> ordering.remove(input.getProducer()));
+      ordering.addAll(task.getNeedsList());
+      return ordering;
     }
 
     public int getTaskCount() {
@@ -100,6 +128,8 @@ public final class TaskGraph {
     this.indexesByName = builder.indexesByName;
     this.dependents =
         new ReverseEdges(plan.getTasksCount(), builder.dependencyEdges.build().toArray());
+    this.orderedDependents =
+        new ReverseEdges(plan.getTasksCount(), builder.orderingEdges.build().toArray());
     this.senders = new ReverseEdges(plan.getTasksCount(), builder.channelEdges.build().toArray());
     this.dependencyCounts = builder.dependencyCounts.build().toArray();
     this.priorities = builder.priorities.build().toArray();
@@ -142,6 +172,10 @@ public final class TaskGraph {
 
   public boolean hasTask(int task) {
     return task >= 0 && task < getTaskCount();
+  }
+
+  public boolean hasTask(String name) {
+    return indexesByName.containsKey(name);
   }
 
   public TaskPlan getTask(int task) {
@@ -192,6 +226,82 @@ public final class TaskGraph {
   /** Returns the tasks that depend directly on {@code task}. */
   public int[] getDependents(int task) {
     return dependents.getOrigins(task);
+  }
+
+  /** Returns the dependents that follow {@code task} through {@code needs}, whatever they read. */
+  public int[] getOrderedDependents(int task) {
+    return orderedDependents.getOrigins(task);
+  }
+
+  /** Returns the tasks that one of {@code tasks} depends on, directly or not. */
+  public BitSet findAncestors(IntStream tasks) {
+    BitSet ancestors = new BitSet();
+    Reachability.addReachableTasks(
+        tasks.flatMap(this::getDependencies), this::getDependencies, ancestors);
+    return ancestors;
+  }
+
+  /** Returns {@code task} and the tasks that wait for it, through dependencies and channels. */
+  public BitSet findDownstreamTasks(int task) {
+    BitSet downstream = new BitSet();
+    Reachability.addReachableTasks(
+        IntStream.of(task),
+        origin ->
+            IntStream.concat(
+                Arrays.stream(getDependents(origin)),
+                getTask(origin).getReceiversList().stream().mapToInt(Integer::intValue)),
+        downstream);
+    return downstream;
+  }
+
+  /** Returns a position of {@code task} that is above those of its dependencies. */
+  public int getTopologicalRank(int task) {
+    return topologicalRanks.get()[task];
+  }
+
+  /** Returns {@code tasks}, each after its ancestors. */
+  public IntStream sortTopologically(IntStream tasks) {
+    return tasks
+        .boxed()
+        .sorted(Comparator.comparingInt(this::getTopologicalRank))
+        .mapToInt(Integer::intValue);
+  }
+
+  /** Returns the task that declares the output {@code path}. */
+  public OptionalInt findProducer(String path) {
+    Integer producer = producersByOutput.get().get(path);
+    return producer == null ? OptionalInt.empty() : OptionalInt.of(producer);
+  }
+
+  public List<String> listDyndepFiles() {
+    return dyndepFiles.get();
+  }
+
+  private IntStream getDependencies(int task) {
+    return getTask(task).getDependenciesList().stream().mapToInt(Integer::intValue);
+  }
+
+  private int[] computeTopologicalRanks() {
+    return Digraph.fromTasks(plan.getTasksList(), TaskPlan::getDependenciesList).findComponents();
+  }
+
+  private Map<String, Integer> indexOutputs() {
+    Map<String, Integer> producers = new HashMap<>();
+    for (int task = 0; task < getTaskCount(); task++) {
+      for (String output : getTask(task).getOutputsList()) {
+        producers.put(output, task);
+      }
+    }
+    return producers;
+  }
+
+  private List<String> collectDyndepFiles() {
+    return plan.getTasksList().stream()
+        .map(TaskPlan::getEdge)
+        .filter(EdgePlan::hasDyndep)
+        .map(EdgePlan::getDyndep)
+        .distinct()
+        .toList();
   }
 
   public int getDependentCount(int task) {

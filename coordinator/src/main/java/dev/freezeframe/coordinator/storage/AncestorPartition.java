@@ -1,10 +1,9 @@
 package dev.freezeframe.coordinator.storage;
 
+import dev.freezeframe.coordinator.state.TaskGraph;
 import dev.freezeframe.protocol.TaskPlan;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.BitSet;
-import java.util.Deque;
 import java.util.List;
 import java.util.OptionalInt;
 import java.util.stream.IntStream;
@@ -42,6 +41,7 @@ final class AncestorPartition {
   /** The {@code extent} of {@code heads}, except {@code base} and its ancestors. */
   record Part(List<Integer> heads, Extent extent, OptionalInt base) {}
 
+  private final TaskGraph graph;
   private final List<TaskPlan> tasks;
   private final BitSet bases;
   private final int[] nearestBases;
@@ -49,14 +49,15 @@ final class AncestorPartition {
   /** The number of bases on the path from a task to its root, not counting the task. */
   private final int[] baseCounts;
 
-  /** Each of {@code tasks} must follow its dependencies. */
-  AncestorPartition(List<TaskPlan> tasks) {
-    this.tasks = tasks;
+  AncestorPartition(TaskGraph graph) {
+    this.graph = graph;
+    this.tasks = graph.getPlan().getTasksList();
     this.nearestBases = new int[tasks.size()];
     this.baseCounts = new int[tasks.size()];
-    int[] parents = selectHeaviestDependencies(tasks);
-    this.bases = selectBases(parents);
-    for (int task = 0; task < parents.length; task++) {
+    int[] order = graph.sortTopologically(IntStream.range(0, tasks.size())).toArray();
+    int[] parents = selectHeaviestDependencies(tasks, order);
+    this.bases = selectBases(parents, order);
+    for (int task : order) {
       int parent = parents[task];
       int base = parent == NO_TASK || bases.get(parent) ? parent : nearestBases[parent];
       nearestBases[task] = base;
@@ -102,26 +103,18 @@ final class AncestorPartition {
     if (part.extent() == Extent.HEADS) {
       return part.heads().stream().mapToInt(Integer::intValue);
     }
-    BitSet excluded = new BitSet();
-    part.base().ifPresent(base -> addWithAncestors(List.of(base), excluded));
-    BitSet included = (BitSet) excluded.clone();
-    addWithAncestors(part.heads(), included);
-    included.andNot(excluded);
+    BitSet included = findWithAncestors(part.heads());
+    part.base().ifPresent(base -> included.andNot(findWithAncestors(List.of(base))));
     if (part.extent() == Extent.ANCESTORS) {
       part.heads().forEach(included::clear);
     }
-    return included.stream();
+    return graph.sortTopologically(included.stream());
   }
 
-  private void addWithAncestors(List<Integer> heads, BitSet visited) {
-    Deque<Integer> pending = new ArrayDeque<>(heads);
-    while (!pending.isEmpty()) {
-      int task = pending.pop();
-      if (!visited.get(task)) {
-        visited.set(task);
-        pending.addAll(tasks.get(task).getDependenciesList());
-      }
-    }
+  private BitSet findWithAncestors(List<Integer> heads) {
+    BitSet found = graph.findAncestors(heads.stream().mapToInt(Integer::intValue));
+    heads.forEach(found::set);
+    return found;
   }
 
   private static Part createPart(List<Integer> heads, Extent extent, int base) {
@@ -129,10 +122,10 @@ final class AncestorPartition {
   }
 
   /** Counting ancestors exactly is quadratic, so a weight counts the edges that leave one path. */
-  private static int[] selectHeaviestDependencies(List<TaskPlan> tasks) {
+  private static int[] selectHeaviestDependencies(List<TaskPlan> tasks, int[] order) {
     int[] parents = new int[tasks.size()];
     long[] weights = new long[tasks.size()];
-    for (int task = 0; task < parents.length; task++) {
+    for (int task : order) {
       int parent = NO_TASK;
       for (int dependency : tasks.get(task).getDependenciesList()) {
         if (parent == NO_TASK || weights[dependency] > weights[parent]) {
@@ -148,10 +141,11 @@ final class AncestorPartition {
     return parents;
   }
 
-  private static BitSet selectBases(int[] parents) {
+  private static BitSet selectBases(int[] parents, int[] order) {
     BitSet bases = new BitSet();
     int[] descendantCounts = new int[parents.length];
-    for (int task = parents.length - 1; task >= 0; task--) {
+    for (int rank = order.length - 1; rank >= 0; rank--) {
+      int task = order[rank];
       bases.set(task, descendantCounts[task] >= MIN_TASKS_PER_BASE);
       if (parents[task] != NO_TASK) {
         descendantCounts[parents[task]] += 1 + (bases.get(task) ? 0 : descendantCounts[task]);

@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import dev.freezeframe.api.ErrorCode;
 import dev.freezeframe.artifact.transfer.StorageClient;
 import dev.freezeframe.coordinator.http.ApiException;
+import dev.freezeframe.coordinator.reuse.BundleReader;
 import dev.freezeframe.protocol.Digest;
 import dev.freezeframe.protocol.Incarnation;
 import dev.freezeframe.protocol.WorkerAddress;
@@ -62,6 +63,20 @@ final class Holders {
   static BlobSource createBlobSource(
       StorageClient client, List<WorkerAddress> holders, String subject) {
     return (digest, output) -> readContent(client, holders, subject, digest).writeTo(output);
+  }
+
+  /** Returns a reader that fails with an {@link IOException} if no holder answers. */
+  static BundleReader createBundleReader(StorageClient client, Map<String, WorkerState> workers) {
+    return saved ->
+        (digest, output) -> {
+          List<WorkerAddress> holders = resolveAddresses(saved.getHoldersList(), workers);
+          try {
+            readContent(client, holders, "bundle " + saved.getBundle().getId(), digest)
+                .writeTo(output);
+          } catch (ApiException e) {
+            throw new IOException(e.getMessage(), e);
+          }
+        };
   }
 
   static ByteString readContent(

@@ -1,17 +1,13 @@
 package dev.freezeframe.coordinator.storage;
 
-import dev.freezeframe.coordinator.state.RunView;
-import dev.freezeframe.protocol.ArtifactInput;
+import dev.freezeframe.coordinator.reuse.SavedEntry;
 import dev.freezeframe.protocol.FileEntry;
 import dev.freezeframe.protocol.InputHandle;
-import dev.freezeframe.protocol.RunHeader;
 import dev.freezeframe.protocol.SavedBundle;
 import dev.freezeframe.protocol.WorkerAddress;
 import dev.freezeframe.protocol.WorkerState;
-import dev.freezeframe.protocol.files.FileTrees;
 import java.util.LinkedHashMap;
 import java.util.Map;
-import java.util.Optional;
 import java.util.Set;
 
 /** Creates handles that refer to one list of workers. */
@@ -31,37 +27,11 @@ final class InputHandles {
     return handle;
   }
 
-  /** The producer of {@code input} must have succeeded and written it. */
-  InputHandle createArtifactHandle(RunView run, ArtifactInput input) {
-    return findArtifactHandle(run, input)
-        .orElseThrow(
-            () ->
-                new IllegalStateException(
-                    "task " + input.getProducer() + " has no output " + input.getPath()));
-  }
-
-  /** Returns nothing if the producer is a Ninja edge that has not written this output. */
-  Optional<InputHandle> findArtifactHandle(RunView run, ArtifactInput input) {
-    SavedBundle saved = run.tasks().get(input.getProducer()).getCurrent().getResult().getSaved();
-    for (FileEntry output : saved.getBundle().getEntriesList()) {
-      if (FileTrees.isWithin(input.getPath(), output.getPath())) {
-        InputHandle.Builder handle = createHandle(output, saved);
-        if (!output.getPath().equals(input.getPath())) {
-          handle.setInnerPath(input.getPath());
-        }
-        return Optional.of(handle.build());
-      }
-    }
-    return Optional.empty();
-  }
-
-  InputHandle.Builder createOverrideHandle(FileEntry override, RunHeader header) {
-    return createHandle(
-        override,
-        header.getSourceBundlesList().reversed().stream()
-            .filter(saved -> saved.getBundle().getEntriesList().contains(override))
-            .findFirst()
-            .orElseThrow());
+  InputHandle.Builder createHandle(SavedEntry input) {
+    InputHandle.Builder handle = createHandle(input.entry(), input.saved());
+    return input.path().equals(input.entry().getPath())
+        ? handle
+        : handle.setInnerPath(input.path());
   }
 
   Set<WorkerAddress> listWorkers() {

@@ -1,15 +1,15 @@
 package dev.freezeframe.coordinator.storage;
 
 import com.google.protobuf.ByteString;
+import dev.freezeframe.coordinator.reuse.RunFiles;
+import dev.freezeframe.coordinator.reuse.SavedEntry;
 import dev.freezeframe.coordinator.state.RunView;
 import dev.freezeframe.coordinator.state.TaskGraph;
 import dev.freezeframe.protocol.BuildWorkspace;
 import dev.freezeframe.protocol.Directory;
-import dev.freezeframe.protocol.EdgePlan;
 import dev.freezeframe.protocol.InputHandle;
 import dev.freezeframe.protocol.LayerContent;
 import dev.freezeframe.protocol.RunHeader;
-import dev.freezeframe.protocol.SavedBundle;
 import dev.freezeframe.protocol.WorkerState;
 import dev.freezeframe.protocol.files.Digests;
 import java.util.ArrayList;
@@ -50,16 +50,15 @@ final class LayerStack {
                   partition
                       .listTasks(part)
                       .boxed()
-                      .flatMap(ancestor -> listOutputs(ancestor, handles))));
+                      .flatMap(ancestor -> RunFiles.listChanges(run, ancestor))
+                      .map(handles::createHandle)));
     }
     RunHeader header = run.header();
     if (header.getSourceOverridesCount() > 0) {
       layers.add(
           new Layer(
               header.getId() + " uploads " + header.getSourceBundlesCount(),
-              handles ->
-                  header.getSourceOverridesList().stream()
-                      .map(override -> handles.createOverrideHandle(override, header))));
+              handles -> SavedEntry.listOverrides(header).stream().map(handles::createHandle)));
     }
 
     layers.add(
@@ -71,8 +70,7 @@ final class LayerStack {
   }
 
   static AncestorPartition getPartition(TaskGraph graph) {
-    return PARTITIONS.computeIfAbsent(
-        graph, _ -> new AncestorPartition(graph.getPlan().getTasksList()));
+    return PARTITIONS.computeIfAbsent(graph, _ -> new AncestorPartition(graph));
   }
 
   List<ByteString> listKeys() {
@@ -100,7 +98,7 @@ final class LayerStack {
     return content.addAllWorkers(handles.listWorkers()).build();
   }
 
-  /** Supersession is transitive, so the attempt of a task determines those of its ancestors. */
+  /** A change of an ancestor gives a task a new attempt or view version. */
   private String identifyPart(AncestorPartition.Part part) {
     StringBuilder identity =
         new StringBuilder(run.header().getId())
@@ -112,16 +110,10 @@ final class LayerStack {
           .append(' ')
           .append(task)
           .append('.')
-          .append(run.tasks().get(task).getCurrent().getNumber());
+          .append(run.tasks().get(task).getCurrent().getNumber())
+          .append('.')
+          .append(run.tasks().get(task).getViewVersion());
     }
     return identity.toString();
-  }
-
-  private Stream<InputHandle.Builder> listOutputs(int task, InputHandles handles) {
-    EdgePlan edge = run.graph().getTask(task).getEdge();
-    SavedBundle saved = run.tasks().get(task).getCurrent().getResult().getSaved();
-    return saved.getBundle().getEntriesList().stream()
-        .filter(entry -> !edge.getDiscardsDepfile() || !entry.getPath().equals(edge.getDepfile()))
-        .map(entry -> handles.createHandle(entry, saved));
   }
 }

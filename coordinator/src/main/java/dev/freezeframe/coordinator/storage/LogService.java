@@ -8,6 +8,7 @@ import dev.freezeframe.coordinator.control.CoordinatorService;
 import dev.freezeframe.coordinator.http.ApiException;
 import dev.freezeframe.coordinator.state.RunStates;
 import dev.freezeframe.coordinator.state.RunView;
+import dev.freezeframe.coordinator.state.TaskStates;
 import dev.freezeframe.coordinator.storage.maintenance.BundleReference;
 import dev.freezeframe.protocol.AttemptState;
 import dev.freezeframe.protocol.Identifiers;
@@ -83,9 +84,9 @@ final class LogService {
   private static AttemptState getDefaultAttempt(RunView run, TaskState state) {
     boolean abandoned =
         RunStates.isFinished(run.header())
-            && state.getPhase() == TaskState.Phase.PENDING
+            && !TaskStates.hasStarted(state)
             && state.getEarlierCount() > 0;
-    return abandoned ? state.getEarlierList().getLast() : state.getCurrent();
+    return abandoned ? state.getEarlierList().getLast() : TaskStates.getLatestAttempt(state);
   }
 
   private static AttemptState findAttempt(TaskState state, long number, String taskName) {

@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 
 /**
  * A part of a saved output that a download asks for.
@@ -33,7 +34,8 @@ record OutputSelection(
     // The directory entries of a Ninja build are empty, and the files in them are outputs of their
     // own.
     boolean isNinjaBuild = run.graph().isNinjaBuild();
-    for (int task = 0; task < run.tasks().size(); task++) {
+    for (int task :
+        run.graph().sortTopologically(IntStream.range(0, run.tasks().size())).toArray()) {
       TaskState state = run.tasks().get(task);
       if (state.getPhase() == TaskState.Phase.SUCCEEDED) {
         SavedBundle saved = state.getCurrent().getResult().getSaved();

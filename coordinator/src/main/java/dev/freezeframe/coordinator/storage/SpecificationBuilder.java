@@ -1,5 +1,6 @@
 package dev.freezeframe.coordinator.storage;
 
+import dev.freezeframe.coordinator.reuse.WorkflowInputs;
 import dev.freezeframe.coordinator.state.RunView;
 import dev.freezeframe.coordinator.state.TaskGraph;
 import dev.freezeframe.protocol.ArtifactInput;
@@ -7,7 +8,6 @@ import dev.freezeframe.protocol.AttemptResult;
 import dev.freezeframe.protocol.AttemptSpecification;
 import dev.freezeframe.protocol.EdgePlan;
 import dev.freezeframe.protocol.FileEntry;
-import dev.freezeframe.protocol.SavedBundle;
 import dev.freezeframe.protocol.TaskOverride;
 import dev.freezeframe.protocol.TaskPlan;
 import dev.freezeframe.protocol.TaskState;
@@ -15,6 +15,7 @@ import dev.freezeframe.protocol.WorkerState;
 import dev.freezeframe.protocol.files.FileTrees;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 
 /** Derives the specification of a task's current attempt from replicated state. Free of I/O. */
 final class SpecificationBuilder {
@@ -54,9 +55,8 @@ final class SpecificationBuilder {
     if (graph.isNinjaBuild()) {
       describeEdge(task);
     } else {
-      addSources(plan);
-      plan.getArtifactInputsList()
-          .forEach(input -> specification.addInputs(handles.createArtifactHandle(run, input)));
+      WorkflowInputs.listInputs(run, task)
+          .forEach(input -> specification.addInputs(handles.createHandle(input)));
     }
     return specification.addAllWorkers(handles.listWorkers()).build();
   }
@@ -76,6 +76,7 @@ final class SpecificationBuilder {
           .getOverlayBuilder()
           .setWorkspace(run.graph().getPlan().getSettings().getWorkspace())
           .setEdge(edge)
+          .addAllDeclaredInputs(listDeclaredInputs(run.graph().getTask(task)))
           .addAllLayerKeys(new LayerStack(run, task).listKeys());
     }
   }
@@ -88,21 +89,10 @@ final class SpecificationBuilder {
         : !result.getSkipped();
   }
 
-  /** Returns whether {@code path} is one of the task's sources or lies inside one. */
-  static boolean readsSource(TaskPlan plan, String path) {
-    return plan.getSourcesList().stream()
-        .anyMatch(source -> FileTrees.isWithin(path, source.getPath()));
-  }
-
-  private void addSources(TaskPlan plan) {
-    List<SavedBundle> uploads = run.header().getSourceBundlesList();
-    for (FileEntry source : plan.getSourcesList()) {
-      specification.addInputs(handles.createHandle(source, uploads.getFirst()));
-    }
-    for (FileEntry override : run.header().getSourceOverridesList()) {
-      if (readsSource(plan, override.getPath())) {
-        specification.addInputs(handles.createOverrideHandle(override, run.header()));
-      }
-    }
+  private static List<String> listDeclaredInputs(TaskPlan plan) {
+    return Stream.concat(
+            plan.getSourcesList().stream().map(FileEntry::getPath),
+            plan.getArtifactInputsList().stream().map(ArtifactInput::getPath))
+        .toList();
   }
 }

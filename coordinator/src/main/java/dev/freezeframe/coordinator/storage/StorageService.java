@@ -3,8 +3,10 @@ package dev.freezeframe.coordinator.storage;
 import dev.freezeframe.artifact.transfer.StorageClient;
 import dev.freezeframe.artifact.transfer.StorageMethods;
 import dev.freezeframe.coordinator.control.CoordinatorService;
+import dev.freezeframe.coordinator.control.Revalidator;
 import dev.freezeframe.coordinator.http.RouteGroup;
 import dev.freezeframe.coordinator.http.SourceUploads;
+import dev.freezeframe.coordinator.reuse.RevalidationService;
 import dev.freezeframe.coordinator.storage.maintenance.MaintenanceSettings;
 import dev.freezeframe.coordinator.storage.maintenance.StorageMaintenance;
 import dev.freezeframe.transport.HaltingControlThread;
@@ -61,6 +63,11 @@ public final class StorageService implements AutoCloseable {
             });
     service.maintenance.start();
     return service;
+  }
+
+  public static Revalidator createRevalidator(Transport transport) {
+    StorageClient client = new StorageClient(transport.getRpcClient());
+    return new RevalidationService(workers -> Holders.createBundleReader(client, workers));
   }
 
   public SourceUploads getSourceUploads() {

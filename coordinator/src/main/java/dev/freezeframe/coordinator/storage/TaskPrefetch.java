@@ -1,5 +1,6 @@
 package dev.freezeframe.coordinator.storage;
 
+import dev.freezeframe.coordinator.reuse.SavedEntry;
 import dev.freezeframe.coordinator.state.RunView;
 import dev.freezeframe.protocol.ArtifactInput;
 import dev.freezeframe.protocol.InputHandle;
@@ -68,7 +69,9 @@ final class TaskPrefetch {
         continue;
       }
       handledInputs.set(index);
-      Optional<InputHandle> found = handles.findArtifactHandle(run, inputs.get(index));
+      Optional<InputHandle> found =
+          SavedEntry.findArtifact(run, inputs.get(index))
+              .map(input -> handles.createHandle(input).build());
       if (found.isEmpty()) {
         continue;
       }

@@ -12,8 +12,8 @@ import dev.freezeframe.coordinator.control.ClusterView;
 import dev.freezeframe.coordinator.control.CoordinatorService;
 import dev.freezeframe.coordinator.http.ApiException;
 import dev.freezeframe.coordinator.http.SourceUploads;
+import dev.freezeframe.coordinator.reuse.BundleReader;
 import dev.freezeframe.coordinator.state.RefusalException;
-import dev.freezeframe.coordinator.state.RunView;
 import dev.freezeframe.coordinator.storage.maintenance.GarbagePlanner;
 import dev.freezeframe.coordinator.storage.maintenance.RepairPlanner;
 import dev.freezeframe.protocol.Bundle;
@@ -22,7 +22,6 @@ import dev.freezeframe.protocol.FileEntry;
 import dev.freezeframe.protocol.Incarnation;
 import dev.freezeframe.protocol.PutFrame;
 import dev.freezeframe.protocol.SavedBundle;
-import dev.freezeframe.protocol.SourceReplacement;
 import dev.freezeframe.protocol.UploadPlan;
 import dev.freezeframe.protocol.UploadTicket;
 import dev.freezeframe.protocol.WorkerAddress;
@@ -198,8 +197,7 @@ final class UploadService implements SourceUploads {
   }
 
   @Override
-  public SourceReplacement prepareReplacement(RunView run, String uploadId)
-      throws IOException, InterruptedException {
+  public SavedBundle getReplacements(String uploadId) throws IOException, InterruptedException {
     SavedBundle.Builder saved = getSavedBundle(uploadId).toBuilder();
     Digest manifest = parseTicket(uploadId).getManifest();
     List<WorkerAddress> holders =
@@ -209,21 +207,13 @@ final class UploadService implements SourceUploads {
             .readDirectory(manifest)
             .getEntriesList();
     entries.forEach(UploadService::checkRegularFile);
-    List<Integer> readers;
-    if (run.graph().isNinjaBuild()) {
-      BuildSourceReaders build =
-          new BuildSourceReaders(run, client, Futures.await(coordinator.getWorkers()));
-      entries = build.resolveSources(entries);
-      readers = build.findReaders(entries);
-    } else {
-      readers = WorkflowSourceReaders.findReaders(run.graph(), entries);
-    }
     saved.getBundleBuilder().clearEntries().addAllEntries(entries).addBlobs(manifest);
-    return SourceReplacement.newBuilder()
-        .setSaved(saved)
-        .addAllReaders(readers)
-        .setSupersessionCount(run.header().getSupersessionCount())
-        .build();
+    return saved.build();
+  }
+
+  @Override
+  public BundleReader createBundleReader() throws InterruptedException {
+    return Holders.createBundleReader(client, Futures.await(coordinator.getWorkers()));
   }
 
   private static void checkRegularFile(FileEntry replacement) {

@@ -9,6 +9,7 @@ import dev.freezeframe.coordinator.control.Coordinator;
 import dev.freezeframe.coordinator.control.CoordinatorPorts;
 import dev.freezeframe.coordinator.control.CoordinatorService;
 import dev.freezeframe.coordinator.control.CoordinatorSettings;
+import dev.freezeframe.coordinator.control.Revalidator;
 import dev.freezeframe.protocol.CoordinatorFrame;
 import dev.freezeframe.protocol.EpochCommand;
 import dev.freezeframe.protocol.LogRecord;
@@ -21,11 +22,13 @@ import dev.freezeframe.protocol.ResumeCommand;
 import dev.freezeframe.protocol.RunCancelled;
 import dev.freezeframe.protocol.RunCreated;
 import dev.freezeframe.protocol.RunDeleted;
+import dev.freezeframe.protocol.Verdict;
 import dev.freezeframe.protocol.WorkerFrame;
 import dev.freezeframe.protocol.WorkflowPlan;
 import dev.freezeframe.workflow.WorkflowPlanner;
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -150,6 +153,11 @@ public final class ProtocolWarmUp implements CoordinatorPorts {
   @Override
   public void confirmLeadership(Consumer<Boolean> onResult) {
     thread.execute(() -> onResult.accept(true));
+  }
+
+  @Override
+  public void reachVerdicts(Revalidator.Request request, Consumer<List<Verdict>> onReached) {
+    throw new IllegalStateException("a scripted result has no observations to revalidate");
   }
 
   @Override

@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.freezeframe.protocol.CoordinatorFrame;
 import dev.freezeframe.protocol.ManualControlThread;
 import dev.freezeframe.protocol.RecordBatch;
+import dev.freezeframe.protocol.Verdict;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 
@@ -42,6 +44,11 @@ final class SingleReplica implements CoordinatorPorts {
 
   @Override
   public void sendToWorker(String worker, CoordinatorFrame frame) {}
+
+  @Override
+  public void reachVerdicts(Revalidator.Request request, Consumer<List<Verdict>> onReached) {
+    throw new IllegalStateException("a scripted result has no observations to revalidate");
+  }
 
   @Override
   public long getWallTimeMs() {

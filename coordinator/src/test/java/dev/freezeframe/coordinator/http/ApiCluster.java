@@ -14,18 +14,19 @@ import dev.freezeframe.coordinator.control.Coordinator;
 import dev.freezeframe.coordinator.control.CoordinatorPorts;
 import dev.freezeframe.coordinator.control.CoordinatorService;
 import dev.freezeframe.coordinator.control.CoordinatorSettings;
+import dev.freezeframe.coordinator.control.Revalidator;
 import dev.freezeframe.coordinator.http.metrics.ApiMetrics;
 import dev.freezeframe.coordinator.http.routes.CoreRoutes;
-import dev.freezeframe.coordinator.state.RunView;
+import dev.freezeframe.coordinator.reuse.BundleReader;
 import dev.freezeframe.protocol.ControlThread;
 import dev.freezeframe.protocol.CoordinatorFrame;
 import dev.freezeframe.protocol.LogRecord;
 import dev.freezeframe.protocol.RecordBatch;
 import dev.freezeframe.protocol.Release;
 import dev.freezeframe.protocol.SavedBundle;
-import dev.freezeframe.protocol.SourceReplacement;
 import dev.freezeframe.protocol.TaskPlan;
 import dev.freezeframe.protocol.User;
+import dev.freezeframe.protocol.Verdict;
 import dev.freezeframe.protocol.WorkflowPlan;
 import dev.freezeframe.protocol.WorkflowSettings;
 import dev.freezeframe.transport.HaltingControlThread;
@@ -253,6 +254,11 @@ final class ApiCluster implements AutoCloseable {
     }
 
     @Override
+    public void reachVerdicts(Revalidator.Request request, Consumer<List<Verdict>> onReached) {
+      throw new IllegalStateException("a scripted result has no observations to revalidate");
+    }
+
+    @Override
     public long getWallTimeMs() {
       return System.currentTimeMillis();
     }
@@ -324,8 +330,16 @@ final class ApiCluster implements AutoCloseable {
     }
 
     @Override
-    public SourceReplacement prepareReplacement(RunView run, String uploadId) {
-      return SourceReplacement.newBuilder().setSaved(getSavedBundle(uploadId)).build();
+    public SavedBundle getReplacements(String uploadId) {
+      return getSavedBundle(uploadId);
+    }
+
+    @Override
+    public BundleReader createBundleReader() {
+      return saved ->
+          (_, _) -> {
+            throw new IOException("no worker stores bundle " + saved.getBundle().getId());
+          };
     }
   }
 }

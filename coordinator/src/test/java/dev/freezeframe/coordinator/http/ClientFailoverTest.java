@@ -241,7 +241,8 @@ class ClientFailoverTest {
     String run = startRun(client, "a");
     cluster.worker.responsive = false;
     CommandRequest request =
-        new CommandRequest(null, null, TIMEOUT.toMillis(), null, null, "a", null, null, null, null);
+        new CommandRequest(
+            null, null, TIMEOUT.toMillis(), null, null, "a", null, null, null, null, null, null);
     CompletableFuture<ClientException> failure =
         CompletableFuture.supplyAsync(
             () -> catchFailure(Kind.OUTCOME_UNKNOWN, () -> client.restartTask(run, request)));

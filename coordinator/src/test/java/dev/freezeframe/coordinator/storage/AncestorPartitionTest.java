@@ -2,7 +2,9 @@ package dev.freezeframe.coordinator.storage;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.freezeframe.coordinator.state.TaskGraph;
 import dev.freezeframe.protocol.TaskPlan;
+import dev.freezeframe.protocol.WorkflowPlan;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
@@ -29,7 +31,7 @@ class AncestorPartitionTest {
                       : random
                           .ints(1 + random.nextInt(3), Math.max(0, task - maxDistance), task)
                           .distinct());
-      AncestorPartition partition = new AncestorPartition(tasks);
+      AncestorPartition partition = createPartition(tasks);
       List<BitSet> ancestors = new ArrayList<>();
       for (int task = 0; task < tasks.size(); task++) {
         BitSet expected = new BitSet();
@@ -83,7 +85,7 @@ class AncestorPartitionTest {
   void dependentsOfAWideTaskReuseItsPart() {
     int library = 200;
     AncestorPartition partition =
-        new AncestorPartition(
+        createPartition(
             createTasks(
                 library + 10,
                 task ->
@@ -99,7 +101,7 @@ class AncestorPartitionTest {
   }
 
   private static long countEntriesOfDistinctParts(List<TaskPlan> tasks) {
-    AncestorPartition partition = new AncestorPartition(tasks);
+    AncestorPartition partition = createPartition(tasks);
     return IntStream.range(0, tasks.size())
         .mapToObj(partition::listParts)
         .flatMap(List::stream)
@@ -116,5 +118,10 @@ class AncestorPartitionTest {
                     .addAllDependencies(getDependencies.apply(task).boxed().toList())
                     .build())
         .toList();
+  }
+
+  private static AncestorPartition createPartition(List<TaskPlan> tasks) {
+    return new AncestorPartition(
+        new TaskGraph(WorkflowPlan.newBuilder().addAllTasks(tasks).build()));
   }
 }

@@ -2,9 +2,11 @@ package dev.freezeframe.simulator;
 
 import dev.freezeframe.coordinator.control.Coordinator;
 import dev.freezeframe.coordinator.control.CoordinatorPorts;
+import dev.freezeframe.coordinator.control.Revalidator;
 import dev.freezeframe.protocol.CoordinatorFrame;
 import dev.freezeframe.protocol.LogRecord;
 import dev.freezeframe.protocol.RecordBatch;
+import dev.freezeframe.protocol.Verdict;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -103,6 +105,13 @@ final class SimulatedCoordinator implements SimulatedNode, CoordinatorPorts {
   @Override
   public void sendToWorker(String worker, CoordinatorFrame frame) {
     workerConnections.getOrDefault(worker, _ -> {}).accept(frame);
+  }
+
+  @Override
+  public void reachVerdicts(Revalidator.Request request, Consumer<List<Verdict>> onReached) {
+    process.schedule(
+        simulation.drawIoDelay(),
+        () -> onReached.accept(simulation.observations.reachVerdicts(request)));
   }
 
   @Override

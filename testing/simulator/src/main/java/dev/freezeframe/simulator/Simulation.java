@@ -23,6 +23,7 @@ final class Simulation {
   final SimulatedNetwork network;
   final SimulatedLog log;
   final SimulatedDisks disks;
+  final SimulatedObservations observations = new SimulatedObservations();
   final SimulatedClient client;
   final CommittedState state;
   final PromiseChecker checker;

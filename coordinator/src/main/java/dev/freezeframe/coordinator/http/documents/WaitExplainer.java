@@ -6,6 +6,7 @@ import dev.freezeframe.coordinator.control.RunReport;
 import dev.freezeframe.coordinator.scheduler.SchedulingView;
 import dev.freezeframe.coordinator.state.RunStates;
 import dev.freezeframe.coordinator.state.RunView;
+import dev.freezeframe.coordinator.state.TaskStates;
 import dev.freezeframe.protocol.BreakpointHit;
 import dev.freezeframe.protocol.Incarnation;
 import dev.freezeframe.protocol.Requirements;
@@ -80,6 +81,9 @@ final class WaitExplainer {
       return createWait(
           WaitReason.FAILED_DEPENDENCY, "failed task " + run.graph().getTaskName(failedAncestor));
     }
+    if (TaskStates.isStale(run.tasks().get(task))) {
+      return createWait(WaitReason.REVALIDATION, "revalidation of its result");
+    }
     List<Integer> unfinished =
         run.graph().getTask(task).getDependenciesList().stream()
             .filter(dependency -> getPhase(dependency) != TaskState.Phase.SUCCEEDED)
@@ -108,6 +112,9 @@ final class WaitExplainer {
     }
     if (!RunStates.mayAdvance(run.header(), task)) {
       return createWait(WaitReason.RESUME, "a resume");
+    }
+    if (state.hasRevalidation()) {
+      return createWait(WaitReason.REVALIDATION, "a search for a result to reuse");
     }
     if (scheduling.isDeferred().test(task)) {
       return createWait(

@@ -68,6 +68,8 @@ record ParsedCommand(String run, String user, EpochCommand.KindCase kind, Comman
     checkFieldApplies("command", request.command(), restart);
     checkFieldApplies("env", request.env(), restart);
     checkFieldApplies("sources", request.sources(), restart);
+    checkFieldApplies("inputs", request.inputs(), restart);
+    checkFieldApplies("rerun_consumers", request.rerunConsumers(), restart);
     checkFieldApplies("dry_run", request.dryRun(), restart);
   }
 

@@ -1,5 +1,6 @@
 package dev.freezeframe.coordinator.http.routes;
 
+import dev.freezeframe.api.ErrorCode;
 import dev.freezeframe.api.command.CommandRequest;
 import dev.freezeframe.api.command.RestartResult;
 import dev.freezeframe.api.inspection.MessageRange;
@@ -11,23 +12,31 @@ import dev.freezeframe.coordinator.control.RunReport;
 import dev.freezeframe.coordinator.http.ApiException;
 import dev.freezeframe.coordinator.http.ApiExchange;
 import dev.freezeframe.coordinator.http.MessageRangeFinder;
+import dev.freezeframe.coordinator.http.RequestValues;
 import dev.freezeframe.coordinator.http.RouteGroup;
 import dev.freezeframe.coordinator.http.Router;
 import dev.freezeframe.coordinator.http.SourceUploads;
 import dev.freezeframe.coordinator.http.documents.StatusBuilder;
+import dev.freezeframe.coordinator.reuse.RestartFiles;
 import dev.freezeframe.coordinator.state.RefusalException;
 import dev.freezeframe.coordinator.state.RunView;
 import dev.freezeframe.protocol.AttemptId;
 import dev.freezeframe.protocol.EpochCommand;
 import dev.freezeframe.protocol.EpochEvent;
+import dev.freezeframe.protocol.Identifiers;
 import dev.freezeframe.protocol.RestartCommand;
 import dev.freezeframe.protocol.RunHeader;
+import dev.freezeframe.protocol.SavedBundle;
 import dev.freezeframe.protocol.TaskOverride;
 import dev.freezeframe.protocol.UnreapedAttempt;
 import dev.freezeframe.protocol.User;
 import dev.freezeframe.workflow.PlanVerifier;
+import dev.freezeframe.workflow.WorkflowLimits;
 import java.io.IOException;
+import java.nio.file.InvalidPathException;
 import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
 import java.util.stream.IntStream;
 
 /** Restarts a task, or previews what that would supersede. */
@@ -65,9 +74,10 @@ record RestartRoute(
     RunView before = Futures.await(service.getRun(parsed.run()));
     EpochCommand command =
         parsed.createCommand().setRestart(prepareRestart(parsed, before)).build();
-    List<AttemptId> previewed = previewRestart(before, command.getRestart(), dryRun);
+    EpochEvent previewed = previewRestart(before, command.getRestart(), dryRun);
     // The superseded attempts' counters are gone once the restart has been applied.
-    List<MessageRange> ranges = messageRanges.findMessageRanges(before, previewed);
+    List<MessageRange> ranges =
+        messageRanges.findMessageRanges(before, listAttempts(before, previewed));
     if (dryRun) {
       return describeDryRun(command, before, previewed, ranges);
     }
@@ -81,11 +91,11 @@ record RestartRoute(
         result, describeRestart(result, repeated ? List.of() : ranges));
   }
 
-  private List<AttemptId> previewRestart(RunView run, RestartCommand restart, boolean dryRun)
+  private EpochEvent previewRestart(RunView run, RestartCommand restart, boolean dryRun)
       throws InterruptedException {
     // Only the log knows whether the command is a retry of one that preceded the cancellation.
     return run.header().getState() == RunHeader.State.CANCELLED && !dryRun
-        ? List.of()
+        ? EpochEvent.getDefaultInstance()
         : Futures.await(service.previewRestart(run.header().getId(), restart));
   }
 
@@ -94,10 +104,20 @@ record RestartRoute(
     RestartCommand.Builder restart =
         RestartCommand.newBuilder()
             .setTask(parsed.getTaskIndex(run))
-            .setOverride(parseOverride(parsed.request()));
+            .setOverride(parseOverride(parsed.request()))
+            .setRerunConsumers(Boolean.TRUE.equals(parsed.request().rerunConsumers()));
     String uploadId = parsed.request().sources();
-    if (uploadId != null) {
-      restart.setSources(uploads.prepareReplacement(run, uploadId));
+    List<String> inputs = Objects.requireNonNullElse(parsed.request().inputs(), List.of());
+    inputs.forEach(
+        input -> RequestValues.checkLength("inputs", input, WorkflowLimits.MAX_PATH_BYTES));
+    Optional<SavedBundle> replacements =
+        uploadId == null ? Optional.empty() : Optional.of(uploads.getReplacements(uploadId));
+    try {
+      RestartFiles.resolveFiles(run, uploads.createBundleReader(), replacements, inputs, restart);
+    } catch (IOException e) {
+      throw new ApiException(ErrorCode.WORKER_UNAVAILABLE, String.valueOf(e.getMessage()));
+    } catch (InvalidPathException e) {
+      throw ApiException.createInvalidRequest(String.valueOf(e.getMessage()));
     }
     return restart.build();
   }
@@ -120,7 +140,7 @@ record RestartRoute(
   }
 
   private RunStatus describeDryRun(
-      EpochCommand command, RunView run, List<AttemptId> previewed, List<MessageRange> ranges)
+      EpochCommand command, RunView run, EpochEvent previewed, List<MessageRange> ranges)
       throws InterruptedException {
     RunReport report = Futures.await(service.getReport(run.header().getId()));
     EpochEvent current = report.run().history().getLast();
@@ -128,39 +148,51 @@ record RestartRoute(
       throw RefusalException.createStaleEpoch(
           "expected epoch " + command.getExpectedEpoch(), current);
     }
-    List<RestartResult.SupersededAttempt> superseded =
-        previewed.stream()
-            .map(attempt -> describeAttempt(run, attempt.getTask(), attempt.getNumber()))
-            .toList();
     return StatusBuilder.buildRestartReply(
         new CommandResult(current.getEpoch(), report),
-        new RestartResult(RestartResult.State.DRY_RUN, superseded, List.of(), ranges));
+        describeEvent(RestartResult.State.DRY_RUN, run, previewed, List.of(), ranges));
   }
 
   private static RestartResult describeRestart(CommandResult result, List<MessageRange> ranges) {
     RunView run = result.report().run();
-    EpochEvent event = run.getEvent(result.commandEpoch());
-    List<RestartResult.SupersededAttempt> superseded =
-        IntStream.range(0, event.getSupersededTasksCount())
-            .mapToObj(
-                index ->
-                    describeAttempt(
-                        run, event.getSupersededTasks(index), event.getSupersededAttempts(index)))
-            .toList();
     List<RestartResult.PendingAttempt> pending =
         result.report().getUnreapedTasks(result.commandEpoch()).stream()
             .map(task -> describePendingAttempt(run, task))
             .toList();
-    return new RestartResult(
+    return describeEvent(
         pending.isEmpty() ? RestartResult.State.ACKNOWLEDGED : RestartResult.State.PENDING,
-        superseded,
+        run,
+        run.getEvent(result.commandEpoch()),
         pending,
         ranges);
   }
 
-  private static RestartResult.SupersededAttempt describeAttempt(
-      RunView run, int task, int number) {
-    return new RestartResult.SupersededAttempt(run.graph().getTaskName(task), number);
+  private static RestartResult describeEvent(
+      RestartResult.State state,
+      RunView run,
+      EpochEvent event,
+      List<RestartResult.PendingAttempt> pending,
+      List<MessageRange> ranges) {
+    List<RestartResult.SupersededAttempt> superseded =
+        listAttempts(run, event).stream()
+            .map(
+                attempt ->
+                    new RestartResult.SupersededAttempt(
+                        run.graph().getTaskName(attempt.getTask()), attempt.getNumber()))
+            .toList();
+    List<String> stale = event.getStaleTasksList().stream().map(run.graph()::getTaskName).toList();
+    return new RestartResult(state, superseded, stale, pending, ranges);
+  }
+
+  private static List<AttemptId> listAttempts(RunView run, EpochEvent event) {
+    return IntStream.range(0, event.getSupersededTasksCount())
+        .mapToObj(
+            index ->
+                Identifiers.createAttemptId(
+                    run.header().getId(),
+                    event.getSupersededTasks(index),
+                    event.getSupersededAttempts(index)))
+        .toList();
   }
 
   private static RestartResult.PendingAttempt describePendingAttempt(RunView run, int task) {

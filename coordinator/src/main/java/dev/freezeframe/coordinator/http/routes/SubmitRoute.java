@@ -46,6 +46,7 @@ final class SubmitRoute implements RouteGroup {
   private RunCreated readOptions(ApiExchange exchange) throws IOException, InterruptedException {
     RunCreated.Builder options =
         RunCreated.newBuilder()
+            .setOrdersConflictingWrites(true)
             .setUser(exchange.getUser().getName())
             .setPaused(exchange.getBooleanParameter("paused"))
             .setFailurePolicy(

@@ -11,8 +11,10 @@ import dev.freezeframe.coordinator.http.ApiExchange;
 import dev.freezeframe.coordinator.http.RequestValues;
 import dev.freezeframe.coordinator.http.RouteGroup;
 import dev.freezeframe.coordinator.http.Router;
+import dev.freezeframe.coordinator.http.documents.TaskExplanations;
 import dev.freezeframe.coordinator.http.documents.TaskLister;
 import dev.freezeframe.coordinator.http.documents.TaskStatuses;
+import dev.freezeframe.coordinator.state.RunView;
 import dev.freezeframe.protocol.TaskPlan;
 import dev.freezeframe.protocol.User;
 import java.io.IOException;
@@ -34,6 +36,7 @@ record TaskRoutes(CoordinatorService service) implements RouteGroup {
         exchange ->
             exchange.sendJson(
                 createLister(exchange).listNeighbors(exchange.getQueryParameter("task"))));
+    router.get("/v1/runs/{run}/explain", User.Role.VIEWER, this::sendExplanation);
     router.get("/v1/runs/{run}/task-map", User.Role.VIEWER, this::sendTaskMap);
   }
 
@@ -53,6 +56,12 @@ record TaskRoutes(CoordinatorService service) implements RouteGroup {
         exchange.findEnumParameter("sort", TaskQuery.Sort.class).orElse(TaskQuery.Sort.INDEX),
         (int) exchange.findLongParameter("offset", 0, Integer.MAX_VALUE).orElse(0),
         (int) exchange.findLongParameter("limit", 0, Integer.MAX_VALUE).orElse(Integer.MAX_VALUE));
+  }
+
+  private void sendExplanation(ApiExchange exchange) throws IOException, InterruptedException {
+    RunView run = Futures.await(service.getRun(exchange.getPathParameter("run")));
+    int task = run.graph().getTaskIndex(exchange.getQueryParameter("task"));
+    exchange.sendJson(TaskExplanations.explainTask(run, task));
   }
 
   private void sendTaskMap(ApiExchange exchange) throws IOException, InterruptedException {

@@ -2,6 +2,7 @@ package dev.freezeframe.coordinator.storage.maintenance;
 
 import dev.freezeframe.coordinator.state.RunStates;
 import dev.freezeframe.coordinator.state.RunView;
+import dev.freezeframe.coordinator.state.TaskStates;
 import dev.freezeframe.protocol.AttemptId;
 import dev.freezeframe.protocol.AttemptState;
 import dev.freezeframe.protocol.HoldersChanged;
@@ -25,7 +26,7 @@ public record BundleReference(RunView run, Optional<AttemptId> attempt, SavedBun
   /** Returns the recorded attempts of a task, oldest first. */
   public static List<AttemptState> listAttempts(TaskState state) {
     List<AttemptState> attempts = new ArrayList<>(state.getEarlierList());
-    attempts.add(state.getCurrent());
+    attempts.add(TaskStates.getLatestAttempt(state));
     return attempts;
   }
 

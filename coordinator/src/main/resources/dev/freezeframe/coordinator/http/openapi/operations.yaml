@@ -119,6 +119,12 @@ operations:
     query:
       task: {required: true}
     reply: task.TaskNeighbors
+  GET /v1/runs/{run}/explain:
+    id: explainTask
+    summary: Says why a task executed or was reused.
+    query:
+      task: {required: true}
+    reply: task.TaskExplanation
   GET /v1/runs/{run}/task-map:
     id: getTaskMap
     summary: >-

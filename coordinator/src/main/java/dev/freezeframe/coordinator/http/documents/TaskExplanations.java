@@ -1,0 +1,92 @@
+package dev.freezeframe.coordinator.http.documents;
+
+import dev.freezeframe.api.task.TaskExplanation;
+import dev.freezeframe.coordinator.state.RunView;
+import dev.freezeframe.protocol.AttemptState;
+import dev.freezeframe.protocol.EpochEvent;
+import dev.freezeframe.protocol.Explanation;
+import dev.freezeframe.protocol.TaskState;
+import dev.freezeframe.protocol.Termination;
+
+/** Says why a task executed or was reused. */
+public final class TaskExplanations {
+  private TaskExplanations() {}
+
+  public static TaskExplanation explainTask(RunView run, int task) {
+    TaskState state = run.tasks().get(task);
+    Explanation explanation = state.getCurrent().getExplanation();
+    TaskExplanation.Decision decision = getDecision(state);
+    String reason =
+        !explanation.getReason().isEmpty()
+            ? explanation.getReason()
+            : switch (decision) {
+              case EXECUTED -> explainExecution(run, task);
+              case RESTORED -> "everything that it observed is identical after the restart";
+              case UP_TO_DATE -> "everything that it observed in an earlier build is identical";
+              case CACHED -> "everything that it observed in another run is identical";
+              case UNDECIDED -> "it is reused if everything that it observed turns out identical";
+            };
+    return new TaskExplanation(
+        run.graph().getTaskName(task),
+        state.getCurrent().getNumber(),
+        decision,
+        reason,
+        explanation.getPath().isEmpty() ? null : explanation.getPath());
+  }
+
+  private static TaskExplanation.Decision getDecision(TaskState state) {
+    if (state.hasRevalidation() && !state.getRevalidation().getMustExecute()) {
+      return TaskExplanation.Decision.UNDECIDED;
+    }
+    return switch (state.getCurrent().getExplanation().getDecision()) {
+      case RESTORED -> TaskExplanation.Decision.RESTORED;
+      case UP_TO_DATE -> TaskExplanation.Decision.UP_TO_DATE;
+      case CACHED -> TaskExplanation.Decision.CACHED;
+      case EXECUTED, UNRECOGNIZED ->
+          state.getCurrent().getResult().getSkipped()
+              ? TaskExplanation.Decision.UP_TO_DATE
+              : TaskExplanation.Decision.EXECUTED;
+    };
+  }
+
+  /** Explains an attempt that no verdict has ordered. */
+  private static String explainExecution(RunView run, int task) {
+    TaskState state = run.tasks().get(task);
+    if (state.getEarlierCount() == 0) {
+      String planned = run.graph().getTask(task).getExecutionReason();
+      return state.hasOverride()
+          ? "a restart has changed its command or environment"
+          : planned.isEmpty() ? "it has no earlier result to reuse" : planned;
+    }
+    AttemptState previous = state.getEarlierList().getLast();
+    return run.history().reversed().stream()
+        .filter(event -> supersedesAttempt(event, task, previous.getNumber()))
+        .findFirst()
+        .map(
+            event ->
+                "%s restarted %s in epoch %d"
+                    .formatted(
+                        event.getUser(),
+                        event.getTask() == task ? "it" : run.graph().getTaskName(event.getTask()),
+                        event.getEpoch()))
+        .orElseGet(() -> "attempt " + previous.getNumber() + " " + describeEnd(previous));
+  }
+
+  private static boolean supersedesAttempt(EpochEvent event, int task, int number) {
+    int index = event.getSupersededTasksList().indexOf(task);
+    return index >= 0 && event.getSupersededAttempts(index) == number;
+  }
+
+  private static String describeEnd(AttemptState attempt) {
+    if (!attempt.hasResult()) {
+      return "lost its worker, or something upstream ran again";
+    }
+    Termination termination = attempt.getResult().getTermination();
+    return switch (termination.getCause()) {
+      case SUCCESS -> "lost its outputs, or something upstream ran again";
+      case DISTURBED -> "was disturbed: " + termination.getMessage();
+      case LOST -> "was lost: " + termination.getMessage();
+      default -> "failed: " + termination.getMessage();
+    };
+  }
+}

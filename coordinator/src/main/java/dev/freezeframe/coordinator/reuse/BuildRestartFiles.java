@@ -1,0 +1,216 @@
+package dev.freezeframe.coordinator.reuse;
+
+import com.google.protobuf.ByteString;
+import dev.freezeframe.artifact.store.ParallelTasks;
+import dev.freezeframe.coordinator.http.ApiException;
+import dev.freezeframe.coordinator.restart.RestartManager;
+import dev.freezeframe.coordinator.state.RunView;
+import dev.freezeframe.protocol.AddedInputs;
+import dev.freezeframe.protocol.AttemptResult;
+import dev.freezeframe.protocol.BuildWorkspace;
+import dev.freezeframe.protocol.FileEntry;
+import dev.freezeframe.protocol.PathList;
+import dev.freezeframe.protocol.SavedBundle;
+import dev.freezeframe.protocol.TaskState;
+import dev.freezeframe.workflow.ninja.NinjaPaths;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.OptionalInt;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.regex.Pattern;
+import java.util.stream.IntStream;
+
+/** In a Ninja build every task sees every source, and its observations say which it has read. */
+final class BuildRestartFiles implements RestartFiles {
+  /** Separates the words of a shell command, and the parts of options such as -Wl,a,b. */
+  private static final Pattern WORD_SEPARATOR = Pattern.compile("[\\s\"'`;&|<>(),=]+");
+
+  private final RunView run;
+  private final BundleReader bundles;
+  private final BuildWorkspace workspace;
+  private final BuildView sources;
+
+  BuildRestartFiles(RunView run, BundleReader bundles) {
+    this.run = run;
+    this.bundles = bundles;
+    this.workspace = run.graph().getPlan().getSettings().getWorkspace();
+    this.sources = new RunFiles(run, bundles).createSourceView();
+  }
+
+  @Override
+  public String locateSource(String path) throws IOException {
+    Optional<Path> existing = findSource(path);
+    Path located =
+        (existing.isPresent() ? existing : findNewFile(path))
+            .orElseThrow(
+                () ->
+                    ApiException.createInvalidRequest(
+                        "the build has no source file \"" + path + "\""));
+    String unified = unifyPath(located.toString());
+    OptionalInt producer = findProducer(unified);
+    if (producer.isPresent()) {
+      throw RestartFiles.createOutputRefusal(unified, run.graph().getTask(producer.getAsInt()));
+    }
+    if (workspace.getManifestInputsList().contains(located.toString())) {
+      throw ApiException.createInvalidRequest(
+          "cannot replace \"%s\", from which the build's commands were generated. Change the task with --command or --input, or edit the file and build again"
+              .formatted(unified));
+    }
+    if (workspace.hasReusedSources()) {
+      checkNotReused(unified);
+    }
+    return unified;
+  }
+
+  @Override
+  public List<Integer> findReaders(SavedBundle replacements, AddedInputs added)
+      throws InterruptedException {
+    RunView replaced =
+        new RunView(
+            RestartManager.replaceSources(run.header(), replacements).build(),
+            run.graph(),
+            run.tasks(),
+            run.history());
+    RunFiles files = new RunFiles(replaced, bundles);
+    Queue<Integer> readers = new ConcurrentLinkedQueue<>();
+    ParallelTasks.runAll(
+        IntStream.range(0, run.tasks().size()).boxed().toList(),
+        RevalidationService.MAX_CONCURRENT_TASKS,
+        task -> {
+          if (!hasValidResult(files, task)) {
+            readers.add(task);
+          }
+        });
+    return readers.stream().sorted().toList();
+  }
+
+  @Override
+  public AddedInputs resolveInput(int task, String path, List<FileEntry> replacements)
+      throws IOException {
+    OptionalInt producer = findProducer(unifyPath(path));
+    if (producer.isPresent()) {
+      return RestartFiles.createArtifactInput(producer.getAsInt(), unifyPath(path));
+    }
+    String source =
+        findSource(path)
+            .map(found -> unifyPath(found.toString()))
+            .or(
+                () ->
+                    replacements.stream()
+                        .map(FileEntry::getPath)
+                        .filter(unifyPath(path)::equals)
+                        .findFirst())
+            .orElseThrow(() -> RestartFiles.createInputRefusal(path));
+    return AddedInputs.newBuilder().addSources(FileEntry.newBuilder().setPath(source)).build();
+  }
+
+  /** Also finds the libraries that {@code -lNAME} selects from the directories of {@code -L}. */
+  @Override
+  public AddedInputs findNamedOutputs(int task, String command) {
+    List<String> words =
+        WORD_SEPARATOR.splitAsStream(command).filter(word -> !word.isEmpty()).toList();
+    List<String> paths = new ArrayList<>(words);
+    for (String directory : listOptionValues(words, "-L")) {
+      for (String library : listOptionValues(words, "-l")) {
+        paths.add(directory + "/lib" + library + ".so");
+        paths.add(directory + "/lib" + library + ".a");
+      }
+    }
+    BitSet downstream = run.graph().findDownstreamTasks(task);
+    AddedInputs.Builder added = AddedInputs.newBuilder();
+    for (String path : paths.stream().map(this::unifyPath).distinct().toList()) {
+      run.graph().findProducer(path).stream()
+          .filter(producer -> !downstream.get(producer))
+          .filter(producer -> !run.graph().getTask(producer).getEdge().getPhony())
+          .forEach(producer -> added.mergeFrom(RestartFiles.createArtifactInput(producer, path)));
+    }
+    return added.build();
+  }
+
+  private static List<String> listOptionValues(List<String> words, String option) {
+    return IntStream.range(0, words.size())
+        .filter(index -> words.get(index).startsWith(option))
+        .mapToObj(
+            index ->
+                words.get(index).equals(option) && index + 1 < words.size()
+                    ? words.get(index + 1)
+                    : words.get(index).substring(option.length()))
+        .toList();
+  }
+
+  private static boolean hasValidResult(RunFiles files, int task) {
+    TaskState state = files.getRun().tasks().get(task);
+    AttemptResult result = state.getCurrent().getResult();
+    try {
+      return state.getPhase() == TaskState.Phase.SUCCEEDED
+          && result.hasObservations()
+          && files.findDifference(result, files.createView(task)).isEmpty();
+    } catch (IOException _) {
+      // Observations that cannot be read prove nothing.
+      return false;
+    }
+  }
+
+  /** The path may be relative to the build directory or to a source directory. */
+  private Optional<Path> findSource(String path) throws IOException {
+    List<String> directories = new ArrayList<>(List.of(workspace.getBuildDirectory()));
+    workspace.getRootsList().forEach(root -> directories.add(root.getPath()));
+    for (String directory : directories) {
+      Optional<SavedEntry> file = sources.findFile(Path.of(directory).resolve(path));
+      if (file.isPresent()) {
+        return Optional.of(Path.of(file.get().path()));
+      }
+    }
+    return Optional.empty();
+  }
+
+  /** Only an absolute path says in which directory a new file belongs. */
+  private Optional<Path> findNewFile(String path) throws IOException {
+    if (!path.startsWith("/")) {
+      return Optional.empty();
+    }
+    Path file = sources.resolveLinks(Path.of(path));
+    boolean isNew =
+        sources.findEntry(file.toString()).isEmpty()
+            && sources
+                .findEntry(file.resolve("..").normalize().toString())
+                .filter(FileEntry::hasDirectory)
+                .isPresent();
+    return isNew ? Optional.of(file) : Optional.empty();
+  }
+
+  /** A run of the first release has no tasks for the edges that were up to date. */
+  private void checkNotReused(String path) throws IOException {
+    ByteString content =
+        bundles
+            .openBundle(run.header().getSourceBundles(0))
+            .readContent(workspace.getReusedSources());
+    if (!PathList.parseFrom(content).getPathsList().isEmpty()) {
+      throw ApiException.createInvalidRequest(
+          "cannot replace \"%s\": this run does not know what its reused outputs were made from. Edit the file and build again, or submit the build with --rebuild"
+              .formatted(path));
+    }
+  }
+
+  /** Finds declared outputs, and the undeclared ones of tasks that have succeeded. */
+  private OptionalInt findProducer(String path) {
+    OptionalInt declared = run.graph().findProducer(path);
+    return declared.isPresent()
+        ? declared
+        : IntStream.range(0, run.tasks().size())
+            .filter(task -> run.tasks().get(task).getPhase() == TaskState.Phase.SUCCEEDED)
+            .filter(
+                task ->
+                    RunFiles.listChanges(run, task).anyMatch(change -> change.path().equals(path)))
+            .findFirst();
+  }
+
+  private String unifyPath(String path) {
+    return NinjaPaths.unifyPath(workspace.getBuildDirectory(), path);
+  }
+}

@@ -1,0 +1,102 @@
+package dev.freezeframe.coordinator.reuse;
+
+import dev.freezeframe.coordinator.state.TaskGraph;
+import dev.freezeframe.protocol.Digest;
+import dev.freezeframe.protocol.TaskPlan;
+import dev.freezeframe.workflow.InvalidWorkflowException;
+import dev.freezeframe.workflow.ninja.DyndepParser;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.OptionalInt;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.concurrent.ConcurrentHashMap;
+
+/** Finds the dependencies that the dyndep files of one run add. Thread-safe. */
+final class DyndepResolver {
+  /** The statements of one dyndep file, and for each implicit output its statement's key. */
+  private record DyndepFile(
+      Map<String, DyndepParser.Dyndeps> statements, Map<String, String> producers) {}
+
+  private final RunFiles files;
+  private final Map<Digest, DyndepFile> parsedFiles = new ConcurrentHashMap<>();
+
+  DyndepResolver(RunFiles files) {
+    this.files = files;
+  }
+
+  /**
+   * Returns the producers of the implicit inputs of {@code task} that are not its dependencies yet.
+   *
+   * @throws InvalidWorkflowException if its dyndep file is missing or malformed
+   */
+  List<Integer> findMissingDependencies(int task, BuildView view) throws IOException {
+    TaskGraph graph = files.getRun().graph();
+    TaskPlan plan = graph.getTask(task);
+    String path = plan.getEdge().getDyndep();
+    DyndepFile file =
+        loadFile(path, view)
+            .orElseThrow(
+                () -> new InvalidWorkflowException("dyndep file \"" + path + "\" does not exist"));
+    DyndepParser.Dyndeps dyndeps =
+        plan.getOutputsList().stream()
+            .map(file.statements()::get)
+            .filter(Objects::nonNull)
+            .findFirst()
+            .orElseThrow(
+                () ->
+                    new InvalidWorkflowException(
+                        "dyndep file \"%s\" does not mention \"%s\""
+                            .formatted(path, plan.getName())));
+    Set<Integer> missing = new TreeSet<>();
+    for (String input : dyndeps.implicitInputs()) {
+      findProducer(input, file, view).ifPresent(missing::add);
+    }
+    missing.remove(task);
+    plan.getDependenciesList().forEach(missing::remove);
+    return List.copyOf(missing);
+  }
+
+  /** An input is declared in the manifest, or is an implicit output in any visible dyndep file. */
+  private OptionalInt findProducer(String input, DyndepFile ownFile, BuildView view)
+      throws IOException {
+    TaskGraph graph = files.getRun().graph();
+    OptionalInt producer = graph.findProducer(ownFile.producers().getOrDefault(input, input));
+    if (producer.isPresent()) {
+      return producer;
+    }
+    for (String path : graph.listDyndepFiles()) {
+      Optional<String> output = loadFile(path, view).map(file -> file.producers().get(input));
+      if (output.isPresent()) {
+        return graph.findProducer(output.get());
+      }
+    }
+    return OptionalInt.empty();
+  }
+
+  private Optional<DyndepFile> loadFile(String path, BuildView view) throws IOException {
+    Optional<SavedEntry> saved = view.findFile(Path.of(files.getBuildDirectory()).resolve(path));
+    if (saved.isEmpty()) {
+      return Optional.empty();
+    }
+    Digest digest = saved.get().entry().getFile();
+    DyndepFile file = parsedFiles.get(digest);
+    if (file == null) {
+      String text = saved.get().readContent(files.getBundles()).toStringUtf8();
+      Map<String, DyndepParser.Dyndeps> statements =
+          DyndepParser.parseDyndeps(files.getBuildDirectory(), path, text);
+      Map<String, String> producers = new HashMap<>();
+      statements.forEach(
+          (output, dyndeps) ->
+              dyndeps.implicitOutputs().forEach(implicit -> producers.put(implicit, output)));
+      file = new DyndepFile(statements, producers);
+      parsedFiles.put(digest, file);
+    }
+    return Optional.of(file);
+  }
+}

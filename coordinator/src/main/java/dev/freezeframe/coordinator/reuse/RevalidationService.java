@@ -1,0 +1,86 @@
+package dev.freezeframe.coordinator.reuse;
+
+import dev.freezeframe.artifact.store.ParallelTasks;
+import dev.freezeframe.coordinator.control.Revalidator;
+import dev.freezeframe.coordinator.state.RunView;
+import dev.freezeframe.protocol.Verdict;
+import dev.freezeframe.protocol.WorkerState;
+import java.io.IOException;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Reaches the verdicts of each request on threads of its own. */
+public final class RevalidationService implements Revalidator {
+  private static final Logger LOGGER = LoggerFactory.getLogger(RevalidationService.class);
+
+  /** Most verdicts wait for a blob. */
+  static final int MAX_CONCURRENT_TASKS = 32;
+
+  private static final Executor EXPIRY = CompletableFuture.delayedExecutor(1, TimeUnit.MINUTES);
+
+  private record RunContext(RunFiles files, VerdictFinder finder) {}
+
+  private final Function<Map<String, WorkerState>, BundleReader> createReader;
+  private final Map<String, RunContext> contextsByRun = new ConcurrentHashMap<>();
+
+  public RevalidationService(Function<Map<String, WorkerState>, BundleReader> createReader) {
+    this.createReader = createReader;
+  }
+
+  @Override
+  public void reachVerdicts(Request request, Consumer<List<Verdict>> onReached) {
+    Thread.startVirtualThread(
+        () -> {
+          Queue<Verdict> verdicts = new ConcurrentLinkedQueue<>();
+          try {
+            addVerdicts(request, verdicts);
+          } catch (InterruptedException _) {
+            Thread.currentThread().interrupt();
+          } finally {
+            onReached.accept(List.copyOf(verdicts));
+          }
+        });
+  }
+
+  private void addVerdicts(Request request, Queue<Verdict> verdicts) throws InterruptedException {
+    BundleReader bundles = createReader.apply(request.workers());
+    RunContext context =
+        contextsByRun.computeIfAbsent(
+            request.run().header().getId(), _ -> createContext(request.run(), bundles));
+    // A request of an earlier term can still be in progress.
+    synchronized (context) {
+      context.files().update(request.run(), bundles);
+      ParallelTasks.runAll(
+          request.tasks(),
+          MAX_CONCURRENT_TASKS,
+          task -> {
+            try {
+              verdicts.add(context.finder().reachVerdict(task));
+            } catch (IOException e) {
+              LOGGER
+                  .atWarn()
+                  .addKeyValue("run", request.run().header().getId())
+                  .addKeyValue("task", request.run().graph().getTaskName(task))
+                  .log("cannot reach a verdict yet: {}", e.getMessage());
+            }
+          });
+    }
+  }
+
+  private RunContext createContext(RunView run, BundleReader bundles) {
+    String runId = run.header().getId();
+    EXPIRY.execute(() -> contextsByRun.remove(runId));
+    RunFiles files = new RunFiles(run, bundles);
+    return new RunContext(files, new VerdictFinder(files));
+  }
+}

@@ -1,0 +1,85 @@
+package dev.freezeframe.coordinator.reuse;
+
+import dev.freezeframe.coordinator.state.RunView;
+import dev.freezeframe.coordinator.state.TaskStates;
+import dev.freezeframe.protocol.AddedInputs;
+import dev.freezeframe.protocol.AttemptResult;
+import dev.freezeframe.protocol.EdgePlan;
+import dev.freezeframe.protocol.Explanation;
+import dev.freezeframe.protocol.TaskPlan;
+import dev.freezeframe.protocol.TaskState;
+import dev.freezeframe.protocol.Verdict;
+import dev.freezeframe.workflow.InvalidWorkflowException;
+import java.io.IOException;
+import java.util.List;
+
+/** Reaches the verdicts on the tasks of one run. It may be called concurrently. */
+public final class VerdictFinder {
+  private final RunFiles files;
+  private final DyndepResolver dyndeps;
+
+  public VerdictFinder(RunFiles files) {
+    this.files = files;
+    this.dyndeps = new DyndepResolver(files);
+  }
+
+  /**
+   * Returns the verdict on {@code task} in the state that the run's files have been updated to.
+   *
+   * @throws IOException if a file that extends the graph cannot be read now
+   */
+  public Verdict reachVerdict(int task) throws IOException {
+    RunView run = files.getRun();
+    Verdict.Builder verdict =
+        Verdict.newBuilder()
+            .setAttempt(run.getCurrentAttempt(task))
+            .setViewVersion(run.tasks().get(task).getViewVersion());
+    EdgePlan edge = run.graph().getTask(task).getEdge();
+    try {
+      if (edge.hasDyndep()) {
+        List<Integer> missing = dyndeps.findMissingDependencies(task, files.createBuildView(task));
+        if (!missing.isEmpty()) {
+          return verdict
+              .setAddedInputs(AddedInputs.newBuilder().addAllDependencies(missing))
+              .build();
+        }
+      }
+      if (edge.hasExpansion()) {
+        verdict.addAllAddedTasks(TaskExpander.expandTask(files, task, files.createBuildView(task)));
+      }
+    } catch (InvalidWorkflowException e) {
+      return verdict.setFailureMessage(e.getMessage()).build();
+    }
+    return verdict.setDecided(decideReuse(task)).build();
+  }
+
+  private Explanation.Builder decideReuse(int task) {
+    TaskState state = files.getRun().tasks().get(task);
+    TaskPlan plan = files.getRun().graph().getTask(task);
+    if (TaskStates.isStale(state)) {
+      return compareResult(
+          task, state.getRevalidation().getStale().getResult(), Explanation.Decision.RESTORED);
+    }
+    return plan.hasPreviousResult() && !state.getRevalidation().getMustExecute()
+        ? compareResult(task, TaskStates.getPreviousResult(plan), Explanation.Decision.UP_TO_DATE)
+        : Explanation.newBuilder();
+  }
+
+  /** In doubt, the task executes. */
+  private Explanation.Builder compareResult(
+      int task, AttemptResult result, Explanation.Decision decisionIfValid) {
+    try {
+      return files
+          .findDifference(result, files.createView(task))
+          .map(
+              difference ->
+                  Explanation.newBuilder()
+                      .setReason(difference.describe())
+                      .setPath(difference.recorded().getPath()))
+          .orElse(Explanation.newBuilder().setDecision(decisionIfValid));
+    } catch (IOException e) {
+      return Explanation.newBuilder()
+          .setReason("its earlier result could not be compared: " + e.getMessage());
+    }
+  }
+}

@@ -1,0 +1,81 @@
+package dev.freezeframe.coordinator.reuse;
+
+import dev.freezeframe.action.FileView;
+import dev.freezeframe.action.TreeView;
+import dev.freezeframe.action.UnknownAnswerException;
+import dev.freezeframe.coordinator.state.RunView;
+import dev.freezeframe.protocol.ArtifactInput;
+import dev.freezeframe.protocol.FileEntry;
+import dev.freezeframe.protocol.TaskPlan;
+import dev.freezeframe.protocol.files.FileTrees;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+
+/** The files of a workflow task: its declared inputs, and nothing else. */
+public final class WorkflowInputs implements FileView {
+  private final Map<String, SavedEntry> inputsByPath = new HashMap<>();
+  private final BundleReader bundles;
+
+  WorkflowInputs(RunView run, int task, BundleReader bundles) {
+    listInputs(run, task).forEach(input -> inputsByPath.put(input.path(), input));
+    this.bundles = bundles;
+  }
+
+  /**
+   * Returns the inputs in the order in which they are written. All dependencies of {@code task}
+   * must have succeeded.
+   */
+  public static List<SavedEntry> listInputs(RunView run, int task) {
+    TaskPlan plan = run.graph().getTask(task);
+    List<SavedEntry> overrides =
+        SavedEntry.listOverrides(run.header()).stream()
+            .filter(override -> readsSource(plan, override.path()))
+            .toList();
+    List<SavedEntry> inputs = new ArrayList<>();
+    for (FileEntry source : plan.getSourcesList()) {
+      // A source that a restart has added need not be in the submitted bundle.
+      if (overrides.stream().noneMatch(override -> override.path().equals(source.getPath()))) {
+        inputs.add(SavedEntry.of(source, run.header().getSourceBundles(0)));
+      }
+    }
+    inputs.addAll(overrides);
+    for (ArtifactInput input : plan.getArtifactInputsList()) {
+      inputs.add(
+          SavedEntry.findArtifact(run, input)
+              .orElseThrow(
+                  () ->
+                      new IllegalStateException(
+                          "task " + input.getProducer() + " has no output " + input.getPath())));
+    }
+    return inputs;
+  }
+
+  /** Returns whether {@code path} is one of the task's sources or lies inside one. */
+  static boolean readsSource(TaskPlan plan, String path) {
+    return plan.getSourcesList().stream()
+        .anyMatch(source -> FileTrees.isWithin(path, source.getPath()));
+  }
+
+  /** An absolute path belongs to the worker's machine. */
+  @Override
+  public boolean covers(String path) {
+    return !path.startsWith("/");
+  }
+
+  @Override
+  public Optional<FileEntry> findEntry(String path) throws IOException {
+    SavedEntry input = inputsByPath.get(path);
+    return input == null
+        ? Optional.empty()
+        : new TreeView(List.of(input.entry()), bundles.openBundle(input.saved())).findEntry(path);
+  }
+
+  @Override
+  public List<FileEntry> listEntries(String directory) throws IOException {
+    throw new UnknownAnswerException("an input of a workflow task is observed as a whole");
+  }
+}

@@ -1,0 +1,118 @@
+package dev.freezeframe.coordinator.scheduler;
+
+import dev.freezeframe.coordinator.restart.Supersession;
+import dev.freezeframe.coordinator.state.ClusterState;
+import dev.freezeframe.coordinator.state.GraphChanges;
+import dev.freezeframe.coordinator.state.RefusalException;
+import dev.freezeframe.coordinator.state.Run;
+import dev.freezeframe.coordinator.state.RunStates;
+import dev.freezeframe.coordinator.state.TaskStates;
+import dev.freezeframe.protocol.AddedInputs;
+import dev.freezeframe.protocol.AttemptResult;
+import dev.freezeframe.protocol.AttemptState;
+import dev.freezeframe.protocol.Explanation;
+import dev.freezeframe.protocol.TaskState;
+import dev.freezeframe.protocol.Termination;
+import dev.freezeframe.protocol.Verdict;
+import java.util.List;
+
+/** Applies the verdicts on tasks that await revalidation. A paused run refuses them. */
+public final class VerdictManager {
+  private final ClusterState cluster;
+  private final AttemptManager attempts;
+  private final RunManager runs;
+
+  public VerdictManager(ClusterState cluster, AttemptManager attempts, RunManager runs) {
+    this.cluster = cluster;
+    this.attempts = attempts;
+    this.runs = runs;
+  }
+
+  public void applyVerdict(Run run, Verdict verdict, long timeMs) {
+    int task = verdict.getAttempt().getTask();
+    run.checkCurrent(verdict.getAttempt(), TaskState.Phase.PENDING);
+    if (!run.isVerdictDue(task) || run.getTask(task).getViewVersion() != verdict.getViewVersion()) {
+      throw new RefusalException(
+          RefusalException.Code.CONFLICT,
+          "the verdict is for version " + verdict.getViewVersion() + " of the task's files");
+    }
+    if (!RunStates.mayAdvance(run.getHeader(), task)) {
+      throw run.createStateRefusal("revalidate a task");
+    }
+    if (verdict.getAddedTasksCount() > 0) {
+      run.replaceGraph(GraphChanges.addTasks(run.getGraph(), verdict.getAddedTasksList()));
+    }
+    switch (verdict.getKindCase()) {
+      case DECIDED -> applyDecision(run, task, verdict);
+      case ADDED_INPUTS -> addInputs(run, task, verdict.getAddedInputs(), timeMs);
+      case FAILURE_MESSAGE -> failTask(run, task, verdict.getFailureMessage(), timeMs);
+      case KIND_NOT_SET -> throw new IllegalStateException("verdict of unknown kind: " + verdict);
+    }
+    runs.finishIfDone(run, timeMs);
+  }
+
+  private void applyDecision(Run run, int task, Verdict verdict) {
+    Explanation explanation = verdict.getDecided();
+    switch (explanation.getDecision()) {
+      case EXECUTED -> startAttempt(run, task, explanation);
+      case RESTORED -> restoreResult(run, task, explanation);
+      case UP_TO_DATE -> {
+        startAttempt(run, task, explanation);
+        attempts.storeSuccess(
+            run, task, TaskStates.getPreviousResult(run.getGraph().getTask(task)));
+      }
+      case CACHED -> {
+        if (attempts.isDurable(verdict.getCachedResult().getSaved())) {
+          startAttempt(run, task, explanation);
+          attempts.storeSuccess(run, task, verdict.getCachedResult());
+        } else {
+          startAttempt(
+              run,
+              task,
+              Explanation.newBuilder().setReason("a copy of the cached result was lost").build());
+        }
+      }
+      case UNRECOGNIZED -> throw new IllegalStateException("unknown decision: " + verdict);
+    }
+  }
+
+  private void restoreResult(Run run, int task, Explanation explanation) {
+    TaskState state = run.getTask(task);
+    AttemptState stale = state.getRevalidation().getStale();
+    run.setTask(
+        task,
+        state.toBuilder()
+            .clearRevalidation()
+            .setCurrent(stale.toBuilder().setExplanation(explanation)));
+    attempts.storeSuccess(run, task, stale.getResult());
+  }
+
+  /** Supersedes the stale result, if there is one, and makes the task ready. */
+  private void startAttempt(Run run, int task, Explanation explanation) {
+    if (TaskStates.isStale(run.getTask(task))) {
+      Supersession.supersedeWithConsumers(run, List.of(task), cluster);
+    }
+    TaskState.Builder next = run.getTask(task).toBuilder().clearRevalidation();
+    next.getCurrentBuilder().setExplanation(explanation);
+    run.setTask(task, next);
+  }
+
+  private void addInputs(Run run, int task, AddedInputs added, long timeMs) {
+    try {
+      GraphChanges.checkAcyclic(run.getGraph(), task, added);
+    } catch (RefusalException cycle) {
+      failTask(run, task, String.valueOf(cycle.getMessage()), timeMs);
+      return;
+    }
+    Supersession.invalidateView(run, task, cluster);
+    run.replaceGraph(GraphChanges.addInputs(run.getGraph(), task, added));
+  }
+
+  private void failTask(Run run, int task, String message, long timeMs) {
+    startAttempt(run, task, Explanation.newBuilder().setReason(message).build());
+    Termination.Builder termination =
+        Termination.newBuilder().setCause(Termination.Cause.SETUP_FAILED).setMessage(message);
+    attempts.storeFailure(
+        run, task, AttemptResult.newBuilder().setTermination(termination).build(), timeMs);
+  }
+}

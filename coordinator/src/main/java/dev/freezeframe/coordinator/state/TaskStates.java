@@ -1,0 +1,59 @@
+package dev.freezeframe.coordinator.state;
+
+import dev.freezeframe.protocol.AttemptResult;
+import dev.freezeframe.protocol.AttemptState;
+import dev.freezeframe.protocol.Revalidation;
+import dev.freezeframe.protocol.TaskPlan;
+import dev.freezeframe.protocol.TaskState;
+
+/** Questions about the state of one task. */
+public final class TaskStates {
+  public static final TaskState NEW_TASK =
+      TaskState.newBuilder().setCurrent(AttemptState.newBuilder().setNumber(1)).build();
+
+  private static final TaskState UNDECIDED_TASK =
+      NEW_TASK.toBuilder().setRevalidation(Revalidation.getDefaultInstance()).build();
+
+  private TaskStates() {}
+
+  /** Returns whether the task has a hidden result that a verdict may restore. */
+  public static boolean isStale(TaskState state) {
+    return state.getRevalidation().hasStale();
+  }
+
+  /** Returns whether the current attempt has been assigned or has a result, stale or not. */
+  public static boolean hasStarted(TaskState state) {
+    return state.getPhase() != TaskState.Phase.PENDING || isStale(state);
+  }
+
+  /** Returns the current attempt together with its result, even if that is stale. */
+  public static AttemptState getLatestAttempt(TaskState state) {
+    return isStale(state) ? state.getRevalidation().getStale() : state.getCurrent();
+  }
+
+  /** Returns the state in which a task enters its run. */
+  public static TaskState createInitialState(TaskPlan plan) {
+    if (plan.getPreviousResult().getValid()) {
+      return NEW_TASK.toBuilder()
+          .setPhase(TaskState.Phase.SUCCEEDED)
+          .setCurrent(NEW_TASK.getCurrent().toBuilder().setResult(getPreviousResult(plan)))
+          .build();
+    }
+    return plan.hasPreviousResult() || plan.getCacheable() || extendsGraph(plan)
+        ? UNDECIDED_TASK
+        : NEW_TASK;
+  }
+
+  /** Returns whether every attempt needs a verdict, which may add dependencies or tasks. */
+  public static boolean extendsGraph(TaskPlan plan) {
+    return plan.getEdge().hasDyndep() || plan.getEdge().hasExpansion();
+  }
+
+  /** Returns the result with which a task succeeds if its {@code previous_result} is valid. */
+  public static AttemptResult getPreviousResult(TaskPlan plan) {
+    return AttemptResult.newBuilder()
+        .setSkipped(true)
+        .setObservations(plan.getPreviousResult().getObservations())
+        .build();
+  }
+}

@@ -1,0 +1,176 @@
+package dev.freezeframe.integration;
+
+import static dev.freezeframe.fixture.JsonRows.formatRow;
+import static dev.freezeframe.fixture.JsonRows.formatRows;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import dev.freezeframe.fixture.TaskProbe;
+import dev.freezeframe.fixture.TestCluster;
+import dev.freezeframe.fixture.TestRun;
+import dev.freezeframe.fixture.TestWorkflow;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
+
+/** A restart executes only the consumers whose inputs it has changed. */
+class EarlyCutoffIT {
+  @RegisterExtension
+  static final TestCluster cluster = new TestCluster("--workers", 2, "--slots", 4);
+
+  private final TaskProbe probe = cluster.createProbe();
+  private final TestWorkflow workflow = cluster.createWorkflow();
+
+  @BeforeEach
+  void addTasks() {
+    workflow
+        .addTask(
+            "generate",
+            probe.createCommand(
+                "mkdir out; echo same > out/stable; echo ${VALUE-old} > out/varying"))
+        .outputs("out");
+    addCopy("stable", "out/stable");
+    addCopy("varying", "out/varying");
+    addCopy("transitive", "stable");
+    workflow
+        .addTask("constant", probe.createCommand("echo 1 > constant"))
+        .inputs("varying")
+        .outputs("constant");
+    addCopy("after-constant", "constant");
+  }
+
+  @Test
+  void staleResultsAreHiddenAndThenRestoredWithTheirAttemptNumbers() {
+    TestRun run = runToCompletion();
+
+    JsonNode restart =
+        run.runJson(
+                "restart",
+                "generate",
+                "--command",
+                probe.createCommand(
+                    "wait_for_gate end; mkdir out; echo same > out/stable; echo old > out/varying"))
+            .path("restart");
+
+    assertThat(restart.path("stale").valueStream().map(JsonNode::asText))
+        .containsExactlyInAnyOrder("stable", "varying", "transitive", "constant", "after-constant");
+    assertThat(formatRow(run.getTask("transitive"), "state", "waiting_on"))
+        .isEqualTo("pending revalidation");
+    assertThat(formatRows(run.runJson("artifacts").path("artifacts"), "path")).isEmpty();
+    probe.openGate("end");
+    run.waitUntilSucceeded();
+    assertThat(listRepeatedTasks(run)).containsExactly("generate");
+    assertThat(formatRow(run.runJson("explain", "transitive"), "attempt", "decision"))
+        .isEqualTo("1 restored");
+    assertThat(run.readArtifact("transitive")).isEqualTo("same\n");
+  }
+
+  @Test
+  void changePropagatesUntilAnOutputIsIdentical() {
+    TestRun run = runToCompletion();
+
+    run.runJson("restart", "generate", "--env", "VALUE=new");
+    run.waitUntilSucceeded();
+
+    assertThat(listRepeatedTasks(run)).containsExactlyInAnyOrder("generate", "varying", "constant");
+    assertThat(run.readArtifact("varying")).isEqualTo("new\n");
+    assertThat(formatRow(run.runJson("explain", "varying"), "decision", "reason"))
+        .isEqualTo("executed out/varying has changed");
+    assertThat(run.runJson("explain", "generate").path("reason").asText())
+        .contains("restarted it in epoch 2");
+  }
+
+  @Test
+  void taskThatNeedsAnotherExecutesWheneverThatOneDoes() {
+    workflow
+        .addTask("needs-rerun", probe.createCommand("true"))
+        .needs("constant")
+        .inputs("constant");
+    workflow.addTask("needs-restored", probe.createCommand("true")).needs("stable");
+    TestRun run = runToCompletion();
+
+    run.runJson("restart", "generate", "--env", "VALUE=new");
+    run.waitUntilSucceeded();
+
+    assertThat(listRepeatedTasks(run)).contains("needs-rerun").doesNotContain("needs-restored");
+  }
+
+  @Test
+  void rerunConsumersExecutesEverythingDownstream() {
+    TestRun run = runToCompletion();
+
+    run.runJson("restart", "generate", "--rerun-consumers");
+    run.waitUntilSucceeded();
+
+    assertThat(listRepeatedTasks(run))
+        .containsExactlyInAnyOrderElementsOf(run.listTasks().keySet());
+  }
+
+  @Test
+  void restartAddsAnOutputASourceAndALocalFileAsInputs() throws IOException {
+    workflow.writeSource("data/submitted", "submitted\n");
+    workflow.addTask("archive", "true").inputs("data");
+    workflow.addTask("report", "cat stable data/submitted local > report").outputs("report");
+    TestRun run = workflow.submit("--on-failure", "continue");
+    run.waitUntilFailed();
+    Path directory = cluster.createDirectory("local");
+    Files.writeString(directory.resolve("local"), "local\n");
+
+    cluster
+        .getCli()
+        .withWrapper("env", "--chdir", directory)
+        .run(
+            "restart",
+            run.id(),
+            "report",
+            "--input",
+            "stable",
+            "--input",
+            "data/submitted",
+            "--input",
+            "local")
+        .expectSuccess();
+    run.waitUntilSucceeded();
+
+    assertThat(run.readArtifact("report")).isEqualTo("same\nsubmitted\nlocal\n");
+    run.runJson(
+        "restart", "generate", "--command", "mkdir out; echo other | tee out/stable > out/varying");
+    run.waitUntilSucceeded();
+    assertThat(run.readArtifact("report")).startsWith("other\n");
+  }
+
+  @Test
+  void unknownOrDownstreamInputIsRefusedAndChangesNothing() {
+    TestRun run = runToCompletion();
+
+    assertThat(run.runCommand("restart", "stable", "--input", "absent").toString())
+        .contains("neither a source of the run nor an output");
+    assertThat(run.runCommand("restart", "stable", "--input", "transitive").toString())
+        .contains("which waits for it");
+
+    assertThat(formatRow(run.getStatus(), "state", "epoch")).isEqualTo("succeeded 1");
+  }
+
+  private void addCopy(String taskId, String input) {
+    workflow
+        .addTask(taskId, probe.createCommand("cp " + input + " " + taskId))
+        .inputs(input)
+        .outputs(taskId);
+  }
+
+  private TestRun runToCompletion() {
+    TestRun run = workflow.submit();
+    run.waitUntilSucceeded();
+    return run;
+  }
+
+  private List<String> listRepeatedTasks(TestRun run) {
+    return run.listTasks().keySet().stream()
+        .filter(task -> probe.listStartedAttempts(task).size() > 1)
+        .toList();
+  }
+}
