@@ -6,5 +6,7 @@ public enum TaskStatus {
   RUNNING,
   FROZEN,
   SUCCEEDED,
-  FAILED
+  FAILED,
+  /** It was frozen, but its worker has since been fenced or restarted. */
+  LOST
 }

@@ -15,6 +15,7 @@ public final class TaskFocus {
   private static final List<TaskStatus> STATES_BY_RELEVANCE =
       List.of(
           TaskStatus.FAILED,
+          TaskStatus.LOST,
           TaskStatus.RUNNING,
           TaskStatus.FROZEN,
           TaskStatus.PENDING,

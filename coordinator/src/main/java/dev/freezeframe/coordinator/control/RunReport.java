@@ -9,6 +9,7 @@ import dev.freezeframe.protocol.TaskState;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 
 /**
  * A run's replicated state together with what only the leader knows about it. Immutable.
@@ -19,6 +20,8 @@ import java.util.Optional;
  * @param missingTasks empty unless the run is partially frozen
  * @param unconfirmedWorkers workers that have not confirmed the current epoch and breakpoints
  * @param freezeTiming present if this leader completed the freeze of the current epoch
+ * @param lostTasks assigned tasks whose worker has been fenced or restarted. Finding them visits
+ *     every task, so the control thread leaves this empty.
  */
 public record RunReport(
     RunView run,
@@ -27,7 +30,39 @@ public record RunReport(
     List<MissingTask> missingTasks,
     List<String> unconfirmedWorkers,
     Optional<FreezeTiming> freezeTiming,
-    SchedulingView scheduling) {
+    SchedulingView scheduling,
+    Set<Integer> lostTasks) {
+
+  public RunReport(
+      RunView run,
+      Map<TaskState.Phase, Integer> taskCounts,
+      List<Integer> notableTasks,
+      List<MissingTask> missingTasks,
+      List<String> unconfirmedWorkers,
+      Optional<FreezeTiming> freezeTiming,
+      SchedulingView scheduling) {
+    this(
+        run,
+        taskCounts,
+        notableTasks,
+        missingTasks,
+        unconfirmedWorkers,
+        freezeTiming,
+        scheduling,
+        Set.of());
+  }
+
+  public RunReport withLostTasks(Set<Integer> tasks) {
+    return new RunReport(
+        run,
+        taskCounts,
+        notableTasks,
+        missingTasks,
+        unconfirmedWorkers,
+        freezeTiming,
+        scheduling,
+        Set.copyOf(tasks));
+  }
 
   /**
    * Returns the tasks whose unreaped attempt keeps the restart of {@code epoch} pending. The

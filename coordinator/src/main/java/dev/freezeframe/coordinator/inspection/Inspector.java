@@ -8,6 +8,7 @@ import dev.freezeframe.api.inspection.MessageRange;
 import dev.freezeframe.api.inspection.TaskInspection;
 import dev.freezeframe.api.inspection.UnavailablePart;
 import dev.freezeframe.coordinator.blocking.Futures;
+import dev.freezeframe.coordinator.blocking.RunReports;
 import dev.freezeframe.coordinator.control.CoordinatorService;
 import dev.freezeframe.coordinator.control.RunReport;
 import dev.freezeframe.coordinator.http.MessageRangeFinder;
@@ -20,7 +21,6 @@ import dev.freezeframe.protocol.AttemptId;
 import dev.freezeframe.protocol.ChannelEnds;
 import dev.freezeframe.protocol.Identifiers;
 import dev.freezeframe.protocol.MissingAttempt;
-import dev.freezeframe.protocol.RunHeader;
 import dev.freezeframe.transport.rpc.RpcClient;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -85,7 +85,7 @@ public final class Inspector implements MessageRangeFinder {
             .toList();
     var parts =
         new PartFetcher(rpc, workers).fetchParts(run, readableTasks, true, RESTART_READ_TIMEOUT);
-    RunCut cut = new RunCut(run, parts, Map.of());
+    RunCut cut = new RunCut(run, parts, Map.of(), Set.of());
     return channels.stream()
         .map(new ChannelTable(cut)::getChannel)
         .flatMap(
@@ -186,15 +186,15 @@ public final class Inspector implements MessageRangeFinder {
 
   private RunCut readTaskTable(String runId) throws InterruptedException {
     RunView run = Futures.await(service.getRun(runId));
-    if (run.header().getState() != RunHeader.State.PARTIALLY_FROZEN) {
-      return new RunCut(run, Map.of(), Map.of());
+    if (RunStates.isRunning(run.header()) || RunStates.isFinished(run.header())) {
+      return new RunCut(run, Map.of(), Map.of(), Set.of());
     }
-    RunReport report = Futures.await(service.getReport(runId));
+    RunReport report = RunReports.readReport(service, runId);
     Map<Integer, MissingAttempt.Reason> reasons = new HashMap<>();
     report
         .missingTasks()
         .forEach(missing -> reasons.put(missing.attempt().getTask(), missing.reason()));
-    return new RunCut(report.run(), Map.of(), reasons);
+    return new RunCut(report.run(), Map.of(), reasons, report.lostTasks());
   }
 
   private RunCut readCut(RunCut table, WorkerDirectory workers, Set<Integer> tasks)
@@ -208,7 +208,7 @@ public final class Inspector implements MessageRangeFinder {
       throws InterruptedException {
     var parts = new PartFetcher(rpc, workers).fetchParts(table.run(), tasks, live, READ_TIMEOUT);
     checkNotOvertaken(table);
-    return new RunCut(table.run(), parts, table.missingReasons());
+    return new RunCut(table.run(), parts, table.missingReasons(), table.lostTasks());
   }
 
   private void checkNotOvertaken(RunCut cut) throws InterruptedException {

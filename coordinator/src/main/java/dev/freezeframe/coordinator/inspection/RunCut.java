@@ -14,6 +14,7 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 
 /**
  * A run's task table together with the parts that were read for some of its assigned tasks.
@@ -24,7 +25,8 @@ import java.util.Optional;
 record RunCut(
     RunView run,
     Map<Integer, FetchedPart> parts,
-    Map<Integer, MissingAttempt.Reason> missingReasons) {
+    Map<Integer, MissingAttempt.Reason> missingReasons,
+    Set<Integer> lostTasks) {
   /** A part and the worker that supplied it, which holds either the attempt or its backup. */
   record FetchedPart(CutPart part, WorkerAddress source) {}
 

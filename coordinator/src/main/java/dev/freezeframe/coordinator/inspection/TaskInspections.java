@@ -57,7 +57,11 @@ final class TaskInspections {
         plan.getName(),
         attempt.getNumber(),
         Json.formatEnum(
-            TaskStatuses.getStatus(cut.run(), task, cut.missingReasons().containsKey(task))),
+            TaskStatuses.getStatus(
+                cut.run(),
+                task,
+                cut.missingReasons().containsKey(task),
+                cut.lostTasks().contains(task))),
         attempt.hasWorker() ? attempt.getWorker().getWorker() : null,
         cut.getEpoch(),
         part.isPresent() && !values.hasEpoch(),

@@ -230,6 +230,7 @@ class InspectorTest {
   private Object answerRead(String methodName) {
     return switch (methodName) {
       case "getRun" -> getRun();
+      case "getWorkers" -> workers;
       case "getCluster" -> new ClusterView(workers, workers.keySet(), Set.of(), List.of());
       case "getReport" ->
           new RunReport(

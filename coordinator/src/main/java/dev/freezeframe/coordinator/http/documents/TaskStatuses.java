@@ -24,17 +24,17 @@ public final class TaskStatuses {
   }
 
   public TaskStatus getStatus(int task) {
-    return getStatus(report.run(), task, missingTasks.get(task));
+    return getStatus(report.run(), task, missingTasks.get(task), report.lostTasks().contains(task));
   }
 
   /** Returns the status of a task, given whether it is missing from the current freeze. */
-  public static TaskStatus getStatus(RunView run, int task, boolean missing) {
+  public static TaskStatus getStatus(RunView run, int task, boolean missing, boolean lost) {
     return switch (run.tasks().get(task).getPhase()) {
       case PENDING, UNRECOGNIZED -> TaskStatus.PENDING;
       case ASSIGNED ->
           RunStates.mayAdvance(run.header(), task) || missing
               ? TaskStatus.RUNNING
-              : TaskStatus.FROZEN;
+              : lost ? TaskStatus.LOST : TaskStatus.FROZEN;
       case SUCCEEDED -> TaskStatus.SUCCEEDED;
       case FAILED -> TaskStatus.FAILED;
     };
@@ -51,7 +51,13 @@ public final class TaskStatuses {
     Map<TaskStatus, Integer> counts = new EnumMap<>(TaskStatus.class);
     counts.put(TaskStatus.PENDING, countPhase(TaskState.Phase.PENDING));
     counts.put(TaskStatus.RUNNING, runningCount);
-    counts.put(TaskStatus.FROZEN, assignedCount - runningCount);
+    int lostCount =
+        (int)
+            report.lostTasks().stream().filter(task -> getStatus(task) == TaskStatus.LOST).count();
+    counts.put(TaskStatus.FROZEN, assignedCount - runningCount - lostCount);
+    if (lostCount > 0) {
+      counts.put(TaskStatus.LOST, lostCount);
+    }
     counts.put(TaskStatus.SUCCEEDED, countPhase(TaskState.Phase.SUCCEEDED));
     counts.put(TaskStatus.FAILED, countPhase(TaskState.Phase.FAILED));
     return counts;
@@ -68,6 +74,7 @@ public final class TaskStatuses {
             case FROZEN -> 'z';
             case SUCCEEDED -> 's';
             case FAILED -> 'f';
+            case LOST -> 'm';
           };
     }
     missingTasks.stream().forEach(task -> codes[task] = 'm');

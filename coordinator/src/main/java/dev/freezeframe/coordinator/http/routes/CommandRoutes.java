@@ -3,12 +3,16 @@ package dev.freezeframe.coordinator.http.routes;
 import dev.freezeframe.api.command.CommandRequest;
 import dev.freezeframe.api.run.RunStatus;
 import dev.freezeframe.coordinator.blocking.Futures;
+import dev.freezeframe.coordinator.blocking.RunReports;
+import dev.freezeframe.coordinator.control.CommandResult;
 import dev.freezeframe.coordinator.control.CoordinatorService;
+import dev.freezeframe.coordinator.control.RunReport;
 import dev.freezeframe.coordinator.http.ApiExchange;
 import dev.freezeframe.coordinator.http.RequestValues;
 import dev.freezeframe.coordinator.http.RouteGroup;
 import dev.freezeframe.coordinator.http.Router;
 import dev.freezeframe.coordinator.http.documents.StatusBuilder;
+import dev.freezeframe.coordinator.state.RefusalException;
 import dev.freezeframe.protocol.EpochCommand;
 import dev.freezeframe.protocol.PauseCommand;
 import dev.freezeframe.protocol.ResumeCommand;
@@ -65,8 +69,15 @@ record CommandRoutes(CoordinatorService service) implements RouteGroup {
   private RunStatus executeCommand(
       ParsedCommand parsed, EpochCommand.Builder command, Duration defaultTimeout)
       throws InterruptedException {
-    return StatusBuilder.buildCommandReply(
+    CommandResult result =
         Futures.await(
-            service.execute(parsed.run(), command.build(), parsed.getTimeout(defaultTimeout))));
+            service.execute(parsed.run(), command.build(), parsed.getTimeout(defaultTimeout)));
+    RunReport report = RunReports.awaitFreezeCommit(service, result.report());
+    if (command.hasPause() && report.run().header().getEpoch() != result.commandEpoch()) {
+      throw RefusalException.createStaleEpoch(
+          "the pause of epoch " + result.commandEpoch() + " has been overtaken",
+          report.run().history().getLast());
+    }
+    return StatusBuilder.buildCommandReply(new CommandResult(result.commandEpoch(), report));
   }
 }

@@ -7,6 +7,7 @@ import dev.freezeframe.api.run.HistoryEntry;
 import dev.freezeframe.api.run.RunEvent;
 import dev.freezeframe.api.run.RunStatus;
 import dev.freezeframe.coordinator.blocking.Futures;
+import dev.freezeframe.coordinator.blocking.RunReports;
 import dev.freezeframe.coordinator.control.RunReport;
 import dev.freezeframe.coordinator.http.ApiExchange;
 import dev.freezeframe.coordinator.http.ApiServices;
@@ -43,7 +44,7 @@ record EventRoute(ApiServices services) implements RouteGroup {
    */
   private void streamEvents(ApiExchange exchange) throws IOException, InterruptedException {
     RunReport report =
-        Futures.await(services.coordinator().getReport(exchange.getPathParameter("run")));
+        RunReports.readReport(services.coordinator(), exchange.getPathParameter("run"));
     long sentEpoch =
         exchange
             .findHeader("Last-Event-ID")
@@ -65,7 +66,8 @@ record EventRoute(ApiServices services) implements RouteGroup {
       output.flush();
       sentEpoch = status.epoch();
       sentStatus = Optional.of(status);
-      report = waitForChange(report.run().header());
+      report =
+          RunReports.completeReport(services.coordinator(), waitForChange(report.run().header()));
     }
   }
 

@@ -3,6 +3,7 @@ package dev.freezeframe.coordinator.http.routes;
 import dev.freezeframe.api.run.RunHistory;
 import dev.freezeframe.api.run.WaitCondition;
 import dev.freezeframe.coordinator.blocking.Futures;
+import dev.freezeframe.coordinator.blocking.RunReports;
 import dev.freezeframe.coordinator.control.CoordinatorService;
 import dev.freezeframe.coordinator.control.RunReport;
 import dev.freezeframe.coordinator.http.ApiExchange;
@@ -37,7 +38,7 @@ record RunRoutes(CoordinatorService service) implements RouteGroup {
   private void sendStatus(ApiExchange exchange) throws IOException, InterruptedException {
     exchange.sendJson(
         StatusBuilder.buildStatus(
-            Futures.await(service.getReport(exchange.getPathParameter("run")))));
+            RunReports.readReport(service, exchange.getPathParameter("run"))));
   }
 
   private void waitForRun(ApiExchange exchange) throws IOException, InterruptedException {
@@ -50,7 +51,7 @@ record RunRoutes(CoordinatorService service) implements RouteGroup {
                 exchange.getPathParameter("run"),
                 header -> condition.endsWait(RunDocuments.getState(header)),
                 timeout));
-    exchange.sendJson(StatusBuilder.buildStatus(report));
+    exchange.sendJson(StatusBuilder.buildStatus(RunReports.completeReport(service, report)));
   }
 
   private void sendHistory(ApiExchange exchange) throws IOException, InterruptedException {

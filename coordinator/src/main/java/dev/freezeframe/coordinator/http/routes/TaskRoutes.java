@@ -5,6 +5,7 @@ import dev.freezeframe.api.task.TaskQuery;
 import dev.freezeframe.api.task.TaskStatus;
 import dev.freezeframe.api.task.WaitReason;
 import dev.freezeframe.coordinator.blocking.Futures;
+import dev.freezeframe.coordinator.blocking.RunReports;
 import dev.freezeframe.coordinator.control.CoordinatorService;
 import dev.freezeframe.coordinator.control.RunReport;
 import dev.freezeframe.coordinator.http.ApiExchange;
@@ -41,7 +42,7 @@ record TaskRoutes(CoordinatorService service) implements RouteGroup {
   }
 
   private TaskLister createLister(ApiExchange exchange) throws InterruptedException {
-    RunReport report = Futures.await(service.getReport(exchange.getPathParameter("run")));
+    RunReport report = RunReports.readReport(service, exchange.getPathParameter("run"));
     return new TaskLister(report, Futures.await(service.getCluster()), System.currentTimeMillis());
   }
 
@@ -65,7 +66,7 @@ record TaskRoutes(CoordinatorService service) implements RouteGroup {
   }
 
   private void sendTaskMap(ApiExchange exchange) throws IOException, InterruptedException {
-    RunReport report = Futures.await(service.getReport(exchange.getPathParameter("run")));
+    RunReport report = RunReports.readReport(service, exchange.getPathParameter("run"));
     List<String> names =
         exchange.getBooleanParameter("names")
             ? report.run().graph().getPlan().getTasksList().stream().map(TaskPlan::getName).toList()
