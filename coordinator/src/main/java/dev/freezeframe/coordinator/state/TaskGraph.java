@@ -93,7 +93,6 @@ public final class TaskGraph {
       }
     }
 
-    /** A Ninja edge sees the files of all its dependencies, so none of them only orders it. */
     private static Set<Integer> listOrderingDependencies(TaskPlan task) {
       if (task.hasEdge() || task.getDependenciesCount() == 0) {
         return Set.of();
@@ -228,9 +227,12 @@ public final class TaskGraph {
     return dependents.getOrigins(task);
   }
 
-  /** Returns the dependents that follow {@code task} through {@code needs}, whatever they read. */
+  /**
+   * Returns the dependents that follow {@code task} through {@code needs}, whatever they read. A
+   * task of a Ninja build sees the files of all its dependencies, so there are none.
+   */
   public int[] getOrderedDependents(int task) {
-    return orderedDependents.getOrigins(task);
+    return isNinjaBuild() ? new int[0] : orderedDependents.getOrigins(task);
   }
 
   /** Returns the tasks that one of {@code tasks} depends on, directly or not. */
