@@ -137,8 +137,9 @@ final class DirectiveBroadcaster implements StateListener {
     int lateCount = 0;
     while (lateCount < unanswered.size() && lateCount <= maxLateCount) {
       WorkerSession session = unanswered.removeFirst();
-      if (isAnswerMissing.test(run, session.getWorker())
-          && run.getWorkers().contains(session.getWorker())) {
+      // A run that has since been deleted has no workers, and its answers are no longer tracked.
+      if (run.getWorkers().contains(session.getWorker())
+          && isAnswerMissing.test(run, session.getWorker())) {
         unanswered.addLast(session);
         lateCount++;
       }

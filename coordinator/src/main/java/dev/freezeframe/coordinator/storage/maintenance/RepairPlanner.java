@@ -105,8 +105,10 @@ public final class RepairPlanner {
     boolean redundant =
         listMachines(lasting.stream().filter(this::isReachable).toList()).size()
             >= REQUIRED_MACHINE_COUNT;
+    // Naming the lasting holders refuses the record if one has been lost since, and gives them to
+    // every reference of the run to the same upload, all of which lose the surplus.
     return redundant && !surplus.isEmpty()
-        ? Optional.of(new RepairAction.UpdateHolders(List.of(), surplus))
+        ? Optional.of(new RepairAction.UpdateHolders(lasting, surplus))
         : Optional.empty();
   }
 

@@ -49,7 +49,7 @@ class RepairPlannerTest {
 
     assertThat(planTarget()).isEqualTo("c");
     assertThat(createPlanner().planRepair(createSavedBundle(FIRST, SECOND, THIRD)))
-        .contains(new RepairAction.UpdateHolders(List.of(), List.of(FIRST)));
+        .contains(new RepairAction.UpdateHolders(List.of(SECOND, THIRD), List.of(FIRST)));
   }
 
   @Test
