@@ -83,3 +83,16 @@ Reading that code found two faults:
 
 - A `NoSuchFileException` from the reader's own output, which creates files when it splits a pack, discarded the intact blob as corrupt.
 - A size of 2^63 or more in an upload counted as small. It was stored with a negative size, which disabled the quota until its eviction.
+
+## Failed fsyncs
+
+On ext4 over a full loop device, the first pin of a blob failed and the second gave a receipt for a file that the disk did not hold.
+
+| Option | Outcome |
+| --- | --- |
+| Discard the blob | Not enough: the retry links the same inode from the sandbox, and another store or an earlier process may have received the error. |
+| Read every blob back from the disk | Sound, but reads all outputs a second time. Not built. |
+| Copy a file whose error may have been consumed, then sync the copy | Chosen. The usual save copies nothing. |
+
+The pin log and the Raft log had the same fault across a restart: replay read the lost records from the page cache, and later appends were confirmed
+behind a gap. Both are now copied at the start. A test that remounted the disk to drop the cache proved nothing while another mount namespace held the mount.

@@ -31,6 +31,24 @@ The same review found that a backward step made the newest run sort as the oldes
 now ordered by when the leader first saw them finished. The wall clock orders only those of one pass, which includes all that a new
 leader inherits.
 
+## Sharing the limits among users
+
+The limits of 500 runs and 1 GiB applied to the cluster, so 505 small runs of one user deleted a run that another had finished seconds earlier.
+The options were compared by reasoning, for 400 users and about 30,000 runs in four days:
+
+| Option | Outcome |
+| --- | --- |
+| A fixed quota for each user | An equal part of 1 GiB is 1,300 tasks, and a nightly build has 30,000. Larger quotas do not bound the sum. |
+| Delete from the largest user first | Bounded and never refuses, but a flood still deletes another user's runs. |
+| Only users who were recently active give way | Needs a clock, and a flood deletes runs of anyone within that period. |
+| Judge each user by the runs up to their own last one, against a max-min fair share | Chosen. It needs no state, and later submissions of others cannot matter. |
+
+The cost is that idle users keep what they had, so the total can exceed the target. A maximum with refusals bounds it. The disk budget uses the
+size of the file systems, not their free space, which a task's scratch files would turn into deletions and refusals.
+
+With so many runs retained, the end of each batch, each join and each new session would have visited all of them on the control thread. They now visit
+only the runs that are unfinished or have something on a worker.
+
 ## Fenced workers
 
 A new kind of log record would stop a replica of 0.1.0 during a rolling upgrade. A flag on the worker's own `worker_fenced` record was

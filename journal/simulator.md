@@ -14,3 +14,8 @@ seeds, as a confusing epoch violation. Restoring a replica before every record s
 **Injected defects measure coverage.** Messages stripped of their epoch were caught by only 21 of 2,000 seeds, and by none of the 200 that the test tries.
 Random partitions rarely leave a worker two epochs behind while its channels work. A fault that does just that raised it to 38 of 2,000. The other nine defects
 are caught by 9% to 100% of seeds.
+
+**Storage maintenance had to become event-driven.** It was a blocking loop with pools of virtual threads. It is now a chain of futures on one thread
+behind `MaintenancePorts`. The blob store stays a model, because its faults are those of the kernel; `BlobStoreDiskFaultIT` injects them on a loop device.
+The first 500 seeds with disk faults and deletions found two bugs, three seeds each: the leader halted when a run was deleted during a relayed broadcast,
+and the removal of a holder left one holder for an upload that a run referred to twice.

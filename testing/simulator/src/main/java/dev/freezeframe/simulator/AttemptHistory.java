@@ -26,6 +26,9 @@ final class AttemptHistory {
   /** The attempts whose artifacts, messages or end of stream this one has consumed. */
   final Set<AttemptId> consumedAttempts = new LinkedHashSet<>();
 
+  /** By path. */
+  final Map<String, Long> sourceVersions = new HashMap<>();
+
   /** By epoch. */
   final Map<Long, CutPart> recordedCuts = new HashMap<>();
 

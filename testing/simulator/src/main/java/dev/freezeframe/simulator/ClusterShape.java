@@ -1,7 +1,9 @@
 package dev.freezeframe.simulator;
 
 import dev.freezeframe.coordinator.control.CoordinatorSettings;
+import dev.freezeframe.coordinator.storage.maintenance.MaintenanceSettings;
 import dev.freezeframe.transport.config.ClusterTimeouts;
+import dev.freezeframe.transport.config.RetentionConfig;
 import java.time.Duration;
 
 /**
@@ -16,12 +18,23 @@ record ClusterShape(int workerCount, int machineCount, int slotCount, boolean re
   static final Duration FENCE_TIMEOUT =
       LEASE_DURATION.plus(WATCHDOG_GRACE).plus(ClusterTimeouts.DEFAULT.driftMargin().dividedBy(5));
 
+  static final RetentionConfig UNLIMITED_RETENTION =
+      new RetentionConfig(
+          Duration.ofDays(365), Integer.MAX_VALUE, Long.MAX_VALUE, Duration.ofDays(365));
   private static final int RELAY_GROUP_SIZE = 3;
 
   static ClusterShape generate(EventQueue events) {
     int workerCount = events.drawInt(2, 6);
     return new ClusterShape(
         workerCount, events.drawInt(2, workerCount), events.drawInt(1, 4), events.drawBoolean(0.5));
+  }
+
+  static MaintenanceSettings createMaintenanceSettings(RetentionConfig retention) {
+    return new MaintenanceSettings(
+        retention,
+        /* lossGracePeriod= */ FENCE_TIMEOUT,
+        /* sweepInterval= */ Duration.ofSeconds(20),
+        /* uploadGracePeriod= */ Duration.ofSeconds(10));
   }
 
   CoordinatorSettings createSettings() {

@@ -2,7 +2,9 @@ package dev.freezeframe.simulator;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.freezeframe.coordinator.control.ClusterView;
 import dev.freezeframe.coordinator.control.Coordinator;
+import dev.freezeframe.coordinator.state.RunView;
 import dev.freezeframe.coordinator.state.StateSnapshot;
 import dev.freezeframe.coordinator.state.TaskGraph;
 import dev.freezeframe.protocol.AttemptId;
@@ -14,10 +16,13 @@ import dev.freezeframe.protocol.RecordBatch;
 import dev.freezeframe.protocol.RunSnapshot;
 import dev.freezeframe.protocol.TaskState;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 
 /**
  * What the cluster claims: the state of a replica that applies each record at the instant of its
@@ -33,6 +38,7 @@ final class CommittedState {
   private final Map<String, RunSnapshot> runs = new LinkedHashMap<>();
   private final Map<String, TaskGraph> graphs = new HashMap<>();
   private final Map<String, Workload> workloadsByKey = new HashMap<>();
+  private final Set<String> deletedRuns = new HashSet<>();
   private ClusterSnapshot cluster = ClusterSnapshot.getDefaultInstance();
 
   CommittedState(Simulation simulation) {
@@ -50,8 +56,15 @@ final class CommittedState {
       replica.onCommitted(single);
       checkReplica("a replica that was restored before " + record.getKindCase(), restoredReplica);
       StateSnapshot snapshot = takeSnapshot();
+      if (snapshot.cluster().getWorkersCount() < cluster.getWorkersCount()) {
+        simulation.countEvent("workers removed");
+      }
       cluster = snapshot.cluster();
-      snapshot.runs().forEach(run -> updateRun(record, run.get()));
+      List<RunSnapshot> retained = getRuns(snapshot);
+      retained.forEach(run -> updateRun(record, run));
+      if (retained.size() + deletedRuns.size() < runs.size()) {
+        recordDeletion(record);
+      }
     }
   }
 
@@ -75,8 +88,34 @@ final class CommittedState {
     return requireNonNull(workloadsByKey.get(getRun(run).getHeader().getIdempotencyKey()));
   }
 
+  /** Includes deleted runs, whose last state remains readable here. */
   List<String> getRunIds() {
     return List.copyOf(runs.keySet());
+  }
+
+  List<String> getRetainedRunIds() {
+    return runs.keySet().stream().filter(run -> !isDeleted(run)).toList();
+  }
+
+  boolean isDeleted(String run) {
+    return deletedRuns.contains(run);
+  }
+
+  RunView createView(String id) {
+    RunSnapshot run = getRun(id);
+    return new RunView(run.getHeader(), getGraph(id), run.getTasksList(), run.getHistoryList());
+  }
+
+  /** Has only the workers and the drained machines. */
+  ClusterView createClusterView() {
+    return new ClusterView(
+        cluster.getWorkersList().stream()
+            .collect(
+                Collectors.toMap(
+                    worker -> worker.getRegistration().getAddress().getWorker(), worker -> worker)),
+        Set.of(),
+        Set.copyOf(cluster.getDrainedMachinesList()),
+        List.of());
   }
 
   RunSnapshot getRun(String run) {
@@ -118,11 +157,21 @@ final class CommittedState {
     return snapshot.runs().stream().map(Supplier::get).toList();
   }
 
+  private void recordDeletion(LogRecord record) {
+    simulation.countEvent("runs deleted");
+    deletedRuns.add(record.getRun());
+    if (record.getRunDeleted().hasExpectedEpoch()) {
+      simulation.storageChecker.checkExpiry(getRun(record.getRun()));
+    }
+  }
+
   private void updateRun(LogRecord record, RunSnapshot after) {
     RunSnapshot before = runs.put(after.getHeader().getId(), after);
     if (before != null && !before.equals(after)) {
       simulation.events.writeTrace("log", "now has", after.getHeader());
       simulation.checker.checkTransition(record, before, after);
+      simulation.storageChecker.checkTransition(record, before, after);
+      simulation.sources.checkTransition(record, after);
     }
   }
 }

@@ -21,13 +21,19 @@ final class EventQueue {
   }
 
   private final Queue<Event> events = new PriorityQueue<>();
+  private final long seed;
   private final RandomGenerator random;
   private Optional<Consumer<String>> traceOutput = Optional.empty();
   private long nowNanos;
   private long eventCount;
 
   EventQueue(long seed) {
+    this.seed = seed;
     random = new SplittableRandom(seed);
+  }
+
+  long getSeed() {
+    return seed;
   }
 
   long getNanoTime() {

@@ -1,5 +1,6 @@
 package dev.freezeframe.simulator;
 
+import dev.freezeframe.coordinator.storage.maintenance.MaintenancePorts;
 import dev.freezeframe.protocol.ChannelData;
 import dev.freezeframe.protocol.LogRecord;
 import dev.freezeframe.worker.attempt.TaskExecution;
@@ -14,6 +15,10 @@ interface Interceptor {
 
   default ChannelData interceptChannelData(ChannelData data) {
     return data;
+  }
+
+  default MaintenancePorts decorateMaintenance(MaintenancePorts ports) {
+    return ports;
   }
 
   default TaskExecution decorateExecution(TaskExecution execution) {

@@ -67,7 +67,8 @@ final class ProgressCheck {
     deleteBreakpoints(run);
     for (int commandCount = 0; commandCount < MAX_COMMAND_COUNT; commandCount++) {
       RunHeader header = getHeader(run);
-      if (header.getState() == RunHeader.State.SUCCEEDED
+      if (simulation.state.isDeleted(run)
+          || header.getState() == RunHeader.State.SUCCEEDED
           || header.getState() == RunHeader.State.CANCELLED) {
         waitUntil(run, "the last reaping", () -> findTask(run, TaskState::hasUnreaped).isEmpty());
         return;
@@ -112,7 +113,8 @@ final class ProgressCheck {
 
   private void waitUntil(String run, String description, BooleanSupplier condition) {
     Property.PROGRESS.check(
-        simulation.runUntil(condition, TIMEOUT),
+        simulation.runUntil(
+            () -> simulation.state.isDeleted(run) || condition.getAsBoolean(), TIMEOUT),
         () ->
             "%s waits for %s in state %s with tasks %s"
                 .formatted(

@@ -1,17 +1,14 @@
 package dev.freezeframe.simulator;
 
 import java.time.Duration;
-import java.util.Map;
-import java.util.function.Consumer;
 
 /**
  * The simulation of one seed: random runs, commands and faults, and then a {@link ProgressCheck}.
  */
-final class RandomScenario {
+final class RandomScenario implements SeededScenario {
   /** Covers the longest fault, and the retries and elections that follow it. */
   private static final Duration RECOVERY_PERIOD = Duration.ofMillis(Simulation.MAX_FAULT_MS + 3000);
 
-  private final long seed;
   private final EventQueue events;
   private final Simulation simulation;
   private final Contention contention;
@@ -22,7 +19,6 @@ final class RandomScenario {
   }
 
   RandomScenario(long seed, Interceptor interceptor, Contention contention) {
-    this.seed = seed;
     this.contention = contention;
     events = new EventQueue(seed);
     ClusterShape shape =
@@ -32,26 +28,21 @@ final class RandomScenario {
     simulation = new Simulation(events, shape, interceptor);
   }
 
-  void enableTrace(Consumer<String> output) {
-    events.enableTrace(output);
+  @Override
+  public Simulation getSimulation() {
+    return simulation;
   }
 
-  /** Returns the counts of what happened, or throws an error that names the seed. */
-  Map<String, Long> run() {
-    try {
-      runWithFaults();
-      simulation.runFor(RECOVERY_PERIOD);
-      var progress = new ProgressCheck(simulation);
-      if (contention != Contention.NONE) {
-        // A paused run keeps its memory, so other runs may have to wait for its resume.
-        progress.resumeAllRuns();
-      }
-      progress.requireCompletion();
-      return simulation.getEventCounts();
-    } catch (AssertionError | RuntimeException e) {
-      throw new AssertionError(
-          "seed %d failed at %.6f s: %s".formatted(seed, events.getNanoTime() / 1e9, e), e);
+  @Override
+  public void simulate() {
+    runWithFaults();
+    simulation.runFor(RECOVERY_PERIOD);
+    var progress = new ProgressCheck(simulation);
+    if (contention != Contention.NONE) {
+      // A paused run keeps its memory, so other runs may have to wait for its resume.
+      progress.resumeAllRuns();
     }
+    progress.requireCompletion();
   }
 
   private void runWithFaults() {

@@ -69,6 +69,9 @@ final class SimulatedAttempt implements TaskExecution {
                       simulation.disks.fetchBundle(producer, worker.getProcess()).isEmpty())) {
             return false;
           }
+          if (!simulation.sources.readSources(this, worker.getProcess())) {
+            return false;
+          }
           history.consumedAttempts.addAll(producers);
           scheduleIo(
               () -> {
@@ -156,7 +159,9 @@ final class SimulatedAttempt implements TaskExecution {
               .getFileBuilder()
               .setSizeBytes(getOutputBytes());
           for (SimulatedWorker holder : Stream.concat(Stream.of(worker), peer.stream()).toList()) {
-            simulation.disks.writeBundle(id, sealedLogs, holder);
+            if (!simulation.disks.writeBundle(id, sealedLogs, holder)) {
+              return false;
+            }
             result.getSavedBuilder().addHolders(holder.getRegistration().getIncarnation());
           }
           scheduleIo(() -> onSaved.accept(result.build()));

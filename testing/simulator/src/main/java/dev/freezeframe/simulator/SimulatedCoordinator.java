@@ -3,6 +3,7 @@ package dev.freezeframe.simulator;
 import dev.freezeframe.coordinator.control.Coordinator;
 import dev.freezeframe.coordinator.control.CoordinatorPorts;
 import dev.freezeframe.coordinator.control.Revalidator;
+import dev.freezeframe.coordinator.storage.maintenance.StorageMaintenance;
 import dev.freezeframe.protocol.CoordinatorFrame;
 import dev.freezeframe.protocol.LogRecord;
 import dev.freezeframe.protocol.RecordBatch;
@@ -17,6 +18,7 @@ final class SimulatedCoordinator implements SimulatedNode, CoordinatorPorts {
   private final Simulation simulation;
   private final SimulatedProcess process;
   private final Coordinator coordinator;
+  private final StorageMaintenance maintenance;
   private final Map<String, Consumer<CoordinatorFrame>> workerConnections = new HashMap<>();
   private int appliedCount;
   private boolean leading;
@@ -26,6 +28,13 @@ final class SimulatedCoordinator implements SimulatedNode, CoordinatorPorts {
     this.simulation = simulation;
     process = new SimulatedProcess(simulation.events, id);
     coordinator = new Coordinator(simulation.shape.createSettings(), process, this);
+    maintenance =
+        new StorageMaintenance(
+            coordinator.getService(),
+            simulation.maintenanceSettings,
+            process,
+            simulation.interceptor.decorateMaintenance(
+                new SimulatedStorageCalls(simulation, this)));
   }
 
   @Override
@@ -35,6 +44,10 @@ final class SimulatedCoordinator implements SimulatedNode, CoordinatorPorts {
 
   Coordinator getCoordinator() {
     return coordinator;
+  }
+
+  StorageMaintenance getMaintenance() {
+    return maintenance;
   }
 
   /** Returns whether this replica believes that it leads. */

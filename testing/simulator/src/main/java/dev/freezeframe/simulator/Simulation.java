@@ -2,7 +2,9 @@ package dev.freezeframe.simulator;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.freezeframe.coordinator.storage.maintenance.MaintenanceSettings;
 import dev.freezeframe.protocol.WorkerAddress;
+import dev.freezeframe.transport.config.RetentionConfig;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -20,14 +22,17 @@ final class Simulation {
   final EventQueue events;
   final ClusterShape shape;
   final Interceptor interceptor;
+  final MaintenanceSettings maintenanceSettings;
   final SimulatedNetwork network;
   final SimulatedLog log;
   final SimulatedDisks disks;
   final SimulatedObservations observations = new SimulatedObservations();
+  final SimulatedSources sources;
   final SimulatedClient client;
   final CommittedState state;
   final PromiseChecker checker;
   final MessageChecker messageChecker;
+  final StorageChecker storageChecker;
 
   private final Map<String, SimulatedCoordinator> coordinators = new LinkedHashMap<>();
   private final Map<String, SimulatedWorker> workers = new LinkedHashMap<>();
@@ -35,16 +40,24 @@ final class Simulation {
   private double slowIoProbability;
 
   Simulation(EventQueue events, ClusterShape shape, Interceptor interceptor) {
+    this(events, shape, interceptor, ClusterShape.UNLIMITED_RETENTION);
+  }
+
+  Simulation(
+      EventQueue events, ClusterShape shape, Interceptor interceptor, RetentionConfig retention) {
     this.events = events;
     this.shape = shape;
     this.interceptor = interceptor;
+    maintenanceSettings = ClusterShape.createMaintenanceSettings(retention);
     network = new SimulatedNetwork(events);
     log = new SimulatedLog(this);
     disks = new SimulatedDisks(this);
+    sources = new SimulatedSources(this);
     client = new SimulatedClient(this);
     state = new CommittedState(this);
     checker = new PromiseChecker(this);
     messageChecker = new MessageChecker(this);
+    storageChecker = new StorageChecker(this);
     for (int i = 0; i < ClusterShape.COORDINATOR_COUNT; i++) {
       startCoordinator("coordinator-" + i);
     }
@@ -141,9 +154,12 @@ final class Simulation {
       coordinator.installSnapshot();
     }
     coordinator.applyCommitted();
+    coordinator.getMaintenance().start();
   }
 
   private void startWorker(WorkerAddress address) {
-    workers.put(address.getWorker(), new SimulatedWorker(this, address));
+    var worker = new SimulatedWorker(this, address);
+    workers.put(worker.getId(), worker);
+    disks.getDisk(worker.getId()).open(worker.getRegistration());
   }
 }

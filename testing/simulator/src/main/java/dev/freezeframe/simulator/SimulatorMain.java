@@ -37,6 +37,11 @@ public final class SimulatorMain implements Callable<Integer> {
   @Option(names = "--contention", description = "What tasks compete for: ${COMPLETION-CANDIDATES}.")
   Contention contention = Contention.NONE;
 
+  @Option(
+      names = "--storage",
+      description = "Add sources, disk faults, drains, deletion and retention.")
+  boolean storage;
+
   public static void main(String[] arguments) {
     System.exit(
         new CommandLine(new SimulatorMain())
@@ -56,7 +61,10 @@ public final class SimulatorMain implements Callable<Integer> {
   }
 
   private void runSeed(long seed) {
-    var scenario = new RandomScenario(seed, Interceptor.NONE, contention);
+    SeededScenario scenario =
+        storage
+            ? new StorageScenario(seed, Interceptor.NONE)
+            : new RandomScenario(seed, Interceptor.NONE, contention);
     if (trace) {
       scenario.enableTrace(System.out::println);
     }

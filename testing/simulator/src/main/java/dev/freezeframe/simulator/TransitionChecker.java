@@ -117,6 +117,7 @@ final class TransitionChecker {
     }
     if (record.getEpochCommand().hasRestart()) {
       affected.set(record.getEpochCommand().getRestart().getTask());
+      record.getEpochCommand().getRestart().getSources().getReadersList().forEach(affected::set);
     } else if (record.hasArtifactsLost()) {
       affected.set(record.getArtifactsLost().getTask());
     } else if (record.hasAttemptFinished()

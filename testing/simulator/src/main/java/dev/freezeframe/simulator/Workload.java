@@ -31,11 +31,18 @@ record Workload(
    */
   WorkflowPlan createPlan() {
     WorkflowPlan.Builder plan = WorkflowPlan.newBuilder().addAllTasks(tasks);
+    for (TaskPlan.Builder task : plan.getTasksBuilderList()) {
+      for (int producer : task.getDependenciesList()) {
+        task.addArtifactInputsBuilder().setProducer(producer).setPath("output");
+      }
+    }
     plan.getSettingsBuilder().putAllPoolDepths(poolDepths);
-    if (tasks.stream()
-        .allMatch(
-            task ->
-                task.getReceiversCount() == 0 && task.getRequirements().getMilliCpus() == 1000)) {
+    if (!options.hasSources()
+        && tasks.stream()
+            .allMatch(
+                task ->
+                    task.getReceiversCount() == 0
+                        && task.getRequirements().getMilliCpus() == 1000)) {
       plan.getSettingsBuilder().setWorkspace(BuildWorkspace.getDefaultInstance());
     }
     return plan.build();
