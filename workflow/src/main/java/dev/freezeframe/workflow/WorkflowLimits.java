@@ -25,7 +25,7 @@ public final class WorkflowLimits {
   static final int MAX_SERIALIZED_BYTES = 32 << 20;
 
   /** A task's result describes each of its channels, and must fit in one Raft entry too. */
-  static final int MAX_RECEIVERS = 100_000;
+  static final int MAX_RECEIVERS = MAX_TASKS;
 
   static final int MAX_RETRIES = 100;
   static final int MAX_MILLI_CPUS = 4_096_000;

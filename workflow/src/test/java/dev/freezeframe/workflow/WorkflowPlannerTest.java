@@ -120,7 +120,7 @@ class WorkflowPlannerTest {
     assertRefused(task, "the serialized size of the task exceeds");
     assertRefused(
         createTask(1).addAllReceivers(Collections.nCopies(WorkflowLimits.MAX_RECEIVERS + 1, 0)),
-        "the receiver count is 100001");
+        "the receiver count is 1000001");
     assertThatThrownBy(() -> WorkflowPlanner.plan(plan.build()))
         .isInstanceOf(InvalidWorkflowException.class)
         .hasMessageContaining("the serialized size of the settings exceeds");

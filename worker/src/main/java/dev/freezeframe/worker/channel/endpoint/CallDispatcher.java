@@ -165,6 +165,10 @@ final class CallDispatcher {
     return receiveWaitTime.getElapsedNanos();
   }
 
+  boolean isReceiving() {
+    return receiveCount > 0;
+  }
+
   boolean isPolling() {
     return isPolling;
   }

@@ -23,6 +23,28 @@ public final class Endpoint implements TaskEndpoint {
   /** The final state, and the records that the caller has to add to the log files. */
   public record FinalState(EndpointState state, List<LogStorage.Chunk> unspilledChunks) {}
 
+  /** A part whose variables are added outside the lock, since a task can have 500,000. */
+  private static final class PartSnapshot {
+    private CutPart part;
+    private Map<String, String> missingVariables;
+
+    PartSnapshot(CutPart withoutVariables, Map<String, String> variables) {
+      this.part = withoutVariables;
+      this.missingVariables = variables;
+    }
+
+    synchronized CutPart buildPart() {
+      if (!missingVariables.isEmpty()) {
+        part =
+            part.toBuilder()
+                .setEndpoint(part.getEndpoint().toBuilder().putAllVariables(missingVariables))
+                .build();
+        missingVariables = Map.of();
+      }
+      return part;
+    }
+  }
+
   /**
    * A recorded cut. Counters and variables cannot change while calls are suspended, so they are
    * copied at the first read. A receiver can have thousands, which would delay the freeze.
@@ -31,15 +53,15 @@ public final class Endpoint implements TaskEndpoint {
     final long epoch;
     private final CutPart.Stage recordedStage = stage;
     private final List<String> waitingCalls = dispatcher.describeWaitingCalls();
-    private @Nullable CutPart part;
+    private @Nullable PartSnapshot part;
 
     Cut(long epoch) {
       this.epoch = epoch;
     }
 
-    CutPart getPart() {
+    PartSnapshot getPart() {
       if (part == null) {
-        part = createPart(recordedStage, waitingCalls).setEpoch(epoch).build();
+        part = takeSnapshot(createPart(recordedStage, waitingCalls).setEpoch(epoch));
       }
       return part;
     }
@@ -111,10 +133,14 @@ public final class Endpoint implements TaskEndpoint {
 
   /** Ends all calls, once the task has exited. The logs are served until the endpoint is gone. */
   public FinalState seal() {
+    EndpointState.Builder state;
+    List<LogStorage.Chunk> unspilledChunks;
     synchronized (context) {
       markExited();
-      return new FinalState(getState(), outbox.getUnspilledChunks());
+      state = getCounters();
+      unspilledChunks = outbox.getUnspilledChunks();
     }
+    return new FinalState(state.putAllVariables(getVariables()).build(), unspilledChunks);
   }
 
   @Override
@@ -165,7 +191,7 @@ public final class Endpoint implements TaskEndpoint {
   @Override
   public Map<String, String> getVariables() {
     synchronized (context) {
-      return variables.copyValues();
+      return variables.getValues();
     }
   }
 
@@ -183,18 +209,29 @@ public final class Endpoint implements TaskEndpoint {
     }
   }
 
+  /** Returns whether the task is blocked in {@code receive}, or polls. */
+  public boolean isAwaitingMessage() {
+    synchronized (context) {
+      return dispatcher.isReceiving() || dispatcher.isPolling();
+    }
+  }
+
   /** Returns the part recorded since the gate was last open, without its processes. */
   public Optional<CutPart> getRecordedPart() {
+    Optional<PartSnapshot> snapshot;
     synchronized (context) {
-      return cut.map(Cut::getPart);
+      snapshot = cut.map(Cut::getPart);
     }
+    return snapshot.map(PartSnapshot::buildPart);
   }
 
   /** Returns the current values, without processes. */
   public CutPart getLivePart() {
+    PartSnapshot snapshot;
     synchronized (context) {
-      return createPart(stage, dispatcher.describeWaitingCalls()).build();
+      snapshot = takeSnapshot(createPart(stage, dispatcher.describeWaitingCalls()));
     }
+    return snapshot.buildPart();
   }
 
   /** Returns ranges that cover every message in flight from this attempt. */
@@ -248,14 +285,18 @@ public final class Endpoint implements TaskEndpoint {
     return CutPart.newBuilder()
         .setAttempt(attempt)
         .setStage(partStage)
-        .setEndpoint(getState())
+        .setEndpoint(getCounters())
         .addAllWaitingCalls(waitingCalls);
   }
 
-  private EndpointState getState() {
+  private PartSnapshot takeSnapshot(CutPart.Builder withoutVariables) {
+    return new PartSnapshot(withoutVariables.build(), variables.getValues());
+  }
+
+  private EndpointState.Builder getCounters() {
     EndpointState.Builder state = EndpointState.newBuilder();
     outbox.addCounters(state);
     inbox.addCounters(state);
-    return state.putAllVariables(variables.copyValues()).build();
+    return state;
   }
 }

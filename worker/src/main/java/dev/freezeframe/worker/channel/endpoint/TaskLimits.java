@@ -7,8 +7,8 @@ public final class TaskLimits {
   public static final int MAX_CONCURRENT_REQUEST_BYTES = 16 << 20;
   public static final int MAX_BATCH_COUNT = 65_536;
   public static final int MAX_NAME_BYTES = 1024;
-  public static final int MAX_STATE_BYTES = 1 << 20;
-  public static final int MAX_VARIABLE_COUNT = 4096;
+  public static final int MAX_STATE_BYTES = 16 << 20;
+  public static final int MAX_VARIABLE_COUNT = 500_000;
   public static final int MAX_JSON_DEPTH = 100;
   public static final int MAX_CONNECTION_COUNT = 1024;
 

@@ -3,11 +3,14 @@ package dev.freezeframe.worker.channel.endpoint;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.util.Map;
-import java.util.TreeMap;
+import org.pcollections.PSortedMap;
+import org.pcollections.TreePMap;
 
 /** The JSON values that one attempt has published, within the stated limits. */
 final class Variables {
-  private final Map<String, String> values = new TreeMap<>();
+  /** Persistent, so that reading all variables takes constant time under the worker's lock. */
+  private PSortedMap<String, String> values = TreePMap.empty();
+
   private int totalBytes;
 
   Reply setValue(String name, String json) {
@@ -27,12 +30,13 @@ final class Variables {
               .formatted(name, newTotalBytes, TaskLimits.MAX_STATE_BYTES));
     }
     totalBytes = newTotalBytes;
-    values.put(name, json);
+    values = values.plus(name, json);
     return Reply.Status.OK;
   }
 
-  Map<String, String> copyValues() {
-    return new TreeMap<>(values);
+  /** Returns an immutable snapshot. */
+  Map<String, String> getValues() {
+    return values;
   }
 
   private static int countBytes(String text) {

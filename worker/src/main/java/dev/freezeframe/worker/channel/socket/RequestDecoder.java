@@ -121,7 +121,7 @@ final class RequestDecoder {
 
   private Request readSetState() throws ProtocolException {
     String name = readString("variable name", TaskLimits.MAX_NAME_BYTES);
-    String json = readString("variable value", TaskLimits.MAX_STATE_BYTES);
+    String json = readString("variable value", TaskLimits.MAX_PAYLOAD_BYTES);
     Optional<String> problem = findJsonProblem(json);
     if (problem.isPresent()) {
       throw new ProtocolException(

@@ -133,6 +133,16 @@ class GateTest {
     assertThat(task.endpoint.getVariables()).isEqualTo(Map.of("a", "1", "c", "2"));
   }
 
+  @Test
+  void cutKeepsAVariableForEachOfVeryManySenders() {
+    for (int sender = 0; sender < 300_000; sender++) {
+      task.call(new Request.SetState("results_from/test-" + sender, "1"));
+    }
+    task.freeze(2);
+
+    assertThat(task.getRecordedState().getVariablesCount()).isEqualTo(300_000);
+  }
+
   private void requestSafepoint() {
     task.endpoint.closeGate();
     task.endpoint.awaitSafepoint(() -> atSafepoint.set(true));
