@@ -54,6 +54,59 @@ class FullDiskIT {
     assertThat(probe.listStartedAttempts("task")).containsExactly(1, 2);
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "cat /dev/zero > filler",
+        "mkdir filler; index=0; while true > filler/$index; do index=$((index + 1)); done"
+      })
+  void doesNotAcceptASuccessWhoseWriteMayHaveFailed(String fillCommand) {
+    submitScript(
+            "if [ $FREEZEFRAME_ATTEMPT = 1 ]; then %s; seq 1000 > rows || true; rm -rf filler; fi"
+                .formatted("{ " + fillCommand + "; } || true"))
+        .waitUntilSucceeded();
+
+    assertThat(probe.listStartedAttempts("task")).containsExactly(1, 2);
+  }
+
+  @Test
+  void taskWaitsForTheSpaceThatAPausedRunHolds() {
+    String writeCommand = "head -c 80M /dev/zero > scratch";
+    TestWorkflow holderWorkflow = cluster.createWorkflow();
+    holderWorkflow.addTask(
+        "holder", probe.createCommand(writeCommand + "; write_heartbeats_until release"));
+    TestRun holder = holderWorkflow.submit();
+    probe.waitForHeartbeats("holder");
+    holder.pause();
+
+    TestRun run = submitScript(writeCommand);
+    waitUntil("the task is retried", () -> run.getTask("task").get("attempt").asInt() == 2);
+    probe.openGate("release");
+    holder.resume();
+
+    run.waitUntilSucceeded();
+    assertThat(probe.listStartedAttempts("task")).containsExactly(1, 2);
+    assertThat(probe.listStartedAttempts("holder")).containsExactly(1);
+  }
+
+  @Test
+  void senderWhoseLogExceedsTheDiskFailsWithThatCause() {
+    TestWorkflow workflow = cluster.createWorkflow();
+    workflow
+        .addTask(
+            "sender",
+            """
+            python3 -c 'import freezeframe
+            task = freezeframe.connect()
+            while True:
+                task.send("receiver", bytes(4_000_000))'
+            """)
+        .sendsTo("receiver");
+    workflow.addTask("receiver", "true").needs("sender");
+
+    assertThat(workflow.submit().waitUntilFailed().toString()).contains("disk is full");
+  }
+
   @Test
   void retriesAReportedErrorThatNoCheckCouldHaveSeen() {
     submitFirstAttemptScript("fallocate -l 1G filler").waitUntilSucceeded();

@@ -8,7 +8,9 @@ import dev.freezeframe.fixture.TestCluster;
 final class SmallDisks {
   private SmallDisks() {}
 
-  /** Restarts a worker with an empty data directory of 128 MiB, or skips the test. */
+  /**
+   * Restarts a worker with an empty data directory of 128 MiB and 8,192 inodes, or skips the test.
+   */
   static void restartWorker(TestCluster cluster, String worker) {
     assumeTrue(NinjaProject.areNamespacesPermitted(), "mount namespaces are not permitted");
     cluster.terminateNode(worker);
@@ -20,7 +22,7 @@ final class SmallDisks {
             "--mount",
             "sh",
             "-c",
-            "mount -t tmpfs -o size=128m tmpfs \"$0\" && exec \"$@\"",
+            "mount -t tmpfs -o size=128m,nr_inodes=8k tmpfs \"$0\" && exec \"$@\"",
             cluster.getDirectory().resolve(worker).resolve("data"))
         .run("local", "start", "--directory", cluster.getDirectory())
         .expectSuccess();

@@ -47,6 +47,18 @@ public interface AttemptEndpoint {
    */
   Sealed seal() throws IOException;
 
+  /**
+   * Sets an action for each failed write of a channel log, on another thread. Sends then block, and
+   * {@link #seal} throws that failure, so the attempt should be ended.
+   */
+  void setLogFailureListener(Runnable listener);
+
+  /** Returns the files that the channel logs may occupy. */
+  List<Path> listLogFiles();
+
+  /** Returns whether the task is blocked in {@code receive}, or polls. */
+  boolean isAwaitingMessage();
+
   /** Stops serving and deletes the channel logs in the background. Does not block. */
   void destroy();
 

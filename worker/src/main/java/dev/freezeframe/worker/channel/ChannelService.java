@@ -78,6 +78,8 @@ public final class ChannelService implements AttemptEndpoint.Factory, AutoClosea
     private volatile Optional<TaskSocket> socket = Optional.empty();
     private volatile Set<Integer> receivers = Set.of();
     private volatile boolean destroyed;
+    private volatile Runnable logFailureListener = () -> {};
+    private volatile Optional<IOException> logFailure = Optional.empty();
 
     SocketEndpoint(Endpoint endpoint) {
       this.endpoint = endpoint;
@@ -95,6 +97,9 @@ public final class ChannelService implements AttemptEndpoint.Factory, AutoClosea
         throws IOException {
       socket = Optional.of(TaskSocket.listen(loop, endpoint, socketDirectory, SOCKET_NAME));
       receivers = Set.copyOf(receiverNames.keySet());
+      if (!receivers.isEmpty()) {
+        logs.setFailureListener(endpoint.getAttempt(), this::onLogFailure);
+      }
       endpoint.openChannels(senderNames, receiverNames);
       releaseIfDestroyed();
     }
@@ -109,6 +114,9 @@ public final class ChannelService implements AttemptEndpoint.Factory, AutoClosea
     public Sealed seal() throws IOException {
       socket.ifPresent(TaskSocket::close);
       Endpoint.FinalState finalState = endpoint.seal();
+      if (logFailure.isPresent()) {
+        throw logFailure.get();
+      }
       Map<Integer, Path> logFiles = new TreeMap<>();
       for (OutboundState channel : finalState.state().getOutboundList()) {
         if (channel.getSentCount() > 0) {
@@ -121,6 +129,28 @@ public final class ChannelService implements AttemptEndpoint.Factory, AutoClosea
         releaseIfDestroyed();
       }
       return new Sealed(finalState.state(), logFiles);
+    }
+
+    @Override
+    public void setLogFailureListener(Runnable listener) {
+      logFailureListener = listener;
+    }
+
+    private void onLogFailure(IOException failure) {
+      logFailure = Optional.of(failure);
+      logFailureListener.run();
+    }
+
+    @Override
+    public List<Path> listLogFiles() {
+      return receivers.stream()
+          .map(receiver -> logs.getPath(endpoint.getAttempt(), receiver))
+          .toList();
+    }
+
+    @Override
+    public boolean isAwaitingMessage() {
+      return endpoint.isAwaitingMessage();
     }
 
     @Override

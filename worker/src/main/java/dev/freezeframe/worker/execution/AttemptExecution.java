@@ -87,12 +87,14 @@ final class AttemptExecution implements TaskExecution {
 
   @Override
   public void stop(Runnable onStopped) {
+    Runnable recordStop = steps.getDiskUser().beginStop();
     sandbox
         .orElseThrow()
         .requestStop(
             new StopListener() {
               @Override
               public void onStopped() {
+                recordStop.run();
                 onStopped.run();
               }
 
@@ -105,6 +107,7 @@ final class AttemptExecution implements TaskExecution {
 
               @Override
               public void onContinued() {
+                steps.getDiskUser().recordThaw();
                 listener.onContinuedExternally();
               }
             });
@@ -112,6 +115,7 @@ final class AttemptExecution implements TaskExecution {
 
   @Override
   public void thaw() {
+    steps.getDiskUser().recordThaw();
     sandbox.ifPresent(Sandbox::thaw);
   }
 

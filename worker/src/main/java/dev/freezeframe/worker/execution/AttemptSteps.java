@@ -8,6 +8,7 @@ import dev.freezeframe.protocol.OverlaySpecification;
 import dev.freezeframe.protocol.Termination;
 import dev.freezeframe.protocol.files.InvalidTreeException;
 import dev.freezeframe.protocol.files.LocalFiles;
+import dev.freezeframe.worker.attempt.TaskExecution;
 import dev.freezeframe.worker.channel.AttemptEndpoint;
 import dev.freezeframe.worker.linux.SchedulingPolicy;
 import dev.freezeframe.worker.observation.AccessRecorder;
@@ -19,6 +20,7 @@ import dev.freezeframe.worker.sandbox.SystemCallHandler;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -52,7 +54,11 @@ final class AttemptSteps {
   private final TaskLog log;
   private final InputSpace.Share inputSpace;
   private volatile boolean touchedByExec;
-  private Workspace workspace;
+  private final TaskExecution.Listener listener;
+  private final DiskContention diskContention;
+  private final DiskUser diskUser;
+  private volatile Workspace workspace;
+  private boolean isSender;
   private long launchNanos = System.nanoTime();
   private AttemptSpecification specification = AttemptSpecification.getDefaultInstance();
 
@@ -63,7 +69,8 @@ final class AttemptSteps {
       AttemptEndpoint endpoint,
       Path directory,
       ExposedDirectory pythonDirectory,
-      InputSpace.Share inputSpace) {
+      InputSpace.Share inputSpace,
+      TaskExecution.Listener listener) {
     this.attempt = attempt;
     this.storage = storage;
     this.launcher = launcher;
@@ -82,9 +89,25 @@ final class AttemptSteps {
             inputSpace,
             launcher.getCapabilities().overlays());
     this.log = storage.getLogs().createLog(attempt);
+    this.listener = listener;
+    this.diskContention = storage.getDiskMonitor().getContention();
+    this.diskUser = new DiskUser(attempt, this::listWrittenPaths, endpoint::isAwaitingMessage);
+  }
+
+  DiskUser getDiskUser() {
+    return diskUser;
+  }
+
+  private List<Path> listWrittenPaths() {
+    List<Path> paths = new ArrayList<>(List.of(directory, log.getFile()));
+    workspace.findScratchDirectory().ifPresent(paths::add);
+    paths.addAll(endpoint.listLogFiles());
+    return paths;
   }
 
   void prepareAttempt() throws IOException, InterruptedException {
+    diskContention.addUser(diskUser);
+    diskContention.awaitSpace(diskUser, listener::isHeld, _ -> {});
     RetryBackoff backoff = new RetryBackoff(attempt, "prepare inputs");
     while (true) {
       try {
@@ -107,6 +130,7 @@ final class AttemptSteps {
       throw new IOException(INPUT_WRITER_MESSAGE);
     }
     launchNanos = System.nanoTime();
+    diskUser.recordLaunch();
     storage.getLogs().startLimiting(log);
     Sandbox sandbox =
         launcher.launch(
@@ -120,6 +144,13 @@ final class AttemptSteps {
             findRecorder().map(SystemCallHandler.class::cast),
             exitListener);
     endpoint.markLaunched(sandbox::listProcesses);
+    endpoint.setLogFailureListener(
+        () -> {
+          // The write is retried, so a frozen task is killed after its resume.
+          if (!listener.isHeld()) {
+            sandbox.kill();
+          }
+        });
     return sandbox;
   }
 
@@ -147,7 +178,16 @@ final class AttemptSteps {
 
   /** Completes the logs once no process is left, and returns how the attempt has really ended. */
   Termination concludeAttempt(Termination reported) {
-    return applyInputWriter(checkTermination(reported));
+    return applyFullDisk(applyInputWriter(checkTermination(reported)));
+  }
+
+  /** Decides whether, and when, a task runs again whose attempt was lost for lack of space. */
+  private Termination applyFullDisk(Termination termination) {
+    return termination.getCause() == Termination.Cause.LOST
+            && Terminations.mentionsFullDisk(termination.getMessage())
+        ? diskContention.concludeShortage(
+            diskUser, termination, inputSpace.getRefusedBytes(), isSender)
+        : termination;
   }
 
   /** An attempt whose input may have changed is lost, however it ended. */
@@ -167,8 +207,7 @@ final class AttemptSteps {
       if (isCausedByFullDisk(termination)) {
         return termination.toBuilder()
             .setCause(Termination.Cause.LOST)
-            .setMessage("the worker's disk is full")
-            .setDiskFull(true)
+            .setMessage("No space left on device")
             .build();
       }
       if (Terminations.isSuccess(termination)) {
@@ -185,6 +224,12 @@ final class AttemptSteps {
     AttemptResult result =
         saveFiles(
             applyInputWriter(termination), CAUSES_WITH_OUTPUTS.contains(termination.getCause()));
+    if (termination.getCause() != Termination.Cause.LOST) {
+      result = result.toBuilder().setTermination(applyFullDisk(result.getTermination())).build();
+    }
+    if (Terminations.isSuccess(result.getTermination())) {
+      diskContention.forgetShortages(attempt);
+    }
     // Read last, because exec can also start while the outputs are being saved.
     return touchedByExec
         ? result.toBuilder().setTouchedByExec(true).clearObservations().build()
@@ -193,7 +238,7 @@ final class AttemptSteps {
 
   private AttemptResult saveFiles(Termination termination, boolean withOutputs)
       throws InterruptedException {
-    if (termination.getCause() == Termination.Cause.LOST) {
+    if (termination.getCause() == Termination.Cause.LOST || termination.getDiskFull()) {
       return AttemptResult.newBuilder().setTermination(termination).build();
     }
     List<String> outputs = specification.getOutputsList();
@@ -241,6 +286,7 @@ final class AttemptSteps {
           .log("cannot delete a sandbox");
     } finally {
       inputSpace.releaseSpace();
+      diskContention.removeUser(diskUser);
     }
   }
 
@@ -248,6 +294,7 @@ final class AttemptSteps {
     storage.getStore().getSpace().ensureSpace(DiskMonitor.MIN_START_BYTES);
     // Fetched again for each try, because repair moves bundles.
     AttemptSpecification fetched = storage.getLeader().getSpecification(attempt);
+    isSender = fetched.getReceiverNamesCount() > 0;
     if (fetched.hasOverlay()) {
       workspace.releaseSharedFiles();
       workspace = createOverlayWorkspace(fetched.getOverlay());
@@ -296,9 +343,10 @@ final class AttemptSteps {
    */
   private boolean isCausedByFullDisk(Termination termination) {
     DiskMonitor monitor = storage.getDiskMonitor();
-    boolean isFull = monitor.measureFreeBytes() < DiskMonitor.FULL_DISK_BYTES;
+    monitor.measureFreeBytes();
+    // A command can ignore a failed write, as a shell script does, and exit with 0.
     if (Terminations.isSuccess(termination)) {
-      return isFull;
+      return diskUser.hasSeenFullDisk();
     }
     // An error in the log may concern another file system, so without a measurement that supports
     // it, it earns one retry.

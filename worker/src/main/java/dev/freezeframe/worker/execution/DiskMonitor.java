@@ -2,7 +2,9 @@ package dev.freezeframe.worker.execution;
 
 import dev.freezeframe.artifact.store.StoreSpace;
 import dev.freezeframe.transport.BackgroundLoop;
+import dev.freezeframe.worker.linux.FileSystemSpace;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -10,11 +12,17 @@ import org.slf4j.LoggerFactory;
 /**
  * Evicts cached blobs when anything else fills the file system, such as a task or another worker,
  * and reports when that is not enough. It also records when space was short, so that a failure can
- * be attributed to the disk.
+ * be attributed to the disk. A lack of inodes counts as a lack of space.
  */
-final class DiskMonitor implements AutoCloseable {
+final class DiskMonitor implements DiskContention.Disk, AutoCloseable {
+  private enum Level {
+    SUFFICIENT,
+    NEARLY_FULL,
+    FULL
+  }
+
   private static final Logger LOGGER = LoggerFactory.getLogger(DiskMonitor.class);
-  private static final long MIN_CHECK_INTERVAL_MS = 4;
+  private static final long MIN_CHECK_INTERVAL_MS = 1;
   private static final long MAX_CHECK_INTERVAL_MS = 200;
 
   /**
@@ -23,8 +31,8 @@ final class DiskMonitor implements AutoCloseable {
    */
   private static final long MAX_WRITE_BYTES_PER_MS = 4 << 20;
 
-  /** With less free space, the disk can fill and be emptied again between two checks. */
-  static final long NEARLY_FULL_DISK_BYTES = MIN_CHECK_INTERVAL_MS * MAX_WRITE_BYTES_PER_MS;
+  /** With less free space, the disk can fill and be emptied again between two late checks. */
+  static final long NEARLY_FULL_DISK_BYTES = 16 << 20;
 
   /** With less free space, a write of a task may have failed, whatever its exit code says. */
   static final long FULL_DISK_BYTES = 1 << 20;
@@ -32,16 +40,30 @@ final class DiskMonitor implements AutoCloseable {
   /** An attempt starts only with this much free space. */
   static final long MIN_START_BYTES = 2 * FULL_DISK_BYTES;
 
+  /** What a free inode counts as, so that one set of thresholds serves both resources. */
+  private static final long INODE_BYTES = 64 << 10;
+
   private final StoreSpace space;
+  private final Path directory;
+  private final DiskContention contention = new DiskContention(this, DiskContention.WAIT_TIMEOUT);
   private final BackgroundLoop loop =
       new BackgroundLoop(Thread.ofVirtual().name("disk-monitor"), this::checkSpace);
   private Consumer<Boolean> listener = _ -> {};
   private boolean lowOnSpace;
+  private Level level = Level.SUFFICIENT;
+  private long lastFreeBytes;
+  private long lastCheckNanos = System.nanoTime();
+  private volatile long minFileBytes;
   private volatile long lastNearlyFullNanos = System.nanoTime();
   private volatile long lastBelowHeadroomNanos = lastNearlyFullNanos;
 
-  DiskMonitor(StoreSpace space) {
+  DiskMonitor(StoreSpace space, Path directory) {
     this.space = space;
+    this.directory = directory;
+  }
+
+  DiskContention getContention() {
+    return contention;
   }
 
   /** Calls {@code listener} with true when space becomes low, and with false when that ends. */
@@ -58,16 +80,48 @@ final class DiskMonitor implements AutoCloseable {
     return lastBelowHeadroomNanos - startNanos > 0;
   }
 
-  /** Returns the free space, and records it if it is short. */
-  long measureFreeBytes() {
-    long freeBytes = space.getFreeBytes();
+  /**
+   * Returns the free space, or the equivalent of the free inodes, and records it if it is short.
+   */
+  @Override
+  public synchronized long measureFreeBytes() {
+    long checkNanos = System.nanoTime();
+    FileSystemSpace free = FileSystemSpace.measure(directory);
+    boolean lacksInodes = free.freeInodeCount() < free.freeBytes() / INODE_BYTES;
+    long freeBytes = lacksInodes ? free.freeInodeCount() * INODE_BYTES : free.freeBytes();
     if (freeBytes < NEARLY_FULL_DISK_BYTES) {
-      lastNearlyFullNanos = System.nanoTime();
+      lastNearlyFullNanos = checkNanos;
+      minFileBytes = lacksInodes ? INODE_BYTES : 0;
     }
-    if (freeBytes < space.getHeadroomBytes()) {
-      lastBelowHeadroomNanos = System.nanoTime();
+    if (free.freeBytes() < space.getHeadroomBytes() || freeBytes < NEARLY_FULL_DISK_BYTES) {
+      lastBelowHeadroomNanos = checkNanos;
     }
+    Level previousLevel = level;
+    level = classifySpace(freeBytes);
+    if (level.compareTo(previousLevel) > 0) {
+      contention.onShortageBegun();
+    }
+    // A disk that was full at the last check can have been so until just now.
+    if (level == Level.FULL || previousLevel == Level.FULL) {
+      contention.onDiskFull(lastCheckNanos);
+    }
+    lastFreeBytes = freeBytes;
+    lastCheckNanos = checkNanos;
     return freeBytes;
+  }
+
+  @Override
+  public long getMinFileBytes() {
+    return minFileBytes;
+  }
+
+  /** A disk counts as full if, at its current rate, it will be before the next check. */
+  private Level classifySpace(long freeBytes) {
+    if (freeBytes >= NEARLY_FULL_DISK_BYTES) {
+      return Level.SUFFICIENT;
+    }
+    long expectedWriteBytes = Math.max(0, lastFreeBytes - freeBytes);
+    return freeBytes - expectedWriteBytes < FULL_DISK_BYTES ? Level.FULL : Level.NEARLY_FULL;
   }
 
   @Override
@@ -93,7 +147,9 @@ final class DiskMonitor implements AutoCloseable {
   }
 
   private void reportLowSpace(long freeBytes) {
-    boolean isLow = freeBytes < space.getHeadroomBytes() / 2;
+    boolean isLow =
+        space.getFreeBytes() < space.getHeadroomBytes() / 2
+            || (minFileBytes > 0 && freeBytes < NEARLY_FULL_DISK_BYTES);
     if (isLow != lowOnSpace) {
       lowOnSpace = isLow;
       LOGGER

@@ -69,7 +69,8 @@ public final class ExecutionService implements AttemptPorts.Factory {
             endpoint,
             attemptsDirectory.resolve(Identifiers.toBundleId(attempt)),
             pythonDirectory,
-            inputSpace.createShare(executionListener::isHeld));
+            inputSpace.createShare(executionListener::isHeld),
+            executionListener);
     AttemptExecution execution =
         new AttemptExecution(
             steps,

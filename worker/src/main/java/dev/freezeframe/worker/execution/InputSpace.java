@@ -74,6 +74,7 @@ final class InputSpace {
     private final BooleanSupplier isAttemptHeld;
     private Duration remainingWait = waitTimeout;
     private long shareBytes;
+    private long refusedBytes;
 
     private Share(BooleanSupplier isAttemptHeld) {
       this.isAttemptHeld = isAttemptHeld;
@@ -96,6 +97,11 @@ final class InputSpace {
       return claim.get();
     }
 
+    /** Returns the free space that the last call needed if it was refused, and otherwise 0. */
+    long getRefusedBytes() {
+      return refusedBytes;
+    }
+
     /** Records that the copies have been deleted. */
     void releaseSpace() {
       synchronized (InputSpace.this) {
@@ -113,9 +119,11 @@ final class InputSpace {
           return Optional.empty();
         }
         if (remainingBytes < DiskMonitor.MIN_START_BYTES) {
+          refusedBytes = sizeBytes + DiskMonitor.MIN_START_BYTES;
           throw new InsufficientSpaceException(
               sizeBytes, remainingBytes + heldBytes < DiskMonitor.MIN_START_BYTES);
         }
+        refusedBytes = 0;
         shareBytes = sizeBytes;
         heldBytes += sizeBytes;
         return Optional.of(space.claimSpace(sizeBytes));

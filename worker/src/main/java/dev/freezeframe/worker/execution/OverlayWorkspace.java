@@ -48,7 +48,7 @@ final class OverlayWorkspace implements Workspace {
 
   private Optional<BuildOverlay> files = Optional.empty();
 
-  private Optional<ScratchDirectories.Tree> scratch = Optional.empty();
+  private volatile Optional<ScratchDirectories.Tree> scratch = Optional.empty();
 
   OverlayWorkspace(AttemptId attempt, OverlaySpecification overlay, WorkerStorage storage) {
     this.attempt = attempt;
@@ -131,6 +131,11 @@ final class OverlayWorkspace implements Workspace {
       AttemptSpecification specification, DigestCache digests) {
     var roots = new LayerView(layout, Layer.listDirectories(layers), digests::getImmutableDigest);
     return recorder.collectObservations(BuildScopes.createScope(specification, roots), digests);
+  }
+
+  @Override
+  public Optional<Path> findScratchDirectory() {
+    return scratch.map(ScratchDirectories.Tree::root);
   }
 
   @Override

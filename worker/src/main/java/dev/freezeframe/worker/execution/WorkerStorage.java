@@ -54,7 +54,7 @@ public final class WorkerStorage implements SavedLogFetcher, Closeable {
             dataDirectory.resolve("blobs"), config.diskQuotaBytes(), new LinuxFileAdvisor());
     this.pins = new PinnedBundles(store, incarnation, leader::reportDamage);
     this.fetcher = new BlobFetcher(store, client, config.address());
-    this.diskMonitor = new DiskMonitor(store.getSpace());
+    this.diskMonitor = new DiskMonitor(store.getSpace(), dataDirectory);
     this.saver = new BundleSaver(store, pins, client, leader, config.address());
     this.layers = new LayerCache(dataDirectory.resolve("layers"), store, fetcher);
     this.scratchDirectories = new ScratchDirectories(dataDirectory.resolve("layers/scratch"));

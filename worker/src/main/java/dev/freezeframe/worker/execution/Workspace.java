@@ -56,6 +56,11 @@ interface Workspace {
   Optional<List<Observation>> collectObservations(
       AttemptSpecification specification, DigestCache digests) throws IOException;
 
+  /** Returns where the task writes, if that is outside the attempt's directory. Thread-safe. */
+  default Optional<Path> findScratchDirectory() {
+    return Optional.empty();
+  }
+
   /** Returns whether a writer of an input would wait for {@link #removeLeasedInputs}. */
   default boolean hasInputLeases() {
     return false;

@@ -14,10 +14,12 @@ import java.io.SequenceInputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.LinkedBlockingQueue;
@@ -38,6 +40,7 @@ public final class LogFiles implements LogStorage, AutoCloseable {
 
   private final Path directory;
   private final SavedLogFetcher fetcher;
+  private final Map<AttemptId, Consumer<IOException>> failureListeners = new ConcurrentHashMap<>();
 
   /** One thread, so that sealing and deleting a log follow every earlier write. */
   private final ThreadPoolExecutor diskExecutor =
@@ -62,12 +65,20 @@ public final class LogFiles implements LogStorage, AutoCloseable {
     return directory.resolve(Identifiers.toBundleId(sender) + "-" + receiver);
   }
 
+  /**
+   * Reports each failure of {@link #writeChunks} for {@code sender}, until its logs are deleted.
+   */
+  public void setFailureListener(AttemptId sender, Consumer<IOException> listener) {
+    failureListeners.put(sender, listener);
+  }
+
   @Override
   public void writeChunks(AttemptId sender, List<Chunk> chunks, Consumer<Boolean> onWritten) {
     diskExecutor.execute(
         () -> {
           Optional<IOException> failure = tryWriteChunks(sender, chunks);
           failure.ifPresent(cause -> logFailure("write", sender, cause));
+          failure.ifPresent(failureListeners.getOrDefault(sender, _ -> {}));
           onWritten.accept(failure.isEmpty());
         });
   }
@@ -83,6 +94,7 @@ public final class LogFiles implements LogStorage, AutoCloseable {
 
   /** Deletes the logs in the background. */
   public void deleteLogs(AttemptId sender, Set<Integer> receivers) {
+    failureListeners.remove(sender);
     if (!receivers.isEmpty()) {
       diskExecutor.execute(
           () ->
