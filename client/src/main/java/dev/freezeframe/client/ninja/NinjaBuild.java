@@ -6,6 +6,7 @@ import dev.freezeframe.api.run.SubmitOptions;
 import dev.freezeframe.client.FreezeframeClient;
 import dev.freezeframe.client.storage.DownloadClient;
 import dev.freezeframe.client.storage.UploadClient;
+import dev.freezeframe.client.toolchain.ToolchainPlanner;
 import dev.freezeframe.protocol.BuildState;
 import dev.freezeframe.protocol.BuildWorkspace;
 import dev.freezeframe.protocol.Digest;
@@ -35,21 +36,13 @@ import java.util.function.Supplier;
  * One use of a build directory: plans a run, submits it and collects its outputs. Not thread-safe.
  */
 public final class NinjaBuild implements Closeable {
-  /** The files to upload, and the compressed plan, which is created meanwhile. */
+  /** The files to upload, and the plan, which is created meanwhile. */
   public record Submission(
       BuildWorkspace workspace,
       BlobSource blobs,
       Set<Digest> digests,
       int edgeCount,
-      CompletableFuture<byte[]> plan) {
-    private byte[] awaitPlan() {
-      try {
-        return plan.join();
-      } catch (CompletionException e) {
-        throw e.getCause() instanceof RuntimeException cause ? cause : e;
-      }
-    }
-  }
+      CompletableFuture<WorkflowPlan.Builder> plan) {}
 
   /** Waits for the end of a run. */
   public interface RunFollower {
@@ -170,7 +163,7 @@ public final class NinjaBuild implements Closeable {
             .build();
     executedEdges.forEach(edge -> checkOutputInsideRoots(edge, workspace.getRootsList()));
     PlanBuilder builder = new PlanBuilder(graph, dirtyEdges, history, digests, options);
-    Supplier<byte[]> createPlan =
+    Supplier<WorkflowPlan.Builder> createPlan =
         () -> {
           WorkflowPlan.Builder plan =
               testInputs.isPresent()
@@ -180,7 +173,7 @@ public final class NinjaBuild implements Closeable {
               .setName(graph.getBuildDirectory().toString())
               .setWorkspace(workspace);
 
-          return FreezeframeClient.compressPlan(plan.build());
+          return plan;
         };
     return Optional.of(
         new Submission(
@@ -195,6 +188,8 @@ public final class NinjaBuild implements Closeable {
   public RunStatus submitRun(FreezeframeClient client, Submission submission, SubmitOptions options)
       throws IOException, InterruptedException {
     submittedWorkspace = submission.workspace();
+    CompletableFuture<byte[]> compressedPlan =
+        submission.plan().thenApplyAsync(plan -> finishPlan(plan, client));
     List<FileEntry> entries = new ArrayList<>(submittedWorkspace.getRootsList());
     entries.add(
         FileEntry.newBuilder()
@@ -212,7 +207,7 @@ public final class NinjaBuild implements Closeable {
                 FileTrees.FORMAT_VERSION,
                 graph.getBuildDirectory(),
                 submission.edgeCount());
-    RunStatus status = client.submitCompressedPlan(submission.awaitPlan(), uploadId, options);
+    RunStatus status = client.submitCompressedPlan(awaitPlan(compressedPlan), uploadId, options);
     saveState();
     return status;
   }
@@ -247,6 +242,21 @@ public final class NinjaBuild implements Closeable {
   @Override
   public void close() throws IOException {
     stateDirectory.close();
+  }
+
+  private byte[] finishPlan(WorkflowPlan.Builder plan, FreezeframeClient client) {
+    BuildOptions options = scanner.orElseThrow().getOptions();
+    new ToolchainPlanner(plan, options.environment(), options.labels(), digests)
+        .addToolchains(client.getConnection(), printLine);
+    return FreezeframeClient.compressPlan(plan.build());
+  }
+
+  private static byte[] awaitPlan(CompletableFuture<byte[]> plan) {
+    try {
+      return plan.join();
+    } catch (CompletionException e) {
+      throw e.getCause() instanceof RuntimeException cause ? cause : e;
+    }
   }
 
   /** Checks only the first output, since the others may be its aliases through a symbolic link. */

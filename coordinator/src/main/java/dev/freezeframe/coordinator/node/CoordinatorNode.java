@@ -11,6 +11,7 @@ import dev.freezeframe.coordinator.http.metrics.WorkerMetricsRoute;
 import dev.freezeframe.coordinator.http.routes.CoreRoutes;
 import dev.freezeframe.coordinator.http.routes.DebugRoutes;
 import dev.freezeframe.coordinator.http.routes.PauseWarmUp;
+import dev.freezeframe.coordinator.http.routes.ToolchainRoute;
 import dev.freezeframe.coordinator.inspection.InspectionRoutes;
 import dev.freezeframe.coordinator.inspection.Inspector;
 import dev.freezeframe.coordinator.raft.RaftReplica;
@@ -101,6 +102,7 @@ public final class CoordinatorNode implements AutoCloseable {
     routes.add(storage.getRoutes());
     routes.add(new CoreRoutes(api, storage.getSourceUploads(), inspector));
     routes.add(new DebugRoutes(service, transport.getRpcClient()));
+    routes.add(new ToolchainRoute(service, transport.getRpcClient()));
     routes.add(new ReplicaRoutes(config.id(), coordinator.getReplica()));
     routes.add(new InspectionRoutes(inspector));
 

@@ -117,7 +117,10 @@ public final class Scheduler implements StateListener, SessionListener {
   @Override
   public void onRunAdded(Run run) {
     if (!RunStates.isFinished(run.getHeader())) {
-      schedules.computeIfAbsent(run, _ -> new RunSchedule(run, workers, this::scheduleBeforePass));
+      if (!schedules.containsKey(run)) {
+        workers.toolchains.addRun(run);
+        schedules.put(run, new RunSchedule(run, workers, this::scheduleBeforePass));
+      }
       pass.request();
     }
   }
@@ -138,6 +141,7 @@ public final class Scheduler implements StateListener, SessionListener {
     if (RunStates.isFinished(header)) {
       updateSchedule(run, RunSchedule::releaseAllCapacity);
       schedules.remove(run);
+      workers.toolchains.removeRun(run);
     } else if (RunStates.isRunning(header) && !RunStates.isRunning(previous)) {
       updateSchedule(run, RunSchedule::forgetFailedSearches);
     } else if (!RunStates.isRunning(header) && RunStates.isRunning(previous)) {
@@ -183,6 +187,16 @@ public final class Scheduler implements StateListener, SessionListener {
   public void onFinished(Run run, AttemptFinished finished) {
     LogRecord.Builder record =
         LogRecord.newBuilder().setRun(run.getId()).setAttemptFinished(finished);
+    int task = finished.getAttempt().getTask();
+    if (finished.getResult().getTermination().getToolchainDiffers()
+        && !workers.tryExcludeForToolchain(
+            run.getTask(task).getCurrent().getWorker(), run.getGraph().getRequirements(task))) {
+      record
+          .getAttemptFinishedBuilder()
+          .getResultBuilder()
+          .getTerminationBuilder()
+          .setToolchainUnavailable(true);
+    }
     if (run.getGraph().hasQueueableTasks()
         && finished.getResult().getTermination().getCause() == Termination.Cause.SUCCESS
         && workers.hasSuccessorOnEveryWorker()) {

@@ -1,5 +1,6 @@
 package dev.freezeframe.coordinator.scheduler;
 
+import dev.freezeframe.protocol.Incarnation;
 import dev.freezeframe.protocol.Requirements;
 import dev.freezeframe.protocol.WorkerDescriptor;
 import java.util.ArrayList;
@@ -59,6 +60,7 @@ final class WorkerPool {
     /** If no worker has overlays, a task that needs them is assigned, and fails with that cause. */
     boolean matches(Requirements requirements) {
       return MemoryPacking.matches(registration, requirements)
+          && !toolchains.isExcluded(registration.getIncarnation(), requirements)
           && (!requirements.getOverlays()
               || !registration.getLacksOverlays()
               || withOverlays.isEmpty());
@@ -90,6 +92,8 @@ final class WorkerPool {
           && (requirements.getMemoryBytes() > 0 || hasMemoryFor(claim.get()));
     }
   }
+
+  final ToolchainExclusions toolchains = new ToolchainExclusions();
 
   private final Map<String, Load> loads = new HashMap<>();
   private final Map<String, Set<String>> workersByMachine = new HashMap<>();
@@ -234,6 +238,14 @@ final class WorkerPool {
 
   boolean hasFreeCapacity() {
     return !available.isEmpty();
+  }
+
+  /** Returns false, and keeps {@code worker} eligible, if it is the last one for such tasks. */
+  boolean tryExcludeForToolchain(Incarnation worker, Requirements requirements) {
+    toolchains.setExcluded(worker, requirements, true);
+    boolean hasAlternative = hasMatchingWorker(requirements);
+    toolchains.setExcluded(worker, requirements, hasAlternative);
+    return hasAlternative;
   }
 
   boolean hasMatchingWorker(Requirements requirements) {

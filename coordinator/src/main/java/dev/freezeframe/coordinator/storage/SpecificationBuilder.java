@@ -6,11 +6,13 @@ import dev.freezeframe.coordinator.state.TaskGraph;
 import dev.freezeframe.protocol.ArtifactInput;
 import dev.freezeframe.protocol.AttemptResult;
 import dev.freezeframe.protocol.AttemptSpecification;
+import dev.freezeframe.protocol.AttemptState;
 import dev.freezeframe.protocol.EdgePlan;
 import dev.freezeframe.protocol.FileEntry;
 import dev.freezeframe.protocol.TaskOverride;
 import dev.freezeframe.protocol.TaskPlan;
 import dev.freezeframe.protocol.TaskState;
+import dev.freezeframe.protocol.Toolchain;
 import dev.freezeframe.protocol.WorkerState;
 import dev.freezeframe.protocol.files.FileTrees;
 import java.util.List;
@@ -72,6 +74,7 @@ final class SpecificationBuilder {
         && run.graph().getTask(task).getArtifactInputsList().stream().noneMatch(this::hasChanged)) {
       specification.setSkipped(true).setCommand("true").clearOutputs();
     } else if (!joinsOnly) {
+      addToolchain(task);
       specification
           .getOverlayBuilder()
           .setWorkspace(run.graph().getPlan().getSettings().getWorkspace())
@@ -94,5 +97,20 @@ final class SpecificationBuilder {
             plan.getSourcesList().stream().map(FileEntry::getPath),
             plan.getArtifactInputsList().stream().map(ArtifactInput::getPath))
         .toList();
+  }
+
+  private void addToolchain(int task) {
+    long id = run.graph().getTask(task).getRequirements().getToolchainId();
+    Toolchain toolchain =
+        run.graph()
+            .getPlan()
+            .getSettings()
+            .getToolchainsOrDefault(id, Toolchain.getDefaultInstance());
+    List<AttemptState> earlier = run.tasks().get(task).getEarlierList();
+    specification
+        .setToolchain(toolchain.toBuilder().clearExcludedWorkers())
+        .setAcceptsOtherToolchain(
+            !earlier.isEmpty()
+                && earlier.getLast().getResult().getTermination().getToolchainUnavailable());
   }
 }

@@ -41,6 +41,11 @@ public final class Digests {
     return createDigest(hash.digest(), content.size());
   }
 
+  /** Returns 63 bits of the SHA-256 of {@code identity}, as a value other than 0. */
+  public static long computeId(ByteString identity) {
+    return computeDigest(identity).getSha256().asReadOnlyByteBuffer().getLong() | 1;
+  }
+
   /**
    * Copies exactly {@code sizeBytes} and returns their digest.
    *

@@ -42,11 +42,7 @@ public final class FileMetadata {
   public static long computeHardLinkId(String firstPath, long modifiedTimeNanos) {
     FileEntry identity =
         FileEntry.newBuilder().setPath(firstPath).setModifiedTimeNs(modifiedTimeNanos).build();
-    return Digests.computeDigest(identity.toByteString())
-            .getSha256()
-            .asReadOnlyByteBuffer()
-            .getLong()
-        | 1;
+    return Digests.computeId(identity.toByteString());
   }
 
   /** Returns all bits of the mode, including the type. */

@@ -2,14 +2,17 @@ package dev.freezeframe.integration;
 
 import static dev.freezeframe.fixture.Polling.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIOException;
 
 import dev.freezeframe.fixture.TaskProbe;
 import dev.freezeframe.fixture.TestCluster;
 import dev.freezeframe.fixture.TestRun;
 import dev.freezeframe.fixture.TestWorkflow;
+import dev.freezeframe.protocol.files.LocalFiles;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
@@ -81,6 +84,30 @@ class NodeDiskFaultIT {
             .isTrue();
       }
     }
+  }
+
+  @Test
+  void overlaysAreMountedAgainAfterAWritebackError() throws IOException {
+    try (FaultyDisk disk = moveToFaultyDisk(WORKER)) {
+      NinjaProject project = new NinjaProject(cluster);
+      project.writeManifest("build a: sh\n  c = touch a\nbuild b: sh\n  c = touch b\n");
+      causeWritebackError(disk);
+
+      assertThat(project.buildTargets()).hasSize(2);
+
+      cluster.terminateNode(WORKER);
+      causeWritebackError(disk);
+      cluster.start();
+      assertThat(project.buildTargets("--rebuild")).hasSize(2);
+    }
+  }
+
+  private void causeWritebackError(FaultyDisk disk) throws IOException {
+    Path file = cluster.getDirectory().resolve(WORKER).resolve("data/unrelated");
+    disk.failWriteback();
+    Files.write(file, new byte[4_000_000], StandardOpenOption.CREATE, StandardOpenOption.APPEND);
+    assertThatIOException().isThrownBy(() -> LocalFiles.syncFile(file));
+    disk.restoreWriteback();
   }
 
   private FaultyDisk moveToFaultyDisk(String node) throws IOException {

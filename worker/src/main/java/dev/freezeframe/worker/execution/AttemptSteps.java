@@ -1,5 +1,6 @@
 package dev.freezeframe.worker.execution;
 
+import dev.freezeframe.action.LocalTools;
 import dev.freezeframe.protocol.AttemptId;
 import dev.freezeframe.protocol.AttemptResult;
 import dev.freezeframe.protocol.AttemptSpecification;
@@ -118,6 +119,7 @@ final class AttemptSteps {
         backoff.awaitRetry(e);
       }
     }
+    new ToolchainGuard(storage).checkToolchain(specification, log);
     storage.getSaver().prepareConnection(attempt, specification.getOutputUse());
     endpoint.open(
         specification.getSenderNamesMap(),
@@ -322,7 +324,7 @@ final class AttemptSteps {
 
   private Map<String, String> createEnvironment() {
     Map<String, String> environment = new HashMap<>();
-    environment.put("PATH", System.getenv().getOrDefault("PATH", "/usr/local/bin:/usr/bin:/bin"));
+    environment.put("PATH", LocalTools.DEFAULT_SEARCH_PATH);
     environment.putAll(specification.getEnvironmentMap());
     environment.merge(
         "PYTHONPATH",

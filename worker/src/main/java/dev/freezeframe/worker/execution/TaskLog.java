@@ -54,6 +54,15 @@ final class TaskLog {
     }
   }
 
+  /** Adds a line of the worker's own, before the command starts. */
+  void appendNotice(String notice) throws IOException {
+    Files.writeString(
+        file,
+        "[freezeframe: " + notice + "]\n",
+        StandardOpenOption.CREATE,
+        StandardOpenOption.APPEND);
+  }
+
   /** Appends the tail, once every process is gone. */
   synchronized void appendTail() throws IOException {
     enforceLimit();

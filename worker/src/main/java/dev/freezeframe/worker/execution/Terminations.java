@@ -31,7 +31,8 @@ final class Terminations {
           createFailure(Termination.Cause.LOST, "killed because the worker's lease had expired");
       case SandboxExit.SetupFailed(String message) ->
           createFailure(
-              mentionsFullDisk(message) || message.contains("Too many open files")
+              mentionsFullDisk(message)
+                      || mentionsAny(message, "Too many open files", "Input/output error")
                   ? Termination.Cause.LOST
                   : Termination.Cause.SETUP_FAILED,
               message);
@@ -43,6 +44,12 @@ final class Terminations {
     if (exception instanceof InputSpace.InsufficientSpaceException refusal) {
       return createFailure(Termination.Cause.LOST, String.valueOf(refusal.getMessage())).toBuilder()
           .setDiskFull(refusal.exceedsDisk)
+          .build();
+    }
+    if (exception instanceof ToolchainGuard.MismatchException) {
+      return createFailure(Termination.Cause.LOST, String.valueOf(exception.getMessage()))
+          .toBuilder()
+          .setToolchainDiffers(true)
           .build();
     }
     boolean workerAtFault = exception instanceof IOException failure && !isPermanent(failure);

@@ -16,6 +16,7 @@ import dev.freezeframe.worker.control.WorkerController;
 import dev.freezeframe.worker.debug.DebugService;
 import dev.freezeframe.worker.execution.CelConditionEvaluator;
 import dev.freezeframe.worker.execution.ExecutionService;
+import dev.freezeframe.worker.execution.ToolchainGuard;
 import dev.freezeframe.worker.execution.WorkerStorage;
 import dev.freezeframe.worker.linux.DescriptorTable;
 import dev.freezeframe.worker.linux.JvmThreads;
@@ -73,6 +74,7 @@ public final class WorkerNode implements AutoCloseable {
         transport.getRpcServer(), () -> execution.getAttemptCount() >= Math.max(1, config.slots()));
     new MetricsService(execution, storage.getStore(), config.diskQuotaBytes())
         .registerMethods(transport.getRpcServer());
+    new ToolchainGuard(storage).registerMethods(transport.getRpcServer());
     new DebugService(execution::findSandbox, execution::recordExec)
         .registerMethods(transport.getRpcServer());
   }

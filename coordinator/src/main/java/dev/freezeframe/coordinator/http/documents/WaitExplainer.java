@@ -195,6 +195,9 @@ final class WaitExplainer {
     if (requirements.getOverlays()) {
       text.add("overlay mounts");
     }
+    if (requirements.getToolchainId() != 0) {
+      text.add("the build's toolchain");
+    }
     new TreeMap<>(requirements.getLabelsMap())
         .forEach((name, value) -> text.add(name + "=" + value));
     return text.toString();

@@ -235,6 +235,11 @@ operations:
     request: storage.DownloadRequest
     reply: {application/x-protobuf: {schema: {description: Length-delimited DownloadFrame messages.}}}
 
+  POST /v1/toolchains:
+    id: surveyToolchains
+    summary: Groups the workers by their versions of some programs.
+    request: {application/x-protobuf: {schema: {description: A ToolchainQuery.}}}
+    reply: {application/x-protobuf: {schema: {description: A ToolchainSurvey.}}}
   GET /v1/nodes:
     id: listNodes
     summary: Lists the replicas and the workers.

@@ -1,0 +1,120 @@
+package dev.freezeframe.coordinator.http.routes;
+
+import com.google.protobuf.InvalidProtocolBufferException;
+import dev.freezeframe.api.MediaTypes;
+import dev.freezeframe.coordinator.blocking.Futures;
+import dev.freezeframe.coordinator.control.ClusterView;
+import dev.freezeframe.coordinator.control.CoordinatorService;
+import dev.freezeframe.coordinator.http.ApiException;
+import dev.freezeframe.coordinator.http.ApiExchange;
+import dev.freezeframe.coordinator.http.RouteGroup;
+import dev.freezeframe.coordinator.http.Router;
+import dev.freezeframe.protocol.Toolchain;
+import dev.freezeframe.protocol.ToolchainQuery;
+import dev.freezeframe.protocol.ToolchainSurvey;
+import dev.freezeframe.protocol.User;
+import dev.freezeframe.protocol.WorkerDescriptor;
+import dev.freezeframe.protocol.WorkerState;
+import dev.freezeframe.transport.NodeAddress;
+import dev.freezeframe.transport.rpc.RpcClient;
+import dev.freezeframe.transport.rpc.RpcException;
+import dev.freezeframe.transport.rpc.ToolchainMethods;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.TimeUnit;
+
+/** Asks the workers that could run a Ninja build for the versions of its programs. */
+public record ToolchainRoute(CoordinatorService service, RpcClient rpcClient)
+    implements RouteGroup {
+  private static final int MAX_QUERY_BYTES = 8 << 20;
+  private static final Duration CALL_TIMEOUT = Duration.ofSeconds(20);
+
+  /** From the first reply. A worker that misses it is checked when it gets a task. */
+  private static final Duration STRAGGLER_TIMEOUT = Duration.ofSeconds(1);
+
+  @Override
+  public void registerRoutes(Router router) {
+    router.post("/v1/toolchains", User.Role.ENGINEER, this::sendSurvey);
+  }
+
+  private void sendSurvey(ApiExchange exchange) throws IOException, InterruptedException {
+    ToolchainQuery query;
+    try {
+      query = ToolchainQuery.parseFrom(exchange.readBody(MAX_QUERY_BYTES));
+    } catch (InvalidProtocolBufferException e) {
+      throw ApiException.createInvalidRequest(
+          "the body is not a ToolchainQuery: " + e.getMessage());
+    }
+    List<WorkerDescriptor> workers = selectWorkers(Futures.await(service.getCluster()), query);
+    Map<WorkerDescriptor, Toolchain> replies = callWorkers(workers, query);
+    Map<Toolchain, ToolchainSurvey.Group.Builder> groups = new LinkedHashMap<>();
+    for (WorkerDescriptor worker : workers) {
+      Toolchain toolchain = replies.get(worker);
+      if (toolchain != null) {
+        ToolchainSurvey.Group.Builder group =
+            groups.computeIfAbsent(
+                toolchain, _ -> ToolchainSurvey.Group.newBuilder().setToolchain(toolchain));
+        group
+            .addWorkers(worker.getIncarnation())
+            .setSlotCount(group.getSlotCount() + worker.getSlots());
+      }
+    }
+    ToolchainSurvey.Builder survey = ToolchainSurvey.newBuilder();
+    groups.values().forEach(survey::addGroups);
+    exchange.sendBytes(MediaTypes.PROTOBUF, survey.build().toByteArray());
+  }
+
+  /** Sorted, so that successive builds make the same choice between equally large groups. */
+  private static List<WorkerDescriptor> selectWorkers(ClusterView cluster, ToolchainQuery query) {
+    return cluster.workers().values().stream()
+        .filter(worker -> !worker.getFenced())
+        .map(WorkerState::getRegistration)
+        .filter(
+            worker ->
+                worker.getSlots() > 0
+                    && !worker.getLacksOverlays()
+                    && !cluster.drainedMachines().contains(worker.getAddress().getMachine())
+                    && worker
+                        .getLabelsMap()
+                        .entrySet()
+                        .containsAll(query.getLabelsMap().entrySet()))
+        .sorted(Comparator.comparing(worker -> worker.getAddress().getWorker()))
+        .toList();
+  }
+
+  private Map<WorkerDescriptor, Toolchain> callWorkers(
+      List<WorkerDescriptor> workers, ToolchainQuery query) throws InterruptedException {
+    Map<WorkerDescriptor, Toolchain> replies = new ConcurrentHashMap<>();
+    CountDownLatch pendingCalls = new CountDownLatch(workers.size());
+    CountDownLatch firstReply = new CountDownLatch(Math.min(1, workers.size()));
+    for (WorkerDescriptor worker : workers) {
+      Thread.startVirtualThread(
+          () -> {
+            try {
+              replies.put(
+                  worker,
+                  rpcClient.call(
+                      NodeAddress.of(worker.getAddress()),
+                      ToolchainMethods.DESCRIBE_TOOLCHAIN,
+                      query,
+                      CALL_TIMEOUT));
+            } catch (RpcException _) {
+              // The worker is checked when it gets a task.
+            }
+            pendingCalls.countDown();
+            if (!replies.isEmpty() || pendingCalls.getCount() == 0) {
+              firstReply.countDown();
+            }
+          });
+    }
+    firstReply.await();
+    var _ = pendingCalls.await(STRAGGLER_TIMEOUT.toNanos(), TimeUnit.NANOSECONDS);
+    return replies;
+  }
+}

@@ -1,0 +1,113 @@
+package dev.freezeframe.integration;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.freezeframe.fixture.TestCluster;
+import dev.freezeframe.fixture.TestRun;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.HashSet;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledIf;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Builds on workers that find different versions of one program in their search paths. */
+@EnabledIf("dev.freezeframe.integration.NinjaProject#areNamespacesPermitted")
+class ToolchainIT {
+  private static final int TASK_COUNT = 8;
+
+  @TempDir Path toolDirectory;
+
+  private final TestCluster cluster =
+      new TestCluster("--coordinators", 1, "--workers", 3, "--slots", 1);
+  private NinjaProject project;
+
+  @BeforeEach
+  void startCluster() throws IOException {
+    selectVersion("old");
+    project = new NinjaProject(cluster.start());
+    project.writeManifest(
+        IntStream.range(0, TASK_COUNT)
+                .mapToObj("build out%1$d: sh\n  c = : && translate > out%1$d\n"::formatted)
+                .collect(Collectors.joining())
+            + "build other: sh\n  c = touch other\n");
+  }
+
+  @AfterEach
+  void stopCluster() {
+    cluster.close();
+  }
+
+  @Test
+  void usesTheVersionOfTheClientIfAWorkerHasItAndOtherwiseTheMostCommonOne() throws IOException {
+    restartWorker("worker-1", "new");
+
+    assertThat(project.runNinja().expectSuccess().stderr())
+        .contains("differs on worker-2, worker-3, so tasks that use translate do not run there");
+    assertThat(readOutputs()).containsExactly("new\n");
+
+    selectVersion("unknown");
+    var result = project.runNinja("--rebuild").expectSuccess();
+
+    assertThat(result.stderr()).contains("The toolchain of this machine differs", "translate");
+    assertThat(readOutputs()).containsExactly("old\n");
+    assertThat(listAttemptNumbers(new TestRun(cluster, result.parseJson().path("run").asText())))
+        .containsExactly(1);
+  }
+
+  @Test
+  void workerThatChangesAfterTheSubmissionRefusesItsTaskWithoutFailingIt() throws IOException {
+    TestRun run = project.submitPaused();
+    restartWorker("worker-1", "new");
+
+    project.resumeAndAttach(run);
+
+    assertThat(readOutputs()).containsExactly("old\n");
+    assertThat(listAttemptNumbers(run)).containsExactlyInAnyOrder(1, 2);
+  }
+
+  @Test
+  void buildGoesOnWithANoticeIfTheProgramChangesOnEveryWorker() throws IOException {
+    TestRun run = project.submitPaused();
+    Files.writeString(toolDirectory.resolve("old/translate"), "#!/bin/sh\necho repaired\n");
+    run.resumeThroughApi();
+
+    assertThat(project.runNinja("--attach", run.id()).expectSuccess().stderr())
+        .contains("toolchain is not the one with which the run was submitted: translate");
+    assertThat(readOutputs()).containsExactly("repaired\n");
+  }
+
+  /** Applies to the client, and to the nodes that start later. */
+  private void selectVersion(String version) throws IOException {
+    Path directory = Files.createDirectories(toolDirectory.resolve(version));
+    Path program = Files.writeString(directory.resolve("translate"), "#!/bin/sh\necho " + version);
+    assertThat(program.toFile().setExecutable(true)).isTrue();
+    cluster.withEnvironment("PATH", directory + ":" + System.getenv("PATH"));
+  }
+
+  private void restartWorker(String worker, String version) throws IOException {
+    cluster.terminateNode(worker);
+    selectVersion(version);
+    cluster.start();
+  }
+
+  private Set<String> readOutputs() throws IOException {
+    Set<String> outputs = new HashSet<>();
+    for (int index = 0; index < TASK_COUNT; index++) {
+      outputs.add(Files.readString(project.resolveOutput("out" + index)));
+    }
+    return outputs;
+  }
+
+  private static Set<Integer> listAttemptNumbers(TestRun run) {
+    return run.listTasks().values().stream()
+        .map(task -> task.path("attempt").asInt())
+        .collect(Collectors.toSet());
+  }
+}
