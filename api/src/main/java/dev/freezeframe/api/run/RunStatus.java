@@ -18,6 +18,8 @@ import org.jspecify.annotations.Nullable;
  * @param freezeTiming present if the current leader completed the freeze of the current epoch
  * @param commandEpoch in the reply to a command, the epoch that the command was given
  * @param restart in the reply to a restart
+ * @param repeated in the reply to a submission, whether its idempotency key had already created the
+ *     run
  */
 public record RunStatus(
     String run,
@@ -42,7 +44,8 @@ public record RunStatus(
     HistoryEntry lastEvent,
     @Nullable FreezeTimingInfo freezeTiming,
     @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Long commandEpoch,
-    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable RestartResult restart) {
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable RestartResult restart,
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Boolean repeated) {
 
   /** A live attempt that has not acknowledged the current epoch. */
   public record MissingTask(String task, int attempt, String worker, String reason) {}

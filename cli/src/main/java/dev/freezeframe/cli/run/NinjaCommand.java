@@ -16,7 +16,6 @@ import dev.freezeframe.client.FreezeframeClient;
 import dev.freezeframe.client.ninja.BuildOptions;
 import dev.freezeframe.client.ninja.NinjaBuild;
 import dev.freezeframe.client.text.StatusText;
-import dev.freezeframe.client.text.Units;
 import dev.freezeframe.workflow.ninja.NinjaPaths;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -154,11 +153,7 @@ public final class NinjaCommand extends CliCommand {
                     status.run()));
         return ExitCode.SUCCESS;
       }
-      output.printProgress(
-          "Started run "
-              + status.run()
-              + " with "
-              + Units.formatCount(status.countAllTasks(), "task"));
+      output.printProgress(StatusText.formatSubmission(status));
       return finishBuild(build, cluster.getClient(), status.run(), output);
     }
   }

@@ -18,7 +18,6 @@ import dev.freezeframe.client.storage.DownloadResult;
 import dev.freezeframe.client.submission.WorkflowSubmitter;
 import dev.freezeframe.client.text.CommandText;
 import dev.freezeframe.client.text.StatusText;
-import dev.freezeframe.client.text.Units;
 import dev.freezeframe.workflow.Workflow;
 import dev.freezeframe.workflow.WorkflowReader;
 import java.io.IOException;
@@ -60,12 +59,11 @@ public final class RunCommand extends CliCommand {
     Output output = context.output();
     try (ClusterAccess cluster = ClusterAccess.connectOrStart(context)) {
       FreezeframeClient client = cluster.getClient();
-      String run =
+      RunStatus submitted =
           WorkflowSubmitter.submitWorkflow(
-                  client, workflow, submission.toSubmitOptions(), output::printProgress)
-              .run();
-      output.printProgress(
-          "Started run " + run + " with " + Units.formatCount(workflow.getTaskCount(), "task"));
+              client, workflow, submission.toSubmitOptions(), output::printProgress);
+      String run = submitted.run();
+      output.printProgress(StatusText.formatSubmission(submitted));
       RunStatus status = ProgressPrinter.followRun(client, run, output, _ -> {});
       // Even a download of nothing withdraws the outputs of an earlier run.
       boolean mayHaveOldOutputs = workflow.hasOutputs() && Files.exists(outputDirectory);

@@ -42,6 +42,9 @@ public final class SubmitCommand extends CliCommand {
       RunStatus status =
           WorkflowSubmitter.submitWorkflow(
               client, workflow, submission.toSubmitOptions(), context.output()::printProgress);
+      if (Boolean.TRUE.equals(status.repeated())) {
+        context.output().printProgress(StatusText.formatSubmission(status));
+      }
       context.output().printResult(status, () -> StatusText.formatStatus(status));
       return ExitCode.SUCCESS;
     }

@@ -66,6 +66,16 @@ public final class StatusText {
         + " elapsed";
   }
 
+  /** Describes the reply to a submission. */
+  public static String formatSubmission(RunStatus status) {
+    return Boolean.TRUE.equals(status.repeated())
+        ? "Run " + status.run() + " had already been submitted with this idempotency key"
+        : "Started run "
+            + status.run()
+            + " with "
+            + Units.formatCount(status.countAllTasks(), "task");
+  }
+
   public static String formatTaskCounts(RunStatus status) {
     StringJoiner counts = new StringJoiner(", ");
     for (TaskStatus state : TaskStatus.values()) {

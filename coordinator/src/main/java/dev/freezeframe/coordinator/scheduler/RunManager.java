@@ -48,6 +48,7 @@ public final class RunManager {
     TaskGraph.Builder plan = cluster.removeStagedPlan(created.getSubmissionId());
     Optional<RunHeader> earlier = findEarlierSubmission(cluster, created);
     if (earlier.isPresent()) {
+      checkSameSubmission(earlier.get(), created);
       return earlier.get().getNumber();
     }
     if (plan.getTaskCount() != created.getTaskCount()) {
@@ -92,6 +93,20 @@ public final class RunManager {
             .findFirst();
   }
 
+  private static void checkSameSubmission(RunHeader earlier, RunCreated created) {
+    if (earlier.hasSubmission()
+        && created.hasSubmission()
+        && !earlier
+            .getSubmission()
+            .getFingerprint()
+            .equals(created.getSubmission().getFingerprint())) {
+      throw new RefusalException(
+          RefusalException.Code.INVALID_STATE,
+          "idempotency key \"%s\" belongs to run %s, which has a different workflow, sources or options; use a new key"
+              .formatted(created.getIdempotencyKey(), earlier.getId()));
+    }
+  }
+
   private void checkCapacity(RunCreated created) {
     long taskCount =
         cluster.getActiveRuns().stream()
@@ -120,6 +135,9 @@ public final class RunManager {
                 created.getOrdersConflictingWrites() && created.getSettings().hasWorkspace())
             .setSubmitTimeMs(timeMs)
             .setTransitionTimeMs(timeMs);
+    if (created.hasSubmission()) {
+      header.setSubmission(created.getSubmission());
+    }
     if (created.hasSources()) {
       header.addSourceBundles(created.getSources());
     }

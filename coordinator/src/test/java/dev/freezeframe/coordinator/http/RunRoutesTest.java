@@ -29,6 +29,7 @@ import dev.freezeframe.protocol.Release;
 import dev.freezeframe.protocol.Requirements;
 import dev.freezeframe.protocol.WorkflowPlan;
 import java.time.Duration;
+import java.util.List;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 
@@ -142,5 +143,23 @@ class RunRoutesTest {
     assertThat(client.undoDrain(ScriptedWorker.MACHINE).state())
         .isEqualTo(DrainStatus.State.ACTIVE);
     assertRefused("no node is on machine", () -> client.startDrain("machine-2"));
+  }
+
+  @Test
+  void idempotencyKeyReturnsTheFirstRunOnlyForTheSameSubmission() {
+    FreezeframeClient user = cluster.connect(ApiCluster.ADMIN_TOKEN);
+    var plan = ApiCluster.createPlan(ApiCluster.createTask("a"));
+    var options = new SubmitOptions(true, OnFailure.STOP, "same-key");
+    RunStatus first = user.submitPlan(plan, null, options);
+    RunStatus second = user.submitPlan(plan, null, options);
+
+    assertThat(second.run()).isEqualTo(first.run());
+    assertThat(List.of(first, second)).extracting(RunStatus::repeated).containsExactly(false, true);
+    ClientFailures.assertRefused(
+        "different workflow",
+        () -> user.submitPlan(ApiCluster.createPlan(ApiCluster.createTask("b")), null, options));
+    ClientFailures.assertRefused(
+        "different workflow",
+        () -> user.submitPlan(plan, null, new SubmitOptions(false, OnFailure.STOP, "same-key")));
   }
 }

@@ -46,18 +46,23 @@ public final class StatusBuilder {
   }
 
   public static RunStatus buildStatus(RunReport report) {
-    return new StatusBuilder(report).build(null, null);
+    return new StatusBuilder(report).build(null, null, null);
+  }
+
+  public static RunStatus buildSubmissionReply(RunReport report, boolean repeated) {
+    return new StatusBuilder(report).build(null, null, repeated);
   }
 
   public static RunStatus buildCommandReply(CommandResult result) {
-    return new StatusBuilder(result.report()).build(result.commandEpoch(), null);
+    return new StatusBuilder(result.report()).build(result.commandEpoch(), null, null);
   }
 
   public static RunStatus buildRestartReply(CommandResult result, RestartResult restart) {
-    return new StatusBuilder(result.report()).build(result.commandEpoch(), restart);
+    return new StatusBuilder(result.report()).build(result.commandEpoch(), restart, null);
   }
 
-  private RunStatus build(@Nullable Long commandEpoch, @Nullable RestartResult restart) {
+  private RunStatus build(
+      @Nullable Long commandEpoch, @Nullable RestartResult restart, @Nullable Boolean repeated) {
     RunSummary summary =
         RunDocuments.summarizeRun(
             header, RunDocuments.PlanSummary.of(run), System.currentTimeMillis());
@@ -86,7 +91,8 @@ public final class StatusBuilder {
         RunDocuments.describeEvent(run, run.history().getLast()),
         report.freezeTiming().map(this::describeTiming).orElse(null),
         commandEpoch,
-        restart);
+        restart,
+        repeated);
   }
 
   private <T> List<T> listNotableTasks(

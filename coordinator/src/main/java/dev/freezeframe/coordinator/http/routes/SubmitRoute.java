@@ -1,8 +1,9 @@
 package dev.freezeframe.coordinator.http.routes;
 
 import dev.freezeframe.api.run.OnFailure;
-import dev.freezeframe.coordinator.blocking.Futures;
+import dev.freezeframe.coordinator.blocking.RunReports;
 import dev.freezeframe.coordinator.control.CoordinatorService;
+import dev.freezeframe.coordinator.control.RunReport;
 import dev.freezeframe.coordinator.http.ApiExchange;
 import dev.freezeframe.coordinator.http.RequestValues;
 import dev.freezeframe.coordinator.http.RouteGroup;
@@ -11,10 +12,12 @@ import dev.freezeframe.coordinator.http.SourceUploads;
 import dev.freezeframe.coordinator.http.documents.FailurePolicies;
 import dev.freezeframe.coordinator.http.documents.StatusBuilder;
 import dev.freezeframe.protocol.RunCreated;
+import dev.freezeframe.protocol.SubmissionIdentity;
 import dev.freezeframe.protocol.User;
 import dev.freezeframe.workflow.WorkflowPlanner;
 import java.io.IOException;
 import java.util.Optional;
+import java.util.concurrent.ThreadLocalRandom;
 
 /** Creates a run from a serialized workflow plan, which is verified and prioritized here. */
 final class SubmitRoute implements RouteGroup {
@@ -38,9 +41,23 @@ final class SubmitRoute implements RouteGroup {
 
   private void submitPlan(ApiExchange exchange) throws IOException, InterruptedException {
     RunCreated options = readOptions(exchange);
+    long requestId = ThreadLocalRandom.current().nextLong();
     String run =
-        plans.receivePlan(exchange, plan -> service.submit(WorkflowPlanner.plan(plan), options));
-    exchange.sendJson(StatusBuilder.buildStatus(Futures.await(service.getReport(run))));
+        plans.receivePlan(
+            exchange,
+            plan ->
+                service.submit(
+                    WorkflowPlanner.plan(plan),
+                    options.toBuilder()
+                        .setSubmission(
+                            SubmissionIdentity.newBuilder()
+                                .setRequestId(requestId)
+                                .setFingerprint(
+                                    SubmissionFingerprints.computeFingerprint(plan, options)))
+                        .build()));
+    RunReport report = RunReports.readReport(service, run);
+    boolean repeated = report.run().header().getSubmission().getRequestId() != requestId;
+    exchange.sendJson(StatusBuilder.buildSubmissionReply(report, repeated));
   }
 
   private RunCreated readOptions(ApiExchange exchange) throws IOException, InterruptedException {

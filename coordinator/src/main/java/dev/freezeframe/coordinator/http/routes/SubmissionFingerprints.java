@@ -1,0 +1,44 @@
+package dev.freezeframe.coordinator.http.routes;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.CodedOutputStream;
+import com.google.protobuf.MessageLite;
+import dev.freezeframe.protocol.RunCreated;
+import dev.freezeframe.protocol.WorkflowPlan;
+import dev.freezeframe.protocol.files.Digests;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.security.MessageDigest;
+
+/** Tells a repeated submission from a different one with the same idempotency key. */
+final class SubmissionFingerprints {
+  private SubmissionFingerprints() {}
+
+  /** The plan names its sources by digest, so the ID of their upload is left out. */
+  static ByteString computeFingerprint(WorkflowPlan plan, RunCreated options) {
+    MessageDigest hash = Digests.createHash();
+    hash.update(
+        hashMessage(
+            RunCreated.newBuilder()
+                .setSettings(plan.getSettings())
+                .setPaused(options.getPaused())
+                .setFailurePolicy(options.getFailurePolicy())
+                .build()));
+    plan.getTasksList().parallelStream()
+        .map(SubmissionFingerprints::hashMessage)
+        .forEachOrdered(hash::update);
+    return ByteString.copyFrom(hash.digest());
+  }
+
+  private static byte[] hashMessage(MessageLite message) {
+    byte[] bytes = new byte[message.getSerializedSize()];
+    CodedOutputStream output = CodedOutputStream.newInstance(bytes);
+    output.useDeterministicSerialization();
+    try {
+      message.writeTo(output);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    return Digests.createHash().digest(bytes);
+  }
+}
