@@ -62,7 +62,9 @@ class FrozenTimeIT {
 
     assertAllComplete(run);
     JsonNode reruns = run.getStatus().path("extra_retries");
-    assertThat(formatRows(reruns, "count")).containsOnly("1");
+    assertThat(formatRows(reruns, "count", "reason"))
+        .isNotEmpty()
+        .allMatch(row -> row.matches("1 stopped for \\d+\\.\\d+ s, and .+"));
   }
 
   @Test

@@ -51,7 +51,7 @@ class RetryAndTimeoutIT {
   }
 
   @Test
-  void failureAfterAFreezeGetsExactlyOneExtraRetry() {
+  void failureAfterAFreezeThatDisturbedNothingIsNotRetried() {
     workflow.addTask("test", probe.createCommand("wait_for_gate exit; exit 124"));
     TestRun run = workflow.submit();
     probe.waitForStart("test");
@@ -60,9 +60,8 @@ class RetryAndTimeoutIT {
     run.resume();
     probe.openGate("exit");
 
-    assertThat(formatRows(run.waitUntilFailed().path("extra_retries"), "task", "count"))
-        .containsExactly("test 1");
-    assertThat(probe.listStartedAttempts("test")).containsExactly(1, 2);
+    assertThat(run.waitUntilFailed().path("extra_retries")).isEmpty();
+    assertThat(probe.listStartedAttempts("test")).containsExactly(1);
   }
 
   @Test

@@ -7,6 +7,7 @@ import dev.freezeframe.faults.history.Attempt;
 import dev.freezeframe.faults.history.Event.CommandKind;
 import dev.freezeframe.faults.history.Event.CommandReply;
 import dev.freezeframe.faults.history.Event.Completion;
+import dev.freezeframe.faults.history.Event.DisturbanceReport;
 import dev.freezeframe.faults.history.Event.EpochCommand;
 import dev.freezeframe.faults.history.Event.Outcome;
 import dev.freezeframe.faults.history.Event.StatusReply;
@@ -33,10 +34,13 @@ final class ProgressCheck extends RunCheck {
       long rerunCount = causes.countUnexplainedReruns(task.name());
       expectThat(
           rerunCount == 0,
-          "no restart or outage explains %d reruns of %s",
+          "no restart, outage or long stop explains %d reruns of %s",
           rerunCount,
           task.name());
+      List<DisturbanceReport> falseReports = causes.listFalseDisturbances(task.name());
+      expectThat(falseReports.isEmpty(), "no long stop explains %s", falseReports);
     }
+    report.addCount("disturbances reported", run.listEvents(DisturbanceReport.class).size());
   }
 
   private void checkRejection(CommandReply reply) {

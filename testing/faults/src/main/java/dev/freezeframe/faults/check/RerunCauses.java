@@ -5,6 +5,7 @@ import static java.util.stream.Collectors.toSet;
 import dev.freezeframe.faults.history.Attempt;
 import dev.freezeframe.faults.history.Event.CommandReply;
 import dev.freezeframe.faults.history.Event.Completion;
+import dev.freezeframe.faults.history.Event.DisturbanceReport;
 import dev.freezeframe.faults.history.Event.EpochCommand;
 import dev.freezeframe.faults.history.Event.Outage;
 import dev.freezeframe.faults.history.Execution;
@@ -14,13 +15,12 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.Set;
 import java.util.stream.IntStream;
 
 /**
- * Bounds how often a task may run: once, plus once for each restart and each lost attempt of itself
- * or of a task with a path to it.
+ * Bounds how often a task may run: once, plus once for each restart and each lost or disturbed
+ * attempt of itself or of a task with a path to it.
  */
 final class RerunCauses {
   private final RunRecords run;
@@ -30,6 +30,7 @@ final class RerunCauses {
   private final Set<EpochCommand> restarts;
   private final Set<Attempt> supersededByRestart;
   private final Map<Attempt, Long> savedMsByAttempt;
+  private final DisturbedAttempts disturbances;
 
   RerunCauses(RunRecords run, List<Outage> allOutages) {
     this.run = run;
@@ -47,6 +48,7 @@ final class RerunCauses {
             .flatMap(reply -> reply.superseded().stream())
             .collect(toSet());
     savedMsByAttempt = run.computeSavedTimes();
+    disturbances = new DisturbedAttempts(run, outages);
     for (TaskSpec task : run.getSubmission().tasks()) {
       getPredecessors(task.name()).addAll(task.producers());
       task.receivers().forEach(receiver -> getPredecessors(receiver).add(task.name()));
@@ -91,21 +93,11 @@ final class RerunCauses {
     return findUpstreamTasks(saved.task()).stream()
         .filter(task -> !task.equals(saved.task()))
         .flatMap(task -> listPossiblyLostAttempts(task).stream())
-        .anyMatch(lost -> findReplacementMs(lost) + 2 * run.getClockToleranceMs() > endMs);
-  }
-
-  /** Returns when the first later attempt of the same task started. */
-  private long findReplacementMs(Attempt attempt) {
-    return IntStream.rangeClosed(attempt.number() + 1, countReruns(attempt.task()) + 1)
-        .mapToObj(number -> run.findExecution(new Attempt(attempt.task(), number)))
-        .flatMap(Optional::stream)
-        .mapToLong(execution -> execution.getLifetime().startMs())
-        .min()
-        .orElse(RunRecords.END_OF_TIME_MS);
+        .anyMatch(lost -> run.findReplacementMs(lost) + 2 * run.getClockToleranceMs() > endMs);
   }
 
   long countUnexplainedReruns(String task) {
-    int rerunCount = countReruns(task);
+    int rerunCount = run.countReruns(task);
     return rerunCount == 0
         ? 0
         : Math.max(
@@ -118,20 +110,30 @@ final class RerunCauses {
                     .sum());
   }
 
-  private int countReruns(String task) {
-    return run.findFinalAttempt(task).map(attempt -> attempt.number() - 1).orElse(0);
-  }
-
   private long countOwnCauses(String task) {
     return restarts.stream().filter(restart -> restart.task().equals(task)).count()
         + countPresumedReads(task)
         + listPossiblyLostAttempts(task).size();
   }
 
+  List<DisturbanceReport> listFalseDisturbances(String task) {
+    return disturbances.listFalseReports(task, listUnsavedAttempts(task));
+  }
+
+  /** The result of a disturbed attempt is lost too. */
   private List<Attempt> listPossiblyLostAttempts(String task) {
-    return IntStream.rangeClosed(1, countReruns(task))
+    List<Attempt> unsaved = listUnsavedAttempts(task);
+    List<Attempt> disturbed = disturbances.selectDisturbed(task, unsaved);
+    return unsaved.stream()
+        .filter(attempt -> disturbed.contains(attempt) || mayHaveBeenLost(attempt))
+        .toList();
+  }
+
+  private List<Attempt> listUnsavedAttempts(String task) {
+    return IntStream.rangeClosed(1, run.countReruns(task))
         .mapToObj(number -> new Attempt(task, number))
-        .filter(this::mayHaveBeenLost)
+        .filter(
+            attempt -> !savedMsByAttempt.containsKey(attempt) && !isSupersededByRestart(attempt))
         .toList();
   }
 
@@ -150,9 +152,6 @@ final class RerunCauses {
   }
 
   private boolean mayHaveBeenLost(Attempt attempt) {
-    if (savedMsByAttempt.containsKey(attempt) || isSupersededByRestart(attempt)) {
-      return false;
-    }
     // An attempt that was lost before it started leaves no record of its machine.
     return run.findExecution(attempt).map(this::isAffectedByOutage).orElse(!outages.isEmpty());
   }
@@ -161,7 +160,7 @@ final class RerunCauses {
     Interval assigned =
         new Interval(
             execution.getLifetime().startMs() - run.getClockToleranceMs(),
-            findReplacementMs(execution.getAttempt()) + run.getClockToleranceMs());
+            run.findReplacementMs(execution.getAttempt()) + run.getClockToleranceMs());
     return outages.stream()
         .anyMatch(
             outage ->

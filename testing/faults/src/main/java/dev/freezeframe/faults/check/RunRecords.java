@@ -24,6 +24,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Function;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** The part of a history that belongs to one run, indexed for the checks. */
@@ -138,6 +139,20 @@ final class RunRecords {
   /** Returns the attempt whose output was downloaded after the run had succeeded. */
   Optional<Attempt> findFinalAttempt(String task) {
     return Optional.ofNullable(finalAttempts.get(task));
+  }
+
+  int countReruns(String task) {
+    return findFinalAttempt(task).map(attempt -> attempt.number() - 1).orElse(0);
+  }
+
+  /** Returns when the first later attempt of the same task started. */
+  long findReplacementMs(Attempt attempt) {
+    return IntStream.rangeClosed(attempt.number() + 1, countReruns(attempt.task()) + 1)
+        .mapToObj(number -> findExecution(new Attempt(attempt.task(), number)))
+        .flatMap(Optional::stream)
+        .mapToLong(execution -> execution.getLifetime().startMs())
+        .min()
+        .orElse(END_OF_TIME_MS);
   }
 
   Optional<Execution> findFinalExecution(String task) {

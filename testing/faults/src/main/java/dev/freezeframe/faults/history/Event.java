@@ -49,6 +49,9 @@ public sealed interface Event {
       int succeededCount)
       implements OfRun {}
 
+  /** A status said that stops had disturbed {@code count} attempts of a task, and how the last. */
+  record DisturbanceReport(String run, String task, int count, String reason) implements OfRun {}
+
   /** The commands that begin an epoch. */
   enum CommandKind {
     PAUSE,

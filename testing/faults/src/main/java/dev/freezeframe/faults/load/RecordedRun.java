@@ -29,6 +29,7 @@ import dev.freezeframe.faults.history.Event.CommandKind;
 import dev.freezeframe.faults.history.Event.CommandReply;
 import dev.freezeframe.faults.history.Event.Completion;
 import dev.freezeframe.faults.history.Event.DeletionReply;
+import dev.freezeframe.faults.history.Event.DisturbanceReport;
 import dev.freezeframe.faults.history.Event.EpochCommand;
 import dev.freezeframe.faults.history.Event.Outcome;
 import dev.freezeframe.faults.history.Event.StatusReply;
@@ -44,6 +45,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.Callable;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Predicate;
 
 /** Sends commands to one run and records them with their replies. Thread-safe. */
@@ -56,6 +58,7 @@ public final class RecordedRun {
   private final List<TaskSpec> tasks;
   private final FileLayout layout;
   private final Duration tick;
+  private final Set<DisturbanceReport> recordedDisturbances = ConcurrentHashMap.newKeySet();
 
   RecordedRun(Driver driver, String id, List<TaskSpec> tasks, FileLayout layout, Duration tick) {
     this.driver = driver;
@@ -345,6 +348,13 @@ public final class RecordedRun {
                 status.state(),
                 missing,
                 status.countTasks(TaskStatus.SUCCEEDED)));
+    status.extraRetries().stream()
+        .map(
+            retries ->
+                new DisturbanceReport(
+                    id, retries.task(), retries.count(), String.valueOf(retries.reason())))
+        .filter(recordedDisturbances::add)
+        .forEach(driver.getLog()::appendEvent);
     return status;
   }
 }

@@ -1,0 +1,71 @@
+package dev.freezeframe.faults.check;
+
+import static dev.freezeframe.faults.check.Promise.PROGRESS;
+
+import dev.freezeframe.faults.history.Event.DisturbanceReport;
+import java.io.IOException;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The task {@code other} is silent for 2.3 s around the freeze, and then runs again. */
+class DisturbedAttemptsTest extends SampleHistoryFixture {
+  private static final String TRUE_REASON =
+      "stopped for 2.200 s, and task (PID 7) may read a clock";
+
+  @BeforeEach
+  void rerunTask() {
+    history.rerunUnrelatedTask();
+    history.appendLine("other.1.41", "HEARTBEAT -.0.0 3 40 2500 4700");
+  }
+
+  @Test
+  void acceptsRerunAfterTheLongStopThatTheStatusNames() throws IOException {
+    putReport(1, TRUE_REASON);
+    expectNoViolation();
+  }
+
+  @Test
+  void detectsRerunThatNoStatusExplains() throws IOException {
+    expectViolation(PROGRESS, "1 reruns of other");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "stopped for 1.900 s, and task (PID 7) may read a clock",
+        "stopped for 2.500 s, and task (PID 7) may read a clock",
+        "stopped 2 times for 2.200 s in total, and task (PID 7) may have set an alarm",
+        "failed after it was " + TRUE_REASON
+      })
+  void detectsReasonThatNamesNoRealLongStop(String reason) throws IOException {
+    putReport(1, reason);
+    expectViolation(PROGRESS, "no long stop explains");
+  }
+
+  @Test
+  void detectsMoreReportsThanStoppedAttempts() throws IOException {
+    putReport(2, TRUE_REASON);
+    expectViolation(PROGRESS, "no long stop explains");
+  }
+
+  @Test
+  void detectsRerunAfterShortStop() throws IOException {
+    history.replaceText("other.1.41", "1 2 100 200", "1 2 100 900");
+    putReport(1, TRUE_REASON);
+    expectViolation(PROGRESS, "1 reruns of other");
+  }
+
+  @Test
+  void detectsRerunAfterSilenceWithoutPauseOrOutage() throws IOException {
+    history.events.remove("frozen");
+    putReport(1, TRUE_REASON);
+    expectViolation(PROGRESS, "1 reruns of other");
+  }
+
+  private void putReport(int count, String reason) {
+    history.events.put(
+        "disturbance", new DisturbanceReport(SampleHistory.RUN, "other", count, reason));
+  }
+}

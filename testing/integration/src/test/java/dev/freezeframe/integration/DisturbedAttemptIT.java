@@ -1,0 +1,161 @@
+package dev.freezeframe.integration;
+
+import static dev.freezeframe.fixture.JsonRows.formatRows;
+import static dev.freezeframe.fixture.Polling.waitForValue;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import dev.freezeframe.fixture.TaskProbe;
+import dev.freezeframe.fixture.TestCluster;
+import dev.freezeframe.fixture.TestRun;
+import dev.freezeframe.fixture.TestWorkflow;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
+
+/** What happens to an attempt that a stop has disturbed, and to the attempts after it. */
+class DisturbedAttemptIT {
+  @RegisterExtension
+  static final TestCluster cluster = new TestCluster("--workers", 2, "--slots", 4);
+
+  private final TaskProbe probe = cluster.createProbe();
+  private final TestWorkflow workflow = cluster.createWorkflow();
+
+  @Test
+  void fourthAttemptIsLeftRunningSoThatRepeatedPausesCannotLivelock() {
+    addSensitiveTask("echo truncated >result; exit");
+    TestRun run = workflow.submit();
+    for (int attempt = 1; attempt <= 3; attempt++) {
+      pauseAndResume(run, attempt);
+    }
+    probe.waitForLines("ready", 4);
+
+    run.pauseThroughApi(Duration.ZERO);
+
+    waitForValue(
+        "the pause is deferred",
+        () -> formatRows(run.getStatus().path("missing_tasks"), "task", "reason"),
+        List.of("test pause_deferred")::equals);
+    probe.waitForHeartbeats("test");
+    probe.openGate("end");
+    run.waitUntilFrozen();
+    run.resume();
+    assertCompleteAfterReruns(run, 3);
+  }
+
+  @Test
+  void disturbedFailureUsesNoRetryAndRepeatsNoBreakpoint() {
+    workflow.addTask("first", probe.createCommand("wait_for_gate start"));
+    addSensitiveTask("exit 1").needs("first");
+    TestRun run = workflow.submit();
+    run.runJson("break", "test", "--at", "before");
+    run.runJson("break", "test", "--at", "failure");
+    probe.openGate("start");
+    run.waitUntilFrozen();
+    run.resume();
+
+    pauseAndResume(run, 1);
+
+    probe.waitForLines("ready", 2);
+    probe.openGate("end");
+    assertCompleteAfterReruns(run, 1);
+  }
+
+  @Test
+  void disturbedAttemptThatExceedsItsTimeoutIsRerun() {
+    addSensitiveTask("sleep 600").timeout("10s");
+    TestRun run = workflow.submit();
+
+    pauseAndResume(run, 1);
+
+    probe.waitForLines("ready", 2);
+    probe.openGate("end");
+    assertCompleteAfterReruns(run, 1);
+  }
+
+  @Test
+  void failureOfTheRerunFailsTheRun() {
+    addSensitiveTask("exit 1");
+    TestRun run = workflow.submit();
+    pauseAndResume(run, 1);
+    probe.waitForLines("ready", 2);
+
+    probe.openGate("fail");
+    probe.openGate("end");
+
+    assertThat(formatRows(run.waitUntilFailed().path("failures"), "attempt", "exit_code"))
+        .containsExactly("2 7");
+  }
+
+  @Test
+  void messagesOfADisturbedAttemptReachNoResult() {
+    String send =
+        "python3 -c \"import freezeframe; freezeframe.connect().send('receiver', b'$FREEZEFRAME_ATTEMPT')\"";
+    workflow
+        .addTask("test", probe.createCommand(send + "; " + createSensitiveScript("exit")))
+        .sendsTo("receiver");
+    probe
+        .addPythonTask(
+            workflow,
+            "receiver",
+            """
+            with open("received", "wb") as file:
+                for message in iter(freezeframe.connect().receive, None):
+                    file.write(message.payload)
+                    append_line("consumed", "")
+            """)
+        .outputs("received");
+    TestRun run = workflow.submit();
+    probe.waitForLines("consumed", 1);
+
+    pauseAndResume(run, 1);
+    probe.openGate("end");
+
+    run.waitUntilSucceeded();
+    assertThat(run.readArtifact("received")).isEqualTo("2");
+  }
+
+  @Test
+  void stopForALapsedLeaseDisturbsLikeAPause() {
+    addSensitiveTask("echo truncated >result; exit");
+    TestRun run = workflow.submit();
+    probe.waitForLines("ready", 1);
+
+    cluster.listCoordinators().forEach(node -> cluster.killNode(node.id()));
+    // The CLI gives up after 15 s, which exceeds the lease.
+    run.runCommand("status").expectExitCode(5);
+    cluster.start();
+
+    probe.waitForLines("ready", 2);
+    probe.openGate("end");
+    assertCompleteAfterReruns(run, 1);
+  }
+
+  private TestWorkflow.TaskBuilder addSensitiveTask(String reaction) {
+    return workflow
+        .addTask("test", probe.createCommand(createSensitiveScript(reaction)))
+        .outputs("result");
+  }
+
+  /** Any stop disturbs this script, which then runs {@code reaction}. */
+  private static String createSensitiveScript(String reaction) {
+    return "trap '%s' CONT; echo >>$PROBE/ready; write_heartbeats_until end; [ -e $PROBE/fail.gate ] && exit 7; echo complete >result"
+        .formatted(reaction);
+  }
+
+  private void pauseAndResume(TestRun run, int attempt) {
+    probe.waitForLines("ready", attempt);
+    run.pauseThroughApi();
+    run.resumeThroughApi();
+  }
+
+  private void assertCompleteAfterReruns(TestRun run, int rerunCount) {
+    JsonNode reruns = run.waitUntilSucceeded().path("extra_retries");
+    assertThat(run.readArtifact("result")).isEqualTo("complete\n");
+    assertThat(formatRows(reruns, "task", "count")).containsExactly("test " + rerunCount);
+    assertThat(reruns.path(0).path("reason").asText())
+        .matches("stopped for .* s, and sh \\(PID \\d+\\) handles SIGCONT");
+    assertThat(probe.listStartedAttempts("test")).hasSize(rerunCount + 1);
+  }
+}
