@@ -129,7 +129,7 @@ final class OverlayWorkspace implements Workspace {
   @Override
   public Optional<List<Observation>> collectObservations(
       AttemptSpecification specification, DigestCache digests) {
-    var roots = new LayerView(layout, Layer.listDirectories(layers), digests::getImmutableDigest);
+    var roots = new LayerView(layout, layers, digests);
     return recorder.collectObservations(BuildScopes.createScope(specification, roots), digests);
   }
 

@@ -15,6 +15,9 @@ public final class ProcessMemory {
   /** Divides every page size, so an aligned block is readable either entirely or not at all. */
   private static final int BLOCK_BYTES = 4096;
 
+  /** Holds most paths. */
+  private static final int FIRST_READ_BYTES = 256;
+
   private final Arena arena = Arena.ofAuto();
   private final MemorySegment buffer = arena.allocate(PATH_MAX + 1, Long.BYTES);
 
@@ -23,12 +26,13 @@ public final class ProcessMemory {
 
   /** Returns at most {@link #PATH_MAX} bytes of a string. Invalid UTF-8 becomes U+FFFD. */
   public String readString(int threadId, long address) throws ErrnoException {
-    int firstBytes = BLOCK_BYTES - (int) (address & (BLOCK_BYTES - 1));
-    transferBytes(SystemCall.PROCESS_VM_READV, threadId, address, 0, firstBytes);
-    if (!containsNul(firstBytes)) {
-      transferBytes(
-          SystemCall.PROCESS_VM_READV, threadId, address, firstBytes, PATH_MAX - firstBytes);
-    }
+    int length = 0;
+    do {
+      int blockBytes = BLOCK_BYTES - (int) ((address + length) & (BLOCK_BYTES - 1));
+      int byteCount = Math.min(blockBytes, length == 0 ? FIRST_READ_BYTES : PATH_MAX - length);
+      transferBytes(SystemCall.PROCESS_VM_READV, threadId, address, length, byteCount);
+      length += byteCount;
+    } while (length < PATH_MAX && !containsNul(length));
     return buffer.getString(0);
   }
 

@@ -37,7 +37,7 @@ public final class AccessRecorder implements SystemCallHandler {
 
   private final SequencedMap<FileAccess, FileAccess.Lookup> accesses = new LinkedHashMap<>();
   private final SignalInterruptions interruptions = new SignalInterruptions();
-  private Optional<String> incompletenessReason = Optional.of("the kernel has refused the filter");
+  private Optional<String> incompletenessReason = Optional.of("it ran without the seccomp filter");
   private @Nullable CallArguments arguments;
 
   @Override
@@ -75,7 +75,10 @@ public final class AccessRecorder implements SystemCallHandler {
       var files = new InitialFiles(scope, hostDigests);
       return Optional.of(new ObservationCollector(files, startTime).collectObservations(accesses));
     } catch (IOException e) {
-      LOGGER.debug("The reads of a task are unknown: {}", e.getMessage());
+      LOGGER.info("The reads of a task are unknown: {}", e.getMessage());
+      return Optional.empty();
+    } catch (RuntimeException e) {
+      LOGGER.error("Cannot compute the observations of a task", e);
       return Optional.empty();
     } finally {
       recordingLock.unlock();

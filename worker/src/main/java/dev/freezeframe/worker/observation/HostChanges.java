@@ -20,6 +20,8 @@ final class HostChanges {
 
   private final Set<String> writtenPaths = new HashSet<>();
 
+  private final Set<String> deletedPaths = new HashSet<>();
+
   HostChanges(LocalFileView host, Instant startTime) {
     this.host = host;
     this.startTime = startTime;
@@ -35,14 +37,19 @@ final class HostChanges {
     }
   }
 
-  /** Returns whether the task has tried to create, change or delete {@code path}. */
-  boolean isWritten(String path) {
-    return writtenPaths.contains(path) || isOwnPath(path);
+  /**
+   * Returns whether the task has tried a change that replaces the answer about {@code path}. The
+   * {@code mkdir} of an existing directory leaves its listing.
+   */
+  boolean isWritten(String path, Observation.Kind kind) {
+    return deletedPaths.contains(path)
+        || isOwnPath(path)
+        || (kind == Observation.Kind.ENTRY && writtenPaths.contains(path));
   }
 
   /** Records a deletion, which may also be that of a file that does not exist. */
   void addDeletion(String path) {
-    writtenPaths.add(path);
+    deletedPaths.add(path);
   }
 
   /** Returns whether a recorded write has created {@code path} or one of its ancestors. */

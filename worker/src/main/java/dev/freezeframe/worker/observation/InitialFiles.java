@@ -8,7 +8,9 @@ import dev.freezeframe.protocol.FileEntry;
 import dev.freezeframe.protocol.files.FileTrees;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 
 /**
@@ -18,6 +20,7 @@ import java.util.Optional;
 final class InitialFiles {
   private final ObservationScope scope;
   private final LocalFileView host;
+  private final Map<String, Boolean> omissions = new HashMap<>();
 
   InitialFiles(ObservationScope scope, DigestSource hostDigests) {
     this.scope = scope;
@@ -41,7 +44,8 @@ final class InitialFiles {
   }
 
   boolean isOmitted(String path) {
-    return scope.isOmitted().test(path) || (isHostPath(path) && HostPaths.isOmitted(path));
+    return omissions.computeIfAbsent(
+        path, _ -> scope.isOmitted().test(path) || (isHostPath(path) && HostPaths.isOmitted(path)));
   }
 
   /** Returns whether {@code path} is a directory whatever files the task is given. */

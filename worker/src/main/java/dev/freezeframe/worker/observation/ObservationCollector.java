@@ -169,7 +169,7 @@ final class ObservationCollector {
   private void answerQuestion(Question question, Evidence evidence, List<Observation> answers)
       throws IOException {
     String path = question.path();
-    if (!evidence.dependsOnAnswer() && hostChanges.isWritten(path)) {
+    if (!evidence.dependsOnAnswer() && hostChanges.isWritten(path, question.kind())) {
       return;
     }
     if (evidence.hasChanged()) {

@@ -1,7 +1,9 @@
 package dev.freezeframe.worker.overlay;
 
+import dev.freezeframe.protocol.Digest;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import java.util.SequencedMap;
 
 /**
@@ -10,9 +12,13 @@ import java.util.SequencedMap;
  * @param directories what the overlay mounts, topmost first
  * @param hardLinks for each file with several names in the layer, all of them, relative to it
  * @param newestTimeNanos the latest modification time that some machine's clock can have assigned
+ * @param largeFileDigests by absolute path. Smaller files are hashed if a task reads them.
  */
 public record Layer(
-    List<Path> directories, SequencedMap<Path, List<Path>> hardLinks, long newestTimeNanos) {
+    List<Path> directories,
+    SequencedMap<Path, List<Path>> hardLinks,
+    long newestTimeNanos,
+    Map<Path, Digest> largeFileDigests) {
   public static List<Path> listDirectories(List<Layer> layers) {
     return layers.stream().flatMap(layer -> layer.directories().stream()).toList();
   }

@@ -1,5 +1,6 @@
 package dev.freezeframe.worker.overlay;
 
+import dev.freezeframe.action.DigestCache;
 import dev.freezeframe.action.DigestSource;
 import dev.freezeframe.action.FileStatus;
 import dev.freezeframe.action.FileView;
@@ -18,15 +19,18 @@ import java.util.Optional;
 /** The roots of a build as an attempt's read-only layers show them. Not thread-safe. */
 public final class LayerView implements FileView {
   private final List<String> roots = new ArrayList<>();
-  private final DigestSource digests;
+  private final List<Layer> layers;
+  private final DigestCache digestCache;
   private final Map<String, Optional<FileEntry>> entries = new HashMap<>();
 
   /** Has an element for each directory among {@link #entries}. */
   private final Map<String, MergedDirectory> directories = new HashMap<>();
 
-  /** {@code lowerLayers} are topmost first. */
-  public LayerView(LayerLayout layout, List<Path> lowerLayers, DigestSource digests) {
-    this.digests = digests;
+  /** {@code layers} are topmost first. */
+  public LayerView(LayerLayout layout, List<Layer> layers, DigestCache digestCache) {
+    this.layers = layers;
+    this.digestCache = digestCache;
+    List<Path> lowerLayers = Layer.listDirectories(layers);
     for (Path root : layout.getRoots()) {
       String path = root.toString();
       roots.add(path);
@@ -89,11 +93,21 @@ public final class LayerView implements FileView {
     if (file.isEmpty()) {
       return Optional.empty();
     }
-    FileEntry entry = describeFile(file.get(), path, digests);
+    FileEntry entry = describeFile(file.get(), path, this::getDigest);
     if (entry.hasDirectory()) {
       directories.put(path, parent.getSubdirectory(name));
     }
     return Optional.of(entry);
+  }
+
+  private Digest getDigest(FileStatus file) throws IOException {
+    for (Layer layer : layers) {
+      Digest digest = layer.largeFileDigests().get(file.path());
+      if (digest != null) {
+        return digest;
+      }
+    }
+    return digestCache.getImmutableDigest(file);
   }
 
   private static FileEntry describeFile(Path file, String path, DigestSource digests)

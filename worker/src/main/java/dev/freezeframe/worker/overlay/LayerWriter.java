@@ -6,6 +6,7 @@ import dev.freezeframe.artifact.store.ParallelTasks;
 import dev.freezeframe.artifact.store.Reservation;
 import dev.freezeframe.artifact.transfer.BlobFetcher;
 import dev.freezeframe.artifact.transfer.RemoteTree;
+import dev.freezeframe.protocol.Digest;
 import dev.freezeframe.protocol.FileEntry;
 import dev.freezeframe.protocol.InputHandle;
 import dev.freezeframe.protocol.LayerContent;
@@ -20,7 +21,9 @@ import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.stream.Gatherers;
@@ -38,6 +41,9 @@ final class LayerWriter {
       Math.min(4, Runtime.getRuntime().availableProcessors());
 
   private static final int MIN_FILES_PER_THREAD = 8;
+
+  /** The digests of all files would take 40 MB for each version of a large source tree. */
+  private static final long MIN_LARGE_FILE_BYTES = 64 << 10;
 
   private final Path copyDirectory;
   private final BlobStore store;
@@ -73,7 +79,21 @@ final class LayerWriter {
             writeEntries(directory, entries);
           });
     }
-    return new Layer(directories, entries.listHardLinks(), entries.getNewestTimeNanos());
+    return new Layer(
+        directories,
+        entries.listHardLinks(),
+        entries.getNewestTimeNanos(),
+        listLargeFileDigests(directory, entries));
+  }
+
+  private static Map<Path, Digest> listLargeFileDigests(Path layer, LayerEntries entries) {
+    Map<Path, Digest> digests = new HashMap<>();
+    for (FileEntry file : entries.getFiles()) {
+      if (file.getFile().getSizeBytes() >= MIN_LARGE_FILE_BYTES) {
+        digests.put(layer.resolve(file.getPath()), file.getFile());
+      }
+    }
+    return digests;
   }
 
   /**

@@ -78,12 +78,19 @@ class HostObservationTest {
         "test -e new || echo >new; cat new",
         "cp /dev/null d/f",
         "rm d/f",
+        "unlink d/f; rmdir d",
         "f=$(mktemp -p .); cat $f; rm $f",
         "t=$(mktemp -d -p .); echo >$t/f; cat $t/f; ls $t; mv $t moved; cat moved/f"
       })
   void omitsTheFilesThatTheTaskOnlyWrites(String command) throws Exception {
     assertThat(build.describeCommand("cd ../host; " + command))
         .containsExactly("DIRECTORY ../host");
+  }
+
+  @Test
+  void observesTheListingOfADirectoryThatTheTaskTriesToCreate() throws Exception {
+    assertThat(build.describeCommand("mkdir ../host/d; echo ../host/d/*"))
+        .containsExactly("DIRECTORY ../host/d", "LISTING ../host/d");
   }
 
   @Test

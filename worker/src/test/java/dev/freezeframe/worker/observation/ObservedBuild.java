@@ -7,6 +7,7 @@ import dev.freezeframe.action.DigestCache;
 import dev.freezeframe.action.FileStatus;
 import dev.freezeframe.protocol.AttemptSpecification;
 import dev.freezeframe.protocol.Observation;
+import dev.freezeframe.worker.overlay.Layer;
 import dev.freezeframe.worker.overlay.LayerLayout;
 import dev.freezeframe.worker.overlay.LayerView;
 import dev.freezeframe.worker.sandbox.LauncherFixture;
@@ -18,7 +19,9 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.TreeMap;
 
 /** Runs observed commands in a real sandbox, whose one root is also the build directory. */
 final class ObservedBuild implements AutoCloseable {
@@ -84,7 +87,8 @@ final class ObservedBuild implements AutoCloseable {
   /** Requires the command to succeed. */
   Optional<List<Observation>> waitForObservations(Execution execution) throws Exception {
     execution.task().waitForOutput();
-    var roots = new LayerView(layout, List.of(lowerLayer), digests::getImmutableDigest);
+    var layer = new Layer(List.of(lowerLayer), new TreeMap<>(), 0, Map.of());
+    var roots = new LayerView(layout, List.of(layer), digests);
     return execution
         .recorder()
         .collectObservations(BuildScopes.createScope(specification.build(), roots), digests);

@@ -50,6 +50,7 @@ class RootObservationTest {
         arguments("cat chain/g", "SYMLINK chain, SYMLINK link, FILE d/e/g"),
         arguments("cat link/../f", "SYMLINK link, DIRECTORY d/e, FILE d/f"),
         arguments("! cat x/../a", "ABSENT x"),
+        arguments("cat " + "./".repeat(2000) + "a", "FILE a"),
         arguments("readlink chain", "SYMLINK chain"),
         arguments("test -h link/; :", "SYMLINK link, DIRECTORY d/e"),
         arguments("! cat loop dangling", "SYMLINK loop, SYMLINK dangling, ABSENT gone"),
@@ -104,6 +105,26 @@ class RootObservationTest {
                 .setType(Observation.Type.FILE)
                 .setDetail(Digests.computeDigest(ByteString.copyFromUtf8("old\n")).getSha256())
                 .build());
+  }
+
+  @Test
+  void detectsACallThatATimerMayHaveFailed() throws Exception {
+    String program =
+        """
+        import os, signal
+        signal.signal(signal.SIGALRM, lambda *_: None)
+        signal.setitimer(signal.ITIMER_REAL, 0.001, 0.001)
+        while os.access("a", os.R_OK): pass
+        signal.setitimer(signal.ITIMER_REAL, 0)
+        os.stat("b")
+        """;
+    ObservedBuild.Execution interrupted = build.launchCommand("python3 -c '" + program + "'");
+    ObservedBuild.Execution plain = build.launchCommand("cat a | cat");
+    interrupted.task().waitForOutput();
+    plain.task().waitForOutput();
+
+    assertThat(interrupted.recorder().mayHaveFailedCall()).isTrue();
+    assertThat(plain.recorder().mayHaveFailedCall()).isFalse();
   }
 
   @Test
