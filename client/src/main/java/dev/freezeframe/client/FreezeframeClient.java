@@ -84,6 +84,7 @@ public final class FreezeframeClient implements AutoCloseable {
     return requestStatus(
         ApiCall.post("/v1/runs")
             .withQuery("paused", options.paused())
+            .withQuery("no_cache", options.noCache())
             .withQuery("on_failure", options.onFailure())
             .withQuery(
                 "idempotency_key",

@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
 /** Reads the keys of one task. */
 final class TaskReader {
   private static final String TASK_KEYS =
-      "run, inputs, outputs, needs, sends_to, env, timeout, retries, resources or estimated_duration";
+      "run, inputs, outputs, needs, sends_to, env, timeout, retries, cache, resources or estimated_duration";
 
   private final FieldReader reader;
 
@@ -35,6 +35,7 @@ final class TaskReader {
         case "timeout" -> readMs(field).ifPresent(plan::setTimeoutMs);
         case "estimated_duration" -> readMs(field).ifPresent(plan::setEstimatedDurationMs);
         case "retries" -> readOptional(field, Quantities::parseCount).ifPresent(plan::setRetries);
+        case "cache" -> readOptional(field, TaskReader::parseBoolean).ifPresent(plan::setCacheable);
         case "resources" -> plan.setRequirements(readRequirements(field));
         case "inputs", "needs", "sends_to" -> {}
         default -> throw reader.createUnknownKeyError(field, TASK_KEYS);
@@ -82,6 +83,16 @@ final class TaskReader {
           text + " is outside the limits of 0.001 to " + WorkflowLimits.MAX_MILLI_CPUS / 1000);
     }
     return (int) milliCpus;
+  }
+
+  private static boolean parseBoolean(String text) {
+    return switch (text) {
+      case "true", "True", "TRUE" -> true;
+      case "false", "False", "FALSE" -> false;
+      default ->
+          throw new IllegalArgumentException(
+              Diagnostics.quote(text) + " is neither true nor false");
+    };
   }
 
   private Optional<Long> readMs(Field field) {

@@ -8,13 +8,17 @@ import dev.freezeframe.protocol.Incarnation;
 import dev.freezeframe.protocol.PinInventory;
 import dev.freezeframe.protocol.PinRecord;
 import dev.freezeframe.protocol.PinStatus;
+import dev.freezeframe.protocol.SharedPinReceipt;
+import dev.freezeframe.protocol.SharedPinRequest;
 import dev.freezeframe.protocol.files.Digests;
 import dev.freezeframe.protocol.files.FileTrees;
 import java.io.Closeable;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -128,13 +132,30 @@ public final class PinnedBundles implements Closeable {
       syncLargeBlobs(blobs);
       appendPin(bundle.getId(), blobs);
     }
-    try {
-      log.sync();
-    } catch (IOException e) {
-      markUnsynced(bundle.getId());
-      throw e;
-    }
+    syncLog(List.of(bundle.getId()));
     return incarnation;
+  }
+
+  /**
+   * Pins those bundles whose blobs are intact and durable under other pins, with one fsync. A pin
+   * that exists keeps its blobs, because a late request may follow the attempt's own result.
+   */
+  public SharedPinReceipt sharePins(SharedPinRequest request) throws IOException {
+    SharedPinReceipt.Builder receipt = SharedPinReceipt.newBuilder().setIncarnation(incarnation);
+    for (Bundle bundle : request.getBundlesList()) {
+      try {
+        Set<Digest> blobs = FileTrees.listBlobs(bundle, store);
+        for (Digest digest : blobs) {
+          store.copyBlob(digest, OutputStream.nullOutputStream());
+        }
+        extendPin(bundle.getId(), blobs);
+        receipt.addPinnedBundleIds(bundle.getId());
+      } catch (MissingBlobException _) {
+        // The receipt omits the bundle.
+      }
+    }
+    syncLog(receipt.getPinnedBundleIdsList());
+    return receipt.build();
   }
 
   /** Returns the blobs of a bundle, or nothing if it is not pinned. */
@@ -188,9 +209,29 @@ public final class PinnedBundles implements Closeable {
     return pinned.getSizeBytes() / requireNonNull(pinnedBlobs.get(pinned)).pinCount;
   }
 
-  private synchronized void markUnsynced(String bundleId) {
+  private synchronized void extendPin(String bundleId, Set<Digest> blobs) throws IOException {
+    Set<Digest> union = new LinkedHashSet<>(listBlobs(bundleId));
+    union.addAll(blobs);
+    for (Digest digest : union) {
+      if (!pinnedBlobs.containsKey(digest) || !isDurable(digest)) {
+        throw new MissingBlobException(digest);
+      }
+    }
+    appendPin(bundleId, union);
+  }
+
+  private void syncLog(List<String> bundleIds) throws IOException {
+    try {
+      log.sync();
+    } catch (IOException e) {
+      markUnsynced(bundleIds);
+      throw e;
+    }
+  }
+
+  private synchronized void markUnsynced(List<String> bundleIds) {
     if (log.needsRewrite()) {
-      unsyncedBundles.add(bundleId);
+      unsyncedBundles.addAll(bundleIds);
       damageListener.run();
     }
   }

@@ -12,12 +12,16 @@ import dev.freezeframe.protocol.BlobRequest;
 import dev.freezeframe.protocol.Bundle;
 import dev.freezeframe.protocol.Digest;
 import dev.freezeframe.protocol.DigestList;
+import dev.freezeframe.protocol.HostComparison;
+import dev.freezeframe.protocol.HostComparisonRequest;
 import dev.freezeframe.protocol.Incarnation;
 import dev.freezeframe.protocol.LayerPrefetch;
 import dev.freezeframe.protocol.PinInventory;
 import dev.freezeframe.protocol.PrefetchRequest;
 import dev.freezeframe.protocol.PutRequest;
 import dev.freezeframe.protocol.ReplicationRequest;
+import dev.freezeframe.protocol.SharedPinReceipt;
+import dev.freezeframe.protocol.SharedPinRequest;
 import dev.freezeframe.protocol.TaskLogPage;
 import dev.freezeframe.protocol.TaskLogRequest;
 import dev.freezeframe.protocol.WorkerAddress;
@@ -166,6 +170,18 @@ public final class StorageClient {
         ReplicationRequest.newBuilder().setBundle(bundle).addAllSources(sources).build();
     return call(
         target, StorageMethods.REPLICATE, request, Incarnation.parser(), REPLICATION_TIMEOUT);
+  }
+
+  public SharedPinReceipt sharePins(WorkerAddress holder, SharedPinRequest request)
+      throws IOException {
+    return call(
+        holder, StorageMethods.SHARE_PINS, request, SharedPinReceipt.parser(), READ_TIMEOUT);
+  }
+
+  public HostComparison compareHostFiles(WorkerAddress worker, HostComparisonRequest request)
+      throws IOException {
+    return call(
+        worker, StorageMethods.COMPARE_HOST_FILES, request, HostComparison.parser(), READ_TIMEOUT);
   }
 
   public PinInventory listPins(WorkerAddress worker) throws IOException {

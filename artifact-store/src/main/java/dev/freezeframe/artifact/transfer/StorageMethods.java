@@ -9,6 +9,7 @@ import dev.freezeframe.protocol.AttemptSpecification;
 import dev.freezeframe.protocol.BlobRequest;
 import dev.freezeframe.protocol.ConsumerRequest;
 import dev.freezeframe.protocol.DigestList;
+import dev.freezeframe.protocol.HostComparisonRequest;
 import dev.freezeframe.protocol.LayerContent;
 import dev.freezeframe.protocol.LayerPrefetch;
 import dev.freezeframe.protocol.LayerRequest;
@@ -17,6 +18,7 @@ import dev.freezeframe.protocol.PrefetchRequest;
 import dev.freezeframe.protocol.PutRequest;
 import dev.freezeframe.protocol.RangeRequest;
 import dev.freezeframe.protocol.ReplicationRequest;
+import dev.freezeframe.protocol.SharedPinRequest;
 import dev.freezeframe.protocol.StorageStatus;
 import dev.freezeframe.protocol.TaskLogRequest;
 import dev.freezeframe.protocol.WorkerAddressList;
@@ -55,6 +57,14 @@ public final class StorageMethods {
   /** Replies with the {@link Incarnation} that has pinned the bundle. */
   static final StreamMethod<ReplicationRequest> REPLICATE =
       StreamMethod.of("storage.replicate", ReplicationRequest.parser(), COORDINATOR);
+
+  /** Replies with a {@link dev.freezeframe.protocol.SharedPinReceipt}. */
+  static final StreamMethod<SharedPinRequest> SHARE_PINS =
+      StreamMethod.of("storage.sharePins", SharedPinRequest.parser(), COORDINATOR);
+
+  /** Replies with a {@link dev.freezeframe.protocol.HostComparison}. */
+  public static final StreamMethod<HostComparisonRequest> COMPARE_HOST_FILES =
+      StreamMethod.of("storage.compareHostFiles", HostComparisonRequest.parser(), COORDINATOR);
 
   /** Replies with a {@link PinInventory}. */
   public static final StreamMethod<Empty> LIST_PINS =

@@ -27,7 +27,12 @@ public final class SubmissionOptions {
       description = "A second submission with this key returns the first run.")
   @Nullable String idempotencyKey;
 
+  @Option(
+      names = "--no-cache",
+      description = "Neither reuse the results of other runs nor offer any to them.")
+  boolean noCache;
+
   public SubmitOptions toSubmitOptions() {
-    return new SubmitOptions(paused, onFailure, idempotencyKey);
+    return new SubmitOptions(paused, onFailure, idempotencyKey, noCache);
   }
 }

@@ -58,7 +58,9 @@ public final class NinjaCommand extends CliCommand {
       description = "Unless N is 1, finish the independent tasks after a failure.")
   int maxFailureCount = 1;
 
-  @Option(names = "--rebuild", description = "Also run the edges that are up to date.")
+  @Option(
+      names = "--rebuild",
+      description = "Also run the edges that are up to date. Implies --no-cache.")
   boolean rebuild;
 
   @Option(
@@ -181,8 +183,12 @@ public final class NinjaCommand extends CliCommand {
 
   private SubmitOptions createSubmitOptions() {
     SubmitOptions options = submissionOptions.toSubmitOptions();
-    return maxFailureCount != 1 && options.onFailure() == OnFailure.STOP
-        ? new SubmitOptions(options.paused(), OnFailure.CONTINUE, options.idempotencyKey())
-        : options;
+    return new SubmitOptions(
+        options.paused(),
+        maxFailureCount != 1 && options.onFailure() == OnFailure.STOP
+            ? OnFailure.CONTINUE
+            : options.onFailure(),
+        options.idempotencyKey(),
+        options.noCache() || rebuild);
   }
 }

@@ -1,5 +1,6 @@
 package dev.freezeframe.client.ninja;
 
+import dev.freezeframe.action.PureEdges;
 import dev.freezeframe.protocol.ArtifactInput;
 import dev.freezeframe.protocol.EdgePlan;
 import dev.freezeframe.protocol.FileEntry;
@@ -170,6 +171,7 @@ final class PlanBuilder {
     if (graph.getPoolDepth(pool) > 0) {
       task.getRequirementsBuilder().setPool(pool);
     }
+    PureEdges.markCacheable(task);
     return task;
   }
 

@@ -56,8 +56,8 @@ final class ReplicatedCoordinator implements Closeable {
 
   ReplicatedCoordinator(ReplicaOptions options, CoordinatorSettings settings, Transport transport)
       throws IOException {
-    revalidator = StorageService.createRevalidator(transport);
     coordinator = new Coordinator(settings, thread, new Ports());
+    revalidator = StorageService.createRevalidator(transport, coordinator.getService());
     stateMachine = new CoordinatorStateMachine(coordinator, thread, workers::announceCoordinators);
     replica = RaftReplica.open(options, transport, stateMachine);
     workers.announceCoordinators(replica.getMembers());

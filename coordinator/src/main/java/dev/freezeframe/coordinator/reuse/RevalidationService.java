@@ -31,28 +31,32 @@ public final class RevalidationService implements Revalidator {
   private record RunContext(RunFiles files, VerdictFinder finder) {}
 
   private final Function<Map<String, WorkerState>, BundleReader> createReader;
+  private final ActionCache cache;
   private final Map<String, RunContext> contextsByRun = new ConcurrentHashMap<>();
 
-  public RevalidationService(Function<Map<String, WorkerState>, BundleReader> createReader) {
+  public RevalidationService(
+      Function<Map<String, WorkerState>, BundleReader> createReader, ActionCache cache) {
     this.createReader = createReader;
+    this.cache = cache;
   }
 
   @Override
   public void reachVerdicts(Request request, Consumer<List<Verdict>> onReached) {
     Thread.startVirtualThread(
         () -> {
-          Queue<Verdict> verdicts = new ConcurrentLinkedQueue<>();
+          List<Verdict> verdicts = List.of();
           try {
-            addVerdicts(request, verdicts);
+            verdicts = findVerdicts(request);
           } catch (InterruptedException _) {
             Thread.currentThread().interrupt();
           } finally {
-            onReached.accept(List.copyOf(verdicts));
+            onReached.accept(verdicts);
           }
         });
   }
 
-  private void addVerdicts(Request request, Queue<Verdict> verdicts) throws InterruptedException {
+  private List<Verdict> findVerdicts(Request request) throws InterruptedException {
+    Queue<Verdict> verdicts = new ConcurrentLinkedQueue<>();
     BundleReader bundles = createReader.apply(request.workers());
     RunContext context =
         contextsByRun.computeIfAbsent(
@@ -74,6 +78,7 @@ public final class RevalidationService implements Revalidator {
                   .log("cannot reach a verdict yet: {}", e.getMessage());
             }
           });
+      return cache.reviseVerdicts(context.files(), request.workers(), verdicts);
     }
   }
 

@@ -15,11 +15,11 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** Estimates whether tasks that must start together fit in the memory of some workers. */
-final class MemoryPacking {
+public final class MemoryPacking {
   private MemoryPacking() {}
 
   /** Returns whether the worker could run the task if it had no other. */
-  static boolean matches(WorkerDescriptor worker, Requirements requirements) {
+  public static boolean matches(WorkerDescriptor worker, Requirements requirements) {
     return worker.getSlots() > 0
         && requirements.getMemoryBytes() <= worker.getMemoryBytes()
         && (requirements.getLabelsCount() == 0

@@ -44,6 +44,7 @@ final class SpecificationBuilder {
         .setTaskName(plan.getName())
         .setOutputUse(OutputConsumers.classifyOutputs(graph, task))
         .setCritical(plan.getCritical())
+        .setObservesHostFiles(plan.getCacheable())
         .setCommand(override.hasCommand() ? override.getCommand() : plan.getCommand())
         .putAllEnvironment(plan.getEnvironmentMap())
         .putAllEnvironment(override.getEnvironmentMap())

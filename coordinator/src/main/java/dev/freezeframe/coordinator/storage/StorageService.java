@@ -6,6 +6,7 @@ import dev.freezeframe.coordinator.control.CoordinatorService;
 import dev.freezeframe.coordinator.control.Revalidator;
 import dev.freezeframe.coordinator.http.RouteGroup;
 import dev.freezeframe.coordinator.http.SourceUploads;
+import dev.freezeframe.coordinator.reuse.ActionCache;
 import dev.freezeframe.coordinator.reuse.RevalidationService;
 import dev.freezeframe.coordinator.storage.maintenance.MaintenanceSettings;
 import dev.freezeframe.coordinator.storage.maintenance.StorageMaintenance;
@@ -65,9 +66,11 @@ public final class StorageService implements AutoCloseable {
     return service;
   }
 
-  public static Revalidator createRevalidator(Transport transport) {
+  public static Revalidator createRevalidator(Transport transport, CoordinatorService coordinator) {
     StorageClient client = new StorageClient(transport.getRpcClient());
-    return new RevalidationService(workers -> Holders.createBundleReader(client, workers));
+    return new RevalidationService(
+        workers -> Holders.createBundleReader(client, workers),
+        new ActionCache(new RpcCachePorts(coordinator, client)));
   }
 
   public SourceUploads getSourceUploads() {

@@ -10,6 +10,7 @@ import dev.freezeframe.protocol.Termination;
 import dev.freezeframe.protocol.files.InvalidTreeException;
 import dev.freezeframe.protocol.files.LocalFiles;
 import dev.freezeframe.worker.attempt.TaskExecution;
+import dev.freezeframe.worker.cache.ResultPurity;
 import dev.freezeframe.worker.channel.AttemptEndpoint;
 import dev.freezeframe.worker.linux.SchedulingPolicy;
 import dev.freezeframe.worker.observation.AccessRecorder;
@@ -262,7 +263,10 @@ final class AttemptSteps {
                       attempt,
                       specification.getOutputUse(),
                       workspace.estimateOutputBytes(outputs)));
-      return result.toBuilder().setSkipped(specification.getSkipped()).build();
+      return ResultPurity.addPurity(result, specification, findRecorder(), storage.getStore())
+          .toBuilder()
+          .setSkipped(specification.getSkipped())
+          .build();
     } catch (IOException | RuntimeException e) {
       if (Terminations.isSuccess(termination)) {
         return saveFiles(describeOutputFailure(e, termination), /* withOutputs= */ false);

@@ -18,6 +18,7 @@ import dev.freezeframe.transport.NodeAddress;
 import dev.freezeframe.transport.Transport;
 import dev.freezeframe.transport.config.WorkerConfig;
 import dev.freezeframe.transport.rpc.RpcServer;
+import dev.freezeframe.worker.cache.HostFiles;
 import dev.freezeframe.worker.channel.log.SavedLogFetcher;
 import dev.freezeframe.worker.overlay.LayerCache;
 import dev.freezeframe.worker.overlay.ScratchDirectories;
@@ -66,6 +67,10 @@ public final class WorkerStorage implements SavedLogFetcher, Closeable {
     new StorageServer(store, pins, fetcher, isBusy).registerMethods(server);
     StorageServer.registerHandler(
         server, StorageMethods.READ_LOG, (request, _) -> logs.readPage(request));
+    StorageServer.registerHandler(
+        server,
+        StorageMethods.COMPARE_HOST_FILES,
+        (request, _) -> HostFiles.compareFiles(request, digests));
     StorageServer.registerHandler(
         server,
         StorageMethods.PREFETCH_LAYER,

@@ -37,6 +37,7 @@ public final class AccessRecorder implements SystemCallHandler {
 
   private final SequencedMap<FileAccess, FileAccess.Lookup> accesses = new LinkedHashMap<>();
   private final SignalInterruptions interruptions = new SignalInterruptions();
+  private final PurityMonitor purity = new PurityMonitor();
   private Optional<String> incompletenessReason = Optional.of("it ran without the seccomp filter");
   private @Nullable CallArguments arguments;
 
@@ -98,6 +99,16 @@ public final class AccessRecorder implements SystemCallHandler {
     }
   }
 
+  /** Returns why the attempt is no pure compile, archive or link. The sandbox must have exited. */
+  public Optional<String> findImpurity() {
+    recordingLock.lock();
+    try {
+      return purity.findObjection();
+    } finally {
+      recordingLock.unlock();
+    }
+  }
+
   private void handleCall(SeccompListener listener) {
     try {
       Map<FileAccess, FileAccess.Lookup> added = inspectCall(listener);
@@ -149,6 +160,7 @@ public final class AccessRecorder implements SystemCallHandler {
     Map<FileAccess, FileAccess.Lookup> added = new LinkedHashMap<>();
     for (FileAccess access : CallDecoder.decodeCall(call, arguments)) {
       if (!accesses.containsKey(access)) {
+        purity.inspectAccess(access, arguments.root());
         added.put(
             access,
             new FileAccess.Lookup(

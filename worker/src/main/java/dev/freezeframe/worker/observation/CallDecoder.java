@@ -157,7 +157,7 @@ final class CallDecoder {
     Optional<String> next = program;
     for (int count = 0; next.isPresent() && count <= MAX_INTERPRETER_COUNT; count++) {
       next = arguments.replaceProcessLink(next.get(), /* includesLastName= */ true);
-      addAccess(Operation.READ, next, true);
+      addAccess(Operation.EXECUTE, next, true);
       next = next.isEmpty() ? next : findInterpreter(next.get());
     }
   }

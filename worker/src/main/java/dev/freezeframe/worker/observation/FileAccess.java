@@ -16,6 +16,8 @@ record FileAccess(Operation operation, String path, boolean followsLink, String 
     /** Reads the status or the link target, or tests for existence. */
     INSPECT,
     READ,
+    /** Reads a program or its interpreter in order to run it. */
+    EXECUTE,
     DELETE,
     LIST,
     /** Renames or hard-links {@code path}, after which all of it is readable under another name. */

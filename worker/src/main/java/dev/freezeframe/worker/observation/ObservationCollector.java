@@ -80,7 +80,7 @@ final class ObservationCollector {
     for (String path : resolution.getPaths()) {
       switch (access.operation()) {
         case INSPECT -> addRead(path, ENTRY, lookup, resolution, /* readsContent= */ false);
-        case READ -> addRead(path, ENTRY, lookup, resolution, foundFile);
+        case READ, EXECUTE -> addRead(path, ENTRY, lookup, resolution, foundFile);
         case LIST -> addRead(path, LISTING, lookup, resolution, /* readsContent= */ false);
         case READ_TREE -> {
           addRead(path, ENTRY, lookup, resolution, foundFile);

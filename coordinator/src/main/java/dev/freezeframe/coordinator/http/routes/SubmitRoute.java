@@ -13,7 +13,9 @@ import dev.freezeframe.coordinator.http.documents.FailurePolicies;
 import dev.freezeframe.coordinator.http.documents.StatusBuilder;
 import dev.freezeframe.protocol.RunCreated;
 import dev.freezeframe.protocol.SubmissionIdentity;
+import dev.freezeframe.protocol.TaskPlan;
 import dev.freezeframe.protocol.User;
+import dev.freezeframe.protocol.WorkflowPlan;
 import dev.freezeframe.workflow.WorkflowPlanner;
 import java.io.IOException;
 import java.util.Optional;
@@ -42,12 +44,13 @@ final class SubmitRoute implements RouteGroup {
   private void submitPlan(ApiExchange exchange) throws IOException, InterruptedException {
     RunCreated options = readOptions(exchange);
     long requestId = ThreadLocalRandom.current().nextLong();
+    boolean noCache = exchange.getBooleanParameter("no_cache");
     String run =
         plans.receivePlan(
             exchange,
             plan ->
                 service.submit(
-                    WorkflowPlanner.plan(plan),
+                    WorkflowPlanner.plan(noCache ? disableCache(plan) : plan),
                     options.toBuilder()
                         .setSubmission(
                             SubmissionIdentity.newBuilder()
@@ -58,6 +61,12 @@ final class SubmitRoute implements RouteGroup {
     RunReport report = RunReports.readReport(service, run);
     boolean repeated = report.run().header().getSubmission().getRequestId() != requestId;
     exchange.sendJson(StatusBuilder.buildSubmissionReply(report, repeated));
+  }
+
+  private static WorkflowPlan disableCache(WorkflowPlan plan) {
+    WorkflowPlan.Builder uncached = plan.toBuilder();
+    uncached.getTasksBuilderList().forEach(TaskPlan.Builder::clearCacheable);
+    return uncached.build();
   }
 
   private RunCreated readOptions(ApiExchange exchange) throws IOException, InterruptedException {

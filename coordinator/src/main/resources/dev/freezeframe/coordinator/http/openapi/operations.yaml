@@ -23,6 +23,7 @@ operations:
       paused: {type: boolean, default: false}
       on_failure: {enum: [stop, continue, hold, freeze], default: stop}
       idempotency_key: {description: A second submission by this user with the same key returns the first run.}
+      no_cache: {type: boolean, default: false, description: Neither use the action cache nor add to it.}
       sources: {description: The ID of the upload that holds the plan's sources.}
     request:
       application/x-protobuf: {schema: {description: A WorkflowPlan.}}

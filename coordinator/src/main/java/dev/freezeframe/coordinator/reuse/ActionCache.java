@@ -1,0 +1,104 @@
+package dev.freezeframe.coordinator.reuse;
+
+import com.google.protobuf.ByteString;
+import dev.freezeframe.coordinator.state.RunView;
+import dev.freezeframe.protocol.Explanation;
+import dev.freezeframe.protocol.Location;
+import dev.freezeframe.protocol.RunHeader;
+import dev.freezeframe.protocol.TaskGlob;
+import dev.freezeframe.protocol.Verdict;
+import dev.freezeframe.protocol.WorkerState;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+
+/**
+ * Reuses the results of retained runs for tasks that would otherwise execute. A task's key selects
+ * a few candidates, which {@link CandidateBatch} then tests. Thread-safe.
+ */
+public final class ActionCache {
+  /** An entry takes under 256 bytes, so the index takes under 1/16 of the heap. */
+  private static final long HEAP_BYTES_PER_ENTRY = 4096;
+
+  private final CachePorts ports;
+  private final CacheIndex index =
+      new CacheIndex(Runtime.getRuntime().maxMemory() / HEAP_BYTES_PER_ENTRY);
+  private final CacheIndexer indexer;
+
+  public ActionCache(CachePorts ports) {
+    this.ports = ports;
+    this.indexer = new CacheIndexer(ports, index);
+  }
+
+  /** Returns {@code verdicts} with the hits, and with the reasons for the misses. */
+  public List<Verdict> reviseVerdicts(
+      RunFiles files, Map<String, WorkerState> workers, Collection<Verdict> verdicts)
+      throws InterruptedException {
+    RunView run = files.getRun();
+    List<CacheLookup> lookups =
+        verdicts.stream().map(verdict -> new CacheLookup(run, verdict)).toList();
+    List<CacheLookup> open = lookups.stream().filter(lookup -> admitLookup(run, lookup)).toList();
+    if (!open.isEmpty()) {
+      indexer.updateIndex(run.header());
+    }
+    Map<String, Optional<RunView>> sourceRuns = new HashMap<>();
+    for (CacheLookup lookup : open) {
+      addCandidates(lookup, CacheKeys.computeKey(run.graph(), lookup.getTask()), sourceRuns);
+    }
+    while (true) {
+      List<Candidate> candidates = new ArrayList<>();
+      open.forEach(lookup -> lookup.takeCandidate().ifPresent(candidates::add));
+      if (candidates.isEmpty()) {
+        return lookups.stream().map(CacheLookup::getVerdict).toList();
+      }
+      new CandidateBatch(files, workers, ports, candidates).testCandidates();
+    }
+  }
+
+  /** Returns whether a hit may replace the verdict, and otherwise records why not. */
+  private static boolean admitLookup(RunView run, CacheLookup lookup) {
+    int task = lookup.getTask();
+    Verdict verdict = lookup.getVerdict();
+    if (!run.graph().getTask(task).getCacheable()
+        || !verdict.hasDecided()
+        || verdict.getDecided().getDecision() != Explanation.Decision.EXECUTED
+        || run.tasks().get(task).getRevalidation().getMustExecute()) {
+      return false;
+    }
+    Optional<String> exclusion =
+        isDebugged(run, task)
+            ? Optional.of("a breakpoint or a step applies to it")
+            : CacheKeys.findExclusion(run, task);
+    exclusion.ifPresent(reason -> lookup.recordMiss(reason, ""));
+    return exclusion.isEmpty();
+  }
+
+  private static boolean isDebugged(RunView run, int task) {
+    return run.header().getState() == RunHeader.State.STEPPING
+        || run.header().getBreakpointsList().stream()
+            .anyMatch(
+                breakpoint ->
+                    breakpoint.getLocation().getKind() != Location.Kind.FAILURE
+                        && TaskGlob.matches(breakpoint.getGlob(), run.graph().getTaskName(task)));
+  }
+
+  private void addCandidates(
+      CacheLookup lookup, ByteString key, Map<String, Optional<RunView>> sourceRuns)
+      throws InterruptedException {
+    for (CacheIndex.Entry entry : index.listEntries(key)) {
+      Optional<RunView> source = sourceRuns.get(entry.run());
+      if (source == null) {
+        source = ports.findRun(entry.run());
+        sourceRuns.put(entry.run(), source);
+      }
+      source
+          // A restart may have added an input since the task was indexed.
+          .filter(run -> CacheKeys.computeKey(run.graph(), entry.task()).equals(key))
+          .flatMap(run -> CacheIndexer.findResult(run, entry.task()))
+          .ifPresent(result -> lookup.addCandidate(entry.run(), result));
+    }
+  }
+}

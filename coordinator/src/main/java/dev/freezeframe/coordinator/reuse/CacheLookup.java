@@ -1,0 +1,65 @@
+package dev.freezeframe.coordinator.reuse;
+
+import dev.freezeframe.coordinator.state.RunView;
+import dev.freezeframe.coordinator.state.TaskStates;
+import dev.freezeframe.protocol.AttemptId;
+import dev.freezeframe.protocol.AttemptResult;
+import dev.freezeframe.protocol.Explanation;
+import dev.freezeframe.protocol.Identifiers;
+import dev.freezeframe.protocol.Verdict;
+import java.util.ArrayDeque;
+import java.util.Optional;
+import java.util.Queue;
+
+/** One task's verdict, and the candidates that may still change it. Not thread-safe. */
+final class CacheLookup {
+  private final RunView run;
+  private final Verdict.Builder verdict;
+  private final Queue<Candidate> candidates = new ArrayDeque<>(0);
+
+  CacheLookup(RunView run, Verdict verdict) {
+    this.run = run;
+    this.verdict = verdict.toBuilder();
+  }
+
+  int getTask() {
+    return verdict.getAttempt().getTask();
+  }
+
+  Verdict getVerdict() {
+    return verdict.build();
+  }
+
+  /** Returns the bundle ID of a hit, which supersedes the task's stale attempt. */
+  String getBundleId() {
+    AttemptId attempt = verdict.getAttempt();
+    int supersededCount = TaskStates.isStale(run.tasks().get(getTask())) ? 1 : 0;
+    return Identifiers.toBundleId(
+        attempt.toBuilder().setNumber(attempt.getNumber() + supersededCount).build());
+  }
+
+  void addCandidate(String sourceRun, AttemptResult result) {
+    candidates.add(new Candidate(this, sourceRun, result));
+  }
+
+  Optional<Candidate> takeCandidate() {
+    return Optional.ofNullable(candidates.poll());
+  }
+
+  void recordHit(String sourceRun, AttemptResult result) {
+    candidates.clear();
+    verdict
+        .setCachedResult(result)
+        .setDecided(
+            Explanation.newBuilder()
+                .setDecision(Explanation.Decision.CACHED)
+                .setReason("everything that it observed in run " + sourceRun + " is identical"));
+  }
+
+  /** Keeps the first reason, which concerns the most recent result. {@code path} may be empty. */
+  void recordMiss(String reason, String path) {
+    if (verdict.getDecided().getReason().isEmpty()) {
+      verdict.getDecidedBuilder().setReason(reason).setPath(path);
+    }
+  }
+}

@@ -1,0 +1,68 @@
+package dev.freezeframe.worker.cache;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
+import dev.freezeframe.artifact.store.BlobStore;
+import dev.freezeframe.protocol.AttemptResult;
+import dev.freezeframe.protocol.AttemptSpecification;
+import dev.freezeframe.protocol.FileEntry;
+import dev.freezeframe.protocol.Purity;
+import dev.freezeframe.worker.observation.AccessRecorder;
+import java.io.IOException;
+import java.io.InputStream;
+import java.util.Optional;
+import java.util.regex.Pattern;
+
+/** Decides whether other runs may reuse the result of a cacheable task. */
+public final class ResultPurity {
+  /** An archive's magic number, and the name and date of its first member. */
+  private static final int HEADER_BYTES = 8 + 16 + 12;
+
+  /** An archive that is not deterministic, or a Windows executable, which has its link time. */
+  private static final Pattern TIMESTAMPED_HEADER =
+      Pattern.compile("!<(arch|thin)>\n.{16}(?!0 {11}).{12}|MZ.*", Pattern.DOTALL);
+
+  private ResultPurity() {}
+
+  /** Adds the finding to {@code result} if its task is cacheable and all its reads are known. */
+  public static AttemptResult addPurity(
+      AttemptResult result,
+      AttemptSpecification specification,
+      Optional<AccessRecorder> recorder,
+      BlobStore store) {
+    if (!specification.getObservesHostFiles() || !result.hasObservations() || recorder.isEmpty()) {
+      return result;
+    }
+    // The author of a workflow vouches for a task with "cache: true".
+    Optional<String> objection =
+        specification.hasOverlay()
+            ? recorder.get().findImpurity().or(() -> inspectOutputs(result, store))
+            : Optional.empty();
+    Purity.Builder purity = Purity.newBuilder().setSearchPathHash(HostFiles.SEARCH_PATH_HASH);
+    objection.ifPresent(purity::setObjection);
+    return result.toBuilder().setPurity(purity).build();
+  }
+
+  private static Optional<String> inspectOutputs(AttemptResult result, BlobStore store) {
+    for (FileEntry output : result.getSaved().getBundle().getEntriesList()) {
+      if (output.hasFile()) {
+        try (InputStream content =
+            output.hasInlineContent()
+                ? output.getInlineContent().newInput()
+                : store.openBlob(output.getFile())) {
+          if (hasTimestamp(content)) {
+            return Optional.of(output.getPath() + " contains a timestamp");
+          }
+        } catch (IOException e) {
+          return Optional.of(output.getPath() + " could not be read: " + e.getMessage());
+        }
+      }
+    }
+    return Optional.empty();
+  }
+
+  private static boolean hasTimestamp(InputStream content) throws IOException {
+    String header = new String(content.readNBytes(HEADER_BYTES), ISO_8859_1);
+    return TIMESTAMPED_HEADER.matcher(header).matches();
+  }
+}
