@@ -9,6 +9,7 @@ import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 
 /** What one attempt has really done, as opposed to what the production classes report about it. */
@@ -34,6 +35,11 @@ final class AttemptHistory {
 
   /** The last epoch in which the attempt was allowed to execute. */
   long executionEpoch;
+
+  /** See {@link FileProgram}. An empty value is a file that was absent. */
+  final Map<String, Optional<String>> readFiles = new HashMap<>();
+
+  final Map<String, String> writtenFiles = new HashMap<>();
 
   int sourceUpdateCount;
   boolean succeeded;

@@ -167,6 +167,9 @@ final class CommittedState {
 
   private void updateRun(LogRecord record, RunSnapshot after) {
     RunSnapshot before = runs.put(after.getHeader().getId(), after);
+    if (before != null && !before.getPlan().equals(after.getPlan())) {
+      graphs.remove(after.getHeader().getId());
+    }
     if (before != null && !before.equals(after)) {
       simulation.events.writeTrace("log", "now has", after.getHeader());
       simulation.checker.checkTransition(record, before, after);

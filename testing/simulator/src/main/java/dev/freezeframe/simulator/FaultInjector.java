@@ -50,6 +50,22 @@ final class FaultInjector {
     simulation.log.setMaxLatencyMs(5);
   }
 
+  /** Crashes the leader, perhaps while the record that it has just proposed is being committed. */
+  void scheduleLeaderCrash() {
+    events.schedule(
+        simulation.drawIoDelay(),
+        () ->
+            simulation
+                .log
+                .getLeader()
+                .filter(_ -> !stopped)
+                .ifPresent(
+                    leader -> {
+                      simulation.countEvent("leaders crashed after a proposal");
+                      simulation.crashNode(leader, events.drawDuration(Simulation.MAX_FAULT_MS));
+                    }));
+  }
+
   private void scheduleFault() {
     events.schedule(
         events.drawDuration(maxIntervalMs),

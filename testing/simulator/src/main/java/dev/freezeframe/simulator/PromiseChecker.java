@@ -1,5 +1,6 @@
 package dev.freezeframe.simulator;
 
+import dev.freezeframe.coordinator.state.TaskStates;
 import dev.freezeframe.protocol.AttemptId;
 import dev.freezeframe.protocol.Identifiers;
 import dev.freezeframe.protocol.LogRecord;
@@ -45,6 +46,7 @@ final class PromiseChecker {
   void checkTransition(LogRecord record, RunSnapshot before, RunSnapshot after) {
     String run = after.getHeader().getId();
     transitions.checkRecord(record, before, after);
+    simulation.files.checkRun(after);
     checkProcesses(run);
     getAttempts(run).values().forEach(this::checkConsumedAttempts);
     if (after.getHeader().getState() == RunHeader.State.FROZEN) {
@@ -68,11 +70,15 @@ final class PromiseChecker {
     }
   }
 
-  /** Checks that a current attempt, unless it has failed, has consumed only current attempts. */
+  /**
+   * Checks that a current attempt, unless it has failed, has consumed only current attempts. {@link
+   * SimulatedFiles} checks the content that a result with observations has consumed.
+   */
   void checkConsumedAttempts(SimulatedAttempt attempt) {
     CommittedState state = simulation.state;
     if (state.isCurrent(attempt.id)
-        && state.getTask(attempt.id).getPhase() != TaskState.Phase.FAILED) {
+        && state.getTask(attempt.id).getPhase() != TaskState.Phase.FAILED
+        && !TaskStates.getLatestAttempt(state.getTask(attempt.id)).getResult().hasObservations()) {
       for (AttemptId consumed : attempt.history.consumedAttempts) {
         Property.P6_SUPERSEDED_OUTPUTS.check(
             state.isCurrent(consumed),

@@ -61,7 +61,11 @@ final class SimulatedAttempt implements TaskExecution {
           TaskPlan plan = graph.getTask(id.getTask());
           List<AttemptId> producers =
               plan.getDependenciesList().stream()
+                  .filter(producer -> readsOutputs(graph, producer))
                   .map(producer -> simulation.state.getCurrentAttempt(id.getRun(), producer))
+                  .filter(
+                      producer ->
+                          !simulation.state.getTask(producer).getCurrent().getResult().getSkipped())
                   .toList();
           if (producers.stream()
               .anyMatch(
@@ -73,6 +77,7 @@ final class SimulatedAttempt implements TaskExecution {
             return false;
           }
           history.consumedAttempts.addAll(producers);
+          simulation.files.readFiles(this);
           scheduleIo(
               () -> {
                 endpoint.openChannels(
@@ -158,6 +163,9 @@ final class SimulatedAttempt implements TaskExecution {
               .setPath("output")
               .getFileBuilder()
               .setSizeBytes(getOutputBytes());
+          if (termination.getCause() == Termination.Cause.SUCCESS) {
+            simulation.files.describeSuccess(this, result);
+          }
           for (SimulatedWorker holder : Stream.concat(Stream.of(worker), peer.stream()).toList()) {
             if (!simulation.disks.writeBundle(id, sealedLogs, holder)) {
               return false;
@@ -189,8 +197,15 @@ final class SimulatedAttempt implements TaskExecution {
     return Identifiers.toBundleId(id);
   }
 
+  /** In a workflow with {@link FileProgram}s, a dependency without an input only orders tasks. */
+  private boolean readsOutputs(TaskGraph graph, int producer) {
+    return FileProgram.find(graph.getTask(id.getTask())).isEmpty()
+        || graph.isNinjaBuild()
+        || graph.getInputPaths(id.getTask(), producer).findAny().isPresent();
+  }
+
   private long getOutputBytes() {
-    TaskPlan plan = simulation.state.getWorkload(id.getRun()).tasks().get(id.getTask());
+    TaskPlan plan = simulation.state.getGraph(id.getRun()).getTask(id.getTask());
     return plan.getOutputsCount() * Workload.DECLARED_OUTPUT_BYTES;
   }
 

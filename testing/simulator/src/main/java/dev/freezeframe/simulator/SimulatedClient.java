@@ -52,9 +52,12 @@ final class SimulatedClient {
   }
 
   PendingReply<String> submit(Workload workload) {
+    return submit(workload, workload.createPlan());
+  }
+
+  PendingReply<String> submit(Workload workload, WorkflowPlan plan) {
     String key = createRequestId();
     simulation.state.addWorkload(key, workload);
-    WorkflowPlan plan = workload.createPlan();
     RunCreated options = workload.options().toBuilder().setIdempotencyKey(key).build();
     return new Call<>(service -> service.submit(plan, options), _ -> {}).start();
   }
@@ -89,8 +92,13 @@ final class SimulatedClient {
     EpochCommand command = builder.build();
     commands.put(command.getCommandId(), command);
     long minEpoch = simulation.state.getRun(run).getHeader().getEpoch();
+    boolean isForAddedTask =
+        findLastTask(command) >= simulation.state.getWorkload(run).tasks().size();
     return new Call<>(
-            service -> service.execute(run, command, COMMAND_TIMEOUT),
+            service ->
+                isForAddedTask
+                    ? resolveAndExecute(service, run, command)
+                    : service.execute(run, command, COMMAND_TIMEOUT),
             result -> checkResult(command, minEpoch, result))
         .start();
   }
@@ -145,6 +153,26 @@ final class SimulatedClient {
               .collect(Collectors.toSet());
       simulation.checker.checkAcknowledgements(header, report.run().tasks(), missingTasks);
     }
+  }
+
+  /** Like the HTTP routes, refuses a task that the replica's graph does not have yet. */
+  private static CompletableFuture<CommandResult> resolveAndExecute(
+      CoordinatorService service, String run, EpochCommand command) {
+    return service
+        .getReport(run)
+        .thenCompose(
+            report ->
+                findLastTask(command) < report.run().tasks().size()
+                    ? service.execute(run, command, COMMAND_TIMEOUT)
+                    : CompletableFuture.failedFuture(
+                        new RefusalException(
+                            RefusalException.Code.NOT_FOUND,
+                            "no task has index " + findLastTask(command))));
+  }
+
+  private static int findLastTask(EpochCommand command) {
+    return command.getRestart().getSources().getReadersList().stream()
+        .reduce(Math.max(command.getRestart().getTask(), command.getStep().getTask()), Math::max);
   }
 
   private final class Call<T> {

@@ -124,7 +124,10 @@ final class SimulatedCoordinator implements SimulatedNode, CoordinatorPorts {
   public void reachVerdicts(Revalidator.Request request, Consumer<List<Verdict>> onReached) {
     process.schedule(
         simulation.drawIoDelay(),
-        () -> onReached.accept(simulation.observations.reachVerdicts(request)));
+        () ->
+            onReached.accept(
+                simulation.observations.reachVerdicts(
+                    request, new SimulatedCachePorts(simulation, process))));
   }
 
   @Override

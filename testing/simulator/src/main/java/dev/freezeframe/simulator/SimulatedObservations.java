@@ -4,7 +4,9 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
 import dev.freezeframe.coordinator.control.Revalidator;
+import dev.freezeframe.coordinator.reuse.ActionCache;
 import dev.freezeframe.coordinator.reuse.BundleReader;
+import dev.freezeframe.coordinator.reuse.CachePorts;
 import dev.freezeframe.coordinator.reuse.RunFiles;
 import dev.freezeframe.coordinator.reuse.VerdictFinder;
 import dev.freezeframe.protocol.Digest;
@@ -14,7 +16,6 @@ import dev.freezeframe.protocol.files.BlobSink;
 import dev.freezeframe.protocol.files.BlobSource;
 import dev.freezeframe.protocol.files.Digests;
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -25,22 +26,29 @@ import java.util.Map;
 final class SimulatedObservations implements BlobSink, BundleReader {
   private final Map<Digest, ByteString> tables = new HashMap<>();
 
-  List<Verdict> reachVerdicts(Revalidator.Request request) {
-    VerdictFinder finder = new VerdictFinder(new RunFiles(request.run(), this));
+  List<Verdict> reachVerdicts(Revalidator.Request request, CachePorts cachePorts) {
+    RunFiles files = new RunFiles(request.run(), this);
+    VerdictFinder finder = new VerdictFinder(files);
     List<Verdict> verdicts = new ArrayList<>();
     try {
       for (int task : request.tasks()) {
         verdicts.add(finder.reachVerdict(task));
       }
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
+      // A new cache indexes the runs before it answers, whereas an old one does so by the wall
+      // clock.
+      return new ActionCache(cachePorts).reviseVerdicts(files, request.workers(), verdicts);
+    } catch (IOException | InterruptedException e) {
+      throw new IllegalStateException(e);
     }
-    return verdicts;
+  }
+
+  ByteString getTable(Digest digest) {
+    return requireNonNull(tables.get(digest));
   }
 
   @Override
   public BlobSource openBundle(SavedBundle saved) {
-    return (digest, output) -> requireNonNull(tables.get(digest)).writeTo(output);
+    return (digest, output) -> getTable(digest).writeTo(output);
   }
 
   @Override

@@ -28,6 +28,7 @@ final class Simulation {
   final SimulatedDisks disks;
   final SimulatedObservations observations = new SimulatedObservations();
   final SimulatedSources sources;
+  final SimulatedFiles files = new SimulatedFiles(this);
   final SimulatedClient client;
   final CommittedState state;
   final PromiseChecker checker;

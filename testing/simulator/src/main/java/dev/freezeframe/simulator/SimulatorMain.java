@@ -42,6 +42,11 @@ public final class SimulatorMain implements Callable<Integer> {
       description = "Add sources, disk faults, drains, deletion and retention.")
   boolean storage;
 
+  @Option(
+      names = "--reuse",
+      description = "Add stale results, earlier builds and graphs that grow.")
+  boolean reuse;
+
   public static void main(String[] arguments) {
     System.exit(
         new CommandLine(new SimulatorMain())
@@ -64,7 +69,9 @@ public final class SimulatorMain implements Callable<Integer> {
     SeededScenario scenario =
         storage
             ? new StorageScenario(seed, Interceptor.NONE)
-            : new RandomScenario(seed, Interceptor.NONE, contention);
+            : reuse
+                ? new ReuseScenario(seed, Interceptor.NONE)
+                : new RandomScenario(seed, Interceptor.NONE, contention);
     if (trace) {
       scenario.enableTrace(System.out::println);
     }

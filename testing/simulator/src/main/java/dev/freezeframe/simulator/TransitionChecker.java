@@ -3,13 +3,16 @@ package dev.freezeframe.simulator;
 import dev.freezeframe.coordinator.scheduler.Scheduler;
 import dev.freezeframe.coordinator.state.RunStates;
 import dev.freezeframe.protocol.AttemptId;
+import dev.freezeframe.protocol.AttemptState;
 import dev.freezeframe.protocol.EpochCommand;
+import dev.freezeframe.protocol.Explanation;
 import dev.freezeframe.protocol.Identifiers;
 import dev.freezeframe.protocol.LogRecord;
 import dev.freezeframe.protocol.RunHeader;
 import dev.freezeframe.protocol.RunSnapshot;
 import dev.freezeframe.protocol.TaskPlan;
 import dev.freezeframe.protocol.TaskState;
+import dev.freezeframe.protocol.Verdict;
 import java.util.BitSet;
 import java.util.HashSet;
 import java.util.OptionalLong;
@@ -29,7 +32,18 @@ final class TransitionChecker {
     if (before.getHeader().getState() != after.getHeader().getState()) {
       simulation.countEvent("run states entered: " + after.getHeader().getState());
     }
-    for (int task = 0; task < after.getTasksCount(); task++) {
+    if (record.hasVerdict()) {
+      Verdict verdict = record.getVerdict();
+      simulation.countEvent(
+          "verdicts: "
+              + (verdict.hasDecided()
+                  ? verdict.getDecided().getDecision()
+                  : verdict.getKindCase()));
+    }
+    if (!before.getPlan().equals(after.getPlan())) {
+      simulation.countEvent("graphs extended by " + record.getKindCase());
+    }
+    for (int task = 0; task < before.getTasksCount(); task++) {
       AttemptId attempt =
           Identifiers.createAttemptId(
               after.getHeader().getId(), task, before.getTasks(task).getCurrent().getNumber());
@@ -44,8 +58,12 @@ final class TransitionChecker {
         Property.P2_CONSISTENT_CUT.check(
             mayChangePhase(record, before.getHeader(), task),
             () -> Identifiers.toBundleId(attempt) + " became " + phase + " in a paused run");
-        if (phase == TaskState.Phase.SUCCEEDED) {
-          checkDurability(attempt);
+        AttemptState current = after.getTasks(task).getCurrent();
+        // A restored result was checked when it was saved.
+        if (phase == TaskState.Phase.SUCCEEDED
+            && current.getResult().getSaved().getBundle().getEntriesCount() > 0
+            && record.getVerdict().getDecided().getDecision() != Explanation.Decision.RESTORED) {
+          checkDurability(attempt.toBuilder().setNumber(current.getNumber()).build());
         }
       }
     }
@@ -118,6 +136,14 @@ final class TransitionChecker {
     if (record.getEpochCommand().hasRestart()) {
       affected.set(record.getEpochCommand().getRestart().getTask());
       record.getEpochCommand().getRestart().getSources().getReadersList().forEach(affected::set);
+    } else if (record.hasVerdict()) {
+      int task = record.getVerdict().getAttempt().getTask();
+      affected.set(task, simulation.files.hasOutdatedReads(before, task));
+    } else if (record.hasAttemptFinished()
+        && !record.getAttemptFinished().getResult().hasObservations()
+        && !before.getPlan().equals(after.getPlan())) {
+      // It has been ordered after another writer, and nothing says what it has read.
+      affected.set(record.getAttemptFinished().getAttempt().getTask());
     } else if (record.hasArtifactsLost()) {
       affected.set(record.getArtifactsLost().getTask());
     } else if (record.hasAttemptFinished()
