@@ -88,6 +88,7 @@ public final class RestartManager {
     }
     Supersession.applyPlan(run, plan, cluster);
     if (restart.hasAddedInputs()) {
+      WriteConflicts.revokeOpposingOrder(run, restart.getTask(), restart.getAddedInputs(), cluster);
       run.replaceGraph(
           GraphChanges.addInputs(run.getGraph(), restart.getTask(), restart.getAddedInputs()));
     }

@@ -41,9 +41,22 @@ public final class WriteConflicts {
           .addKeyValue("writer", graph.getTaskName(writers.nextSetBit(0)))
           .log("ordering a task after another writer of its outputs");
       Supersession.invalidateView(run, task, cluster);
-      AddedInputs added =
-          AddedInputs.newBuilder().addAllDependencies(writers.stream().boxed().toList()).build();
-      run.replaceGraph(GraphChanges.addInputs(graph, task, added));
+      run.replaceGraph(
+          GraphChanges.addEarlierWriters(graph, task, writers.stream().boxed().toList()));
+    }
+  }
+
+  /**
+   * Revokes the order of writers downstream of {@code task} if {@code added} would otherwise close
+   * a cycle. That order was arbitrary, and the writers get another one when they succeed again.
+   */
+  public static void revokeOpposingOrder(
+      Run run, int task, AddedInputs added, ClusterState cluster) {
+    TaskGraph graph = run.getGraph();
+    BitSet downstream = graph.findDownstreamTasks(task);
+    if (added.getDependenciesList().stream().anyMatch(downstream::get)) {
+      Supersession.invalidateView(run, task, cluster);
+      run.replaceGraph(GraphChanges.removeEarlierWriters(graph, downstream));
     }
   }
 }

@@ -1,6 +1,7 @@
 package dev.freezeframe.coordinator.scheduler;
 
 import dev.freezeframe.coordinator.restart.Supersession;
+import dev.freezeframe.coordinator.restart.WriteConflicts;
 import dev.freezeframe.coordinator.state.ClusterState;
 import dev.freezeframe.coordinator.state.GraphChanges;
 import dev.freezeframe.coordinator.state.RefusalException;
@@ -105,6 +106,7 @@ public final class VerdictManager {
       return;
     }
     Supersession.invalidateView(run, task, cluster);
+    WriteConflicts.revokeOpposingOrder(run, task, added, cluster);
     run.replaceGraph(GraphChanges.addInputs(run.getGraph(), task, added));
   }
 

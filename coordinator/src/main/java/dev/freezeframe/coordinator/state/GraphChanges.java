@@ -2,21 +2,25 @@ package dev.freezeframe.coordinator.state;
 
 import dev.freezeframe.protocol.AddedInputs;
 import dev.freezeframe.protocol.TaskPlan;
+import dev.freezeframe.protocol.WorkflowPlan;
 import java.util.BitSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 
-/** The ways in which a graph grows during its run. Nothing is ever removed from it. */
+/** The ways in which a graph grows during its run. Only the order of writers is ever removed. */
 public final class GraphChanges {
   private GraphChanges() {}
 
-  /** Refuses if {@code task} would wait for itself, through dependencies or channels. */
+  /** Refuses if {@code task} would wait for itself, in any order of the conflicting writers. */
   public static void checkAcyclic(TaskGraph graph, int task, AddedInputs added) {
     if (added.getDependenciesCount() == 0) {
       return;
     }
     BitSet downstream = graph.findDownstreamTasks(task);
+    if (added.getDependenciesList().stream().anyMatch(downstream::get)) {
+      downstream = removeEarlierWriters(graph, downstream).findDownstreamTasks(task);
+    }
     for (int dependency : added.getDependenciesList()) {
       if (downstream.get(dependency)) {
         throw new RefusalException(
@@ -33,10 +37,43 @@ public final class GraphChanges {
     TaskPlan.Builder extended =
         plan.toBuilder()
             .addAllDependencies(subtract(added.getDependenciesList(), plan.getDependenciesList()))
+            .clearEarlierWriters()
+            .addAllEarlierWriters(
+                subtract(plan.getEarlierWritersList(), added.getDependenciesList()))
             .addAllArtifactInputs(
                 subtract(added.getArtifactInputsList(), plan.getArtifactInputsList()))
             .addAllSources(subtract(added.getSourcesList(), plan.getSourcesList()));
     return new TaskGraph(graph.getPlan().toBuilder().setTasks(task, extended).build());
+  }
+
+  /**
+   * Returns the graph in which {@code task} follows {@code writers}, which are not its ancestors
+   * yet.
+   */
+  public static TaskGraph addEarlierWriters(TaskGraph graph, int task, List<Integer> writers) {
+    TaskPlan.Builder extended =
+        graph.getTask(task).toBuilder().addAllDependencies(writers).addAllEarlierWriters(writers);
+    return new TaskGraph(graph.getPlan().toBuilder().setTasks(task, extended).build());
+  }
+
+  /** Returns the graph in which no task follows one of {@code writers} merely for a conflict. */
+  public static TaskGraph removeEarlierWriters(TaskGraph graph, BitSet writers) {
+    WorkflowPlan.Builder plan = graph.getPlan().toBuilder();
+    for (int task = 0; task < graph.getTaskCount(); task++) {
+      TaskPlan previous = graph.getTask(task);
+      List<Integer> removed =
+          previous.getEarlierWritersList().stream().filter(writers::get).toList();
+      if (!removed.isEmpty()) {
+        plan.setTasks(
+            task,
+            previous.toBuilder()
+                .clearDependencies()
+                .addAllDependencies(subtract(previous.getDependenciesList(), removed))
+                .clearEarlierWriters()
+                .addAllEarlierWriters(subtract(previous.getEarlierWritersList(), removed)));
+      }
+    }
+    return new TaskGraph(plan.build());
   }
 
   /** Returns the graph with those of the tasks whose names are new. */
