@@ -7,11 +7,13 @@ import dev.freezeframe.coordinator.state.RunStates;
 import dev.freezeframe.coordinator.state.StateListener;
 import dev.freezeframe.protocol.CoalescedAction;
 import dev.freezeframe.protocol.ControlThread;
+import dev.freezeframe.protocol.InputsDiscovered;
 import dev.freezeframe.protocol.LogRecord;
 import dev.freezeframe.protocol.RunHeader;
 import dev.freezeframe.protocol.TaskState;
 import dev.freezeframe.protocol.Verdict;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
@@ -110,10 +112,22 @@ final class RevalidationTracker implements StateListener {
     if (verdicts.isEmpty()) {
       thread.schedule(RETRY_DELAY, endRequest);
     }
-    for (int index = 0; index < verdicts.size(); index++) {
+    List<LogRecord.Builder> records = new ArrayList<>();
+    InputsDiscovered.Builder discovered = InputsDiscovered.newBuilder();
+    for (Verdict verdict : verdicts) {
+      if (verdict.hasAddedInputs()) {
+        discovered.addVerdicts(verdict);
+      } else {
+        records.add(LogRecord.newBuilder().setVerdict(verdict));
+      }
+    }
+    if (discovered.getVerdictsCount() > 0) {
+      records.add(LogRecord.newBuilder().setInputsDiscovered(discovered));
+    }
+    for (int index = 0; index < records.size(); index++) {
       proposals.propose(
-          LogRecord.newBuilder().setRun(run.getId()).setVerdict(verdicts.get(index)),
-          index == verdicts.size() - 1 ? endRequest : () -> {});
+          records.get(index).setRun(run.getId()),
+          index == records.size() - 1 ? endRequest : () -> {});
     }
   }
 }

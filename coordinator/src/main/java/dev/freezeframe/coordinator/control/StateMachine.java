@@ -93,6 +93,10 @@ final class StateMachine {
         verdicts.applyVerdict(getRun(record), record.getVerdict(), timeMs);
         epochs.endSettledStep(getRun(record), timeMs);
       }
+      case INPUTS_DISCOVERED -> {
+        verdicts.applyDiscoveredInputs(getRun(record), record.getInputsDiscovered(), timeMs);
+        epochs.endSettledStep(getRun(record), timeMs);
+      }
       case ATTEMPT_REAPED -> restarts.applyReaped(getRun(record), record.getAttemptReaped());
       case ARTIFACTS_LOST -> restarts.applyArtifactsLost(getRun(record), record.getArtifactsLost());
       default -> throw new IllegalStateException("record of unknown kind: " + record);

@@ -7,15 +7,19 @@ import dev.freezeframe.coordinator.state.GraphChanges;
 import dev.freezeframe.coordinator.state.RefusalException;
 import dev.freezeframe.coordinator.state.Run;
 import dev.freezeframe.coordinator.state.RunStates;
+import dev.freezeframe.coordinator.state.TaskGraph;
 import dev.freezeframe.coordinator.state.TaskStates;
 import dev.freezeframe.protocol.AddedInputs;
 import dev.freezeframe.protocol.AttemptResult;
 import dev.freezeframe.protocol.AttemptState;
 import dev.freezeframe.protocol.Explanation;
+import dev.freezeframe.protocol.InputsDiscovered;
 import dev.freezeframe.protocol.TaskState;
 import dev.freezeframe.protocol.Termination;
 import dev.freezeframe.protocol.Verdict;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 
 /** Applies the verdicts on tasks that await revalidation. A paused run refuses them. */
 public final class VerdictManager {
@@ -31,14 +35,14 @@ public final class VerdictManager {
 
   public void applyVerdict(Run run, Verdict verdict, long timeMs) {
     int task = verdict.getAttempt().getTask();
-    run.checkCurrent(verdict.getAttempt(), TaskState.Phase.PENDING);
-    if (!run.isVerdictDue(task) || run.getTask(task).getViewVersion() != verdict.getViewVersion()) {
+    if (!isApplicable(run, verdict)) {
       throw new RefusalException(
           RefusalException.Code.CONFLICT,
-          "the verdict is for version " + verdict.getViewVersion() + " of the task's files");
-    }
-    if (!RunStates.mayAdvance(run.getHeader(), task)) {
-      throw run.createStateRefusal("revalidate a task");
+          "task "
+              + task
+              + " awaits no verdict on version "
+              + verdict.getViewVersion()
+              + " of its files");
     }
     if (verdict.getAddedTasksCount() > 0) {
       run.replaceGraph(GraphChanges.addTasks(run.getGraph(), verdict.getAddedTasksList()));
@@ -50,6 +54,35 @@ public final class VerdictManager {
       case KIND_NOT_SET -> throw new IllegalStateException("verdict of unknown kind: " + verdict);
     }
     runs.finishIfDone(run, timeMs);
+  }
+
+  /** Applies those of the verdicts that {@link #applyVerdict} would not refuse. */
+  public void applyDiscoveredInputs(Run run, InputsDiscovered discovered, long timeMs) {
+    Map<Integer, AddedInputs> addedByTask = new LinkedHashMap<>();
+    discovered.getVerdictsList().stream()
+        .filter(verdict -> isApplicable(run, verdict))
+        .forEach(
+            verdict -> addedByTask.put(verdict.getAttempt().getTask(), verdict.getAddedInputs()));
+    TaskGraph extended = GraphChanges.addInputs(run.getGraph(), addedByTask);
+    if (addedByTask.keySet().stream().noneMatch(extended::isOnDependencyCycle)) {
+      addedByTask.keySet().forEach(task -> Supersession.invalidateView(run, task, cluster));
+      run.replaceGraph(extended);
+      return;
+    }
+    for (Verdict verdict : discovered.getVerdictsList()) {
+      if (isApplicable(run, verdict)) {
+        applyVerdict(run, verdict, timeMs);
+      }
+    }
+  }
+
+  private static boolean isApplicable(Run run, Verdict verdict) {
+    int task = verdict.getAttempt().getTask();
+    TaskState state = run.getTask(task);
+    return state.getCurrent().getNumber() == verdict.getAttempt().getNumber()
+        && run.isVerdictDue(task)
+        && state.getViewVersion() == verdict.getViewVersion()
+        && RunStates.mayAdvance(run.getHeader(), task);
   }
 
   private void applyDecision(Run run, int task, Verdict verdict) {

@@ -6,6 +6,7 @@ import dev.freezeframe.protocol.WorkflowPlan;
 import java.util.BitSet;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 
 /** The ways in which a graph grows during its run. Only the order of writers is ever removed. */
@@ -33,17 +34,23 @@ public final class GraphChanges {
 
   /** Returns the graph in which {@code task} also has those of the inputs that it lacks. */
   public static TaskGraph addInputs(TaskGraph graph, int task, AddedInputs added) {
-    TaskPlan plan = graph.getTask(task);
-    TaskPlan.Builder extended =
-        plan.toBuilder()
-            .addAllDependencies(subtract(added.getDependenciesList(), plan.getDependenciesList()))
-            .clearEarlierWriters()
-            .addAllEarlierWriters(
-                subtract(plan.getEarlierWritersList(), added.getDependenciesList()))
-            .addAllArtifactInputs(
-                subtract(added.getArtifactInputsList(), plan.getArtifactInputsList()))
-            .addAllSources(subtract(added.getSourcesList(), plan.getSourcesList()));
-    return new TaskGraph(graph.getPlan().toBuilder().setTasks(task, extended).build());
+    return addInputs(graph, Map.of(task, added));
+  }
+
+  public static TaskGraph addInputs(TaskGraph graph, Map<Integer, AddedInputs> addedByTask) {
+    WorkflowPlan.Builder plan = graph.getPlan().toBuilder();
+    addedByTask.forEach(
+        (task, added) -> plan.setTasks(task, extendTask(graph.getTask(task), added)));
+    return new TaskGraph(plan.build());
+  }
+
+  private static TaskPlan.Builder extendTask(TaskPlan plan, AddedInputs added) {
+    return plan.toBuilder()
+        .addAllDependencies(subtract(added.getDependenciesList(), plan.getDependenciesList()))
+        .clearEarlierWriters()
+        .addAllEarlierWriters(subtract(plan.getEarlierWritersList(), added.getDependenciesList()))
+        .addAllArtifactInputs(subtract(added.getArtifactInputsList(), plan.getArtifactInputsList()))
+        .addAllSources(subtract(added.getSourcesList(), plan.getSourcesList()));
   }
 
   /**

@@ -283,6 +283,11 @@ public final class TaskGraph {
     return getTask(task).getDependenciesList().stream().mapToInt(Integer::intValue);
   }
 
+  public boolean isOnDependencyCycle(int task) {
+    return getDependencies(task)
+        .anyMatch(dependency -> getTopologicalRank(dependency) == getTopologicalRank(task));
+  }
+
   private int[] computeTopologicalRanks() {
     return Digraph.fromTasks(plan.getTasksList(), TaskPlan::getDependenciesList).findComponents();
   }

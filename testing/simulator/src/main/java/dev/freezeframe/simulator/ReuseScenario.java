@@ -44,6 +44,7 @@ final class ReuseScenario implements SeededScenario, Interceptor {
   @Override
   public LogRecord interceptProposal(LogRecord record) {
     if ((record.hasVerdict()
+            || record.hasInputsDiscovered()
             || record.hasAttemptFinished()
             || record.getEpochCommand().hasRestart())
         && events.drawBoolean(leaderCrashProbability)) {
