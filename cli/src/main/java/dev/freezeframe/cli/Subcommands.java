@@ -14,6 +14,7 @@ import dev.freezeframe.cli.inspect.ChannelsCommand;
 import dev.freezeframe.cli.inspect.ExplainCommand;
 import dev.freezeframe.cli.inspect.InspectCommand;
 import dev.freezeframe.cli.inspect.MessagesCommand;
+import dev.freezeframe.cli.inspect.ProfileCommand;
 import dev.freezeframe.cli.inspect.SnapshotCommand;
 import dev.freezeframe.cli.node.CoordinatorCommand;
 import dev.freezeframe.cli.node.InitCommand;
@@ -73,6 +74,7 @@ final class Subcommands {
       step
       inspect
       explain
+      profile
       channels
       messages
       snapshot
@@ -121,6 +123,7 @@ final class Subcommands {
       case "step" -> new StepCommand();
       case "inspect" -> new InspectCommand();
       case "explain" -> new ExplainCommand();
+      case "profile" -> new ProfileCommand();
       case "channels" -> new ChannelsCommand();
       case "messages" -> new MessagesCommand();
       case "snapshot" -> new SnapshotCommand();

@@ -3,12 +3,13 @@ package dev.freezeframe.client;
 import dev.freezeframe.api.inspection.ChannelList;
 import dev.freezeframe.api.inspection.MessagePage;
 import dev.freezeframe.api.inspection.TaskInspection;
+import dev.freezeframe.api.profile.RunProfile;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.time.Duration;
 import org.jspecify.annotations.Nullable;
 
-/** Reads the tasks, channels and messages of a run's cut. */
+/** Reads the tasks, channels and messages of a run's cut, and the run's profile. */
 public final class InspectionClient {
   /** The coordinator waits this long at most for workers that do not answer. */
   private static final Duration SERVER_WAIT = Duration.ofSeconds(60);
@@ -55,6 +56,18 @@ public final class InspectionClient {
   public void writeSnapshot(String run, OutputStream output) throws IOException {
     try (ResponseStream snapshot = connection.openStream(createCall(run, "snapshot"))) {
       snapshot.transferTo(output);
+    }
+  }
+
+  public RunProfile getProfile(String run, boolean includesTimeline) {
+    return connection.send(
+        createCall(run, "profile").withQuery("timeline", includesTimeline), RunProfile.class);
+  }
+
+  /** Copies the profile to {@code output} in Chrome's trace event format. */
+  public void writeTrace(String run, OutputStream output) throws IOException {
+    try (ResponseStream trace = connection.openStream(createCall(run, "trace"))) {
+      trace.transferTo(output);
     }
   }
 

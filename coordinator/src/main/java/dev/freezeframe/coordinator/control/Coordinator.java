@@ -30,6 +30,7 @@ public final class Coordinator {
   private final ClusterState cluster = new ClusterState();
   private final StateMachine stateMachine = new StateMachine(cluster);
   private final CoordinatorService service;
+  private final ClockStepDetector clockSteps;
 
   /** Workers stay connected to followers too, so a new leader needs no TLS handshakes. */
   private final Set<String> connectedWorkers = new LinkedHashSet<>();
@@ -40,6 +41,7 @@ public final class Coordinator {
     this.settings = settings;
     this.thread = thread;
     this.ports = ports;
+    this.clockSteps = new ClockStepDetector(thread::getNanoTime);
     this.service = new ControlThreadService(cluster, thread, ports, () -> leader);
   }
 
@@ -55,6 +57,7 @@ public final class Coordinator {
     }
     Iterator<CompletableFuture<Long>> results =
         leader.map(current -> current.proposals.takeResults(batch)).orElse(List.of()).iterator();
+    clockSteps.onCommitted(batch);
     for (LogRecord record : batch.getRecordsList()) {
       CompletableFuture<Long> result =
           results.hasNext() ? results.next() : new CompletableFuture<>();
@@ -71,7 +74,7 @@ public final class Coordinator {
   public void onLeadershipStarted(long term) {
     onLeadershipStopped();
     LOGGER.atInfo().addKeyValue("term", term).log("leadership started");
-    Leader started = new Leader(term, cluster, settings, thread, ports);
+    Leader started = new Leader(term, cluster, settings, thread, ports, clockSteps);
     leader = Optional.of(started);
     connectedWorkers.forEach(started.sessions::offerSession);
   }

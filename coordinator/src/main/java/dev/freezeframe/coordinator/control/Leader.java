@@ -40,13 +40,16 @@ final class Leader {
       ClusterState cluster,
       CoordinatorSettings settings,
       ControlThread controlThread,
-      CoordinatorPorts ports) {
+      CoordinatorPorts ports,
+      ClockStepDetector clockSteps) {
     this.term = term;
     this.cluster = cluster;
     thread = new TermThread(controlThread);
     proposals =
         new Proposals(
-            term, thread, batch -> ports.propose(batch.setTimeMs(ports.getWallTimeMs()).build()));
+            term,
+            thread,
+            batch -> ports.propose(clockSteps.stampBatch(batch, ports.getWallTimeMs())));
     sessions = new Sessions(term, cluster, proposals, ports::sendToWorker);
     freezes = new FreezeTracker(cluster, proposals, thread);
     waiters = new RunWaiters(cluster, thread);

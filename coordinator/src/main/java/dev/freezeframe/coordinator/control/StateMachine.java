@@ -38,6 +38,8 @@ final class StateMachine {
    * @throws RefusalException if the record does not apply to the current state
    */
   long applyRecord(LogRecord record, long timeMs) {
+    cluster.applyClockStep(record.getClockStepMs());
+    cluster.setRecordTimeMs(timeMs);
     return switch (record.getKindCase()) {
       case RUN_CREATED -> runs.applyCreated(record.getRunCreated(), timeMs);
       case EPOCH_COMMAND -> epochs.applyCommand(getRun(record), record.getEpochCommand(), timeMs);

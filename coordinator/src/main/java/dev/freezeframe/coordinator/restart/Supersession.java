@@ -110,9 +110,17 @@ public final class Supersession {
           .setViewVersion(state.getViewVersion() + 1);
     }
     if (TaskStates.hasStarted(state)) {
+      long nowMs = cluster.getRunningTimeMs(run);
+      AttemptState.Builder superseded = removeOutputs(attempt.toBuilder().clearSandboxRetained());
+      if (!attempt.hasResult()) {
+        superseded.setEndedAtRunningTimeMs(nowMs);
+      }
       next.setPhase(TaskState.Phase.PENDING)
-          .setCurrent(AttemptState.newBuilder().setNumber(attempt.getNumber() + 1))
-          .addEarlier(removeOutputs(attempt.toBuilder().clearSandboxRetained()));
+          .setCurrent(
+              AttemptState.newBuilder()
+                  .setNumber(attempt.getNumber() + 1)
+                  .setCreatedAtRunningTimeMs(nowMs))
+          .addEarlier(superseded);
     }
     if (next.getEarlierCount() > MAX_EARLIER_ATTEMPTS) {
       next.removeEarlier(0);

@@ -100,8 +100,13 @@ public final class AttemptManager {
     retryOrFail(run, task, result, timeMs);
   }
 
-  private static void storeResult(Run run, int task, TaskState.Phase phase, AttemptResult result) {
+  private void storeResult(Run run, int task, TaskState.Phase phase, AttemptResult result) {
     TaskState.Builder next = run.getTask(task).toBuilder().setPhase(phase);
+    if (next.getCurrent().hasResult()) {
+      next.getCurrentBuilder().setRestoredAtRunningTimeMs(cluster.getRunningTimeMs(run));
+    } else {
+      next.getCurrentBuilder().setEndedAtRunningTimeMs(cluster.getRunningTimeMs(run));
+    }
     next.getCurrentBuilder()
         .setResult(result)
         .setSandboxRetained(

@@ -5,6 +5,7 @@ import dev.freezeframe.protocol.ClusterSnapshot;
 import dev.freezeframe.protocol.Incarnation;
 import dev.freezeframe.protocol.MachineDrained;
 import dev.freezeframe.protocol.RecordBatch;
+import dev.freezeframe.protocol.RunHeader;
 import dev.freezeframe.protocol.RunSnapshot;
 import dev.freezeframe.protocol.TasksStaged;
 import dev.freezeframe.protocol.User;
@@ -35,6 +36,7 @@ public final class ClusterState {
   private final Set<String> drainedMachines = new TreeSet<>();
   private final Map<String, TaskGraph.Builder> stagedPlans = new TreeMap<>();
   private long lastRunNumber;
+  private long recordTimeMs;
   private BatchId appliedBatch = BatchId.getDefaultInstance();
   private @Nullable Map<String, WorkerState> cachedWorkersView;
 
@@ -78,6 +80,30 @@ public final class ClusterState {
     stagedPlans.forEach((id, plan) -> cluster.putStaged(id, plan.createPlan().build()));
     return new StateSnapshot(
         cluster.build(), runs.values().stream().map(Run::takeSnapshot).toList());
+  }
+
+  /** Keeps a step of the leaders' wall clock out of the running time of every run. */
+  public void applyClockStep(long stepMs) {
+    if (stepMs == 0) {
+      return;
+    }
+    for (Run run : activeRunsByNumber.values()) {
+      RunHeader header = run.getHeader();
+      if (RunStates.isRunning(header)) {
+        run.setHeader(
+            header.toBuilder().setTransitionTimeMs(header.getTransitionTimeMs() + stepMs));
+      }
+    }
+  }
+
+  /** Sets the wall-clock time of the record that is about to be applied. */
+  public void setRecordTimeMs(long timeMs) {
+    recordTimeMs = timeMs;
+  }
+
+  /** Returns the running time of {@code run} at the record that is being applied. */
+  public long getRunningTimeMs(Run run) {
+    return RunStates.getRunningTimeMs(run.getHeader(), recordTimeMs);
   }
 
   /** Records that every record of {@code batch} has been applied. */

@@ -111,7 +111,11 @@ public final class Run {
   /** Enters the state of {@code next} in a new epoch, which {@code event} explains. */
   public void beginEpoch(RunHeader.Builder next, EpochEvent.Builder event) {
     long epoch = header.getEpoch() + 1;
-    history.add(event.setEpoch(epoch).build());
+    history.add(
+        event
+            .setEpoch(epoch)
+            .setRunningTimeMs(RunStates.getRunningTimeMs(header, event.getTimeMs()))
+            .build());
     applyTransition(
         next.setEpoch(epoch).setDirectiveVersion(header.getDirectiveVersion() + 1),
         event.getTimeMs(),

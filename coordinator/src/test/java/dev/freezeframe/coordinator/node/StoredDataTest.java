@@ -5,11 +5,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import com.google.protobuf.Message;
+import dev.freezeframe.api.profile.RunProfile;
 import dev.freezeframe.artifact.store.BlobStore;
 import dev.freezeframe.artifact.store.PinnedBundles;
 import dev.freezeframe.coordinator.control.ClusterView;
 import dev.freezeframe.coordinator.control.CoordinatorService;
 import dev.freezeframe.coordinator.control.CoordinatorSettings;
+import dev.freezeframe.coordinator.profile.RunProfiler;
 import dev.freezeframe.coordinator.raft.ReplicaOptions;
 import dev.freezeframe.coordinator.state.RunView;
 import dev.freezeframe.protocol.AttemptState;
@@ -117,6 +119,11 @@ class StoredDataTest {
         .endsWith(EpochEvent.Kind.RESTART, EpochEvent.Kind.RESUME);
     AttemptState link = run.tasks().get(LINK_TASK).getCurrent();
     assertThat(link.getNumber()).isEqualTo(2);
+    RunProfile profile = new RunProfiler(run, List.of(), 0).buildProfile(true);
+    assertThat(profile.complete()).isEqualTo(link.getResult().hasPhaseTimes());
+    assertThat(profile.criticalPath())
+        .extracting(RunProfile.CriticalTask::task)
+        .contains(run.graph().getTaskName(LINK_TASK));
     assertThat(readBlob(store, link.getResult().getSaved().getBundle().getEntries(0).getFile()))
         .isEqualTo("source\n" + run.header().getId() + "\n");
     assertThat(readBlob(store, run.tasks().get(REPORT_TASK).getCurrent().getResult().getLog()))

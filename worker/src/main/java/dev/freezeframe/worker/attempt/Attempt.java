@@ -52,6 +52,7 @@ public final class Attempt {
   private final FreezeControl freeze;
   private final BreakpointHold breakpoints;
   private final ExecutionClock clock;
+  private final PhaseClock phases;
   private final Deque<SafepointCall> safepointCalls = new ArrayDeque<>();
 
   /** An attempt passes every location other than a safepoint once. */
@@ -87,6 +88,7 @@ public final class Attempt {
         new BreakpointHold(
             assignment, context, conditions, this::getConditionValues, this::postEvent);
     this.clock = new ExecutionClock(thread);
+    this.phases = new PhaseClock(thread);
     ports.execution().prepare(() -> postTransition(Stage.PREPARING, Stage.PREPARED));
   }
 
@@ -170,12 +172,23 @@ public final class Attempt {
     if (!held) {
       advanceStage();
     }
+    phases.setPhase(held ? PhaseClock.Phase.UNMEASURED : getPhase());
     FreezeControl.Goal goal = chooseGoal();
     clock.setRunning(
         stage == Stage.EXECUTING
             && commandStarted
             && (goal instanceof FreezeControl.Execute || goal instanceof FreezeControl.Defer));
     freeze.pursueGoal(goal, getProcesses());
+  }
+
+  private PhaseClock.Phase getPhase() {
+    return switch (stage) {
+      case PREPARING, LAUNCHING -> PhaseClock.Phase.INPUT;
+      case PREPARED -> PhaseClock.Phase.SLOT_WAIT;
+      case EXECUTING -> commandStarted ? PhaseClock.Phase.UNMEASURED : PhaseClock.Phase.INPUT;
+      case TERMINATED, SAVING -> PhaseClock.Phase.SAVE;
+      case TIMING_OUT, SAVED, RETAINED, DESTROYING, REAPED -> PhaseClock.Phase.UNMEASURED;
+    };
   }
 
   private boolean mayAdvance() {
@@ -320,7 +333,11 @@ public final class Attempt {
     stage = Stage.SAVED;
     setTermination(saved.getTermination());
     reportedResultEpoch = OptionalLong.empty();
-    result = saved.toBuilder().setElapsedMs(clock.getElapsed().toMillis()).build();
+    result =
+        saved.toBuilder()
+            .setElapsedMs(clock.getElapsed().toMillis())
+            .setPhaseTimes(phases.finishMeasurement(ports.endpoint().getReceiveWaitNanos()))
+            .build();
   }
 
   /**

@@ -22,6 +22,7 @@ public final class CoreRoutes implements RouteGroup {
             new RunRoutes(coordinator),
             new SubmitRoute(coordinator, uploads),
             new TaskRoutes(coordinator),
+            new ProfileRoutes(coordinator),
             new BreakpointRoutes(coordinator),
             new EventRoute(services),
             new NodeRoutes(services),

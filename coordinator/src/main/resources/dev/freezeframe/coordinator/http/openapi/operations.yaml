@@ -66,6 +66,16 @@ operations:
     query:
       after_epoch: {type: integer, default: 0}
     reply: run.RunHistory
+  GET /v1/runs/{run}/profile:
+    id: getProfile
+    summary: Returns the critical path and the time spent in queues, on inputs, executing and saving.
+    query:
+      timeline: {type: boolean, default: false, description: Includes the times of every attempt.}
+    reply: profile.RunProfile
+  GET /v1/runs/{run}/trace:
+    id: getTrace
+    summary: Streams the profile in Chrome's trace event format, which Perfetto opens.
+    reply: {application/json: {schema: {type: object, properties: {traceEvents: {type: array, items: {type: object}}}}}}
 
   POST /v1/runs/{run}/pause:
     id: pauseRun

@@ -1,0 +1,2 @@
+/** Where a run's time went. */
+package dev.freezeframe.api.profile;

@@ -1,0 +1,64 @@
+package dev.freezeframe.integration;
+
+import static dev.freezeframe.fixture.JsonRows.formatRows;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import dev.freezeframe.api.Json;
+import dev.freezeframe.fixture.TestCluster;
+import dev.freezeframe.fixture.TestRun;
+import dev.freezeframe.fixture.TestWorkflow;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
+
+/** {@code profile} on a real cluster. */
+class ProfileIT {
+  @RegisterExtension
+  static final TestCluster cluster = new TestCluster("--coordinators", 1, "--workers", 2);
+
+  @Test
+  void profileNamesTheCriticalPathAndLeavesOutAPause() throws Exception {
+    TestWorkflow workflow = cluster.createWorkflow();
+    workflow.addTask("short", "true");
+    workflow.addTask("long", "sleep 1; head -c 8000000 /dev/urandom > data").outputs("data");
+    workflow.addTask("link", "true").inputs("data").needs("short");
+    TestRun run = workflow.submit("--paused");
+    run.runJson("break", "long", "--at", "after");
+    long startNanos = System.nanoTime();
+    run.resumeThroughApi();
+    run.waitUntilFrozen();
+    long runningNanos = System.nanoTime() - startNanos;
+    Thread.sleep(Duration.ofSeconds(1));
+    assertThat(formatRows(run.runJson("profile").path("critical_path"), "task", "outcome"))
+        .containsExactly("long running");
+    startNanos = System.nanoTime();
+    run.resumeThroughApi();
+    run.waitUntilSucceeded();
+    runningNanos += System.nanoTime() - startNanos;
+
+    Path traceFile = cluster.createDirectory("profile").resolve("trace.json");
+    JsonNode path = run.runJson("profile", "--trace", traceFile).path("critical_path");
+
+    assertThat(formatRows(path, "task")).containsExactly("long", "link");
+    assertThat(path.at("/0/execution_ms").asLong()).isGreaterThan(500);
+    assertThat(path.at("/0/save_ms").asLong()).isPositive();
+    assertThat(path.at("/1/input_ms").asLong()).isPositive();
+    assertThat(
+            Stream.of("queue_ms", "input_ms", "execution_ms", "save_ms")
+                .flatMap(phase -> path.findValues(phase).stream())
+                .mapToLong(JsonNode::asLong)
+                .sum())
+        .isBetween(
+            run.getStatus().path("elapsed_ms").asLong(),
+            TimeUnit.NANOSECONDS.toMillis(runningNanos));
+    assertThat(
+            formatRows(
+                Json.getMapper().readTree(traceFile.toFile()).path("traceEvents"), "ph", "name"))
+        .containsOnlyOnce(
+            "X short", "X long", "X link", "X critical: long", "X epoch 3: breakpoint");
+  }
+}
