@@ -18,6 +18,7 @@
 
   <modules>
     <module>protocol</module>
+    <module>files</module>
     <module>actions</module>
     <module>workflow</module>
     <module>transport</module>
@@ -54,6 +55,11 @@
       <dependency>
         <groupId>dev.freezeframe</groupId>
         <artifactId>freezeframe-protocol</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>dev.freezeframe</groupId>
+        <artifactId>freezeframe-files</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

@@ -26,4 +26,8 @@
       <scope>provided</scope>
     </dependency>
   </dependencies>
+
+  <build>
+    <sourceDirectory>../sdk/java/src/main/java</sourceDirectory>
+  </build>
 </project>

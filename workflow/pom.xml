@@ -16,7 +16,7 @@
   <dependencies>
     <dependency>
       <groupId>dev.freezeframe</groupId>
-      <artifactId>freezeframe-protocol</artifactId>
+      <artifactId>freezeframe-files</artifactId>
     </dependency>
     <dependency>
       <groupId>com.fasterxml.jackson.core</groupId>

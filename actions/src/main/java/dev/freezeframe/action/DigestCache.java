@@ -1,7 +1,7 @@
 package dev.freezeframe.action;
 
+import dev.freezeframe.files.Digests;
 import dev.freezeframe.protocol.Digest;
-import dev.freezeframe.protocol.files.Digests;
 import java.io.EOFException;
 import java.io.IOException;
 import java.io.InputStream;

@@ -1,10 +1,10 @@
 package dev.freezeframe.action;
 
+import dev.freezeframe.files.InvalidTreeException;
+import dev.freezeframe.files.LocalFiles;
+import dev.freezeframe.files.TreeScanner;
 import dev.freezeframe.protocol.Digest;
 import dev.freezeframe.protocol.FileEntry;
-import dev.freezeframe.protocol.files.InvalidTreeException;
-import dev.freezeframe.protocol.files.LocalFiles;
-import dev.freezeframe.protocol.files.TreeScanner;
 import java.io.IOException;
 import java.nio.file.AccessDeniedException;
 import java.nio.file.FileSystemException;

@@ -1,11 +1,11 @@
 package dev.freezeframe.action;
 
 import com.google.protobuf.ByteString;
+import dev.freezeframe.files.BlobSink;
+import dev.freezeframe.files.BlobSource;
 import dev.freezeframe.protocol.Observation;
 import dev.freezeframe.protocol.ObservationSet;
 import dev.freezeframe.protocol.ObservationTable;
-import dev.freezeframe.protocol.files.BlobSink;
-import dev.freezeframe.protocol.files.BlobSource;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;

@@ -1,10 +1,10 @@
 package dev.freezeframe.action;
 
 import com.google.protobuf.ByteString;
+import dev.freezeframe.files.Digests;
 import dev.freezeframe.protocol.Directory;
 import dev.freezeframe.protocol.FileEntry;
 import dev.freezeframe.protocol.Observation;
-import dev.freezeframe.protocol.files.Digests;
 import java.io.IOException;
 import java.util.Comparator;
 import java.util.List;

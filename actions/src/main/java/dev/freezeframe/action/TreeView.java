@@ -1,9 +1,9 @@
 package dev.freezeframe.action;
 
+import dev.freezeframe.files.BlobSource;
+import dev.freezeframe.files.FileTrees;
 import dev.freezeframe.protocol.Digest;
 import dev.freezeframe.protocol.FileEntry;
-import dev.freezeframe.protocol.files.BlobSource;
-import dev.freezeframe.protocol.files.FileTrees;
 import java.io.IOException;
 import java.util.HashMap;
 import java.util.List;

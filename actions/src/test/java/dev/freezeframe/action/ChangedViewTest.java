@@ -2,12 +2,12 @@ package dev.freezeframe.action;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.freezeframe.files.LocalFiles;
+import dev.freezeframe.files.ScannedBlobs;
+import dev.freezeframe.files.TreeScanner;
 import dev.freezeframe.protocol.Digest;
 import dev.freezeframe.protocol.FileEntry;
 import dev.freezeframe.protocol.Observation;
-import dev.freezeframe.protocol.files.LocalFiles;
-import dev.freezeframe.protocol.files.ScannedBlobs;
-import dev.freezeframe.protocol.files.TreeScanner;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.LinkOption;

@@ -3,9 +3,9 @@ package dev.freezeframe.action;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.freezeframe.files.ScannedBlobs;
+import dev.freezeframe.files.TreeScanner;
 import dev.freezeframe.protocol.Observation;
-import dev.freezeframe.protocol.files.ScannedBlobs;
-import dev.freezeframe.protocol.files.TreeScanner;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

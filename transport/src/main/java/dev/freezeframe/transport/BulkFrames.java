@@ -1,6 +1,6 @@
 package dev.freezeframe.transport;
 
-import dev.freezeframe.protocol.files.ArrayPool;
+import dev.freezeframe.files.ArrayPool;
 
 /** Recycles the arrays of received frames that have the size of bulk data. Thread-safe. */
 public final class BulkFrames {

@@ -1,6 +1,7 @@
 package dev.freezeframe.transport;
 
 import dev.freezeframe.transport.netty.NettyTransport;
+import dev.freezeframe.transport.rpc.Transport;
 import dev.freezeframe.transport.tls.CertificateAuthority;
 import dev.freezeframe.transport.tls.NodeCredentials;
 import java.io.IOException;

@@ -3,11 +3,11 @@ package dev.freezeframe.workflow;
 import static dev.freezeframe.workflow.PlanVerifier.require;
 import static java.util.Objects.requireNonNull;
 
+import dev.freezeframe.files.FileTrees;
 import dev.freezeframe.protocol.BuildWorkspace;
 import dev.freezeframe.protocol.FileEntry;
 import dev.freezeframe.protocol.TaskPlan;
 import dev.freezeframe.protocol.WorkflowPlan;
-import dev.freezeframe.protocol.files.FileTrees;
 import java.nio.file.Path;
 import java.util.HashSet;
 import java.util.List;

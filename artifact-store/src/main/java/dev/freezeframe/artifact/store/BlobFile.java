@@ -1,9 +1,9 @@
 package dev.freezeframe.artifact.store;
 
+import dev.freezeframe.files.CorruptBlobException;
+import dev.freezeframe.files.Digests;
+import dev.freezeframe.files.LocalFiles;
 import dev.freezeframe.protocol.Digest;
-import dev.freezeframe.protocol.files.CorruptBlobException;
-import dev.freezeframe.protocol.files.Digests;
-import dev.freezeframe.protocol.files.LocalFiles;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.InputStream;

@@ -3,10 +3,10 @@ package dev.freezeframe.artifact.store;
 import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
 
 import com.google.protobuf.ByteString;
+import dev.freezeframe.files.BlobSource;
+import dev.freezeframe.files.CorruptBlobException;
+import dev.freezeframe.files.Digests;
 import dev.freezeframe.protocol.Digest;
-import dev.freezeframe.protocol.files.BlobSource;
-import dev.freezeframe.protocol.files.CorruptBlobException;
-import dev.freezeframe.protocol.files.Digests;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.InputStream;

@@ -1,7 +1,7 @@
 package dev.freezeframe.artifact.store;
 
+import dev.freezeframe.files.LocalFiles;
 import dev.freezeframe.protocol.Digest;
-import dev.freezeframe.protocol.files.LocalFiles;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.io.OutputStream;

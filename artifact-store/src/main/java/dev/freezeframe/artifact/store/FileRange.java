@@ -2,9 +2,9 @@ package dev.freezeframe.artifact.store;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
+import dev.freezeframe.files.CorruptBlobException;
+import dev.freezeframe.files.Digests;
 import dev.freezeframe.protocol.Digest;
-import dev.freezeframe.protocol.files.CorruptBlobException;
-import dev.freezeframe.protocol.files.Digests;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.InputStream;

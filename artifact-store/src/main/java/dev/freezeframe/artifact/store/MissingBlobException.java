@@ -1,7 +1,7 @@
 package dev.freezeframe.artifact.store;
 
+import dev.freezeframe.files.Digests;
 import dev.freezeframe.protocol.Digest;
-import dev.freezeframe.protocol.files.Digests;
 import java.io.IOException;
 
 /** A blob is not in the local store, or was corrupt and has been discarded. */

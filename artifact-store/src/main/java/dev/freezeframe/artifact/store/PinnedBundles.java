@@ -2,6 +2,8 @@ package dev.freezeframe.artifact.store;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.freezeframe.files.Digests;
+import dev.freezeframe.files.FileTrees;
 import dev.freezeframe.protocol.Bundle;
 import dev.freezeframe.protocol.Digest;
 import dev.freezeframe.protocol.Incarnation;
@@ -10,8 +12,6 @@ import dev.freezeframe.protocol.PinRecord;
 import dev.freezeframe.protocol.PinStatus;
 import dev.freezeframe.protocol.SharedPinReceipt;
 import dev.freezeframe.protocol.SharedPinRequest;
-import dev.freezeframe.protocol.files.Digests;
-import dev.freezeframe.protocol.files.FileTrees;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.OutputStream;

@@ -1,8 +1,8 @@
 package dev.freezeframe.artifact.store;
 
+import dev.freezeframe.files.Digests;
+import dev.freezeframe.files.LocalFiles;
 import dev.freezeframe.protocol.Digest;
-import dev.freezeframe.protocol.files.Digests;
-import dev.freezeframe.protocol.files.LocalFiles;
 import java.io.IOException;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;

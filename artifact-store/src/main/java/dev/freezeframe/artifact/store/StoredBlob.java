@@ -1,6 +1,6 @@
 package dev.freezeframe.artifact.store;
 
-import dev.freezeframe.protocol.files.CorruptBlobException;
+import dev.freezeframe.files.CorruptBlobException;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.InputStream;

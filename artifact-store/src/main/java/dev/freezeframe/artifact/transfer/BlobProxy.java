@@ -1,5 +1,7 @@
 package dev.freezeframe.artifact.transfer;
 
+import dev.freezeframe.files.BlobFrames;
+import dev.freezeframe.files.Digests;
 import dev.freezeframe.protocol.BlobReply;
 import dev.freezeframe.protocol.BlobRequest;
 import dev.freezeframe.protocol.ByteRange;
@@ -7,8 +9,6 @@ import dev.freezeframe.protocol.Digest;
 import dev.freezeframe.protocol.ProxiedRange;
 import dev.freezeframe.protocol.RangeRequest;
 import dev.freezeframe.protocol.WorkerAddress;
-import dev.freezeframe.protocol.files.BlobFrames;
-import dev.freezeframe.protocol.files.Digests;
 import dev.freezeframe.transport.rpc.RpcException;
 import dev.freezeframe.transport.rpc.RpcStream;
 import java.io.IOException;

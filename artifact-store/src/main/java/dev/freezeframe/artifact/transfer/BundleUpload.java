@@ -35,8 +35,7 @@ public final class BundleUpload implements AutoCloseable {
   }
 
   /**
-   * Returns the stream to which blobs are written with {@link
-   * dev.freezeframe.protocol.files.BlobFrames}.
+   * Returns the stream to which blobs are written with {@link dev.freezeframe.files.BlobFrames}.
    */
   public OutputStream getOutput() {
     return stream.getOutput();

@@ -1,7 +1,7 @@
 package dev.freezeframe.artifact.transfer;
 
+import dev.freezeframe.files.Digests;
 import dev.freezeframe.protocol.Digest;
-import dev.freezeframe.protocol.files.Digests;
 import java.util.Collection;
 import java.util.List;
 import java.util.stream.Gatherers;

@@ -1,8 +1,8 @@
 package dev.freezeframe.artifact.transfer;
 
 import com.google.protobuf.Parser;
+import dev.freezeframe.files.BlobFrames;
 import dev.freezeframe.protocol.WorkerAddress;
-import dev.freezeframe.protocol.files.BlobFrames;
 import dev.freezeframe.transport.rpc.RpcException;
 import dev.freezeframe.transport.rpc.RpcStream;
 import java.io.BufferedInputStream;

@@ -1,8 +1,8 @@
 package dev.freezeframe.artifact.transfer;
 
+import dev.freezeframe.files.BlobFrames;
 import dev.freezeframe.protocol.ByteRange;
 import dev.freezeframe.protocol.Digest;
-import dev.freezeframe.protocol.files.BlobFrames;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.InputStream;

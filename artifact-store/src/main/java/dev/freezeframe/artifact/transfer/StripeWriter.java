@@ -1,7 +1,7 @@
 package dev.freezeframe.artifact.transfer;
 
+import dev.freezeframe.files.Digests;
 import dev.freezeframe.protocol.ByteRange;
-import dev.freezeframe.protocol.files.Digests;
 import java.io.FilterOutputStream;
 import java.io.IOException;
 import java.io.InputStream;

@@ -1,10 +1,10 @@
 package dev.freezeframe.artifact.transfer;
 
+import dev.freezeframe.files.CorruptBlobException;
+import dev.freezeframe.files.Digests;
 import dev.freezeframe.protocol.BlobOffer;
 import dev.freezeframe.protocol.Digest;
 import dev.freezeframe.protocol.RangeRequest;
-import dev.freezeframe.protocol.files.CorruptBlobException;
-import dev.freezeframe.protocol.files.Digests;
 import java.io.FilterInputStream;
 import java.io.IOException;
 import java.io.InputStream;

@@ -4,12 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
+import dev.freezeframe.files.Digests;
 import dev.freezeframe.protocol.Bundle;
 import dev.freezeframe.protocol.Digest;
 import dev.freezeframe.protocol.Incarnation;
 import dev.freezeframe.protocol.PinInventory;
 import dev.freezeframe.protocol.PinStatus;
-import dev.freezeframe.protocol.files.Digests;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.file.Files;

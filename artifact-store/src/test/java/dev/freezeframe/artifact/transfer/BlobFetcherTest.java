@@ -3,15 +3,15 @@ package dev.freezeframe.artifact.transfer;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.freezeframe.files.Digests;
 import dev.freezeframe.protocol.Bundle;
 import dev.freezeframe.protocol.Digest;
 import dev.freezeframe.protocol.FileEntry;
 import dev.freezeframe.protocol.InputHandle;
 import dev.freezeframe.protocol.PrefetchRequest;
-import dev.freezeframe.protocol.files.Digests;
 import dev.freezeframe.transport.NodeIdentity;
-import dev.freezeframe.transport.Transport;
 import dev.freezeframe.transport.netty.NettyTransport;
+import dev.freezeframe.transport.rpc.Transport;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

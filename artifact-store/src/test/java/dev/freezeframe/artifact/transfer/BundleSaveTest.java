@@ -3,11 +3,11 @@ package dev.freezeframe.artifact.transfer;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.freezeframe.files.BlobFrames;
+import dev.freezeframe.files.Digests;
 import dev.freezeframe.protocol.Bundle;
 import dev.freezeframe.protocol.Digest;
 import dev.freezeframe.protocol.PutRequest;
-import dev.freezeframe.protocol.files.BlobFrames;
-import dev.freezeframe.protocol.files.Digests;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;

@@ -3,8 +3,8 @@ package dev.freezeframe.artifact.transfer;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
+import dev.freezeframe.files.BlobFrames;
 import dev.freezeframe.protocol.WorkerAddress;
-import dev.freezeframe.protocol.files.BlobFrames;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;

@@ -2,9 +2,9 @@ package dev.freezeframe.artifact.transfer;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.freezeframe.files.Digests;
 import dev.freezeframe.protocol.Bundle;
 import dev.freezeframe.protocol.Digest;
-import dev.freezeframe.protocol.files.Digests;
 import java.nio.file.Files;
 import java.time.Duration;
 import java.util.List;

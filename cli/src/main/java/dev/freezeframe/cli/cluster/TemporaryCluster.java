@@ -2,7 +2,7 @@ package dev.freezeframe.cli.cluster;
 
 import dev.freezeframe.cli.node.LocalCluster;
 import dev.freezeframe.cli.node.LocalClusterOptions;
-import dev.freezeframe.protocol.files.LocalFiles;
+import dev.freezeframe.files.LocalFiles;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;

@@ -4,7 +4,7 @@ import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
 import dev.freezeframe.client.ClientException;
-import dev.freezeframe.protocol.files.InvalidTreeException;
+import dev.freezeframe.files.InvalidTreeException;
 import dev.freezeframe.workflow.InvalidWorkflowException;
 import java.io.IOException;
 import java.io.PrintWriter;

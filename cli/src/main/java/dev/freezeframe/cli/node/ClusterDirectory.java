@@ -4,7 +4,7 @@ import dev.freezeframe.api.cluster.Tokens;
 import dev.freezeframe.cli.command.CommandException;
 import dev.freezeframe.client.ClientConfig;
 import dev.freezeframe.coordinator.node.CoordinatorNode;
-import dev.freezeframe.protocol.files.ConfigFiles;
+import dev.freezeframe.files.ConfigFiles;
 import dev.freezeframe.transport.NodeIdentity;
 import dev.freezeframe.transport.config.ClusterConfig;
 import dev.freezeframe.transport.config.ClusterTimeouts;

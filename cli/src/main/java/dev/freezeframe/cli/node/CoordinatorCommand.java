@@ -1,11 +1,11 @@
 package dev.freezeframe.cli.node;
 
 import dev.freezeframe.coordinator.node.CoordinatorNode;
-import dev.freezeframe.transport.Transport;
 import dev.freezeframe.transport.config.CoordinatorConfig;
 import dev.freezeframe.transport.config.NodeDirectory;
 import dev.freezeframe.transport.config.NodeProperties;
 import dev.freezeframe.transport.netty.NettyTransport;
+import dev.freezeframe.transport.rpc.Transport;
 import dev.freezeframe.transport.tls.NodeCredentials;
 import java.io.IOException;
 import picocli.CommandLine.Command;

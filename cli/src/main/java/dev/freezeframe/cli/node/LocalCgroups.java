@@ -1,6 +1,6 @@
 package dev.freezeframe.cli.node;
 
-import dev.freezeframe.protocol.files.LocalFiles;
+import dev.freezeframe.files.LocalFiles;
 import dev.freezeframe.transport.config.NodeProperties;
 import dev.freezeframe.worker.freezer.CgroupTree;
 import dev.freezeframe.worker.linux.ProcessTags;

@@ -9,7 +9,7 @@ import dev.freezeframe.cli.command.ExitCode;
 import dev.freezeframe.client.ClientConfig;
 import dev.freezeframe.client.ClientException;
 import dev.freezeframe.client.FreezeframeClient;
-import dev.freezeframe.protocol.files.LocalFiles;
+import dev.freezeframe.files.LocalFiles;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.channels.FileChannel;

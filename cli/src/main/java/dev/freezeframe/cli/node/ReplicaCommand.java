@@ -9,7 +9,7 @@ import dev.freezeframe.cli.command.CommandException;
 import dev.freezeframe.cli.command.ExitCode;
 import dev.freezeframe.client.ClientConfig;
 import dev.freezeframe.client.ReplicaClient;
-import dev.freezeframe.protocol.files.ConfigFiles;
+import dev.freezeframe.files.ConfigFiles;
 import dev.freezeframe.transport.NodeIdentity;
 import dev.freezeframe.transport.config.CoordinatorEndpoint;
 import dev.freezeframe.transport.config.NodeDirectory;

@@ -2,13 +2,13 @@ package dev.freezeframe.cli.node;
 
 import dev.freezeframe.cli.command.CommandException;
 import dev.freezeframe.transport.NodeIdentity;
-import dev.freezeframe.transport.Transport;
 import dev.freezeframe.transport.config.NodeDirectory;
 import dev.freezeframe.transport.config.NodeProperties;
 import dev.freezeframe.transport.config.WorkerConfig;
 import dev.freezeframe.transport.join.JoinClient;
 import dev.freezeframe.transport.join.JoinToken;
 import dev.freezeframe.transport.netty.NettyTransport;
+import dev.freezeframe.transport.rpc.Transport;
 import dev.freezeframe.worker.node.WorkerNode;
 import java.io.IOException;
 import java.net.InetSocketAddress;

@@ -14,7 +14,7 @@ import dev.freezeframe.client.ClientConfig;
 import dev.freezeframe.client.ClientException;
 import dev.freezeframe.client.FreezeframeClient;
 import dev.freezeframe.client.TokenClient;
-import dev.freezeframe.protocol.files.ConfigFiles;
+import dev.freezeframe.files.ConfigFiles;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -1,6 +1,6 @@
 package dev.freezeframe.client.ninja;
 
-import dev.freezeframe.protocol.files.FileTrees;
+import dev.freezeframe.files.FileTrees;
 import dev.freezeframe.workflow.ninja.BuildGraph;
 import java.nio.file.Path;
 import java.util.ArrayList;

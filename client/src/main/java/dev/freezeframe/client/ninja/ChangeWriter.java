@@ -4,12 +4,12 @@ import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
 import static java.util.Objects.requireNonNull;
 
 import dev.freezeframe.action.FileStatus;
+import dev.freezeframe.files.FileMetadata;
+import dev.freezeframe.files.InvalidTreeException;
+import dev.freezeframe.files.LocalFiles;
+import dev.freezeframe.files.ScannedBlobs;
+import dev.freezeframe.files.TreeWriter;
 import dev.freezeframe.protocol.FileEntry;
-import dev.freezeframe.protocol.files.FileMetadata;
-import dev.freezeframe.protocol.files.InvalidTreeException;
-import dev.freezeframe.protocol.files.LocalFiles;
-import dev.freezeframe.protocol.files.ScannedBlobs;
-import dev.freezeframe.protocol.files.TreeWriter;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.AtomicMoveNotSupportedException;

@@ -1,7 +1,7 @@
 package dev.freezeframe.client.ninja;
 
 import com.google.protobuf.ByteString;
-import dev.freezeframe.protocol.files.Digests;
+import dev.freezeframe.files.Digests;
 import dev.freezeframe.workflow.ninja.BuildEdge;
 import dev.freezeframe.workflow.ninja.NinjaEdge;
 import java.util.TreeMap;

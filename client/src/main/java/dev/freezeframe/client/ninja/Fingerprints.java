@@ -3,7 +3,7 @@ package dev.freezeframe.client.ninja;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.protobuf.ByteString;
-import dev.freezeframe.protocol.files.Digests;
+import dev.freezeframe.files.Digests;
 import dev.freezeframe.workflow.ninja.BuildEdge;
 import dev.freezeframe.workflow.ninja.BuildGraph;
 import java.io.IOException;

@@ -2,12 +2,12 @@ package dev.freezeframe.client.ninja;
 
 import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
 
+import dev.freezeframe.files.FileMetadata;
 import dev.freezeframe.protocol.BuildWorkspace;
 import dev.freezeframe.protocol.Digest;
 import dev.freezeframe.protocol.EdgePlan;
 import dev.freezeframe.protocol.EdgeResult;
 import dev.freezeframe.protocol.FileEntry;
-import dev.freezeframe.protocol.files.FileMetadata;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -3,7 +3,7 @@ package dev.freezeframe.client.ninja;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.freezeframe.api.Json;
-import dev.freezeframe.protocol.files.LocalFiles;
+import dev.freezeframe.files.LocalFiles;
 import dev.freezeframe.workflow.ninja.BuildEdge;
 import dev.freezeframe.workflow.ninja.BuildGraph;
 import dev.freezeframe.workflow.ninja.EdgePaths;

@@ -2,7 +2,7 @@ package dev.freezeframe.client.ninja;
 
 import static java.util.stream.Collectors.joining;
 
-import dev.freezeframe.protocol.files.LocalFiles;
+import dev.freezeframe.files.LocalFiles;
 import dev.freezeframe.workflow.InvalidWorkflowException;
 import dev.freezeframe.workflow.ninja.BuildGraph;
 import java.io.IOException;

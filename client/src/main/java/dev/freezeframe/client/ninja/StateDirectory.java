@@ -2,9 +2,9 @@ package dev.freezeframe.client.ninja;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
+import dev.freezeframe.files.Digests;
+import dev.freezeframe.files.LocalFiles;
 import dev.freezeframe.protocol.BuildState;
-import dev.freezeframe.protocol.files.Digests;
-import dev.freezeframe.protocol.files.LocalFiles;
 import java.io.BufferedOutputStream;
 import java.io.Closeable;
 import java.io.IOException;

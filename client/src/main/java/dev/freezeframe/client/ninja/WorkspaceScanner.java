@@ -1,9 +1,9 @@
 package dev.freezeframe.client.ninja;
 
 import dev.freezeframe.client.storage.CredentialFilter;
+import dev.freezeframe.files.ScannedBlobs;
 import dev.freezeframe.protocol.Digest;
 import dev.freezeframe.protocol.FileEntry;
-import dev.freezeframe.protocol.files.ScannedBlobs;
 import dev.freezeframe.workflow.InvalidWorkflowException;
 import dev.freezeframe.workflow.ninja.BuildEdge;
 import java.io.IOException;

@@ -1,6 +1,6 @@
 package dev.freezeframe.client.storage;
 
-import dev.freezeframe.protocol.files.InvalidTreeException;
+import dev.freezeframe.files.InvalidTreeException;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -4,7 +4,7 @@ import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
 
 import com.google.protobuf.ByteString;
 import dev.freezeframe.api.Json;
-import dev.freezeframe.protocol.files.Digests;
+import dev.freezeframe.files.Digests;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -3,7 +3,7 @@ package dev.freezeframe.client.storage;
 import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
 
 import dev.freezeframe.client.storage.DownloadRecord.Output;
-import dev.freezeframe.protocol.files.LocalFiles;
+import dev.freezeframe.files.LocalFiles;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

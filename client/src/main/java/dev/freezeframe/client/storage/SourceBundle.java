@@ -1,14 +1,14 @@
 package dev.freezeframe.client.storage;
 
 import com.google.protobuf.ByteString;
+import dev.freezeframe.files.BlobFrames;
+import dev.freezeframe.files.BlobSource;
+import dev.freezeframe.files.Digests;
 import dev.freezeframe.protocol.Bundle;
 import dev.freezeframe.protocol.Digest;
 import dev.freezeframe.protocol.Directory;
 import dev.freezeframe.protocol.FileEntry;
 import dev.freezeframe.protocol.PutFrame;
-import dev.freezeframe.protocol.files.BlobFrames;
-import dev.freezeframe.protocol.files.BlobSource;
-import dev.freezeframe.protocol.files.Digests;
 import java.io.BufferedOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;

@@ -1,6 +1,6 @@
 package dev.freezeframe.client.storage;
 
-import dev.freezeframe.protocol.files.LocalFiles;
+import dev.freezeframe.files.LocalFiles;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Files;

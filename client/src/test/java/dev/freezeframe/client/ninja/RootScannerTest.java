@@ -5,13 +5,13 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.freezeframe.action.FileStatus;
 import dev.freezeframe.client.storage.CredentialFilter;
+import dev.freezeframe.files.Digests;
+import dev.freezeframe.files.FileTrees;
+import dev.freezeframe.files.ScannedBlobs;
 import dev.freezeframe.protocol.BuildState;
 import dev.freezeframe.protocol.Bundle;
 import dev.freezeframe.protocol.Digest;
 import dev.freezeframe.protocol.HashedFile;
-import dev.freezeframe.protocol.files.Digests;
-import dev.freezeframe.protocol.files.FileTrees;
-import dev.freezeframe.protocol.files.ScannedBlobs;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

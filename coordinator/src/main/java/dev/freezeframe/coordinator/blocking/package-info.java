@@ -1,2 +1,2 @@
-/** Blocking access to the control thread, for the threads that serve requests. */
+/** Blocking access to the control thread, for the threads that serve requests, and their errors. */
 package dev.freezeframe.coordinator.blocking;

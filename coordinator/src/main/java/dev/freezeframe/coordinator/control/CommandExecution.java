@@ -45,23 +45,23 @@ final class CommandExecution {
   private CompletableFuture<Run> waitForEffect(long epoch) {
     Duration sideEffectTimeout = Collections.min(List.of(timeout, MAX_SIDE_EFFECT_WAIT));
     return switch (command.getKindCase()) {
-      case PAUSE -> waitUntil(() -> isOvertaken(epoch) || !isFreezing(), timeout);
+      case PAUSE -> waitUntil(() -> isEpochStale(epoch) || !isFreezing(), timeout);
       case RESUME ->
           waitUntil(
               () ->
-                  isOvertaken(epoch)
+                  isEpochStale(epoch)
                       || leader.directives.getUnconfirmedWorkers(run).stream()
                           .noneMatch(leader.leases::isReachable),
               sideEffectTimeout);
-      case STEP -> waitUntil(() -> isOvertaken(epoch) && !isFreezing(), timeout);
+      case STEP -> waitUntil(() -> isEpochStale(epoch) && !isFreezing(), timeout);
       case RESTART ->
           waitUntil(
                   () ->
-                      run.getNotableTasks()
+                      run.getTasksWithDiagnostics()
                           .noneMatch(task -> RunStates.isUnreapedThrough(run.getTask(task), epoch)),
                   timeout)
               .thenCompose(
-                  _ -> waitUntil(() -> isOvertaken(epoch) || !isFreezing(), sideEffectTimeout));
+                  _ -> waitUntil(() -> isEpochStale(epoch) || !isFreezing(), sideEffectTimeout));
       case KIND_NOT_SET -> throw new IllegalArgumentException("command without a kind");
     };
   }
@@ -72,14 +72,14 @@ final class CommandExecution {
 
   private CommandResult createResult(long epoch) {
     // The current epoch may be frozen too, but it is not the freeze that this command asked for.
-    if (command.hasPause() && isOvertaken(epoch)) {
+    if (command.hasPause() && isEpochStale(epoch)) {
       throw RefusalException.createStaleEpoch(
           "the pause of epoch " + epoch + " has been overtaken", run.getCurrentEvent());
     }
     return new CommandResult(epoch, leader.createReport(run));
   }
 
-  private boolean isOvertaken(long epoch) {
+  private boolean isEpochStale(long epoch) {
     return run.getHeader().getEpoch() != epoch;
   }
 

@@ -1,6 +1,6 @@
 package dev.freezeframe.coordinator.control;
 
-import dev.freezeframe.coordinator.restart.RestartManager;
+import dev.freezeframe.coordinator.applier.RestartManager;
 import dev.freezeframe.coordinator.state.ClusterState;
 import dev.freezeframe.coordinator.state.RefusalException;
 import dev.freezeframe.coordinator.state.Run;

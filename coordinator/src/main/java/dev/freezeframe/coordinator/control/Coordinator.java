@@ -1,5 +1,6 @@
 package dev.freezeframe.coordinator.control;
 
+import dev.freezeframe.coordinator.applier.StateMachine;
 import dev.freezeframe.coordinator.state.ClusterState;
 import dev.freezeframe.coordinator.state.RefusalException;
 import dev.freezeframe.coordinator.state.StateSnapshot;

@@ -116,7 +116,7 @@ final class Leader {
     return new RunReport(
         run.createView(),
         run.getTaskCounts(),
-        run.getNotableTasks().boxed().toList(),
+        run.getTasksWithDiagnostics().boxed().toList(),
         freezes.findMissingTasks(run),
         List.copyOf(directives.getUnconfirmedWorkers(run)),
         freezes.getTiming(run),

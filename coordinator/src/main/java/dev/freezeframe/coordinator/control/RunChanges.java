@@ -102,7 +102,8 @@ final class RunChanges {
                 disturbedCount >= MAX_CONSECUTIVE_DISTURBED_ATTEMPTS
                     && !run.getGraph().hasChannels(attempt.getTask()))
             .setQueueable(
-                run.getGraph().hasQueueableTasks() && !run.getGraph().isWide(attempt.getTask()));
+                run.getGraph().hasQueueableTasks()
+                    && !run.getGraph().hasHighFanIn(attempt.getTask()));
     if (plan.hasTimeoutMs()) {
       assignment.setTimeoutMs(plan.getTimeoutMs());
     }

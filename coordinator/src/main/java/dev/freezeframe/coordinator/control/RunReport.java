@@ -15,8 +15,8 @@ import java.util.Set;
  * A run's replicated state together with what only the leader knows about it. Immutable.
  *
  * @param taskCounts the number of tasks in each phase
- * @param notableTasks tasks that have failed, or have an override, an extra retry or an unreaped
- *     attempt
+ * @param tasksWithDiagnostics tasks that have failed, or have an override, an extra retry or an
+ *     unreaped attempt
  * @param missingTasks empty unless the run is partially frozen
  * @param unconfirmedWorkers workers that have not confirmed the current epoch and breakpoints
  * @param freezeTiming present if this leader completed the freeze of the current epoch
@@ -26,7 +26,7 @@ import java.util.Set;
 public record RunReport(
     RunView run,
     Map<TaskState.Phase, Integer> taskCounts,
-    List<Integer> notableTasks,
+    List<Integer> tasksWithDiagnostics,
     List<MissingTask> missingTasks,
     List<String> unconfirmedWorkers,
     Optional<FreezeTiming> freezeTiming,
@@ -36,7 +36,7 @@ public record RunReport(
   public RunReport(
       RunView run,
       Map<TaskState.Phase, Integer> taskCounts,
-      List<Integer> notableTasks,
+      List<Integer> tasksWithDiagnostics,
       List<MissingTask> missingTasks,
       List<String> unconfirmedWorkers,
       Optional<FreezeTiming> freezeTiming,
@@ -44,7 +44,7 @@ public record RunReport(
     this(
         run,
         taskCounts,
-        notableTasks,
+        tasksWithDiagnostics,
         missingTasks,
         unconfirmedWorkers,
         freezeTiming,
@@ -56,7 +56,7 @@ public record RunReport(
     return new RunReport(
         run,
         taskCounts,
-        notableTasks,
+        tasksWithDiagnostics,
         missingTasks,
         unconfirmedWorkers,
         freezeTiming,
@@ -69,7 +69,7 @@ public record RunReport(
    * restart is acknowledged when there are none.
    */
   public List<Integer> getUnreapedTasks(long epoch) {
-    return notableTasks.stream()
+    return tasksWithDiagnostics.stream()
         .filter(task -> RunStates.isUnreapedThrough(run.tasks().get(task), epoch))
         .toList();
   }

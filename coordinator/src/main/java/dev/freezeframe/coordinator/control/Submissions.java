@@ -1,7 +1,7 @@
 package dev.freezeframe.coordinator.control;
 
+import dev.freezeframe.coordinator.applier.RunManager;
 import dev.freezeframe.coordinator.scheduler.CycleDemand;
-import dev.freezeframe.coordinator.scheduler.RunManager;
 import dev.freezeframe.coordinator.state.ClusterState;
 import dev.freezeframe.coordinator.state.Proposals;
 import dev.freezeframe.coordinator.state.RefusalException;

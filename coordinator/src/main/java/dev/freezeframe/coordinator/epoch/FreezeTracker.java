@@ -1,6 +1,6 @@
 package dev.freezeframe.coordinator.epoch;
 
-import dev.freezeframe.coordinator.restart.SupersessionPlan;
+import dev.freezeframe.coordinator.applier.SupersessionPlan;
 import dev.freezeframe.coordinator.state.ClusterState;
 import dev.freezeframe.coordinator.state.Placement;
 import dev.freezeframe.coordinator.state.Proposals;

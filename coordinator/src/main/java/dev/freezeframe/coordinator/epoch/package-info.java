@@ -1,5 +1,2 @@
-/**
- * Epochs: the commands that begin them, their broadcast, and the acknowledgements that make a
- * freeze.
- */
+/** The leader's tracking of the current epoch: its directive, acknowledgements and expiry. */
 package dev.freezeframe.coordinator.epoch;

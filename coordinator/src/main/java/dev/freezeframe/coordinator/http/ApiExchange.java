@@ -6,6 +6,7 @@ import static java.util.Objects.requireNonNull;
 import dev.freezeframe.api.ErrorCode;
 import dev.freezeframe.api.Json;
 import dev.freezeframe.api.MediaTypes;
+import dev.freezeframe.coordinator.blocking.ApiException;
 import dev.freezeframe.protocol.User;
 import java.io.IOException;
 import java.io.InputStream;

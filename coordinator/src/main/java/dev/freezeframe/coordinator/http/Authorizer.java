@@ -3,6 +3,7 @@ package dev.freezeframe.coordinator.http;
 import dev.freezeframe.api.ErrorCode;
 import dev.freezeframe.api.Json;
 import dev.freezeframe.api.cluster.Tokens;
+import dev.freezeframe.coordinator.blocking.ApiException;
 import dev.freezeframe.coordinator.state.RefusalException;
 import dev.freezeframe.protocol.User;
 import java.io.IOException;

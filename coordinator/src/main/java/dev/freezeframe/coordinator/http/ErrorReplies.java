@@ -6,6 +6,7 @@ import dev.freezeframe.api.ApiError;
 import dev.freezeframe.api.ErrorCode;
 import dev.freezeframe.api.Json;
 import dev.freezeframe.api.MediaTypes;
+import dev.freezeframe.coordinator.blocking.ApiException;
 import java.net.URI;
 import java.nio.ByteBuffer;
 import java.util.Optional;

@@ -9,6 +9,7 @@ import com.fasterxml.jackson.databind.JsonMappingException;
 import com.fasterxml.jackson.databind.exc.MismatchedInputException;
 import com.fasterxml.jackson.databind.exc.UnrecognizedPropertyException;
 import dev.freezeframe.api.Json;
+import dev.freezeframe.coordinator.blocking.ApiException;
 import java.io.IOException;
 import java.lang.reflect.RecordComponent;
 import java.util.Collection;

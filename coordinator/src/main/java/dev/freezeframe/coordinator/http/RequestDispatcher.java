@@ -1,6 +1,7 @@
 package dev.freezeframe.coordinator.http;
 
 import dev.freezeframe.api.ErrorCode;
+import dev.freezeframe.coordinator.blocking.ApiException;
 import dev.freezeframe.coordinator.blocking.Futures;
 import dev.freezeframe.coordinator.state.RefusalException;
 import dev.freezeframe.protocol.User;

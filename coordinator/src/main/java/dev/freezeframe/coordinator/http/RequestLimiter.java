@@ -1,6 +1,7 @@
 package dev.freezeframe.coordinator.http;
 
 import dev.freezeframe.api.ErrorCode;
+import dev.freezeframe.coordinator.blocking.ApiException;
 import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;

@@ -1,6 +1,7 @@
 package dev.freezeframe.coordinator.http;
 
 import dev.freezeframe.api.Json;
+import dev.freezeframe.coordinator.blocking.ApiException;
 import java.time.Duration;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;

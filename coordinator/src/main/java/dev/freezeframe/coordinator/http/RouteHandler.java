@@ -1,5 +1,6 @@
 package dev.freezeframe.coordinator.http;
 
+import dev.freezeframe.coordinator.blocking.ApiException;
 import java.io.IOException;
 
 /**

@@ -1,6 +1,7 @@
 package dev.freezeframe.coordinator.http;
 
 import dev.freezeframe.api.ErrorCode;
+import dev.freezeframe.coordinator.blocking.ApiException;
 import dev.freezeframe.protocol.User;
 import java.util.ArrayList;
 import java.util.HashMap;

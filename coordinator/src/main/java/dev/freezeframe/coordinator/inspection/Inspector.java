@@ -11,7 +11,6 @@ import dev.freezeframe.coordinator.blocking.Futures;
 import dev.freezeframe.coordinator.blocking.RunReports;
 import dev.freezeframe.coordinator.control.CoordinatorService;
 import dev.freezeframe.coordinator.control.RunReport;
-import dev.freezeframe.coordinator.http.MessageRangeFinder;
 import dev.freezeframe.coordinator.inspection.MessageFetcher.PageSize;
 import dev.freezeframe.coordinator.state.RefusalException;
 import dev.freezeframe.coordinator.state.RunStates;
@@ -152,7 +151,7 @@ public final class Inspector implements MessageRangeFinder {
                 new ChannelTable(cut).getChannel(ends),
                 query.afterSequence(),
                 PageSize.ofCount(query.limit()));
-    checkNotOvertaken(cut);
+    checkEpochIsCurrent(cut);
     return page;
   }
 
@@ -173,7 +172,7 @@ public final class Inspector implements MessageRangeFinder {
       json.disable(JsonGenerator.Feature.FLUSH_PASSED_TO_STREAM);
       SnapshotWriter writer = new SnapshotWriter(cut, new MessageFetcher(rpc, workers, cut), json);
       writer.writeBody(tasks);
-      checkNotOvertaken(cut);
+      checkEpochIsCurrent(cut);
       writer.writeEnd();
       json.close();
     };
@@ -207,11 +206,11 @@ public final class Inspector implements MessageRangeFinder {
   private RunCut readParts(RunCut table, WorkerDirectory workers, List<Integer> tasks, boolean live)
       throws InterruptedException {
     var parts = new PartFetcher(rpc, workers).fetchParts(table.run(), tasks, live, READ_TIMEOUT);
-    checkNotOvertaken(table);
+    checkEpochIsCurrent(table);
     return new RunCut(table.run(), parts, table.missingReasons(), table.lostTasks());
   }
 
-  private void checkNotOvertaken(RunCut cut) throws InterruptedException {
+  private void checkEpochIsCurrent(RunCut cut) throws InterruptedException {
     if (!RunCut.isLive(cut.run())) {
       checkEpoch(Futures.await(service.getRun(cut.run().header().getId())), cut.getEpoch());
     }

@@ -1,5 +1,2 @@
-/**
- * Workers: their registration, sessions, leases and fencing, and how they are arranged as peers and
- * relays.
- */
+/** The leader's sessions with workers, their leases, and their arrangement as peers and relays. */
 package dev.freezeframe.coordinator.membership;

@@ -7,11 +7,11 @@ import dev.freezeframe.coordinator.state.RefusalException;
 import dev.freezeframe.protocol.WorkerState;
 import dev.freezeframe.transport.NodeAddress;
 import dev.freezeframe.transport.NodeRole;
-import dev.freezeframe.transport.Transport;
 import dev.freezeframe.transport.join.JoinService;
 import dev.freezeframe.transport.rpc.RpcErrorCode;
 import dev.freezeframe.transport.rpc.RpcException;
 import dev.freezeframe.transport.rpc.RpcMethod;
+import dev.freezeframe.transport.rpc.Transport;
 import java.time.Duration;
 
 /** Asks the leader whether a worker ID is in use, since a follower's state can be outdated. */

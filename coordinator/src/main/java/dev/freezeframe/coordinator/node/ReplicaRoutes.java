@@ -4,7 +4,7 @@ import dev.freezeframe.api.ErrorCode;
 import dev.freezeframe.api.cluster.ForcedStart;
 import dev.freezeframe.api.cluster.ReplicaAddress;
 import dev.freezeframe.api.cluster.ReplicaEndpoints;
-import dev.freezeframe.coordinator.http.ApiException;
+import dev.freezeframe.coordinator.blocking.ApiException;
 import dev.freezeframe.coordinator.http.ApiExchange;
 import dev.freezeframe.coordinator.http.RequestValues;
 import dev.freezeframe.coordinator.http.Route;

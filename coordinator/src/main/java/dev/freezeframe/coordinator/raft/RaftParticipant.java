@@ -47,21 +47,22 @@ final class RaftParticipant {
 
   private volatile boolean started;
 
-  RaftParticipant(ReplicaContext context, StartupSurvey survey) {
+  RaftParticipant(ReplicaContext context, PeerStatusQuorum statusQuorum) {
     this.context = context;
-    voteFilter = new VoteFilter(LogPosition.of(survey.getMostAdvancedStatus()));
-    node = new NodeImpl(GROUP_ID, findOwnPeerId(context.options(), survey));
+    voteFilter = new VoteFilter(LogPosition.of(statusQuorum.getMostAdvancedStatus()));
+    node = new NodeImpl(GROUP_ID, findOwnPeerId(context.options(), statusQuorum));
     leadership = new Leadership(node, context);
   }
 
-  /** Adopts the survey's highest term, restores the last snapshot and starts the node. */
-  void startNode(StartupSurvey survey) throws IOException {
-    ReplicaStatus mostAdvanced = survey.getMostAdvancedStatus();
-    context.storage().getVotes().abstainInTerm(survey.getHighestTerm());
-    context.client().setMembers(survey.getMembers());
+  /** Adopts the status quorum's highest term, restores the last snapshot and starts the node. */
+  void startNode(PeerStatusQuorum statusQuorum) throws IOException {
+    ReplicaStatus mostAdvanced = statusQuorum.getMostAdvancedStatus();
+    context.storage().getVotes().abstainInTerm(statusQuorum.getHighestTerm());
+    context.client().setMembers(statusQuorum.getMembers());
     var options = new RaftNodeOptions(context.storage(), context.client(), voteFilter);
     options.setFsm(
-        new StateMachineDriver(node, leadership, context, survey.ownStatus().getLastLogIndex()));
+        new StateMachineDriver(
+            node, leadership, context, statusQuorum.ownStatus().getLastLogIndex()));
     // Used only with an empty log, so that such a replica can vote for an up-to-date candidate.
     options.setInitialConf(
         new Configuration(mostAdvanced.getMembersList().stream().map(PeerId::parsePeer).toList()));
@@ -75,8 +76,8 @@ final class RaftParticipant {
     started = true;
     LOGGER
         .atInfo()
-        .addKeyValue("term", survey.getHighestTerm())
-        .addKeyValue("last_index", survey.ownStatus().getLastLogIndex())
+        .addKeyValue("term", statusQuorum.getHighestTerm())
+        .addKeyValue("last_index", statusQuorum.ownStatus().getLastLogIndex())
         .addKeyValue("highest_index", mostAdvanced.getLastLogIndex())
         .log("taking part in Raft");
   }
@@ -200,9 +201,9 @@ final class RaftParticipant {
   }
 
   /** A member keeps the peer ID that it joined with, even if its configured addresses change. */
-  private static PeerId findOwnPeerId(ReplicaOptions options, StartupSurvey survey) {
+  private static PeerId findOwnPeerId(ReplicaOptions options, PeerStatusQuorum statusQuorum) {
     return PeerIds.encodeEndpoint(
-        PeerIds.findEndpoint(survey.getMembers(), options.id())
+        PeerIds.findEndpoint(statusQuorum.getMembers(), options.id())
             .orElseGet(() -> options.cluster().getCoordinator(options.id())));
   }
 }

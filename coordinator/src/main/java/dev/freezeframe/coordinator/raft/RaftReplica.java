@@ -7,8 +7,8 @@ import com.alipay.sofa.jraft.rpc.RpcRequests.AppendEntriesRequest;
 import com.google.protobuf.Message;
 import dev.freezeframe.protocol.ReplicaStatus;
 import dev.freezeframe.protocol.ReplicaStatusRequest;
-import dev.freezeframe.transport.Transport;
 import dev.freezeframe.transport.config.CoordinatorEndpoint;
+import dev.freezeframe.transport.rpc.Transport;
 import java.io.Closeable;
 import java.io.IOException;
 import java.time.Duration;
@@ -186,12 +186,12 @@ public final class RaftReplica implements Closeable {
 
   private void joinCluster() {
     try {
-      Optional<StartupSurvey> survey = guard.awaitAdmission();
-      if (survey.isPresent()) {
-        var admitted = new RaftParticipant(context, survey.get());
+      Optional<PeerStatusQuorum> statusQuorum = guard.awaitAdmission();
+      if (statusQuorum.isPresent()) {
+        var admitted = new RaftParticipant(context, statusQuorum.get());
         // A single replica leads, and proposes, before its node's initialization has returned.
         participant = Optional.of(admitted);
-        admitted.startNode(survey.get());
+        admitted.startNode(statusQuorum.get());
       }
     } catch (IOException | InterruptedException | RuntimeException | LinkageError e) {
       context.stateMachine().onFailure(e);

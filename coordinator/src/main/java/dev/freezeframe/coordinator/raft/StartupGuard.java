@@ -13,7 +13,7 @@ import java.util.concurrent.CountDownLatch;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Repeats a {@link StartupSurvey} until it admits the replica, or an operator overrides it. */
+/** Repeats a {@link PeerStatusQuorum} until it admits the replica, or an operator overrides it. */
 final class StartupGuard {
   private static final Logger LOGGER = LoggerFactory.getLogger(StartupGuard.class);
   private static final long QUERY_TIMEOUT_MS = 1000;
@@ -31,23 +31,23 @@ final class StartupGuard {
   private final ReplicaRpcClient client;
   private final CountDownLatch cancellation = new CountDownLatch(1);
   private volatile boolean overridden;
-  private volatile StartupSurvey survey;
+  private volatile PeerStatusQuorum statusQuorum;
 
   StartupGuard(ReplicaOptions options, ReplicaRpcClient client, ReplicaStatus ownStatus) {
     this.options = options;
     this.client = client;
-    survey = new StartupSurvey(options.id(), ownStatus, Map.of());
+    statusQuorum = new PeerStatusQuorum(options.id(), ownStatus, Map.of());
   }
 
-  /** Returns the survey that admits the replica, or nothing after {@link #cancelWait}. */
-  Optional<StartupSurvey> awaitAdmission() throws InterruptedException {
+  /** Returns the status quorum that admits the replica, or nothing after {@link #cancelWait}. */
+  Optional<PeerStatusQuorum> awaitAdmission() throws InterruptedException {
     long startNanos = System.nanoTime();
     Duration nextLogTime = UNANIMITY_PERIOD;
     do {
       Duration elapsed = Duration.ofNanos(System.nanoTime() - startNanos);
-      repeatSurvey();
+      queryPeerStatuses();
       if (isAdmitted(elapsed)) {
-        return Optional.of(survey);
+        return Optional.of(statusQuorum);
       }
       if (elapsed.compareTo(nextLogTime) >= 0) {
         LOGGER.atWarn().addKeyValue("reason", describeWait()).log("not taking part in Raft yet");
@@ -58,7 +58,7 @@ final class StartupGuard {
   }
 
   String describeWait() {
-    StartupSurvey current = survey;
+    PeerStatusQuorum current = statusQuorum;
     if (!current.isClusterInitialized()) {
       return "%s has no log, and neither has any replica that answers; only `freezeframe init` creates a cluster"
           .formatted(options.id());
@@ -80,19 +80,22 @@ final class StartupGuard {
     cancellation.countDown();
   }
 
-  private void repeatSurvey() {
+  private void queryPeerStatuses() {
     List<CoordinatorEndpoint> replicas = new ArrayList<>(options.cluster().coordinators());
-    replicas.addAll(survey.getMembers());
-    survey =
-        new StartupSurvey(
-            options.id(), survey.ownStatus(), client.queryStatuses(replicas, QUERY_TIMEOUT_MS));
+    replicas.addAll(statusQuorum.getMembers());
+    statusQuorum =
+        new PeerStatusQuorum(
+            options.id(),
+            statusQuorum.ownStatus(),
+            client.queryStatuses(replicas, QUERY_TIMEOUT_MS));
   }
 
   private boolean isAdmitted(Duration elapsed) {
     if (overridden) {
-      return survey.isClusterInitialized();
+      return statusQuorum.isClusterInitialized();
     }
-    return survey.intersectsEveryQuorum()
-        && (survey.getUnansweredMembers().isEmpty() || elapsed.compareTo(UNANIMITY_PERIOD) >= 0);
+    return statusQuorum.intersectsEveryQuorum()
+        && (statusQuorum.getUnansweredMembers().isEmpty()
+            || elapsed.compareTo(UNANIMITY_PERIOD) >= 0);
   }
 }

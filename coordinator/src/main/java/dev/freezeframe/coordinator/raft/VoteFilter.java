@@ -4,7 +4,7 @@ import com.alipay.sofa.jraft.rpc.RpcRequests.RequestVoteRequest;
 
 /**
  * Restricts a started replica to candidates, itself included, whose log reaches the highest
- * position that its {@link StartupSurvey} found. Its disk may have lost entries that it once
+ * position that its {@link PeerStatusQuorum} found. Its disk may have lost entries that it once
  * acknowledged, and such a candidate has all of those that were committed. Thread-safe and free of
  * I/O.
  */

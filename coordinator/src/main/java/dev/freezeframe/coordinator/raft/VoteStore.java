@@ -4,7 +4,7 @@ import com.alipay.sofa.jraft.JRaftUtils;
 import com.alipay.sofa.jraft.entity.PeerId;
 import com.alipay.sofa.jraft.option.RaftMetaStorageOptions;
 import com.alipay.sofa.jraft.storage.RaftMetaStorage;
-import dev.freezeframe.protocol.files.ConfigFiles;
+import dev.freezeframe.files.ConfigFiles;
 import java.io.IOException;
 import java.io.StringReader;
 import java.nio.file.Files;

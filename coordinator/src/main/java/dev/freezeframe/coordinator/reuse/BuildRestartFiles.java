@@ -2,8 +2,8 @@ package dev.freezeframe.coordinator.reuse;
 
 import com.google.protobuf.ByteString;
 import dev.freezeframe.artifact.store.ParallelTasks;
-import dev.freezeframe.coordinator.http.ApiException;
-import dev.freezeframe.coordinator.restart.RestartManager;
+import dev.freezeframe.coordinator.applier.RestartManager;
+import dev.freezeframe.coordinator.blocking.ApiException;
 import dev.freezeframe.coordinator.state.RunView;
 import dev.freezeframe.protocol.AddedInputs;
 import dev.freezeframe.protocol.AttemptResult;

@@ -1,7 +1,7 @@
 package dev.freezeframe.coordinator.reuse;
 
+import dev.freezeframe.files.BlobSource;
 import dev.freezeframe.protocol.SavedBundle;
-import dev.freezeframe.protocol.files.BlobSource;
 
 /** Reads the blobs of saved bundles from whichever holder answers. */
 @FunctionalInterface

@@ -1,11 +1,11 @@
 package dev.freezeframe.coordinator.reuse;
 
 import dev.freezeframe.action.FileView;
+import dev.freezeframe.files.FileMetadata;
 import dev.freezeframe.protocol.Bundle;
 import dev.freezeframe.protocol.FileEntry;
 import dev.freezeframe.protocol.Observation;
 import dev.freezeframe.protocol.TaskPlan;
-import dev.freezeframe.protocol.files.FileMetadata;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Collections;

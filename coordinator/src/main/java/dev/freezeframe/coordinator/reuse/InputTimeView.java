@@ -1,8 +1,8 @@
 package dev.freezeframe.coordinator.reuse;
 
 import dev.freezeframe.action.FileView;
+import dev.freezeframe.files.FileMetadata;
 import dev.freezeframe.protocol.FileEntry;
-import dev.freezeframe.protocol.files.FileMetadata;
 import java.io.IOException;
 import java.util.List;
 import java.util.Optional;

@@ -1,6 +1,6 @@
 package dev.freezeframe.coordinator.reuse;
 
-import dev.freezeframe.coordinator.http.ApiException;
+import dev.freezeframe.coordinator.blocking.ApiException;
 import dev.freezeframe.coordinator.state.RefusalException;
 import dev.freezeframe.coordinator.state.RunView;
 import dev.freezeframe.protocol.AddedInputs;

@@ -2,11 +2,11 @@ package dev.freezeframe.coordinator.reuse;
 
 import com.google.protobuf.ByteString;
 import dev.freezeframe.coordinator.state.RunView;
+import dev.freezeframe.files.FileTrees;
 import dev.freezeframe.protocol.ArtifactInput;
 import dev.freezeframe.protocol.FileEntry;
 import dev.freezeframe.protocol.RunHeader;
 import dev.freezeframe.protocol.SavedBundle;
-import dev.freezeframe.protocol.files.FileTrees;
 import java.io.IOException;
 import java.util.List;
 import java.util.Optional;

@@ -1,12 +1,12 @@
 package dev.freezeframe.coordinator.reuse;
 
 import dev.freezeframe.action.TreeView;
-import dev.freezeframe.coordinator.http.ApiException;
+import dev.freezeframe.coordinator.blocking.ApiException;
 import dev.freezeframe.coordinator.state.RunView;
+import dev.freezeframe.files.FileTrees;
 import dev.freezeframe.protocol.AddedInputs;
 import dev.freezeframe.protocol.FileEntry;
 import dev.freezeframe.protocol.SavedBundle;
-import dev.freezeframe.protocol.files.FileTrees;
 import dev.freezeframe.workflow.WorkflowPaths;
 import java.io.IOException;
 import java.util.LinkedHashSet;

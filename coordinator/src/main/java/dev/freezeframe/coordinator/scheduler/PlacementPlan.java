@@ -17,7 +17,7 @@ final class PlacementPlan {
   private final Run run;
   private final WorkerPool workers;
   private final Map<Integer, String> plannedWorkers = new HashMap<>();
-  private final Set<Integer> readyWideTasks = new LinkedHashSet<>();
+  private final Set<Integer> readyHighFanInTasks = new LinkedHashSet<>();
 
   PlacementPlan(Run run, WorkerPool workers) {
     this.run = run;
@@ -48,18 +48,20 @@ final class PlacementPlan {
   }
 
   /** Returns the ready tasks whose inputs have been prefetched. */
-  List<Integer> getReadyWideTasks() {
-    return List.copyOf(readyWideTasks);
+  List<Integer> getReadyHighFanInTasks() {
+    return List.copyOf(readyHighFanInTasks);
   }
 
   void synchronizeTask(int task) {
     if (run.getTask(task).getPhase() != TaskState.Phase.PENDING) {
       plannedWorkers.remove(task);
     }
-    if (run.getGraph().isWide(task) && run.isReady(task) && plannedWorkers.containsKey(task)) {
-      readyWideTasks.add(task);
+    if (run.getGraph().hasHighFanIn(task)
+        && run.isReady(task)
+        && plannedWorkers.containsKey(task)) {
+      readyHighFanInTasks.add(task);
     } else {
-      readyWideTasks.remove(task);
+      readyHighFanInTasks.remove(task);
     }
   }
 }

@@ -36,7 +36,8 @@ final class ReadyQueue {
   final Requirements requirements;
 
   /**
-   * The last search found no worker, so only workers whose capacity has grown need another look.
+   * The last search found no worker, so only workers whose capacity has increased need another
+   * look.
    */
   boolean waitingForCapacity;
 

@@ -141,7 +141,7 @@ final class RunSchedule {
     Duration slotWait = localities.isEmpty() ? Duration.ZERO : localities.getFirst().getSlotWait();
     queue.addTask(task, localities, slotWait.isPositive());
     if (slotWait.isPositive()) {
-      localities.forEach(locality -> workers.markGrown(locality.machine()));
+      localities.forEach(locality -> workers.markCapacityIncreased(locality.machine()));
       timers.schedule(slotWait, () -> queue.liftRestriction(task));
     }
   }
@@ -245,7 +245,7 @@ final class RunSchedule {
   void forgetFailedSearches() {
     queues.values().forEach(queue -> queue.waitingForCapacity = false);
     if (queues.values().stream().anyMatch(ReadyQueue::hasRestrictedTasks)) {
-      workers.markAllGrown();
+      workers.markAllCapacitiesIncreased();
     }
   }
 
@@ -344,26 +344,26 @@ final class RunSchedule {
   }
 
   SchedulingView createView() {
-    Map<Requirements, SchedulingView.Obstacle> obstacles = new HashMap<>();
+    Map<Requirements, SchedulingView.BlockingReason> blockingReasons = new HashMap<>();
     queues.forEach(
         (requirements, queue) ->
-            obstacles.put(
+            blockingReasons.put(
                 requirements,
                 queue.isDeadlocked
-                    ? SchedulingView.Obstacle.CYCLE_MEMORY
-                    : findObstacle(requirements)));
+                    ? SchedulingView.BlockingReason.CYCLE_MEMORY
+                    : findBlockingReason(requirements)));
     return new SchedulingView(
         activities.takeSnapshot(),
-        Collections.unmodifiableMap(obstacles),
+        Collections.unmodifiableMap(blockingReasons),
         deferral.getDeferredTasks());
   }
 
-  private SchedulingView.Obstacle findObstacle(Requirements requirements) {
+  private SchedulingView.BlockingReason findBlockingReason(Requirements requirements) {
     if (!workers.hasMatchingWorker(requirements)) {
-      return SchedulingView.Obstacle.MATCHING_WORKER;
+      return SchedulingView.BlockingReason.MATCHING_WORKER;
     }
     return isPoolFull(requirements)
-        ? SchedulingView.Obstacle.POOL
-        : SchedulingView.Obstacle.FREE_CAPACITY;
+        ? SchedulingView.BlockingReason.POOL
+        : SchedulingView.BlockingReason.FREE_CAPACITY;
   }
 }

@@ -72,7 +72,9 @@ public final class Scheduler implements StateListener, SessionListener {
       ReadyQueue queue = queues.getFirst();
       if (exhaustedScope.isEmpty()) {
         WorkerPool.Scope scope =
-            queue.waitingForCapacity ? WorkerPool.Scope.GROWN : WorkerPool.Scope.AVAILABLE;
+            queue.waitingForCapacity
+                ? WorkerPool.Scope.CAPACITY_INCREASED
+                : WorkerPool.Scope.AVAILABLE;
         if (placeFirstTask(schedule, queue, scope)) {
           return;
         }
@@ -269,7 +271,7 @@ public final class Scheduler implements StateListener, SessionListener {
       RunHeader header = schedule.getRun().getHeader();
       if (RunStates.isRunning(header)) {
         schedule.setHoldsCpus(true);
-        placeWideTasks(schedule);
+        placeHighFanInTasks(schedule);
       }
       if (header.hasSteppingTask()) {
         placeSteppingTask(schedule, header.getSteppingTask());
@@ -289,7 +291,7 @@ public final class Scheduler implements StateListener, SessionListener {
         candidates.add(candidate);
       }
     }
-    workers.forgetGrowth();
+    workers.clearCapacityChanges();
     // Queued attempts would take the slots that another run's fair share needs.
     List<RunSchedule> running =
         schedules.values().stream()
@@ -352,8 +354,8 @@ public final class Scheduler implements StateListener, SessionListener {
   }
 
   /** Any other worker would have to fetch every input again, so these do not wait for a slot. */
-  private void placeWideTasks(RunSchedule schedule) {
-    for (int task : schedule.placementPlan.getReadyWideTasks()) {
+  private void placeHighFanInTasks(RunSchedule schedule) {
+    for (int task : schedule.placementPlan.getReadyHighFanInTasks()) {
       if (schedule.isQueued(task) && !schedule.isPoolFull(schedule.getRequirements(task))) {
         schedule
             .placementPlan
@@ -379,7 +381,7 @@ public final class Scheduler implements StateListener, SessionListener {
     Optional<String> worker =
         workers.findWorker(
             queue.requirements,
-            WorkerPool.Scope.GROWN,
+            WorkerPool.Scope.CAPACITY_INCREASED,
             machine -> queue.chooseTask(machine).isPresent());
     return worker.isPresent() && placeChosenTask(schedule, queue, worker.get());
   }

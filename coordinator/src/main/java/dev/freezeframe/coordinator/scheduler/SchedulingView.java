@@ -10,17 +10,17 @@ import java.util.function.IntPredicate;
  * What the unfinished tasks of one run are waiting for.
  *
  * @param activities by task index; meaningful for assigned tasks
- * @param obstacles why ready tasks with those requirements are not being placed
+ * @param blockingReasons why ready tasks with those requirements are not being placed
  * @param isDeferred whether a task is held back until the tasks that it receives from have started
  */
 public record SchedulingView(
     List<ActivityReport.Activity> activities,
-    Map<Requirements, Obstacle> obstacles,
+    Map<Requirements, BlockingReason> blockingReasons,
     IntPredicate isDeferred) {
   public static final SchedulingView EMPTY = new SchedulingView(List.of(), Map.of(), _ -> false);
 
   /** Why a ready task has no worker. */
-  public enum Obstacle {
+  public enum BlockingReason {
     /** Every suitable worker is busy. */
     FREE_CAPACITY,
     /** No worker has the labels and the memory that the task requires. */

@@ -79,7 +79,7 @@ final class WorkerClaims {
       if (!expiredOccupants.stream().allMatch(Occupant::holdsResource)) {
         timeoutCheckCount *= TIMEOUT_GROWTH_FACTOR;
         expiredOccupants = List.of();
-        expiredWorkers.forEach(worker -> workers.markGrown(workers.getMachine(worker)));
+        expiredWorkers.forEach(worker -> workers.markCapacityIncreased(workers.getMachine(worker)));
         expiredWorkers.clear();
       }
       if (claimedWorkers.isEmpty() || !occupants.stream().allMatch(Occupant::holdsResource)) {
@@ -148,7 +148,7 @@ final class WorkerClaims {
   void placeClaimants(Placer placer) {
     for (Claimant claimant : claimants.values()) {
       if (!claimant.claimedWorkers.isEmpty()) {
-        workers.listGrownWorkers().stream()
+        workers.listWorkersWithIncreasedCapacity().stream()
             .filter(claimant.claimedWorkers::contains)
             .filter(worker -> workers.canTake(worker, claimant.queue.requirements))
             .forEach(worker -> placer.placeTask(claimant.schedule, claimant.queue, worker));

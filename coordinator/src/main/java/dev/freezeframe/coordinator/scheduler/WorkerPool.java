@@ -32,8 +32,8 @@ final class WorkerPool {
 
   /** Which workers a search considers. */
   enum Scope {
-    /** Workers whose free capacity has grown since {@link #forgetGrowth}. */
-    GROWN,
+    /** Workers whose free capacity has increased since {@link #clearCapacityChanges}. */
+    CAPACITY_INCREASED,
     AVAILABLE,
     /** Workers that can queue an attempt until a slot is free. */
     QUEUEING,
@@ -100,7 +100,7 @@ final class WorkerPool {
   private final SequencedSet<Load> accepting = new LinkedHashSet<>();
   private final SequencedSet<Load> available = new LinkedHashSet<>();
   private final SequencedSet<Load> queueing = new LinkedHashSet<>();
-  private final SequencedSet<Load> grown = new LinkedHashSet<>();
+  private final SequencedSet<Load> increasedLoads = new LinkedHashSet<>();
   private final SequencedSet<Load> lowOnDiskSpace = new LinkedHashSet<>();
 
   /** Workers that accept work, but have no committed attempt to start when a slot becomes free. */
@@ -121,7 +121,7 @@ final class WorkerPool {
     if (registration.getSlots() > 0 && !registration.getLacksOverlays()) {
       withOverlays.add(load);
     } else if (withOverlays.remove(load)) {
-      markAllGrown();
+      markAllCapacitiesIncreased();
     }
     load.acceptsWork = acceptsWork;
     if (acceptsWork) {
@@ -179,7 +179,7 @@ final class WorkerPool {
             || to.savingCount() < from.savingCount());
   }
 
-  private void updateAvailability(Load load, boolean hasGrown) {
+  private void updateAvailability(Load load, boolean hasCapacityIncreased) {
     long slotCount = load.registration.getSlots();
     boolean takesWork =
         load.acceptsWork && load.savingCount <= MAX_SAVING_ATTEMPTS_PER_SLOT * slotCount;
@@ -199,12 +199,12 @@ final class WorkerPool {
     }
     if (takesWork && load.getFreeMilliCpus() > 0) {
       available.add(load);
-      if (hasGrown) {
-        grown.add(load);
+      if (hasCapacityIncreased) {
+        increasedLoads.add(load);
       }
     } else {
       available.remove(load);
-      grown.remove(load);
+      increasedLoads.remove(load);
     }
   }
 
@@ -307,19 +307,21 @@ final class WorkerPool {
   }
 
   /** Has the next pass look at the machine's free workers as if they had just become free. */
-  void markGrown(String machine) {
+  void markCapacityIncreased(String machine) {
     workersByMachine.getOrDefault(machine, Set.of()).stream()
         .map(this::getLoad)
         .filter(available::contains)
-        .forEach(grown::add);
+        .forEach(increasedLoads::add);
   }
 
-  List<String> listGrownWorkers() {
-    return grown.stream().map(load -> load.registration.getIncarnation().getWorker()).toList();
+  List<String> listWorkersWithIncreasedCapacity() {
+    return increasedLoads.stream()
+        .map(load -> load.registration.getIncarnation().getWorker())
+        .toList();
   }
 
-  void markAllGrown() {
-    grown.addAll(available);
+  void markAllCapacitiesIncreased() {
+    increasedLoads.addAll(available);
   }
 
   Optional<String> findWorker(Requirements requirements, Scope scope) {
@@ -343,7 +345,7 @@ final class WorkerPool {
     }
     SequencedSet<Load> candidates =
         switch (scope) {
-          case GROWN -> grown;
+          case CAPACITY_INCREASED -> increasedLoads;
           case AVAILABLE -> available;
           case QUEUEING -> queueing;
           case OVERCOMMITTED -> accepting;
@@ -373,7 +375,7 @@ final class WorkerPool {
     rounds.values().forEach(round -> round.forEach(candidates::addLast));
   }
 
-  void forgetGrowth() {
-    grown.clear();
+  void clearCapacityChanges() {
+    increasedLoads.clear();
   }
 }

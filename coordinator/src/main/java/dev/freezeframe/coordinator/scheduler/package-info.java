@@ -1,2 +1,2 @@
-/** The life cycle of runs and attempts, and the placement of ready tasks on workers. */
+/** The leader's heuristics for placing ready tasks on workers. None of this is replicated. */
 package dev.freezeframe.coordinator.scheduler;

@@ -52,7 +52,7 @@ public final class Run {
 
   private RunProgress progress;
   private final Map<String, WorkerPlacements> placementsByWorker = new LinkedHashMap<>();
-  private final BitSet notableTasks = new BitSet();
+  private final BitSet tasksWithDiagnostics = new BitSet();
   private final BitSet revalidatingTasks = new BitSet();
   private final OutputWriters outputWriters = new OutputWriters();
 
@@ -190,7 +190,7 @@ public final class Run {
                 placementsByWorker
                     .computeIfAbsent(placement.worker(), _ -> new WorkerPlacements())
                     .putPlacement(task, placement));
-    notableTasks.set(
+    tasksWithDiagnostics.set(
         task,
         state.getPhase() == TaskState.Phase.FAILED
             || state.hasOverride()
@@ -294,8 +294,8 @@ public final class Run {
   /**
    * Returns the tasks that have failed, or have an override, an extra retry or an unreaped attempt.
    */
-  public IntStream getNotableTasks() {
-    return notableTasks.stream();
+  public IntStream getTasksWithDiagnostics() {
+    return tasksWithDiagnostics.stream();
   }
 
   /** Runs {@code command} unless its non-empty ID has been seen, and returns its first result. */

@@ -32,7 +32,7 @@ import java.util.stream.Stream;
  * one from {@link GraphChanges}.
  */
 public final class TaskGraph {
-  private static final int MIN_WIDE_INPUT_COUNT = 256;
+  private static final int HIGH_FAN_IN_INPUT_COUNT = 256;
 
   private final WorkflowPlan plan;
   private final long planBytes;
@@ -46,7 +46,7 @@ public final class TaskGraph {
   private final long[] priorities;
   private final List<Requirements> requirements;
   private final Map<Integer, List<Integer>> channelCycles;
-  private final BitSet wideTasks;
+  private final BitSet highFanInTasks;
 
   // Few runs need these, so they are computed on first use, by any thread.
   private final Supplier<int[]> topologicalRanks = new Lazy<>(this::computeTopologicalRanks);
@@ -65,7 +65,7 @@ public final class TaskGraph {
     private final List<Requirements> requirements = new ArrayList<>();
     private final Map<Requirements, Requirements> distinctRequirements = new HashMap<>();
     private final Map<Integer, List<Integer>> channelCycles = new HashMap<>();
-    private final BitSet wideTasks = new BitSet();
+    private final BitSet highFanInTasks = new BitSet();
     private long taskBytes;
 
     Builder addTasks(List<TaskPlan> added) {
@@ -83,9 +83,9 @@ public final class TaskGraph {
       task.getReceiversList().forEach(target -> channelEdges.add(index).add(target));
       dependencyCounts.add(task.getDependenciesCount());
       priorities.add(task.getPriority());
-      wideTasks.set(
+      highFanInTasks.set(
           index,
-          !task.getEdge().getPhony() && task.getArtifactInputsCount() >= MIN_WIDE_INPUT_COUNT);
+          !task.getEdge().getPhony() && task.getArtifactInputsCount() >= HIGH_FAN_IN_INPUT_COUNT);
       requirements.add(
           distinctRequirements.computeIfAbsent(task.getRequirements(), first -> first));
       if (task.hasChannelCycle()) {
@@ -134,7 +134,7 @@ public final class TaskGraph {
     this.priorities = builder.priorities.build().toArray();
     this.requirements = builder.requirements;
     this.channelCycles = builder.channelCycles;
-    this.wideTasks = builder.wideTasks;
+    this.highFanInTasks = builder.highFanInTasks;
   }
 
   public WorkflowPlan getPlan() {
@@ -186,13 +186,13 @@ public final class TaskGraph {
   }
 
   /** Returns whether the task has so many artifact inputs that they are prefetched. */
-  public boolean isWide(int task) {
-    return wideTasks.get(task);
+  public boolean hasHighFanIn(int task) {
+    return highFanInTasks.get(task);
   }
 
-  /** See {@link #isWide}. */
-  public IntStream getWideTasks() {
-    return wideTasks.stream();
+  /** See {@link #hasHighFanIn}. */
+  public IntStream getHighFanInTasks() {
+    return highFanInTasks.stream();
   }
 
   public long getPriority(int task) {

@@ -16,18 +16,19 @@ import java.util.stream.IntStream;
  * nearer one. A task's first part is what its nearest base lacks. The bases on one path divide
  * their ancestors as a Fenwick tree divides a range, so a task has a logarithmic number of parts.
  *
- * <p>A <em>wide</em> base, such as a large library, is a part by itself for the tasks nearest to
- * it. The part below is the one that it has used, so workers can create it before the base ends.
+ * <p>A <em>high-fan-in</em> base, such as a large library, is a part by itself for the tasks
+ * nearest to it. The part below is the one that it has used, so workers can create it before the
+ * base ends.
  */
 final class AncestorPartition {
   private static final int MIN_TASKS_PER_BASE = 8;
 
   /**
-   * Independent of {@code TaskGraph.isWide}, which counts the files that one worker must fetch.
-   * This counts the tasks whose outputs every worker of a dependent puts in a layer, order-only
-   * ones included.
+   * Independent of {@code TaskGraph.hasHighFanIn}, which counts the files that one worker must
+   * fetch. This counts the tasks whose outputs every worker of a dependent puts in a layer,
+   * order-only ones included.
    */
-  private static final int MIN_WIDE_DEPENDENCY_COUNT = 128;
+  private static final int HIGH_FAN_IN_DEPENDENCY_COUNT = 128;
 
   private static final int NO_TASK = -1;
 
@@ -70,12 +71,12 @@ final class AncestorPartition {
     List<Part> parts = new ArrayList<>();
     List<Integer> dependencies = tasks.get(task).getDependenciesList();
     int base = nearestBases[task];
-    if (isWideBase(task)) {
+    if (isHighFanInBase(task)) {
       parts.add(createPart(List.of(task), Extent.ANCESTORS, base));
     } else if (!dependencies.isEmpty() && !dependencies.equals(List.of(base))) {
       parts.add(createPart(dependencies, Extent.HEADS_AND_ANCESTORS, base));
     }
-    if (base != NO_TASK && isWideBase(base)) {
+    if (base != NO_TASK && isHighFanInBase(base)) {
       parts.add(createPart(List.of(base), Extent.HEADS, NO_TASK));
       parts.add(createPart(List.of(base), Extent.ANCESTORS, nearestBases[base]));
       base = nearestBases[base];
@@ -91,10 +92,10 @@ final class AncestorPartition {
   }
 
   /** Returns whether the dependents of {@code task} use its first part too. */
-  boolean isWideBase(int task) {
+  boolean isHighFanInBase(int task) {
     TaskPlan plan = tasks.get(task);
     return bases.get(task)
-        && plan.getDependenciesCount() >= MIN_WIDE_DEPENDENCY_COUNT
+        && plan.getDependenciesCount() >= HIGH_FAN_IN_DEPENDENCY_COUNT
         && !plan.getEdge().getPhony();
   }
 

@@ -1,6 +1,6 @@
 package dev.freezeframe.coordinator.storage;
 
-import dev.freezeframe.coordinator.http.ApiException;
+import dev.freezeframe.coordinator.blocking.ApiException;
 import dev.freezeframe.coordinator.state.RunView;
 import dev.freezeframe.protocol.AttemptId;
 import dev.freezeframe.protocol.AttemptResult;

@@ -107,7 +107,7 @@ final class InputPrefetcher implements AutoCloseable {
     return RunStates.isFinished(run.header())
         ? IntStream.empty()
         : run.graph()
-            .getWideTasks()
+            .getHighFanInTasks()
             .filter(task -> run.tasks().get(task).getPhase() == TaskState.Phase.PENDING);
   }
 

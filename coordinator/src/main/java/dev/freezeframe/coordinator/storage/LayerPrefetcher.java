@@ -65,7 +65,7 @@ final class LayerPrefetcher {
    */
   void prefetchForDependents(RecentRunViews.Views views, int task, LayerContent content) {
     TaskGraph graph = views.run().graph();
-    if (LayerStack.getPartition(graph).isWideBase(task)) {
+    if (LayerStack.getPartition(graph).isHighFanInBase(task)) {
       LayerPrefetch.Builder request =
           LayerPrefetch.newBuilder()
               .setKey(new LayerStack(views.run(), task).listKeys().getFirst())

@@ -1,7 +1,7 @@
 package dev.freezeframe.coordinator.storage;
 
 import dev.freezeframe.api.ErrorCode;
-import dev.freezeframe.coordinator.http.ApiException;
+import dev.freezeframe.coordinator.blocking.ApiException;
 import dev.freezeframe.coordinator.state.RunView;
 import dev.freezeframe.protocol.AttemptId;
 import dev.freezeframe.protocol.FileEntry;

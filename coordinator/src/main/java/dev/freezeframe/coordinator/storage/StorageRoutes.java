@@ -5,19 +5,19 @@ import dev.freezeframe.api.MediaTypes;
 import dev.freezeframe.api.storage.DownloadRequest;
 import dev.freezeframe.api.storage.UploadResult;
 import dev.freezeframe.artifact.transfer.StorageClient;
+import dev.freezeframe.coordinator.blocking.ApiException;
 import dev.freezeframe.coordinator.blocking.Futures;
 import dev.freezeframe.coordinator.control.CoordinatorService;
-import dev.freezeframe.coordinator.http.ApiException;
 import dev.freezeframe.coordinator.http.ApiExchange;
 import dev.freezeframe.coordinator.http.RouteGroup;
 import dev.freezeframe.coordinator.http.Router;
 import dev.freezeframe.coordinator.state.RunView;
+import dev.freezeframe.files.CorruptBlobException;
+import dev.freezeframe.files.Digests;
 import dev.freezeframe.protocol.BuildResultRequest;
 import dev.freezeframe.protocol.DigestList;
 import dev.freezeframe.protocol.DownloadFrame;
 import dev.freezeframe.protocol.User;
-import dev.freezeframe.protocol.files.CorruptBlobException;
-import dev.freezeframe.protocol.files.Digests;
 import java.io.BufferedInputStream;
 import java.io.BufferedOutputStream;
 import java.io.EOFException;
@@ -27,7 +27,7 @@ import java.util.List;
 import java.util.Objects;
 
 /** The HTTP routes of uploads, downloads and logs. */
-final class StorageRoutes implements RouteGroup {
+public final class StorageRoutes implements RouteGroup {
 
   /** About 800,000 digests. */
   private static final int MAX_PLAN_REQUEST_BYTES = 32 << 20;

@@ -4,15 +4,13 @@ import dev.freezeframe.artifact.transfer.StorageClient;
 import dev.freezeframe.artifact.transfer.StorageMethods;
 import dev.freezeframe.coordinator.control.CoordinatorService;
 import dev.freezeframe.coordinator.control.Revalidator;
-import dev.freezeframe.coordinator.http.RouteGroup;
-import dev.freezeframe.coordinator.http.SourceUploads;
 import dev.freezeframe.coordinator.reuse.ActionCache;
 import dev.freezeframe.coordinator.reuse.RevalidationService;
 import dev.freezeframe.coordinator.storage.maintenance.MaintenanceSettings;
 import dev.freezeframe.coordinator.storage.maintenance.StorageMaintenance;
 import dev.freezeframe.transport.HaltingControlThread;
-import dev.freezeframe.transport.Transport;
 import dev.freezeframe.transport.config.CoordinatorConfig;
+import dev.freezeframe.transport.rpc.Transport;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 
@@ -77,7 +75,7 @@ public final class StorageService implements AutoCloseable {
     return uploads;
   }
 
-  public RouteGroup getRoutes() {
+  public StorageRoutes getRoutes() {
     return routes;
   }
 

@@ -1,10 +1,10 @@
 package dev.freezeframe.coordinator.warmup;
 
+import dev.freezeframe.files.Digests;
 import dev.freezeframe.protocol.FileEntry;
 import dev.freezeframe.protocol.Requirements;
 import dev.freezeframe.protocol.TaskPlan;
 import dev.freezeframe.protocol.WorkflowPlan;
-import dev.freezeframe.protocol.files.Digests;
 import java.util.stream.IntStream;
 
 /** A workflow with sources, artifacts and channels, in which half of the tasks never end. */

@@ -30,6 +30,7 @@ import dev.freezeframe.client.FreezeframeClient;
 import dev.freezeframe.client.ResponseStream;
 import dev.freezeframe.client.RunEventStream;
 import dev.freezeframe.client.TokenClient;
+import dev.freezeframe.coordinator.blocking.ApiException;
 import dev.freezeframe.protocol.LogRecord;
 import dev.freezeframe.protocol.User;
 import dev.freezeframe.transport.tls.CertificateAuthority;

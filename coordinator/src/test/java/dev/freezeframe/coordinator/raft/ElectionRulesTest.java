@@ -13,7 +13,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
-/** The decisions of {@link StartupSurvey}, {@link VoteFilter} and {@link FastFailover}. */
+/** The decisions of {@link PeerStatusQuorum}, {@link VoteFilter} and {@link FastFailover}. */
 final class ElectionRulesTest {
   private static final ReplicaStatus EMPTY = ReplicaStatus.getDefaultInstance();
 
@@ -30,41 +30,44 @@ final class ElectionRulesTest {
   })
   void requiresAnswerFromEveryQuorum(String members, String answering, boolean expected) {
     ReplicaStatus status = createStatus(1, 1, members);
-    var survey = new StartupSurvey("a", status, createAnswers(answering, status));
-    assertThat(survey.intersectsEveryQuorum()).isEqualTo(expected);
+    var statusQuorum = new PeerStatusQuorum("a", status, createAnswers(answering, status));
+    assertThat(statusQuorum.intersectsEveryQuorum()).isEqualTo(expected);
   }
 
   @Test
   void usesNewestConfigurationHeard() {
     ReplicaStatus old = createStatus(1, 5, "abc");
-    var survey = new StartupSurvey("a", old, Map.of("b", createStatus(2, 9, "abd"), "c", old));
-    assertThat(survey.intersectsEveryQuorum()).isFalse();
-    assertThat(survey.getUnansweredMembers()).containsExactly("d");
+    var statusQuorum =
+        new PeerStatusQuorum("a", old, Map.of("b", createStatus(2, 9, "abd"), "c", old));
+    assertThat(statusQuorum.intersectsEveryQuorum()).isFalse();
+    assertThat(statusQuorum.getUnansweredMembers()).containsExactly("d");
   }
 
   @Test
   void requiresBothHalvesOfJointConfiguration() {
     ReplicaStatus joint =
         createStatus(2, 9, "abd").toBuilder().addAllOldMembers(encodeMembers("abc")).build();
-    assertThat(new StartupSurvey("a", joint, createAnswers("bd", joint)).intersectsEveryQuorum())
+    assertThat(new PeerStatusQuorum("a", joint, createAnswers("bd", joint)).intersectsEveryQuorum())
         .isFalse();
-    assertThat(new StartupSurvey("a", joint, createAnswers("bcd", joint)).intersectsEveryQuorum())
+    assertThat(
+            new PeerStatusQuorum("a", joint, createAnswers("bcd", joint)).intersectsEveryQuorum())
         .isTrue();
   }
 
   @Test
   void emptyReplicasAreNeverAdmitted() {
-    assertThat(new StartupSurvey("a", EMPTY, createAnswers("bc", EMPTY)).intersectsEveryQuorum())
+    assertThat(new PeerStatusQuorum("a", EMPTY, createAnswers("bc", EMPTY)).intersectsEveryQuorum())
         .isFalse();
   }
 
   @Test
   void adoptsHighestTermAndPositionFromDifferentReplicas() {
     ReplicaStatus longLog = createStatus(2, 90, "abc").toBuilder().setTerm(7).build();
-    var survey =
-        new StartupSurvey("a", EMPTY, Map.of("b", longLog, "c", createStatus(3, 40, "abc")));
-    assertThat(survey.getHighestTerm()).isEqualTo(7);
-    assertThat(LogPosition.of(survey.getMostAdvancedStatus())).isEqualTo(new LogPosition(3, 40));
+    var statusQuorum =
+        new PeerStatusQuorum("a", EMPTY, Map.of("b", longLog, "c", createStatus(3, 40, "abc")));
+    assertThat(statusQuorum.getHighestTerm()).isEqualTo(7);
+    assertThat(LogPosition.of(statusQuorum.getMostAdvancedStatus()))
+        .isEqualTo(new LogPosition(3, 40));
   }
 
   @Test

@@ -20,7 +20,7 @@ class WorkerPoolTest {
     pool.updateWorker(describeWorker("busy"), true);
     pool.setLowDiskSpace("full", true);
     pool.changeUsage("busy", WorkerPool.Usage.NONE, new WorkerPool.Usage(1000, 0, 0));
-    pool.forgetGrowth();
+    pool.clearCapacityChanges();
   }
 
   @Test
@@ -30,14 +30,14 @@ class WorkerPoolTest {
 
     pool.setLowDiskSpace("full", false);
 
-    assertThat(pool.findWorker(ONE_CPU, WorkerPool.Scope.GROWN)).contains("full");
+    assertThat(pool.findWorker(ONE_CPU, WorkerPool.Scope.CAPACITY_INCREASED)).contains("full");
   }
 
   @Test
   void usesItOnceEveryWorkerIsLowOnDiskSpace() {
     pool.setLowDiskSpace("busy", true);
 
-    assertThat(pool.findWorker(ONE_CPU, WorkerPool.Scope.GROWN)).contains("full");
+    assertThat(pool.findWorker(ONE_CPU, WorkerPool.Scope.CAPACITY_INCREASED)).contains("full");
   }
 
   @Test

@@ -6,6 +6,7 @@ import static com.tngtech.archunit.core.domain.JavaClass.Predicates.resideInAPac
 import static com.tngtech.archunit.core.domain.JavaClass.Predicates.resideInAnyPackage;
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.classes;
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
+import static com.tngtech.archunit.library.dependencies.SlicesRuleDefinition.slices;
 
 import com.tngtech.archunit.core.domain.JavaClasses;
 import com.tngtech.archunit.core.importer.ClassFileImporter;
@@ -33,7 +34,7 @@ class ImportRulesTest {
 
   /** The packages that the simulator runs, which must be deterministic. */
   private static final String PROTOCOL_LOGIC =
-      "coordinator.state coordinator.epoch coordinator.restart coordinator.scheduler"
+      "coordinator.state coordinator.epoch coordinator.applier coordinator.scheduler"
           + " coordinator.membership coordinator.control worker.control worker.attempt worker.relay";
 
   @ParameterizedTest(name = "{0} depends only on {1}")
@@ -43,16 +44,40 @@ class ImportRulesTest {
           protocol,    ''
           api,         ''
           task,        ''
-          action,      protocol
-          workflow,    protocol
-          transport,   protocol
-          artifact,    protocol transport
-          client,      protocol action api workflow
-          worker,      protocol action transport artifact condition task
-          coordinator, protocol action transport artifact condition api workflow web
+          files,       protocol
+          action,      protocol files
+          workflow,    protocol files
+          transport,   protocol files
+          artifact,    protocol files transport
+          client,      protocol files action api workflow
+          worker,      protocol files action transport artifact condition task
+          coordinator, protocol files action transport artifact condition api workflow web
           """)
   void modulesDependOnlyOnLowerModules(String module, String lowerModules) {
     checkDependsOnlyOn(module, lowerModules);
+  }
+
+  @Test
+  void packagesHaveNoCycles() {
+    slices().matching("dev.freezeframe.(**)").should().beFreeOfCycles().check(PRODUCTION_CLASSES);
+  }
+
+  @Test
+  void appliersDependOnNothingThatOnlyTheLeaderKnows() {
+    checkDependsOnlyOn("coordinator.applier coordinator.state", "protocol");
+  }
+
+  @Test
+  void onlyRoutesAndTheNodeDependOnTheHttpLayer() {
+    noClasses()
+        .that()
+        .resideOutsideOfPackages(toPatterns("coordinator.http coordinator.node"))
+        .and()
+        .haveSimpleNameNotEndingWith("Routes")
+        .should()
+        .dependOnClassesThat()
+        .resideInAnyPackage(toPatterns("coordinator.http"))
+        .check(PRODUCTION_CLASSES);
   }
 
   @Test
@@ -113,7 +138,7 @@ class ImportRulesTest {
             "java.nio.channels..",
             "java.nio.file..",
             "java.lang.foreign..",
-            "dev.freezeframe.protocol.files..")
+            "dev.freezeframe.files..")
         .check(PRODUCTION_CLASSES);
   }
 

@@ -5,12 +5,12 @@ import static dev.freezeframe.fixture.Polling.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import dev.freezeframe.files.LocalFiles;
 import dev.freezeframe.fixture.ClusterNode;
 import dev.freezeframe.fixture.TaskProbe;
 import dev.freezeframe.fixture.TestCluster;
 import dev.freezeframe.fixture.TestRun;
 import dev.freezeframe.fixture.TestWorkflow;
-import dev.freezeframe.protocol.files.LocalFiles;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Collections;

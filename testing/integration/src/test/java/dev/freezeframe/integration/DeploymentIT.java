@@ -4,12 +4,12 @@ import static dev.freezeframe.fixture.Polling.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.freezeframe.files.LocalFiles;
 import dev.freezeframe.fixture.ClusterNode;
 import dev.freezeframe.fixture.CommandResult;
 import dev.freezeframe.fixture.Polling;
 import dev.freezeframe.fixture.TestCluster;
 import dev.freezeframe.fixture.TestWorkflow;
-import dev.freezeframe.protocol.files.LocalFiles;
 import dev.freezeframe.transport.NodeIdentity;
 import dev.freezeframe.transport.config.CoordinatorEndpoint;
 import dev.freezeframe.transport.config.NodeDirectory;

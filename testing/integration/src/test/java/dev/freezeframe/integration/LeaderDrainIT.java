@@ -4,13 +4,13 @@ import static dev.freezeframe.fixture.JsonRows.formatRows;
 import static dev.freezeframe.fixture.Polling.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.freezeframe.files.LocalFiles;
 import dev.freezeframe.fixture.ClusterNode;
 import dev.freezeframe.fixture.Polling;
 import dev.freezeframe.fixture.TaskProbe;
 import dev.freezeframe.fixture.TestCluster;
 import dev.freezeframe.fixture.TestRun;
 import dev.freezeframe.fixture.TestWorkflow;
-import dev.freezeframe.protocol.files.LocalFiles;
 import dev.freezeframe.transport.config.NodeDirectory;
 import dev.freezeframe.transport.config.NodeProperties;
 import java.io.IOException;

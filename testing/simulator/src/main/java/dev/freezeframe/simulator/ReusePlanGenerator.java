@@ -1,10 +1,10 @@
 package dev.freezeframe.simulator;
 
 import com.google.protobuf.ByteString;
+import dev.freezeframe.files.Digests;
 import dev.freezeframe.protocol.Directory;
 import dev.freezeframe.protocol.TaskPlan;
 import dev.freezeframe.protocol.WorkflowPlan;
-import dev.freezeframe.protocol.files.Digests;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;

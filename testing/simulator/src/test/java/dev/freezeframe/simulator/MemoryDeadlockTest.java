@@ -110,8 +110,8 @@ final class MemoryDeadlockTest {
     scenario.startRun();
     scenario.simulation.runFor(Duration.ofSeconds(30));
 
-    assertThat(scenario.getStatus().scheduling().obstacles().values())
-        .containsExactly(SchedulingView.Obstacle.CYCLE_MEMORY);
+    assertThat(scenario.getStatus().scheduling().blockingReasons().values())
+        .containsExactly(SchedulingView.BlockingReason.CYCLE_MEMORY);
     assertThat(scenario.getAttemptNumbers()).containsOnly(1);
   }
 

@@ -2,8 +2,8 @@ package dev.freezeframe.transport.config;
 
 import static java.util.stream.Collectors.joining;
 
+import dev.freezeframe.files.ConfigFiles;
 import dev.freezeframe.protocol.WorkerAddress;
-import dev.freezeframe.protocol.files.ConfigFiles;
 import dev.freezeframe.transport.NodeIdentity;
 import java.io.IOException;
 import java.io.StringReader;

@@ -2,7 +2,7 @@ package dev.freezeframe.transport.join;
 
 import static java.util.stream.Collectors.joining;
 
-import dev.freezeframe.protocol.files.ConfigFiles;
+import dev.freezeframe.files.ConfigFiles;
 import dev.freezeframe.transport.NodeIdentity;
 import dev.freezeframe.transport.NodeRole;
 import dev.freezeframe.transport.tls.CertificateAuthority;

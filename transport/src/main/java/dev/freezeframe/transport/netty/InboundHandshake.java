@@ -5,7 +5,7 @@ import dev.freezeframe.protocol.ConnectionResponse;
 import dev.freezeframe.transport.FrameHandler;
 import dev.freezeframe.transport.FrameService;
 import dev.freezeframe.transport.NodeIdentity;
-import dev.freezeframe.transport.Transport;
+import dev.freezeframe.transport.rpc.Transport;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.ChannelHandlerContext;

@@ -4,7 +4,7 @@ import dev.freezeframe.protocol.ConnectionRequest;
 import dev.freezeframe.protocol.ConnectionResponse;
 import dev.freezeframe.transport.FrameService;
 import dev.freezeframe.transport.NodeIdentity;
-import dev.freezeframe.transport.Transport;
+import dev.freezeframe.transport.rpc.Transport;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.SimpleChannelInboundHandler;
 import java.io.IOException;

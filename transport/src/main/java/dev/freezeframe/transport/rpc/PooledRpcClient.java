@@ -4,7 +4,6 @@ import com.google.protobuf.MessageLite;
 import dev.freezeframe.protocol.RpcOpen;
 import dev.freezeframe.transport.NodeAddress;
 import dev.freezeframe.transport.NodeRole;
-import dev.freezeframe.transport.Transport;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;

@@ -1,6 +1,6 @@
 package dev.freezeframe.transport.tls;
 
-import dev.freezeframe.protocol.files.ConfigFiles;
+import dev.freezeframe.files.ConfigFiles;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.nio.file.Files;

@@ -11,7 +11,7 @@ import dev.freezeframe.transport.NodeIdentity;
 import dev.freezeframe.transport.NodeRole;
 import dev.freezeframe.transport.TestCluster;
 import dev.freezeframe.transport.TrafficClass;
-import dev.freezeframe.transport.Transport;
+import dev.freezeframe.transport.rpc.Transport;
 import dev.freezeframe.transport.tls.CertificateAuthority;
 import dev.freezeframe.transport.tls.NodeCredentials;
 import io.netty.buffer.Unpooled;

@@ -9,7 +9,7 @@ import dev.freezeframe.transport.NodeIdentity;
 import dev.freezeframe.transport.NodeRole;
 import dev.freezeframe.transport.TestCluster;
 import dev.freezeframe.transport.TrafficClass;
-import dev.freezeframe.transport.Transport;
+import dev.freezeframe.transport.rpc.Transport;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelInitializer;

@@ -10,7 +10,6 @@ import dev.freezeframe.transport.NodeAddress;
 import dev.freezeframe.transport.NodeIdentity;
 import dev.freezeframe.transport.NodeRole;
 import dev.freezeframe.transport.TestCluster;
-import dev.freezeframe.transport.Transport;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.time.Duration;

@@ -178,7 +178,7 @@ public final class Attempt {
         stage == Stage.EXECUTING
             && commandStarted
             && (goal instanceof FreezeControl.Execute || goal instanceof FreezeControl.Defer));
-    freeze.pursueGoal(goal, getProcesses());
+    freeze.reconcileDesiredState(goal, getProcesses());
   }
 
   private PhaseClock.Phase getPhase() {
@@ -260,15 +260,16 @@ public final class Attempt {
     }
   }
 
-  private boolean mayPass(Location.Kind kind) {
-    return breakpoints.mayPass(location -> location.getKind() == kind, evaluatedBreakpointIds);
+  private boolean evaluateBreakpoints(Location.Kind kind) {
+    return breakpoints.evaluateBreakpoints(
+        location -> location.getKind() == kind, evaluatedBreakpointIds);
   }
 
-  private boolean mayPassEnd() {
+  private boolean evaluateEndBreakpoints() {
     Termination.Cause cause = termination.orElseThrow().getCause();
     return cause == Termination.Cause.LOST
         || cause == Termination.Cause.DISTURBED
-        || breakpoints.mayPass(
+        || breakpoints.evaluateBreakpoints(
             location ->
                 location.getKind() == Location.Kind.AFTER
                     || (location.getKind() == Location.Kind.FAILURE
@@ -282,7 +283,7 @@ public final class Attempt {
         && !isStepping()
         && !context.getSlots().tryAcquireSlot(id, this::reconcile)) {
       setActivity(ActivityReport.Activity.WAITING_FOR_SLOT);
-    } else if (mayPass(Location.Kind.BEFORE)) {
+    } else if (evaluateBreakpoints(Location.Kind.BEFORE)) {
       stage = Stage.LAUNCHING;
       launchedByStep = isStepping();
       ports.execution().launch(() -> postTransition(Stage.LAUNCHING, Stage.EXECUTING));
@@ -293,7 +294,7 @@ public final class Attempt {
   private void answerSafepointCalls() {
     while (!safepointCalls.isEmpty() && mayAdvance()) {
       SafepointCall call = safepointCalls.getFirst();
-      if (!breakpoints.mayPass(
+      if (!breakpoints.evaluateBreakpoints(
           location ->
               location.getKind() == Location.Kind.SAFEPOINT
                   && location.getLabel().equals(call.label()),
@@ -308,7 +309,7 @@ public final class Attempt {
     if (findRemainingTime().map(Duration::isPositive).orElse(true)) {
       return;
     }
-    if (mayPass(Location.Kind.TIMEOUT)) {
+    if (evaluateBreakpoints(Location.Kind.TIMEOUT)) {
       stage = Stage.TIMING_OUT;
       ports.execution().kill();
     }
@@ -321,7 +322,7 @@ public final class Attempt {
   }
 
   private void saveResult() {
-    if (mayPassEnd()) {
+    if (evaluateEndBreakpoints()) {
       stage = Stage.SAVING;
       saveRound = assignment.getSaveRound();
       setActivity(ActivityReport.Activity.SAVING_OUTPUTS);
@@ -345,7 +346,7 @@ public final class Attempt {
    * it.
    */
   private void reportResult() {
-    if (!isCurrentEpoch(reportedResultEpoch) && mayPassEnd()) {
+    if (!isCurrentEpoch(reportedResultEpoch) && evaluateEndBreakpoints()) {
       long epoch = context.getDirective().getEpoch();
       reportedResultEpoch = OptionalLong.of(epoch);
       // A failure may end the run, and until it does, queued attempts start.

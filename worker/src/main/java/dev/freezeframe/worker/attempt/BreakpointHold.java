@@ -77,7 +77,7 @@ final class BreakpointHold {
    *
    * @param evaluatedIds the breakpoints already considered at this visit to the location
    */
-  boolean mayPass(Predicate<Location> location, Set<Integer> evaluatedIds) {
+  boolean evaluateBreakpoints(Predicate<Location> location, Set<Integer> evaluatedIds) {
     if (isHeld() || evaluating) {
       return false;
     }

@@ -77,7 +77,7 @@ final class FreezeControl {
     this.onProgress = onProgress;
   }
 
-  void pursueGoal(Goal nextGoal, Processes nextProcesses) {
+  void reconcileDesiredState(Goal nextGoal, Processes nextProcesses) {
     if (nextGoal.equals(goal) && nextProcesses == processes) {
       return;
     }

@@ -5,9 +5,9 @@ import dev.freezeframe.action.DigestSource;
 import dev.freezeframe.action.LocalFileView;
 import dev.freezeframe.action.LocalTools;
 import dev.freezeframe.action.Observations;
+import dev.freezeframe.files.Digests;
 import dev.freezeframe.protocol.HostComparison;
 import dev.freezeframe.protocol.HostComparisonRequest;
-import dev.freezeframe.protocol.files.Digests;
 import java.io.IOException;
 import java.util.List;
 

@@ -3,7 +3,7 @@ package dev.freezeframe.worker.channel;
 import dev.freezeframe.protocol.AttemptId;
 import dev.freezeframe.protocol.OutboundState;
 import dev.freezeframe.protocol.Topology;
-import dev.freezeframe.transport.Transport;
+import dev.freezeframe.transport.rpc.Transport;
 import dev.freezeframe.worker.attempt.TaskEndpoint;
 import dev.freezeframe.worker.channel.endpoint.Endpoint;
 import dev.freezeframe.worker.channel.log.LogFiles;

@@ -10,7 +10,7 @@ import dev.freezeframe.transport.FrameService;
 import dev.freezeframe.transport.NodeAddress;
 import dev.freezeframe.transport.NodeRole;
 import dev.freezeframe.transport.TrafficClass;
-import dev.freezeframe.transport.Transport;
+import dev.freezeframe.transport.rpc.Transport;
 import dev.freezeframe.worker.channel.endpoint.ChannelHub;
 import dev.freezeframe.worker.channel.endpoint.LogStorage;
 import dev.freezeframe.worker.channel.endpoint.PeerNetwork;

@@ -1,14 +1,14 @@
 package dev.freezeframe.worker.execution;
 
 import dev.freezeframe.action.LocalTools;
+import dev.freezeframe.files.InvalidTreeException;
+import dev.freezeframe.files.LocalFiles;
 import dev.freezeframe.protocol.AttemptId;
 import dev.freezeframe.protocol.AttemptResult;
 import dev.freezeframe.protocol.AttemptSpecification;
 import dev.freezeframe.protocol.Observation;
 import dev.freezeframe.protocol.OverlaySpecification;
 import dev.freezeframe.protocol.Termination;
-import dev.freezeframe.protocol.files.InvalidTreeException;
-import dev.freezeframe.protocol.files.LocalFiles;
 import dev.freezeframe.worker.attempt.TaskExecution;
 import dev.freezeframe.worker.cache.ResultPurity;
 import dev.freezeframe.worker.channel.AttemptEndpoint;

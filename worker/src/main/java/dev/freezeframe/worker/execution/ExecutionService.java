@@ -1,8 +1,8 @@
 package dev.freezeframe.worker.execution;
 
+import dev.freezeframe.files.LocalFiles;
 import dev.freezeframe.protocol.AttemptId;
 import dev.freezeframe.protocol.Identifiers;
-import dev.freezeframe.protocol.files.LocalFiles;
 import dev.freezeframe.worker.attempt.AttemptPorts;
 import dev.freezeframe.worker.attempt.TaskEndpoint;
 import dev.freezeframe.worker.attempt.TaskExecution;

@@ -1,6 +1,9 @@
 package dev.freezeframe.worker.execution;
 
 import dev.freezeframe.action.ObservationTables;
+import dev.freezeframe.files.BlobSink;
+import dev.freezeframe.files.InvalidTreeException;
+import dev.freezeframe.files.ScannedBlobs;
 import dev.freezeframe.protocol.AttemptId;
 import dev.freezeframe.protocol.AttemptResult;
 import dev.freezeframe.protocol.Bundle;
@@ -11,9 +14,6 @@ import dev.freezeframe.protocol.Observation;
 import dev.freezeframe.protocol.ObservationSet;
 import dev.freezeframe.protocol.OutboundState;
 import dev.freezeframe.protocol.Termination;
-import dev.freezeframe.protocol.files.BlobSink;
-import dev.freezeframe.protocol.files.InvalidTreeException;
-import dev.freezeframe.protocol.files.ScannedBlobs;
 import dev.freezeframe.transport.rpc.RpcException;
 import dev.freezeframe.worker.channel.AttemptEndpoint;
 import java.io.IOException;

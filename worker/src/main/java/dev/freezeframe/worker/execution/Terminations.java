@@ -1,7 +1,7 @@
 package dev.freezeframe.worker.execution;
 
+import dev.freezeframe.files.InvalidTreeException;
 import dev.freezeframe.protocol.Termination;
-import dev.freezeframe.protocol.files.InvalidTreeException;
 import dev.freezeframe.worker.disturbance.Disturbance;
 import dev.freezeframe.worker.sandbox.SandboxExit;
 import java.io.IOException;

@@ -17,7 +17,7 @@ import java.util.Optional;
 interface Workspace {
   /**
    * Fetches the inputs and creates the files. After any failure except an {@link
-   * dev.freezeframe.protocol.files.InvalidTreeException}, it is called again with fresh holders.
+   * dev.freezeframe.files.InvalidTreeException}, it is called again with fresh holders.
    */
   void prepareFiles(AttemptSpecification specification) throws IOException, InterruptedException;
 

@@ -1,6 +1,6 @@
 package dev.freezeframe.worker.node;
 
-import dev.freezeframe.protocol.files.LocalFiles;
+import dev.freezeframe.files.LocalFiles;
 import dev.freezeframe.worker.sandbox.LauncherOptions;
 import java.io.IOException;
 import java.nio.file.Path;

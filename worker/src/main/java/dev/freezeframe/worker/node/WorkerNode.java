@@ -1,16 +1,16 @@
 package dev.freezeframe.worker.node;
 
+import dev.freezeframe.files.FileTrees;
 import dev.freezeframe.protocol.Incarnation;
 import dev.freezeframe.protocol.Release;
 import dev.freezeframe.protocol.Topology;
 import dev.freezeframe.protocol.WorkerDescriptor;
-import dev.freezeframe.protocol.files.FileTrees;
 import dev.freezeframe.transport.HaltingControlThread;
-import dev.freezeframe.transport.Transport;
 import dev.freezeframe.transport.config.CoordinatorEndpoint;
 import dev.freezeframe.transport.config.NodeDirectory;
 import dev.freezeframe.transport.config.NodeProperties;
 import dev.freezeframe.transport.config.WorkerConfig;
+import dev.freezeframe.transport.rpc.Transport;
 import dev.freezeframe.worker.channel.ChannelService;
 import dev.freezeframe.worker.control.WorkerController;
 import dev.freezeframe.worker.debug.DebugService;

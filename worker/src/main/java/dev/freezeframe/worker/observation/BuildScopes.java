@@ -2,10 +2,10 @@ package dev.freezeframe.worker.observation;
 
 import dev.freezeframe.action.FileView;
 import dev.freezeframe.action.ScratchPaths;
+import dev.freezeframe.files.FileTrees;
 import dev.freezeframe.protocol.AttemptSpecification;
 import dev.freezeframe.protocol.EdgePlan;
 import dev.freezeframe.protocol.OverlaySpecification;
-import dev.freezeframe.protocol.files.FileTrees;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;

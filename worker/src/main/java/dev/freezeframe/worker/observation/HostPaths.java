@@ -1,6 +1,6 @@
 package dev.freezeframe.worker.observation;
 
-import dev.freezeframe.protocol.files.FileTrees;
+import dev.freezeframe.files.FileTrees;
 import dev.freezeframe.worker.sandbox.SandboxLauncher;
 import java.nio.file.Path;
 import java.util.ArrayList;

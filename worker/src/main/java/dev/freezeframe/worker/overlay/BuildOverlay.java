@@ -1,12 +1,12 @@
 package dev.freezeframe.worker.overlay;
 
 import dev.freezeframe.action.ScratchPaths;
+import dev.freezeframe.files.BlobSink;
+import dev.freezeframe.files.FileMetadata;
+import dev.freezeframe.files.InvalidTreeException;
 import dev.freezeframe.protocol.EdgePlan;
 import dev.freezeframe.protocol.FileEntry;
 import dev.freezeframe.protocol.OverlaySpecification;
-import dev.freezeframe.protocol.files.BlobSink;
-import dev.freezeframe.protocol.files.FileMetadata;
-import dev.freezeframe.protocol.files.InvalidTreeException;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -1,11 +1,11 @@
 package dev.freezeframe.worker.overlay;
 
 import dev.freezeframe.action.FileStatus;
+import dev.freezeframe.files.BlobSink;
+import dev.freezeframe.files.FileMetadata;
+import dev.freezeframe.files.TreeScanner;
 import dev.freezeframe.protocol.Directory;
 import dev.freezeframe.protocol.FileEntry;
-import dev.freezeframe.protocol.files.BlobSink;
-import dev.freezeframe.protocol.files.FileMetadata;
-import dev.freezeframe.protocol.files.TreeScanner;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashMap;

@@ -1,9 +1,9 @@
 package dev.freezeframe.worker.overlay;
 
+import dev.freezeframe.files.BlobSource;
+import dev.freezeframe.files.FileMetadata;
+import dev.freezeframe.files.FileTrees;
 import dev.freezeframe.protocol.FileEntry;
-import dev.freezeframe.protocol.files.BlobSource;
-import dev.freezeframe.protocol.files.FileMetadata;
-import dev.freezeframe.protocol.files.FileTrees;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;

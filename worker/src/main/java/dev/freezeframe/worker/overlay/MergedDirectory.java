@@ -2,7 +2,7 @@ package dev.freezeframe.worker.overlay;
 
 import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
 
-import dev.freezeframe.protocol.files.LocalFiles;
+import dev.freezeframe.files.LocalFiles;
 import dev.freezeframe.worker.linux.OverlayMarkers;
 import java.io.IOException;
 import java.nio.file.Files;

@@ -2,12 +2,12 @@ package dev.freezeframe.worker.overlay;
 
 import com.google.protobuf.ByteString;
 import dev.freezeframe.artifact.store.BlobStore;
+import dev.freezeframe.files.Digests;
+import dev.freezeframe.files.FileMetadata;
+import dev.freezeframe.files.InvalidTreeException;
+import dev.freezeframe.files.TreeWriter;
 import dev.freezeframe.protocol.Directory;
 import dev.freezeframe.protocol.FileEntry;
-import dev.freezeframe.protocol.files.Digests;
-import dev.freezeframe.protocol.files.FileMetadata;
-import dev.freezeframe.protocol.files.InvalidTreeException;
-import dev.freezeframe.protocol.files.TreeWriter;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.file.Files;

@@ -3,7 +3,7 @@ package dev.freezeframe.worker.overlay;
 import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
 import static java.util.Objects.requireNonNull;
 
-import dev.freezeframe.protocol.files.LocalFiles;
+import dev.freezeframe.files.LocalFiles;
 import dev.freezeframe.worker.linux.OverlayMarkers;
 import java.io.IOException;
 import java.nio.file.Files;

@@ -2,8 +2,8 @@ package dev.freezeframe.worker.overlay;
 
 import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
 
-import dev.freezeframe.protocol.files.FileMetadata;
-import dev.freezeframe.protocol.files.TreeScanner;
+import dev.freezeframe.files.FileMetadata;
+import dev.freezeframe.files.TreeScanner;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -4,9 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.params.provider.Arguments.arguments;
 
 import com.google.protobuf.ByteString;
+import dev.freezeframe.files.Digests;
 import dev.freezeframe.protocol.Observation;
 import dev.freezeframe.protocol.OverlaySpecification;
-import dev.freezeframe.protocol.files.Digests;
 import dev.freezeframe.worker.sandbox.LauncherKind;
 import java.nio.file.Path;
 import java.util.List;

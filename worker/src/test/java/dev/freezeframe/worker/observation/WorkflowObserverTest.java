@@ -3,10 +3,10 @@ package dev.freezeframe.worker.observation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.freezeframe.action.DigestCache;
+import dev.freezeframe.files.ScannedBlobs;
+import dev.freezeframe.files.TreeScanner;
 import dev.freezeframe.protocol.FileEntry;
 import dev.freezeframe.protocol.Observation;
-import dev.freezeframe.protocol.files.ScannedBlobs;
-import dev.freezeframe.protocol.files.TreeScanner;
 import dev.freezeframe.worker.sandbox.LauncherFixture;
 import dev.freezeframe.worker.sandbox.LauncherKind;
 import java.nio.file.Files;

@@ -2,7 +2,7 @@ package dev.freezeframe.workflow.ninja;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import dev.freezeframe.protocol.files.InvalidTreeException;
+import dev.freezeframe.files.InvalidTreeException;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.InvalidPathException;

@@ -1,7 +1,7 @@
 package dev.freezeframe.workflow.ninja;
 
+import dev.freezeframe.files.FileTrees;
 import dev.freezeframe.protocol.ShellQuoting;
-import dev.freezeframe.protocol.files.FileTrees;
 import java.util.ArrayDeque;
 import java.util.Deque;
 

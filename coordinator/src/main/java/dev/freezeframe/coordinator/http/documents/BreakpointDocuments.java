@@ -2,7 +2,7 @@ package dev.freezeframe.coordinator.http.documents;
 
 import dev.freezeframe.api.Json;
 import dev.freezeframe.api.breakpoint.BreakpointInfo;
-import dev.freezeframe.coordinator.http.ApiException;
+import dev.freezeframe.coordinator.blocking.ApiException;
 import dev.freezeframe.protocol.Breakpoint;
 import dev.freezeframe.protocol.Location;
 import dev.freezeframe.protocol.RunHeader;

@@ -9,7 +9,9 @@ import dev.freezeframe.coordinator.control.CommandResult;
 import dev.freezeframe.coordinator.control.RunReport;
 import dev.freezeframe.coordinator.epoch.FreezeTiming;
 import dev.freezeframe.coordinator.epoch.MissingTask;
+import dev.freezeframe.coordinator.inspection.TaskStatuses;
 import dev.freezeframe.coordinator.state.RunView;
+import dev.freezeframe.files.Digests;
 import dev.freezeframe.protocol.AttemptTiming;
 import dev.freezeframe.protocol.BreakpointHit;
 import dev.freezeframe.protocol.FileEntry;
@@ -18,7 +20,6 @@ import dev.freezeframe.protocol.RunHeader;
 import dev.freezeframe.protocol.TaskOverride;
 import dev.freezeframe.protocol.TaskState;
 import dev.freezeframe.protocol.Termination;
-import dev.freezeframe.protocol.files.Digests;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -78,10 +79,11 @@ public final class StatusBuilder {
         pause.getReason().isEmpty() ? null : pause.getReason(),
         pause.hasTtlMs() ? pause.getTtlMs() : null,
         header.hasSteppingTask() ? getTaskName(header.getSteppingTask()) : null,
-        listNotableTasks(
+        listTasksWithDiagnostics(
             state -> state.getPhase() == TaskState.Phase.FAILED, this::describeFailure),
         listOverrides(),
-        listNotableTasks(state -> state.getExtraRetries() > 0, StatusBuilder::describeExtraRetries),
+        listTasksWithDiagnostics(
+            state -> state.getExtraRetries() > 0, StatusBuilder::describeExtraRetries),
         new TaskStatuses(report).countTasks(),
         BreakpointDocuments.listBreakpoints(header),
         summary.submittedBy(),
@@ -95,9 +97,9 @@ public final class StatusBuilder {
         repeated);
   }
 
-  private <T> List<T> listNotableTasks(
+  private <T> List<T> listTasksWithDiagnostics(
       Predicate<TaskState> filter, BiFunction<String, TaskState, T> describe) {
-    return report.notableTasks().stream()
+    return report.tasksWithDiagnostics().stream()
         .filter(task -> filter.test(run.tasks().get(task)))
         .map(task -> describe.apply(getTaskName(task), run.tasks().get(task)))
         .toList();
@@ -160,7 +162,8 @@ public final class StatusBuilder {
 
   private List<RunStatus.AppliedOverride> listOverrides() {
     List<RunStatus.AppliedOverride> overrides =
-        new ArrayList<>(listNotableTasks(TaskState::hasOverride, StatusBuilder::describeOverride));
+        new ArrayList<>(
+            listTasksWithDiagnostics(TaskState::hasOverride, StatusBuilder::describeOverride));
     for (FileEntry source : header.getSourceOverridesList()) {
       overrides.add(
           new RunStatus.AppliedOverride(

@@ -7,6 +7,7 @@ import dev.freezeframe.api.task.TaskQuery;
 import dev.freezeframe.api.task.TaskStatus;
 import dev.freezeframe.coordinator.control.ClusterView;
 import dev.freezeframe.coordinator.control.RunReport;
+import dev.freezeframe.coordinator.inspection.TaskStatuses;
 import dev.freezeframe.coordinator.state.RunStates;
 import dev.freezeframe.coordinator.state.RunView;
 import dev.freezeframe.coordinator.state.TaskGraph;

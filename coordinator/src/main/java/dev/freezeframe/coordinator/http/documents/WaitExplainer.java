@@ -50,7 +50,7 @@ final class WaitExplainer {
             .distinct()
             .count();
     run.header().getHitsList().forEach(hit -> hitsByTask.put(hit.getAttempt().getTask(), hit));
-    report.notableTasks().stream()
+    report.tasksWithDiagnostics().stream()
         .filter(task -> getPhase(task) == TaskState.Phase.FAILED)
         .forEach(this::markDescendants);
   }
@@ -122,8 +122,8 @@ final class WaitExplainer {
     }
     Requirements requirements = run.graph().getTask(task).getRequirements();
     return switch (scheduling
-        .obstacles()
-        .getOrDefault(requirements, SchedulingView.Obstacle.FREE_CAPACITY)) {
+        .blockingReasons()
+        .getOrDefault(requirements, SchedulingView.BlockingReason.FREE_CAPACITY)) {
       case FREE_CAPACITY ->
           createWait(WaitReason.CAPACITY, "free capacity for " + formatRequirements(requirements));
       case MATCHING_WORKER ->

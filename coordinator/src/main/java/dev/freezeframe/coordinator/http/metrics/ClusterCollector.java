@@ -8,7 +8,7 @@ import dev.freezeframe.coordinator.control.ClusterView;
 import dev.freezeframe.coordinator.control.CoordinatorService;
 import dev.freezeframe.coordinator.http.documents.NodeDocuments;
 import dev.freezeframe.coordinator.http.documents.RunDocuments;
-import dev.freezeframe.coordinator.http.documents.TaskStatuses;
+import dev.freezeframe.coordinator.inspection.TaskStatuses;
 import dev.freezeframe.coordinator.state.RefusalException;
 import dev.freezeframe.coordinator.state.RunStates;
 import dev.freezeframe.protocol.Release;

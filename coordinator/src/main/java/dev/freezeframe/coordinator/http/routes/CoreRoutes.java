@@ -2,10 +2,10 @@ package dev.freezeframe.coordinator.http.routes;
 
 import dev.freezeframe.coordinator.control.CoordinatorService;
 import dev.freezeframe.coordinator.http.ApiServices;
-import dev.freezeframe.coordinator.http.MessageRangeFinder;
 import dev.freezeframe.coordinator.http.RouteGroup;
 import dev.freezeframe.coordinator.http.Router;
-import dev.freezeframe.coordinator.http.SourceUploads;
+import dev.freezeframe.coordinator.inspection.MessageRangeFinder;
+import dev.freezeframe.coordinator.storage.SourceUploads;
 import java.util.List;
 
 /** The routes for runs, tasks, commands, breakpoints, events, nodes and tokens. */

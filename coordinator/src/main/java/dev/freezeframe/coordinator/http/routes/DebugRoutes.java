@@ -2,9 +2,9 @@ package dev.freezeframe.coordinator.http.routes;
 
 import dev.freezeframe.api.ErrorCode;
 import dev.freezeframe.api.task.Backtrace;
+import dev.freezeframe.coordinator.blocking.ApiException;
 import dev.freezeframe.coordinator.blocking.Futures;
 import dev.freezeframe.coordinator.control.CoordinatorService;
-import dev.freezeframe.coordinator.http.ApiException;
 import dev.freezeframe.coordinator.http.ApiExchange;
 import dev.freezeframe.coordinator.http.RouteGroup;
 import dev.freezeframe.coordinator.http.Router;

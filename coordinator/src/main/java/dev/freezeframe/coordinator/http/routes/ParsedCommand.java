@@ -2,7 +2,7 @@ package dev.freezeframe.coordinator.http.routes;
 
 import dev.freezeframe.api.Json;
 import dev.freezeframe.api.command.CommandRequest;
-import dev.freezeframe.coordinator.http.ApiException;
+import dev.freezeframe.coordinator.blocking.ApiException;
 import dev.freezeframe.coordinator.http.ApiExchange;
 import dev.freezeframe.coordinator.http.RequestValues;
 import dev.freezeframe.coordinator.state.RunView;

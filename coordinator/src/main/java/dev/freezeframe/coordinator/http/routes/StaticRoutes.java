@@ -1,7 +1,7 @@
 package dev.freezeframe.coordinator.http.routes;
 
 import dev.freezeframe.api.ErrorCode;
-import dev.freezeframe.coordinator.http.ApiException;
+import dev.freezeframe.coordinator.blocking.ApiException;
 import dev.freezeframe.coordinator.http.ApiExchange;
 import dev.freezeframe.coordinator.http.RouteGroup;
 import dev.freezeframe.coordinator.http.Router;

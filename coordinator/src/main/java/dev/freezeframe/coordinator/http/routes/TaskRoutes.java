@@ -14,7 +14,7 @@ import dev.freezeframe.coordinator.http.RouteGroup;
 import dev.freezeframe.coordinator.http.Router;
 import dev.freezeframe.coordinator.http.documents.TaskExplanations;
 import dev.freezeframe.coordinator.http.documents.TaskLister;
-import dev.freezeframe.coordinator.http.documents.TaskStatuses;
+import dev.freezeframe.coordinator.inspection.TaskStatuses;
 import dev.freezeframe.coordinator.state.RunView;
 import dev.freezeframe.protocol.TaskPlan;
 import dev.freezeframe.protocol.User;

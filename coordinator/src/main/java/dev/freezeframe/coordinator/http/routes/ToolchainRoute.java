@@ -2,10 +2,10 @@ package dev.freezeframe.coordinator.http.routes;
 
 import com.google.protobuf.InvalidProtocolBufferException;
 import dev.freezeframe.api.MediaTypes;
+import dev.freezeframe.coordinator.blocking.ApiException;
 import dev.freezeframe.coordinator.blocking.Futures;
 import dev.freezeframe.coordinator.control.ClusterView;
 import dev.freezeframe.coordinator.control.CoordinatorService;
-import dev.freezeframe.coordinator.http.ApiException;
 import dev.freezeframe.coordinator.http.ApiExchange;
 import dev.freezeframe.coordinator.http.RouteGroup;
 import dev.freezeframe.coordinator.http.Router;

@@ -1,0 +1,165 @@
+package dev.freezeframe.coordinator.applier;
+
+import dev.freezeframe.coordinator.state.ClusterState;
+import dev.freezeframe.coordinator.state.RefusalException;
+import dev.freezeframe.coordinator.state.Run;
+import dev.freezeframe.coordinator.state.RunStates;
+import dev.freezeframe.protocol.AttemptAssigned;
+import dev.freezeframe.protocol.AttemptFinished;
+import dev.freezeframe.protocol.AttemptResult;
+import dev.freezeframe.protocol.FailurePolicy;
+import dev.freezeframe.protocol.SavedBundle;
+import dev.freezeframe.protocol.TaskState;
+import dev.freezeframe.protocol.Termination;
+import java.util.List;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Applies the records that start and finish attempts. A paused run refuses both. */
+public final class AttemptManager {
+  private static final Logger LOGGER = LoggerFactory.getLogger(AttemptManager.class);
+  private static final int REQUIRED_MACHINE_COUNT = 2;
+
+  /** The first release retried a failure after a freeze this often, and its logs must replay. */
+  private static final int MAX_STORED_FREEZE_RETRIES = 5;
+
+  /** Without a bound, a task whose output fits on no disk would be retried forever. */
+  private static final int MAX_FULL_DISK_RETRIES = 10;
+
+  private final ClusterState cluster;
+  private final RunManager runs;
+
+  public AttemptManager(ClusterState cluster, RunManager runs) {
+    this.cluster = cluster;
+    this.runs = runs;
+  }
+
+  public void applyAssigned(Run run, AttemptAssigned assigned, long timeMs) {
+    int task = assigned.getAttempt().getTask();
+    run.checkCurrent(assigned.getAttempt(), TaskState.Phase.PENDING);
+    if (!RunStates.mayAdvance(run.getHeader(), task)) {
+      throw run.createStateRefusal("start a task");
+    }
+    if (!run.isReady(task) || !cluster.isLive(assigned.getWorker())) {
+      throw new RefusalException(
+          RefusalException.Code.CONFLICT, "a dependency was superseded or the worker was lost");
+    }
+    TaskState.Builder next = run.getTask(task).toBuilder().setPhase(TaskState.Phase.ASSIGNED);
+    next.getCurrentBuilder()
+        .setWorker(cluster.getRegistration(assigned.getWorker().getWorker()).getIncarnation())
+        .setAssignedAtRunningTimeMs(RunStates.getRunningTimeMs(run.getHeader(), timeMs));
+    run.setTask(task, next);
+  }
+
+  public void applyFinished(Run run, AttemptFinished finished, long timeMs) {
+    int task = finished.getAttempt().getTask();
+    run.checkCurrent(finished.getAttempt(), TaskState.Phase.ASSIGNED);
+    if (finished.getEpoch() != run.getHeader().getEpoch()
+        || !RunStates.mayAdvance(run.getHeader(), task)) {
+      throw new RefusalException(
+          RefusalException.Code.STALE_EPOCH,
+          "the result was reported in epoch " + finished.getEpoch());
+    }
+    AttemptResult result = finished.getResult();
+    if (result.getTermination().getCause() != Termination.Cause.SUCCESS) {
+      storeFailure(run, task, result, timeMs);
+    } else if (isDurable(result.getSaved())) {
+      storeSuccess(run, task, result);
+    } else {
+      run.updateAttempt(
+          task,
+          attempt ->
+              attempt.setSaveRound(Math.max(attempt.getSaveRound(), finished.getSaveRound() + 1)));
+    }
+    runs.finishIfDone(run, timeMs);
+  }
+
+  /** A receipt from an incarnation that has since been replaced may be for a disk that is gone. */
+  boolean isDurable(SavedBundle saved) {
+    boolean empty =
+        saved.getBundle().getEntriesCount() == 0 && saved.getBundle().getBlobsCount() == 0;
+    return empty
+        || saved.getHoldersList().stream()
+                .filter(cluster::isLive)
+                .map(
+                    holder -> cluster.getRegistration(holder.getWorker()).getAddress().getMachine())
+                .distinct()
+                .count()
+            >= REQUIRED_MACHINE_COUNT;
+  }
+
+  void storeSuccess(Run run, int task, AttemptResult result) {
+    storeResult(run, task, TaskState.Phase.SUCCEEDED, result);
+    WriteConflicts.orderAfterOtherWriters(run, task, cluster);
+  }
+
+  void storeFailure(Run run, int task, AttemptResult result, long timeMs) {
+    storeResult(run, task, TaskState.Phase.FAILED, result);
+    retryOrFail(run, task, result, timeMs);
+  }
+
+  private void storeResult(Run run, int task, TaskState.Phase phase, AttemptResult result) {
+    TaskState.Builder next = run.getTask(task).toBuilder().setPhase(phase);
+    if (next.getCurrent().hasResult()) {
+      next.getCurrentBuilder().setRestoredAtRunningTimeMs(cluster.getRunningTimeMs(run));
+    } else {
+      next.getCurrentBuilder().setEndedAtRunningTimeMs(cluster.getRunningTimeMs(run));
+    }
+    next.getCurrentBuilder()
+        .setResult(result)
+        .setSandboxRetained(
+            phase == TaskState.Phase.FAILED
+                && next.getCurrent().hasWorker()
+                && run.getHeader().getFailurePolicy() == FailurePolicy.FAILURE_POLICY_HOLD);
+    run.setTask(task, next);
+  }
+
+  private void retryOrFail(Run run, int task, AttemptResult result, long timeMs) {
+    if (takeRetry(run, task, result)) {
+      LOGGER
+          .atInfo()
+          .addKeyValue("run", run.getId())
+          .addKeyValue("task", run.getGraph().getTaskName(task))
+          .addKeyValue("cause", result.getTermination().getCause())
+          .addKeyValue("message", result.getTermination().getMessage())
+          .log("retrying a task");
+      Supersession.supersedeWithConsumers(run, List.of(task), cluster);
+      return;
+    }
+    FailurePolicy policy = run.getHeader().getFailurePolicy();
+    boolean stopsRun =
+        policy == FailurePolicy.FAILURE_POLICY_STOP
+            || policy == FailurePolicy.FAILURE_POLICY_FREEZE;
+    if (stopsRun && RunStates.isRunning(run.getHeader())) {
+      runs.finishRun(run, timeMs, "task " + task + " failed");
+    } else if (stopsRun && !run.getHeader().getFailedStepTasksList().contains(task)) {
+      // A failure under a step leaves the frozen tasks to the engineer until the resume.
+      run.setHeader(run.getHeader().toBuilder().addFailedStepTasks(task));
+    }
+  }
+
+  private static long countFullDisks(TaskState state) {
+    return state.getEarlierList().reversed().stream()
+        .takeWhile(attempt -> attempt.getResult().getTermination().getDiskFull())
+        .count();
+  }
+
+  private static boolean takeRetry(Run run, int task, AttemptResult result) {
+    TaskState state = run.getTask(task);
+    if (result.getTermination().getCause() == Termination.Cause.LOST) {
+      return !result.getTermination().getDiskFull()
+          || countFullDisks(state) < MAX_FULL_DISK_RETRIES;
+    }
+    if (result.getTermination().getCause() == Termination.Cause.DISTURBED
+        || (result.getFrozenInMidExecution()
+            && state.getExtraRetries() < MAX_STORED_FREEZE_RETRIES)) {
+      run.setTask(task, state.toBuilder().setExtraRetries(state.getExtraRetries() + 1));
+      return true;
+    }
+    if (state.getRetriesUsed() < run.getGraph().getTask(task).getRetries()) {
+      run.setTask(task, state.toBuilder().setRetriesUsed(state.getRetriesUsed() + 1));
+      return true;
+    }
+    return false;
+  }
+}

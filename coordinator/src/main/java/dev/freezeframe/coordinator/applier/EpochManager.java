@@ -1,0 +1,214 @@
+package dev.freezeframe.coordinator.applier;
+
+import dev.freezeframe.coordinator.state.ClusterState;
+import dev.freezeframe.coordinator.state.RefusalException;
+import dev.freezeframe.coordinator.state.Run;
+import dev.freezeframe.coordinator.state.RunStates;
+import dev.freezeframe.protocol.AttemptState;
+import dev.freezeframe.protocol.BreakpointHit;
+import dev.freezeframe.protocol.EpochCommand;
+import dev.freezeframe.protocol.EpochEvent;
+import dev.freezeframe.protocol.PauseCommand;
+import dev.freezeframe.protocol.PauseDetails;
+import dev.freezeframe.protocol.RestartCommand;
+import dev.freezeframe.protocol.RunHeader;
+import dev.freezeframe.protocol.TaskState;
+import java.util.function.Predicate;
+
+/** Applies the records that begin an epoch or settle its freeze. */
+public final class EpochManager {
+  private final ClusterState cluster;
+  private final RestartManager restarts;
+  private final RunManager runs;
+
+  public EpochManager(ClusterState cluster, RestartManager restarts, RunManager runs) {
+    this.cluster = cluster;
+    this.restarts = restarts;
+    this.runs = runs;
+  }
+
+  /** Returns the epoch that the command was given, now or when its ID was first seen. */
+  public long applyCommand(Run run, EpochCommand command, long timeMs) {
+    return run.applyOnce(
+        command.getCommandId(),
+        () -> {
+          checkExpectedEpoch(run, command);
+          EpochEvent.Builder event =
+              EpochEvent.newBuilder()
+                  .setUser(command.getUser())
+                  .setReason(command.getReason())
+                  .setTimeMs(timeMs);
+          switch (command.getKindCase()) {
+            case PAUSE -> pauseRun(run, command.getPause(), event);
+            case RESUME -> resumeRun(run, event);
+            case RESTART -> restartTask(run, command.getRestart(), event);
+            case STEP -> stepTask(run, command.getStep().getTask(), event);
+            case KIND_NOT_SET ->
+                throw new IllegalStateException("command of unknown kind: " + command);
+          }
+          return run.getHeader().getEpoch();
+        });
+  }
+
+  private static void checkExpectedEpoch(Run run, EpochCommand command) {
+    RunHeader header = run.getHeader();
+    if (command.hasExpectedEpoch()) {
+      if (command.getExpectedEpoch() != header.getEpoch()) {
+        throw RefusalException.createStaleEpoch(
+            "expected epoch " + command.getExpectedEpoch(), run.getCurrentEvent());
+      }
+    } else if (header.hasPause() && !header.getPause().getUser().equals(command.getUser())) {
+      throw RefusalException.createStaleEpoch(
+          header.getPause().getUser()
+              + " paused this run, so the command must name its expected epoch",
+          run.getCurrentEvent());
+    }
+  }
+
+  private static void pauseRun(Run run, PauseCommand pause, EpochEvent.Builder event) {
+    if (RunStates.isFinished(run.getHeader())) {
+      throw run.createStateRefusal("pause");
+    }
+    if (!RunStates.isPaused(run.getHeader())) {
+      beginPausedEpoch(run, event.setKind(EpochEvent.Kind.PAUSE));
+    }
+    if (pause.hasTtlMs()) {
+      RunHeader header = run.getHeader();
+      run.setHeader(
+          header.toBuilder()
+              .setPause(
+                  header.getPause().toBuilder()
+                      .setTtlMs(pause.getTtlMs())
+                      .setTtlCount(header.getPause().getTtlCount() + 1)));
+    }
+  }
+
+  /** Begins an epoch that is partially frozen until every live attempt has acknowledged it. */
+  static void beginPausedEpoch(Run run, EpochEvent.Builder event) {
+    RunHeader.Builder next =
+        run.getHeader().toBuilder().setState(RunHeader.State.PARTIALLY_FROZEN).clearSteppingTask();
+    if (!next.hasPause()) {
+      next.setPause(
+          PauseDetails.newBuilder()
+              .setUser(event.getUser())
+              .setReason(event.getReason())
+              .setFirstEpoch(next.getEpoch() + 1));
+    }
+    run.beginEpoch(next, event);
+  }
+
+  private void resumeRun(Run run, EpochEvent.Builder event) {
+    if (RunStates.isFinished(run.getHeader())) {
+      throw run.createStateRefusal("resume");
+    }
+    if (RunStates.isRunning(run.getHeader())) {
+      return;
+    }
+    releaseHits(run, _ -> true);
+    run.beginEpoch(
+        run.getHeader().toBuilder()
+            .setState(RunHeader.State.RUNNING)
+            .clearPause()
+            .clearSteppingTask(),
+        event.setKind(EpochEvent.Kind.RESUME));
+    // A paused run commits neither worker loss nor its own end.
+    Supersession.supersedeLostAttempts(run, run.getWorkers(), cluster);
+    runs.finishIfDone(run, event.getTimeMs());
+  }
+
+  private void restartTask(Run run, RestartCommand restart, EpochEvent.Builder event) {
+    SupersessionPlan plan = RestartManager.planRestart(run, restart);
+    event
+        .setKind(EpochEvent.Kind.RESTART)
+        .setTask(restart.getTask())
+        .mergeFrom(RestartManager.describePlan(run, plan).build());
+    if (run.getHeader().hasPause()) {
+      beginPausedEpoch(run, event);
+    } else {
+      run.beginEpoch(run.getHeader().toBuilder().setState(RunHeader.State.RUNNING), event);
+    }
+    restarts.applyRestart(run, restart, plan);
+    runs.finishIfDone(run, event.getTimeMs());
+  }
+
+  private void stepTask(Run run, int task, EpochEvent.Builder event) {
+    if (run.getHeader().getState() != RunHeader.State.FROZEN) {
+      throw run.createStateRefusal("step");
+    }
+    TaskState state = run.getTask(task);
+    boolean live =
+        state.getPhase() == TaskState.Phase.ASSIGNED
+            && cluster.isLive(state.getCurrent().getWorker());
+    if (!live && !run.isReady(task) && !run.isVerdictDue(task)) {
+      throw new RefusalException(
+          RefusalException.Code.INVALID_STATE,
+          "cannot step task \""
+              + run.getGraph().getTask(task).getName()
+              + "\": it has finished, lost its worker or waits for a dependency");
+    }
+    releaseHits(run, hit -> hit.getAttempt().getTask() == task);
+    run.beginEpoch(
+        run.getHeader().toBuilder().setState(RunHeader.State.STEPPING).setSteppingTask(task),
+        event.setKind(EpochEvent.Kind.STEP).setTask(task));
+  }
+
+  /** Releases committed hits only. One that is still on its way starts a new pause. */
+  private static void releaseHits(Run run, Predicate<BreakpointHit> filter) {
+    RunHeader.Builder next = run.getHeader().toBuilder().clearHits();
+    for (BreakpointHit hit : run.getHeader().getHitsList()) {
+      if (filter.test(hit)) {
+        run.updateAttempt(
+            hit.getAttempt().getTask(), attempt -> attempt.setReleasedHitOrdinal(hit.getOrdinal()));
+      } else {
+        next.addHits(hit);
+      }
+    }
+    run.setHeader(next);
+  }
+
+  public void applyStepEnded(Run run, long epoch, long timeMs) {
+    if (isInState(run, RunHeader.State.STEPPING, epoch)) {
+      beginPausedEpoch(
+          run,
+          run.getCurrentEvent().toBuilder().setKind(EpochEvent.Kind.STEP_END).setTimeMs(timeMs));
+    }
+  }
+
+  /** Ends a step whose task a verdict has finished, or has made wait for another task. */
+  public void endSettledStep(Run run, long timeMs) {
+    RunHeader header = run.getHeader();
+    int task = header.getSteppingTask();
+    if (header.hasSteppingTask() && !run.isReady(task) && !run.isVerdictDue(task)) {
+      applyStepEnded(run, header.getEpoch(), timeMs);
+    }
+  }
+
+  /** Ends each step whose worker has been fenced or restarted, and so will never report its end. */
+  public void endLostSteps(long timeMs) {
+    for (Run run : cluster.getActiveRuns()) {
+      RunHeader header = run.getHeader();
+      if (header.hasSteppingTask()) {
+        AttemptState attempt = run.getTask(header.getSteppingTask()).getCurrent();
+        if (attempt.hasWorker() && !cluster.isLive(attempt.getWorker())) {
+          applyStepEnded(run, header.getEpoch(), timeMs);
+        }
+      }
+    }
+  }
+
+  public void applyFreezeCompleted(Run run, long epoch, long timeMs) {
+    if (isInState(run, RunHeader.State.PARTIALLY_FROZEN, epoch)) {
+      run.changeState(RunHeader.State.FROZEN, timeMs, "every live attempt has acknowledged");
+    }
+  }
+
+  public void applyFreezeRevoked(Run run, long epoch, long timeMs) {
+    if (isInState(run, RunHeader.State.FROZEN, epoch)) {
+      run.changeState(RunHeader.State.PARTIALLY_FROZEN, timeMs, "a task was continued externally");
+    }
+  }
+
+  private static boolean isInState(Run run, RunHeader.State state, long epoch) {
+    return run.getHeader().getState() == state && run.getHeader().getEpoch() == epoch;
+  }
+}

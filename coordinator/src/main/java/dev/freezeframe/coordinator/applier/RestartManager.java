@@ -1,0 +1,128 @@
+package dev.freezeframe.coordinator.applier;
+
+import dev.freezeframe.coordinator.state.ClusterState;
+import dev.freezeframe.coordinator.state.GraphChanges;
+import dev.freezeframe.coordinator.state.RefusalException;
+import dev.freezeframe.coordinator.state.Run;
+import dev.freezeframe.coordinator.state.RunStates;
+import dev.freezeframe.coordinator.state.TaskStates;
+import dev.freezeframe.protocol.AttemptId;
+import dev.freezeframe.protocol.ChannelEnds;
+import dev.freezeframe.protocol.CutEvidence;
+import dev.freezeframe.protocol.EpochEvent;
+import dev.freezeframe.protocol.FileEntry;
+import dev.freezeframe.protocol.Identifiers;
+import dev.freezeframe.protocol.RestartCommand;
+import dev.freezeframe.protocol.RunHeader;
+import dev.freezeframe.protocol.SavedBundle;
+import dev.freezeframe.protocol.TaskOverride;
+import dev.freezeframe.protocol.TaskState;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/**
+ * Applies the part of a restart that follows its new epoch, and completes it as attempts are
+ * reaped.
+ */
+public final class RestartManager {
+  private final ClusterState cluster;
+
+  public RestartManager(ClusterState cluster) {
+    this.cluster = cluster;
+  }
+
+  /** Returns what the restart undoes, or refuses it. */
+  public static SupersessionPlan planRestart(Run run, RestartCommand restart) {
+    if (run.getHeader().getState() == RunHeader.State.CANCELLED) {
+      throw run.createStateRefusal("restart a task");
+    }
+    if (restart.hasSources()
+        && restart.getSources().getSupersessionCount() != run.getHeader().getSupersessionCount()) {
+      throw new RefusalException(
+          RefusalException.Code.CONFLICT,
+          "attempts were superseded while the readers of the sources were being computed");
+    }
+    GraphChanges.checkAcyclic(run.getGraph(), restart.getTask(), restart.getAddedInputs());
+    return SupersessionPlan.forRestart(run, restart, verifyEvidence(run, restart.getCut()));
+  }
+
+  /** Returns an event that lists the attempts which {@code plan} undoes. */
+  public static EpochEvent.Builder describePlan(Run run, SupersessionPlan plan) {
+    EpochEvent.Builder event = EpochEvent.newBuilder();
+    plan.listAffectedTasks()
+        .forEach(
+            task ->
+                event
+                    .addSupersededTasks(task)
+                    .addSupersededAttempts(run.getTask(task).getCurrent().getNumber()));
+    plan.listNewlyStaleTasks().forEach(event::addStaleTasks);
+    return event;
+  }
+
+  /**
+   * Returns what the command's evidence proves. Once the run has left the frozen epoch that it was
+   * taken from, any receiver may have consumed more.
+   */
+  private static SupersessionPlan.Exemption verifyEvidence(Run run, CutEvidence cut) {
+    if (run.getHeader().getState() != RunHeader.State.FROZEN
+        || run.getHeader().getEpoch() != cut.getEpoch()) {
+      return SupersessionPlan.Exemption.NONE;
+    }
+    Set<ChannelEnds> unconsumed = new HashSet<>(cut.getUnconsumedList());
+    return (sender, receiver) ->
+        unconsumed.contains(Identifiers.createChannelEnds(sender, receiver));
+  }
+
+  /** Stores the overrides and supersedes the tasks that {@link #planRestart} returned. */
+  public void applyRestart(Run run, RestartCommand restart, SupersessionPlan plan) {
+    if (!restart.getOverride().equals(TaskOverride.getDefaultInstance())) {
+      run.setTask(
+          restart.getTask(),
+          run.getTask(restart.getTask()).toBuilder().mergeOverride(restart.getOverride()));
+    }
+    if (restart.hasSources()) {
+      run.setHeader(replaceSources(run.getHeader(), restart.getSources().getSaved()));
+    }
+    Supersession.applyPlan(run, plan, cluster);
+    if (restart.hasAddedInputs()) {
+      WriteConflicts.revokeOpposingOrder(run, restart.getTask(), restart.getAddedInputs(), cluster);
+      run.replaceGraph(
+          GraphChanges.addInputs(run.getGraph(), restart.getTask(), restart.getAddedInputs()));
+    }
+  }
+
+  /** Returns {@code header} with the files of {@code sources} in place of those at their paths. */
+  public static RunHeader.Builder replaceSources(RunHeader header, SavedBundle sources) {
+    Map<String, FileEntry> overrides = new LinkedHashMap<>();
+    header.getSourceOverridesList().forEach(entry -> overrides.put(entry.getPath(), entry));
+    sources.getBundle().getEntriesList().forEach(entry -> overrides.put(entry.getPath(), entry));
+    return header.toBuilder()
+        .addSourceBundles(sources)
+        .clearSourceOverrides()
+        .addAllSourceOverrides(overrides.values());
+  }
+
+  public void applyReaped(Run run, AttemptId attempt) {
+    TaskState state = run.getTask(attempt.getTask());
+    if (state.hasUnreaped() && state.getUnreaped().getNumber() == attempt.getNumber()) {
+      run.setTask(attempt.getTask(), state.toBuilder().clearUnreaped());
+    }
+  }
+
+  public void applyArtifactsLost(Run run, AttemptId attempt) {
+    // A failed attempt has no outputs, but a receiver may be waiting for its messages.
+    boolean stale =
+        run.isCurrent(attempt, TaskState.Phase.PENDING)
+            && TaskStates.isStale(run.getTask(attempt.getTask()));
+    if (!stale && !run.isCurrent(attempt, TaskState.Phase.FAILED)) {
+      run.checkCurrent(attempt, TaskState.Phase.SUCCEEDED);
+    }
+    if (!RunStates.isRunning(run.getHeader())) {
+      throw run.createStateRefusal("rerun the producer of lost artifacts");
+    }
+    Supersession.supersedeWithConsumers(run, List.of(attempt.getTask()), cluster);
+  }
+}

@@ -1,0 +1,272 @@
+package dev.freezeframe.coordinator.applier;
+
+import dev.freezeframe.coordinator.state.ClusterState;
+import dev.freezeframe.coordinator.state.RefusalException;
+import dev.freezeframe.coordinator.state.Run;
+import dev.freezeframe.coordinator.state.RunStates;
+import dev.freezeframe.coordinator.state.TaskGraph;
+import dev.freezeframe.coordinator.state.TaskStates;
+import dev.freezeframe.protocol.AttemptState;
+import dev.freezeframe.protocol.Breakpoint;
+import dev.freezeframe.protocol.EpochEvent;
+import dev.freezeframe.protocol.FailurePolicy;
+import dev.freezeframe.protocol.HoldersChanged;
+import dev.freezeframe.protocol.Incarnation;
+import dev.freezeframe.protocol.Location;
+import dev.freezeframe.protocol.PauseDetails;
+import dev.freezeframe.protocol.RunCancelled;
+import dev.freezeframe.protocol.RunCreated;
+import dev.freezeframe.protocol.RunDeleted;
+import dev.freezeframe.protocol.RunHeader;
+import dev.freezeframe.protocol.RunSnapshot;
+import dev.freezeframe.protocol.SavedBundle;
+import dev.freezeframe.protocol.TaskState;
+import dev.freezeframe.protocol.WorkerState;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.Optional;
+import java.util.stream.Stream;
+
+/** Applies the records that create, end and delete runs, and those that move their bundles. */
+public final class RunManager {
+  private static final long FIRST_EPOCH = 1;
+  private static final int MAX_TASKS_IN_UNFINISHED_RUNS = 3_000_000;
+
+  private final ClusterState cluster;
+
+  public RunManager(ClusterState cluster) {
+    this.cluster = cluster;
+  }
+
+  public static String formatRunId(long runNumber) {
+    return "r-" + runNumber;
+  }
+
+  /** Returns the number of the new run, or of the one that the idempotency key has created. */
+  public long applyCreated(RunCreated created, long timeMs) {
+    TaskGraph.Builder plan = cluster.removeStagedPlan(created.getSubmissionId());
+    Optional<RunHeader> earlier = findEarlierSubmission(cluster, created);
+    if (earlier.isPresent()) {
+      checkSameSubmission(earlier.get(), created);
+      return earlier.get().getNumber();
+    }
+    if (plan.getTaskCount() != created.getTaskCount()) {
+      throw new RefusalException(
+          RefusalException.Code.CONFLICT,
+          "only %d of %d tasks were staged".formatted(plan.getTaskCount(), created.getTaskCount()));
+    }
+    checkCapacity(created);
+    RunHeader header = createHeader(created, cluster.allocateRunNumber(), timeMs);
+    TaskGraph graph = plan.build(created.getSettings());
+    Run run =
+        cluster.addRun(
+            RunSnapshot.newBuilder()
+                .setHeader(header)
+                .addAllTasks(
+                    graph.getPlan().getTasksList().stream()
+                        .map(TaskStates::createInitialState)
+                        .toList())
+                .addHistory(
+                    EpochEvent.newBuilder()
+                        .setEpoch(FIRST_EPOCH)
+                        .setKind(EpochEvent.Kind.SUBMIT)
+                        .setUser(created.getUser())
+                        .setTimeMs(timeMs))
+                .build(),
+            graph);
+    finishIfDone(run, timeMs);
+    return header.getNumber();
+  }
+
+  /** Returns the run that the same user has submitted with the same non-empty idempotency key. */
+  public static Optional<RunHeader> findEarlierSubmission(
+      ClusterState cluster, RunCreated created) {
+    return created.getIdempotencyKey().isEmpty()
+        ? Optional.empty()
+        : cluster.getRuns().stream()
+            .map(Run::getHeader)
+            .filter(
+                header ->
+                    header.getIdempotencyKey().equals(created.getIdempotencyKey())
+                        && header.getSubmittedBy().equals(created.getUser()))
+            .findFirst();
+  }
+
+  private static void checkSameSubmission(RunHeader earlier, RunCreated created) {
+    if (earlier.hasSubmission()
+        && created.hasSubmission()
+        && !earlier
+            .getSubmission()
+            .getFingerprint()
+            .equals(created.getSubmission().getFingerprint())) {
+      throw new RefusalException(
+          RefusalException.Code.INVALID_STATE,
+          "idempotency key \"%s\" belongs to run %s, which has a different workflow, sources or options; use a new key"
+              .formatted(created.getIdempotencyKey(), earlier.getId()));
+    }
+  }
+
+  private void checkCapacity(RunCreated created) {
+    long taskCount =
+        cluster.getActiveRuns().stream()
+            .filter(run -> !RunStates.isFinished(run.getHeader()))
+            .mapToLong(run -> run.getGraph().getTaskCount())
+            .sum();
+    if (taskCount + created.getTaskCount() > MAX_TASKS_IN_UNFINISHED_RUNS) {
+      throw new RefusalException(
+          RefusalException.Code.INVALID_STATE,
+          "unfinished runs have %d tasks, and %d more would exceed the limit of %d"
+              .formatted(taskCount, created.getTaskCount(), MAX_TASKS_IN_UNFINISHED_RUNS));
+    }
+  }
+
+  private static RunHeader createHeader(RunCreated created, long runNumber, long timeMs) {
+    RunHeader.Builder header =
+        RunHeader.newBuilder()
+            .setId(formatRunId(runNumber))
+            .setNumber(runNumber)
+            .setEpoch(FIRST_EPOCH)
+            .setDirectiveVersion(1)
+            .setSubmittedBy(created.getUser())
+            .setIdempotencyKey(created.getIdempotencyKey())
+            .setFailurePolicy(created.getFailurePolicy())
+            .setOrdersConflictingWrites(
+                created.getOrdersConflictingWrites() && created.getSettings().hasWorkspace())
+            .setSubmitTimeMs(timeMs)
+            .setTransitionTimeMs(timeMs);
+    if (created.hasSubmission()) {
+      header.setSubmission(created.getSubmission());
+    }
+    if (created.hasSources()) {
+      header.addSourceBundles(created.getSources());
+    }
+    if (created.getPaused()) {
+      // No attempt exists that could acknowledge.
+      header
+          .setState(RunHeader.State.FROZEN)
+          .setPause(
+              PauseDetails.newBuilder()
+                  .setUser(created.getUser())
+                  .setReason("submitted paused")
+                  .setFirstEpoch(FIRST_EPOCH));
+    }
+    if (created.getFailurePolicy() == FailurePolicy.FAILURE_POLICY_FREEZE) {
+      header
+          .setLastBreakpointId(1)
+          .addBreakpoints(
+              Breakpoint.newBuilder()
+                  .setId(1)
+                  .setGlob("*")
+                  .setLocation(Location.newBuilder().setKind(Location.Kind.FAILURE))
+                  .setUser(created.getUser()));
+    }
+    return header.build();
+  }
+
+  /** Ends a running run in which every task has finished or waits for a failed one. */
+  public void finishIfDone(Run run, long timeMs) {
+    if (RunStates.isRunning(run.getHeader())
+        && !run.hasUnblockedTasks()
+        && (run.hasFailures() || !hasLostFinalOutput(run))) {
+      finishRun(run, timeMs, "no task can make progress");
+    }
+  }
+
+  /** Such a run goes on until a holder returns or repair reruns the producer. */
+  private boolean hasLostFinalOutput(Run run) {
+    for (int task = 0; task < run.getGraph().getTaskCount(); task++) {
+      SavedBundle saved = run.getTask(task).getCurrent().getResult().getSaved();
+      if (saved.getBundle().getEntriesCount() > 0
+          && saved.getHoldersList().stream().allMatch(this::isFenced)
+          && run.getGraph().hasFinalOutput(task, saved.getBundle().getEntriesList())) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private boolean isFenced(Incarnation holder) {
+    return cluster.findWorker(holder.getWorker()).map(WorkerState::getFenced).orElse(true);
+  }
+
+  /** Ignores {@code failed_step_tasks}, which a snapshot of release 0.1.0 lacks. */
+  public void applyStopped(Run run, long epoch, long timeMs) {
+    if (RunStates.isRunning(run.getHeader())
+        && run.getHeader().getEpoch() == epoch
+        && run.hasFailures()) {
+      finishRun(run, timeMs, "a task failed under a step");
+    }
+  }
+
+  void finishRun(Run run, long timeMs, String reason) {
+    if (run.getHeader().getFailedStepTasksCount() > 0) {
+      run.setHeader(run.getHeader().toBuilder().clearFailedStepTasks());
+    }
+    run.changeState(
+        run.hasFailures() ? RunHeader.State.FAILED : RunHeader.State.SUCCEEDED, timeMs, reason);
+    Supersession.supersedeLiveAttempts(run, cluster);
+  }
+
+  public void applyCancelled(Run run, RunCancelled cancelled, long timeMs) {
+    if (!RunStates.isFinished(run.getHeader())) {
+      run.beginEpoch(
+          run.getHeader().toBuilder()
+              .setState(RunHeader.State.CANCELLED)
+              .clearPause()
+              .clearSteppingTask(),
+          EpochEvent.newBuilder()
+              .setKind(EpochEvent.Kind.CANCEL)
+              .setUser(cancelled.getUser())
+              .setTimeMs(timeMs));
+      Supersession.supersedeLiveAttempts(run, cluster);
+    }
+  }
+
+  public void applyDeleted(Run run, RunDeleted deleted) {
+    if (!RunStates.isFinished(run.getHeader())) {
+      throw run.createStateRefusal("delete");
+    }
+    if (deleted.hasExpectedEpoch() && deleted.getExpectedEpoch() != run.getHeader().getEpoch()) {
+      throw new RefusalException(RefusalException.Code.STALE_EPOCH, "the run has been restarted");
+    }
+    for (int task : run.getPlacedTasks()) {
+      run.setTask(task, TaskStates.NEW_TASK.toBuilder());
+    }
+    cluster.removeRun(run);
+  }
+
+  public void applyHoldersChanged(Run run, HoldersChanged change) {
+    if (!change.getAddedList().stream().allMatch(cluster::isLive)) {
+      throw new RefusalException(
+          RefusalException.Code.CONFLICT, "a new holder has been fenced or restarted");
+    }
+    if (change.hasAttempt()) {
+      int task = change.getAttempt().getTask();
+      TaskState.Builder state = run.getTask(task).toBuilder();
+      AttemptState.Builder latest =
+          TaskStates.isStale(run.getTask(task))
+              ? state.getRevalidationBuilder().getStaleBuilder()
+              : state.getCurrentBuilder();
+      Stream.concat(Stream.of(latest), state.getEarlierBuilderList().stream())
+          .filter(
+              attempt ->
+                  attempt.getNumber() == change.getAttempt().getNumber() && attempt.hasResult())
+          .forEach(attempt -> changeHolders(attempt.getResultBuilder().getSavedBuilder(), change));
+      run.setTask(task, state);
+    } else {
+      RunHeader.Builder header = run.getHeader().toBuilder();
+      header.getSourceBundlesBuilderList().stream()
+          .filter(saved -> saved.getBundle().getId().equals(change.getSourceBundleId()))
+          .forEach(saved -> changeHolders(saved, change));
+      run.setHeader(header);
+    }
+  }
+
+  private static void changeHolders(SavedBundle.Builder saved, HoldersChanged change) {
+    Map<String, Incarnation> holders = new LinkedHashMap<>();
+    saved.getHoldersList().forEach(holder -> holders.put(holder.getWorker(), holder));
+    holders.values().removeAll(change.getRemovedList());
+    change.getAddedList().forEach(holder -> holders.put(holder.getWorker(), holder));
+    saved.clearHolders().addAllHolders(holders.values());
+  }
+}

@@ -1,0 +1,104 @@
+package dev.freezeframe.coordinator.applier;
+
+import dev.freezeframe.coordinator.state.ClusterState;
+import dev.freezeframe.coordinator.state.Run;
+import dev.freezeframe.protocol.LogRecord;
+
+/** Routes each committed record to the manager of its subject. Every replica runs it. */
+public final class StateMachine {
+  private final ClusterState cluster;
+  private final MembershipManager membership;
+  private final RunManager runs;
+  private final AttemptManager attempts;
+  private final VerdictManager verdicts;
+  private final RestartManager restarts;
+  private final EpochManager epochs;
+  private final BreakpointManager breakpoints = new BreakpointManager();
+
+  public StateMachine(ClusterState cluster) {
+    this.cluster = cluster;
+    this.membership = new MembershipManager(cluster);
+    this.runs = new RunManager(cluster);
+    this.attempts = new AttemptManager(cluster, runs);
+    this.verdicts = new VerdictManager(cluster, attempts, runs);
+    this.restarts = new RestartManager(cluster);
+    this.epochs = new EpochManager(cluster, restarts, runs);
+  }
+
+  /**
+   * Returns the run number, epoch or breakpoint ID that the record was given, or 0.
+   *
+   * @throws RefusalException if the record does not apply to the current state
+   */
+  public long applyRecord(LogRecord record, long timeMs) {
+    cluster.applyClockStep(record.getClockStepMs());
+    cluster.setRecordTimeMs(timeMs);
+    return switch (record.getKindCase()) {
+      case RUN_CREATED -> runs.applyCreated(record.getRunCreated(), timeMs);
+      case EPOCH_COMMAND -> epochs.applyCommand(getRun(record), record.getEpochCommand(), timeMs);
+      case BREAKPOINT_SET -> breakpoints.applySet(getRun(record), record.getBreakpointSet());
+      case BREAKPOINT_DELETED ->
+          breakpoints.applyDeleted(getRun(record), record.getBreakpointDeleted());
+      default -> {
+        applyRecordWithoutResult(record, timeMs);
+        yield 0;
+      }
+    };
+  }
+
+  private void applyRecordWithoutResult(LogRecord record, long timeMs) {
+    switch (record.getKindCase()) {
+      case LEADER_STARTED -> cluster.discardStagedPlans();
+      case WORKER_JOINED -> {
+        membership.applyJoined(record.getWorkerJoined());
+        epochs.endLostSteps(timeMs);
+        cluster.getActiveRuns().forEach(run -> runs.finishIfDone(run, timeMs));
+      }
+      case WORKER_FENCED -> {
+        membership.applyFenced(record.getWorkerFenced());
+        epochs.endLostSteps(timeMs);
+      }
+      case WORKER_REMOVED -> membership.applyRemoved(record.getWorkerRemoved());
+      case MACHINE_DRAINED -> cluster.setDrained(record.getMachineDrained());
+      case USER_SAVED -> cluster.putUser(record.getUserSaved());
+      case TASKS_STAGED -> cluster.stageTasks(record.getTasksStaged());
+      case RUN_CANCELLED -> runs.applyCancelled(getRun(record), record.getRunCancelled(), timeMs);
+      case RUN_DELETED -> runs.applyDeleted(getRun(record), record.getRunDeleted());
+      case HOLDERS_CHANGED -> {
+        runs.applyHoldersChanged(getRun(record), record.getHoldersChanged());
+        runs.finishIfDone(getRun(record), timeMs);
+      }
+      case FREEZE_COMPLETED_EPOCH ->
+          epochs.applyFreezeCompleted(getRun(record), record.getFreezeCompletedEpoch(), timeMs);
+      case FREEZE_REVOKED_EPOCH ->
+          epochs.applyFreezeRevoked(getRun(record), record.getFreezeRevokedEpoch(), timeMs);
+      case STEP_ENDED_EPOCH ->
+          epochs.applyStepEnded(getRun(record), record.getStepEndedEpoch(), timeMs);
+      case RUN_STOPPED_EPOCH ->
+          runs.applyStopped(getRun(record), record.getRunStoppedEpoch(), timeMs);
+      case BREAKPOINT_HIT ->
+          breakpoints.applyHit(getRun(record), record.getBreakpointHit(), timeMs);
+      case ATTEMPT_ASSIGNED ->
+          attempts.applyAssigned(getRun(record), record.getAttemptAssigned(), timeMs);
+      case ATTEMPT_FINISHED -> {
+        attempts.applyFinished(getRun(record), record.getAttemptFinished(), timeMs);
+        epochs.applyStepEnded(getRun(record), record.getAttemptFinished().getEpoch(), timeMs);
+      }
+      case VERDICT -> {
+        verdicts.applyVerdict(getRun(record), record.getVerdict(), timeMs);
+        epochs.endSettledStep(getRun(record), timeMs);
+      }
+      case INPUTS_DISCOVERED -> {
+        verdicts.applyDiscoveredInputs(getRun(record), record.getInputsDiscovered(), timeMs);
+        epochs.endSettledStep(getRun(record), timeMs);
+      }
+      case ATTEMPT_REAPED -> restarts.applyReaped(getRun(record), record.getAttemptReaped());
+      case ARTIFACTS_LOST -> restarts.applyArtifactsLost(getRun(record), record.getArtifactsLost());
+      default -> throw new IllegalStateException("record of unknown kind: " + record);
+    }
+  }
+
+  private Run getRun(LogRecord record) {
+    return cluster.activateRun(record.getRun());
+  }
+}

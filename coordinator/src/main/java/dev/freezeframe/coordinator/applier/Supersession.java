@@ -1,0 +1,156 @@
+package dev.freezeframe.coordinator.applier;
+
+import dev.freezeframe.coordinator.state.ClusterState;
+import dev.freezeframe.coordinator.state.Run;
+import dev.freezeframe.coordinator.state.TaskStates;
+import dev.freezeframe.protocol.Assignment;
+import dev.freezeframe.protocol.AttemptState;
+import dev.freezeframe.protocol.Bundle;
+import dev.freezeframe.protocol.Revalidation;
+import dev.freezeframe.protocol.RunHeader;
+import dev.freezeframe.protocol.TaskState;
+import dev.freezeframe.protocol.UnreapedAttempt;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import java.util.function.IntPredicate;
+
+/** The one way in which an attempt is undone, whether by restart, retry, loss or cancellation. */
+public final class Supersession {
+  /** Bounds a task's state, and with it how many earlier attempts' logs can be read. */
+  private static final int MAX_EARLIER_ATTEMPTS = 20;
+
+  private Supersession() {}
+
+  /** Supersedes {@code roots} and everything that may have consumed from them. */
+  public static void supersedeWithConsumers(
+      Run run, Collection<Integer> roots, ClusterState cluster) {
+    applyPlan(run, SupersessionPlan.forTasks(run, roots), cluster);
+  }
+
+  /** Hides the result of {@code task}, which has gained a dependency, until its next verdict. */
+  public static void invalidateView(Run run, int task, ClusterState cluster) {
+    applyPlan(run, SupersessionPlan.forChangedView(run, task), cluster);
+  }
+
+  static void applyPlan(Run run, SupersessionPlan plan, ClusterState cluster) {
+    boolean undoesVisibleAttempt =
+        plan.listAffectedTasks()
+            .anyMatch(task -> run.getTask(task).getPhase() != TaskState.Phase.PENDING);
+    plan.superseded.stream().forEach(task -> replaceAttempt(run, task, cluster));
+    plan.stale.stream().forEach(task -> markStale(run, task));
+    if (undoesVisibleAttempt) {
+      RunHeader header = run.getHeader();
+      run.setHeader(
+          header.toBuilder()
+              .setSupersessionCount(header.getSupersessionCount() + 1)
+              .clearHits()
+              .addAllHits(
+                  header.getHitsList().stream()
+                      .filter(hit -> !plan.superseded.get(hit.getAttempt().getTask()))
+                      .toList()));
+    }
+  }
+
+  /** Supersedes the attempts of those {@code workers} that have been fenced or restarted since. */
+  public static void supersedeLostAttempts(
+      Run run, Collection<String> workers, ClusterState cluster) {
+    List<Integer> lostTasks = new ArrayList<>();
+    for (String worker : workers) {
+      run.getPlacements(worker)
+          .forEach(
+              (task, placement) -> {
+                if (placement.disposition() == Assignment.Disposition.EXECUTE
+                    && !cluster.isLive(placement.incarnation())) {
+                  lostTasks.add(task);
+                }
+              });
+    }
+    supersedeWithConsumers(run, lostTasks, cluster);
+  }
+
+  /** Supersedes every attempt that is still assigned in a run that has ended. */
+  public static void supersedeLiveAttempts(Run run, ClusterState cluster) {
+    List<Integer> liveTasks =
+        run.getPlacedTasks().stream()
+            .filter(task -> run.getTask(task).getPhase() == TaskState.Phase.ASSIGNED)
+            .toList();
+    SupersessionPlan plan = SupersessionPlan.forTasks(run, liveTasks);
+    // A failed consumer loses its messages but stays failed, since it explains the end of the run.
+    IntPredicate hasFailed = task -> run.getTask(task).getPhase() == TaskState.Phase.FAILED;
+    run.getTasksWithDiagnostics()
+        .filter(hasFailed)
+        .forEach(
+            task -> {
+              if (plan.superseded.get(task)) {
+                plan.superseded.clear(task);
+                run.updateAttempt(task, Supersession::removeOutputs);
+              }
+            });
+    applyPlan(run, plan, cluster);
+  }
+
+  private static void markStale(Run run, int task) {
+    TaskState state = run.getTask(task);
+    TaskState.Builder next = state.toBuilder().setViewVersion(state.getViewVersion() + 1);
+    if (state.getPhase() == TaskState.Phase.SUCCEEDED) {
+      next.setPhase(TaskState.Phase.PENDING)
+          .setCurrent(AttemptState.newBuilder().setNumber(state.getCurrent().getNumber()))
+          .setRevalidation(Revalidation.newBuilder().setStale(state.getCurrent()));
+    }
+    run.setTask(task, next);
+  }
+
+  private static void replaceAttempt(Run run, int task, ClusterState cluster) {
+    TaskState state = run.getTask(task);
+    AttemptState attempt = TaskStates.getLatestAttempt(state);
+    TaskState.Builder next = state.toBuilder().clearRevalidation();
+    if (TaskStates.extendsGraph(run.getGraph().getTask(task))) {
+      next.setRevalidation(Revalidation.newBuilder().setMustExecute(true))
+          .setViewVersion(state.getViewVersion() + 1);
+    }
+    if (TaskStates.hasStarted(state)) {
+      long nowMs = cluster.getRunningTimeMs(run);
+      AttemptState.Builder superseded = removeOutputs(attempt.toBuilder().clearSandboxRetained());
+      if (!attempt.hasResult()) {
+        superseded.setEndedAtRunningTimeMs(nowMs);
+      }
+      next.setPhase(TaskState.Phase.PENDING)
+          .setCurrent(
+              AttemptState.newBuilder()
+                  .setNumber(attempt.getNumber() + 1)
+                  .setCreatedAtRunningTimeMs(nowMs))
+          .addEarlier(superseded);
+    }
+    if (next.getEarlierCount() > MAX_EARLIER_ATTEMPTS) {
+      next.removeEarlier(0);
+    }
+    if (state.getPhase() == TaskState.Phase.ASSIGNED && cluster.isLive(attempt.getWorker())) {
+      next.setUnreaped(
+          UnreapedAttempt.newBuilder()
+              .setNumber(attempt.getNumber())
+              .setWorker(attempt.getWorker())
+              .setEpoch(run.getHeader().getEpoch()));
+    }
+    run.setTask(task, next);
+  }
+
+  /** Drops every reference to the attempt's outputs and messages, so nothing can hand them out. */
+  private static AttemptState.Builder removeOutputs(AttemptState.Builder attempt) {
+    if (attempt.hasResult()) {
+      Bundle.Builder bundle =
+          attempt
+              .getResultBuilder()
+              .clearEndpoint()
+              .clearObservations()
+              .getSavedBuilder()
+              .getBundleBuilder()
+              .clearEntries()
+              .clearBlobs();
+      if (attempt.getResult().hasLog()) {
+        bundle.addBlobs(attempt.getResult().getLog());
+      }
+    }
+    return attempt;
+  }
+}

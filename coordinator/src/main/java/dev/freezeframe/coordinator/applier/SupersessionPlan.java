@@ -1,0 +1,138 @@
+package dev.freezeframe.coordinator.applier;
+
+import dev.freezeframe.coordinator.state.Run;
+import dev.freezeframe.coordinator.state.TaskGraph;
+import dev.freezeframe.coordinator.state.TaskStates;
+import dev.freezeframe.protocol.RestartCommand;
+import dev.freezeframe.protocol.TaskState;
+import java.util.ArrayDeque;
+import java.util.BitSet;
+import java.util.Collection;
+import java.util.Deque;
+import java.util.stream.IntStream;
+
+/**
+ * Everything that has to be undone together with some attempts.
+ *
+ * <p>A consumer of files that has succeeded with known observations only becomes <em>stale</em>:
+ * its result is hidden until a verdict restores or supersedes it. Every other started consumer is
+ * superseded, and so is whatever follows a superseded task through {@code needs} or messages.
+ */
+public final class SupersessionPlan {
+  /** Knows that a live receiver has consumed nothing from a sender. */
+  public interface Exemption {
+    Exemption NONE = (_, _) -> false;
+
+    boolean hasConsumedNothing(int sender, int receiver);
+  }
+
+  private record Visit(int task, boolean mayKeepResult) {}
+
+  private final Run run;
+  private final Exemption exemption;
+  private final boolean rerunsConsumers;
+  private final Deque<Visit> frontier = new ArrayDeque<>();
+
+  /** The tasks that must execute. */
+  final BitSet superseded = new BitSet();
+
+  /** The tasks that need a verdict for new files, including those that already awaited one. */
+  final BitSet stale = new BitSet();
+
+  private SupersessionPlan(Run run, Exemption exemption, boolean rerunsConsumers) {
+    this.run = run;
+    this.exemption = exemption;
+    this.rerunsConsumers = rerunsConsumers;
+  }
+
+  /** Plans the supersession of the started tasks among {@code roots}. */
+  static SupersessionPlan forTasks(Run run, Collection<Integer> roots) {
+    SupersessionPlan plan = new SupersessionPlan(run, Exemption.NONE, false);
+    roots.forEach(root -> plan.addTask(root, false));
+    return plan;
+  }
+
+  /** Plans a new verdict on {@code task}, which has gained a dependency. */
+  static SupersessionPlan forChangedView(Run run, int task) {
+    SupersessionPlan plan = new SupersessionPlan(run, Exemption.NONE, false);
+    plan.addTask(task, true);
+    return plan;
+  }
+
+  public static SupersessionPlan forRestart(Run run, RestartCommand restart, Exemption exemption) {
+    SupersessionPlan plan = new SupersessionPlan(run, exemption, restart.getRerunConsumers());
+    plan.addTask(restart.getTask(), false);
+    // A workflow task does not observe which files replace parts of its sources.
+    boolean mayKeepResult = run.getGraph().isNinjaBuild();
+    restart.getSources().getReadersList().forEach(reader -> plan.addTask(reader, mayKeepResult));
+    return plan;
+  }
+
+  /** Returns the tasks that lose a live attempt, or a result that is visible or stale. */
+  public IntStream listAffectedTasks() {
+    BitSet affected = new BitSet();
+    superseded.stream()
+        .filter(task -> TaskStates.hasStarted(run.getTask(task)))
+        .forEach(affected::set);
+    listNewlyStaleTasks().forEach(affected::set);
+    return affected.stream();
+  }
+
+  /** Returns the tasks whose visible result becomes stale. */
+  public IntStream listNewlyStaleTasks() {
+    return stale.stream().filter(task -> run.getTask(task).getPhase() == TaskState.Phase.SUCCEEDED);
+  }
+
+  private void addTask(int task, boolean mayKeepResult) {
+    frontier.push(new Visit(task, mayKeepResult));
+    while (!frontier.isEmpty()) {
+      visitTask(frontier.pop());
+    }
+  }
+
+  private void visitTask(Visit visit) {
+    int task = visit.task();
+    TaskState state = run.getTask(task);
+    boolean pending = state.getPhase() == TaskState.Phase.PENDING;
+    if (superseded.get(task) || (pending && !state.hasRevalidation())) {
+      return;
+    }
+    if (!visit.mayKeepResult() || rerunsConsumers || !(pending || canBecomeStale(task))) {
+      superseded.set(task);
+      stale.clear(task);
+      pushConsumersOfSuperseded(task);
+    } else if (!stale.get(task)) {
+      stale.set(task);
+      // The results downstream of a pending task are hidden already.
+      if (!pending) {
+        for (int dependent : run.getGraph().getDependents(task)) {
+          frontier.push(new Visit(dependent, true));
+        }
+      }
+    }
+  }
+
+  private boolean canBecomeStale(int task) {
+    TaskState state = run.getTask(task);
+    return state.getPhase() == TaskState.Phase.SUCCEEDED
+        && state.getCurrent().getResult().hasObservations()
+        && !run.getGraph().hasChannels(task);
+  }
+
+  private void pushConsumersOfSuperseded(int task) {
+    TaskGraph graph = run.getGraph();
+    for (int dependent : graph.getDependents(task)) {
+      frontier.push(new Visit(dependent, true));
+    }
+    if (TaskStates.hasStarted(run.getTask(task))) {
+      for (int dependent : graph.getOrderedDependents(task)) {
+        frontier.push(new Visit(dependent, false));
+      }
+      for (int receiver : graph.getTask(task).getReceiversList()) {
+        if (!exemption.hasConsumedNothing(task, receiver)) {
+          frontier.push(new Visit(receiver, false));
+        }
+      }
+    }
+  }
+}

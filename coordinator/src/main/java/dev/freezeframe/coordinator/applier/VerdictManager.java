@@ -1,0 +1,151 @@
+package dev.freezeframe.coordinator.applier;
+
+import dev.freezeframe.coordinator.state.ClusterState;
+import dev.freezeframe.coordinator.state.GraphChanges;
+import dev.freezeframe.coordinator.state.RefusalException;
+import dev.freezeframe.coordinator.state.Run;
+import dev.freezeframe.coordinator.state.RunStates;
+import dev.freezeframe.coordinator.state.TaskGraph;
+import dev.freezeframe.coordinator.state.TaskStates;
+import dev.freezeframe.protocol.AddedInputs;
+import dev.freezeframe.protocol.AttemptResult;
+import dev.freezeframe.protocol.AttemptState;
+import dev.freezeframe.protocol.Explanation;
+import dev.freezeframe.protocol.InputsDiscovered;
+import dev.freezeframe.protocol.TaskState;
+import dev.freezeframe.protocol.Termination;
+import dev.freezeframe.protocol.Verdict;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+
+/** Applies the verdicts on tasks that await revalidation. A paused run refuses them. */
+public final class VerdictManager {
+  private final ClusterState cluster;
+  private final AttemptManager attempts;
+  private final RunManager runs;
+
+  public VerdictManager(ClusterState cluster, AttemptManager attempts, RunManager runs) {
+    this.cluster = cluster;
+    this.attempts = attempts;
+    this.runs = runs;
+  }
+
+  public void applyVerdict(Run run, Verdict verdict, long timeMs) {
+    int task = verdict.getAttempt().getTask();
+    if (!isApplicable(run, verdict)) {
+      throw new RefusalException(
+          RefusalException.Code.CONFLICT,
+          "task "
+              + task
+              + " awaits no verdict on version "
+              + verdict.getViewVersion()
+              + " of its files");
+    }
+    if (verdict.getAddedTasksCount() > 0) {
+      run.replaceGraph(GraphChanges.addTasks(run.getGraph(), verdict.getAddedTasksList()));
+    }
+    switch (verdict.getKindCase()) {
+      case DECIDED -> applyDecision(run, task, verdict);
+      case ADDED_INPUTS -> addInputs(run, task, verdict.getAddedInputs(), timeMs);
+      case FAILURE_MESSAGE -> failTask(run, task, verdict.getFailureMessage(), timeMs);
+      case KIND_NOT_SET -> throw new IllegalStateException("verdict of unknown kind: " + verdict);
+    }
+    runs.finishIfDone(run, timeMs);
+  }
+
+  /** Applies those of the verdicts that {@link #applyVerdict} would not refuse. */
+  public void applyDiscoveredInputs(Run run, InputsDiscovered discovered, long timeMs) {
+    Map<Integer, AddedInputs> addedByTask = new LinkedHashMap<>();
+    discovered.getVerdictsList().stream()
+        .filter(verdict -> isApplicable(run, verdict))
+        .forEach(
+            verdict -> addedByTask.put(verdict.getAttempt().getTask(), verdict.getAddedInputs()));
+    TaskGraph extended = GraphChanges.addInputs(run.getGraph(), addedByTask);
+    if (addedByTask.keySet().stream().noneMatch(extended::isOnDependencyCycle)) {
+      addedByTask.keySet().forEach(task -> Supersession.invalidateView(run, task, cluster));
+      run.replaceGraph(extended);
+      return;
+    }
+    for (Verdict verdict : discovered.getVerdictsList()) {
+      if (isApplicable(run, verdict)) {
+        applyVerdict(run, verdict, timeMs);
+      }
+    }
+  }
+
+  private static boolean isApplicable(Run run, Verdict verdict) {
+    int task = verdict.getAttempt().getTask();
+    TaskState state = run.getTask(task);
+    return state.getCurrent().getNumber() == verdict.getAttempt().getNumber()
+        && run.isVerdictDue(task)
+        && state.getViewVersion() == verdict.getViewVersion()
+        && RunStates.mayAdvance(run.getHeader(), task);
+  }
+
+  private void applyDecision(Run run, int task, Verdict verdict) {
+    Explanation explanation = verdict.getDecided();
+    switch (explanation.getDecision()) {
+      case EXECUTED -> startAttempt(run, task, explanation);
+      case RESTORED -> restoreResult(run, task, explanation);
+      case UP_TO_DATE -> {
+        startAttempt(run, task, explanation);
+        attempts.storeSuccess(
+            run, task, TaskStates.getPreviousResult(run.getGraph().getTask(task)));
+      }
+      case CACHED -> {
+        if (attempts.isDurable(verdict.getCachedResult().getSaved())) {
+          startAttempt(run, task, explanation);
+          attempts.storeSuccess(run, task, verdict.getCachedResult());
+        } else {
+          startAttempt(
+              run,
+              task,
+              Explanation.newBuilder().setReason("a copy of the cached result was lost").build());
+        }
+      }
+      case UNRECOGNIZED -> throw new IllegalStateException("unknown decision: " + verdict);
+    }
+  }
+
+  private void restoreResult(Run run, int task, Explanation explanation) {
+    TaskState state = run.getTask(task);
+    AttemptState stale = state.getRevalidation().getStale();
+    run.setTask(
+        task,
+        state.toBuilder()
+            .clearRevalidation()
+            .setCurrent(stale.toBuilder().setExplanation(explanation)));
+    attempts.storeSuccess(run, task, stale.getResult());
+  }
+
+  /** Supersedes the stale result, if there is one, and makes the task ready. */
+  private void startAttempt(Run run, int task, Explanation explanation) {
+    if (TaskStates.isStale(run.getTask(task))) {
+      Supersession.supersedeWithConsumers(run, List.of(task), cluster);
+    }
+    TaskState.Builder next = run.getTask(task).toBuilder().clearRevalidation();
+    next.getCurrentBuilder().setExplanation(explanation);
+    run.setTask(task, next);
+  }
+
+  private void addInputs(Run run, int task, AddedInputs added, long timeMs) {
+    try {
+      GraphChanges.checkAcyclic(run.getGraph(), task, added);
+    } catch (RefusalException cycle) {
+      failTask(run, task, String.valueOf(cycle.getMessage()), timeMs);
+      return;
+    }
+    Supersession.invalidateView(run, task, cluster);
+    WriteConflicts.revokeOpposingOrder(run, task, added, cluster);
+    run.replaceGraph(GraphChanges.addInputs(run.getGraph(), task, added));
+  }
+
+  private void failTask(Run run, int task, String message, long timeMs) {
+    startAttempt(run, task, Explanation.newBuilder().setReason(message).build());
+    Termination.Builder termination =
+        Termination.newBuilder().setCause(Termination.Cause.SETUP_FAILED).setMessage(message);
+    attempts.storeFailure(
+        run, task, AttemptResult.newBuilder().setTermination(termination).build(), timeMs);
+  }
+}

@@ -1,0 +1,62 @@
+package dev.freezeframe.coordinator.applier;
+
+import dev.freezeframe.coordinator.state.ClusterState;
+import dev.freezeframe.coordinator.state.GraphChanges;
+import dev.freezeframe.coordinator.state.Run;
+import dev.freezeframe.coordinator.state.TaskGraph;
+import dev.freezeframe.protocol.AddedInputs;
+import java.util.BitSet;
+import java.util.stream.IntStream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Orders independent tasks that write one path, as tests do with a coverage file. Each has its own
+ * view of the files, so otherwise all versions but one would be dropped.
+ */
+public final class WriteConflicts {
+  private static final Logger LOGGER = LoggerFactory.getLogger(WriteConflicts.class);
+
+  private WriteConflicts() {}
+
+  /**
+   * Makes {@code task}, which has just succeeded, depend on the writers that preceded it. Its
+   * result becomes stale, so it executes again only if it has observed something that they changed.
+   */
+  public static void orderAfterOtherWriters(Run run, int task, ClusterState cluster) {
+    BitSet writers = run.findOtherWriters(task);
+    if (writers.isEmpty()) {
+      return;
+    }
+    TaskGraph graph = run.getGraph();
+    writers.andNot(graph.findAncestors(IntStream.of(task)));
+    writers.andNot(graph.findDownstreamTasks(task));
+    // Depending on the last of a chain is enough, and keeps the number of edges linear.
+    writers.andNot(graph.findAncestors(writers.stream()));
+    if (!writers.isEmpty()) {
+      LOGGER
+          .atInfo()
+          .addKeyValue("run", run.getId())
+          .addKeyValue("task", graph.getTaskName(task))
+          .addKeyValue("writer", graph.getTaskName(writers.nextSetBit(0)))
+          .log("ordering a task after another writer of its outputs");
+      Supersession.invalidateView(run, task, cluster);
+      run.replaceGraph(
+          GraphChanges.addEarlierWriters(graph, task, writers.stream().boxed().toList()));
+    }
+  }
+
+  /**
+   * Revokes the order of writers downstream of {@code task} if {@code added} would otherwise close
+   * a cycle. That order was arbitrary, and the writers get another one when they succeed again.
+   */
+  public static void revokeOpposingOrder(
+      Run run, int task, AddedInputs added, ClusterState cluster) {
+    TaskGraph graph = run.getGraph();
+    BitSet downstream = graph.findDownstreamTasks(task);
+    if (added.getDependenciesList().stream().anyMatch(downstream::get)) {
+      Supersession.invalidateView(run, task, cluster);
+      run.replaceGraph(GraphChanges.removeEarlierWriters(graph, downstream));
+    }
+  }
+}

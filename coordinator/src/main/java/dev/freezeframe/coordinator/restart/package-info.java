@@ -1,2 +1,0 @@
-/** Undoes attempts together with everything that consumed their artifacts or messages. */
-package dev.freezeframe.coordinator.restart;

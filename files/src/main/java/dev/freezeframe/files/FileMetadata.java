@@ -1,0 +1,76 @@
+package dev.freezeframe.files;
+
+import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
+
+import dev.freezeframe.protocol.FileEntry;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.BasicFileAttributeView;
+import java.nio.file.attribute.FileTime;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.concurrent.TimeUnit;
+
+/** The modes, times and hard links that the entries of a Ninja build record besides content. */
+public final class FileMetadata {
+  /** A time that is further ahead of a machine's clock has been set explicitly, and is kept. */
+  public static final Duration MAX_CLOCK_SKEW = Duration.ofHours(1);
+
+  /** The set-user-ID bit is excluded, because the file would belong to the worker's user. */
+  public static final int PERMISSION_BITS = 0777;
+
+  private static final int READ_WRITE_BITS = 0666;
+
+  private FileMetadata() {}
+
+  public static long getCurrentTimeNanos() {
+    return FileTime.from(Instant.now()).to(TimeUnit.NANOSECONDS);
+  }
+
+  /** Records {@code mode} unless a new file or directory would get it under {@code umask}. */
+  public static FileEntry.Builder recordMode(FileEntry.Builder entry, int mode, int umask) {
+    int defaultMode =
+        (entry.hasDirectory() || entry.getExecutable() ? PERMISSION_BITS : READ_WRITE_BITS)
+            & ~umask;
+    return entry.hasSymlinkTarget() || (mode & PERMISSION_BITS) == defaultMode
+        ? entry
+        : entry.setMode(mode & PERMISSION_BITS);
+  }
+
+  /** Returns a value for {@code hard_link_id} that every name of one version of a file gets. */
+  public static long computeHardLinkId(String firstPath, long modifiedTimeNanos) {
+    FileEntry identity =
+        FileEntry.newBuilder().setPath(firstPath).setModifiedTimeNs(modifiedTimeNanos).build();
+    return Digests.computeId(identity.toByteString());
+  }
+
+  /** Returns all bits of the mode, including the type. */
+  public static int readMode(Path file) throws IOException {
+    return (int) Files.getAttribute(file, "unix:mode", NOFOLLOW_LINKS);
+  }
+
+  /** Keeps the other bits of the mode, such as a shared directory's set-group-ID bit. */
+  public static void setPermissions(Path file, int permissions) throws IOException {
+    int mode = readMode(file);
+    if (((mode ^ permissions) & PERMISSION_BITS) != 0) {
+      Files.setAttribute(
+          file, "unix:mode", (mode & ~PERMISSION_BITS) | (permissions & PERMISSION_BITS));
+    }
+  }
+
+  public static void applyMode(FileEntry entry, Path file) throws IOException {
+    if (entry.hasMode()) {
+      setPermissions(file, entry.getMode());
+    }
+  }
+
+  public static void applyModifiedTime(FileEntry entry, Path file) throws IOException {
+    if (entry.hasModifiedTimeNs()) {
+      FileTime time = FileTime.from(entry.getModifiedTimeNs(), TimeUnit.NANOSECONDS);
+      // Without an access time, the JDK would first read the file's.
+      Files.getFileAttributeView(file, BasicFileAttributeView.class, NOFOLLOW_LINKS)
+          .setTimes(time, time, null);
+    }
+  }
+}

@@ -1,2 +1,0 @@
-/** Conversions between files on disk and Merkle trees of blobs, shared by nodes and clients. */
-package dev.freezeframe.protocol.files;
