@@ -8,6 +8,7 @@ declare global {
     state: string;
     epoch: number;
     submitted_by: string;
+    submit_time: string;
     paused_by: string | null;
     elapsed_ms: number;
   }
@@ -51,6 +52,7 @@ declare global {
   interface RestartResult {
     state: string;
     superseded: Attempt[];
+    stale: string[];
     pending: (Attempt & { worker: string })[];
     message_ranges: {
       sender: string;
@@ -67,7 +69,8 @@ declare global {
     overrides: { task?: string; source?: string }[];
     breakpoints: Breakpoint[];
     pause_reason: string | null;
-    stepping_task: string | null;
+    last_event: HistoryEntry;
+    extra_retries: { task: string; count: number; reason: string | null }[];
     task_counts: Record<string, number>;
     freeze_timing: FreezeTiming | null;
   }
@@ -94,10 +97,43 @@ declare global {
   }
   interface Handle {
     path: string;
+    task: string | null;
     sha256: string | null;
     size: number | null;
   }
+  interface TaskExplanation {
+    decision: string;
+    reason: string;
+  }
+  interface PhaseDurations {
+    queue_ms: number;
+    input_ms: number;
+    execution_ms: number;
+    save_ms: number;
+  }
+  type TimeColumn =
+    "ready_ms" | "start_ms" | "input_end_ms" | "execution_start_ms" | "execution_end_ms" | "end_ms";
+  interface Timeline {
+    tasks: string[];
+    workers: string[];
+    markers: { time_ms: number; kind: string }[];
+    attempts: Record<TimeColumn | "task" | "attempt" | "worker" | "lane", number[]> & {
+      outcome: string[];
+      critical: boolean[];
+    };
+  }
+  interface Profile {
+    run: string;
+    duration_ms: number;
+    complete: boolean;
+    totals: PhaseDurations & { attempt_count: number; reused_count: number };
+    critical_path: (Attempt & PhaseDurations & { outcome: string; earlier_attempts_ms: number })[];
+    timeline: Timeline;
+  }
   interface TaskInspection extends Attempt {
+    state: string;
+    stage: "not_started" | "executing" | "exited" | null;
+    waiting_calls: string[];
     complete: boolean;
     command: string;
     env: Record<string, string>;

@@ -34,7 +34,7 @@ export class LocalCluster {
   }
 
   async stop() {
-    this.#uiProcesses.forEach((uiProcess) => uiProcess.kill());
+    this.#uiProcesses.forEach((uiProcess) => uiProcess.kill("SIGKILL"));
     await this.runCommand("local", "stop", "--directory", this.#clusterDirectory);
     await rm(this.directory, { recursive: true });
   }
@@ -65,7 +65,7 @@ export class LocalCluster {
     return (await this.runCommand("submit", join(directory, "workflow.json"), ...options)).run;
   }
 
-  /** Starts `freezeframe ui`. @param {string[]} options @returns {Promise<string>} the page's URL */
+  /** Starts `freezeframe ui`. @param {string[]} options  */
   async startUi(...options) {
     const uiProcess = spawn(LAUNCHER, ["ui", "--json", ...options], {
       env: this.#environment,
@@ -73,7 +73,9 @@ export class LocalCluster {
     });
     this.#uiProcesses.push(uiProcess);
     for await (const line of createInterface(uiProcess.stdout)) {
-      return JSON.parse(line).url ?? Promise.reject(new Error(line));
+      /** @type {{url?: string}} */
+      const { url } = JSON.parse(line);
+      return url ? { url, uiProcess } : Promise.reject(new Error(line));
     }
     throw new Error("freezeframe ui printed no URL");
   }

@@ -1,63 +1,31 @@
 // Uses the page in headless Chromium, against a real cluster.
-/** @import { Browser, Page } from "playwright-core" */
+/** @import { Page } from "playwright-core" */
 import assert from "node:assert/strict";
 import { execFileSync } from "node:child_process";
 import { join } from "node:path";
-import { after, afterEach, before, describe, test } from "node:test";
-import { launchBrowser } from "./browser.js";
-import { LocalCluster } from "./local-cluster.js";
+import { describe, test } from "node:test";
+import { registerCommandTests } from "./command-tests.js";
+import { registerConnectionTests } from "./connection-tests.js";
+import { registerDisplayTests } from "./display-tests.js";
+import {
+  cluster,
+  getButton,
+  getSection,
+  IDLE_TASK,
+  openRun,
+  openTab,
+  pageUrl,
+  registerHooks,
+  startUiAsUser,
+  waitForRunState,
+} from "./fixture.js";
 
-const TIMEOUT_MS = 60_000;
-const IDLE_TASK = { run: "sleep 600" };
 const C_SOURCES = {
   "main.c": `#include <math.h>
     #include <stdio.h>
     int main(int argc, char **argv) { printf("%g", cbrt(argc * 27.0)); }`,
 };
 const LINK_COMMAND = "cc main.o -o app $LIBS";
-
-const cluster = new LocalCluster();
-/** @type {Browser} */
-let browser;
-let pageUrl = "";
-/** @type {string[]} */
-let pageProblems = [];
-
-/** @param {string} run */
-async function openRun(run, url = pageUrl) {
-  const page = await browser.newPage({ viewport: { width: 1440, height: 900 } });
-  page.setDefaultTimeout(TIMEOUT_MS);
-  page.on("pageerror", (error) => pageProblems.push(String(error.stack)));
-  page.on(
-    "request",
-    (request) =>
-      request.url().startsWith(new URL("..", url).href) ||
-      pageProblems.push(`requested ${request.url()}`),
-  );
-  await page.goto(`${url}#run=${run}`);
-  return page;
-}
-
-/** @param {Page | import("playwright-core").Locator} scope @param {string} name */
-function getButton(scope, name) {
-  return scope.getByRole("button", { name, exact: true });
-}
-
-/** @param {Page} page @param {string} name */
-function getSection(page, name) {
-  return page.getByRole("region", { name, exact: true });
-}
-
-/** @param {Page} page @param {string} name */
-async function openTab(page, name) {
-  await page.getByRole("tab", { name }).click();
-  return page.getByRole("tabpanel");
-}
-
-/** @param {Page} page @param {string} state */
-function waitForRunState(page, state) {
-  return page.getByLabel("Run", { exact: true }).getByText(state, { exact: true }).waitFor();
-}
 
 /** @param {string} linkCommand */
 function createBuildTasks(linkCommand) {
@@ -82,23 +50,9 @@ async function restartAndFinishBuild(page, run) {
 }
 
 describe("the web page", () => {
-  before(async () => {
-    await cluster.start();
-    pageUrl = await cluster.startUi();
-    browser = await launchBrowser();
-  });
-
-  after(async () => {
-    await browser?.close();
-    await cluster.stop();
-  });
-
-  afterEach(async () => {
-    await Promise.all(browser.contexts().map((context) => context.close()));
-    const problems = pageProblems;
-    pageProblems = [];
-    assert.deepEqual(problems, []);
-  });
+  registerHooks();
+  registerCommandTests();
+  registerDisplayTests();
 
   test("a failed link is caught by a breakpoint, inspected, fixed and resumed", async () => {
     const run = await cluster.submitWorkflow(createBuildTasks(LINK_COMMAND), C_SOURCES, "--paused");
@@ -222,12 +176,12 @@ time.sleep(600)`;
     await cluster.runCommand("cancel", run);
   });
 
-  test("a second window is told what the first did, and its stale restart is refused", async () => {
+  test("a second window is told what the first did, and its stale restart is refused once", async () => {
     const run = await cluster.submitWorkflow({ idle: IDLE_TASK });
     const [firstPage, secondPage] = [await openRun(run), await openRun(run)];
     await secondPage.getByRole("link", { name: "idle" }).click();
     await getButton(secondPage, "Restart…").click();
-    await secondPage.getByRole("dialog").waitFor();
+    await secondPage.getByRole("dialog").getByLabel("Command").fill("echo fixed");
 
     await getButton(firstPage, "Pause").click();
     await secondPage.getByText("Epoch 2: pause by admin").waitFor();
@@ -238,22 +192,15 @@ time.sleep(600)`;
       .getByText("the run is at epoch 2 (pause by admin)")
       .waitFor();
     assert.equal(await firstPage.getByText("Epoch 2: pause").count(), 0);
+
+    await getButton(secondPage.getByRole("dialog"), "Restart").click();
+    await getSection(secondPage, "Command").getByText("echo fixed").waitFor();
     await cluster.runCommand("cancel", run);
   });
 
   test("the URL's secret and the user's role are both required", async () => {
     const run = await cluster.submitWorkflow({ idle: IDLE_TASK }, {}, "--paused");
-    const viewerConfig = join(cluster.directory, "viewer.json");
-    await cluster.runCommand(
-      "token",
-      "create",
-      "guest",
-      "--role",
-      "viewer",
-      "--output",
-      viewerConfig,
-    );
-    const viewerUrl = await cluster.startUi("--config", viewerConfig);
+    const viewerUrl = await startUiAsUser("guest", "viewer");
     const page = await openRun(run, viewerUrl);
     await waitForRunState(page, "frozen");
 
@@ -292,21 +239,11 @@ time.sleep(600)`;
     await page.locator("canvas").click({ position: { x: 1, y: 1 } });
     await page.getByRole("heading", { name: "compile/src/unit_0.cc" }).waitFor();
     await page.getByLabel("Filter tasks").fill("_29999");
-    await page.getByText("1 to 1 of 1").waitFor();
+    await page.getByRole("link", { name: "compile/src/unit_29999.cc" }).waitFor();
+    assert.equal(await page.getByRole("tabpanel").getByRole("link").count(), 1);
     await cluster.runCommand("cancel", run);
   });
 
-  test("the page stays live when the leader is killed", async () => {
-    const run = await cluster.submitWorkflow({ idle: IDLE_TASK });
-    const page = await openRun(run);
-    await getSection(page, "Task map").getByText("1 running").waitFor();
-    /** @type {{nodes: {leader: boolean, pid: number}[]}} */
-    const { nodes } = await cluster.runCommand("nodes");
-
-    process.kill(nodes.filter((node) => node.leader)[0].pid, "SIGKILL");
-    await getButton(page, "Pause").click();
-
-    await waitForRunState(page, "frozen");
-    await getSection(page, "Task map").getByText("1 frozen").waitFor();
-  });
+  // These kill nodes, so they come last.
+  registerConnectionTests();
 });

@@ -10,6 +10,13 @@ export class ApiError extends Error {
   }
 }
 
+/** A request got no reply. */
+export class ConnectionError extends Error {
+  constructor() {
+    super("The cluster does not answer. Is `freezeframe ui` still running?");
+  }
+}
+
 /** @param {string} path @param {Query} query parameters that are undefined or empty are omitted */
 export function formatUrl(path, query = {}) {
   const entries = Object.entries(query).filter(([, value]) => value !== undefined && value !== "");
@@ -22,12 +29,16 @@ export function formatUrl(path, query = {}) {
  * @returns {Promise<any>}
  */
 export async function requestJson(url, options = {}) {
-  const response = await fetch(url, options).catch((error) => {
-    throw options.signal?.aborted
-      ? error
-      : new Error("Cannot reach the cluster. Is `freezeframe ui` still running?");
-  });
-  const document = parseJson(await response.text());
+  let response, text;
+  try {
+    response = await fetch(url, options);
+    text = await response.text();
+  } catch {
+    options.signal?.throwIfAborted();
+    throw new ConnectionError();
+  }
+  options.signal?.throwIfAborted();
+  const document = parseJson(text);
   if (!response.ok) {
     throw new ApiError(document);
   }

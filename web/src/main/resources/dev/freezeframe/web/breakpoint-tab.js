@@ -1,16 +1,9 @@
 // Lists, sets and deletes breakpoints.
 /** @import { RunSession } from "./run-session.js" */
-import {
-  createBox,
-  createButton,
-  createElement,
-  createNote,
-  createSelect,
-  createTable,
-  updateChildren,
-} from "./dom.js";
+import { createCommandButton } from "./commands.js";
+import { createBox, createElement, createNote, createSelect, updateChildren } from "./dom.js";
 import { createCode, escapeControls } from "./format.js";
-import { showNotice } from "./notices.js";
+import { createTable } from "./table.js";
 
 const LOCATIONS = ["before", "after", "failure", "timeout", "safepoint"];
 
@@ -40,8 +33,12 @@ function createBreakpointTable(session) {
       escapeControls(once ? `${at}, once` : at),
       condition && createCode(condition),
       user,
-      createButton("Delete", () => session.deleteResource(`breakpoints/${id}`), {
-        disabled: !session.mayControl,
+      createCommandButton(session, "Delete", {
+        subject: `breakpoint ${id}`,
+        execute: async () => {
+          await session.deleteResource(`breakpoints/${id}`);
+          return { message: `Deleted breakpoint ${id} on ${glob}.` };
+        },
       }),
     ],
   );
@@ -71,19 +68,9 @@ function createBreakpointForm(session) {
     "aria-label": "Condition",
   });
   const once = createElement("input", { type: "checkbox" });
-  const form = createElement(
-    "form",
-    { class: "row" },
-    glob,
-    location,
-    label,
-    condition,
-    createElement("label", {}, once, " Once"),
-    createElement("button", {}, "Set breakpoint"),
-  );
-  location.onchange = () => (label.hidden = location.value !== "safepoint");
-  form.onsubmit = async (event) => {
-    event.preventDefault();
+  const submitContainer = createBox("row");
+
+  async function setBreakpoint() {
     /** @type {{pending_workers: string[]}} */
     const { pending_workers } = await session.postResource("breakpoints", {
       glob: glob.value,
@@ -91,13 +78,31 @@ function createBreakpointForm(session) {
       condition: condition.value.trim() || undefined,
       once: once.checked,
     });
+    const message = `Set a breakpoint on ${glob.value}.`;
     glob.value = condition.value = "";
-    if (pending_workers.length > 0) {
-      showNotice(
-        `The breakpoint is set, but not yet installed on ${pending_workers.join(", ")}.`,
-        "missing",
-      );
-    }
-  };
-  return form;
+    return pending_workers.length === 0
+      ? { message }
+      : {
+          message: `${message} It is not yet installed on ${pending_workers.join(", ")}.`,
+          incomplete: true,
+        };
+  }
+
+  location.onchange = () => (label.hidden = location.value !== "safepoint");
+  session.addListener(() =>
+    updateChildren(
+      submitContainer,
+      createCommandButton(session, "Set breakpoint", { execute: setBreakpoint }),
+    ),
+  );
+  return createElement(
+    "form",
+    { class: "row" },
+    glob,
+    location,
+    label,
+    condition,
+    createElement("label", {}, once, " Once"),
+    submitContainer,
+  );
 }

@@ -1,12 +1,19 @@
 // Queue depths, and the messages in flight on one channel.
 /** @import { RunSession } from "./run-session.js" */
-import { createBox, createButton, createElement, createNote, createTable } from "./dom.js";
-import { createCode, decodeBase64, escapeControls, formatCount, formatQuantity } from "./format.js";
+import { createBox, createButton, createElement, createNote } from "./dom.js";
+import {
+  createCode,
+  createErrorText,
+  decodeBase64,
+  escapeControls,
+  formatCount,
+  formatQuantity,
+} from "./format.js";
 import { createTaskLink } from "./route.js";
+import { createTable, RemoteTable } from "./table.js";
 
-/** @typedef {{sender: string, receiver: string, after?: number}} MessageQuery */
+/** @typedef {{sender: string, receiver: string}} ChannelEnds */
 
-const PAGE_SIZE = 50;
 const MAX_PAYLOAD_PREVIEW_BYTES = 2048;
 
 /** Counters of a running run come from every one of its workers. */
@@ -14,22 +21,36 @@ const RELOAD_INTERVAL_MS = 3000;
 
 /** @param {RunSession} session @returns {import("./run-view.js").Tab} */
 export function createChannelTab(session) {
-  /** @type {MessageQuery | undefined} */
+  /** @type {ChannelEnds | undefined} */
   let selection;
-  const panel = session.createPanel(
-    () => (selection ? loadMessages(selection) : loadChannels()),
-    RELOAD_INTERVAL_MS,
+  const options = { minIntervalMs: RELOAD_INTERVAL_MS };
+  // The list is a panel of its own, so that it keeps its page while messages are shown.
+  const channelPanel = session.createPanel(loadChannels, options);
+  const messagePanel = session.createPanel(
+    async (signal) => (selection ? loadMessageView(selection, signal) : []),
+    options,
   );
+  const messageTable = new RemoteTable(() => messagePanel.reloadNow());
+  const element = createBox("stack", channelPanel.element);
 
-  /** @param {MessageQuery | undefined} messageQuery */
-  function selectMessages(messageQuery) {
-    selection = messageQuery;
-    panel.reloadNow();
+  /** @param {ChannelEnds} ends */
+  function showMessages(ends) {
+    selection = ends;
+    messagePanel.element.replaceChildren(createNote("Loading the messages…"));
+    element.replaceChildren(messagePanel.element);
+    messageTable.showPage(0);
   }
 
-  async function loadChannels() {
+  function showChannels() {
+    selection = undefined;
+    element.replaceChildren(channelPanel.element);
+    channelPanel.reloadNow();
+  }
+
+  /** @param {AbortSignal} signal */
+  async function loadChannels(signal) {
     /** @type {ChannelList} */
-    const list = await session.getResource("channels");
+    const list = await session.getResource("channels", {}, signal);
     const channels = list.channels.toSorted(
       (first, second) => (second.in_flight ?? 0) - (first.in_flight ?? 0),
     );
@@ -45,7 +66,7 @@ export function createChannelTab(session) {
               formatCount(sent),
               formatCount(received),
               createElement("b", {}, formatCount(in_flight)),
-              createButton("Messages", () => selectMessages({ sender, receiver }), {
+              createButton("Messages", () => showMessages({ sender, receiver }), {
                 disabled: !in_flight,
               }),
             ],
@@ -54,44 +75,70 @@ export function createChannelTab(session) {
     ];
   }
 
-  /** @param {MessageQuery} query */
-  async function loadMessages(query) {
-    const backButton = createButton("All channels", () => selectMessages(undefined));
-    /** @type {MessagePage | Error} */
-    const page = await session
-      .getResource("messages", { ...query, limit: PAGE_SIZE })
-      .catch((error) => error);
-    if (page instanceof Error) {
-      return [createBox("row", backButton, createBox("error", escapeControls(page.message)))];
-    }
+  /** @param {ChannelEnds} ends @param {AbortSignal} signal @returns {Promise<import("./dom.js").Child[]>} */
+  async function loadMessageView(ends, signal) {
+    /** @type {CutDocument | undefined} */
+    let cut;
+    const table = await messageTable
+      .loadTable(["Sequence", "Bytes", "Payload"], async (range) => {
+        const page = await loadMessages(session, ends, range, signal);
+        cut = page;
+        return { rows: page.messages.map(createMessageCells), total: page.total };
+      })
+      .catch(createErrorText);
     return [
       createBox(
         "row",
-        backButton,
-        createBox("grow", createCode(query.sender), " → ", createCode(query.receiver)),
-        createButton(
-          "Next",
-          () => selectMessages({ ...query, after: page.next_after ?? undefined }),
-          { disabled: page.next_after === null },
-        ),
+        createButton("All channels", showChannels),
+        createBox("grow", createCode(ends.sender), " → ", createCode(ends.receiver)),
       ),
-      createTable(
-        ["Sequence", "Bytes", "Payload"],
-        page.messages,
-        ({ sequence, payload_base64 }) => {
-          const payload = decodeBase64(payload_base64);
-          return [
-            formatCount(sequence),
-            formatCount(payload.length),
-            createCode(formatPayload(payload)),
-          ];
-        },
-      ),
-      describeCut(page),
+      table ?? (cut?.unavailable.length === 0 && createNote("No messages are in flight.")),
+      cut && describeCut(cut),
     ];
   }
 
-  return { element: panel.element, reload: () => panel.reloadNow() };
+  return { element, reload: () => (selection ? messagePanel : channelPanel).reloadNow() };
+}
+
+/**
+ * @param {RunSession} session
+ * @param {ChannelEnds} ends
+ * @param {import("./table.js").Range} range counted from the oldest message in flight
+ * @param {AbortSignal} signal
+ * @returns {Promise<MessagePage & {total: number}>}
+ */
+async function loadMessages(session, ends, { offset, limit }, signal) {
+  /** @type {ChannelList} */
+  const { channels } = await session.getResource("channels", { task: ends.sender }, signal);
+  const channel = channels.find(
+    ({ sender, receiver }) => sender === ends.sender && receiver === ends.receiver,
+  );
+  const messages = [];
+  /** @type {number | null} */
+  let after = (channel?.received ?? 0) + offset;
+  /** @type {MessagePage} */
+  let page;
+  // The server also limits the bytes of a reply.
+  do {
+    page = await session.getResource(
+      "messages",
+      { ...ends, after, limit: limit - messages.length },
+      signal,
+    );
+    messages.push(...page.messages);
+    after = page.next_after;
+  } while (after !== null && page.messages.length > 0 && messages.length < limit);
+  return { ...page, messages, total: channel?.in_flight ?? offset + messages.length };
+}
+
+/** @param {MessagePage["messages"][number]} message */
+function createMessageCells({ sequence, payload_base64 }) {
+  const payload = decodeBase64(payload_base64);
+  return [
+    formatCount(sequence),
+    formatCount(payload.length),
+    createBox("payload", createCode(formatPayload(payload))),
+  ];
 }
 
 /** @param {CutDocument} cut */

@@ -33,7 +33,7 @@ export function createNote(...children) {
 export function createSection(title, ...children) {
   return createElement(
     "section",
-    { class: "stack compact", "aria-label": title },
+    { class: "stack compact", "aria-label": title, "data-key": title },
     createElement("h3", {}, title),
     ...children,
   );
@@ -41,7 +41,7 @@ export function createSection(title, ...children) {
 
 /**
  * @param {string} label
- * @param {() => unknown} onClick
+ * @param {(event: MouseEvent) => unknown} onClick
  * @param {Record<string, string | boolean>} attributes
  */
 export function createButton(label, onClick, attributes = {}) {
@@ -59,33 +59,20 @@ export function createSelect(label, options) {
   );
 }
 
-const MAX_TABLE_ROWS = 100;
+/** An element with state of its own, which a live update must preserve. */
+export class StatefulElement extends HTMLElement {
+  /** @type {(element: any) => Child[]} */
+  createContent = () => [];
 
-/**
- * Returns a table of the first items, which says how many it omits.
- * @template Item
- * @param {string[]} headers
- * @param {Item[]} items
- * @param {(item: Item) => Child[]} createCells
- */
-export function createTable(headers, items, createCells, totalCount = items.length) {
-  const rows = items.slice(0, MAX_TABLE_ROWS).map((item) => createRow("td", createCells(item)));
-  return createBox(
-    "scroll",
-    createElement("table", {}, headers.length > 0 && createRow("th", headers), ...rows),
-    totalCount > rows.length &&
-      createNote(`and ${(totalCount - rows.length).toLocaleString("en")} more`),
-  );
-}
-
-/** @param {"td" | "th"} cellTag @param {Child[]} cells */
-function createRow(cellTag, cells) {
-  return createElement("tr", {}, ...cells.map((cell) => createElement(cellTag, {}, cell)));
+  renderContent() {
+    updateChildren(this, ...this.createContent(this));
+  }
 }
 
 /**
  * Gives `parent` these children, keeping the existing nodes where it can, so that a live update
- * loses no focus, selection, scroll position or click in progress.
+ * loses no focus, selection, scroll position or click in progress. An element is never reused for
+ * one with a different `data-key`.
  * @param {Element} parent
  * @param {Child[]} children
  */
@@ -108,17 +95,34 @@ function mergeNode(target, source) {
   if (
     target instanceof HTMLElement &&
     source instanceof HTMLElement &&
-    target.tagName === source.tagName
+    target.tagName === source.tagName &&
+    target.dataset.key === source.dataset.key
   ) {
     target
       .getAttributeNames()
       .filter((name) => !source.hasAttribute(name))
       .forEach((name) => target.removeAttribute(name));
     for (const { name, value } of source.attributes) {
-      target.setAttribute(name, value);
+      if (name === "style") {
+        // The content security policy forbids setting the attribute.
+        target.style.cssText = value;
+      } else if (target.getAttribute(name) !== value) {
+        target.setAttribute(name, value);
+      }
     }
     target.onclick = source.onclick;
-    mergeChildren(target, source);
+    if (target instanceof StatefulElement && source instanceof StatefulElement) {
+      target.createContent = source.createContent;
+      target.renderContent();
+    } else {
+      mergeChildren(target, source);
+    }
+  } else if (
+    target instanceof Text &&
+    source instanceof Text &&
+    source.data.startsWith(target.data)
+  ) {
+    target.appendData(source.data.slice(target.length));
   } else if (!target.isEqualNode(source)) {
     target.replaceWith(source);
   }

@@ -1,4 +1,5 @@
 // Formats values for display.
+import { describeError } from "./api.js";
 import { createElement } from "./dom.js";
 
 /** Control characters other than tab and newline, and those that reorder the text around them. */
@@ -37,9 +38,28 @@ export function formatDuration(durationMs) {
     : `${Math.floor(minutes / 60)} h ${minutes % 60} min`;
 }
 
+const TIME_FORMAT = new Intl.DateTimeFormat(undefined, {
+  month: "short",
+  day: "numeric",
+  hour: "2-digit",
+  minute: "2-digit",
+  second: "2-digit",
+  hourCycle: "h23",
+});
+
+/** @param {string | number} time in ISO 8601, or in milliseconds since 1970 */
+export function formatTime(time) {
+  return TIME_FORMAT.format(new Date(time));
+}
+
 /** @param {string} name a name in snake case */
 export function formatWords(name) {
   return name.replaceAll("_", " ");
+}
+
+/** A profile calls an attempt running even while it is frozen. @param {string} outcome */
+export function formatOutcome(outcome) {
+  return outcome === "running" ? "unfinished" : outcome;
 }
 
 /** @param {string} base64 */
@@ -50,6 +70,11 @@ export function decodeBase64(base64) {
 /** @param {string} state */
 export function createStateLabel(state, text = formatWords(state)) {
   return createElement("span", { class: "state", "data-state": state }, text);
+}
+
+/** @param {unknown} error */
+export function createErrorText(error) {
+  return createElement("p", { class: "error" }, escapeControls(describeError(error)));
 }
 
 /** @param {string} text */

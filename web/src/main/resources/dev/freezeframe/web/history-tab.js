@@ -1,30 +1,34 @@
 // The run's epochs, newest first.
 /** @import { RunSession } from "./run-session.js" */
-import { createNote, createTable } from "./dom.js";
-import { escapeControls, formatWords } from "./format.js";
+import { createNote } from "./dom.js";
+import { escapeControls, formatTime, formatWords } from "./format.js";
 import { createTaskLink } from "./route.js";
-
-const MAX_ENTRIES = 100;
+import { createTable } from "./table.js";
 
 /** @param {RunSession} session @returns {import("./run-view.js").Tab} */
 export function createHistoryTab(session) {
-  const panel = session.createPanel(async () => {
-    const omittedCount = Math.max(0, session.status.epoch - MAX_ENTRIES);
+  /** @type {HistoryEntry[]} */
+  let entries = [];
+  const panel = session.createPanel(async (signal) => {
     /** @type {{history: HistoryEntry[]}} */
-    const { history } = await session.getResource("history", { after_epoch: omittedCount });
+    const { history } = await session.getResource(
+      "history",
+      { after_epoch: entries[0]?.epoch },
+      signal,
+    );
+    entries = history.toReversed().concat(entries);
     return [
       createTable(
         ["Epoch", "Command", "Task", "User", "Time", "Reason"],
-        history.toReversed(),
+        entries,
         ({ epoch, command, task, user, time, reason }) => [
           String(epoch),
           formatWords(command),
           task !== null && createTaskLink(session.run, task),
           user,
-          new Date(time).toLocaleString(),
+          formatTime(time),
           createNote(escapeControls(reason)),
         ],
-        omittedCount + history.length,
       ),
     ];
   });

@@ -1,6 +1,7 @@
-import { describeError } from "./api.js";
-import { createBox, createElement, updateChildren } from "./dom.js";
-import { escapeControls } from "./format.js";
+import { createBox, updateChildren } from "./dom.js";
+import { createErrorText } from "./format.js";
+
+/** @typedef {(signal: AbortSignal) => Promise<import("./dom.js").Child[]>} ContentLoader */
 
 /** A background reload waits this many times as long as the last load took, to spare the cluster. */
 const IDLE_FACTOR = 4;
@@ -8,32 +9,39 @@ const IDLE_FACTOR = 4;
 /** An element whose content is loaded from the API, by one request at a time. */
 export class LivePanel {
   element = createBox("stack");
+  /** Whether the last load failed. */
+  failed = false;
   #loadContent;
   #minIntervalMs;
   #loading = false;
   #outdated = false;
   #nextLoadTimeMs = 0;
-  #generation = 0;
+  #controller = new AbortController();
   /** @type {ReturnType<typeof setTimeout> | undefined} */
   #timer;
 
-  /** @param {() => Promise<import("./dom.js").Child[]>} loadContent */
+  /** @param {ContentLoader} loadContent */
   constructor(loadContent, minIntervalMs = 1000) {
     this.#loadContent = loadContent;
     this.#minIntervalMs = minIntervalMs;
   }
 
-  /** Reloads at once, and discards the result of a load that is in progress. */
+  /** Reloads at once, and aborts a load that is in progress. */
   async reloadNow() {
     clearTimeout(this.#timer);
-    const generation = ++this.#generation;
+    this.#controller.abort();
+    this.#controller = new AbortController();
+    const { signal } = this.#controller;
     const startTimeMs = performance.now();
     this.#loading = true;
     this.#outdated = false;
-    const content = await this.#loadContent().catch((error) => [
-      createElement("p", { class: "error" }, escapeControls(describeError(error))),
-    ]);
-    if (generation === this.#generation) {
+    let failed = false;
+    const content = await this.#loadContent(signal).catch((error) => {
+      failed = true;
+      return [createErrorText(error)];
+    });
+    if (!signal.aborted) {
+      this.failed = failed;
       updateChildren(this.element, ...content);
       const endTimeMs = performance.now();
       this.#nextLoadTimeMs =
@@ -51,7 +59,7 @@ export class LivePanel {
     clearTimeout(this.#timer);
     if (!this.#loading) {
       this.#timer = setTimeout(
-        () => this.element.isConnected && this.reloadNow(),
+        () => this.element.isConnected && !document.hidden && this.reloadNow(),
         this.#nextLoadTimeMs - performance.now(),
       );
     }

@@ -1,89 +1,80 @@
 // Shows the list of runs, and the run that the URL selects.
-import { describeError, formatUrl, requestJson } from "./api.js";
-import { createBox, createElement, createNote } from "./dom.js";
-import { createCode, createStateLabel, escapeControls } from "./format.js";
-import { LivePanel } from "./live-panel.js";
-import { showNotice } from "./notices.js";
+import { formatUrl, requestJson } from "./api.js";
+import { createNote, updateChildren } from "./dom.js";
+import { createCode, createErrorText } from "./format.js";
+import { pollUntilAborted } from "./polling.js";
 import { formatRoute, getRoute } from "./route.js";
-import { RunSession } from "./run-session.js";
+import { createRunList } from "./run-list.js";
+import { requestStatus, RunSession } from "./run-session.js";
 import { showRun } from "./run-view.js";
 
-const RUN_LIST_INTERVAL_MS = 2000;
+const STATUS_INTERVAL_MS = 250;
 
-const runContainer = /** @type {HTMLElement} */ (document.getElementById("run"));
-/** @type {Promise<{name: string, role: string}>} */
-const userRequest = requestJson(formatUrl("user"));
-/** @type {{run: string, controller: AbortController} | undefined} */
+/** @param {string} id */
+const getElement = (id) => /** @type {HTMLElement} */ (document.getElementById(id));
+const runContainer = getElement("run");
+const listToggle = getElement("run-list-toggle");
+/** @type {{run: string | null, controller: AbortController} | undefined} */
 let selection;
 
-async function loadRunList() {
-  /** @type {{runs: RunSummary[]}} */
-  const { runs } = await requestJson(formatUrl("runs"));
-  runs.reverse();
-  if (getRoute().run === null && runs.length > 0) {
-    location.replace(formatRoute(runs[0].run));
-  } else if (getRoute().run === null) {
-    runContainer.replaceChildren(
+/** @param {RunSummary | undefined} newestRun */
+function selectDefaultRun(newestRun) {
+  if (getRoute().run !== null) {
+    return;
+  }
+  if (newestRun) {
+    location.replace(formatRoute(newestRun.run));
+  } else {
+    updateChildren(
+      runContainer,
       createNote("There are no runs. Start one with ", createCode("freezeframe submit FILE"), "."),
     );
   }
-  return runs.map(createRunLink);
 }
 
-/** @param {RunSummary} summary */
-function createRunLink({ run, name, state, submitted_by }) {
-  return createElement(
-    "a",
-    { href: formatRoute(run), "aria-current": String(run === getRoute().run) },
-    createBox(
-      "",
-      createElement("span", { class: "muted" }, `${run} `),
-      createElement("b", {}, escapeControls(name)),
-    ),
-    createBox("muted", createStateLabel(state), ` · ${submitted_by}`),
-  );
-}
-
-async function openSelectedRun() {
+function openSelectedRun() {
   const { run } = getRoute();
   if (run === selection?.run) {
     return;
   }
-  runList.reloadNow();
-  if (run === null) {
-    return;
-  }
   selection?.controller.abort();
   selection = { run, controller: new AbortController() };
-  const { signal } = selection.controller;
-  runContainer.replaceChildren();
-  try {
-    const [status, user] = await Promise.all([
-      requestJson(formatUrl(`runs/${encodeURIComponent(run)}`), { signal }),
-      userRequest,
-    ]);
-    signal.throwIfAborted();
-    showRun(runContainer, new RunSession(status, user.role !== "viewer", signal), signal);
-  } catch (error) {
-    if (!signal.aborted) {
-      runContainer.replaceChildren(
-        createElement("p", { class: "error" }, escapeControls(describeError(error))),
-      );
-    }
+  listToggle.ariaExpanded = "false";
+  document.title = "Freezeframe";
+  runContainer.replaceChildren(createNote("Loading…"));
+  if (run !== null) {
+    followRun(run, selection.controller.signal);
   }
 }
 
-// A command that fails, such as one with a stale epoch, ends here with the server's explanation.
-addEventListener("unhandledrejection", (event) => {
-  event.preventDefault();
-  showNotice(describeError(event.reason), "failed");
-});
-addEventListener("hashchange", openSelectedRun);
+/** @param {string} run @param {AbortSignal} signal */
+function followRun(run, signal) {
+  /** @type {RunSession | undefined} */
+  let session;
+  pollUntilAborted(
+    async () => (session ? session.refreshStatus() : (session = await openSession(run, signal))),
+    (message) =>
+      session
+        ? session.setConnectionError(message)
+        : updateChildren(runContainer, createErrorText(`Cannot load ${run}: ${message}`)),
+    STATUS_INTERVAL_MS,
+    signal,
+  );
+}
 
-const runList = new LivePanel(loadRunList);
-document.getElementById("run-list")?.append(runList.element);
-setInterval(() => document.hidden || runList.scheduleReload(), RUN_LIST_INTERVAL_MS);
+/** @param {string} run @param {AbortSignal} signal */
+async function openSession(run, signal) {
+  const [status, { name, role }] = await Promise.all([
+    requestStatus(run, signal),
+    requestJson(formatUrl("user"), { signal }),
+  ]);
+  const session = new RunSession(status, role !== "viewer", signal);
+  getElement("user").textContent = `User ${name}, role ${role}`;
+  showRun(runContainer, session);
+  return session;
+}
+
+listToggle.onclick = () => (listToggle.ariaExpanded = String(listToggle.ariaExpanded !== "true"));
+getElement("run-list").append(...createRunList(selectDefaultRun));
+addEventListener("hashchange", openSelectedRun);
 openSelectedRun();
-userRequest.then(({ name, role }) =>
-  document.getElementById("user")?.append(`User ${name}, role ${role}`),
-);

@@ -2,19 +2,25 @@
 import { createButton, createElement } from "./dom.js";
 import { escapeControls } from "./format.js";
 
-const NOTICE_DURATION_MS = 12_000;
-const MAX_NOTICES = 4;
+const NOTICE_DURATION_MS = 8000;
+const MAX_NOTICES = 3;
 
-/** @param {string} message @param {string} state selects the color */
-export function showNotice(message, state = "frozen") {
+/**
+ * @param {string} run is named, because a notice can outlast the view of its run
+ * @param {string} message
+ * @param {string} state selects the color; a "failed" notice has no timeout
+ */
+export function showNotice(run, message, state = "frozen") {
   const container = /** @type {HTMLElement} */ (document.getElementById("notices"));
   const notice = createElement(
     "div",
     { class: "card row", "data-state": state },
-    createElement("p", { class: "grow" }, escapeControls(message)),
+    createElement("p", { class: "grow" }, escapeControls(`${run}: ${message}`)),
   );
   notice.append(createButton("Dismiss", () => notice.remove()));
   container.append(notice);
   [...container.children].slice(0, -MAX_NOTICES).forEach((oldNotice) => oldNotice.remove());
-  setTimeout(() => notice.remove(), NOTICE_DURATION_MS);
+  if (state !== "failed") {
+    setTimeout(() => notice.remove(), NOTICE_DURATION_MS);
+  }
 }

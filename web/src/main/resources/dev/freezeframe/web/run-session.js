@@ -1,23 +1,46 @@
-import { ApiError, describeError, formatUrl, requestJson } from "./api.js";
-import { formatWords } from "./format.js";
+import { ConnectionError, formatUrl, requestJson } from "./api.js";
+import { describeEpoch } from "./epoch-text.js";
 import { LivePanel } from "./live-panel.js";
 import { showNotice } from "./notices.js";
 
-const RECONNECT_DELAY_MS = 250;
+/**
+ * A transition is a new epoch or state, or the end of a connection error.
+ * @typedef {"transition" | "progress" | "none"} Change
+ */
 
-/** The page's connection to one run: its live status, queries and commands. */
+/** Longer than `freezeframe ui` searches for a leader. */
+const COMMAND_TIMEOUT_MS = 25_000;
+
+/**
+ * Requests that wait for a worker can take seconds. Each holds a lock that all windows share, so
+ * they occupy at most four of the browser's six connections and cannot delay a command.
+ * @type {Record<string, string | undefined>}
+ */
+const LOCKS_BY_RESOURCE = {
+  inspect: "inspect",
+  logs: "logs",
+  backtrace: "backtrace",
+  channels: "channels",
+  messages: "channels",
+};
+
+const ADVANCING_STATES = ["running", "stepping", "partially_frozen"];
+
+/** The page's connection to one run: its latest status, queries and commands. */
 export class RunSession {
   /** Why the status may be out of date, or the empty string. */
   connectionError = "";
-  /** @type {((transition: boolean) => void)[]} */
-  #listeners = [];
-  /** @type {EventSource | undefined} */
-  #events;
+  statusTimeMs = Date.now();
+  /** @type {Set<(change: Change) => void>} */
+  #listeners = new Set();
+  /** @type {Set<string>} */
+  #pendingCommands = new Set();
   /** @type {Set<number>} */
   #ownEpochs = new Set();
   /** @type {Promise<unknown>} */
   #lastCommand = Promise.resolve();
-  #signal;
+  #requestedStatusCount = 0;
+  #appliedStatusNumber = 0;
 
   /**
    * @param {RunStatus} status
@@ -28,50 +51,86 @@ export class RunSession {
     this.run = status.run;
     this.status = status;
     this.mayControl = mayControl;
-    this.#signal = signal;
-    signal.addEventListener("abort", () => this.#events?.close());
-    document.addEventListener("visibilitychange", () => this.#openEvents(), { signal });
-    this.#openEvents();
+    this.signal = signal;
   }
 
   /**
-   * Calls `listener` now and after each change of status.
-   * @param {(transition: boolean) => void} listener `transition` says that the epoch or state is new
+   * Calls `listener` now, after each poll of the status, and when a command begins or ends.
+   * @param {(change: Change) => void} listener
+   * @returns {() => void} removes the listener
    */
   addListener(listener) {
-    this.#listeners.push(listener);
-    listener(true);
+    this.#listeners.add(listener);
+    listener("transition");
+    return () => this.#listeners.delete(listener);
   }
 
   /**
    * Creates a panel that follows the run while it is part of the page.
-   * @param {() => Promise<import("./dom.js").Child[]>} loadContent
-   * @param {number} [minIntervalMs]
+   * @param {import("./live-panel.js").ContentLoader} loadContent
+   * @param {{minIntervalMs?: number, pollsWhileFrozen?: boolean}} options `pollsWhileFrozen` is for
+   *   content that changes without the status, such as whether a worker is reachable
    */
-  createPanel(loadContent, minIntervalMs) {
+  createPanel(loadContent, { minIntervalMs, pollsWhileFrozen = false } = {}) {
     const panel = new LivePanel(loadContent, minIntervalMs);
-    this.#listeners.push((transition) => {
-      if (panel.element.isConnected) {
-        return transition ? panel.reloadNow() : panel.scheduleReload();
+    this.#listeners.add((change) => {
+      if (!panel.element.isConnected || this.connectionError !== "") {
+        return;
+      }
+      if (change === "transition") {
+        panel.reloadNow();
+      } else if (
+        change === "progress" ||
+        panel.failed ||
+        (pollsWhileFrozen && this.status.state === "frozen")
+      ) {
+        panel.scheduleReload();
       }
     });
     return panel;
   }
 
+  async refreshStatus() {
+    const statusNumber = ++this.#requestedStatusCount;
+    const status = await requestStatus(this.run, this.signal);
+    // Replies can overtake each other.
+    if (statusNumber > this.#appliedStatusNumber) {
+      this.#appliedStatusNumber = statusNumber;
+      this.#setStatus(status);
+    }
+  }
+
+  /** @param {string} message */
+  setConnectionError(message) {
+    this.connectionError = message;
+    this.#notifyListeners("none");
+  }
+
   /** @param {string} resource @param {import("./api.js").Query} [query] */
-  getResource(resource, query) {
-    return requestJson(this.#formatUrl(resource, query), { signal: this.#signal });
+  formatUrl(resource, query) {
+    return formatUrl(`runs/${encodeURIComponent(this.run)}/${resource}`, query);
+  }
+
+  /** @param {string} resource @param {import("./api.js").Query} query @returns {Promise<any>} */
+  getResource(resource, query, requestSignal = this.signal) {
+    const signal = AbortSignal.any([this.signal, requestSignal]);
+    const sendRequest = () => requestJson(this.formatUrl(resource, query), { signal });
+    const lock = LOCKS_BY_RESOURCE[resource];
+    // Locks exist only in a secure context, which a forwarded port need not be.
+    return lock && isSecureContext
+      ? navigator.locks.request(lock, { signal }, sendRequest)
+      : sendRequest();
   }
 
   /** @param {string} resource @param {object} fields */
   postResource(resource, fields) {
     const body = JSON.stringify({ command_id: crypto.randomUUID(), ...fields });
-    return requestJson(this.#formatUrl(resource), { method: "POST", body });
+    return requestChange(this.formatUrl(resource), { method: "POST", body });
   }
 
   /** @param {string} resource */
   deleteResource(resource) {
-    return requestJson(this.#formatUrl(resource, { command_id: crypto.randomUUID() }), {
+    return requestChange(this.formatUrl(resource, { command_id: crypto.randomUUID() }), {
       method: "DELETE",
     });
   }
@@ -90,58 +149,90 @@ export class RunSession {
     return reply;
   }
 
-  /** @param {string} resource @param {import("./api.js").Query} [query] */
-  #formatUrl(resource, query) {
-    return formatUrl(`runs/${encodeURIComponent(this.run)}/${resource}`, query);
+  /** @param {string} commandName */
+  isPending(commandName) {
+    return this.#pendingCommands.has(commandName);
   }
 
-  #openEvents() {
-    this.#events?.close();
-    // A browser allows six connections to a server, which hidden tabs must not use up.
-    if (this.#signal.aborted || document.hidden) {
-      return;
-    }
-    const events = new EventSource(this.#formatUrl("events", { after_epoch: this.status.epoch }));
-    events.addEventListener("status", (event) => this.#setStatus(JSON.parse(event.data), ""));
-    events.addEventListener("epoch", (event) => this.#announceEpoch(JSON.parse(event.data)));
-    events.addEventListener("error", () => this.#reconnect());
-    this.#events = events;
-  }
-
-  /** An EventSource does not say why it failed, so an ordinary request finds out. */
-  async #reconnect() {
-    this.#events?.close();
-    this.#setStatus(this.status, this.connectionError || "Reconnecting to the cluster.");
+  /**
+   * Marks a command as pending until `execute` has ended and the status shows its effect.
+   * @template Result
+   * @param {string} commandName
+   * @param {() => Promise<Result>} execute
+   */
+  async trackCommand(commandName, execute) {
+    this.#pendingCommands.add(commandName);
+    this.#notifyListeners("none");
     try {
-      await this.getResource("breakpoints");
-    } catch (error) {
-      this.#setStatus(this.status, describeError(error));
-      if (error instanceof ApiError && ["not_found", "unauthenticated"].includes(error.code)) {
-        return;
+      return await execute();
+    } finally {
+      Promise.allSettled([this.refreshStatus()]).then(() => {
+        this.#pendingCommands.delete(commandName);
+        this.#notifyListeners("none");
+      });
+    }
+  }
+
+  /** @param {RunStatus} status */
+  #setStatus(status) {
+    const previous = this.status;
+    const change = this.connectionError === "" ? classifyChange(previous, status) : "transition";
+    this.status = status;
+    this.statusTimeMs = Date.now();
+    this.connectionError = "";
+    this.#notifyListeners(change);
+    if (status.epoch > previous.epoch) {
+      this.#announceEpochs(previous.epoch, status);
+    }
+  }
+
+  /** @param {Change} change */
+  #notifyListeners(change) {
+    if (!this.signal.aborted) {
+      this.#listeners.forEach((listener) => listener(change));
+    }
+  }
+
+  /** Announces the epochs that others began. @param {number} afterEpoch @param {RunStatus} status */
+  async #announceEpochs(afterEpoch, { epoch, last_event }) {
+    /** @type {{history: HistoryEntry[]}} */
+    const { history } = await this.getResource("history", { after_epoch: afterEpoch }).catch(
+      () => ({ history: [last_event] }),
+    );
+    // The epoch of this window's own command can arrive before the command's reply.
+    await this.#lastCommand;
+    for (const entry of history.filter((entry) => entry.epoch <= epoch)) {
+      if (
+        !this.#ownEpochs.delete(entry.epoch) &&
+        entry.command !== "step_end" &&
+        !this.signal.aborted
+      ) {
+        showNotice(this.run, describeEpoch(entry));
       }
     }
-    setTimeout(() => this.#openEvents(), RECONNECT_DELAY_MS);
   }
+}
 
-  /** @param {RunStatus} status @param {string} connectionError */
-  #setStatus(status, connectionError) {
-    const transition = status.epoch !== this.status.epoch || status.state !== this.status.state;
-    this.status = status;
-    this.connectionError = connectionError;
-    if (!this.#signal.aborted) {
-      this.#listeners.forEach((listener) => listener(transition));
-    }
-  }
+/** @param {string} run @param {AbortSignal} signal @returns {Promise<RunStatus>} */
+export function requestStatus(run, signal) {
+  return requestJson(formatUrl(`runs/${encodeURIComponent(run)}`), { signal });
+}
 
-  /** @param {HistoryEntry} entry */
-  async #announceEpoch(entry) {
-    // The event of this window's own command can arrive before the command's reply.
-    await this.#lastCommand;
-    if (!this.#ownEpochs.delete(entry.epoch) && entry.command !== "step_end") {
-      const subject = entry.task === null ? "" : ` on ${entry.task}`;
-      showNotice(
-        `Epoch ${entry.epoch}: ${formatWords(entry.command)}${subject} by ${entry.user}${entry.reason && ` (${entry.reason})`}`,
-      );
-    }
+/** @param {string} url @param {RequestInit} options */
+function requestChange(url, options) {
+  const signal = AbortSignal.timeout(COMMAND_TIMEOUT_MS);
+  return requestJson(url, { ...options, signal }).catch((error) => {
+    throw signal.aborted ? new ConnectionError() : error;
+  });
+}
+
+/** @param {RunStatus} previous @param {RunStatus} current @returns {Change} */
+function classifyChange(previous, current) {
+  if (current.epoch !== previous.epoch || current.state !== previous.state) {
+    return "transition";
   }
+  return ADVANCING_STATES.includes(current.state) ||
+    JSON.stringify(current) !== JSON.stringify(previous)
+    ? "progress"
+    : "none";
 }

@@ -5,42 +5,44 @@ import { createChannelTab } from "./channel-tab.js";
 import { createBox, createButton, createElement, updateChildren } from "./dom.js";
 import { createHistoryTab } from "./history-tab.js";
 import { getRoute } from "./route.js";
-import { createRunHeader, createStatusCards } from "./status-cards.js";
+import { createRunHeader } from "./run-header.js";
+import { createStatusCards } from "./status-cards.js";
 import { TaskMap } from "./task-map.js";
 import { TaskPanel } from "./task-panel.js";
 import { createTaskTab } from "./task-tab.js";
+import { TimelineChart } from "./timeline-chart.js";
+import { createTimelineTab } from "./timeline-tab.js";
 
 /** @typedef {{element: HTMLElement, reload: () => unknown}} Tab */
 
-/** @param {HTMLElement} container @param {RunSession} session @param {AbortSignal} signal */
-export function showRun(container, session, signal) {
+/** @param {HTMLElement} container @param {RunSession} session */
+export function showRun(container, session) {
   const map = new TaskMap(session);
+  const chart = new TimelineChart();
   const taskPanel = new TaskPanel(session);
   const tabs = createTabs({
     Tasks: createTaskTab(session),
+    Timeline: createTimelineTab(session, chart),
     Channels: createChannelTab(session),
     Breakpoints: createBreakpointTab(session),
     History: createHistoryTab(session),
   });
-  container.replaceChildren(
-    createBox(
-      "stack",
-      createRunHeader(session),
-      createBox(
-        "columns",
-        createBox("stack", createStatusCards(session), map.element, tabs),
-        taskPanel.element,
-      ),
-    ),
+  const columns = createBox(
+    "columns",
+    createBox("stack", createStatusCards(session), map.element, tabs),
+    taskPanel.element,
   );
-  map.startDrawing(signal);
+  container.replaceChildren(createRunHeader(session), columns);
+  session.addListener(() => columns.classList.toggle("outdated", session.connectionError !== ""));
+  map.startDrawing();
 
   const selectTask = () => {
     const { task } = getRoute();
     map.selectTask(task);
+    chart.selectTask(task);
     taskPanel.selectTask(task);
   };
-  addEventListener("hashchange", selectTask, { signal });
+  addEventListener("hashchange", selectTask, { signal: session.signal });
   selectTask();
 }
 
@@ -51,20 +53,30 @@ export function showRun(container, session, signal) {
 function createTabs(tabs) {
   const tabList = createElement("div", { role: "tablist" });
   const content = createElement("div", { role: "tabpanel" });
+  const card = createBox("card stack", tabList, content);
   /** @param {string} selected */
   function selectTab(selected) {
     updateChildren(
       tabList,
       ...Object.keys(tabs).map((name) =>
-        createButton(name, () => selectTab(name), {
-          role: "tab",
-          "aria-selected": String(name === selected),
-        }),
+        createButton(
+          name,
+          async () => {
+            await selectTab(name);
+            card.scrollIntoView({ block: "nearest" });
+          },
+          {
+            role: "tab",
+            "aria-selected": String(name === selected),
+          },
+        ),
       ),
     );
+    sessionStorage.setItem("tab", selected);
     content.replaceChildren(tabs[selected].element);
-    tabs[selected].reload();
+    return tabs[selected].reload();
   }
-  selectTab(Object.keys(tabs)[0]);
-  return createBox("card stack", tabList, content);
+  const names = Object.keys(tabs);
+  selectTab(names.find((name) => name === sessionStorage.getItem("tab")) ?? names[0]);
+  return card;
 }

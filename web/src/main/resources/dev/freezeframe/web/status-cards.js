@@ -1,16 +1,8 @@
-// The run's header, and the cards for its freeze, breakpoint hits and failures.
+// The cards for a run's freeze, step, breakpoint hits, failures and disturbed attempts.
 /** @import { RunSession } from "./run-session.js" */
+import { createBox, createElement, createNote, updateChildren } from "./dom.js";
+import { describeEpoch, describePosition } from "./epoch-text.js";
 import {
-  createBox,
-  createButton,
-  createElement,
-  createNote,
-  createTable,
-  updateChildren,
-} from "./dom.js";
-import {
-  createCodeBlock,
-  createStateLabel,
   escapeControls,
   formatCount,
   formatDuration,
@@ -18,64 +10,29 @@ import {
   formatWords,
 } from "./format.js";
 import { createTaskLink } from "./route.js";
+import { createTable } from "./table.js";
+import { renderTerminalText } from "./terminal-text.js";
 
 const LOG_TAIL_LINE_COUNT = 3;
 
 /** @param {RunSession} session */
-export function createRunHeader(session) {
-  const title = createBox("row grow");
-  const reason = createElement("input", {
-    placeholder: "Reason for pausing",
-    "aria-label": "Reason for pausing",
-  });
-  const pause = createButton(
-    "Pause",
-    async () => {
-      await session.sendCommand("pause", { reason: reason.value });
-      reason.value = "";
-    },
-    { class: "primary" },
-  );
-  const resume = createButton("Resume", () => session.sendCommand("resume"), { class: "primary" });
-  session.addListener(() => {
-    const { run, name, state, epoch, elapsed_ms, overrides } = session.status;
-    const overrideNote =
-      overrides.length > 0 ? ` · ${formatQuantity(overrides.length, "override")}` : "";
-    document.title = `${run} ${formatWords(state)} · Freezeframe`;
-    updateChildren(
-      title,
-      createElement("h1", {}, escapeControls(name || run)),
-      createStateLabel(state),
-      createNote(`${run} · epoch ${epoch} · ${formatDuration(elapsed_ms)}${overrideNote}`),
-    );
-    pause.disabled = !session.mayControl || !["running", "stepping"].includes(state);
-    resume.disabled =
-      !session.mayControl || !["frozen", "partially_frozen", "stepping"].includes(state);
-    reason.hidden = pause.disabled;
-  });
-  return createElement(
-    "header",
-    { class: "row", "aria-label": "Run" },
-    title,
-    reason,
-    pause,
-    resume,
-  );
-}
-
-/** @param {RunSession} session */
 export function createStatusCards(session) {
   const cards = createBox("stack");
+  const stepPanel = session.createPanel((signal) => loadStepCard(session, signal));
+  stepPanel.reloadNow();
   session.addListener(() => {
-    const { status, connectionError } = session;
-    updateChildren(
-      cards,
-      connectionError &&
-        createCard("failed", "This view may be out of date", createNote(connectionError)),
+    const { status } = session;
+    const content = [
       status.state === "frozen" && createFrozenCard(status),
       status.state === "partially_frozen" && createPartialFreezeCard(status),
-      status.stepping_task !== null &&
-        createCard("stepping", "Stepping", createTaskLink(status.run, status.stepping_task)),
+      status.task_counts.lost > 0 &&
+        createCard(
+          "lost",
+          `${formatQuantity(status.task_counts.lost, "task")} lost`,
+          createNote(
+            "A worker was fenced or restarted during the pause. Its tasks run again after the resume.",
+          ),
+        ),
       status.breakpoint_hits.length > 0 &&
         createCard(
           "at_breakpoint",
@@ -84,13 +41,35 @@ export function createStatusCards(session) {
         ),
       status.failures.length > 0 &&
         createCard("failed", "Failures", createOutcomeTable(status.run, status.failures)),
-    );
+      status.extra_retries.length > 0 && createDisturbanceCard(status),
+    ];
+    // A container for each kind keeps a card's elements when another card appears.
+    updateChildren(cards, ...content.map((card) => createBox("stack", card)));
   });
-  return cards;
+  return createBox("stack cards", stepPanel.element, cards);
+}
+
+/** @param {RunSession} session @param {AbortSignal} signal */
+async function loadStepCard(session, signal) {
+  const { command, task, user } = session.status.last_event;
+  if (task === null || !["step", "step_end"].includes(command)) {
+    return [];
+  }
+  const position =
+    command === "step"
+      ? "is running until its next safepoint or its end"
+      : describePosition(await session.getResource("inspect", { task }, signal));
+  return [
+    createCard(
+      "stepping",
+      `Step by ${user}`,
+      createElement("p", {}, createTaskLink(session.run, task), escapeControls(` ${position}.`)),
+    ),
+  ];
 }
 
 /** @param {string} state @param {string} title @param {import("./dom.js").Child[]} children */
-function createCard(state, title, ...children) {
+export function createCard(state, title, ...children) {
   return createElement(
     "section",
     { class: "card stack compact", "data-state": state, "aria-label": title },
@@ -100,9 +79,33 @@ function createCard(state, title, ...children) {
 }
 
 /** @param {RunStatus} status */
-function describePause({ paused_by, pause_reason }) {
+function describePause({ paused_by, pause_reason, last_event }) {
+  const pause = `Paused by ${paused_by}${pause_reason === null ? "" : `: ${pause_reason}`}.`;
+  const beganPause =
+    ["pause", "breakpoint"].includes(last_event.command) &&
+    last_event.user === paused_by &&
+    last_event.reason === (pause_reason ?? "");
+  // A step has a card of its own.
   return escapeControls(
-    `Paused by ${paused_by}${pause_reason === null ? "" : `: ${pause_reason}`}.`,
+    beganPause || ["submit", "step_end"].includes(last_event.command)
+      ? pause
+      : `${pause} ${describeEpoch(last_event)}`,
+  );
+}
+
+/** @param {RunStatus} status */
+function createDisturbanceCard({ run, extra_retries }) {
+  return createCard(
+    "missing",
+    "Disturbed attempts",
+    createNote(
+      "A stop may have changed their results, so they were discarded and the tasks run again.",
+    ),
+    createTable(["Task", "Attempts", "Last reason"], extra_retries, ({ task, count, reason }) => [
+      createTaskLink(run, task),
+      formatCount(count),
+      reason && createNote(escapeControls(reason)),
+    ]),
   );
 }
 
@@ -139,6 +142,10 @@ function createPartialFreezeCard(status) {
       status.missing_tasks,
       ({ task, worker, reason }) => [createTaskLink(status.run, task), worker, formatWords(reason)],
     ),
+    status.missing_tasks.some(({ reason }) => reason === "pause_deferred") &&
+      createNote(
+        "A pause is deferred for a task that stops have disturbed three times in a row. It keeps running until its command ends.",
+      ),
   );
 }
 
@@ -153,7 +160,13 @@ function createOutcomeTable(run, outcomes) {
         "stack compact",
         createBox("row", createTaskLink(run, task), createNote(escapeControls(summary))),
         log_tail &&
-          createCodeBlock(log_tail.trimEnd().split("\n").slice(-LOG_TAIL_LINE_COUNT).join("\n")),
+          createElement(
+            "pre",
+            {},
+            ...renderTerminalText(
+              log_tail.trimEnd().split("\n").slice(-LOG_TAIL_LINE_COUNT).join("\n"),
+            ),
+          ),
       ),
     ];
   });

@@ -1,7 +1,8 @@
 /** @import { RunSession } from "./run-session.js" */
-import { createBox, createElement, updateChildren } from "./dom.js";
+import { createBox, createElement } from "./dom.js";
 import { createCode, createStateLabel, formatCount, formatWords } from "./format.js";
 import { formatRoute } from "./route.js";
+import { Tooltip } from "./tooltip.js";
 
 /**
  * The states by their character in a task map, each with the CSS variable of its color.
@@ -12,14 +13,15 @@ const STATES = {
   r: { name: "running", color: "--running" },
   z: { name: "frozen", color: "--frozen" },
   m: { name: "missing", color: "--missing" },
+  l: { name: "lost", color: "--lost" },
   b: { name: "at_breakpoint", color: "--held" },
   f: { name: "failed", color: "--failed" },
   p: { name: "pending", color: "--pending" },
 };
 
-const TARGET_HEIGHT_PX = 240;
+const TARGET_HEIGHT_PX = 180;
 const MIN_CELL_PX = 2;
-const MAX_CELL_PX = 26;
+const MAX_CELL_PX = 16;
 const RELOAD_INTERVAL_MS = 200;
 
 /** Draws one cell for each task on a canvas, and repaints only the cells that change. */
@@ -30,8 +32,8 @@ export class TaskMap {
     height: "0",
   });
   #marker = createElement("div", { class: "map-selection", hidden: true });
-  #tooltip = createElement("div", { class: "tooltip row", role: "tooltip", hidden: true });
-  #frame = createBox("map", this.#canvas, this.#marker, this.#tooltip);
+  #tooltip = new Tooltip();
+  #frame = createBox("map", this.#canvas, this.#marker, this.#tooltip.element);
   /** @type {string[]} */
   #names = [];
   #states = "";
@@ -39,14 +41,16 @@ export class TaskMap {
   #selectedTask = null;
   #cellPx = MIN_CELL_PX;
   #columnCount = 1;
-  #requestCount = 0;
+  #widthPx = 0;
   #session;
   #legend;
 
   /** @param {RunSession} session */
   constructor(session) {
     this.#session = session;
-    this.#legend = session.createPanel(() => this.#loadStates(), RELOAD_INTERVAL_MS);
+    this.#legend = session.createPanel((signal) => this.#loadStates(signal), {
+      minIntervalMs: RELOAD_INTERVAL_MS,
+    });
     this.element = createElement(
       "section",
       { class: "card stack", "aria-label": "Task map" },
@@ -54,7 +58,7 @@ export class TaskMap {
       this.#frame,
     );
     this.#canvas.onmousemove = (event) => this.#showTooltip(event);
-    this.#canvas.onmouseleave = () => (this.#tooltip.hidden = true);
+    this.#canvas.onmouseleave = () => this.#tooltip.hide();
     this.#canvas.onclick = (event) => {
       const task = this.#names[this.#getTaskIndex(event)];
       if (task !== undefined) {
@@ -63,9 +67,12 @@ export class TaskMap {
     };
   }
 
-  /** @param {AbortSignal} signal */
-  startDrawing(signal) {
-    addEventListener("resize", () => this.#layOutCells(), { signal });
+  startDrawing() {
+    new ResizeObserver(() => {
+      if (this.#frame.clientWidth !== this.#widthPx) {
+        requestAnimationFrame(() => this.#frame.isConnected && this.#layOutCells());
+      }
+    }).observe(this.#frame);
     this.#legend.reloadNow();
   }
 
@@ -78,22 +85,26 @@ export class TaskMap {
     this.#marker.hidden = index < 0;
   }
 
-  async #loadStates() {
-    const requestNumber = ++this.#requestCount;
+  /** @param {AbortSignal} signal @returns {Promise<HTMLElement[]>} */
+  async #loadStates(signal) {
     /** @type {{states: string, names?: string[]}} */
-    const { states, names } = await this.#session.getResource("task-map", {
-      names: this.#names.length === 0,
-    });
+    const { states, names } = await this.#session.getResource(
+      "task-map",
+      { names: this.#names.length === 0 },
+      signal,
+    );
+    if (names === undefined && states.length !== this.#names.length) {
+      // The graph has grown.
+      this.#names = [];
+      return this.#loadStates(signal);
+    }
+    const paintedStates = this.#states;
     this.#names = names ?? this.#names;
-    // Replies can overtake each other.
-    if (requestNumber === this.#requestCount) {
-      const paintedStates = this.#states;
-      this.#states = states;
-      if (paintedStates === "") {
-        this.#layOutCells();
-      } else {
-        this.#paintCells(paintedStates);
-      }
+    this.#states = states;
+    if (paintedStates.length !== states.length) {
+      this.#layOutCells();
+    } else {
+      this.#paintCells(paintedStates);
     }
     return [createLegend(states)];
   }
@@ -101,6 +112,7 @@ export class TaskMap {
   #layOutCells() {
     const taskCount = this.#states.length;
     const widthPx = this.#frame.clientWidth;
+    this.#widthPx = widthPx;
     this.#cellPx = Math.max(
       MIN_CELL_PX,
       Math.min(MAX_CELL_PX, Math.round(Math.sqrt((widthPx * TARGET_HEIGHT_PX) / taskCount))),
@@ -156,13 +168,14 @@ export class TaskMap {
   #showTooltip(event) {
     const index = this.#getTaskIndex(event);
     const state = STATES[this.#states[index]];
-    this.#tooltip.hidden = state === undefined;
-    if (state !== undefined) {
-      updateChildren(this.#tooltip, createCode(this.#names[index]), createStateLabel(state.name));
-      Object.assign(this.#tooltip.style, {
-        left: `${event.clientX + 14}px`,
-        top: `${event.clientY + 14}px`,
-      });
+    if (state === undefined) {
+      this.#tooltip.hide();
+    } else {
+      this.#tooltip.showAtPointer(
+        event,
+        createCode(this.#names[index]),
+        createStateLabel(state.name),
+      );
     }
   }
 }

@@ -1,12 +1,7 @@
 /** @import { RunSession } from "./run-session.js" */
-import {
-  createBox,
-  createButton,
-  createElement,
-  createNote,
-  createSection,
-  createTable,
-} from "./dom.js";
+import { createCommandButton } from "./commands.js";
+import { createBox, createElement, createNote, createSection, updateChildren } from "./dom.js";
+import { describePosition } from "./epoch-text.js";
 import {
   createCode,
   createCodeBlock,
@@ -14,21 +9,25 @@ import {
   escapeControls,
   formatDuration,
   formatQuantity,
+  formatWords,
 } from "./format.js";
-import { openRestartDialog } from "./restart-dialog.js";
-import { createTaskLink } from "./route.js";
+import { NeighborPanel } from "./neighbor-panel.js";
+import { RestartDialog } from "./restart-dialog.js";
+import { createTaskLink, formatRoute } from "./route.js";
+import { createTable } from "./table.js";
 import { TaskLog } from "./task-log.js";
 
 /** Shows the selected task. Its parts load separately, so an unreachable worker delays only some. */
 export class TaskPanel {
   element = createElement("aside", { class: "card stack", "aria-label": "Task" });
   #task = "";
-  /** @type {number | undefined} the epoch in which the user asked for a backtrace */
-  #backtraceEpoch;
+  /** @type {string | undefined} undefined until the summary has loaded */
+  #state;
+  #commands = createBox("stack");
   #session;
   #log;
   #summary;
-  #backtrace;
+  #backtrace = createBox("stack");
   #inspection;
   #neighbors;
 
@@ -36,48 +35,70 @@ export class TaskPanel {
   constructor(session) {
     this.#session = session;
     this.#log = new TaskLog(session);
-    this.#summary = session.createPanel(() => this.#loadSummary());
-    this.#backtrace = session.createPanel(() => this.#loadBacktrace());
-    this.#inspection = session.createPanel(() => this.#loadInspection());
-    this.#neighbors = session.createPanel(() => this.#loadNeighbors());
+    this.#summary = session.createPanel((signal) => this.#loadSummary(signal), {
+      pollsWhileFrozen: true,
+    });
+    this.#inspection = session.createPanel((signal) => this.#loadInspection(signal));
+    this.#neighbors = new NeighborPanel(session);
+    session.addListener((change) => {
+      if (change === "transition") {
+        this.#backtrace.replaceChildren();
+      }
+      this.#renderCommands();
+    });
   }
 
   /** @param {string | null} task */
   selectTask(task) {
+    this.#task = task ?? "";
+    this.#state = undefined;
+    this.element.hidden = task === null;
+    this.element.replaceChildren();
     if (task === null) {
-      this.element.replaceChildren(
-        createNote("Select a task in the map or in a table to inspect it."),
-      );
       return;
     }
-    this.#task = task;
-    this.#backtraceEpoch = undefined;
-    this.element.replaceChildren(
+    this.element.append(
+      createElement(
+        "a",
+        { class: "close", href: formatRoute(this.#session.run), "aria-label": "Close" },
+        "×",
+      ),
       this.#summary.element,
-      this.#backtrace.element,
+      this.#commands,
+      this.#backtrace,
       this.#log.element,
       this.#inspection.element,
       this.#neighbors.element,
     );
-    for (const panel of [this.#summary, this.#backtrace, this.#inspection, this.#neighbors]) {
-      panel.element.replaceChildren();
+    this.element.scrollTop = 0;
+    this.#backtrace.replaceChildren();
+    this.#renderCommands();
+    for (const panel of [this.#summary, this.#inspection]) {
+      panel.element.replaceChildren(createNote("Loading…"));
       panel.reloadNow();
     }
     this.#log.showLog(task);
+    this.#neighbors.showNeighbors(task);
   }
 
-  async #loadSummary() {
-    const session = this.#session;
-    /** @type {TaskNeighbors} */
-    const neighbors = await session.getResource("neighbors", { task: this.#task });
-    const { task, state, attempt, worker, elapsed_ms, waiting_detail } = neighbors.task;
+  /** @param {AbortSignal} signal */
+  async #loadSummary(signal) {
+    const [session, task] = [this.#session, this.#task];
+    /** @type {[TaskNeighbors, TaskExplanation]} */
+    const [neighbors, { decision, reason }] = await Promise.all([
+      session.getResource("neighbors", { task, limit: 0 }, signal),
+      session.getResource("explain", { task }, signal),
+    ]);
+    const { state, attempt, worker, elapsed_ms, waiting_detail } = neighbors.task;
     const facts = [
       `Attempt ${attempt}`,
       worker,
       worker && formatDuration(elapsed_ms),
       waiting_detail && `waiting on ${waiting_detail}`,
     ];
-    const mayStep = session.status.state === "frozen" && ["frozen", "pending"].includes(state);
+    const executes = decision === "executed" && !["succeeded", "failed"].includes(state);
+    this.#state = state;
+    this.#renderCommands();
     return [
       createElement(
         "header",
@@ -88,31 +109,52 @@ export class TaskPanel {
           createStateLabel(state),
         ),
         createNote(escapeControls(facts.filter(Boolean).join(" · "))),
-      ),
-      session.mayControl &&
-        createBox(
-          "row",
-          createButton("Restart…", () => openRestartDialog(session, task)),
-          createButton("Step", () => session.sendCommand("step", { task, timeout_ms: 0 }), {
-            disabled: !mayStep,
-          }),
-          createButton("Backtrace", () => this.#showBacktrace(), { disabled: state !== "frozen" }),
+        createElement(
+          "p",
+          { class: "muted sentence" },
+          escapeControls(`${executes ? "executes" : formatWords(decision)}: ${reason}`),
         ),
+      ),
     ];
   }
 
-  #showBacktrace() {
-    this.#backtraceEpoch = this.#session.status.epoch;
-    this.#backtrace.element.replaceChildren(createNote("Reading the stacks…"));
-    this.#backtrace.reloadNow();
+  #renderCommands() {
+    const [session, task, state] = [this.#session, this.#task, this.#state];
+    updateChildren(
+      this.#commands,
+      session.mayControl &&
+        state !== undefined &&
+        createBox(
+          "row",
+          createCommandButton(session, "Restart…", {
+            subject: task,
+            execute: () => new RestartDialog(session, task).open(),
+          }),
+          createCommandButton(session, "Step", {
+            subject: task,
+            execute: () => stepTask(session, task),
+            enabled: session.status.state === "frozen" && ["frozen", "pending"].includes(state),
+          }),
+          createCommandButton(session, "Backtrace", {
+            subject: task,
+            execute: () => this.#showBacktrace(task),
+            enabled: state === "frozen",
+          }),
+        ),
+    );
   }
 
-  async #loadBacktrace() {
-    if (this.#backtraceEpoch !== this.#session.status.epoch) {
-      return [];
-    }
+  /** @param {string} task */
+  async #showBacktrace(task) {
+    const { epoch } = this.#session.status;
     /** @type {Backtrace} */
-    const { processes } = await this.#session.getResource("backtrace", { task: this.#task });
+    const { processes } = await this.#session.getResource("backtrace", { task });
+    if (task !== this.#task || epoch !== this.#session.status.epoch) {
+      return {
+        message: `The backtrace of ${task} was discarded, because the selection or the epoch changed.`,
+        incomplete: true,
+      };
+    }
     const lines = processes.flatMap(({ pid, command, error, threads }) => [
       `Process ${pid}: ${command}`,
       ...(error === null ? [] : [`  ${error}`]),
@@ -121,23 +163,27 @@ export class TaskPanel {
         ...frames.map((frame) => `    ${frame}`),
       ]),
     ]);
-    return [
+    this.#backtrace.replaceChildren(
       createSection(
         "Backtrace",
         lines.length > 0
           ? createCodeBlock(lines.join("\n"))
           : createNote("The task has no processes."),
       ),
-    ];
+    );
   }
 
-  async #loadInspection() {
+  /** @param {AbortSignal} signal */
+  async #loadInspection(signal) {
     /** @type {TaskInspection} */
-    const { complete, command, env, variables, processes, inputs, outputs } =
-      await this.#session.getResource("inspect", { task: this.#task });
+    const inspection = await this.#session.getResource("inspect", { task: this.#task }, signal);
+    const { state, complete, command, env, variables, processes, inputs, outputs } = inspection;
     return [
       !complete &&
         createBox("error", "The task's processes and variables could not be read from its worker."),
+      complete &&
+        state === "frozen" &&
+        createNote(escapeControls(`The task ${describePosition(inspection)}.`)),
       createSection("Command", createCodeBlock(command)),
       createListSection("Variables", Object.entries(variables), ([name, value]) => [
         createCode(name),
@@ -151,31 +197,22 @@ export class TaskPanel {
       createListSection("Environment", Object.entries(env), ([name, value]) => [
         createCode(`${name}=${value}`),
       ]),
-      createListSection("Inputs", inputs, createHandleCells),
-      createListSection("Outputs", outputs, createHandleCells),
+      createListSection("Inputs", inputs, (handle) =>
+        createHandleCells(
+          handle,
+          handle.task !== null &&
+            createNote("from ", createTaskLink(this.#session.run, handle.task)),
+        ),
+      ),
+      createListSection("Outputs", outputs, (handle) => createHandleCells(handle)),
     ];
   }
+}
 
-  async #loadNeighbors() {
-    /** @type {TaskNeighbors} */
-    const { dependencies, dependents, senders, receivers } = await this.#session.getResource(
-      "neighbors",
-      { task: this.#task },
-    );
-    return Object.entries({
-      Dependencies: dependencies,
-      Dependents: dependents,
-      "Receives from": senders,
-      "Sends to": receivers,
-    }).map(([title, { tasks, total }]) =>
-      createListSection(
-        title,
-        tasks,
-        ({ task, state }) => [createTaskLink(this.#session.run, task), createStateLabel(state)],
-        total,
-      ),
-    );
-  }
+/** The step's card says where it ends. @param {RunSession} session @param {string} task */
+async function stepTask(session, task) {
+  const { command_epoch } = await session.sendCommand("step", { task, timeout_ms: 0 });
+  return { message: `Began a step of ${task} in epoch ${command_epoch}.` };
 }
 
 /**
@@ -185,15 +222,15 @@ export class TaskPanel {
  * @param {Item[]} items
  * @param {(item: Item) => import("./dom.js").Child[]} createCells
  */
-function createListSection(title, items, createCells, totalCount = items.length) {
-  return totalCount > 0 && createSection(title, createTable([], items, createCells, totalCount));
+function createListSection(title, items, createCells) {
+  return items.length > 0 && createSection(title, createTable([], items, createCells));
 }
 
-/** @param {Handle} handle */
-function createHandleCells({ path, size, sha256 }) {
+/** @param {Handle} handle @param {import("./dom.js").Child} [producer] */
+function createHandleCells({ path, size, sha256 }, producer) {
   return [
-    createCode(path),
-    size !== null && createNote(formatQuantity(size, "byte")),
-    sha256 && createNote(createCode(sha256.slice(0, 12))),
+    createBox("", createCode(path), producer),
+    size !== null && formatQuantity(size, "byte"),
+    sha256 && createBox("muted digest", sha256.slice(0, 12)),
   ];
 }

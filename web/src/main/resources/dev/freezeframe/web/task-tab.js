@@ -1,24 +1,12 @@
 // The table of tasks. The server filters, sorts and pages it.
 /** @import { RunSession } from "./run-session.js" */
-import {
-  createBox,
-  createButton,
-  createElement,
-  createNote,
-  createSelect,
-  createTable,
-} from "./dom.js";
-import {
-  createStateLabel,
-  escapeControls,
-  formatCount,
-  formatDuration,
-  formatWords,
-} from "./format.js";
+import { createBox, createElement, createNote, createSelect } from "./dom.js";
+import { createStateLabel, escapeControls, formatDuration, formatWords } from "./format.js";
 import { createTaskLink } from "./route.js";
+import { persistControl } from "./settings.js";
+import { RemoteTable } from "./table.js";
 
-const PAGE_SIZE = 50;
-const STATES = ["running", "frozen", "failed", "pending", "succeeded"];
+const STATES = ["running", "frozen", "lost", "failed", "pending", "succeeded"];
 const WAIT_REASONS =
   "dependency failed_dependency revalidation previous_attempt resume capacity matching_worker pool worker inputs receive breakpoint save second_machine".split(
     " ",
@@ -29,7 +17,7 @@ export function createTaskTab(session) {
   const search = createElement("input", {
     class: "grow",
     type: "search",
-    placeholder: "Task ID or glob",
+    placeholder: "Part of an ID, or a glob: link/*",
     "aria-label": "Filter tasks",
   });
   const state = createSelect("State", [["", "Any state"], ...STATES.map((name) => [name, name])]);
@@ -42,46 +30,35 @@ export function createTaskTab(session) {
     ["index", "Workflow order"],
     ["name", "By ID"],
   ]);
-  let offset = 0;
+  for (const [name, control] of Object.entries({ search, state, waitingOn, sort })) {
+    persistControl(`${session.run}/tasks/${name}`, control);
+  }
 
-  const panel = session.createPanel(async () => {
-    /** @type {TaskList} */
-    const { tasks, total } = await session.getResource("tasks", {
-      glob: search.value === "" || /[*?]/.test(search.value) ? search.value : `*${search.value}*`,
+  const table = new RemoteTable(() => panel.reloadNow());
+  const panel = session.createPanel(loadTasks, { pollsWhileFrozen: true });
+
+  /** @type {import("./live-panel.js").ContentLoader} */
+  async function loadTasks(signal) {
+    const text = search.value.trim();
+    const query = {
+      glob: text === "" || /[*?]/.test(text) ? text : `*${text}*`,
       state: state.value,
       waiting_on: waitingOn.value,
       sort: sort.value,
-      offset,
-      limit: PAGE_SIZE,
-    });
-    return [
-      createTable(["Task", "State", "Attempt", "Worker", "Elapsed", "Waiting on"], tasks, (task) =>
-        createCells(session.run, task),
-      ),
-      createBox(
-        "row",
-        createBox(
-          "grow muted",
-          tasks.length === 0
-            ? "No tasks match."
-            : `${formatCount(offset + 1)} to ${formatCount(offset + tasks.length)} of ${formatCount(total)}`,
-        ),
-        createButton("Previous", () => showPage(offset - PAGE_SIZE), { disabled: offset === 0 }),
-        createButton("Next", () => showPage(offset + PAGE_SIZE), {
-          disabled: offset + PAGE_SIZE >= total,
-        }),
-      ),
-    ];
-  });
-
-  /** @param {number} pageOffset */
-  function showPage(pageOffset) {
-    offset = Math.max(0, pageOffset);
-    panel.reloadNow();
+    };
+    const content = await table.loadTable(
+      ["Task", "State", "Attempt", "Worker", "Elapsed", "Waiting on"],
+      async (range) => {
+        /** @type {TaskList} */
+        const { tasks, total } = await session.getResource("tasks", { ...query, ...range }, signal);
+        return { rows: tasks.map((task) => createCells(session.run, task)), total };
+      },
+    );
+    return [content ?? createNote("No tasks match.")];
   }
 
   const filters = createBox("row", search, state, waitingOn, sort);
-  filters.oninput = () => showPage(0);
+  filters.oninput = () => table.showPage(0);
   return { element: createBox("stack", filters, panel.element), reload: () => panel.reloadNow() };
 }
 

@@ -8,8 +8,8 @@ import org.jspecify.annotations.Nullable;
  * The state of every task in one character each, for drawing a large run several times a second.
  *
  * @param states by task index: {@code p} pending, {@code r} running, {@code z} frozen, {@code s}
- *     succeeded, {@code f} failed, {@code m} missing from the freeze, {@code b} held at a
- *     breakpoint
+ *     succeeded, {@code f} failed, {@code l} lost, {@code m} missing from the freeze, {@code b}
+ *     held at a breakpoint
  * @param names the task IDs by index, if they were requested
  */
 public record TaskMap(

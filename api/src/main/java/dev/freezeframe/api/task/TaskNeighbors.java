@@ -1,6 +1,6 @@
 package dev.freezeframe.api.task;
 
-/** A task and the first page of each kind of task that is adjacent to it. */
+/** A task and one page of each kind of task that is adjacent to it. */
 public record TaskNeighbors(
     TaskInfo task,
     TaskList dependencies,

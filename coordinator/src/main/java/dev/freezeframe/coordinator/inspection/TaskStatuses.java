@@ -74,7 +74,7 @@ public final class TaskStatuses {
             case FROZEN -> 'z';
             case SUCCEEDED -> 's';
             case FAILED -> 'f';
-            case LOST -> 'm';
+            case LOST -> 'l';
           };
     }
     missingTasks.stream().forEach(task -> codes[task] = 'm');

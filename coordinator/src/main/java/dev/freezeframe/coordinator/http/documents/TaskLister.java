@@ -21,7 +21,6 @@ import java.util.stream.Stream;
 
 /** Answers queries over the tasks of one run at one instant. */
 public final class TaskLister {
-  private static final int MAX_NEIGHBORS = 200;
 
   private final RunView run;
   private final TaskStatuses statuses;
@@ -60,25 +59,27 @@ public final class TaskLister {
         sorted.stream().skip(query.offset()).limit(query.limit()).map(this::describeTask).toList());
   }
 
-  public TaskNeighbors listNeighbors(String taskName) {
+  /** Applies {@code offset} and {@code limit} to each of the four lists. */
+  public TaskNeighbors listNeighbors(String taskName, int offset, int limit) {
     TaskGraph graph = run.graph();
     int task = graph.getTaskIndex(taskName);
     return new TaskNeighbors(
         describeTask(task),
-        listFirstTasks(graph.getTask(task).getDependenciesList()),
-        listFirstTasks(IntStream.of(graph.getDependents(task)).boxed().toList()),
-        listFirstTasks(IntStream.of(graph.getSenders(task)).boxed().toList()),
-        listFirstTasks(graph.getTask(task).getReceiversList()));
+        listNeighborPage(graph.getTask(task).getDependenciesList(), offset, limit),
+        listNeighborPage(IntStream.of(graph.getDependents(task)).boxed().toList(), offset, limit),
+        listNeighborPage(IntStream.of(graph.getSenders(task)).boxed().toList(), offset, limit),
+        listNeighborPage(graph.getTask(task).getReceiversList(), offset, limit));
   }
 
-  /** Puts succeeded tasks last, so the one unfinished input among 17,000 is on the page. */
-  private TaskList listFirstTasks(List<Integer> tasks) {
+  /** Puts succeeded tasks last, so the one unfinished input among 17,000 is on the first page. */
+  private TaskList listNeighborPage(List<Integer> tasks, int offset, int limit) {
     return new TaskList(
         run.header().getEpoch(),
         tasks.size(),
         tasks.stream()
             .sorted(Comparator.comparing(task -> statuses.getStatus(task) == TaskStatus.SUCCEEDED))
-            .limit(MAX_NEIGHBORS)
+            .skip(offset)
+            .limit(limit)
             .map(this::describeTask)
             .toList());
   }

@@ -24,6 +24,7 @@ import java.util.List;
 /** Lists a run's tasks, as rows or as a map. */
 record TaskRoutes(CoordinatorService service) implements RouteGroup {
   static final int MAX_GLOB_LENGTH = 4096;
+  private static final int DEFAULT_NEIGHBOR_LIMIT = 200;
 
   @Override
   public void registerRoutes(Router router) {
@@ -31,12 +32,7 @@ record TaskRoutes(CoordinatorService service) implements RouteGroup {
         "/v1/runs/{run}/tasks",
         User.Role.VIEWER,
         exchange -> exchange.sendJson(createLister(exchange).listTasks(parseQuery(exchange))));
-    router.get(
-        "/v1/runs/{run}/neighbors",
-        User.Role.VIEWER,
-        exchange ->
-            exchange.sendJson(
-                createLister(exchange).listNeighbors(exchange.getQueryParameter("task"))));
+    router.get("/v1/runs/{run}/neighbors", User.Role.VIEWER, this::sendNeighbors);
     router.get("/v1/runs/{run}/explain", User.Role.VIEWER, this::sendExplanation);
     router.get("/v1/runs/{run}/task-map", User.Role.VIEWER, this::sendTaskMap);
   }
@@ -55,8 +51,21 @@ record TaskRoutes(CoordinatorService service) implements RouteGroup {
             .orElse(null),
         exchange.findEnumParameter("waiting_on", WaitReason.class).orElse(null),
         exchange.findEnumParameter("sort", TaskQuery.Sort.class).orElse(TaskQuery.Sort.INDEX),
-        (int) exchange.findLongParameter("offset", 0, Integer.MAX_VALUE).orElse(0),
-        (int) exchange.findLongParameter("limit", 0, Integer.MAX_VALUE).orElse(Integer.MAX_VALUE));
+        getCountParameter(exchange, "offset", 0),
+        getCountParameter(exchange, "limit", Integer.MAX_VALUE));
+  }
+
+  private static int getCountParameter(ApiExchange exchange, String name, int defaultValue) {
+    return (int) exchange.findLongParameter(name, 0, Integer.MAX_VALUE).orElse(defaultValue);
+  }
+
+  private void sendNeighbors(ApiExchange exchange) throws IOException, InterruptedException {
+    exchange.sendJson(
+        createLister(exchange)
+            .listNeighbors(
+                exchange.getQueryParameter("task"),
+                getCountParameter(exchange, "offset", 0),
+                getCountParameter(exchange, "limit", DEFAULT_NEIGHBOR_LIMIT)));
   }
 
   private void sendExplanation(ApiExchange exchange) throws IOException, InterruptedException {

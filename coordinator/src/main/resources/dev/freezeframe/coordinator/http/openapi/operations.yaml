@@ -117,7 +117,7 @@ operations:
     id: listTasks
     summary: Lists tasks and what they are waiting on.
     query:
-      state: {enum: [pending, running, frozen, succeeded, failed]}
+      state: {enum: [pending, running, frozen, succeeded, failed, lost]}
       glob: {description: "* matches any text and ? any character."}
       waiting_on: {description: A value of the field waiting_on of TaskInfo.}
       sort: {enum: [index, name, elapsed], default: index}
@@ -129,6 +129,8 @@ operations:
     summary: Lists a task's dependencies, dependents, senders and receivers.
     query:
       task: {required: true}
+      offset: {type: integer, default: 0, description: Applies to each of the four lists.}
+      limit: {type: integer, default: 200}
     reply: task.TaskNeighbors
   GET /v1/runs/{run}/explain:
     id: explainTask

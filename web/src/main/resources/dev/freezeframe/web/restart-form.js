@@ -1,0 +1,63 @@
+import { createBox, createElement } from "./dom.js";
+
+/** The fields that say what a restart changes. */
+export class RestartForm {
+  rerunConsumers = createElement("input", { type: "checkbox" });
+  #command = createElement("textarea", { rows: "4", spellcheck: "false" });
+  #environment = createElement("textarea", {
+    rows: "2",
+    spellcheck: "false",
+    placeholder: "NAME=value",
+  });
+  #inputs = createElement("textarea", {
+    rows: "2",
+    spellcheck: "false",
+    placeholder: "A source, or another task's output",
+  });
+  element = createBox(
+    "stack",
+    createElement("label", {}, "Command", this.#command),
+    createElement("label", {}, "Environment variables to set, one per line", this.#environment),
+    createElement("label", {}, "Inputs to add, one per line", this.#inputs),
+    createElement(
+      "label",
+      {},
+      this.rerunConsumers,
+      " Rerun consumers even if their inputs are identical",
+    ),
+  );
+  #currentCommand = "";
+
+  /** Shows the task's command, unless the user has edited it. @param {string} command */
+  setCurrentCommand(command) {
+    if (this.#command.value === this.#currentCommand) {
+      this.#command.value = command;
+      // A textarea normalizes line endings.
+      this.#currentCommand = this.#command.value;
+    }
+  }
+
+  /** Returns the fields of the restart request. */
+  getFields() {
+    return {
+      command: this.#command.value === this.#currentCommand ? undefined : this.#command.value,
+      env: Object.fromEntries(splitLines(this.#environment.value).map(parseAssignment)),
+      inputs: splitLines(this.#inputs.value).map((line) => line.trim()),
+      rerun_consumers: this.rerunConsumers.checked,
+    };
+  }
+}
+
+/** Omits blank lines. @param {string} text */
+function splitLines(text) {
+  return text.split("\n").filter((line) => line.trim() !== "");
+}
+
+/** @param {string} line */
+function parseAssignment(line) {
+  const separatorIndex = line.indexOf("=");
+  if (separatorIndex < 1) {
+    throw new Error(`"${line}" is not of the form NAME=value`);
+  }
+  return [line.slice(0, separatorIndex).trim(), line.slice(separatorIndex + 1)];
+}
