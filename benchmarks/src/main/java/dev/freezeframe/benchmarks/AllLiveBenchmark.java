@@ -31,11 +31,21 @@ final class AllLiveBenchmark extends Benchmark {
   private static final int FULL_TASK_COUNT = 30_000;
   private static final int PROGRESS_SAMPLE_COUNT = 100;
 
+  private static final Duration START_PAUSE_INTERVAL = Duration.ofMillis(500);
+
+  /** These fall into the start-up of the last interpreters. */
+  private static final int PAUSE_COUNT_AFTER_LAST_START = 20;
+
   /** Long enough for the client to be waiting again before the next hit. */
   private static final Duration SAFEPOINT_INTERVAL = Duration.ofSeconds(1);
 
   @Option(names = "--idle-s", description = "The time without commands before the first pause.")
   private long idleSeconds = 5;
+
+  @Option(
+      names = "--start-pauses",
+      description = "Also pauses from the submission until all tasks execute, and 20 times more.")
+  private boolean pausesDuringStart;
 
   @Option(names = "--pauses", description = "The number of randomly timed pauses.")
   private int pauseCount = 1_000;
@@ -83,13 +93,16 @@ final class AllLiveBenchmark extends Benchmark {
   void measure(BenchmarkContext context, Figures figures) throws IOException, InterruptedException {
     BenchmarkRun run = context.submitWorkload(generateWorkload());
     GeneratedTask debuggedTask = run.getWorkload().getLiveTasks().getLast();
+    RandomGenerator random = new SplittableRandom(options.seed);
+    if (pausesDuringStart) {
+      measureStartPauses(run, random, figures.getSection("start_pause"));
+    }
     run.waitForLiveTasks();
     figures.putCount("submit_to_all_live_ms", System.currentTimeMillis() - run.getSubmitTimeMs());
     Progress.printLine(run.getId() + ": all tasks execute");
     manyRuns.start(context, options);
     Thread.sleep(Duration.ofSeconds(idleSeconds));
 
-    RandomGenerator random = new SplittableRandom(options.seed);
     measurePauses(run, random, figures.getSection("pause"));
     QueueInspection.measure(run, figures);
     BreakpointFreezes breakpointFreezes = new BreakpointFreezes(run);
@@ -132,6 +145,21 @@ final class AllLiveBenchmark extends Benchmark {
             queuedMessageCount,
             breakpointCount > 0 ? SAFEPOINT_INTERVAL : Duration.ZERO)
         .generateWorkload("all-live", options.seed);
+  }
+
+  private void measureStartPauses(BenchmarkRun run, RandomGenerator random, Figures section)
+      throws InterruptedException {
+    List<Freeze> freezes = new ArrayList<>();
+    int remainingCount = PAUSE_COUNT_AFTER_LAST_START;
+    while (remainingCount > 0 && !run.getStatus().state().isFinished()) {
+      Thread.sleep(random.nextLong(2 * START_PAUSE_INTERVAL.toMillis()));
+      freezes.add(run.pause());
+      run.holdAndResume(freezes.getLast());
+      remainingCount -= run.areLiveTasksExecuting() ? 1 : 0;
+    }
+    section.putValue("first_ms", freezes.getFirst().getSampleMs());
+    RunFigures.putFreezes(section, freezes);
+    RunFigures.putSlowestFreezes(section, freezes);
   }
 
   private void measurePauses(BenchmarkRun run, RandomGenerator random, Figures section)

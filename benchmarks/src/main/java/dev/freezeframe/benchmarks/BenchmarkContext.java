@@ -56,6 +56,7 @@ final class BenchmarkContext implements AutoCloseable {
   }
 
   BenchmarkRun submitWorkload(Workload workload) throws IOException, InterruptedException {
+    workload.setProgram(options.taskProgram);
     BenchmarkRun run =
         new BenchmarkRun(client, workload, workload.writeFile(directory), options.getTimeouts());
     runs.add(run);

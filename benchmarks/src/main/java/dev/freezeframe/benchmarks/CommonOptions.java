@@ -3,6 +3,7 @@ package dev.freezeframe.benchmarks;
 import static java.util.Objects.requireNonNull;
 
 import dev.freezeframe.benchmarks.run.RunTimeouts;
+import dev.freezeframe.benchmarks.workload.TaskProgram;
 import java.nio.file.Path;
 import java.time.Duration;
 import org.jspecify.annotations.Nullable;
@@ -22,6 +23,9 @@ final class CommonOptions {
 
   @Option(names = "--scale", description = "The factor on the full task count.")
   private double scale = 1;
+
+  @Option(names = "--task-program", description = "native or python.")
+  TaskProgram taskProgram = TaskProgram.NATIVE;
 
   @Option(names = "--heartbeat-rate", description = "Heartbeats per second and task.")
   private double heartbeatRate = 10;

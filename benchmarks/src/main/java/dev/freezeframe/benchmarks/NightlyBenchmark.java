@@ -79,7 +79,13 @@ final class NightlyBenchmark extends Benchmark {
       debugLink(run, figures.getSection("link"));
     }
     if (maxPauseCount > 0) {
-      RunFigures.putFreezes(figures.getSection("pause"), pauseUntilFinished(run));
+      List<Freeze> freezes = pauseUntilFinished(run);
+      Figures section = figures.getSection("pause");
+      freezes.stream()
+          .findFirst()
+          .ifPresent(first -> section.putValue("first_ms", first.getSampleMs()));
+      RunFigures.putFreezes(section, freezes);
+      RunFigures.putSlowestFreezes(section, freezes);
     }
     run.finish();
     putWallTime(figures.getSection("nightly"), run, bound);

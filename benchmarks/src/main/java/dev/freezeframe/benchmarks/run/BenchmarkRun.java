@@ -105,13 +105,14 @@ public final class BenchmarkRun {
 
   /** Waits until every live task has been placed and has its inputs. */
   public void waitForLiveTasks() throws InterruptedException {
+    waitForCondition("all live tasks execute", this::areLiveTasksExecuting);
+  }
+
+  public boolean areLiveTasksExecuting() {
     TaskQuery running =
         TaskQuery.ALL.withGlob("live/*").withState(TaskStatus.RUNNING).withPage(0, 1);
-    waitForCondition(
-        "all live tasks execute",
-        () ->
-            client.listTasks(id, running).total() == workload.getLiveTasks().size()
-                && client.listTasks(id, running.withWaitingOn(WaitReason.INPUTS)).total() == 0);
+    return client.listTasks(id, running).total() == workload.getLiveTasks().size()
+        && client.listTasks(id, running.withWaitingOn(WaitReason.INPUTS)).total() == 0;
   }
 
   /** Polls until {@code condition} holds, and fails if the run fails or the phase times out. */

@@ -115,7 +115,7 @@ public final class RunVerifier {
       remainingBytes -= byteCount;
       remainingCount--;
       byte[] data = run.readArtifacts(List.of(task.getDataPath())).getFirst();
-      if (DataFlowCheck.computeChecksum(data)
+      if (DataFlowCheck.computeChecksum(run.getWorkload().getProgram(), data)
           != requireNonNull(reports.get(task)).outputChecksum()) {
         violations.add(task.getDataPath() + " differs from what " + task.getId() + " wrote");
       }

@@ -3,10 +3,13 @@ package dev.freezeframe.benchmarks.verification;
 import static java.util.Objects.requireNonNull;
 
 import dev.freezeframe.benchmarks.workload.GeneratedTask;
+import dev.freezeframe.benchmarks.workload.TaskProgram;
 import dev.freezeframe.benchmarks.workload.Workload;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.nio.LongBuffer;
+import java.security.MessageDigest;
+import java.security.NoSuchAlgorithmException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -45,8 +48,23 @@ public final class DataFlowCheck {
     return violations.stream().distinct().toList();
   }
 
-  /** Computes the checksum that the task program computes, over little-endian 64-bit words. */
-  public static long computeChecksum(byte[] data) {
+  /** Computes the checksum of {@code data} that {@code program} computes. */
+  public static long computeChecksum(TaskProgram program, byte[] data) {
+    return switch (program) {
+      case NATIVE -> computeWordChecksum(data);
+      case PYTHON -> computeSha256Prefix(data);
+    };
+  }
+
+  private static long computeSha256Prefix(byte[] data) {
+    try {
+      return ByteBuffer.wrap(MessageDigest.getInstance("SHA-256").digest(data)).getLong();
+    } catch (NoSuchAlgorithmException e) {
+      throw new IllegalStateException("the JDK has no SHA-256", e);
+    }
+  }
+
+  private static long computeWordChecksum(byte[] data) {
     LongBuffer words = ByteBuffer.wrap(data).order(ByteOrder.LITTLE_ENDIAN).asLongBuffer();
     long checksum = 0;
     while (words.hasRemaining()) {

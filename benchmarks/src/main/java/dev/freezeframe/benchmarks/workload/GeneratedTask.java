@@ -87,8 +87,8 @@ public final class GeneratedTask {
     receiver.setFlag(TaskOption.RECEIVES);
   }
 
-  void writeDefinition(ObjectNode definition, List<String> sourcePaths) {
-    definition.put("run", formatCommand());
+  void writeDefinition(ObjectNode definition, TaskProgram program, List<String> sourcePaths) {
+    definition.put("run", formatCommand(program));
     ArrayNode inputs = definition.putArray("inputs");
     sourcePaths.forEach(inputs::add);
     producers.forEach(producer -> inputs.add(producer.getDataPath()));
@@ -103,8 +103,8 @@ public final class GeneratedTask {
         duration -> definition.put("estimated_duration", duration.toMillis() + "ms"));
   }
 
-  String formatCommand() {
-    StringBuilder command = new StringBuilder("exec ./" + TaskProgram.FILE_NAME);
+  String formatCommand(TaskProgram program) {
+    StringBuilder command = new StringBuilder(program.command);
     options.forEach((option, value) -> command.append(formatArgument(option, value)));
     channels.forEach(
         channel -> command.append(formatArgument(channel.kind(), channel.receiver().id)));

@@ -9,13 +9,23 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 
-/** Compiles the C program that every benchmark task runs. */
-public final class TaskProgram {
-  static final String FILE_NAME = "task";
+/** The program that every task of a benchmark runs. */
+public enum TaskProgram {
+  /** A static C program with one thread and small system calls. */
+  NATIVE("task", "exec ./task"),
+  /** A script with up to three threads and system calls of 4 MiB. Workers need python3. */
+  PYTHON("task.py", "python3 task.py");
 
-  private static final List<String> SOURCES = List.of("task.c", "protocol.h", "support.h");
+  private static final List<String> SOURCES =
+      List.of("task.c", "protocol.h", "support.h", "task.py");
 
-  private TaskProgram() {}
+  final String fileName;
+  final String command;
+
+  TaskProgram(String fileName, String command) {
+    this.fileName = fileName;
+    this.command = command;
+  }
 
   /** Links statically, so that workers need no compiler and a task loads no shared library. */
   public static void compile(Path directory) throws IOException, InterruptedException {
@@ -32,7 +42,7 @@ public final class TaskProgram {
       }
     }
     Process compiler =
-        new ProcessBuilder("cc", "-O2", "-static", "-s", "-o", FILE_NAME, SOURCES.getFirst())
+        new ProcessBuilder("cc", "-O2", "-static", "-s", "-o", NATIVE.fileName, SOURCES.getFirst())
             .directory(directory.toFile())
             .redirectErrorStream(true)
             .start();

@@ -33,11 +33,20 @@ public final class Workload {
   private final List<GeneratedTask> tasks = new ArrayList<>();
   private final List<GeneratedTask> liveTasks = new ArrayList<>();
   private @Nullable GeneratedTask gate;
-  private List<String> sourcePaths = List.of(TaskProgram.FILE_NAME);
+  private TaskProgram program = TaskProgram.NATIVE;
+  private boolean omitsProgram;
 
   Workload(String name, Duration heartbeatInterval) {
     this.name = name;
     this.heartbeatInterval = heartbeatInterval;
+  }
+
+  public TaskProgram getProgram() {
+    return program;
+  }
+
+  public void setProgram(TaskProgram program) {
+    this.program = program;
   }
 
   /** Returns all tasks in index order. */
@@ -60,12 +69,12 @@ public final class Workload {
     GeneratedTask exitingTask = createTask("gate");
     exitingTask.setOption(TaskOption.TASK_COUNT, tasks.size());
     exitingTask.setOutputBytes(Long.BYTES);
-    return exitingTask.formatCommand();
+    return exitingTask.formatCommand(program);
   }
 
   /** Leaves the task program out of the inputs, since simulated workers store no files. */
   public Workload omitProgram() {
-    sourcePaths = List.of();
+    omitsProgram = true;
     return this;
   }
 
@@ -94,7 +103,10 @@ public final class Workload {
     ObjectNode definitions = document.putObject("tasks");
     for (GeneratedTask task : tasks) {
       task.setOption(TaskOption.TASK_COUNT, tasks.size());
-      task.writeDefinition(definitions.putObject(task.getId()), sourcePaths);
+      task.writeDefinition(
+          definitions.putObject(task.getId()),
+          program,
+          omitsProgram ? List.of() : List.of(program.fileName));
     }
     Path file = Files.createTempFile(directory, name, ".json");
     mapper.writeValue(file.toFile(), document);
