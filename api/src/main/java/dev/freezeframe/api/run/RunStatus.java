@@ -55,12 +55,14 @@ public record RunStatus(
    * command has ended.
    *
    * @param breakpoints the IDs of the breakpoints that matched
+   * @param conditionError why conditions could not be evaluated, which counts as a match
    */
   public record Hit(
       String task,
       int attempt,
       String at,
       List<Integer> breakpoints,
+      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String conditionError,
       @Nullable String cause,
       @Nullable Integer exitCode,
       @Nullable String message,

@@ -23,6 +23,7 @@ public final class BreakpointManager {
   public long applySet(Run run, BreakpointSet command) {
     return run.applyOnce(
         command.getCommandId(),
+        command.getFingerprint(),
         () -> {
           RunHeader header = run.getHeader();
           if (header.getBreakpointsCount() == MAX_BREAKPOINTS) {
@@ -47,6 +48,7 @@ public final class BreakpointManager {
   public long applyDeleted(Run run, BreakpointDeleted command) {
     return run.applyOnce(
         command.getCommandId(),
+        command.getFingerprint(),
         () -> {
           if (!removeBreakpoints(run, breakpoint -> breakpoint.getId() == command.getId())) {
             throw new RefusalException(

@@ -31,6 +31,7 @@ public final class EpochManager {
   public long applyCommand(Run run, EpochCommand command, long timeMs) {
     return run.applyOnce(
         command.getCommandId(),
+        command.getFingerprint(),
         () -> {
           checkExpectedEpoch(run, command);
           EpochEvent.Builder event =

@@ -43,10 +43,12 @@ public final class Run {
   private static final Comparator<BatchId> LOG_ORDER =
       Comparator.comparingLong(BatchId::getTerm).thenComparingLong(BatchId::getSequence);
 
+  private record AppliedCommand(long result, long fingerprint) {}
+
   private TaskGraph graph;
   private final SnapshotList<TaskState> tasks;
   private final SnapshotList<EpochEvent> history;
-  private final Map<String, Long> commandResults;
+  private final Map<String, AppliedCommand> appliedCommands = new HashMap<>();
   private final List<StateListener> listeners;
   private RunHeader header;
 
@@ -65,7 +67,13 @@ public final class Run {
     this.graph = graph;
     this.tasks = new SnapshotList<>(snapshot.getTasksList());
     this.history = new SnapshotList<>(snapshot.getHistoryList());
-    this.commandResults = new HashMap<>(snapshot.getCommandResultsMap());
+    snapshot
+        .getCommandResultsMap()
+        .forEach(
+            (id, result) ->
+                appliedCommands.put(
+                    id,
+                    new AppliedCommand(result, snapshot.getCommandFingerprintsOrDefault(id, 0))));
     this.listeners = listeners;
     this.header = snapshot.getHeader();
     this.progress = new RunProgress(graph, tasks);
@@ -298,15 +306,23 @@ public final class Run {
     return tasksWithDiagnostics.stream();
   }
 
-  /** Runs {@code command} unless its non-empty ID has been seen, and returns its first result. */
-  public long applyOnce(String commandId, LongSupplier command) {
-    Long firstResult = commandResults.get(commandId);
-    if (firstResult != null) {
-      return firstResult;
+  /**
+   * Runs {@code command} unless its non-empty ID has been seen, and returns its first result.
+   * Refuses an ID that was seen with another non-zero {@code fingerprint}.
+   */
+  public long applyOnce(String commandId, long fingerprint, LongSupplier command) {
+    AppliedCommand first = appliedCommands.get(commandId);
+    if (first != null) {
+      if (first.fingerprint() != 0 && fingerprint != 0 && first.fingerprint() != fingerprint) {
+        throw new RefusalException(
+            RefusalException.Code.INVALID_STATE,
+            "the command_id belongs to a different command on run " + getId() + "; use a new ID");
+      }
+      return first.result();
     }
     long result = command.getAsLong();
     if (!commandId.isEmpty()) {
-      commandResults.put(commandId, result);
+      appliedCommands.put(commandId, new AppliedCommand(result, fingerprint));
     }
     return result;
   }
@@ -317,14 +333,20 @@ public final class Run {
 
   Supplier<RunSnapshot> takeSnapshot() {
     RunView view = createView();
-    Map<String, Long> results = Map.copyOf(commandResults);
-    return () ->
-        RunSnapshot.newBuilder()
-            .setHeader(view.header())
-            .setPlan(view.graph().getPlan())
-            .addAllTasks(view.tasks())
-            .addAllHistory(view.history())
-            .putAllCommandResults(results)
-            .build();
+    Map<String, AppliedCommand> commands = Map.copyOf(appliedCommands);
+    return () -> {
+      RunSnapshot.Builder snapshot =
+          RunSnapshot.newBuilder()
+              .setHeader(view.header())
+              .setPlan(view.graph().getPlan())
+              .addAllTasks(view.tasks())
+              .addAllHistory(view.history());
+      commands.forEach(
+          (id, command) ->
+              snapshot
+                  .putCommandResults(id, command.result())
+                  .putCommandFingerprints(id, command.fingerprint()));
+      return snapshot.build();
+    };
   }
 }

@@ -67,6 +67,9 @@ final class ApiCluster implements AutoCloseable {
   static final int NO_LEADER = -1;
   static final Duration TIMEOUT = Duration.ofSeconds(60);
 
+  /** No other batch may be proposed during this delay. */
+  volatile Duration freezeCommitDelay = Duration.ZERO;
+
   final ScriptedWorker worker = new ScriptedWorker();
   final AtomicInteger confirmationCount = new AtomicInteger();
   final List<LogRecord> log = Collections.synchronizedList(new ArrayList<>());
@@ -226,7 +229,9 @@ final class ApiCluster implements AutoCloseable {
 
     @Override
     public void propose(RecordBatch batch) {
-      if (index == leaderIndex) {
+      if (freezeCommitDelay.isPositive() && batch.getRecords(0).hasFreezeCompletedEpoch()) {
+        thread.schedule(freezeCommitDelay, () -> commitBatch(batch));
+      } else if (index == leaderIndex) {
         thread.execute(() -> commitBatch(batch));
       }
     }

@@ -21,6 +21,7 @@ import dev.freezeframe.client.ClientException.Kind;
 import dev.freezeframe.client.FreezeframeClient;
 import dev.freezeframe.protocol.LogRecord;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
@@ -91,6 +92,50 @@ class DebugRoutesTest {
     client.pauseRun(run, request);
 
     assertThat(client.resumeRun(run, request).state()).isEqualTo(RunState.RUNNING);
+  }
+
+  @Test
+  void commandIdOfADifferentCommandIsRefusedAlsoAfterAFailover() {
+    String run = startRun(client, "a", "b");
+    CommandRequest.Builder request = createCommand().setCommandId("1").setTask("a");
+    client.restartTask(run, request.build());
+    cluster.electLeader(1);
+
+    assertThat(client.restartTask(run, request.setTimeout(Duration.ZERO).build()).commandEpoch())
+        .isEqualTo(2);
+    for (CommandRequest different :
+        List.of(
+            request.setTask("b").build(), request.setTask("a").setEnv(Map.of("A", "1")).build())) {
+      assertThat(catchFailure(Kind.REFUSED, () -> client.restartTask(run, different)))
+          .hasMessageContaining("different command");
+    }
+    assertThat(client.getStatus(run).epoch()).isEqualTo(2);
+  }
+
+  @Test
+  void commandIdOfAnEarlierResumeIsRefusedInALaterEpoch() {
+    String run = startRun(client, "a");
+    client.pauseRun(run, createCommand().build());
+    client.resumeRun(run, createCommand().setCommandId("1").setExpectedEpoch(2L).build());
+    client.pauseRun(run, createCommand().build());
+    CommandRequest second = createCommand().setCommandId("1").setExpectedEpoch(4L).build();
+
+    assertThat(catchFailure(Kind.REFUSED, () -> client.resumeRun(run, second)))
+        .hasMessageContaining("different command");
+  }
+
+  @Test
+  void restartWhoseFreezeIsNotCommittedYetIsFrozenOrNamesATask() {
+    String run = startRun(client, "a", "b");
+    client.pauseRun(run, createCommand().build());
+    cluster.freezeCommitDelay = Duration.ofMillis(600);
+
+    RunStatus status =
+        client.restartTask(
+            run, createCommand().setTask("a").setTimeout(Duration.ofMillis(150)).build());
+
+    assertThat(status.state())
+        .isEqualTo(status.missingTasks().isEmpty() ? RunState.FROZEN : RunState.PARTIALLY_FROZEN);
   }
 
   @Test

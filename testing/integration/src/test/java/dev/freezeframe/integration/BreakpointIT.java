@@ -149,6 +149,16 @@ class BreakpointIT {
   }
 
   @Test
+  void hitShowsWhyItsConditionCouldNotBeEvaluated() {
+    workflow.addTask("only", "true");
+    TestRun run = submitWithBreakpoint("only", "--if", "1 / (attempt - 1) > 5");
+
+    assertThat(run.waitUntilFrozen().at("/breakpoint_hits/0/condition_error").asText())
+        .contains("breakpoint 1", "by zero");
+    assertThat(cluster.getCli().run("status", run.id()).stdout()).contains("by zero");
+  }
+
+  @Test
   void invalidConditionIsRefused() {
     workflow.addTask("only", "true");
     TestRun run = workflow.submit("--paused");

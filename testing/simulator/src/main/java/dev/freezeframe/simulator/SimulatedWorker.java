@@ -214,12 +214,14 @@ final class SimulatedWorker implements SimulatedNode, WorkerPorts {
   private void evaluateConditions(
       List<Breakpoint> breakpoints,
       ConditionEvaluator.Context context,
-      Consumer<List<Breakpoint>> onSelected) {
+      Consumer<ConditionEvaluator.Selection> onSelected) {
     // Every condition means "this is the task's first attempt".
     List<Breakpoint> matching =
         breakpoints.stream()
             .filter(breakpoint -> !breakpoint.hasCondition() || context.attempt() == 1)
             .toList();
-    process.schedule(simulation.drawIoDelay(), () -> onSelected.accept(matching));
+    process.schedule(
+        simulation.drawIoDelay(),
+        () -> onSelected.accept(new ConditionEvaluator.Selection(matching, Map.of())));
   }
 }

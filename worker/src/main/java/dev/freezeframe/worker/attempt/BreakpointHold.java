@@ -11,6 +11,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.EnumSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.Executor;
@@ -86,9 +87,12 @@ final class BreakpointHold {
     if (candidates.stream().anyMatch(Breakpoint::hasCondition)) {
       evaluating = true;
       conditions.selectMatching(
-          candidates, conditionValues.get(), matching -> events.execute(() -> beginHit(matching)));
+          candidates,
+          conditionValues.get(),
+          selection ->
+              events.execute(() -> beginHit(selection.breakpoints(), selection.errorsById())));
     } else if (!candidates.isEmpty()) {
-      beginHit(candidates);
+      beginHit(candidates, Map.of());
     }
     return candidates.isEmpty();
   }
@@ -103,7 +107,7 @@ final class BreakpointHold {
     return found;
   }
 
-  private void beginHit(List<Breakpoint> matching) {
+  private void beginHit(List<Breakpoint> matching, Map<Integer, String> conditionErrors) {
     evaluating = false;
     if (matching.isEmpty()) {
       return;
@@ -117,6 +121,7 @@ final class BreakpointHold {
     BreakpointHit.Builder builder =
         BreakpointHit.newBuilder().setAttempt(attempt).setOrdinal(++hitCount).setLocation(location);
     matching.forEach(breakpoint -> builder.addBreakpointIds(breakpoint.getId()));
+    builder.putAllConditionErrors(conditionErrors);
     termination.ifPresent(builder::setTermination);
     hit = Optional.of(builder.build());
     reportHit();

@@ -17,10 +17,13 @@ public interface ConditionEvaluator {
       Duration elapsed,
       Map<String, String> variables) {}
 
+  /** {@code errorsById} says why conditions of some {@code breakpoints} could not be evaluated. */
+  record Selection(List<Breakpoint> breakpoints, Map<Integer, String> errorsById) {}
+
   /**
-   * Calls back, on any thread, with those of {@code breakpoints} that have no condition or a true
-   * one.
+   * Calls back, on any thread, with those of {@code breakpoints} that have no condition, a true one
+   * or one that cannot be evaluated.
    */
   void selectMatching(
-      List<Breakpoint> breakpoints, Context context, Consumer<List<Breakpoint>> onSelected);
+      List<Breakpoint> breakpoints, Context context, Consumer<Selection> onSelected);
 }

@@ -5,16 +5,18 @@ import dev.freezeframe.condition.ConditionEvaluationException;
 import dev.freezeframe.condition.InvalidConditionException;
 import dev.freezeframe.protocol.Breakpoint;
 import dev.freezeframe.worker.attempt.ConditionEvaluator;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.Consumer;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /** Evaluates conditions on virtual threads. CEL is loaded when the first condition is evaluated. */
 public final class CelConditionEvaluator implements ConditionEvaluator {
-  private static final Logger LOGGER = LoggerFactory.getLogger(CelConditionEvaluator.class);
+  /** A message can quote a variable of the task. */
+  private static final int MAX_ERROR_LENGTH = 500;
+
   private static final int MAX_CACHED_CONDITIONS = 256;
 
   private final Map<String, Condition> conditions = new HashMap<>();
@@ -23,37 +25,35 @@ public final class CelConditionEvaluator implements ConditionEvaluator {
   public void selectMatching(
       List<Breakpoint> breakpoints,
       ConditionEvaluator.Context context,
-      Consumer<List<Breakpoint>> onSelected) {
-    if (breakpoints.stream().noneMatch(Breakpoint::hasCondition)) {
-      onSelected.accept(breakpoints);
-      return;
-    }
-    Thread.startVirtualThread(
-        () ->
-            onSelected.accept(
-                breakpoints.stream()
-                    .filter(
-                        breakpoint ->
-                            !breakpoint.hasCondition()
-                                || isSatisfied(breakpoint.getCondition(), context))
-                    .toList()));
+      Consumer<Selection> onSelected) {
+    Thread.startVirtualThread(() -> onSelected.accept(evaluateConditions(breakpoints, context)));
   }
 
-  private boolean isSatisfied(String expression, ConditionEvaluator.Context context) {
-    try {
-      return getCondition(expression)
-          .isSatisfied(
-              context.task(),
-              context.attempt(),
-              context.exitCode(),
-              context.elapsed(),
-              context.variables());
-    } catch (InvalidConditionException | ConditionEvaluationException | RuntimeException e) {
-      // The coordinator has checked the expression. Stopping shows the problem; a missed hit does
-      // not.
-      LOGGER.atWarn().setCause(e).log("cannot evaluate a condition, so its breakpoint is hit");
-      return true;
+  private Selection evaluateConditions(
+      List<Breakpoint> breakpoints, ConditionEvaluator.Context context) {
+    List<Breakpoint> matching = new ArrayList<>();
+    Map<Integer, String> errorsById = new HashMap<>();
+    for (Breakpoint breakpoint : breakpoints) {
+      try {
+        if (!breakpoint.hasCondition()
+            || getCondition(breakpoint.getCondition())
+                .isSatisfied(
+                    context.task(),
+                    context.attempt(),
+                    context.exitCode(),
+                    context.elapsed(),
+                    context.variables())) {
+          matching.add(breakpoint);
+        }
+      } catch (InvalidConditionException | ConditionEvaluationException | RuntimeException e) {
+        // Stopping shows the problem, and a missed hit does not.
+        matching.add(breakpoint);
+        String message = Objects.requireNonNullElse(e.getMessage(), e.toString());
+        errorsById.put(
+            breakpoint.getId(), message.substring(0, Math.min(message.length(), MAX_ERROR_LENGTH)));
+      }
     }
+    return new Selection(matching, errorsById);
   }
 
   private synchronized Condition getCondition(String expression) throws InvalidConditionException {

@@ -28,6 +28,7 @@ import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiFunction;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** Builds a run's status, in time proportional to its size rather than to the number of tasks. */
@@ -121,10 +122,25 @@ public final class StatusBuilder {
         hit.getAttempt().getNumber(),
         BreakpointDocuments.formatLocation(hit.getLocation()),
         hit.getBreakpointIdsList(),
+        formatConditionErrors(hit),
         termination.map(Termination::getCause).map(Json::formatEnum).orElse(null),
         findExitCode(hit.getTermination()),
         termination.map(Termination::getMessage).orElse(null),
         termination.map(this::takeLogTail).orElse(null));
+  }
+
+  private static @Nullable String formatConditionErrors(BreakpointHit hit) {
+    return hit.getConditionErrorsCount() == 0
+        ? null
+        : new TreeMap<>(hit.getConditionErrorsMap())
+            .entrySet().stream()
+                .map(
+                    error ->
+                        "cannot evaluate the condition of breakpoint "
+                            + error.getKey()
+                            + ": "
+                            + error.getValue())
+                .collect(Collectors.joining("; "));
   }
 
   private RunStatus.Failure describeFailure(String name, TaskState state) {

@@ -48,6 +48,7 @@ record BreakpointRoutes(CoordinatorService service) implements RouteGroup {
         BreakpointSet.newBuilder()
             .setCommandId(ParsedCommand.qualifyCommandId(user, "break", request.commandId()))
             .setBreakpoint(breakpoint);
+    record.setFingerprint(RequestFingerprints.computeCommandFingerprint(record.build()));
     long id =
         Futures.await(
             service.commit(LogRecord.newBuilder().setRun(run).setBreakpointSet(record).build()));
@@ -107,6 +108,7 @@ record BreakpointRoutes(CoordinatorService service) implements RouteGroup {
                     exchange.getUser().getName(),
                     "delete",
                     exchange.findQueryParameter("command_id").orElse("")));
+    record.setFingerprint(RequestFingerprints.computeCommandFingerprint(record.build()));
     Futures.await(
         service.commit(
             LogRecord.newBuilder()

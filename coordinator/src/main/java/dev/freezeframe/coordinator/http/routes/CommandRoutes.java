@@ -69,6 +69,7 @@ record CommandRoutes(CoordinatorService service) implements RouteGroup {
   private RunStatus executeCommand(
       ParsedCommand parsed, EpochCommand.Builder command, Duration defaultTimeout)
       throws InterruptedException {
+    command.setFingerprint(RequestFingerprints.computeCommandFingerprint(command.build()));
     CommandResult result =
         Futures.await(
             service.execute(parsed.run(), command.build(), parsed.getTimeout(defaultTimeout)));

@@ -7,6 +7,7 @@ import dev.freezeframe.api.inspection.MessageRange;
 import dev.freezeframe.api.run.RunStatus;
 import dev.freezeframe.coordinator.blocking.ApiException;
 import dev.freezeframe.coordinator.blocking.Futures;
+import dev.freezeframe.coordinator.blocking.RunReports;
 import dev.freezeframe.coordinator.control.CommandResult;
 import dev.freezeframe.coordinator.control.CoordinatorService;
 import dev.freezeframe.coordinator.control.RunReport;
@@ -20,6 +21,7 @@ import dev.freezeframe.coordinator.reuse.RestartFiles;
 import dev.freezeframe.coordinator.state.RefusalException;
 import dev.freezeframe.coordinator.state.RunView;
 import dev.freezeframe.coordinator.storage.SourceUploads;
+import dev.freezeframe.protocol.AddedInputs;
 import dev.freezeframe.protocol.AttemptId;
 import dev.freezeframe.protocol.EpochCommand;
 import dev.freezeframe.protocol.EpochEvent;
@@ -72,8 +74,7 @@ record RestartRoute(
       Futures.await(service.confirmLeadership());
     }
     RunView before = Futures.await(service.getRun(parsed.run()));
-    EpochCommand command =
-        parsed.createCommand().setRestart(prepareRestart(parsed, before)).build();
+    EpochCommand command = prepareRestart(parsed, before);
     EpochEvent previewed = previewRestart(before, command.getRestart(), dryRun);
     // The superseded attempts' counters are gone once the restart has been applied.
     List<MessageRange> ranges =
@@ -81,10 +82,13 @@ record RestartRoute(
     if (dryRun) {
       return describeDryRun(command, before, previewed, ranges);
     }
-    CommandResult result =
+    CommandResult applied =
         Futures.await(
             service.execute(
                 parsed.run(), command, parsed.getTimeout(CommandRequest.DEFAULT_RESTART_TIMEOUT)));
+    CommandResult result =
+        new CommandResult(
+            applied.commandEpoch(), RunReports.completeReport(service, applied.report()));
     // A repeated command has previewed a second restart, which did not happen.
     boolean repeated = result.commandEpoch() <= before.header().getEpoch();
     return StatusBuilder.buildRestartReply(
@@ -99,7 +103,7 @@ record RestartRoute(
         : Futures.await(service.previewRestart(run.header().getId(), restart));
   }
 
-  private RestartCommand prepareRestart(ParsedCommand parsed, RunView run)
+  private EpochCommand prepareRestart(ParsedCommand parsed, RunView run)
       throws IOException, InterruptedException {
     RestartCommand.Builder restart =
         RestartCommand.newBuilder()
@@ -112,6 +116,7 @@ record RestartRoute(
         input -> RequestValues.checkLength("inputs", input, WorkflowLimits.MAX_PATH_BYTES));
     Optional<SavedBundle> replacements =
         uploadId == null ? Optional.empty() : Optional.of(uploads.getReplacements(uploadId));
+    long fingerprint = computeFingerprint(parsed, restart.build(), replacements, inputs);
     try {
       RestartFiles.resolveFiles(run, uploads.createBundleReader(), replacements, inputs, restart);
     } catch (IOException e) {
@@ -119,7 +124,22 @@ record RestartRoute(
     } catch (InvalidPathException e) {
       throw ApiException.createInvalidRequest(String.valueOf(e.getMessage()));
     }
-    return restart.build();
+    return parsed.createCommand().setRestart(restart).setFingerprint(fingerprint).build();
+  }
+
+  /**
+   * Takes the files as they were requested, since the first restart changes what they resolve to.
+   */
+  private static long computeFingerprint(
+      ParsedCommand parsed,
+      RestartCommand restart,
+      Optional<SavedBundle> replacements,
+      List<String> inputs) {
+    AddedInputs.Builder files = AddedInputs.newBuilder();
+    replacements.ifPresent(saved -> files.addAllSources(saved.getBundle().getEntriesList()));
+    inputs.forEach(input -> files.addArtifactInputsBuilder().setPath(input));
+    return RequestFingerprints.computeCommandFingerprint(
+        parsed.createCommand().setRestart(restart.toBuilder().setAddedInputs(files)).build());
   }
 
   private static TaskOverride parseOverride(CommandRequest request) {
@@ -142,7 +162,7 @@ record RestartRoute(
   private RunStatus describeDryRun(
       EpochCommand command, RunView run, EpochEvent previewed, List<MessageRange> ranges)
       throws InterruptedException {
-    RunReport report = Futures.await(service.getReport(run.header().getId()));
+    RunReport report = RunReports.readReport(service, run.header().getId());
     EpochEvent current = report.run().history().getLast();
     if (command.hasExpectedEpoch() && command.getExpectedEpoch() != current.getEpoch()) {
       throw RefusalException.createStaleEpoch(

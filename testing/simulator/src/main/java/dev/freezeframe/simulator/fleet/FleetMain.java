@@ -13,6 +13,7 @@ import dev.freezeframe.transport.rpc.Transport;
 import dev.freezeframe.transport.tls.CertificateAuthority;
 import dev.freezeframe.transport.tls.NodeCredentials;
 import dev.freezeframe.worker.attempt.AttemptPorts;
+import dev.freezeframe.worker.attempt.ConditionEvaluator;
 import dev.freezeframe.worker.control.WorkerController;
 import dev.freezeframe.worker.node.ControlLinks;
 import dev.freezeframe.worker.node.KnownCoordinators;
@@ -21,6 +22,7 @@ import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.Callable;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
@@ -171,7 +173,8 @@ public final class FleetMain implements Callable<Integer> {
                   thread,
                   links.createPorts(_ -> {}, onLeader, _ -> {}),
                   tasks,
-                  (breakpoints, _, onSelected) -> onSelected.accept(breakpoints));
+                  (breakpoints, _, onSelected) ->
+                      onSelected.accept(new ConditionEvaluator.Selection(breakpoints, Map.of())));
           links.start(controller);
           controller.start();
         });

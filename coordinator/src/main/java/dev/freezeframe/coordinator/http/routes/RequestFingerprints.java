@@ -8,11 +8,12 @@ import dev.freezeframe.protocol.RunCreated;
 import dev.freezeframe.protocol.WorkflowPlan;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
 import java.security.MessageDigest;
 
-/** Tells a repeated submission from a different one with the same idempotency key. */
-final class SubmissionFingerprints {
-  private SubmissionFingerprints() {}
+/** Tells a repeated request from a different one with the same idempotency key or command ID. */
+final class RequestFingerprints {
+  private RequestFingerprints() {}
 
   /** The plan names its sources by digest, so the ID of their upload is left out. */
   static ByteString computeFingerprint(WorkflowPlan plan, RunCreated options) {
@@ -25,9 +26,16 @@ final class SubmissionFingerprints {
                 .setFailurePolicy(options.getFailurePolicy())
                 .build()));
     plan.getTasksList().parallelStream()
-        .map(SubmissionFingerprints::hashMessage)
+        .map(RequestFingerprints::hashMessage)
         .forEachOrdered(hash::update);
     return ByteString.copyFrom(hash.digest());
+  }
+
+  /**
+   * {@code command} must hold only what the client has asked for, and nothing of the run's state.
+   */
+  static long computeCommandFingerprint(MessageLite command) {
+    return ByteBuffer.wrap(hashMessage(command)).getLong();
   }
 
   private static byte[] hashMessage(MessageLite message) {
