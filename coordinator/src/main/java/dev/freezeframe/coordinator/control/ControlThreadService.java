@@ -17,6 +17,7 @@ import dev.freezeframe.protocol.WorkerAddress;
 import dev.freezeframe.protocol.WorkerState;
 import dev.freezeframe.protocol.WorkflowPlan;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -141,6 +142,12 @@ final class ControlThreadService implements CoordinatorService {
   @Override
   public CompletableFuture<RunView> getRun(String run) {
     return callLeader(_ -> cluster.getRun(run).createView());
+  }
+
+  @Override
+  public CompletableFuture<List<RunView>> findLatestRuns(String workflowName, int limit) {
+    return callLeader(
+        _ -> cluster.findLatestRuns(workflowName, limit).stream().map(Run::createView).toList());
   }
 
   @Override

@@ -12,6 +12,7 @@ import dev.freezeframe.protocol.WorkerAddress;
 import dev.freezeframe.protocol.WorkerState;
 import dev.freezeframe.protocol.WorkflowPlan;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -77,6 +78,9 @@ public interface CoordinatorService {
 
   /** Returns the replicated state alone, which is cheaper than a report. */
   CompletableFuture<RunView> getRun(String run);
+
+  /** Returns, newest first, up to {@code limit} runs of the named workflow that have a success. */
+  CompletableFuture<List<RunView>> findLatestRuns(String workflowName, int limit);
 
   CompletableFuture<ClusterView> getCluster();
 

@@ -7,6 +7,7 @@ import dev.freezeframe.protocol.MachineDrained;
 import dev.freezeframe.protocol.RecordBatch;
 import dev.freezeframe.protocol.RunHeader;
 import dev.freezeframe.protocol.RunSnapshot;
+import dev.freezeframe.protocol.TaskState;
 import dev.freezeframe.protocol.TasksStaged;
 import dev.freezeframe.protocol.User;
 import dev.freezeframe.protocol.WorkerDescriptor;
@@ -20,6 +21,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Optional;
+import java.util.SequencedMap;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -29,8 +31,11 @@ import org.jspecify.annotations.Nullable;
 
 /** The root of the replicated state. Only applying a record changes it. */
 public final class ClusterState {
+  /** Bounds the time that a search takes on the control thread. */
+  private static final int MAX_SEARCHED_RUNS = 10_000;
+
   private final List<StateListener> listeners = new ArrayList<>();
-  private final Map<String, Run> runs = new LinkedHashMap<>();
+  private final SequencedMap<String, Run> runs = new LinkedHashMap<>();
   private final NavigableMap<Long, Run> activeRunsByNumber = new TreeMap<>();
   private final Map<String, WorkerState> workers = new LinkedHashMap<>();
   private final Set<String> drainedMachines = new TreeSet<>();
@@ -146,6 +151,16 @@ public final class ClusterState {
     Run run = getRun(id);
     activeRunsByNumber.put(run.getHeader().getNumber(), run);
     return run;
+  }
+
+  /** Returns, newest first, up to {@code limit} runs of the named workflow that have a success. */
+  public List<Run> findLatestRuns(String workflowName, int limit) {
+    return runs.sequencedValues().reversed().stream()
+        .limit(MAX_SEARCHED_RUNS)
+        .filter(run -> run.getGraph().getPlan().getSettings().getName().equals(workflowName))
+        .filter(run -> run.getTaskCounts().getOrDefault(TaskState.Phase.SUCCEEDED, 0) > 0)
+        .limit(limit)
+        .toList();
   }
 
   public Optional<Run> findRun(String id) {

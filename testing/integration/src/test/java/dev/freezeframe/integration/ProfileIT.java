@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.freezeframe.api.Json;
+import dev.freezeframe.client.InspectionClient;
 import dev.freezeframe.fixture.TestCluster;
 import dev.freezeframe.fixture.TestRun;
 import dev.freezeframe.fixture.TestWorkflow;
@@ -18,7 +19,8 @@ import org.junit.jupiter.api.extension.RegisterExtension;
 /** {@code profile} on a real cluster. */
 class ProfileIT {
   @RegisterExtension
-  static final TestCluster cluster = new TestCluster("--coordinators", 1, "--workers", 2);
+  static final TestCluster cluster =
+      new TestCluster("--coordinators", 1, "--workers", 2, "--slots", 1);
 
   @Test
   void profileNamesTheCriticalPathAndLeavesOutAPause() throws Exception {
@@ -60,5 +62,27 @@ class ProfileIT {
                 Json.getMapper().readTree(traceFile.toFile()).path("traceEvents"), "ph", "name"))
         .containsOnlyOnce(
             "X short", "X long", "X link", "X critical: long", "X epoch 3: breakpoint");
+  }
+
+  @Test
+  void secondRunStartsTheTaskThatTookLongestFirst() {
+    TestWorkflow workflow = cluster.createWorkflow();
+    for (int index = 0; index < 6; index++) {
+      workflow.addTask("quick-" + index, "true");
+    }
+    TestWorkflow.TaskBuilder slow = workflow.addTask("slow", "sleep $DURATION").env("DURATION", 3);
+
+    assertThat(findStartRank(workflow.submit(), "slow")).isGreaterThan(1);
+    slow.env("DURATION", 0);
+    assertThat(findStartRank(workflow.submit(), "slow")).isBetween(0, 1);
+  }
+
+  private static int findStartRank(TestRun run, String task) {
+    run.waitUntilSucceeded();
+    var timeline =
+        new InspectionClient(cluster.getClient().getConnection())
+            .getProfile(run.id(), true)
+            .timeline();
+    return timeline.attempts().task().indexOf(timeline.tasks().indexOf(task));
   }
 }

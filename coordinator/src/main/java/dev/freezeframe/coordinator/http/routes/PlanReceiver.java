@@ -14,7 +14,6 @@ import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
-import java.util.function.Function;
 import java.util.zip.GZIPInputStream;
 import java.util.zip.ZipException;
 
@@ -25,9 +24,13 @@ final class PlanReceiver {
 
   private final Semaphore availableBytes = new Semaphore(MAX_CONCURRENT_BYTES);
 
+  /** Creates a run from a plan, and completes with its ID. */
+  interface Submission {
+    CompletableFuture<String> submitPlan(WorkflowPlan plan) throws InterruptedException;
+  }
+
   /** Returns the result of {@code submission}, until which the plan counts toward the limit. */
-  String receivePlan(
-      ApiExchange exchange, Function<WorkflowPlan, CompletableFuture<String>> submission)
+  String receivePlan(ApiExchange exchange, Submission submission)
       throws IOException, InterruptedException {
     int reservedBytes =
         reserveBytes(
@@ -42,7 +45,7 @@ final class PlanReceiver {
         reservedBytes += reserveBytes(planBytes);
         body = decompressBody(body, planBytes);
       }
-      return Futures.await(submission.apply(WorkflowPlan.parseFrom(body)));
+      return Futures.await(submission.submitPlan(WorkflowPlan.parseFrom(body)));
     } catch (InvalidProtocolBufferException e) {
       throw new ApiException(
           ErrorCode.INVALID_WORKFLOW,

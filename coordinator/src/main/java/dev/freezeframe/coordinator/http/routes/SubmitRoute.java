@@ -1,6 +1,7 @@
 package dev.freezeframe.coordinator.http.routes;
 
 import dev.freezeframe.api.run.OnFailure;
+import dev.freezeframe.coordinator.blocking.Futures;
 import dev.freezeframe.coordinator.blocking.RunReports;
 import dev.freezeframe.coordinator.control.CoordinatorService;
 import dev.freezeframe.coordinator.control.RunReport;
@@ -11,6 +12,7 @@ import dev.freezeframe.coordinator.http.Router;
 import dev.freezeframe.coordinator.http.documents.FailurePolicies;
 import dev.freezeframe.coordinator.http.documents.StatusBuilder;
 import dev.freezeframe.coordinator.storage.SourceUploads;
+import dev.freezeframe.coordinator.profile.DurationEstimator;
 import dev.freezeframe.protocol.RunCreated;
 import dev.freezeframe.protocol.SubmissionIdentity;
 import dev.freezeframe.protocol.TaskPlan;
@@ -50,17 +52,27 @@ final class SubmitRoute implements RouteGroup {
             exchange,
             plan ->
                 service.submit(
-                    WorkflowPlanner.plan(noCache ? disableCache(plan) : plan),
+                    WorkflowPlanner.plan(addEstimates(noCache ? disableCache(plan) : plan)),
                     options.toBuilder()
                         .setSubmission(
                             SubmissionIdentity.newBuilder()
                                 .setRequestId(requestId)
                                 .setFingerprint(
-                                    SubmissionFingerprints.computeFingerprint(plan, options)))
+                                    RequestFingerprints.computeFingerprint(plan, options)))
                         .build()));
     RunReport report = RunReports.readReport(service, run);
     boolean repeated = report.run().header().getSubmission().getRequestId() != requestId;
     exchange.sendJson(StatusBuilder.buildSubmissionReply(report, repeated));
+  }
+
+  private WorkflowPlan addEstimates(WorkflowPlan plan) throws InterruptedException {
+    return plan.getTasksList().stream().allMatch(TaskPlan::hasEstimatedDurationMs)
+        ? plan
+        : DurationEstimator.addEstimates(
+            plan,
+            Futures.await(
+                service.findLatestRuns(
+                    plan.getSettings().getName(), DurationEstimator.MAX_RUN_COUNT)));
   }
 
   private static WorkflowPlan disableCache(WorkflowPlan plan) {
