@@ -16,7 +16,10 @@ public record Route(
     RouteHandler handler) {
   /** What is established before the handler runs. */
   public enum Consistency {
-    /** Nothing. The reply says no more than a redirect, and a failover waits for it. */
+    /**
+     * Only that this replica knows the token. A failover waits for the reply, so the handler asks
+     * the leader.
+     */
     DISCOVERY,
     /** Any replica serves the route, after asking the leader about the token if it can. */
     LOCAL,

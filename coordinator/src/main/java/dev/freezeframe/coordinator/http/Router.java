@@ -32,6 +32,11 @@ public final class Router {
     addLeaderRoute("POST", template, role, handler);
   }
 
+  /** Adds a POST route that commits nothing, which a deposed leader must not serve either. */
+  public void addConfirmedPost(String template, User.Role role, RouteHandler handler) {
+    addRoute("POST", template, role, Route.Consistency.CONFIRMED_LEADER, handler);
+  }
+
   public void put(String template, User.Role role, RouteHandler handler) {
     addLeaderRoute("PUT", template, role, handler);
   }

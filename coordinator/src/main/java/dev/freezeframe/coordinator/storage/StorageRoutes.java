@@ -49,10 +49,11 @@ public final class StorageRoutes implements RouteGroup {
 
   @Override
   public void registerRoutes(Router router) {
-    router.post("/v1/uploads/plan", User.Role.ENGINEER, this::planUpload);
-    router.post("/v1/uploads", User.Role.ENGINEER, this::receiveUpload);
-    router.post("/v1/runs/{run}/download", User.Role.VIEWER, this::sendOutputs);
-    router.post("/v1/runs/{run}/build-results", User.Role.VIEWER, this::sendBuildResults);
+    router.addConfirmedPost("/v1/uploads/plan", User.Role.ENGINEER, this::planUpload);
+    router.addConfirmedPost("/v1/uploads", User.Role.ENGINEER, this::receiveUpload);
+    router.addConfirmedPost("/v1/runs/{run}/download", User.Role.VIEWER, this::sendOutputs);
+    router.addConfirmedPost(
+        "/v1/runs/{run}/build-results", User.Role.VIEWER, this::sendBuildResults);
     router.get("/v1/runs/{run}/logs", User.Role.VIEWER, this::sendLogPage);
   }
 
@@ -89,7 +90,6 @@ public final class StorageRoutes implements RouteGroup {
     List<String> paths =
         Objects.requireNonNullElse(exchange.readJson(DownloadRequest.class).paths(), List.of());
     String run = exchange.getPathParameter("run");
-    Futures.await(coordinator.confirmLeadership());
     List<OutputSelection> selections =
         OutputSelection.selectOutputs(Futures.await(coordinator.getRun(run)), paths);
     OutputStream output =
@@ -107,7 +107,6 @@ public final class StorageRoutes implements RouteGroup {
           "the body is not a BuildResultRequest: " + e.getMessage());
     }
     String run = exchange.getPathParameter("run");
-    Futures.await(coordinator.confirmLeadership());
     BuildResultSelection selection =
         new BuildResultSelection(Futures.await(coordinator.getRun(run)), request);
     OutputStream output =

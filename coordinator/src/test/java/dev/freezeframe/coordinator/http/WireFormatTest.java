@@ -8,6 +8,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import dev.freezeframe.api.Json;
 import dev.freezeframe.api.cluster.UserRole;
 import dev.freezeframe.client.TokenClient;
+import dev.freezeframe.coordinator.http.routes.DebugRoutes;
 import dev.freezeframe.transport.tls.PemFiles;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -18,8 +19,10 @@ import java.net.http.HttpResponse;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.security.KeyStore;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.zip.GZIPOutputStream;
 import org.eclipse.jetty.util.ssl.SslContextFactory;
 import org.junit.jupiter.api.AutoClose;
@@ -74,10 +77,34 @@ class WireFormatTest {
       assertThat(fetchStatusCode(client, follower.resolve("/v1/runs"), created)).isEqualTo(307);
       assertThat(fetchStatusCode(client, follower.resolve("/metrics"), created)).isEqualTo(200);
       assertThat(fetchStatusCode(client, follower.resolve("/metrics"), revoked)).isEqualTo(401);
+      assertThat(fetchStatusCode(client, follower.resolve("/v1/leadership"), revoked))
+          .isEqualTo(401);
       lagging.electLeader(ApiCluster.NO_LEADER);
       assertThat(fetchStatusCode(client, follower.resolve("/v1/runs"), created)).isEqualTo(503);
       assertThat(fetchStatusCode(client, follower.resolve("/metrics"), created)).isEqualTo(503);
       assertThat(fetchStatusCode(client, follower.resolve("/metrics"), revoked)).isEqualTo(503);
+    }
+  }
+
+  @Test
+  void deposedLeaderStartsNoCommandForATokenThatWasRevokedSince() throws Exception {
+    try (ApiCluster split =
+        new ApiCluster(new DebugRoutes(/* coordinator= */ null, /* rpcClient= */ null))) {
+      String token =
+          new TokenClient(split.connect(ADMIN_TOKEN).getConnection())
+              .createToken("former", UserRole.ENGINEER, false);
+      String splitRun = startRun(split.connect(ADMIN_TOKEN), "a");
+      split.isolateLeaderAndElect(1);
+      new TokenClient(split.connect(ADMIN_TOKEN).getConnection()).revokeToken("former");
+      HttpRequest request =
+          HttpRequest.newBuilder(
+                  split.getProxy(0).getUri().resolve("/v1/runs/" + splitRun + "/exec?task=a"))
+              .header("Authorization", "Bearer " + token)
+              .POST(HttpRequest.BodyPublishers.noBody())
+              .build();
+
+      assertThat(createHttpClient(split).send(request, HttpResponse.BodyHandlers.ofString()).body())
+          .contains("no_leader");
     }
   }
 
@@ -264,5 +291,23 @@ class WireFormatTest {
       output.write(content);
     }
     return compressed.toByteArray();
+  }
+
+  @Test
+  void commandIdOfADifferentBreakpointIsRefused() throws Exception {
+    String path = "/v1/runs/" + run + "/breakpoints";
+    List<Integer> statusCodes = new ArrayList<>();
+    for (String location : List.of("after", "after", "failure")) {
+      String body =
+          Json.toText(Map.of("glob", "a", "at", location, "once", false, "command_id", "1"));
+      statusCodes.add(sendRequest(0, "POST", path, ADMIN_TOKEN, body).statusCode());
+    }
+    for (int id : List.of(1, 1, 2)) {
+      statusCodes.add(
+          sendRequest(0, "DELETE", path + "/" + id + "?command_id=1", ADMIN_TOKEN, "")
+              .statusCode());
+    }
+
+    assertThat(statusCodes).containsExactly(200, 200, 409, 200, 200, 409);
   }
 }

@@ -43,7 +43,7 @@ public final class DebugRoutes implements RouteGroup {
   @Override
   public void registerRoutes(Router router) {
     router.get("/v1/runs/{run}/backtrace", User.Role.ENGINEER, this::sendBacktrace);
-    router.post("/v1/runs/{run}/exec", User.Role.ENGINEER, this::proxySession);
+    router.addConfirmedPost("/v1/runs/{run}/exec", User.Role.ENGINEER, this::proxySession);
   }
 
   private void sendBacktrace(ApiExchange exchange) throws IOException, InterruptedException {

@@ -1,10 +1,12 @@
 package dev.freezeframe.coordinator.http.routes;
 
+import dev.freezeframe.api.ErrorCode;
 import dev.freezeframe.api.cluster.LeadershipStatus;
 import dev.freezeframe.api.cluster.NodeInfo;
 import dev.freezeframe.api.cluster.NodeList;
 import dev.freezeframe.coordinator.blocking.Futures;
 import dev.freezeframe.coordinator.control.ClusterView;
+import dev.freezeframe.coordinator.http.ApiException;
 import dev.freezeframe.coordinator.http.ApiExchange;
 import dev.freezeframe.coordinator.http.ApiServices;
 import dev.freezeframe.coordinator.http.Route;
@@ -15,7 +17,9 @@ import dev.freezeframe.protocol.User;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Comparator;
+import java.util.HexFormat;
 import java.util.List;
+import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 
@@ -68,7 +72,12 @@ record NodeRoutes(ApiServices services) implements RouteGroup {
     long timeoutMs =
         exchange.findLongParameter("timeout_ms", 0, MAX_LEADERSHIP_WAIT.toMillis()).orElse(0);
     long deadlineNanos = System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(timeoutMs);
+    FutureTask<Boolean> revocation = new FutureTask<>(() -> isRevokedOnLeader(exchange.getUser()));
     boolean leader = isConfirmedLeader();
+    if (!leader) {
+      // Concurrent with the wait, because the leader that is asked may be the one that has stalled.
+      Thread.startVirtualThread(revocation);
+    }
     while (!leader && System.nanoTime() - deadlineNanos < 0) {
       if (services.replicas().isLeader()) {
         Thread.sleep(CONFIRMATION_RETRY_DELAY);
@@ -77,7 +86,24 @@ record NodeRoutes(ApiServices services) implements RouteGroup {
       }
       leader = isConfirmedLeader();
     }
+    if (leader
+        ? !services.authenticator().isCurrent(exchange.getUser())
+        : Futures.await(revocation)) {
+      throw new ApiException(ErrorCode.UNAUTHENTICATED, "the token has been revoked");
+    }
     exchange.sendJson(new LeadershipStatus(leader));
+  }
+
+  private boolean isRevokedOnLeader(User user) throws InterruptedException {
+    try {
+      return services
+          .replicas()
+          .fetchConfirmedUser(HexFormat.of().formatHex(user.getTokenSha256().toByteArray()))
+          .isEmpty();
+    } catch (IOException _) {
+      // Without a leader, the reply says no more than the refusal of an unknown token.
+      return false;
+    }
   }
 
   private boolean isConfirmedLeader() throws InterruptedException {

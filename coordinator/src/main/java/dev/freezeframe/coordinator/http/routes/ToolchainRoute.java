@@ -40,7 +40,7 @@ public record ToolchainRoute(CoordinatorService service, RpcClient rpcClient)
 
   @Override
   public void registerRoutes(Router router) {
-    router.post("/v1/toolchains", User.Role.ENGINEER, this::sendSurvey);
+    router.addConfirmedPost("/v1/toolchains", User.Role.ENGINEER, this::sendSurvey);
   }
 
   private void sendSurvey(ApiExchange exchange) throws IOException, InterruptedException {
