@@ -6,11 +6,14 @@ import static org.awaitility.Awaitility.await;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.freezeframe.fixture.CommandResult;
+import dev.freezeframe.fixture.CommandRunner;
+import dev.freezeframe.fixture.Polling;
 import dev.freezeframe.fixture.TestCluster;
 import dev.freezeframe.fixture.TestRun;
 import dev.freezeframe.fixture.TestWorkflow;
 import java.io.IOException;
 import java.time.Duration;
+import org.awaitility.Awaitility;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 
@@ -75,6 +78,26 @@ class BacktraceAndExecIT {
             .runWithInput("cat file; tty; exit 7\n", "exec", run.id(), "link");
 
     assertThat(result.expectExitCode(7).stdout()).contains("evidence\r\n/dev/pts/");
+  }
+
+  @Test
+  void sandboxOfAFailedTaskIsKeptByDefaultUntilItsRunIsDeleted() {
+    TestWorkflow workflow = cluster.createWorkflow();
+    workflow.addTask("link", "echo evidence >kept-file; exit 1");
+    TestRun run = workflow.submit();
+    run.waitUntilFailed();
+
+    assertThat(run.runJson("exec", "link", "--", "cat", "kept-file").path("stdout").asText())
+        .isEqualTo("evidence\n");
+    assertThat(findKeptFile()).isNotEmpty();
+    run.runJson("delete");
+    Awaitility.await().atMost(Polling.TIMEOUT).until(() -> findKeptFile().isEmpty());
+  }
+
+  private static String findKeptFile() {
+    return CommandRunner.forProgram("find")
+        .run(cluster.getDirectory(), "-name", "kept-file")
+        .stdout();
   }
 
   @Test

@@ -71,8 +71,9 @@ public final class DebugService {
             () ->
                 new RpcException(
                     RpcErrorCode.FAILED_PRECONDITION,
-                    "the task has no sandbox: its command has not started, its result has been saved,"
-                        + " or its worker has restarted"));
+                    "the task has no sandbox: its command has not started, it has succeeded, its worker"
+                        + " has restarted, or it failed and has exceeded the worker's limits on kept sandboxes,"
+                        + " which --on-failure hold lifts"));
   }
 
   /** Uses a platform thread, because blocking system calls would pin a virtual one. */

@@ -219,6 +219,6 @@ final class AttemptExecution implements TaskExecution {
       // Only destroy interrupts this thread.
     }
     // A new thread, because a pending interrupt would abort file operations on this one.
-    var _ = processesGone.thenRunAsync(steps::deleteFiles, Thread::startVirtualThread);
+    var _ = processesGone.thenRunAsync(steps::releaseFiles, Thread::startVirtualThread);
   }
 }

@@ -9,6 +9,10 @@ import dev.freezeframe.protocol.AttemptSpecification;
 import dev.freezeframe.protocol.Observation;
 import dev.freezeframe.protocol.OverlaySpecification;
 import dev.freezeframe.protocol.Termination;
+import dev.freezeframe.protocol.files.InvalidTreeException;
+import dev.freezeframe.protocol.files.LocalFiles;
+import dev.freezeframe.transport.rpc.RpcErrorCode;
+import dev.freezeframe.transport.rpc.RpcException;
 import dev.freezeframe.worker.attempt.TaskExecution;
 import dev.freezeframe.worker.cache.ResultPurity;
 import dev.freezeframe.worker.channel.AttemptEndpoint;
@@ -33,7 +37,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** The blocking steps of one attempt. {@link AttemptExecution} runs them one at a time. */
-final class AttemptSteps {
+final class AttemptSteps implements FailedSandboxes.AttemptFiles {
   private static final Logger LOGGER = LoggerFactory.getLogger(AttemptSteps.class);
 
   private static final String INPUT_WRITER_MESSAGE =
@@ -59,8 +63,11 @@ final class AttemptSteps {
   private final TaskExecution.Listener listener;
   private final DiskContention diskContention;
   private final DiskUser diskUser;
+  private final FailedSandboxes failedSandboxes;
+  private Optional<Sandbox> launchedSandbox = Optional.empty();
   private volatile Workspace workspace;
   private boolean isSender;
+  private boolean hasFailed;
   private long launchNanos = System.nanoTime();
   private AttemptSpecification specification = AttemptSpecification.getDefaultInstance();
 
@@ -72,6 +79,7 @@ final class AttemptSteps {
       Path directory,
       ExposedDirectory pythonDirectory,
       InputSpace.Share inputSpace,
+      FailedSandboxes failedSandboxes,
       TaskExecution.Listener listener) {
     this.attempt = attempt;
     this.storage = storage;
@@ -92,6 +100,7 @@ final class AttemptSteps {
             launcher.getCapabilities().overlays());
     this.log = storage.getLogs().createLog(attempt);
     this.listener = listener;
+    this.failedSandboxes = failedSandboxes;
     this.diskContention = storage.getDiskMonitor().getContention();
     this.diskUser = new DiskUser(attempt, this::listWrittenPaths, endpoint::isAwaitingMessage);
   }
@@ -117,7 +126,9 @@ final class AttemptSteps {
         break;
       } catch (IOException e) {
         removeLeasedInputs();
-        backoff.awaitRetry(e);
+        if (!Terminations.mentionsFullDisk(e.toString()) || !failedSandboxes.reclaimSpace()) {
+          backoff.awaitRetry(e);
+        }
       }
     }
     new ToolchainGuard(storage).checkToolchain(specification, log);
@@ -154,6 +165,7 @@ final class AttemptSteps {
             sandbox.kill();
           }
         });
+    launchedSandbox = Optional.of(sandbox);
     return sandbox;
   }
 
@@ -167,7 +179,8 @@ final class AttemptSteps {
     return workspace.hasInputLeases();
   }
 
-  boolean hasInputWriter() {
+  @Override
+  public boolean hasInputWriter() {
     return workspace.hasInputWriter();
   }
 
@@ -232,6 +245,10 @@ final class AttemptSteps {
     }
     if (Terminations.isSuccess(result.getTermination())) {
       diskContention.forgetShortages(attempt);
+    } else if (result.getTermination().getCause() != Termination.Cause.LOST
+        && !result.getTermination().getDiskFull()) {
+      hasFailed = true;
+      launchedSandbox.ifPresent(sandbox -> failedSandboxes.addSandbox(attempt, sandbox));
     }
     // Read last, because exec can also start while the outputs are being saved.
     return touchedByExec
@@ -278,9 +295,39 @@ final class AttemptSteps {
     }
   }
 
-  void deleteFiles() {
+  /** Blocks for as long as the files of a failed attempt are kept. */
+  void releaseFiles() {
     storage.getLogs().archiveLog(log);
+    failedSandboxes.releaseFiles(attempt, this);
+  }
+
+  @Override
+  public void releaseReservations() {
+    inputSpace.releaseSpace();
+    diskContention.removeUser(diskUser);
+  }
+
+  @Override
+  public long measureBytes() {
+    return diskUser.measureBytes(0);
+  }
+
+  @Override
+  public boolean isObsolete() throws InterruptedException {
     try {
+      storage.getLeader().locateBundle(attempt);
+      return false;
+    } catch (RpcException e) {
+      return e.getCode() == RpcErrorCode.STALE;
+    }
+  }
+
+  @Override
+  public void deleteFiles() {
+    try {
+      if (touchedByExec || hasFailed) {
+        discardScratchDirectory();
+      }
       workspace.releaseSharedFiles();
       LocalFiles.deleteRecursively(socketDirectory.hostDirectory());
       LocalFiles.deleteRecursively(directory);
@@ -291,8 +338,17 @@ final class AttemptSteps {
           .setCause(e)
           .log("cannot delete a sandbox");
     } finally {
-      inputSpace.releaseSpace();
-      diskContention.removeUser(diskUser);
+      releaseReservations();
+    }
+  }
+
+  /** A command of {@code exec} can outlive the attempt, so no other attempt may reuse its tree. */
+  private void discardScratchDirectory() throws IOException {
+    Optional<Path> scratch = workspace.findScratchDirectory();
+    if (scratch.isPresent()) {
+      for (Path child : LocalFiles.listChildren(scratch.get())) {
+        LocalFiles.deleteRecursively(child);
+      }
     }
   }
 

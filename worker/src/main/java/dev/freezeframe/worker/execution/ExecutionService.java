@@ -1,6 +1,7 @@
 package dev.freezeframe.worker.execution;
 
 import dev.freezeframe.files.LocalFiles;
+import dev.freezeframe.artifact.store.StoreSpace;
 import dev.freezeframe.protocol.AttemptId;
 import dev.freezeframe.protocol.Identifiers;
 import dev.freezeframe.worker.attempt.AttemptPorts;
@@ -27,6 +28,7 @@ public final class ExecutionService implements AttemptPorts.Factory {
   private final Path attemptsDirectory;
   private final ExposedDirectory pythonDirectory;
   private final InputSpace inputSpace;
+  private final FailedSandboxes failedSandboxes;
   private final Map<AttemptId, Entry> executions = new ConcurrentHashMap<>();
 
   private ExecutionService(
@@ -40,6 +42,14 @@ public final class ExecutionService implements AttemptPorts.Factory {
     this.attemptsDirectory = dataDirectory.resolve("attempts");
     this.pythonDirectory = new ExposedDirectory("python", dataDirectory.resolve("python"));
     this.inputSpace = new InputSpace(storage.getStore().getSpace());
+    StoreSpace space = storage.getStore().getSpace();
+    this.failedSandboxes =
+        new FailedSandboxes(
+            () ->
+                Math.min(
+                    space.getFreeBytes() - space.getHeadroomBytes() / 2,
+                    storage.getDiskMonitor().measureFreeBytes()
+                        - DiskMonitor.NEARLY_FULL_DISK_BYTES));
   }
 
   /** Deletes the sandboxes of the previous incarnation, whose processes must be gone. */
@@ -70,6 +80,7 @@ public final class ExecutionService implements AttemptPorts.Factory {
             attemptsDirectory.resolve(Identifiers.toBundleId(attempt)),
             pythonDirectory,
             inputSpace.createShare(executionListener::isHeld),
+            failedSandboxes,
             executionListener);
     AttemptExecution execution =
         new AttemptExecution(
@@ -95,10 +106,11 @@ public final class ExecutionService implements AttemptPorts.Factory {
 
   /**
    * Returns the sandbox of an attempt that has been launched and not destroyed, even if it has
-   * exited.
+   * exited, or that of a failed one while it is kept.
    */
   public Optional<Sandbox> findSandbox(AttemptId attempt) {
     return Optional.ofNullable(executions.get(attempt))
-        .flatMap(entry -> entry.execution().findSandbox());
+        .flatMap(entry -> entry.execution().findSandbox())
+        .or(() -> failedSandboxes.findSandbox(attempt));
   }
 }
