@@ -2,6 +2,7 @@ const assert = require("node:assert/strict");
 const { execFileSync } = require("node:child_process");
 const fs = require("node:fs");
 const { test } = require("node:test");
+const { pathToFileURL } = require("node:url");
 const { Session, runCommand, waitUntil } = require("./session");
 
 const LINK_COMMAND = "cc obj/main.o obj/wave.o obj/canvas.o -o bin/waveplot";
@@ -158,3 +159,42 @@ test(
     await session.expectEvent("terminated", () => session.terminateRequest({}));
   },
 );
+
+test("a launch without debugging stops nowhere", async (context) => {
+  const session = await Session.open(context);
+  fs.writeFileSync(session.workflow, "tasks:\n  only:\n    run: exit 1\n");
+  await session.sendStartRequest("launch", { noDebug: true, stopOnEntry: true });
+  const response = await session.setExceptionBreakpointsRequest({ filters: ["failure"] });
+
+  const exit = await session.expectEvent("exited", () => session.configurationDoneRequest());
+
+  assert.deepEqual([response.body.breakpoints[0].verified, exit.exitCode], [false, 1]);
+});
+
+test("the adapter follows the editor's formats and the protocol's events", async (context) => {
+  const session = await Session.open(context, { pathFormat: "uri", columnsStartAt1: false });
+  const threadEvents = [];
+  session.on("thread", (event) => threadEvents.push(event.body.reason));
+  fs.writeFileSync(session.workflow, "tasks:\n  only:\n    run: exit 0\n");
+  const path = pathToFileURL(session.workflow).href;
+  await session.sendStartRequest("launch");
+  await session.setBreakpointsRequest({ source: { path }, breakpoints: [{ line: 2 }] });
+  const { threadId } = await session.expectEvent("stopped", () =>
+    session.configurationDoneRequest(),
+  );
+  runCommand("wait", runCommand("list").runs.at(-1).run, "--for", "frozen");
+
+  const [frame] = (await session.stackTraceRequest({ threadId })).body.stackFrames;
+  assert.deepEqual([frame.source.path, frame.column], [path, 0]);
+  await session.expectEvent("stopped", () => session.pauseRequest({ threadId }));
+  assert.match(await session.evaluateInConsole(undefined, "help"), /shell COMMAND/);
+  assert.match(await session.evaluateInConsole(undefined, "status"), /frozen/);
+  await assert.rejects(session.sourceRequest({ sourceReference: 1 }), /does not support/);
+  await assert.rejects(session.send("cancel", {}), /does not support/);
+  const stop = await session.expectEvent("stopped", () =>
+    session.continueRequest({ threadId, singleThread: true }),
+  );
+  assert.equal(stop.reason, "step");
+  await session.expectEvent("terminated", () => session.continueRequest({ threadId }));
+  assert.deepEqual(threadEvents, ["started", "exited"]);
+});

@@ -1,9 +1,12 @@
 package dev.freezeframe.dap;
 
+import dev.freezeframe.api.run.RunStatus;
 import dev.freezeframe.client.session.TaskInspector;
+import dev.freezeframe.client.text.StatusText;
 import dev.freezeframe.client.text.TerminalText;
 import java.util.List;
 import java.util.OptionalInt;
+import java.util.function.Supplier;
 import org.eclipse.lsp4j.debug.EvaluateArguments;
 import org.eclipse.lsp4j.debug.EvaluateArgumentsContext;
 import org.eclipse.lsp4j.debug.EvaluateResponse;
@@ -14,6 +17,7 @@ final class ConsoleEvaluator {
       """
       NAME[.FIELD...]     A published variable; also 'print NAME'.
       $NAME               An environment variable.
+      status              The run's status.
       bt                  The stack of each thread.
       logs                The end of the log.
       shell COMMAND       Runs COMMAND in the task's sandbox.
@@ -24,22 +28,43 @@ final class ConsoleEvaluator {
 
   private final TaskInspector inspector;
   private final StagedChanges stagedChanges;
+  private final Supplier<RunStatus> statusReader;
 
-  ConsoleEvaluator(TaskInspector inspector, StagedChanges stagedChanges) {
+  ConsoleEvaluator(
+      TaskInspector inspector, StagedChanges stagedChanges, Supplier<RunStatus> statusReader) {
     this.inspector = inspector;
     this.stagedChanges = stagedChanges;
+    this.statusReader = statusReader;
   }
 
   EvaluateResponse evaluate(String task, EvaluateArguments arguments) {
     String expression = arguments.getExpression().strip();
     // An editor evaluates watches at every stop, so they must have no effects.
     boolean inConsole = EvaluateArgumentsContext.REPL.equals(arguments.getContext());
+    return createResponse(
+        inConsole
+            ? executeCommand(task, expression)
+            : List.of(inspector.evaluateVariable(task, expression)));
+  }
+
+  EvaluateResponse evaluateGlobally(EvaluateArguments arguments) {
+    String expression = arguments.getExpression().strip();
+    return createResponse(executeGlobalCommand(expression));
+  }
+
+  private List<String> executeGlobalCommand(String line) {
+    return switch (line) {
+      case "help" -> HELP.lines().toList();
+      case "status" -> StatusText.formatStatus(statusReader.get());
+      default ->
+          throw new IllegalArgumentException(
+              "\"" + line + "\" needs a task; pause the run and select a thread, or try 'help'");
+    };
+  }
+
+  private static EvaluateResponse createResponse(List<String> lines) {
     EvaluateResponse response = new EvaluateResponse();
-    response.setResult(
-        TerminalText.escapeLines(
-            inConsole
-                ? executeCommand(task, expression)
-                : List.of(inspector.evaluateVariable(task, expression))));
+    response.setResult(TerminalText.renderLines(lines, /* showsColors= */ false));
     return response;
   }
 
@@ -47,7 +72,7 @@ final class ConsoleEvaluator {
     String[] parts = line.split("\\s+", 2);
     if (parts.length == 1) {
       return switch (line) {
-        case "help" -> HELP.lines().toList();
+        case "help", "status" -> executeGlobalCommand(line);
         case "bt", "backtrace" -> inspector.formatBacktrace(task);
         case "logs" -> inspector.readLogTail(task, OptionalInt.empty());
         default -> List.of(inspector.evaluateVariable(task, line));

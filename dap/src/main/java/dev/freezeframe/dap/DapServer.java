@@ -80,6 +80,9 @@ public final class DapServer {
     while (cause.getCause() != null) {
       cause = cause.getCause();
     }
+    if (cause instanceof UnsupportedOperationException) {
+      return "the debug adapter does not support this request";
+    }
     return cause instanceof NoSuchFileException
         ? cause.getMessage() + ": no such file or directory"
         : requireNonNullElse(cause.getMessage(), cause.toString());

@@ -77,6 +77,8 @@ final class DebugAdapter implements IDebugProtocolServer {
   @Override
   public CompletableFuture<Capabilities> initialize(InitializeRequestArguments arguments) {
     source.setFirstLineNumber(requireNonNullElse(arguments.getLinesStartAt1(), true) ? 1 : 0);
+    source.setFirstColumnNumber(requireNonNullElse(arguments.getColumnsStartAt1(), true) ? 1 : 0);
+    source.setUsesUris("uri".equals(arguments.getPathFormat()));
     if (requireNonNullElse(arguments.getSupportsInvalidatedEvent(), false)) {
       // On the session thread, the event follows the response that it invalidates.
       source.setFrameInvalidator(() -> sessionThread.execute(editor::invalidateFrames));
@@ -89,6 +91,7 @@ final class DebugAdapter implements IDebugProtocolServer {
     capabilities.setSupportsExceptionInfoRequest(true);
     capabilities.setSupportsRestartFrame(true);
     capabilities.setSupportsSetVariable(true);
+    capabilities.setSupportsSingleThreadExecutionRequests(true);
     capabilities.setSupportsTerminateRequest(true);
     capabilities.setSupportTerminateDebuggee(true);
     return completedFuture(capabilities);
@@ -184,24 +187,29 @@ final class DebugAdapter implements IDebugProtocolServer {
 
   @Override
   public CompletableFuture<EvaluateResponse> evaluate(EvaluateArguments arguments) {
-    if (arguments.getFrameId() == null) {
-      throw new IllegalArgumentException("no task is selected; pause the run and select a thread");
-    }
     ConsoleEvaluator evaluator = getDebuggee().getEvaluator();
+    if (arguments.getFrameId() == null) {
+      return queryWorker(() -> evaluator.evaluateGlobally(arguments));
+    }
     String task = getTask(arguments.getFrameId());
     return queryWorker(() -> evaluator.evaluate(task, arguments));
   }
 
   @Override
   public CompletableFuture<Void> pause(PauseArguments arguments) {
-    return runAction(() -> getDebuggee().getSession().pauseRun(null));
+    return runAction(getDebuggee()::pauseRun);
   }
 
   @Override
   public CompletableFuture<ContinueResponse> continue_(ContinueArguments arguments) {
-    getDebuggee().getSession().resumeRun();
+    boolean singleThread = requireNonNullElse(arguments.getSingleThread(), false);
+    if (singleThread) {
+      getDebuggee().getSession().stepTask(getTask(arguments.getThreadId()));
+    } else {
+      getDebuggee().getSession().resumeRun();
+    }
     ContinueResponse response = new ContinueResponse();
-    response.setAllThreadsContinued(true);
+    response.setAllThreadsContinued(!singleThread);
     return completedFuture(response);
   }
 

@@ -20,6 +20,7 @@ final class Debuggee {
 
   private final Origin origin;
   private final LaunchAttributes attributes;
+  private final Listener listener;
   private final DebugSession session;
   private final TaskThreads threads;
   private final EditorBreakpoints breakpoints;
@@ -39,20 +40,35 @@ final class Debuggee {
     this.origin = origin;
     this.attributes = attributes;
     threads = new TaskThreads(client, status.run(), source);
-    breakpoints = new EditorBreakpoints(client, status.run(), source);
+    breakpoints = new EditorBreakpoints(client, status.run(), source, !attributes.isSet("noDebug"));
     stagedChanges = new StagedChanges(source);
     scopes = new TaskScopes(client, status.run(), references, stagedChanges);
-    evaluator = new ConsoleEvaluator(new TaskInspector(client, status.run()), stagedChanges);
+    evaluator =
+        new ConsoleEvaluator(
+            new TaskInspector(client, status.run()),
+            stagedChanges,
+            () -> client.getStatus(status.run()));
     EventTranslator translator =
         new EventTranslator(client, editor, threads, attributes.findPath("outputDirectory"));
-    session = new DebugSession(client, status, new Listener(editor, translator, sessionThread));
+    listener = new Listener(editor, translator, sessionThread);
+    session = new DebugSession(client, status, listener);
   }
 
   void start() {
-    if (origin == Origin.LAUNCHED && !attributes.isSet("stopOnEntry")) {
+    if (origin == Origin.LAUNCHED
+        && (attributes.isSet("noDebug") || !attributes.isSet("stopOnEntry"))) {
       session.resumeRun();
     }
     session.startListening();
+  }
+
+  /** The editor waits for a {@code stopped} event even if the run was paused already. */
+  void pauseRun() {
+    long previousEpoch = session.getLatestStatus().epoch();
+    RunStatus reply = session.pauseRun(null);
+    if (reply.epoch() == previousEpoch) {
+      listener.onStopped(reply);
+    }
   }
 
   void restartTask(String task) throws IOException, InterruptedException {

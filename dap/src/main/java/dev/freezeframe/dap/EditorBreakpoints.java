@@ -47,12 +47,14 @@ final class EditorBreakpoints {
   private final FreezeframeClient client;
   private final String run;
   private final WorkflowSource source;
+  private final boolean enabled;
   private final Map<Kind, Map<Specification, BreakpointResult>> installedByKind = new HashMap<>();
 
-  EditorBreakpoints(FreezeframeClient client, String run, WorkflowSource source) {
+  EditorBreakpoints(FreezeframeClient client, String run, WorkflowSource source, boolean enabled) {
     this.client = client;
     this.run = run;
     this.source = source;
+    this.enabled = enabled;
   }
 
   static ExceptionBreakpointsFilter[] createExceptionFilters() {
@@ -140,6 +142,9 @@ final class EditorBreakpoints {
   }
 
   private Breakpoint installBreakpoint(Kind kind, Specification specification) {
+    if (!enabled) {
+      return createUnverified("The run was launched without debugging.");
+    }
     BreakpointResult result;
     try {
       result = getInstalled(kind).computeIfAbsent(specification, this::sendBreakpoint);

@@ -28,7 +28,7 @@ final class EditorConnection {
   void printLines(List<String> lines) {
     OutputEventArguments event = new OutputEventArguments();
     event.setCategory(OutputEventArgumentsCategory.CONSOLE);
-    event.setOutput(TerminalText.escapeLines(lines) + "\n");
+    event.setOutput(TerminalText.renderLines(lines, /* showsColors= */ false) + "\n");
     getClient().output(event);
   }
 

@@ -13,13 +13,17 @@ import dev.freezeframe.client.text.StatusText;
 import dev.freezeframe.client.text.Units;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import org.eclipse.lsp4j.debug.ContinuedEventArguments;
 import org.eclipse.lsp4j.debug.ExitedEventArguments;
 import org.eclipse.lsp4j.debug.StoppedEventArguments;
 import org.eclipse.lsp4j.debug.StoppedEventArgumentsReason;
 import org.eclipse.lsp4j.debug.TerminatedEventArguments;
+import org.eclipse.lsp4j.debug.ThreadEventArguments;
+import org.eclipse.lsp4j.debug.ThreadEventArgumentsReason;
 
 /** Turns the statuses of a run into the protocol's events. */
 final class EventTranslator {
@@ -27,6 +31,7 @@ final class EventTranslator {
   private final EditorConnection editor;
   private final TaskThreads threads;
   private final Optional<Path> outputDirectory;
+  private final Set<Integer> announcedThreadIds = new LinkedHashSet<>();
   private boolean firstStatus = true;
 
   EventTranslator(
@@ -59,8 +64,32 @@ final class EventTranslator {
       reportEnd(status);
     } else {
       String task = findFocusedTask(status);
+      announceThread(threads.getThreadId(task));
       editor.getClient().stopped(createStoppedEvent(status, task, threads.getThreadId(task)));
+      // After the stop, since listing the tasks of a large run takes several requests.
+      replaceThreads(threads.listThreadIds(status));
     }
+  }
+
+  private void replaceThreads(List<Integer> threadIds) {
+    announcedThreadIds.stream()
+        .filter(id -> !threadIds.contains(id))
+        .forEach(id -> sendThreadEvent(id, ThreadEventArgumentsReason.EXITED));
+    announcedThreadIds.retainAll(threadIds);
+    threadIds.forEach(this::announceThread);
+  }
+
+  private void announceThread(int threadId) {
+    if (announcedThreadIds.add(threadId)) {
+      sendThreadEvent(threadId, ThreadEventArgumentsReason.STARTED);
+    }
+  }
+
+  private void sendThreadEvent(int threadId, String reason) {
+    ThreadEventArguments event = new ThreadEventArguments();
+    event.setThreadId(threadId);
+    event.setReason(reason);
+    editor.getClient().thread(event);
   }
 
   private String findFocusedTask(RunStatus status) {
@@ -77,6 +106,7 @@ final class EventTranslator {
             .filter(each -> each.task().equals(task) && !each.breakpoints().isEmpty())
             .findFirst();
     hit.ifPresent(each -> event.setHitBreakpointIds(each.breakpoints().toArray(Integer[]::new)));
+    hit.map(RunStatus.Hit::conditionError).ifPresent(event::setText);
     Optional<TaskFailure> failure = TaskFailure.find(status, task);
     if (failure.isPresent()) {
       event.setReason(StoppedEventArgumentsReason.EXCEPTION);
@@ -105,6 +135,7 @@ final class EventTranslator {
 
   private void reportEnd(RunStatus status) {
     boolean succeeded = status.state() == RunState.SUCCEEDED && downloadOutputs(status.run());
+    replaceThreads(List.of());
     ExitedEventArguments exited = new ExitedEventArguments();
     exited.setExitCode(succeeded ? 0 : 1);
     editor.getClient().exited(exited);

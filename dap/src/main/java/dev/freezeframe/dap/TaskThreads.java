@@ -2,10 +2,13 @@ package dev.freezeframe.dap;
 
 import static java.util.Objects.requireNonNullElse;
 
+import dev.freezeframe.api.run.RunStatus;
 import dev.freezeframe.api.task.TaskInfo;
 import dev.freezeframe.client.FreezeframeClient;
 import dev.freezeframe.client.session.TaskFocus;
 import dev.freezeframe.client.text.StatusText;
+import dev.freezeframe.client.text.TaskOutputText;
+import dev.freezeframe.client.text.TerminalText;
 import dev.freezeframe.client.text.Units;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -51,6 +54,12 @@ final class TaskThreads {
     return tasks.get(threadId - 1);
   }
 
+  List<Integer> listThreadIds(RunStatus status) {
+    return TaskFocus.listTasks(client, status, MAX_THREADS).stream()
+        .map(this::getThreadId)
+        .toList();
+  }
+
   ThreadsResponse listThreads() {
     ThreadsResponse response = new ThreadsResponse();
     response.setThreads(
@@ -78,7 +87,11 @@ final class TaskThreads {
             .orElseThrow(() -> new IllegalArgumentException("task " + task + " has not failed"));
     ExceptionInfoResponse response = new ExceptionInfoResponse();
     response.setExceptionId(failure.cause());
-    response.setDescription(failure.summary() + "\n" + failure.logTail());
+    response.setDescription(
+        failure.summary()
+            + "\n"
+            + TerminalText.renderLines(
+                TaskOutputText.formatLines(failure.logTail(), ""), /* showsColors= */ false));
     response.setBreakMode(ExceptionBreakMode.ALWAYS);
     return response;
   }

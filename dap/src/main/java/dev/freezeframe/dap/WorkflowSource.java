@@ -4,6 +4,8 @@ import dev.freezeframe.workflow.InvalidWorkflowException;
 import dev.freezeframe.workflow.TaskOutline;
 import dev.freezeframe.workflow.WorkflowReader;
 import java.io.IOException;
+import java.net.URI;
+import java.nio.file.FileSystemNotFoundException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
@@ -20,6 +22,8 @@ final class WorkflowSource {
   private Optional<Path> file = Optional.empty();
   private CompletableFuture<Void> firstLoad = CompletableFuture.completedFuture(null);
   private int firstLineNumber = 1;
+  private int firstColumnNumber = 1;
+  private boolean usesUris;
   private Optional<Runnable> frameInvalidator = Optional.empty();
   private boolean invalidationScheduled;
   private Optional<FileTime> parsedModificationTime = Optional.empty();
@@ -28,6 +32,14 @@ final class WorkflowSource {
 
   void setFirstLineNumber(int firstLineNumber) {
     this.firstLineNumber = firstLineNumber;
+  }
+
+  void setFirstColumnNumber(int firstColumnNumber) {
+    this.firstColumnNumber = firstColumnNumber;
+  }
+
+  void setUsesUris(boolean usesUris) {
+    this.usesUris = usesUris;
   }
 
   /**
@@ -56,8 +68,10 @@ final class WorkflowSource {
     try {
       return file.isPresent()
           && source.getPath() != null
-          && Files.isSameFile(file.get(), Path.of(source.getPath()));
-    } catch (IOException _) {
+          && Files.isSameFile(
+              file.get(),
+              usesUris ? Path.of(URI.create(source.getPath())) : Path.of(source.getPath()));
+    } catch (IOException | IllegalArgumentException | FileSystemNotFoundException _) {
       return false;
     }
   }
@@ -87,10 +101,11 @@ final class WorkflowSource {
     if (outline != null) {
       Source source = new Source();
       source.setName(file.orElseThrow().getFileName().toString());
-      source.setPath(file.orElseThrow().toString());
+      source.setPath(
+          usesUris ? file.orElseThrow().toUri().toString() : file.orElseThrow().toString());
       frame.setSource(source);
       frame.setLine(getEditorLine(outline));
-      frame.setColumn(1);
+      frame.setColumn(firstColumnNumber);
     }
   }
 

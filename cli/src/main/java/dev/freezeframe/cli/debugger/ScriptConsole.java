@@ -32,7 +32,7 @@ final class ScriptConsole implements DebuggerConsole {
 
   @Override
   public synchronized void printLines(List<String> lines) {
-    lines.stream().map(TerminalText::escape).forEach(output::println);
+    lines.forEach(line -> output.println(TerminalText.renderLine(line, /* showsColors= */ false)));
     output.flush();
   }
 

@@ -2,6 +2,7 @@ package dev.freezeframe.cli.debugger;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.freezeframe.cli.output.StandardStream;
 import dev.freezeframe.client.text.TerminalText;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -62,7 +63,7 @@ final class TerminalConsole implements DebuggerConsole {
   @Override
   public void printLines(List<String> lines) {
     if (!lines.isEmpty()) {
-      reader.printAbove(TerminalText.escapeLines(lines));
+      reader.printAbove(TerminalText.renderLines(lines, StandardStream.OUTPUT.showsColors()));
     }
   }
 

@@ -39,18 +39,18 @@ public final class Output {
     if (json) {
       printDocument(document);
     } else {
-      printLines(standardOutput, lines.get());
+      printLines(standardOutput, StandardStream.OUTPUT, lines.get());
     }
   }
 
   /** Prints one line to standard error. */
   public void printProgress(String line) {
-    printLines(standardError, List.of(line));
+    printLines(standardError, StandardStream.ERROR, List.of(line));
   }
 
   /** Prints an error, and with {@code --json} its document unless a result was already printed. */
   public void printFailure(String message, Object document) {
-    printLines(standardError, ("error: " + message).lines().toList());
+    printLines(standardError, StandardStream.ERROR, ("error: " + message).lines().toList());
     if (json && !documentPrinted) {
       printDocument(document);
     }
@@ -90,9 +90,10 @@ public final class Output {
     standardOutput.flush();
   }
 
-  private static void printLines(PrintStream stream, List<String> lines) {
+  private static void printLines(PrintStream stream, StandardStream device, List<String> lines) {
+    boolean showsColors = device.showsColors();
     for (String line : lines) {
-      stream.println(TerminalText.escape(line));
+      stream.println(TerminalText.renderLine(line, showsColors));
     }
     stream.flush();
   }

@@ -34,6 +34,10 @@ public enum StandardStream {
     return isTerminal() && !"dumb".equals(System.getenv("TERM"));
   }
 
+  public boolean showsColors() {
+    return supportsEscapeSequences() && System.getenv().getOrDefault("NO_COLOR", "").isEmpty();
+  }
+
   public boolean isPipe() {
     try {
       return readFileType() == FIFO;

@@ -38,7 +38,8 @@ public final class LogsCommand extends TaskScopedCommand {
       int copiedAttempt = copyLog(client, log);
       output.printResult(new Result(task, copiedAttempt, log.toString(UTF_8)), List::of);
     } else if (StandardStream.OUTPUT.isTerminal()) {
-      try (OutputStream escaped = new EscapingOutputStream(output.getStandardOutput())) {
+      try (OutputStream escaped =
+          new EscapingOutputStream(output.getStandardOutput(), StandardStream.OUTPUT)) {
         copyLog(client, escaped);
       }
     } else {

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.freezeframe.cli.command.ExitCode;
 import dev.freezeframe.cli.command.TaskScopedCommand;
+import dev.freezeframe.cli.output.EscapingOutputStream;
 import dev.freezeframe.cli.output.Output;
 import dev.freezeframe.cli.output.StandardStream;
 import dev.freezeframe.client.DebugClient;
@@ -48,9 +49,18 @@ public final class ExecCommand extends TaskScopedCommand {
     try (RemoteCommand command = debugClient.startCommand(run, task, arguments)) {
       forwardStandardInput(command, output);
       return new ExitCode(
-          output.isJson()
-              ? printAsJson(command, output)
-              : command.waitForExit(output.getCheckedStandardOutput(), output.getStandardError()));
+          output.isJson() ? printAsJson(command, output) : copyOutput(command, output));
+    }
+  }
+
+  private static int copyOutput(RemoteCommand command, Output output) throws IOException {
+    try (var escapedOutput =
+            new EscapingOutputStream(output.getStandardOutput(), StandardStream.OUTPUT);
+        var escapedError =
+            new EscapingOutputStream(output.getStandardError(), StandardStream.ERROR)) {
+      return command.waitForExit(
+          StandardStream.OUTPUT.isTerminal() ? escapedOutput : output.getCheckedStandardOutput(),
+          StandardStream.ERROR.isTerminal() ? escapedError : output.getStandardError());
     }
   }
 

@@ -4,9 +4,14 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.freezeframe.api.run.RunState;
+import dev.freezeframe.client.text.TaskOutputText;
+import dev.freezeframe.client.text.TerminalText;
 import java.io.ByteArrayOutputStream;
 import java.io.PrintStream;
+import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class TextOutputTest {
   @Test
@@ -20,17 +25,65 @@ class TextOutputTest {
 
   @Test
   void escapingStreamKeepsCharactersThatSpanWrites() {
-    ByteArrayOutputStream printed = new ByteArrayOutputStream();
     String text = "中".repeat(10_000);
 
+    assertThat(printByteByByte(text + "\033]0;title\007\n\tend"))
+        .isEqualTo(text + "\\x1b]0;title\\x07\n\tend");
+  }
+
+  @Test
+  void escapingStreamShowsColorsAndReplacesALineAfterACarriageReturn() {
+    assertThat(printByteByByte("\033[01;31m\033[Kerror\033]8;;file:x\033\\ 10%\r9%\r\nend"))
+        .isEqualTo("\033[01;31merror 10%\r\033[K9%\r\nend\033[0m");
+  }
+
+  @Test
+  void colorsOfALogStayWithinItsLines() {
+    List<String> lines =
+        TaskOutputText.formatLines("\033[31m10%\rred\r\nstill\033[m\033[K\nplain\n", "| ");
+
+    assertThat(TerminalText.renderLines(lines, true))
+        .isEqualTo("| \033[31mred\033[0m\n| \033[31mstill\033[m\033[0m\n| plain");
+    assertThat(TerminalText.renderLines(lines, false)).isEqualTo("| red\n| still\n| plain");
+    assertThat(TerminalText.renderLine("payload \033[31m", true)).isEqualTo("payload \\x1b[31m");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "\033[2J",
+        "\033[1A",
+        "\033[8m",
+        "\033[31;11m",
+        "\033[6n",
+        "\033]52;c;eA==\007",
+        "\033Pq\033\\",
+        "\u009b31m",
+        "\b",
+        "\033\033[K[2J",
+        "\033\033[31m[2J"
+      })
+  void noOtherSequenceReachesTheTerminal(String sequence) {
+    List<String> lines = TaskOutputText.formatLines(sequence + "end", "");
+
+    assertThat(
+            List.of(
+                printByteByByte(sequence + "end"),
+                TerminalText.renderLines(lines, true),
+                TerminalText.renderLines(lines, false)))
+        .allSatisfy(
+            printed -> assertThat(printed.replaceAll("\033\\[(0|31)m", "")).matches("[ -~]+end"));
+  }
+
+  private static String printByteByByte(String text) {
+    ByteArrayOutputStream printed = new ByteArrayOutputStream();
     try (EscapingOutputStream stream =
-        new EscapingOutputStream(new PrintStream(printed, true, UTF_8))) {
-      for (byte value : (text + "\033]0;title\007\n\tend").getBytes(UTF_8)) {
+        new EscapingOutputStream(new PrintStream(printed, true, UTF_8), true, true)) {
+      for (byte value : text.getBytes(UTF_8)) {
         stream.write(value);
         stream.flush();
       }
     }
-
-    assertThat(printed.toString(UTF_8)).isEqualTo(text + "\\x1b]0;title\\x07\n\tend");
+    return printed.toString(UTF_8);
   }
 }

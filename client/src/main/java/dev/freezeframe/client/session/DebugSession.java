@@ -90,8 +90,10 @@ public final class DebugSession implements AutoCloseable {
     seenEpoch = Math.max(seenEpoch, epoch);
   }
 
-  public synchronized void pauseRun(@Nullable String reason) {
-    recordReply(client.pauseRun(run, createRequest().setReason(reason).build()));
+  public synchronized RunStatus pauseRun(@Nullable String reason) {
+    RunStatus reply = client.pauseRun(run, createRequest().setReason(reason).build());
+    recordReply(reply);
+    return reply;
   }
 
   public synchronized void resumeRun() {

@@ -13,6 +13,7 @@ import dev.freezeframe.client.FreezeframeClient;
 import dev.freezeframe.client.InspectionClient;
 import dev.freezeframe.client.storage.LogClient;
 import dev.freezeframe.client.text.BacktraceText;
+import dev.freezeframe.client.text.TaskOutputText;
 import dev.freezeframe.client.text.Units;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -67,7 +68,7 @@ public final class TaskInspector {
         page.offset() == 0
             ? ""
             : "(the first " + Units.formatBytes(page.offset()) + " are omitted)\n";
-    return (omission + new String(page.decodeData(), UTF_8)).lines().toList();
+    return TaskOutputText.formatLines(omission + new String(page.decodeData(), UTF_8), "");
   }
 
   /** Runs {@code command} in the task's sandbox, and returns its output and a nonzero exit code. */
@@ -82,7 +83,9 @@ public final class TaskInspector {
     } catch (IOException e) {
       ending = "The command was killed: " + e.getMessage();
     }
-    return Stream.concat(output.bytes.toString(UTF_8).lines(), ending.lines()).toList();
+    return Stream.concat(
+            TaskOutputText.formatLines(output.bytes.toString(UTF_8), "").stream(), ending.lines())
+        .toList();
   }
 
   private static Optional<JsonNode> findPublishedValue(

@@ -87,7 +87,11 @@ public final class StatusText {
   }
 
   public static String formatHit(RunStatus.Hit hit) {
-    String location = formatAttempt(hit.task(), hit.attempt()) + " at " + hit.at();
+    String location =
+        formatAttempt(hit.task(), hit.attempt())
+            + " at "
+            + hit.at()
+            + (hit.conditionError() == null ? "" : " (" + hit.conditionError() + ")");
     return hit.cause() == null
         ? location
         : location + ": " + formatTermination(hit.cause(), hit.exitCode(), hit.message());
@@ -148,11 +152,9 @@ public final class StatusText {
   }
 
   private static List<String> appendLogTail(String summary, @Nullable String logTail) {
-    List<String> log = requireNonNullElse(logTail, "").lines().toList();
+    List<String> log = TaskOutputText.formatLines(requireNonNullElse(logTail, ""), "  | ");
     List<String> lines = new ArrayList<>(List.of(summary));
-    log.stream()
-        .skip(Math.max(0, log.size() - MAX_LOG_TAIL_LINES))
-        .forEach(line -> lines.add("  | " + line));
+    log.stream().skip(Math.max(0, log.size() - MAX_LOG_TAIL_LINES)).forEach(lines::add);
     return lines;
   }
 

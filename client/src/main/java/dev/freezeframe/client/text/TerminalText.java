@@ -4,14 +4,46 @@ import static java.util.stream.Collectors.joining;
 
 import java.util.HexFormat;
 import java.util.List;
+import java.util.regex.Pattern;
 
 /** Keeps task IDs, logs and payloads from being interpreted by a terminal. */
 public final class TerminalText {
+  /** Resets the colors. Only a line that starts with it, as in {@link TaskOutputText}, has any. */
+  public static final String RESET = "\033[0m";
+
+  private static final String STYLE_PARAMETER =
+      "(?:[34]8;5;\\d{1,3}|[34]8;2(?:;\\d{1,3}){3}|0?[0-479]|2[1-479]|[34][0-79]|(?:9|10)[0-7]|)";
+
+  /** Selects colors and emphasis, but not concealment, blinking or another character set. */
+  static final Pattern STYLE =
+      Pattern.compile("\033\\[" + STYLE_PARAMETER + "(?:;" + STYLE_PARAMETER + "){0,15}m");
+
   private TerminalText() {}
 
-  /** Escapes each line and joins the lines with line feeds. */
-  public static String escapeLines(List<String> lines) {
-    return lines.stream().map(TerminalText::escape).collect(joining("\n"));
+  /** Renders each line and joins the lines with line feeds. */
+  public static String renderLines(List<String> lines, boolean showsColors) {
+    return lines.stream().map(line -> renderLine(line, showsColors)).collect(joining("\n"));
+  }
+
+  /** Escapes a line, but keeps or removes the colors of a task's output. */
+  public static String renderLine(String line, boolean showsColors) {
+    return line.startsWith(RESET)
+        ? escapeAroundStyles(line.substring(RESET.length()) + RESET, showsColors)
+        : escape(line);
+  }
+
+  /** Like {@link #escape}, but keeps or removes the sequences that select colors and emphasis. */
+  public static String escapeAroundStyles(String text, boolean keepsStyles) {
+    String[] parts = STYLE.splitWithDelimiters(text, -1);
+    StringBuilder escaped = new StringBuilder(text.length());
+    for (int index = 0; index < parts.length; index++) {
+      if (index % 2 == 0) {
+        escaped.append(escape(parts[index]));
+      } else if (keepsStyles) {
+        escaped.append(parts[index]);
+      }
+    }
+    return escaped.toString();
   }
 
   /** Replaces control characters other than tab, and bidirectional overrides, with escapes. */

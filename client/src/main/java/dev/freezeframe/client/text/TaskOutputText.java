@@ -1,0 +1,72 @@
+package dev.freezeframe.client.text;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/** Prepares what a task has printed for {@link TerminalText#renderLine}. */
+public final class TaskOutputText {
+  /** Erasure in a line, cursor visibility, the default character set, and a hyperlink's target. */
+  private static final Pattern IGNORED_SEQUENCE =
+      Pattern.compile(
+          "\033(?:\\[[0-2]?K|\\[\\?25[hl]|\\(B|\\]8;\\P{Cntrl}{0,2048}(?:\007|\033\\\\))");
+
+  private static final Pattern INCOMPLETE_SUFFIX =
+      Pattern.compile("\033(?:\\[[0-9;?]{0,256}|\\(|\\](?:8\\P{Cntrl}{0,2049}\033?)?)?\\z");
+
+  private static final Pattern RESETTING_STYLE = Pattern.compile("\033\\[0*m");
+  private static final int MAX_ACTIVE_STYLES = 8;
+
+  private TaskOutputText() {}
+
+  /**
+   * Returns the lines of {@code output}, each after {@code prefix} and with the colors that earlier
+   * lines have left active. Text after a carriage return replaces its line.
+   */
+  public static List<String> formatLines(String output, String prefix) {
+    List<String> lines = new ArrayList<>();
+    Deque<String> activeStyles = new ArrayDeque<>();
+    String visibleText = "";
+    for (String line : removeIgnoredSequences(output).split("\n", -1)) {
+      visibleText = "";
+      for (String segment : line.substring(0, findIncompleteSuffix(line)).split("\r", -1)) {
+        if (!TerminalText.STYLE.matcher(segment).replaceAll("").isEmpty()) {
+          visibleText = String.join("", activeStyles) + segment;
+        }
+        updateStyles(activeStyles, segment);
+      }
+      lines.add((visibleText.contains("\033") ? TerminalText.RESET : "") + prefix + visibleText);
+    }
+    if (visibleText.isEmpty()) {
+      lines.removeLast();
+    }
+    return lines;
+  }
+
+  /** Removes the sequences that accompany colors and have no text to show. */
+  public static String removeIgnoredSequences(String output) {
+    return IGNORED_SEQUENCE.matcher(output).replaceAll("");
+  }
+
+  /**
+   * Returns the index of a sequence that is cut off by the end of {@code output}, or its length.
+   */
+  public static int findIncompleteSuffix(String output) {
+    Matcher suffix = INCOMPLETE_SUFFIX.matcher(output);
+    return suffix.find() ? suffix.start() : output.length();
+  }
+
+  private static void updateStyles(Deque<String> activeStyles, String text) {
+    for (Matcher style = TerminalText.STYLE.matcher(text); style.find(); ) {
+      activeStyles.add(style.group());
+      if (RESETTING_STYLE.matcher(style.group()).matches()) {
+        activeStyles.clear();
+      } else if (activeStyles.size() > MAX_ACTIVE_STYLES) {
+        activeStyles.removeFirst();
+      }
+    }
+  }
+}
