@@ -5,6 +5,7 @@ import dev.freezeframe.coordinator.state.ClusterState;
 import dev.freezeframe.coordinator.state.RefusalException;
 import dev.freezeframe.coordinator.state.Run;
 import dev.freezeframe.coordinator.state.RunView;
+import dev.freezeframe.coordinator.state.TaskGraph;
 import dev.freezeframe.protocol.ControlThread;
 import dev.freezeframe.protocol.EpochCommand;
 import dev.freezeframe.protocol.EpochEvent;
@@ -145,9 +146,9 @@ final class ControlThreadService implements CoordinatorService {
   }
 
   @Override
-  public CompletableFuture<List<RunView>> findLatestRuns(String workflowName, int limit) {
+  public CompletableFuture<List<RunView>> findLatestRuns(Predicate<TaskGraph> filter, int limit) {
     return callLeader(
-        _ -> cluster.findLatestRuns(workflowName, limit).stream().map(Run::createView).toList());
+        _ -> cluster.findLatestRuns(filter, limit).stream().map(Run::createView).toList());
   }
 
   @Override

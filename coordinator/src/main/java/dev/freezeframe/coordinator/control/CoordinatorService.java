@@ -1,6 +1,7 @@
 package dev.freezeframe.coordinator.control;
 
 import dev.freezeframe.coordinator.state.RunView;
+import dev.freezeframe.coordinator.state.TaskGraph;
 import dev.freezeframe.protocol.EpochCommand;
 import dev.freezeframe.protocol.EpochEvent;
 import dev.freezeframe.protocol.LogRecord;
@@ -79,8 +80,8 @@ public interface CoordinatorService {
   /** Returns the replicated state alone, which is cheaper than a report. */
   CompletableFuture<RunView> getRun(String run);
 
-  /** Returns, newest first, up to {@code limit} runs of the named workflow that have a success. */
-  CompletableFuture<List<RunView>> findLatestRuns(String workflowName, int limit);
+  /** Returns, newest first, up to {@code limit} matching runs that have a success. */
+  CompletableFuture<List<RunView>> findLatestRuns(Predicate<TaskGraph> filter, int limit);
 
   CompletableFuture<ClusterView> getCluster();
 

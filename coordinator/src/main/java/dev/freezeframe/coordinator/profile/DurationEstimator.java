@@ -1,6 +1,7 @@
 package dev.freezeframe.coordinator.profile;
 
 import dev.freezeframe.coordinator.state.RunView;
+import dev.freezeframe.coordinator.state.TaskGraph;
 import dev.freezeframe.protocol.AttemptResult;
 import dev.freezeframe.protocol.PhaseTimes;
 import dev.freezeframe.protocol.TaskPlan;
@@ -8,6 +9,7 @@ import dev.freezeframe.protocol.TaskState;
 import dev.freezeframe.protocol.WorkflowPlan;
 import java.util.List;
 import java.util.OptionalLong;
+import java.util.stream.IntStream;
 
 /** Estimates the durations of a workflow's tasks from its retained runs. */
 public final class DurationEstimator {
@@ -17,7 +19,21 @@ public final class DurationEstimator {
   /** Tasks that differ only by noise get equal estimates, and so keep the order of the file. */
   private static final long RESOLUTION_MS = 250;
 
+  private static final int SAMPLED_TASK_COUNT = 8;
+
   private DurationEstimator() {}
+
+  /** Unrelated workflows can have the same name, so half of a sample of task IDs must match too. */
+  public static boolean isSameWorkflow(WorkflowPlan plan, TaskGraph earlier) {
+    return earlier.getPlan().getSettings().getName().equals(plan.getSettings().getName())
+        && IntStream.range(0, SAMPLED_TASK_COUNT)
+                .mapToObj(
+                    index ->
+                        plan.getTasks(index * plan.getTasksCount() / SAMPLED_TASK_COUNT).getName())
+                .filter(earlier::hasTask)
+                .count()
+            >= SAMPLED_TASK_COUNT / 2;
+  }
 
   /** Returns {@code plan} with an estimate for each task that has none and has executed before. */
   public static WorkflowPlan addEstimates(WorkflowPlan plan, List<RunView> earlierRuns) {

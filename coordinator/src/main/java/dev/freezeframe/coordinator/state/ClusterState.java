@@ -25,6 +25,7 @@ import java.util.SequencedMap;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -153,11 +154,11 @@ public final class ClusterState {
     return run;
   }
 
-  /** Returns, newest first, up to {@code limit} runs of the named workflow that have a success. */
-  public List<Run> findLatestRuns(String workflowName, int limit) {
+  /** Returns, newest first, up to {@code limit} matching runs that have a success. */
+  public List<Run> findLatestRuns(Predicate<TaskGraph> filter, int limit) {
     return runs.sequencedValues().reversed().stream()
         .limit(MAX_SEARCHED_RUNS)
-        .filter(run -> run.getGraph().getPlan().getSettings().getName().equals(workflowName))
+        .filter(run -> filter.test(run.getGraph()))
         .filter(run -> run.getTaskCounts().getOrDefault(TaskState.Phase.SUCCEEDED, 0) > 0)
         .limit(limit)
         .toList();

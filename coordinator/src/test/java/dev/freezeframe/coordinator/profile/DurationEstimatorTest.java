@@ -33,6 +33,15 @@ class DurationEstimatorTest {
         .containsExactly(0L, 4250L, 7L, 0L);
   }
 
+  @Test
+  void workflowWithTheSameNameButOtherTasksIsUnrelated() {
+    WorkflowPlan other =
+        WorkflowPlan.newBuilder().addTasks(TaskPlan.newBuilder().setName("other")).build();
+
+    assertThat(DurationEstimator.isSameWorkflow(PLAN, new TaskGraph(PLAN))).isTrue();
+    assertThat(DurationEstimator.isSameWorkflow(other, new TaskGraph(PLAN))).isFalse();
+  }
+
   private static RunView createRun(long elapsedMs) {
     TaskState.Builder state = TaskState.newBuilder().setPhase(TaskState.Phase.SUCCEEDED);
     state

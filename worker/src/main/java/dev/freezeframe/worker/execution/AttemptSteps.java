@@ -9,8 +9,6 @@ import dev.freezeframe.protocol.AttemptSpecification;
 import dev.freezeframe.protocol.Observation;
 import dev.freezeframe.protocol.OverlaySpecification;
 import dev.freezeframe.protocol.Termination;
-import dev.freezeframe.protocol.files.InvalidTreeException;
-import dev.freezeframe.protocol.files.LocalFiles;
 import dev.freezeframe.transport.rpc.RpcErrorCode;
 import dev.freezeframe.transport.rpc.RpcException;
 import dev.freezeframe.worker.attempt.TaskExecution;

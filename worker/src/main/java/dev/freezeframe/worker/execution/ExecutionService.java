@@ -1,7 +1,7 @@
 package dev.freezeframe.worker.execution;
 
-import dev.freezeframe.files.LocalFiles;
 import dev.freezeframe.artifact.store.StoreSpace;
+import dev.freezeframe.files.LocalFiles;
 import dev.freezeframe.protocol.AttemptId;
 import dev.freezeframe.protocol.Identifiers;
 import dev.freezeframe.worker.attempt.AttemptPorts;

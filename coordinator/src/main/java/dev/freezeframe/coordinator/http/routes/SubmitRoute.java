@@ -11,8 +11,8 @@ import dev.freezeframe.coordinator.http.RouteGroup;
 import dev.freezeframe.coordinator.http.Router;
 import dev.freezeframe.coordinator.http.documents.FailurePolicies;
 import dev.freezeframe.coordinator.http.documents.StatusBuilder;
-import dev.freezeframe.coordinator.storage.SourceUploads;
 import dev.freezeframe.coordinator.profile.DurationEstimator;
+import dev.freezeframe.coordinator.storage.SourceUploads;
 import dev.freezeframe.protocol.RunCreated;
 import dev.freezeframe.protocol.SubmissionIdentity;
 import dev.freezeframe.protocol.TaskPlan;
@@ -72,7 +72,8 @@ final class SubmitRoute implements RouteGroup {
             plan,
             Futures.await(
                 service.findLatestRuns(
-                    plan.getSettings().getName(), DurationEstimator.MAX_RUN_COUNT)));
+                    graph -> DurationEstimator.isSameWorkflow(plan, graph),
+                    DurationEstimator.MAX_RUN_COUNT)));
   }
 
   private static WorkflowPlan disableCache(WorkflowPlan plan) {

@@ -110,7 +110,7 @@ operations:
     id: deleteBreakpoint
     summary: Deletes a breakpoint and lists the remaining ones.
     query:
-      command_id: {description: A repeated ID takes effect once.}
+      command_id: {description: A repeated ID takes effect once. It is refused for another breakpoint.}
     reply: breakpoint.BreakpointList
 
   GET /v1/runs/{run}/tasks:
