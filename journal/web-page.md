@@ -26,8 +26,41 @@ With the browser, `ui` and all five nodes confined to two of those busy cores, i
 the limit of 1 s in most loads. In the six loads that were split, about half of the time passed before the last of the separate
 script files had arrived, so bundling them is the next thing to try.
 
-The event stream does not wake up when a freeze begins. Building a status with every live task missing, once for each open
-window, would compete with the acknowledgements on the control thread.
-
 The page has no framework and no build step, so the Maven build needs no Node.js. Live updates are merged into the existing
 elements, because replacing a row between mouse-down and mouse-up loses the click.
+
+## Polling replaced the event stream
+
+The first page held one `EventSource` per window. A browser allows six connections to a server across all windows, so the sixth window
+left none for a command, which then took effect much later. `EventSource` also hides the server's heartbeat comments, so a stopped `ui`
+looked like a frozen run.
+
+| Option | Outcome |
+| --- | --- |
+| HTTP/2 or a WebSocket in `ui` | Not built: browsers require TLS for HTTP/2, and the JDK's server has neither. |
+| One shared stream, through a shared worker | Not built: six different runs still need six streams, or a new multiplexing route. |
+| Poll the status every 250 ms | Chosen. The stream built a status just as often. A reply that is 2 s late marks the view as out of date. |
+
+With all replicas stopped, the warning appeared after 2.4 s, and a run selected meanwhile loaded 0.8 s after they continued. Requests
+that wait for a worker take a Web Lock per kind, so together they hold at most four connections.
+
+The cost: the stream does not wake up when a freeze begins, because building a status with every live task missing competes with the
+acknowledgements on the control thread. A poll can fall into a freeze, as the stream's own 250 ms timer could. This was not measured.
+
+A test that failed only API requests missed a window that is opened during an outage: the page's files come from the coordinator too, so
+no script was there to retry. A `Refresh` header on the 503 did not reload a URL with a fragment in Chromium, so `ui` now answers with a
+small page that reloads itself.
+
+## Commands
+
+Refusals were left to the `unhandledrejection` event. It never fired for them, because the session attached its own handler to the same
+promise. Now one function creates every command's button, and owns its pending state and its outcome. Disabling a pending button is not
+enough against a double click: a deletion can finish between the two clicks, and the next row moves under the pointer. The second click is
+recognized by `event.detail`.
+
+## The timeline
+
+The profile arrives as parallel arrays and is painted whole on a canvas, with no incremental protocol. From navigation to the painted
+frame, a run of 30,000 tasks took 270 to 367 ms once finished, and 235 to 786 ms while its last 3,300 tasks were being executed (ten loads
+each, `measure-timeline.js`, four local workers, a shared 32-core VM at a load of 21). Bars of under two pixels were first painted as
+execution, which showed a solid green run that had spent 80% of its time on inputs. They now take the color of their longest phase.

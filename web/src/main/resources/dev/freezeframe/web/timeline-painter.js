@@ -22,6 +22,7 @@ const PHASE_END_COLUMNS = [
   "end_ms",
 ];
 const MIN_TICK_GAP_PX = 70;
+const MIN_LABEL_LENGTH = 9;
 const TEXT_HEIGHT_PX = 12;
 const CHARACTER_WIDTH_PX = 6.7;
 
@@ -175,7 +176,7 @@ class TimelinePainter {
    */
   #fillText(color, text, left, top, maxWidthPx) {
     const maxLength = Math.floor(maxWidthPx / CHARACTER_WIDTH_PX);
-    if (maxLength >= Math.min(text.length, 6)) {
+    if (maxLength >= Math.min(text.length, MIN_LABEL_LENGTH)) {
       const label = text.length > maxLength ? `…${text.slice(1 - maxLength)}` : text;
       this.context.fillStyle = this.colors[color];
       this.context.fillText(escapeControls(label), left, top + TEXT_HEIGHT_PX / 2);

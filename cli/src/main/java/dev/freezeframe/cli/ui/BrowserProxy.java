@@ -16,6 +16,7 @@ import dev.freezeframe.client.DebugClient;
 import dev.freezeframe.client.ResponseStream;
 import java.io.IOException;
 import java.io.OutputStream;
+import java.net.HttpURLConnection;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.URI;
@@ -42,6 +43,14 @@ final class BrowserProxy implements AutoCloseable {
           "GET /(ui/([\\w-]+\\.\\w+)?|v1/user|v1/runs(/[\\w-]+){0,2})"
               + "|POST /v1/runs/[\\w-]+/(pause|resume|restart|step|breakpoints)"
               + "|DELETE /v1/runs/[\\w-]+/breakpoints/\\d+");
+
+  /** Replaces the page while no leader serves its files. */
+  private static final String OUTAGE_PAGE =
+      """
+      <!doctype html><title>Freezeframe</title>
+      <p>The cluster does not answer. This page loads as soon as it does.</p>
+      <script>setTimeout(() => location.reload(), 1000)</script>
+      """;
 
   private final ClusterConnection connection;
   private final HttpServer server;
@@ -127,15 +136,19 @@ final class BrowserProxy implements AutoCloseable {
   }
 
   private static void sendError(ApiError error, HttpExchange exchange) throws IOException {
-    byte[] body = Json.toBytes(error);
-    exchange.getResponseHeaders().set("Content-Type", MediaTypes.JSON);
-    exchange.sendResponseHeaders(
+    ErrorCode code =
         Stream.of(ErrorCode.values())
             .filter(error::hasCode)
             .findFirst()
-            .orElse(ErrorCode.NO_LEADER)
-            .getHttpStatus(),
-        body.length);
+            .orElse(ErrorCode.NO_LEADER);
+    boolean pageUnavailable =
+        code.getHttpStatus() == HttpURLConnection.HTTP_UNAVAILABLE
+            && exchange.getRequestURI().getRawPath().endsWith("/ui/");
+    byte[] body = pageUnavailable ? OUTAGE_PAGE.getBytes(UTF_8) : Json.toBytes(error);
+    exchange
+        .getResponseHeaders()
+        .set("Content-Type", pageUnavailable ? "text/html" : MediaTypes.JSON);
+    exchange.sendResponseHeaders(code.getHttpStatus(), body.length);
     exchange.getResponseBody().write(body);
   }
 

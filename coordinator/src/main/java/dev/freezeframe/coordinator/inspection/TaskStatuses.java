@@ -78,7 +78,10 @@ public final class TaskStatuses {
           };
     }
     missingTasks.stream().forEach(task -> codes[task] = 'm');
-    header.getHitsList().forEach(hit -> codes[hit.getAttempt().getTask()] = 'b');
+    header.getHitsList().stream()
+        .map(hit -> hit.getAttempt().getTask())
+        .filter(task -> getStatus(task) != TaskStatus.LOST)
+        .forEach(task -> codes[task] = 'b');
     return new String(codes);
   }
 
