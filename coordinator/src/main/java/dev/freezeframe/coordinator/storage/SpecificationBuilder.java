@@ -44,6 +44,10 @@ final class SpecificationBuilder {
         .setTaskName(plan.getName())
         .setOutputUse(OutputConsumers.classifyOutputs(graph, task))
         .setCritical(plan.getCritical())
+        .setUnobserved(
+            run.tasks().get(task).getEarlierList().stream()
+                .anyMatch(
+                    earlier -> earlier.getResult().getTermination().getDisturbedByObservation()))
         .setObservesHostFiles(plan.getCacheable())
         .setCommand(override.hasCommand() ? override.getCommand() : plan.getCommand())
         .putAllEnvironment(plan.getEnvironmentMap())

@@ -111,6 +111,7 @@ class ActionCacheIT {
   void edgesThatUseTheClockExecute() throws IOException {
     project.writeFile(
         "pasted.c", "#define JOIN(a, b) a##b\nconst char *time = JOIN(__TI, ME__);\n");
+    project.writeFile("key.c", "#if __has_include(\"/dev/urandom\")\n#endif\n");
     writeScript(compiler, "exec cc -DNOW=$(date +%s) \"$@\"");
     Path randomCompiler = compiler.resolveSibling("gcc");
     writeScript(randomCompiler, "exec cc -DSEED=$$ \"$@\"");
@@ -118,6 +119,7 @@ class ActionCacheIT {
         """
         build main.o: cc ../main.c
         build pasted.o: cc ../pasted.c
+        build key.o: cc ../key.c
         build dated.o: sh ../main.c
           c = %s -c ../main.c -o dated.o
         build random.o: sh ../main.c
@@ -134,7 +136,38 @@ class ActionCacheIT {
 
     assertThat(listCachedTasks(second)).containsExactly("main.o");
     assertThat(explainTask(second, "pasted.o")).endsWith("it formatted a date or time");
+    assertThat(explainTask(second, "key.o")).endsWith("it read /dev/urandom");
     assertThat(explainTask(second, "dated.a")).endsWith("dated.a contains a timestamp");
+  }
+
+  @Test
+  void commandThatTheObservationInterruptsRunsAgainWithoutIt() throws IOException {
+    project.writeFile(
+        "timer.c",
+        """
+        #include <signal.h>
+        #include <stdio.h>
+        #include <unistd.h>
+        static void ignore_signal(int number) {}
+        int main(void) {
+          sigaction(SIGALRM, &(struct sigaction){.sa_handler = ignore_signal}, NULL);
+          ualarm(200, 200);
+          int count = 0;
+          while (count < 100000 && access("/", F_OK) == 0) count++;
+          ualarm(0, 0);
+          printf("%d", count);
+        }
+        """);
+    project.writeManifest(
+        """
+        build count: sh ../timer.c
+          c = cc ../timer.c -o timer && ./timer > count
+        """);
+
+    TestRun run = buildFromScratch();
+
+    assertThat(project.resolveOutput("count")).hasContent("100000");
+    assertThat(explainTask(run, "count")).contains("may have failed a system call");
   }
 
   @Test

@@ -192,7 +192,10 @@ final class AttemptSteps implements FailedSandboxes.AttemptFiles {
 
   /** Completes the logs once no process is left, and returns how the attempt has really ended. */
   Termination concludeAttempt(Termination reported) {
-    return applyFullDisk(applyInputWriter(checkTermination(reported)));
+    Termination termination = applyFullDisk(applyInputWriter(checkTermination(reported)));
+    return findRecorder()
+        .map(recorder -> Terminations.applyInterference(termination, recorder))
+        .orElse(termination);
   }
 
   /** Decides whether, and when, a task runs again whose attempt was lost for lack of space. */

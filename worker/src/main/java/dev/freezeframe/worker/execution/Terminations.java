@@ -1,5 +1,6 @@
 package dev.freezeframe.worker.execution;
 
+import dev.freezeframe.worker.observation.AccessRecorder;
 import dev.freezeframe.files.InvalidTreeException;
 import dev.freezeframe.protocol.Termination;
 import dev.freezeframe.worker.disturbance.Disturbance;
@@ -62,13 +63,30 @@ final class Terminations {
 
   /** A lost attempt runs again in any case. */
   static Termination applyDisturbance(Termination termination, Disturbance disturbance) {
-    if (termination.getCause() == Termination.Cause.LOST
-        || (isSuccess(termination) && !disturbance.affectsSuccess())) {
+    if (termination.getCause() == Termination.Cause.LOST) {
       return termination;
+    }
+    if (isSuccess(termination) && !disturbance.affectsSuccess()) {
+      return termination.toBuilder().setStoppedClockReader(true).build();
     }
     return termination.toBuilder()
         .setCause(Termination.Cause.DISTURBED)
         .setMessage(disturbance.message())
+        .build();
+  }
+
+  /** Discards an attempt of which {@code recorder} may have failed a system call. */
+  static Termination applyInterference(Termination termination, AccessRecorder recorder) {
+    // Without an exit code the sandbox may not have exited, and the recorder would block.
+    if (termination.getCause() == Termination.Cause.LOST
+        || !termination.hasExitCode()
+        || !recorder.mayHaveFailedCall(termination.getExitCode() - SIGNAL_EXIT_CODE_BASE)) {
+      return termination;
+    }
+    return termination.toBuilder()
+        .setCause(Termination.Cause.DISTURBED)
+        .setDisturbedByObservation(true)
+        .setMessage("observing its reads may have failed a system call")
         .build();
   }
 

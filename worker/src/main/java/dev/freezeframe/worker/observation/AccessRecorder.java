@@ -30,6 +30,8 @@ public final class AccessRecorder implements SystemCallHandler {
   /** Takes about 60 MB. A compile makes a thousand distinct accesses. */
   private static final int MAX_ACCESS_COUNT = 200_000;
 
+  private static final int SECCOMP_FILTER_FLAG_NEW_LISTENER = 8;
+
   private final Instant startTime = Instant.now();
 
   /** Held while there are processes, and guards the fields below. */
@@ -40,6 +42,9 @@ public final class AccessRecorder implements SystemCallHandler {
   private final PurityMonitor purity = new PurityMonitor();
   private Optional<String> incompletenessReason = Optional.of("it ran without the seccomp filter");
   private @Nullable CallArguments arguments;
+
+  /** The kernel permits only one seccomp listener for a process. */
+  private boolean hasRequestedListener;
 
   @Override
   public SeccompFilter getFilter() {
@@ -87,13 +92,15 @@ public final class AccessRecorder implements SystemCallHandler {
   }
 
   /**
-   * Returns whether the recording may have failed a call with {@code EINTR}, in which case the task
-   * has to run again without it. The sandbox must have exited.
+   * Returns whether the recording may have failed a call with {@code EINTR} or {@code EBUSY}, in
+   * which case the task has to run again without it. The sandbox must have exited.
+   *
+   * @param exitSignal the signal that ended the command, and not positive if none did
    */
-  public boolean mayHaveFailedCall() {
+  public boolean mayHaveFailedCall(int exitSignal) {
     recordingLock.lock();
     try {
-      return interruptions.mayHaveFailedCall();
+      return hasRequestedListener || interruptions.mayHaveFailedCall(exitSignal);
     } finally {
       recordingLock.unlock();
     }
@@ -146,9 +153,15 @@ public final class AccessRecorder implements SystemCallHandler {
             .orElseThrow(
                 () -> new UnobservableException("it makes a 32-bit or an unknown system call"));
     switch (call) {
-      case RT_SIGACTION -> interruptions.handleSignalAction(listener, arguments.memory());
-      case KILL -> interruptions.recordSentSignal(arguments.getInteger(1));
-      case TGKILL -> interruptions.recordSentSignal(arguments.getInteger(2));
+      case RT_SIGACTION -> interruptions.handleSignalAction(arguments);
+      case KILL, PIDFD_SEND_SIGNAL, RT_SIGQUEUEINFO, TKILL ->
+          interruptions.recordSentSignal(arguments.getInteger(1));
+      // libseccomp tests for the flag with a null program.
+      case SECCOMP ->
+          hasRequestedListener |=
+              (arguments.getInteger(1) & SECCOMP_FILTER_FLAG_NEW_LISTENER) != 0
+                  && listener.getArgument(2) != 0;
+      case RT_TGSIGQUEUEINFO, TGKILL -> interruptions.recordSentSignal(arguments.getInteger(2));
       default -> {}
     }
     if (incompletenessReason.isPresent()) {

@@ -96,7 +96,7 @@ record CallArguments(SeccompListener listener, ProcessMemory memory, RootDirecto
   }
 
   /** Returns nothing for a pipe or a socket, whose target is no path. */
-  private Optional<String> readProcessLink(String link) throws IOException {
+  Optional<String> readProcessLink(String link) throws IOException {
     Optional<String> target = root.readProcessLink("/proc/" + listener.getThreadId() + "/" + link);
     return target.isPresent() && target.get().startsWith("/")
         ? Optional.of(checkEncoding(target.get()))

@@ -101,7 +101,15 @@ final class CallDecoder {
       case LINKAT ->
           addHardLink(arguments.readPathAt(0), arguments.readPathAt(2), arguments.getInteger(4));
       case CONNECT -> LocalServers.checkConnection(arguments);
-      case KILL, RT_SIGACTION, TGKILL -> {}
+      case EXIT_GROUP,
+          KILL,
+          PIDFD_SEND_SIGNAL,
+          RT_SIGACTION,
+          RT_SIGQUEUEINFO,
+          RT_TGSIGQUEUEINFO,
+          SECCOMP,
+          TGKILL,
+          TKILL -> {}
       case CHROOT,
           FSMOUNT,
           IO_URING_SETUP,

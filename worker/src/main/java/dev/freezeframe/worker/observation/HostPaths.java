@@ -1,5 +1,6 @@
 package dev.freezeframe.worker.observation;
 
+import java.util.regex.Pattern;
 import dev.freezeframe.files.FileTrees;
 import dev.freezeframe.worker.sandbox.SandboxLauncher;
 import java.nio.file.Path;
@@ -43,6 +44,12 @@ final class HostPaths {
           "/usr/share/locale-langpack",
           "/usr/share/zoneinfo");
 
+  /** Parts of the omitted trees in which users keep ordinary files, such as an SDK. */
+  private static final Pattern ORDINARY_TREE =
+      Pattern.compile(
+          "(/dev/shm|/run/(shm|media|mnt|host|secrets|current-system|opengl-driver))(/.*)?",
+          Pattern.DOTALL);
+
   /** The caches of tools that also look at the files from which an entry was derived. */
   private static final List<String> CACHE_DIRECTORIES =
       List.of("/__pycache__/", "/.cache/ccache/", "/.ccache/", "/.cache/go-build/");
@@ -63,7 +70,7 @@ final class HostPaths {
 
   static boolean isOmitted(String path) {
     for (String tree : OMITTED_TREES) {
-      if (FileTrees.isWithin(path, tree)) {
+      if (FileTrees.isWithin(path, tree) && !ORDINARY_TREE.matcher(path).matches()) {
         return true;
       }
     }

@@ -85,10 +85,16 @@ enum ObservedCall {
   UTIME(132, -1),
   UTIMENSAT(280, 88),
   UTIMES(235, -1),
-  // For SignalInterruptions.
+  // To detect that the filter has failed a call.
+  EXIT_GROUP(231, 94),
   KILL(62, 129),
+  PIDFD_SEND_SIGNAL(424, 424),
   RT_SIGACTION(13, 134),
-  TGKILL(234, 131);
+  RT_SIGQUEUEINFO(129, 138),
+  RT_TGSIGQUEUEINFO(297, 240),
+  SECCOMP(317, 277),
+  TGKILL(234, 131),
+  TKILL(200, 130);
 
   private static final List<ObservedCall> EXISTING_CALLS =
       Arrays.stream(values()).filter(call -> call.number >= 0).toList();
@@ -110,8 +116,10 @@ enum ObservedCall {
 
   private SeccompFilter.Rule createRule() {
     return switch (this) {
-      case KILL -> new SeccompFilter.Rule(number, 1, SignalInterruptions.USER_SIGNALS);
-      case TGKILL -> new SeccompFilter.Rule(number, 2, SignalInterruptions.USER_SIGNALS);
+      case KILL, PIDFD_SEND_SIGNAL, RT_SIGQUEUEINFO, TKILL ->
+          new SeccompFilter.Rule(number, 1, SignalInterruptions.USER_SIGNALS);
+      case RT_TGSIGQUEUEINFO, TGKILL ->
+          new SeccompFilter.Rule(number, 2, SignalInterruptions.USER_SIGNALS);
       case RT_SIGACTION -> new SeccompFilter.Rule(number, 0, SignalInterruptions.HANDLED_SIGNALS);
       default -> new SeccompFilter.Rule(number, 0, List.of());
     };

@@ -19,6 +19,11 @@ final class PurityMonitor {
           "\\$\\{?[$!]|RANDOM|SECONDS|EPOCH|PID|HOSTNAME|FREEZEFRAME_|=native|\\bTZ"
               + "|/proc/|/sys/|/dev/u?random|(?m)^\\s*(\\.|source)\\s");
 
+  /** Files that yield no observation, and that {@code .incbin} or {@code #embed} can name. */
+  private static final Pattern VOLATILE_FILE =
+      Pattern.compile(
+          "/dev/u?random|/etc/(hostname|machine-id|timezone)|/proc/(version|uptime|sys/kernel/(random/.*|hostname))");
+
   private Optional<String> objection = Optional.empty();
 
   Optional<String> findObjection() {
@@ -32,6 +37,9 @@ final class PurityMonitor {
     }
     if (isTimeZoneFile(access.path())) {
       objection = Optional.of("it formatted a date or time");
+    } else if (access.operation() == FileAccess.Operation.READ
+        && VOLATILE_FILE.matcher(access.path()).matches()) {
+      objection = Optional.of("it read " + access.path());
     } else if (access.operation() == FileAccess.Operation.EXECUTE
         && root.findVersion(access.path(), /* followsLink= */ true).isPresent()
         && !isPureProgram(access.path(), root)) {

@@ -1,14 +1,16 @@
 package dev.freezeframe.worker.observation;
 
-import dev.freezeframe.worker.linux.ErrnoException;
 import dev.freezeframe.worker.linux.ProcessMemory;
 import dev.freezeframe.worker.linux.SeccompListener;
+import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.Set;
+import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
@@ -21,20 +23,39 @@ import java.util.stream.Stream;
  */
 final class SignalInterruptions {
   /**
-   * SIGCHLD, SIGCONT, SIGVTALRM, SIGPROF and SIGWINCH, whose handlers get {@code SA_RESTART}. A
-   * restart is equivalent to the signal having arrived just before the call, which a program has to
-   * expect of these.
+   * SIGCHLD, SIGCONT and SIGWINCH, whose handlers get {@code SA_RESTART} in {@link
+   * #RESTARTABLE_PROGRAM}. Another program may need them to end a {@code read} or an {@code
+   * accept}.
    */
-  private static final List<Integer> RESTARTED_SIGNALS = List.of(17, 18, 26, 27, 28);
+  private static final List<Integer> RESTARTED_SIGNALS = List.of(17, 18, 28);
 
-  /** SIGALRM and SIGIO, which come from the kernel. A program may need them to end a wait. */
-  private static final List<Integer> KERNEL_SIGNALS = List.of(14, 29);
+  /** Programs that wait for these signals only in calls that are never restarted. */
+  private static final Pattern RESTARTABLE_PROGRAM =
+      Pattern.compile(".*/(sh|dash|bash|busybox|zsh|ninja)");
 
-  /** SIGUSR1 and SIGUSR2, which count only once they are sent: every LLVM tool has handlers. */
-  static final List<Integer> USER_SIGNALS = List.of(10, 12);
+  /**
+   * Those, SIGALRM, SIGVTALRM, SIGPROF, SIGIO and the real-time signals of POSIX timers, which come
+   * from the kernel.
+   */
+  private static final List<Integer> KERNEL_SIGNALS =
+      Stream.of(
+              RESTARTED_SIGNALS,
+              List.of(14, 26, 27, 29),
+              IntStream.rangeClosed(34, 64).boxed().toList())
+          .flatMap(List::stream)
+          .toList();
+
+  /**
+   * SIGHUP, SIGINT, SIGQUIT, SIGUSR1, SIGUSR2 and SIGTERM, which count only once they are sent:
+   * compilers and Python have handlers.
+   */
+  static final List<Integer> USER_SIGNALS = List.of(1, 2, 3, 10, 12, 15);
 
   static final List<Integer> HANDLED_SIGNALS =
-      Stream.of(RESTARTED_SIGNALS, KERNEL_SIGNALS, USER_SIGNALS).flatMap(List::stream).toList();
+      Stream.concat(KERNEL_SIGNALS.stream(), USER_SIGNALS.stream()).toList();
+
+  /** SIGILL, SIGTRAP, SIGABRT and SIGSEGV. */
+  private static final Set<Integer> CRASH_SIGNALS = Set.of(4, 5, 6, 11);
 
   private static final long SIG_IGN = 1;
   private static final long SA_RESTART = 0x10000000;
@@ -45,8 +66,10 @@ final class SignalInterruptions {
   private OptionalLong expectedCallId = OptionalLong.empty();
   private boolean mayHaveFailedCall;
 
-  /** Inspects, and may change, the {@code rt_sigaction} call that {@code listener} has received. */
-  void handleSignalAction(SeccompListener listener, ProcessMemory memory) throws ErrnoException {
+  /** Inspects, and may change, the {@code arguments} of an {@code rt_sigaction} call. */
+  void handleSignalAction(CallArguments arguments) throws IOException {
+    SeccompListener listener = arguments.listener();
+    ProcessMemory memory = arguments.memory();
     long address = listener.getArgument(1);
     if (address == 0) {
       return;
@@ -57,7 +80,11 @@ final class SignalInterruptions {
       return;
     }
     int signal = (int) listener.getArgument(0);
-    if (!RESTARTED_SIGNALS.contains(signal)) {
+    if (!RESTARTED_SIGNALS.contains(signal)
+        || arguments
+            .readProcessLink("exe")
+            .filter(RESTARTABLE_PROGRAM.asMatchPredicate())
+            .isEmpty()) {
       interruptingSignals.add(signal);
     } else if (listener.isCallPending()) {
       memory.writeLong(listener.getThreadId(), address + FLAGS_OFFSET, flags | SA_RESTART);
@@ -71,12 +98,17 @@ final class SignalInterruptions {
   /** A gap in the IDs is a call that was interrupted, and then either restarted or failed. */
   void recordContinuedCall(long callId) {
     if (expectedCallId.orElse(callId) != callId) {
-      mayHaveFailedCall |= !Collections.disjoint(interruptingSignals, possibleSignals);
+      mayHaveFailedCall |= canFailCall();
     }
     expectedCallId = OptionalLong.of(callId + 1);
   }
 
-  boolean mayHaveFailedCall() {
-    return mayHaveFailedCall;
+  /** A process that crashes makes no {@code exit_group} call, whose ID would show a last gap. */
+  boolean mayHaveFailedCall(int exitSignal) {
+    return mayHaveFailedCall || (CRASH_SIGNALS.contains(exitSignal) && canFailCall());
+  }
+
+  private boolean canFailCall() {
+    return !Collections.disjoint(interruptingSignals, possibleSignals);
   }
 }

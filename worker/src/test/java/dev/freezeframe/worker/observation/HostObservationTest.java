@@ -58,6 +58,17 @@ class HostObservationTest {
         .isEmpty();
   }
 
+  @ParameterizedTest
+  @CsvSource({
+    "/dev/shm/sdk/a.h, false",
+    "/run/media/disk/a.h, false",
+    "/dev/null, true",
+    "/run/nscd/socket, true"
+  })
+  void omitsOnlyTheMachinesOwnFilesInDevAndRun(String path, boolean expected) {
+    assertThat(HostPaths.isOmitted(path)).isEqualTo(expected);
+  }
+
   @Test
   void followsLinksIntoAndOutOfTheRoots() throws Exception {
     assertThat(build.describeCommand("cat out/f ../host/in/a"))

@@ -123,8 +123,22 @@ class RootObservationTest {
     interrupted.task().waitForOutput();
     plain.task().waitForOutput();
 
-    assertThat(interrupted.recorder().mayHaveFailedCall()).isTrue();
-    assertThat(plain.recorder().mayHaveFailedCall()).isFalse();
+    assertThat(interrupted.recorder().mayHaveFailedCall(0)).isTrue();
+    assertThat(plain.recorder().mayHaveFailedCall(0)).isFalse();
+  }
+
+  @Test
+  void letsAChildsExitInterruptARead() throws Exception {
+    String program =
+        """
+        import os, signal, subprocess, sys
+        signal.signal(signal.SIGCHLD, lambda *_: sys.exit(0))
+        signal.alarm(20)
+        subprocess.Popen(["sleep", "0.2"])
+        os.read(os.pipe()[0], 1)
+        """;
+
+    assertThat(build.describeCommand("python3 -c '" + program + "' && cat a")).contains("FILE a");
   }
 
   @Test
