@@ -23,3 +23,16 @@ only then changes an output. Other jobs, such as `tail -f log &`, are awaited an
 
 The last inspection happens under a stop. Otherwise a daemon could open its output between the inspection and the kill, and an empty file
 would be saved.
+
+## The pipe after all, and no success by guess
+
+Three wrong results remained, and two of the decisions above were reversed.
+
+- `echo x >/dev/stderr` truncated the log. An append-only attribute would make that `open` fail, and so would a socket, so the streams are
+  now a pipe. A read of the log drains it first, which answers the objection about frozen tasks. The hang-up of the pipe replaces the lease.
+  Beyond `pipe-user-pages-soft`, about 1,000 pipes of one unprivileged user, new pipes get two pages instead of 16, which costs only time.
+- A job that listened, idled and then appended to an output was killed, and the task succeeded. No inspection can tell it from a server:
+  `python3 -m http.server` wakes every 0.5 s, and so can a loop with a deadline. The guess now chooses only between waiting and failing, unless
+  the task has neither outputs nor receivers. A Ninja edge waits, as under ninja.
+- A daemon's undeclared file in a Ninja build was saved as it was at the kill. Leaving it out was rejected, because the command itself may have
+  written to it for a later edge. The edge now fails, and names the process and the file. Writable shared mappings count as open files.

@@ -172,7 +172,8 @@ final class AttemptExecution implements TaskExecution {
     processesGone.complete(true);
     pendingSteps.add(
         () -> {
-          Termination termination = steps.concludeAttempt(Terminations.describeExit(exit));
+          Termination termination =
+              steps.concludeAttempt(Terminations.describeExit(exit, steps.hasResults()));
           listener.onTerminated(
               sandbox
                   .flatMap(Sandbox::findDisturbance)

@@ -107,6 +107,11 @@ final class AttemptSteps implements FailedSandboxes.AttemptFiles {
     return diskUser;
   }
 
+  /** Returns whether the task declares an output or can send a message. */
+  boolean hasResults() {
+    return isSender || specification.getOutputsCount() > 0;
+  }
+
   private List<Path> listWrittenPaths() {
     List<Path> paths = new ArrayList<>(List.of(directory, log.getFile()));
     workspace.findScratchDirectory().ifPresent(paths::add);
@@ -155,6 +160,7 @@ final class AttemptSteps implements FailedSandboxes.AttemptFiles {
                 specification.getOutputsList()),
             findRecorder().map(SystemCallHandler.class::cast),
             exitListener);
+    log.setFlusher(sandbox::flushLog);
     endpoint.markLaunched(sandbox::listProcesses);
     endpoint.setLogFailureListener(
         () -> {

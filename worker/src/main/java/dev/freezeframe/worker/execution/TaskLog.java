@@ -21,6 +21,7 @@ final class TaskLog {
   private ByteString tail = ByteString.EMPTY;
   private long removedBytes;
   private boolean complete;
+  private volatile Runnable flusher = () -> {};
 
   TaskLog(Path file) {
     this.file = file;
@@ -30,12 +31,22 @@ final class TaskLog {
     return file;
   }
 
+  /** {@code flusher} moves output from the sandbox's pipe to the file. */
+  void setFlusher(Runnable flusher) {
+    this.flusher = flusher;
+  }
+
+  /** Makes the file current, so that no reader sees the log of a frozen task grow. */
+  void flush() {
+    flusher.run();
+  }
+
   /** Returns 0 if the file does not exist. */
   long getSizeBytes() {
     return file.toFile().length();
   }
 
-  /** Truncates the file to its head. Processes write in append mode, so they continue there. */
+  /** Truncates the file to its head. The sandbox writes in append mode, so it continues there. */
   synchronized void enforceLimit() throws IOException {
     if (complete || getSizeBytes() <= MAX_HEAD_BYTES) {
       return;

@@ -19,10 +19,10 @@ import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.HashSet;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -40,7 +40,7 @@ final class TaskLogs implements AutoCloseable {
   private final BlobStore store;
   private final PinnedBundles pins;
 
-  private final Set<TaskLog> growingLogs = new HashSet<>();
+  private final Map<Path, TaskLog> growingLogs = new HashMap<>();
   private final BackgroundLoop limiter =
       new BackgroundLoop(Thread.ofVirtual().name("log-limiter"), this::enforceLimits);
 
@@ -63,7 +63,7 @@ final class TaskLogs implements AutoCloseable {
   }
 
   synchronized void startLimiting(TaskLog log) {
-    growingLogs.add(log);
+    growingLogs.put(log.getFile(), log);
     notifyAll();
   }
 
@@ -73,7 +73,7 @@ final class TaskLogs implements AutoCloseable {
    */
   void completeLog(TaskLog log) throws IOException {
     synchronized (this) {
-      if (!growingLogs.remove(log)) {
+      if (!growingLogs.remove(log.getFile(), log)) {
         return;
       }
     }
@@ -106,6 +106,7 @@ final class TaskLogs implements AutoCloseable {
       return readBlobPage(request.getSaved(), request.getOffsetBytes());
     }
     Path liveFile = getLiveFile(request.getAttempt());
+    findGrowingLog(liveFile).ifPresent(TaskLog::flush);
     try {
       long sizeBytes = Math.min(Files.size(liveFile), TaskLog.MAX_HEAD_BYTES);
       return readStreamPage(Files.newInputStream(liveFile), sizeBytes, request.getOffsetBytes());
@@ -120,6 +121,10 @@ final class TaskLogs implements AutoCloseable {
   @Override
   public void close() {
     limiter.close();
+  }
+
+  private synchronized Optional<TaskLog> findGrowingLog(Path file) {
+    return Optional.ofNullable(growingLogs.get(file));
   }
 
   private Path getLiveFile(AttemptId attempt) {
@@ -167,6 +172,6 @@ final class TaskLogs implements AutoCloseable {
     while (growingLogs.isEmpty()) {
       wait();
     }
-    return List.copyOf(growingLogs);
+    return List.copyOf(growingLogs.values());
   }
 }

@@ -14,7 +14,8 @@ final class Terminations {
 
   private Terminations() {}
 
-  static Termination describeExit(SandboxExit exit) {
+  /** {@code hasResults} tells whether the task declares an output or can send a message. */
+  static Termination describeExit(SandboxExit exit, boolean hasResults) {
     return switch (exit) {
       case SandboxExit.Exited(int code) when code == 0 ->
           Termination.newBuilder().setExitCode(0).build();
@@ -28,6 +29,15 @@ final class Terminations {
               .build();
       case SandboxExit.OutputIncomplete(String message) ->
           createFailure(Termination.Cause.BAD_OUTPUT, message);
+      case SandboxExit.ServersKilled(String servers) ->
+          hasResults
+              ? createFailure(
+                  Termination.Cause.BAD_OUTPUT,
+                  "the results may be incomplete, because the command left the server "
+                      + servers
+                      + " running; end it, as with \"server & trap 'kill $!' EXIT\", or redirect its standard output and standard error")
+              : Termination.newBuilder().setExitCode(0).build();
+      case SandboxExit.LogFailed(String message) -> createFailure(Termination.Cause.LOST, message);
       case SandboxExit.KilledByWatchdog() ->
           createFailure(Termination.Cause.LOST, "killed because the worker's lease had expired");
       case SandboxExit.SetupFailed(String message) ->

@@ -20,6 +20,7 @@ public final class Descriptor implements AutoCloseable {
   static final int POLLHUP = 0x10;
   private static final int CREATION_MODE = 0666;
   private static final int MFD_CLOEXEC = 1;
+  private static final int FIONREAD = 0x541B;
   private static final int F_DUPFD_CLOEXEC = 1030;
   private static final int F_OFD_SETLK = 37;
   private static final int F_WRLCK = 1;
@@ -187,6 +188,29 @@ public final class Descriptor implements AutoCloseable {
           arena.allocateFrom(JAVA_LONG, timeout.toSeconds(), timeout.toNanosPart());
       return SystemCall.PPOLL.invoke(request.address(), 1, timespec.address()) > 0;
     }
+  }
+
+  /** Returns how many bytes this pipe holds, or 0 if the descriptor is closed. */
+  public int getReadableByteCount() {
+    try (Arena arena = Arena.ofConfined()) {
+      MemorySegment byteCount = arena.allocate(JAVA_INT);
+      SystemCall.IOCTL.tryInvoke(getNumber(), FIONREAD, byteCount.address());
+      return byteCount.get(JAVA_INT, 0);
+    }
+  }
+
+  /** Returns whether every write end of this pipe is closed. */
+  public boolean isHungUp() throws ErrnoException {
+    try (Arena arena = Arena.ofConfined()) {
+      // POLLHUP is reported without being requested.
+      MemorySegment request = arena.allocateFrom(JAVA_INT, getNumber(), 0);
+      return SystemCall.PPOLL.invoke(request.address(), 1, arena.allocate(JAVA_LONG, 2).address())
+          > 0;
+    }
+  }
+
+  public boolean isOpen() {
+    return getNumber() >= 0;
   }
 
   /** Takes a {@code flock} lock until this descriptor is closed; returns false on a conflict. */

@@ -12,14 +12,16 @@ import java.util.Map;
 import java.util.PriorityQueue;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * One thread that runs submitted actions, timers and handlers of process exits. Only {@link
- * #submitAction} and {@link #close} may be called from other threads.
+ * One thread that runs submitted actions, timers and handlers of process exits and readable
+ * descriptors. Only {@link #submitAction}, {@link #watchReadable} and {@link #close} may be called
+ * from other threads.
  */
 public final class EventLoop implements AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(EventLoop.class);
@@ -45,6 +47,7 @@ public final class EventLoop implements AutoCloseable {
   private final Queue<ScheduledAction> scheduledActions =
       new PriorityQueue<>(Comparator.comparingLong(ScheduledAction::dueNanos));
   private final Map<Integer, Action> exitHandlers = new HashMap<>();
+  private final Map<Integer, Action> readHandlers = new ConcurrentHashMap<>();
   private final AtomicBoolean needsWakeup = new AtomicBoolean();
   private final MemorySegment events =
       Arena.ofAuto().allocate(EVENT_BYTES * MAX_EVENT_COUNT, Long.BYTES);
@@ -55,13 +58,14 @@ public final class EventLoop implements AutoCloseable {
   private final CompletableFuture<Boolean> termination = new CompletableFuture<>();
   private boolean running = true;
 
-  public EventLoop(String threadName) throws ErrnoException {
+  /** The thread gets a raised priority if it is {@code favored}. */
+  public EventLoop(String threadName, boolean favored) throws ErrnoException {
     epoll = new Descriptor(SystemCall.EPOLL_CREATE1.invoke(Descriptor.O_CLOEXEC));
     wakeup = new Descriptor(SystemCall.EVENTFD2.invoke(0, Descriptor.O_CLOEXEC));
     // Fails here, not on the loop's thread, if the kernel is older than 5.11.
     SystemCall.EPOLL_PWAIT2.invoke(epoll.getNumber(), events.address(), 1, timeout.address());
     registerDescriptor(wakeup);
-    Thread.ofPlatform().name(threadName).daemon().start(this::runLoop);
+    Thread.ofPlatform().name(threadName).daemon().start(() -> runLoop(favored));
   }
 
   /** Runs {@code action} after all actions that were submitted before it. */
@@ -82,6 +86,23 @@ public final class EventLoop implements AutoCloseable {
     exitHandlers.put(process.getDescriptor().getNumber(), handler);
   }
 
+  /** Runs {@code handler} whenever {@code descriptor} gets data or loses its last writer. */
+  public void watchReadable(Descriptor descriptor, Action handler) throws ErrnoException {
+    readHandlers.put(descriptor.getNumber(), handler);
+    try {
+      registerDescriptor(descriptor);
+    } catch (ErrnoException e) {
+      readHandlers.remove(descriptor.getNumber());
+      throw e;
+    }
+  }
+
+  /** Undoes {@link #watchReadable}, before {@code descriptor} is closed. */
+  public void cancelWatch(Descriptor descriptor) throws ErrnoException {
+    readHandlers.remove(descriptor.getNumber());
+    SystemCall.EPOLL_CTL.invoke(epoll.getNumber(), EPOLL_CTL_DEL, descriptor.getNumber());
+  }
+
   private void registerDescriptor(Descriptor descriptor) throws ErrnoException {
     try (Arena arena = Arena.ofConfined()) {
       MemorySegment event = arena.allocate(EVENT_BYTES, Long.BYTES);
@@ -93,8 +114,10 @@ public final class EventLoop implements AutoCloseable {
     }
   }
 
-  private void runLoop() {
-    SchedulingPolicy.tryFavorCurrentThread();
+  private void runLoop(boolean favored) {
+    if (favored) {
+      SchedulingPolicy.tryFavorCurrentThread();
+    }
     try (epoll;
         wakeup) {
       while (running) {
@@ -124,6 +147,8 @@ public final class EventLoop implements AutoCloseable {
       if (handler != null) {
         SystemCall.EPOLL_CTL.invoke(epoll.getNumber(), EPOLL_CTL_DEL, number);
         runAction(handler);
+      } else {
+        runAction(readHandlers.getOrDefault(number, () -> {}));
       }
     }
   }

@@ -12,6 +12,7 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.regex.Pattern;
 
 /**
  * A file that another process has open. The methods block, also on that file's file system.
@@ -22,6 +23,9 @@ import java.util.Set;
 public record OpenFile(Path path, Object fileKey, boolean writable) {
   /** In both formats, the fourth column holds the state. */
   private static final int STATE_COLUMN = 3;
+
+  private static final Pattern WRITABLE_MAPPING =
+      Pattern.compile("^\\S+ .w.s [^/\\n]*(/.*)$", Pattern.MULTILINE);
 
   private record SocketTable(String name, String listeningState, int inodeColumn) {}
 
@@ -49,6 +53,15 @@ public record OpenFile(Path path, Object fileKey, boolean writable) {
       }
     }
     return files;
+  }
+
+  /** Returns the files that {@code pid} can modify through memory, without a descriptor. */
+  public static List<Path> listWritableMappings(int pid) {
+    return WRITABLE_MAPPING
+        .matcher(new ProcessTable().readText(pid, "maps"))
+        .results()
+        .map(mapping -> Path.of(mapping.group(1)))
+        .toList();
   }
 
   /** Returns the {@link #path} of each socket that waits for connections. */

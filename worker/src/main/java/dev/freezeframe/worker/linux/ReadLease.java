@@ -48,13 +48,6 @@ public final class ReadLease implements AutoCloseable {
     return Optional.empty();
   }
 
-  /** Returns whether any process has the file open for writing, or false if it permits no lease. */
-  public static boolean isOpenForWriting(Path path) throws ErrnoException {
-    try (Descriptor file = Descriptor.openFile(path, Descriptor.Access.READ)) {
-      return trySetLease(file) == -ErrnoException.EAGAIN;
-    }
-  }
-
   /** Returns 0 or the negated {@code errno}. */
   private static long trySetLease(Descriptor file) throws ErrnoException {
     SystemCall.FCNTL.invoke(file.getNumber(), F_SETSIG, SIGURG);

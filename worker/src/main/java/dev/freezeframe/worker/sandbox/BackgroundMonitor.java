@@ -81,9 +81,10 @@ final class BackgroundMonitor {
   /** Never returns normally, because the end of the sandbox interrupts this thread. */
   private void endSandbox() throws IOException, InterruptedException {
     boolean succeeded = shellExit.exitCode() == 0;
+    SandboxExit cleanExit = shellExit;
     // After a failure, nothing that these processes do can change the result.
     if (!waitUntil(this::isLogClosed, executionTime.plus(GRACE_PERIOD)) && succeeded) {
-      waitForLogWriters();
+      cleanExit = waitForLogWriters();
     }
     Duration deadline = executionTime.plus(succeeded ? GRACE_PERIOD : Duration.ZERO);
     while (true) {
@@ -93,7 +94,7 @@ final class BackgroundMonitor {
       Optional<SandboxExit> exit = Optional.empty();
       try {
         if (!closed || files.findSavedFileWriter(listPids()).isEmpty()) {
-          exit = Optional.of(succeeded ? checkOutputs() : shellExit);
+          exit = Optional.of(succeeded ? findIncompleteOutput().orElse(cleanExit) : shellExit);
         }
       } finally {
         sandbox.finishInspection(stop, exit);
@@ -104,23 +105,30 @@ final class BackgroundMonitor {
 
   /** Something other than the task may have the log open too. */
   private boolean isLogClosed() throws IOException {
-    return !files.isLogOpen(listPids()) || sandbox.listRootPids().isEmpty();
+    return !files.log().hasWriter() || sandbox.listRootPids().isEmpty();
   }
 
-  private void waitForLogWriters() throws IOException, InterruptedException {
-    files.appendNotice(
-        "the command has exited; waiting until its background processes close standard output and"
-            + " standard error: "
-            + describeProcesses(listPids()));
+  /** Returns how the sandbox ends unless a saved file is still open. */
+  private SandboxExit waitForLogWriters() throws IOException, InterruptedException {
+    files
+        .log()
+        .appendNotice(
+            "the command has exited; waiting until its background processes close standard output and"
+                + " standard error: "
+                + describeProcesses(listPids()));
     ProcessUsage previousUsage = ProcessUsage.readUsage(listPids());
     while (!waitUntil(this::isLogClosed, executionTime.plus(GRACE_PERIOD))) {
       ProcessUsage usage = ProcessUsage.readUsage(listPids());
-      if (usage.isIdleSince(previousUsage, MAX_IDLE_CPU_TIME) && areAllLogWritersServers()) {
-        files.appendNotice("ending the background processes, which are idle servers");
-        return;
+      // Ninja waits for a server too.
+      if (!files.savesUndeclaredFiles()
+          && usage.isIdleSince(previousUsage, MAX_IDLE_CPU_TIME)
+          && areAllLogWritersServers()) {
+        files.log().appendNotice("ending the background processes, which are idle servers");
+        return new SandboxExit.ServersKilled(describeProcesses(listPids()));
       }
       previousUsage = usage;
     }
+    return shellExit;
   }
 
   /** Returns whether each background job that has the log open also listens on a socket. */
@@ -145,16 +153,15 @@ final class BackgroundMonitor {
     return serverFound;
   }
 
-  private SandboxExit checkOutputs() throws IOException {
+  private Optional<SandboxExit> findIncompleteOutput() throws IOException {
     return files
-        .findOutputWriter(listPids())
-        .<SandboxExit>map(
+        .findSavedFileWriter(listPids())
+        .map(
             writer ->
                 new SandboxExit.OutputIncomplete(
                     ("the background process %s still has the output %s open for writing; the command"
                             + " must wait for that process or end it")
-                        .formatted(describeProcesses(List.of(writer.pid())), writer.file())))
-        .orElse(shellExit);
+                        .formatted(describeProcesses(List.of(writer.pid())), writer.file())));
   }
 
   /** Returns the listener that identifies the stop. */

@@ -144,6 +144,11 @@ final class LinuxSandbox implements Sandbox {
   }
 
   @Override
+  public void flushLog() {
+    outputFiles.log().flush();
+  }
+
+  @Override
   public Optional<Disturbance> findDisturbance() {
     return disturbance;
   }
@@ -496,6 +501,12 @@ final class LinuxSandbox implements Sandbox {
     supervisor.getTags().releaseTag(tag);
     supervisor.removeSandbox(this);
     disturbance = inspector.findDisturbance();
-    exitListener.accept(killedByWatchdog ? new SandboxExit.KilledByWatchdog() : exit);
+    outputFiles
+        .log()
+        .completeLog(
+            exit,
+            completed ->
+                exitListener.accept(
+                    killedByWatchdog ? new SandboxExit.KilledByWatchdog() : completed));
   }
 }

@@ -3,6 +3,7 @@ package dev.freezeframe.worker.sandbox;
 import dev.freezeframe.worker.freezer.CgroupFreezer;
 import dev.freezeframe.worker.freezer.CgroupTree;
 import dev.freezeframe.worker.linux.Descriptor;
+import dev.freezeframe.worker.linux.EventLoop;
 import dev.freezeframe.worker.linux.ProcessSpawner;
 import dev.freezeframe.worker.linux.ProcessTags;
 import java.io.IOException;
@@ -32,6 +33,7 @@ public final class LinuxSandboxLauncher implements SandboxLauncher {
   private final Optional<CgroupTree> cgroups;
   private final SandboxProbe probe;
   private final SetupSpawner setupSpawner;
+  private final EventLoop logLoop;
   private final Supervisor supervisor;
   private final HandlerThreads handlerThreads;
   private volatile boolean overlaysEnabled;
@@ -58,6 +60,7 @@ public final class LinuxSandboxLauncher implements SandboxLauncher {
     ProcessSpawner spawner = ProcessSpawner.getInstance();
     probe = new SandboxProbe(stateDirectory, tags);
     setupSpawner = selectSetupSpawner(spawner, options, stateDirectory);
+    logLoop = addResource(new EventLoop("task-logs", /* favored= */ false));
     supervisor = addResource(new Supervisor(spawner, tags, setupSpawner.usesNamespaces()));
     handlerThreads = new HandlerThreads(supervisor.getWatchdog().getKeeper());
   }
@@ -118,10 +121,26 @@ public final class LinuxSandboxLauncher implements SandboxLauncher {
       throw new IOException(
           "the task needs overlay mounts, which this worker's machine does not permit");
     }
+    Descriptor.Pipe pipe = Descriptor.createPipe();
+    // If the launch fails, closing the write end also ends the LogPipe.
+    try (Descriptor output = pipe.writeEnd()) {
+      var log = new LogPipe(logLoop, pipe.readEnd(), specification.logFile());
+      var outputFiles =
+          new OutputFiles(specification, setupSpawner.getWorkingDirectory(specification), log);
+      return startSandbox(outputFiles, output, handler, exitListener);
+    }
+  }
+
+  private Sandbox startSandbox(
+      OutputFiles outputFiles,
+      Descriptor output,
+      Optional<SystemCallHandler> handler,
+      Consumer<SandboxExit> exitListener)
+      throws IOException {
+    SandboxSpecification specification = outputFiles.specification();
     long tag = tags.allocateTag();
     Optional<CgroupFreezer> cgroup = Optional.empty();
     try (var input = Descriptor.openNullDevice();
-        var log = Descriptor.openFile(specification.logFile(), Descriptor.Access.APPEND);
         var connection = handler.isPresent() ? handlerThreads.startHandler(handler.get()) : null) {
       if (cgroups.isPresent()) {
         cgroup =
@@ -130,13 +149,12 @@ public final class LinuxSandboxLauncher implements SandboxLauncher {
       SandboxSetup setup =
           setupSpawner.createSandbox(
               specification,
-              new StandardStreams(input, log, log),
+              new StandardStreams(input, output, output),
               tag,
               cgroup.map(CgroupFreezer::getProcessListFile),
               Optional.ofNullable(connection));
       var attacher = new CommandAttacher(setupSpawner, tags, specification);
-      var outputFiles =
-          new OutputFiles(specification, setupSpawner.getWorkingDirectory(specification));
+
       var sandbox =
           new LinuxSandbox(
               supervisor,

@@ -3,11 +3,9 @@ package dev.freezeframe.worker.sandbox;
 import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
 
 import dev.freezeframe.worker.linux.OpenFile;
-import dev.freezeframe.worker.linux.ReadLease;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.BasicFileAttributes;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -22,47 +20,33 @@ import java.util.stream.Stream;
  *
  * @param workingDirectory the directory in which the command starts, as the task sees it
  */
-record OutputFiles(SandboxSpecification specification, Path workingDirectory) {
+record OutputFiles(SandboxSpecification specification, Path workingDirectory, LogPipe log) {
   /** A process that has {@code file} open for writing. */
   record Writer(int pid, Path file) {}
 
-  /**
-   * The lease cannot miss a process that forks or forbids inspection, and the search of {@code
-   * pids} serves file systems without leases.
-   */
-  boolean isLogOpen(List<Integer> pids) throws IOException {
-    if (ReadLease.isOpenForWriting(specification.logFile())) {
-      return true;
-    }
-    for (int pid : pids) {
-      if (isLogWriter(pid)) {
-        return true;
-      }
-    }
-    return false;
-  }
-
   boolean isLogWriter(int pid) throws IOException {
-    Optional<Object> logKey = findFileKey(specification.logFile());
-    return listWritableFiles(pid).stream()
-        .anyMatch(file -> logKey.equals(Optional.of(file.fileKey())));
+    Optional<Path> name = log.findName();
+    return OpenFile.listFiles(pid).stream().anyMatch(file -> name.equals(Optional.of(file.path())));
   }
 
-  void appendNotice(String text) throws IOException {
-    Files.writeString(
-        specification.logFile(), "\n[freezeframe: " + text + "]\n", StandardOpenOption.APPEND);
+  /** Returns whether all changes in some directories are saved, as in a Ninja build. */
+  boolean savesUndeclaredFiles() {
+    return !listSavedDirectories().isEmpty();
   }
 
-  /** Searches {@code pids} for a writer of a declared output, or of a file below one. */
-  Optional<Writer> findOutputWriter(List<Integer> pids) throws IOException {
-    return findWriter(pids, listOutputs());
-  }
-
-  /** Like {@link #findOutputWriter}, and includes the overlays, whose changes are all saved. */
+  /** Searches {@code pids} for a writer of a file that is saved, whether declared or not. */
   Optional<Writer> findSavedFileWriter(List<Integer> pids) throws IOException {
     List<Path> paths = new ArrayList<>(listOutputs());
-    specification.overlays().forEach(overlay -> paths.add(overlay.target()));
+    paths.addAll(listSavedDirectories());
     return findWriter(pids, paths);
+  }
+
+  /** An overlay on the private working directory only provides inputs. */
+  private List<Path> listSavedDirectories() {
+    return specification.overlays().stream()
+        .map(OverlayMount::target)
+        .filter(target -> !target.equals(specification.hostWorkingDirectory()))
+        .toList();
   }
 
   private List<Path> listOutputs() {
@@ -92,7 +76,15 @@ record OutputFiles(SandboxSpecification specification, Path workingDirectory) {
   }
 
   private static List<OpenFile> listWritableFiles(int pid) throws IOException {
-    return OpenFile.listFiles(pid).stream().filter(OpenFile::writable).toList();
+    return Stream.concat(
+            OpenFile.listFiles(pid).stream().filter(OpenFile::writable),
+            OpenFile.listWritableMappings(pid).stream()
+                .flatMap(
+                    path ->
+                        findFileKey(pid, path)
+                            .map(key -> new OpenFile(path, key, /* writable= */ true))
+                            .stream()))
+        .toList();
   }
 
   private static Optional<Object> findFileKey(int pid, Path taskPath) {

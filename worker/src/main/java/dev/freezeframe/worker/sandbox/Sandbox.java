@@ -34,6 +34,9 @@ public interface Sandbox {
   /** Kills every process, whether stopped or not. */
   void kill();
 
+  /** Blocks until the log file holds everything that the processes have written so far. */
+  void flushLog();
+
   /** Returns how stops can have changed what the command did. Valid once the sandbox has exited. */
   Optional<Disturbance> findDisturbance();
 

@@ -11,6 +11,15 @@ public sealed interface SandboxExit {
   /** The shell succeeded, but a process had to be killed while it had an output open. */
   record OutputIncomplete(String message) implements SandboxExit {}
 
+  /**
+   * The shell succeeded, and left idle {@code servers} that held its streams open and were killed.
+   * What they would still have written is unknown.
+   */
+  record ServersKilled(String servers) implements SandboxExit {}
+
+  /** A part of the command's output could not be written to the log file. */
+  record LogFailed(String message) implements SandboxExit {}
+
   /** The sandbox was killed, or never started, because the watchdog deadline had passed. */
   record KilledByWatchdog() implements SandboxExit {}
 

@@ -26,7 +26,7 @@ final class Supervisor implements AutoCloseable {
   private final ProcessSpawner spawner;
   private final ProcessTags tags;
   private final boolean namespaces;
-  private final EventLoop loop = new EventLoop("sandbox-supervisor");
+  private final EventLoop loop = new EventLoop("sandbox-supervisor", /* favored= */ true);
   private final StopPoller stopPoller = new StopPoller(loop);
   private final ReadBuffer buffer = new ReadBuffer();
   private final Watchdog watchdog;

@@ -2,11 +2,13 @@ package dev.freezeframe.worker.sandbox;
 
 import static dev.freezeframe.worker.sandbox.LauncherFixture.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -23,6 +25,13 @@ class BackgroundProcessTest {
       "python3 -c 'import socket; server = socket.create_server((\"127.0.0.1\", 0));"
           + " open(\"ready\", \"w\").close(); server.accept()' &"
           + " until [ -e ready ]; do sleep 0.01; done; ";
+
+  /** Leaves a daemon that has mapped the output and closed its descriptor. */
+  private static final String MAPPER =
+      "echo >output; python3 -c 'import ctypes, os, time; file = os.open(\"output\", os.O_RDWR);"
+          + " ctypes.CDLL(None).mmap(None, 1, 3, 1, file, None); os.close(file);"
+          + " open(\"ready\", \"w\").close(); time.sleep(600)' >/dev/null 2>&1 &"
+          + " until [ -e ready ]; do sleep 0.01; done";
 
   @TempDir private Path directory;
 
@@ -108,6 +117,10 @@ class BackgroundProcessTest {
         outputWriters.add(fixture.launchTask(command));
       }
 
+      outputWriters.add(launchInOverlay(fixture, "sleep 600 >undeclared 2>&1 &"));
+      TestTask serverInBuild = launchInOverlay(fixture, SERVER);
+      TestTask mapper = fixture.launchTask(MAPPER);
+      assertThat(mapper.waitForExit()).isInstanceOf(SandboxExit.OutputIncomplete.class);
       assertThat(daemon.waitForOutput()).isEmpty();
       assertThat(failure.waitForExit()).isEqualTo(new SandboxExit.Exited(3));
       for (TestTask task : outputWriters) {
@@ -116,14 +129,57 @@ class BackgroundProcessTest {
             .asString()
             .contains("\"sleep 600\" still has the output");
       }
-      assertThat(server.waitForOutput()).contains("idle servers");
-      waitUntil(() -> Files.readString(sleeper.directory().resolve("log")).contains("sleep 600"));
+      assertThat(server.waitForExit()).isInstanceOf(SandboxExit.ServersKilled.class);
+      assertThat(server.readLog()).contains("idle servers");
+      waitUntil(() -> sleeper.readLog().contains("sleep 600"));
       assertThat(sleeper.exit()).isNotDone();
-      assertThat(finishTask(serverAndWriter)).contains("idle servers");
+      assertThat(serverAndWriter.exit()).isNotDone();
+      Files.createFile(serverAndWriter.directory().resolve("finish"));
+      assertThat(serverAndWriter.waitForExit()).isInstanceOf(SandboxExit.ServersKilled.class);
+      assertThat(serverInBuild.exit()).isNotDone();
       stopped.sandbox().thaw();
       finishTask(stopped);
       assertThat(stopped.directory().resolve("output")).hasContent("complete");
     }
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void keepsLogWhenStreamsAreReopened(LauncherKind kind) throws Exception {
+    try (var fixture = new LauncherFixture(directory, kind)) {
+      assertThat(
+              fixture
+                  .launchTask(
+                      "echo a; echo b >/dev/stderr; echo c >/dev/stdout; echo d | tee /dev/stderr")
+                  .waitForOutput())
+          .isEqualTo("a\nb\nc\nd\nd\n");
+      assertThat(fixture.launchTask("yes | head -c 3000000 >/dev/stdout").waitForOutput())
+          .isEqualTo("y\n".repeat(1_500_000));
+    }
+  }
+
+  @Test
+  void reportsOutputThatCannotBeLogged() throws Exception {
+    try (var fixture = new LauncherFixture(directory, LauncherKind.SUBREAPER_SIGNAL)) {
+      assertThat(fixture.launchTask("ln -s /dev/full log; echo text").waitForExit())
+          .isInstanceOf(SandboxExit.LogFailed.class)
+          .asString()
+          .contains("No space left on device");
+    }
+  }
+
+  private static TestTask launchInOverlay(LauncherFixture fixture, String command)
+      throws Exception {
+    assumeTrue(fixture.supportsOverlays(), "overlay mounts are not permitted");
+    Path target =
+        Files.createTempDirectory(fixture.dataDirectory.resolveSibling("."), "build").normalize();
+    var overlay =
+        new OverlayMount(
+            List.of(fixture.createDirectory()),
+            fixture.createDirectory(),
+            fixture.createDirectory(),
+            target);
+    return fixture.launchTask(command, List.of(), List.of(overlay), Optional.of(target));
   }
 
   private static String finishTask(TestTask task) throws Exception {

@@ -70,7 +70,9 @@ class DescriptorExhaustionTest {
   static final class WatchdogMain {
     public static void main(String[] arguments) throws Exception {
       var tags = new ProcessTags(Path.of(arguments[0]));
-      try (var _ = new Watchdog(ProcessSpawner.getInstance(), tags, new EventLoop("loop"))) {
+      try (var _ =
+          new Watchdog(
+              ProcessSpawner.getInstance(), tags, new EventLoop("loop", /* favored= */ true))) {
         Class.forName(ErrnoException.class.getName());
         System.in.readAllBytes();
         System.out.println(openAllDescriptors().size());

@@ -68,8 +68,7 @@ class SandboxTest {
     TestTask task = fixture.launchTask(command);
 
     assertThat(task.waitForExit()).isEqualTo(new SandboxExit.Exited(shell.waitFor()));
-    assertThat(Files.readAllLines(task.directory().resolve("log")).stream().findFirst())
-        .isEqualTo(expectedLine);
+    assertThat(task.readLog().lines().findFirst()).isEqualTo(expectedLine);
   }
 
   @Test

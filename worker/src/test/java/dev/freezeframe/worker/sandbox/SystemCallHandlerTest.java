@@ -53,7 +53,7 @@ class SystemCallHandlerTest {
     public static void main(String[] arguments) throws Exception {
       var fixture = new LauncherFixture(Path.of(arguments[0]), LauncherKind.NAMESPACES_SIGNAL);
       var handler = new GatedHandler(1);
-      TestTask task = launchTask(fixture, "setsid mkfifo fifo", handler);
+      TestTask task = launchTask(fixture, "setsid mkfifo fifo 2>errors", handler);
       handler.receivedCalls().acquire();
       int pid = task.listPids().getLast();
       System.out.println(pid + " " + task.directory());
@@ -139,7 +139,7 @@ class SystemCallHandlerTest {
       worker.destroyForcibly();
 
       waitUntil(() -> !LauncherFixture.isAlive(Integer.parseInt(fields[0])));
-      assertThat(Path.of(fields[1], "log")).isEmptyFile();
+      assertThat(Path.of(fields[1], "errors")).isEmptyFile();
     } finally {
       worker.destroyForcibly();
     }

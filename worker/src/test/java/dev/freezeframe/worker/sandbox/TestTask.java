@@ -2,6 +2,7 @@ package dev.freezeframe.worker.sandbox;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -19,9 +20,15 @@ public record TestTask(Sandbox sandbox, Path directory, CompletableFuture<Sandbo
 
   public String waitForOutput() throws Exception {
     SandboxExit actualExit = waitForExit();
-    String output = Files.readString(directory.resolve("log"));
+    String output = readLog();
     assertThat(actualExit).as(output).isEqualTo(new SandboxExit.Exited(0));
     return output;
+  }
+
+  /** The file exists only once the command has written something. */
+  public String readLog() throws IOException {
+    Path file = directory.resolve("log");
+    return Files.exists(file) ? Files.readString(file) : "";
   }
 
   public void stopSandbox() throws InterruptedException {
