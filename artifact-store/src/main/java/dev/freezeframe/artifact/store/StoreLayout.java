@@ -17,10 +17,10 @@ import java.util.regex.Pattern;
 
 /** The files of a blob store. */
 record StoreLayout(Path root) {
-  private static final String FORMAT_VERSION = "2";
+  private static final String FORMAT_VERSION = "3";
 
-  /** Version 2 adds kinds of directory entries, so a store of this version needs no conversion. */
-  private static final String PREVIOUS_FORMAT_VERSION = "1";
+  /** Version 3 only adds fields to directory listings, so version 2 needs no conversion. */
+  private static final String PREVIOUS_FORMAT_VERSION = "2";
 
   /** Creating a file locks its directory, and a rename that waits for it blocks all renames. */
   private static final int TEMPORARY_SHARD_COUNT = 16;

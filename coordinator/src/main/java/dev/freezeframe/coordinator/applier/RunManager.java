@@ -189,7 +189,14 @@ public final class RunManager {
     return cluster.findWorker(holder.getWorker()).map(WorkerState::getFenced).orElse(true);
   }
 
-  /** Ignores {@code failed_step_tasks}, which a snapshot of release 0.1.0 lacks. */
+  /** Fails a running run with a task that failed under a step and has not been restarted. */
+  void stopIfStepFailed(Run run, long timeMs) {
+    if (run.getHeader().getFailedStepTasksList().stream()
+        .anyMatch(task -> run.getTask(task).getPhase() == TaskState.Phase.FAILED)) {
+      applyStopped(run, run.getHeader().getEpoch(), timeMs);
+    }
+  }
+
   public void applyStopped(Run run, long epoch, long timeMs) {
     if (RunStates.isRunning(run.getHeader())
         && run.getHeader().getEpoch() == epoch

@@ -3,6 +3,7 @@ package dev.freezeframe.coordinator.applier;
 import dev.freezeframe.coordinator.state.ClusterState;
 import dev.freezeframe.coordinator.state.Run;
 import dev.freezeframe.protocol.LogRecord;
+import dev.freezeframe.protocol.RecordBatch;
 
 /** Routes each committed record to the manager of its subject. Every replica runs it. */
 public final class StateMachine {
@@ -30,9 +31,23 @@ public final class StateMachine {
    *
    * @throws RefusalException if the record does not apply to the current state
    */
-  public long applyRecord(LogRecord record, long timeMs) {
+  public long applyRecord(LogRecord record, RecordBatch batch) {
+    long timeMs = batch.getTimeMs();
     cluster.applyClockStep(record.getClockStepMs());
     cluster.setRecordTimeMs(timeMs);
+    long result = dispatchRecord(record, timeMs);
+    // In format version 1, a later RUN_STOPPED_EPOCH does this. Such a log may end before it.
+    if (batch.getFormatVersion() > 1) {
+      if (record.hasEpochCommand()) {
+        runs.stopIfStepFailed(getRun(record), timeMs);
+      } else if (record.hasLeaderStarted()) {
+        cluster.getActiveRuns().forEach(run -> runs.stopIfStepFailed(run, timeMs));
+      }
+    }
+    return result;
+  }
+
+  private long dispatchRecord(LogRecord record, long timeMs) {
     return switch (record.getKindCase()) {
       case RUN_CREATED -> runs.applyCreated(record.getRunCreated(), timeMs);
       case EPOCH_COMMAND -> epochs.applyCommand(getRun(record), record.getEpochCommand(), timeMs);

@@ -63,7 +63,7 @@ public final class Coordinator {
       CompletableFuture<Long> result =
           results.hasNext() ? results.next() : new CompletableFuture<>();
       try {
-        result.complete(stateMachine.applyRecord(record, batch.getTimeMs()));
+        result.complete(stateMachine.applyRecord(record, batch));
       } catch (RefusalException refusal) {
         result.completeExceptionally(refusal);
       }

@@ -6,7 +6,6 @@ import dev.freezeframe.coordinator.epoch.PauseExpiry;
 import dev.freezeframe.coordinator.membership.Leases;
 import dev.freezeframe.coordinator.membership.Sessions;
 import dev.freezeframe.coordinator.membership.TopologyPlanner;
-import dev.freezeframe.coordinator.scheduler.DeferredFailureStop;
 import dev.freezeframe.coordinator.scheduler.Scheduler;
 import dev.freezeframe.coordinator.state.ClusterState;
 import dev.freezeframe.coordinator.state.Proposals;
@@ -94,8 +93,7 @@ final class Leader {
             leases,
             topology,
             new RevalidationTracker(cluster, proposals, thread, ports::reachVerdicts),
-            new PauseExpiry(proposals, thread),
-            new DeferredFailureStop(proposals, thread))
+            new PauseExpiry(proposals, thread))
         .forEach(cluster::addListener);
     List.of(publisher, leases, topology, scheduler, reports).forEach(sessions::addListener);
     proposals.propose(LogRecord.newBuilder().setLeaderStarted(LeaderStarted.getDefaultInstance()));

@@ -60,7 +60,7 @@ class StoredDataTest {
   @TempDir private Path directory;
 
   static List<Path> listArchives() throws IOException {
-    return LocalFiles.listChildren(Path.of("src/test/stored-data"));
+    return LocalFiles.listChildren(Path.of("../testing/stored-data"));
   }
 
   @ParameterizedTest
@@ -71,15 +71,16 @@ class StoredDataTest {
                 .start()
                 .waitFor())
         .isZero();
-    assertThat(directory.resolve("raft/snapshots")).isDirectoryContaining("glob:**/snapshot_*");
+    assertThat(directory.resolve("coordinator-1/data/raft/snapshots"))
+        .isDirectoryContaining("glob:**/snapshot_*");
 
     List<RunView> runs = readRuns();
 
-    // The first two are in the snapshot, and the others only in the log.
-    assertThat(runs).hasSize(4);
-    BlobStore store = BlobStore.open(directory.resolve("blobs"), Long.MAX_VALUE);
+    // The first four are in the snapshot, and the others only in the log.
+    assertThat(runs).hasSize(9);
+    BlobStore store = BlobStore.open(directory.resolve("worker-1/data/blobs"), Long.MAX_VALUE);
     try (var pins = new PinnedBundles(store, Incarnation.getDefaultInstance(), () -> {})) {
-      for (int index = 0; index < runs.size(); index += 2) {
+      for (int index : List.of(0, 4)) {
         checkSucceededRun(runs.get(index), store);
         checkFrozenRun(runs.get(index + 1));
       }
@@ -97,7 +98,8 @@ class StoredDataTest {
     try (Transport transport = NettyTransport.create(credentials);
         var coordinator =
             new ReplicatedCoordinator(
-                new ReplicaOptions(REPLICA.id(), CLUSTER, directory.resolve("raft")),
+                new ReplicaOptions(
+                    REPLICA.id(), CLUSTER, directory.resolve("coordinator-1/data/raft")),
                 new CoordinatorSettings(Duration.ofHours(1)),
                 transport)) {
       CoordinatorService service = coordinator.getService();
