@@ -1,11 +1,15 @@
 package dev.freezeframe.action;
 
 import com.google.protobuf.ByteString;
+import com.google.protobuf.CodedInputStream;
+import com.google.protobuf.ExtensionRegistryLite;
+import com.google.protobuf.WireFormat;
 import dev.freezeframe.files.BlobSink;
 import dev.freezeframe.files.BlobSource;
 import dev.freezeframe.protocol.Observation;
 import dev.freezeframe.protocol.ObservationSet;
 import dev.freezeframe.protocol.ObservationTable;
+import dev.freezeframe.protocol.ObservationTableOrBuilder;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
@@ -53,12 +57,38 @@ public final class ObservationTables {
   public static ObservationTable decodeTable(ByteString encoded) throws IOException {
     try (InputStream input = new InflaterInputStream(encoded.newInput())) {
       ObservationTable table = ObservationTable.parseFrom(input);
-      if (table.getFormatVersion() != FORMAT_VERSION) {
-        throw new IOException(
-            "an observation table has format version %d instead of %d"
-                .formatted(table.getFormatVersion(), FORMAT_VERSION));
-      }
+      checkVersion(table);
       return table;
+    }
+  }
+
+  /** Returns the observations of a table, without inflating the selections that follow them. */
+  public static List<Observation> decodeObservations(ByteString encoded) throws IOException {
+    try (InputStream inflated = new InflaterInputStream(encoded.newInput())) {
+      CodedInputStream input = CodedInputStream.newInstance(inflated);
+      ObservationTable.Builder table = ObservationTable.newBuilder();
+      while (true) {
+        switch (WireFormat.getTagFieldNumber(input.readTag())) {
+          case ObservationTable.FORMAT_VERSION_FIELD_NUMBER ->
+              table.setFormatVersion(input.readUInt32());
+          case ObservationTable.OBSERVATIONS_FIELD_NUMBER ->
+              table.addObservations(
+                  input.readMessage(
+                      Observation.parser(), ExtensionRegistryLite.getEmptyRegistry()));
+          default -> {
+            checkVersion(table);
+            return table.getObservationsList();
+          }
+        }
+      }
+    }
+  }
+
+  private static void checkVersion(ObservationTableOrBuilder table) throws IOException {
+    if (table.getFormatVersion() != FORMAT_VERSION) {
+      throw new IOException(
+          "an observation table has format version %d instead of %d"
+              .formatted(table.getFormatVersion(), FORMAT_VERSION));
     }
   }
 

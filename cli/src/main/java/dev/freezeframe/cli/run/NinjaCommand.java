@@ -15,6 +15,7 @@ import dev.freezeframe.cli.output.Output;
 import dev.freezeframe.client.FreezeframeClient;
 import dev.freezeframe.client.ninja.BuildOptions;
 import dev.freezeframe.client.ninja.NinjaBuild;
+import dev.freezeframe.client.ninja.PlannedRun;
 import dev.freezeframe.client.text.StatusText;
 import dev.freezeframe.workflow.ninja.NinjaPaths;
 import java.io.IOException;
@@ -36,6 +37,9 @@ import picocli.CommandLine.Parameters;
     description = "Run a Ninja build on the cluster and leave its outputs where ninja would.",
     footer = "%nWith no cluster configured, a local one is started and stopped.")
 public final class NinjaCommand extends CliCommand {
+  /** Each further run has the edges that the dyndep files of the one before have named. */
+  private static final int MAX_RUN_COUNT = 100;
+
   @Parameters(
       paramLabel = "TARGET",
       description = "What to build. Default: the manifest's default targets.")
@@ -119,53 +123,68 @@ public final class NinjaCommand extends CliCommand {
       try (NinjaBuild build =
               NinjaBuild.openForSubmittedRun(buildDirectory, manifestName, output::printProgress);
           FreezeframeClient client = context.connectClient()) {
-        return finishBuild(build, client, attachedRun, output);
+        return reportStatus(followBuild(build, client, attachedRun, output), output);
       }
     }
-    try (PendingAccess access = PendingAccess.startConnecting(context);
-        NinjaBuild build =
-            NinjaBuild.openForNewRun(
-                buildDirectory, manifestName, createBuildOptions(), output::printProgress)) {
-      Optional<NinjaBuild.Submission> submission = build.planRun();
-      if (submission.isPresent()) {
-        return submitBuild(build, submission.get(), access, context);
+    for (int runCount = 1; ; runCount++) {
+      try (PendingAccess access = PendingAccess.startConnecting(context);
+          NinjaBuild build =
+              NinjaBuild.openForNewRun(
+                  buildDirectory, manifestName, createBuildOptions(), output::printProgress)) {
+        Optional<PlannedRun> run = build.planRun();
+        if (run.isEmpty()) {
+          output.printResult(
+              new TreeMap<>(
+                  Map.of("state", "succeeded", "up_to_date", true, "task_counts", Map.of())),
+              () -> List.of("No work to do."));
+          return ExitCode.SUCCESS;
+        }
+        if (detach) {
+          return submitDetached(build, run.get(), access, output);
+        }
+        RunStatus status = executeRun(build, run.get(), access, runCount, output);
+        if (status.state() == RunState.CANCELLED
+            || runCount == MAX_RUN_COUNT
+            || !run.get().needsAnotherRun()) {
+          return reportStatus(status, output);
+        }
+        output.printProgress("A dyndep file names further edges, so the build continues");
       }
-      output.printResult(
-          new TreeMap<>(Map.of("state", "succeeded", "up_to_date", true, "task_counts", Map.of())),
-          () -> List.of("No work to do."));
+    }
+  }
+
+  private ExitCode submitDetached(
+      NinjaBuild build, PlannedRun run, PendingAccess access, Output output)
+      throws IOException, InterruptedException {
+    try (ClusterAccess cluster = access.getConfigured()) {
+      RunStatus status = build.submitRun(cluster.getClient(), run, createSubmitOptions(1));
+      output.printResult(status, () -> StatusText.formatStatus(status));
+      output.printProgress(
+          "To write its outputs: freezeframe ninja -C %s --attach %s"
+              .formatted(
+                  NinjaPaths.quoteForShell(build.getBuildDirectory().toString()), status.run()));
       return ExitCode.SUCCESS;
     }
   }
 
-  private ExitCode submitBuild(
-      NinjaBuild build,
-      NinjaBuild.Submission submission,
-      PendingAccess access,
-      CommandContext context)
+  private RunStatus executeRun(
+      NinjaBuild build, PlannedRun run, PendingAccess access, int runCount, Output output)
       throws IOException, InterruptedException {
-    Output output = context.output();
-    try (ClusterAccess cluster = detach ? access.getConfigured() : access.getConfiguredOrStart()) {
-      RunStatus status = build.submitRun(cluster.getClient(), submission, createSubmitOptions());
-      if (detach) {
-        output.printResult(status, () -> StatusText.formatStatus(status));
-        output.printProgress(
-            "To write its outputs: freezeframe ninja -C %s --attach %s"
-                .formatted(
-                    NinjaPaths.quoteForShell(submission.workspace().getBuildDirectory()),
-                    status.run()));
-        return ExitCode.SUCCESS;
-      }
+    try (ClusterAccess cluster = access.getConfiguredOrStart()) {
+      RunStatus status = build.submitRun(cluster.getClient(), run, createSubmitOptions(runCount));
       output.printProgress(StatusText.formatSubmission(status));
-      return finishBuild(build, cluster.getClient(), status.run(), output);
+      return followBuild(build, cluster.getClient(), status.run(), output);
     }
   }
 
-  private static ExitCode finishBuild(
+  private static RunStatus followBuild(
       NinjaBuild build, FreezeframeClient client, String run, Output output)
       throws IOException, InterruptedException {
-    RunStatus status =
-        build.collectOutputs(
-            client, run, listener -> ProgressPrinter.followRun(client, run, output, listener));
+    return build.collectOutputs(
+        client, run, listener -> ProgressPrinter.followRun(client, run, output, listener));
+  }
+
+  private static ExitCode reportStatus(RunStatus status, Output output) {
     output.printResult(status, () -> StatusText.formatStatus(status));
     return ExitCode.forState(status.state(), RunState.SUCCEEDED);
   }
@@ -181,14 +200,16 @@ public final class NinjaCommand extends CliCommand {
         Optional.ofNullable(testPattern).or(() -> runsTests ? Optional.of(".") : Optional.empty()));
   }
 
-  private SubmitOptions createSubmitOptions() {
+  /** Each run of one command needs an idempotency key of its own. */
+  private SubmitOptions createSubmitOptions(int runCount) {
     SubmitOptions options = submissionOptions.toSubmitOptions();
+    String key = options.idempotencyKey();
     return new SubmitOptions(
         options.paused(),
         maxFailureCount != 1 && options.onFailure() == OnFailure.STOP
             ? OnFailure.CONTINUE
             : options.onFailure(),
-        options.idempotencyKey(),
+        key == null || runCount == 1 ? key : key + "." + runCount,
         options.noCache() || rebuild);
   }
 }

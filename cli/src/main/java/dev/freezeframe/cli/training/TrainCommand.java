@@ -245,7 +245,9 @@ public final class TrainCommand extends CliCommand {
     TrainingProject.writeManifest(project);
     TrainingProject.writeSources(project);
     try {
-      runScript(context, "ninja -C project/build --source-directory project");
+      String build = "ninja -C project/build --source-directory project";
+      runScript(context, build);
+      runScript(context, build);
     } catch (IOException _) {
       // This machine may not permit overlay mounts, and the rest of the training is still useful.
     }

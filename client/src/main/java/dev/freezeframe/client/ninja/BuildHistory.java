@@ -1,85 +1,203 @@
 package dev.freezeframe.client.ninja;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.protobuf.ByteString;
+import dev.freezeframe.action.ObservationTables;
+import dev.freezeframe.files.Digests;
+import dev.freezeframe.files.ScannedBlobs;
 import dev.freezeframe.protocol.BuildState;
+import dev.freezeframe.protocol.Digest;
 import dev.freezeframe.protocol.EdgeRecord;
-import dev.freezeframe.workflow.ninja.BuildEdge;
+import dev.freezeframe.protocol.FileEntry;
+import dev.freezeframe.protocol.Observation;
+import dev.freezeframe.protocol.ObservationSet;
+import dev.freezeframe.protocol.TableUsage;
 import dev.freezeframe.workflow.ninja.BuildGraph;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.function.Function;
 
-/** The last successful execution of each edge. Thread-safe. */
+/**
+ * The last result of each edge. Observations are kept in immutable tables, so that a build uploads
+ * only the newest one. Several threads may read it.
+ */
 final class BuildHistory {
-  /** {@code fingerprint} is empty if the edge must run again. */
-  record Execution(ByteString fingerprint, List<String> discoveredInputs, long elapsedMs) {}
+  /** A record whose observations are not in a table yet. */
+  record NewRecord(EdgeRecord record, List<Observation> observations) {}
 
-  private final Map<String, Execution> executions = new ConcurrentHashMap<>();
+  private final StateDirectory stateDirectory;
+  private final Map<String, EdgeRecord> records = new HashMap<>();
+  private final Map<Digest, StoredTable> tables = new ConcurrentHashMap<>();
+  private final Map<Digest, TableUsage> usages = new ConcurrentHashMap<>();
 
-  /** Drops the records of edges that {@code graph} no longer has. */
-  BuildHistory(BuildState state, BuildGraph graph) {
-    state
-        .getEdgesMap()
-        .forEach(
-            (name, record) -> {
-              if (graph.isGenerated(name)) {
-                putExecution(
-                    name,
-                    new Execution(
-                        record.getFingerprint(),
-                        record.getDiscoveredInputsList().stream()
-                            .map(state::getDiscoveredPaths)
-                            .toList(),
-                        record.getElapsedMs()));
-              }
-            });
+  /** Drops the records whose table is missing or damaged. */
+  BuildHistory(BuildState state, StateDirectory stateDirectory) {
+    this.stateDirectory = stateDirectory;
+    state.getTablesList().parallelStream().forEach(this::loadTable);
+    records.putAll(state.getEdgesMap());
+    records
+        .values()
+        .removeIf(
+            record -> record.hasObservations() && !tables.containsKey(getTableDigest(record)));
   }
 
-  Optional<Execution> findExecution(BuildEdge edge) {
-    return Optional.ofNullable(executions.get(edge.getName()));
+  static Digest getTableDigest(EdgeRecord record) {
+    return record.getObservations().getBlob();
   }
 
-  List<String> getDiscoveredInputs(BuildEdge edge) {
-    return findExecution(edge).map(Execution::discoveredInputs).orElse(List.of());
+  Optional<EdgeRecord> findRecord(String edgeName) {
+    return Optional.ofNullable(records.get(edgeName));
   }
 
-  void putExecution(String edgeName, Execution execution) {
-    executions.put(edgeName, execution);
+  Set<Digest> getTableDigests() {
+    return tables.keySet();
   }
 
-  /** Returns the executions as a serialized {@link BuildState}. */
-  ByteString serializeState() {
-    Map<String, Integer> pathIndexes = new ConcurrentHashMap<>();
-    BuildState.Builder pathTable = BuildState.newBuilder();
-    Function<String, Integer> addPath =
-        path -> {
-          synchronized (pathTable) {
-            return pathTable.addDiscoveredPaths(path).getDiscoveredPathsCount() - 1;
+  StoredTable getTable(Digest digest) {
+    return requireNonNull(tables.get(digest));
+  }
+
+  /** Leaves out the observations that only replaced records have selected. */
+  BitSet getUsedIndexes(Digest table) {
+    return BitSet.valueOf(getUsage(table).getUsedIndexes().asReadOnlyByteBuffer());
+  }
+
+  List<Observation> listObservations(EdgeRecord record) {
+    StoredTable table = getTable(getTableDigest(record));
+    return table.listIndexes(record).mapToObj(table::getObservation).toList();
+  }
+
+  /** Adds the tables to {@code blobs}, and returns them as the entries of an upload. */
+  List<FileEntry> addTables(ScannedBlobs blobs) {
+    return tables.values().stream()
+        .map(table -> blobs.addContent(table.getEncoded()))
+        .map(
+            digest ->
+                FileEntry.newBuilder()
+                    .setPath("observations-" + Digests.toHex(digest))
+                    .setFile(digest)
+                    .build())
+        .toList();
+  }
+
+  /** Adds or replaces records by edge name, and drops those of edges that {@code graph} lacks. */
+  void updateRecords(Map<String, NewRecord> newRecords, BuildGraph graph) throws IOException {
+    records.keySet().removeIf(name -> !graph.isGenerated(name) || newRecords.containsKey(name));
+    SortedMap<String, NewRecord> reusable = new TreeMap<>();
+    newRecords.forEach(
+        (name, added) -> {
+          if (added.record().getExecutionReason().isEmpty()) {
+            reusable.put(name, added);
+          } else {
+            records.put(name, added.record());
           }
-        };
-    // Serialized messages merge when they are concatenated.
-    List<ByteString> edges =
-        executions.entrySet().parallelStream()
-            .map(
-                execution -> {
-                  EdgeRecord.Builder record =
-                      EdgeRecord.newBuilder()
-                          .setFingerprint(execution.getValue().fingerprint())
-                          .setElapsedMs(execution.getValue().elapsedMs());
-                  for (String input : execution.getValue().discoveredInputs()) {
-                    // Unlike computeIfAbsent, get takes no lock.
-                    Integer index = pathIndexes.get(input);
-                    record.addDiscoveredInputs(
-                        index != null ? index : pathIndexes.computeIfAbsent(input, addPath));
-                  }
-                  return BuildState.newBuilder()
-                      .putEdges(execution.getKey(), record.build())
-                      .build()
-                      .toByteString();
-                })
-            .toList();
-    return ByteString.copyFrom(edges).concat(pathTable.build().toByteString());
+        });
+    absorbTables(reusable);
+    if (!reusable.isEmpty()) {
+      storeTable(reusable);
+    }
+    Map<Digest, List<String>> namesByTable = groupByTable();
+    tables.keySet().retainAll(namesByTable.keySet());
+    usages.keySet().retainAll(namesByTable.keySet());
+    namesByTable.forEach(this::updateUsage);
+  }
+
+  /** Returns the records as a serialized {@link BuildState}. */
+  ByteString serializeState() {
+    return BuildState.newBuilder()
+        .putAllEdges(records)
+        .addAllTables(usages.values())
+        .build()
+        .toByteString();
+  }
+
+  /**
+   * Moves into {@code merged} the records of each table that is mostly obsolete, or that is not
+   * much larger than it. The number of tables thus stays logarithmic in the number of edges.
+   */
+  private void absorbTables(Map<String, NewRecord> merged) {
+    List<Map.Entry<Digest, List<String>>> groups = new ArrayList<>(groupByTable().entrySet());
+    groups.sort(Comparator.comparingInt(group -> group.getValue().size()));
+    for (Map.Entry<Digest, List<String>> group : groups) {
+      int recordCount = group.getValue().size();
+      if (recordCount <= 2 * merged.size()
+          || 2 * recordCount < getUsage(group.getKey()).getSelectionCount()) {
+        for (String name : group.getValue()) {
+          EdgeRecord record = requireNonNull(records.get(name));
+          merged.put(name, new NewRecord(record, listObservations(record)));
+        }
+      }
+    }
+  }
+
+  private void storeTable(SortedMap<String, NewRecord> newRecords) throws IOException {
+    StoredTable table =
+        new StoredTable(
+            ObservationTables.createTable(
+                newRecords.values().stream().map(NewRecord::observations).toList()));
+    Digest digest = Digests.computeDigest(table.getEncoded());
+    stateDirectory.writeBlob(digest, table.getEncoded());
+    tables.put(digest, table);
+    usages.put(
+        digest,
+        TableUsage.newBuilder().setTable(digest).setSelectionCount(newRecords.size()).build());
+    int selectionIndex = 0;
+    for (Map.Entry<String, NewRecord> added : newRecords.entrySet()) {
+      ObservationSet.Builder set =
+          ObservationSet.newBuilder().setBlob(digest).setSelectionIndex(selectionIndex++);
+      records.put(
+          added.getKey(), added.getValue().record().toBuilder().setObservations(set).build());
+    }
+  }
+
+  private void updateUsage(Digest table, List<String> edgeNames) {
+    // Records only ever leave a table.
+    if (getUsage(table).getRecordCount() != edgeNames.size()) {
+      BitSet used = new BitSet();
+      edgeNames.forEach(
+          name ->
+              getTable(table).listIndexes(requireNonNull(records.get(name))).forEach(used::set));
+      usages.put(
+          table,
+          getUsage(table).toBuilder()
+              .setRecordCount(edgeNames.size())
+              .setUsedIndexes(ByteString.copyFrom(used.toByteArray()))
+              .build());
+    }
+  }
+
+  private TableUsage getUsage(Digest table) {
+    return requireNonNull(usages.get(table));
+  }
+
+  /** Returns the names of the edges whose observations each table holds. */
+  private Map<Digest, List<String>> groupByTable() {
+    Map<Digest, List<String>> namesByTable = new HashMap<>();
+    records.forEach(
+        (name, record) -> {
+          if (record.hasObservations()) {
+            namesByTable.computeIfAbsent(getTableDigest(record), _ -> new ArrayList<>()).add(name);
+          }
+        });
+    return namesByTable;
+  }
+
+  private void loadTable(TableUsage usage) {
+    try {
+      tables.put(usage.getTable(), new StoredTable(stateDirectory.readContent(usage.getTable())));
+      usages.put(usage.getTable(), usage);
+    } catch (IOException _) {
+      // The edges of this table execute again.
+    }
   }
 }

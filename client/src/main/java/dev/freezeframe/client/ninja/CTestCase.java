@@ -21,6 +21,12 @@ record CTestCase(
     return properties.getOrDefault(property, List.of());
   }
 
+  /** Returns whether the test has an order, a lock or a fixture, as list-new-tests.cmake does. */
+  boolean isConstrained() {
+    return properties.keySet().stream()
+        .anyMatch(name -> name.matches("DEPENDS|FIXTURES_[A-Z]+|RESOURCE_LOCK|RUN_SERIAL"));
+  }
+
   /** Returns the fixtures that this test sets up or cleans up. */
   List<String> listManagedFixtures() {
     return Stream.concat(

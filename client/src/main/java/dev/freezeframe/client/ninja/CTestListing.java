@@ -1,5 +1,6 @@
 package dev.freezeframe.client.ninja;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -9,6 +10,7 @@ import dev.freezeframe.files.LocalFiles;
 import dev.freezeframe.workflow.InvalidWorkflowException;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -16,19 +18,22 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
-/** Asks CTest and CMake for the tests of a build directory. */
-final class CTestListing {
-  private static final String SCRIPT_NAME = "visit-tests.cmake";
+/**
+ * The tests of a build directory before the build, according to CTest and CMake.
+ *
+ * @param tests those that match the pattern, and those that manage their fixtures
+ * @param unbuiltTargets the programs whose tests will be discovered when they are built
+ * @param mayChange a test file includes another one, which the build may write
+ */
+record CTestListing(List<CTestCase> tests, List<String> unbuiltTargets, boolean mayChange) {
+  /** Follows the name of a target in the test that stands for its undiscovered tests. */
+  private static final Pattern PLACEHOLDER = Pattern.compile("(.+)_NOT_BUILT(-\\p{XDigit}+)?");
 
-  /** Stands for the tests that {@code gtest_discover_tests} finds once their program is built. */
-  private static final String PLACEHOLDER_SUFFIX = "_NOT_BUILT";
-
-  private CTestListing() {}
-
-  /** Returns the tests that match {@code pattern}, and those that manage their fixtures. */
-  static List<CTestCase> listTests(Path buildDirectory, String pattern)
+  static CTestListing listTests(Path buildDirectory, String pattern)
       throws IOException, InterruptedException {
     Process ctest =
         new ProcessBuilder("ctest", "--show-only=json-v1", "--tests-regex", pattern)
@@ -39,25 +44,40 @@ final class CTestListing {
     if (ctest.waitFor() != 0) {
       throw new IOException("cannot list the tests: ctest exited with code " + ctest.exitValue());
     }
-    Map<String, Optional<CTestCase.Definition>> definitions = traceDefinitions(buildDirectory);
+    Trace trace = traceTestFiles(buildDirectory);
     List<CTestCase> tests = new ArrayList<>();
+    List<String> unbuiltTargets = new ArrayList<>();
     for (JsonNode test : Json.getMapper().readTree(listing).path("tests")) {
       String name = test.path("name").asText();
-      if (name.endsWith(PLACEHOLDER_SUFFIX)) {
-        throw new InvalidWorkflowException(
-            "the tests of \"%s\" are discovered during the build; build once without --ctest first"
-                .formatted(name));
+      Matcher placeholder = PLACEHOLDER.matcher(name);
+      if (trace.hasIncludes() && placeholder.matches()) {
+        unbuiltTargets.add(placeholder.group(1));
+      } else {
+        tests.add(
+            new CTestCase(
+                name,
+                readProperties(test),
+                trace.definitions().getOrDefault(name, Optional.empty())));
       }
-      tests.add(
-          new CTestCase(
-              name, readProperties(test), definitions.getOrDefault(name, Optional.empty())));
     }
-    if (tests.isEmpty()) {
+    if (tests.isEmpty() && !trace.hasIncludes()) {
       throw new InvalidWorkflowException(
           "no CTest test in " + buildDirectory + " matches \"" + pattern + "\"");
     }
-    return tests;
+    return new CTestListing(tests, unbuiltTargets, trace.hasIncludes());
   }
+
+  static String readScript(String name) {
+    try (InputStream script = requireNonNull(CTestListing.class.getResourceAsStream(name))) {
+      return new String(script.readAllBytes(), UTF_8);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  /** A name that several directories define has no single definition. */
+  private record Trace(
+      Map<String, Optional<CTestCase.Definition>> definitions, boolean hasIncludes) {}
 
   private static Map<String, List<String>> readProperties(JsonNode test) {
     Map<String, List<String>> properties = new HashMap<>();
@@ -70,13 +90,14 @@ final class CTestListing {
   }
 
   /** CTest's listing omits the command of a test whose program has not been built yet. */
-  private static Map<String, Optional<CTestCase.Definition>> traceDefinitions(Path buildDirectory)
+  private static Trace traceTestFiles(Path buildDirectory)
       throws IOException, InterruptedException {
     Path scratchDirectory = Files.createTempDirectory("freezeframe-ctest-");
-    try (InputStream script = requireNonNull(CTestListing.class.getResourceAsStream(SCRIPT_NAME))) {
-      Path scriptFile = scratchDirectory.resolve(SCRIPT_NAME);
+    try {
+      Path scriptFile = scratchDirectory.resolve("trace.cmake");
       Path traceFile = scratchDirectory.resolve("trace.json");
-      Files.copy(script, scriptFile);
+      Files.writeString(
+          scriptFile, readScript("visit-tests.cmake") + "subdirs(\"${CMAKE_BINARY_DIR}\")\n");
       Process cmake =
           new ProcessBuilder(
                   "cmake",
@@ -89,23 +110,27 @@ final class CTestListing {
               .redirectErrorStream(true)
               .redirectOutput(ProcessBuilder.Redirect.DISCARD)
               .start();
-      return cmake.waitFor() == 0 ? readDefinitions(traceFile) : Map.of();
+      boolean isComplete = cmake.waitFor() == 0;
+      Trace trace = Files.exists(traceFile) ? readTrace(traceFile) : new Trace(Map.of(), false);
+      return isComplete ? trace : new Trace(Map.of(), trace.hasIncludes());
     } finally {
       LocalFiles.deleteRecursively(scratchDirectory);
     }
   }
 
-  /** A name that several directories define has no single definition. */
-  private static Map<String, Optional<CTestCase.Definition>> readDefinitions(Path traceFile)
-      throws IOException {
+  private static Trace readTrace(Path traceFile) throws IOException {
     Map<String, Optional<CTestCase.Definition>> definitions = new HashMap<>();
+    boolean hasIncludes = false;
     try (MappingIterator<JsonNode> calls =
         Json.getMapper().readerFor(JsonNode.class).readValues(traceFile.toFile())) {
       while (calls.hasNextValue()) {
         JsonNode call = calls.nextValue();
         List<String> arguments = call.path("args").valueStream().map(JsonNode::asText).toList();
-        if (call.path("cmd").asText().equalsIgnoreCase("add_test") && arguments.size() > 1) {
-          Path directory = requireNonNull(Path.of(call.path("file").asText()).getParent());
+        String command = call.path("cmd").asText();
+        Path file = Path.of(call.path("file").asText());
+        hasIncludes |= command.equalsIgnoreCase("include") && file.endsWith("CTestTestfile.cmake");
+        if (command.equalsIgnoreCase("add_test") && arguments.size() > 1) {
+          Path directory = requireNonNull(file.getParent());
           definitions.merge(
               arguments.getFirst(),
               Optional.of(
@@ -114,6 +139,6 @@ final class CTestListing {
         }
       }
     }
-    return definitions;
+    return new Trace(definitions, hasIncludes);
   }
 }

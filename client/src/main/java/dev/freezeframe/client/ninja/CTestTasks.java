@@ -23,6 +23,8 @@ import java.util.stream.Stream;
 final class CTestTasks {
   private static final String SERIAL_POOL = "ctest serial";
 
+  private static final int MAX_SAFE_PATTERN_LENGTH = 8192;
+
   private final CTestInputs inputs;
   private final PlanBuilder builder;
   private final BuildOptions options;
@@ -48,15 +50,28 @@ final class CTestTasks {
     this.edgeTaskCount = plan.getTasksCount();
   }
 
-  /** Returns the plan of {@code builder} with the tasks of {@code tests}. */
+  /** Returns the plan of {@code builder} with the tasks of the tests. */
   static WorkflowPlan.Builder buildPlan(
-      List<CTestCase> tests, CTestInputs inputs, PlanBuilder builder, BuildOptions options) {
+      CTestListing listing, CTestInputs inputs, PlanBuilder builder, BuildOptions options) {
+    List<CTestCase> tests = listing.tests();
     CTestTasks tasks = new CTestTasks(tests, inputs, builder, options);
     for (List<CTestCase> group : CTestGroups.groupTests(tests)) {
       group.forEach(test -> tasks.pendingGroupsByTest.put(test.name(), group));
     }
     tests.forEach(test -> tasks.addGroupOf(test.name()));
+    if (listing.mayChange()) {
+      CTestDiscovery.addTasks(
+          tasks.plan,
+          options,
+          tests.stream().filter(CTestCase::isConstrained).map(CTestCase::name).toList(),
+          tasks.joinTargets());
+    }
     return tasks.plan;
+  }
+
+  static void makeSerial(TaskPlan.Builder task, WorkflowPlan.Builder plan) {
+    task.getRequirementsBuilder().setPool(SERIAL_POOL);
+    plan.getSettingsBuilder().putPoolDepths(SERIAL_POOL, 1);
   }
 
   /** Adds a pending group after the groups on which it depends. */
@@ -79,8 +94,7 @@ final class CTestTasks {
             .createTask(formatTaskName(group), formatCommand(group))
             .addAllDependencies(dependencies);
     if (group.stream().anyMatch(CTestTasks::isSerial)) {
-      task.getRequirementsBuilder().setPool(SERIAL_POOL);
-      plan.getSettingsBuilder().putPoolDepths(SERIAL_POOL, 1);
+      makeSerial(task, plan);
     }
     group.forEach(test -> tasksByTest.put(test.name(), plan.getTasksCount()));
     plan.addTasks(task);
@@ -89,7 +103,7 @@ final class CTestTasks {
   private Collection<Integer> resolveInputs(CTestCase test) {
     Optional<Set<String>> paths = inputs.findNamedPaths(test);
     if (paths.isEmpty()) {
-      return joinTasks("ctest targets", IntStream.range(0, edgeTaskCount).boxed());
+      return joinTargets();
     }
     List<Integer> dependencies = new ArrayList<>();
     for (String path : paths.get()) {
@@ -101,6 +115,10 @@ final class CTestTasks {
                   .flatMap(output -> builder.getDependencies(output).stream())));
     }
     return dependencies;
+  }
+
+  private Collection<Integer> joinTargets() {
+    return joinTasks("ctest targets", IntStream.range(0, edgeTaskCount).boxed());
   }
 
   /**
@@ -139,9 +157,9 @@ final class CTestTasks {
         group.stream()
             .map(test -> "^" + test.name().replaceAll("[\\\\^$.|?*+()\\[\\]]", "\\\\$0") + "$")
             .collect(Collectors.joining("|"));
-    // A pattern that is too long for CTest matches nothing, which must not count as a success.
+    // The build may remove a test, but a pattern that is too long for CTest matches nothing too.
     return "ctest --output-on-failure "
-        + (group.size() > 1 ? "--no-tests=error " : "")
+        + (pattern.length() > MAX_SAFE_PATTERN_LENGTH ? "--no-tests=error " : "")
         + "--tests-regex "
         + NinjaPaths.quoteForShell(pattern);
   }

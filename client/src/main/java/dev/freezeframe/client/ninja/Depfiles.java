@@ -9,31 +9,29 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.Optional;
 
 /** Reads the inputs that commands have discovered. */
 final class Depfiles {
   private Depfiles() {}
 
   /** Returns nothing if {@code depfile} is missing or malformed. */
-  static Optional<List<String>> readInputs(Path depfile, BuildEdge edge, BuildGraph graph)
+  static List<String> readInputs(Path depfile, BuildEdge edge, BuildGraph graph)
       throws IOException {
     if (!Files.isRegularFile(depfile)) {
-      return Optional.empty();
+      return List.of();
     }
     try {
-      return Optional.of(
-          DepfileParser.parseInputs(new String(Files.readAllBytes(depfile), UTF_8)).stream()
-              .map(graph::unifyPath)
-              .filter(
-                  input ->
-                      graph
-                          .findProducer(input)
-                          .filter(producer -> producer.index() == edge.index())
-                          .isEmpty())
-              .toList());
+      return DepfileParser.parseInputs(new String(Files.readAllBytes(depfile), UTF_8)).stream()
+          .map(graph::unifyPath)
+          .filter(
+              input ->
+                  graph
+                      .findProducer(input)
+                      .filter(producer -> producer.index() == edge.index())
+                      .isEmpty())
+          .toList();
     } catch (IllegalArgumentException _) {
-      return Optional.empty();
+      return List.of();
     }
   }
 }

@@ -1,20 +1,18 @@
 package dev.freezeframe.client.ninja;
 
-import com.google.protobuf.ByteString;
-import dev.freezeframe.files.Digests;
 import dev.freezeframe.workflow.ninja.BuildEdge;
 import dev.freezeframe.workflow.ninja.NinjaEdge;
-import java.util.TreeMap;
+import java.util.List;
 
 /** The expanded command and response file of an edge. */
 record EdgeRecipe(String command, String responseFile, String responseFileContent) {
+  private static final List<String> PRECOMPILED_SUFFIXES = List.of(".pch", ".gch", ".pcm");
+  private static final List<String> PRECOMPILING_OPTIONS =
+      List.of(
+          "c-header", "c++-header", "-emit-pch", "-emit-module", "-fmodule-output", "--precompile");
+
   static EdgeRecipe expandRecipe(BuildEdge edge) {
     NinjaEdge statement = edge.statement();
-    if (!statement.expandPathVariable("dyndep").isEmpty()) {
-      throw statement
-          .getLocation()
-          .createError("\"" + edge.getName() + "\" uses dyndep, which is not supported");
-    }
     String deps = statement.expandVariable("deps");
     if (!deps.isEmpty() && !deps.equals("gcc")) {
       throw statement
@@ -29,15 +27,10 @@ record EdgeRecipe(String command, String responseFile, String responseFileConten
         statement.expandVariable("rspfile_content"));
   }
 
-  /** Covers the labels too, so that no build mixes the outputs of two compilers. */
-  ByteString computeHash(BuildOptions options) {
-    String text =
-        String.join(
-            "\0",
-            command,
-            responseFileContent,
-            new TreeMap<>(options.environment()).toString(),
-            new TreeMap<>(options.labels()).toString());
-    return Digests.computeDigest(ByteString.copyFromUtf8(text)).getSha256();
+  /** Returns whether the command writes a precompiled header or module, which embeds times. */
+  boolean embedsTimestamps(BuildEdge edge) {
+    return edge.outputs().stream()
+            .anyMatch(output -> PRECOMPILED_SUFFIXES.stream().anyMatch(output::endsWith))
+        || PRECOMPILING_OPTIONS.stream().anyMatch(command::contains);
   }
 }

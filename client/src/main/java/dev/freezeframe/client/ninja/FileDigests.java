@@ -54,12 +54,6 @@ final class FileDigests implements DigestSource {
     return new FileDigests(BuildState.getDefaultInstance(), state);
   }
 
-  /** {@code file} must be the real path of a regular file. */
-  Digest getDigest(Path file) throws IOException {
-    Optional<Digest> known = findDigest(file);
-    return known.isPresent() ? known.get() : getDigest(FileStatus.readStatus(file));
-  }
-
   @Override
   public Digest getDigest(FileStatus file) throws IOException {
     Optional<Digest> cached = findCachedDigest(file);
@@ -130,6 +124,23 @@ final class FileDigests implements DigestSource {
     return minTimeNanos == 0
         ? file.modifiedTimeNanos()
         : Math.max(minTimeNanos, file.modifiedTimeNanos());
+  }
+
+  /**
+   * Returns the files that had to be hashed, except those whose content has changed. The outputs of
+   * a detached run are still to be compared with the earlier content.
+   */
+  Map<String, HashedFile> listConfirmedFiles() {
+    Map<String, HashedFile> confirmed = new HashMap<>();
+    files.forEach(
+        (path, hashed) -> {
+          HashedFile earlier =
+              previous.getFilesOrDefault(path, hashed.toBuilder().clearChangeTimeNs().build());
+          if (!earlier.equals(hashed) && earlier.getDigest().equals(hashed.getDigest())) {
+            confirmed.put(path, hashed);
+          }
+        });
+    return confirmed;
   }
 
   /** Returns the digest of the concatenation of {@code parts}, if the previous run has had it. */

@@ -11,9 +11,12 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 
@@ -46,7 +49,7 @@ final class ManifestRegenerator {
       BuildGraph graph = BuildGraph.loadGraph(buildDirectory, manifestName);
       ManifestRegenerator regenerator = new ManifestRegenerator(graph, printLine);
       List<Optional<Long>> loadedTimes = regenerator.listManifestTimes();
-      regenerator.updateManifest(graph.unifyPath(manifestName));
+      regenerator.updateManifest(graph.getManifestPath());
       if (!regenerator.hasRunCommand || regenerator.listManifestTimes().equals(loadedTimes)) {
         return new Result(graph, count > 0 || regenerator.hasRunCommand);
       }
@@ -54,6 +57,21 @@ final class ManifestRegenerator {
     throw new InvalidWorkflowException(
         "%s is still out of date after %d regenerations; check for inputs with modification times in the future"
             .formatted(manifestName, MAX_REGENERATION_COUNT));
+  }
+
+  /** Returns the real paths of the manifest's files and of those from which it is generated. */
+  static Set<String> listManifestInputs(BuildGraph graph) throws IOException {
+    Set<Path> files = new HashSet<>(graph.getManifestFiles());
+    for (BuildEdge edge : EdgeSorter.sortEdges(graph, List.of(graph.getManifestPath()))) {
+      listInputs(graph, edge).forEach(input -> files.add(graph.getBuildDirectory().resolve(input)));
+    }
+    Set<String> realPaths = new TreeSet<>();
+    for (Path file : files) {
+      if (Files.exists(file)) {
+        realPaths.add(file.toRealPath().toString());
+      }
+    }
+    return realPaths;
   }
 
   private List<Optional<Long>> listManifestTimes() throws IOException {
@@ -65,9 +83,9 @@ final class ManifestRegenerator {
   }
 
   private void updateManifest(String manifest) throws IOException, InterruptedException {
-    for (BuildEdge edge : EdgeSorter.sortEdges(graph, List.of(manifest), _ -> List.of())) {
+    for (BuildEdge edge : EdgeSorter.sortEdges(graph, List.of(manifest))) {
       long newestInputNanos = Long.MIN_VALUE;
-      for (String input : listInputs(edge)) {
+      for (String input : listInputs(graph, edge)) {
         newestInputNanos = Math.max(newestInputNanos, getInputTimeNanos(input));
       }
       if (!edge.isPhony()) {
@@ -84,11 +102,11 @@ final class ManifestRegenerator {
     }
   }
 
-  private List<String> listInputs(BuildEdge edge) throws IOException {
+  private static List<String> listInputs(BuildGraph graph, BuildEdge edge) throws IOException {
     Path depfile =
         graph.getBuildDirectory().resolve(edge.statement().expandPathVariable("depfile"));
     List<String> inputs = new ArrayList<>(edge.inputs());
-    Depfiles.readInputs(depfile, edge, graph).ifPresent(inputs::addAll);
+    inputs.addAll(Depfiles.readInputs(depfile, edge, graph));
     return inputs;
   }
 

@@ -1,49 +1,35 @@
 package dev.freezeframe.client.ninja;
 
 import com.google.protobuf.ByteString;
+import dev.freezeframe.action.LocalFileView;
+import dev.freezeframe.action.TreeView;
 import dev.freezeframe.api.run.RunStatus;
 import dev.freezeframe.api.run.SubmitOptions;
 import dev.freezeframe.client.FreezeframeClient;
 import dev.freezeframe.client.storage.DownloadClient;
-import dev.freezeframe.client.storage.UploadClient;
-import dev.freezeframe.client.toolchain.ToolchainPlanner;
-import dev.freezeframe.files.BlobSource;
-import dev.freezeframe.files.FileTrees;
-import dev.freezeframe.files.ScannedBlobs;
+import dev.freezeframe.files.FileMetadata;
 import dev.freezeframe.protocol.BuildState;
-import dev.freezeframe.protocol.BuildWorkspace;
 import dev.freezeframe.protocol.Digest;
 import dev.freezeframe.protocol.FileEntry;
-import dev.freezeframe.protocol.PathList;
-import dev.freezeframe.protocol.WorkflowPlan;
 import dev.freezeframe.workflow.InvalidWorkflowException;
-import dev.freezeframe.workflow.ninja.BuildEdge;
 import dev.freezeframe.workflow.ninja.BuildGraph;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Path;
-import java.util.ArrayList;
+import java.time.Instant;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionException;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.FutureTask;
 import java.util.function.Consumer;
-import java.util.function.Supplier;
 
 /**
  * One use of a build directory: plans a run, submits it and collects its outputs. Not thread-safe.
  */
 public final class NinjaBuild implements Closeable {
-  /** The files to upload, and the plan, which is created meanwhile. */
-  public record Submission(
-      BuildWorkspace workspace,
-      BlobSource blobs,
-      Set<Digest> digests,
-      int edgeCount,
-      CompletableFuture<WorkflowPlan.Builder> plan) {}
-
   /** Waits for the end of a run. */
   public interface RunFollower {
     /** Returns the final status, and passes the earlier ones to {@code progressListener}. */
@@ -54,28 +40,29 @@ public final class NinjaBuild implements Closeable {
   private final BuildGraph graph;
   private final BuildHistory history;
   private final FileDigests digests;
-  private final Optional<WorkspaceScanner> scanner;
+  private final Optional<RunPlanner> planner;
   private final Consumer<String> printLine;
-  private BuildWorkspace submittedWorkspace;
+
+  /** The fields of the state that describe the last submission. */
+  private BuildState submission = BuildState.getDefaultInstance();
 
   private NinjaBuild(
       StateDirectory stateDirectory,
-      BuildState state,
       BuildGraph graph,
+      BuildHistory history,
       FileDigests digests,
-      Optional<WorkspaceScanner> scanner,
+      Optional<RunPlanner> planner,
       Consumer<String> printLine) {
     this.stateDirectory = stateDirectory;
     this.graph = graph;
-    this.history = new BuildHistory(state, graph);
+    this.history = history;
     this.digests = digests;
-    this.scanner = scanner;
+    this.planner = planner;
     this.printLine = printLine;
-    this.submittedWorkspace = state.getWorkspace();
   }
 
   /**
-   * Regenerates the manifest if it is out of date, and loads it while the sources are scanned.
+   * Regenerates the manifest if it is out of date, and loads it while the files are examined.
    *
    * @param printLine receives what commands print
    */
@@ -87,20 +74,21 @@ public final class NinjaBuild implements Closeable {
     var _ = directory.resolve(manifestName).toRealPath();
     StateDirectory stateDirectory = new StateDirectory(directory);
     try {
-      BuildState state = stateDirectory.readState();
-      FileDigests digests = FileDigests.forNewRun(state);
-      WorkspaceScanner scanner = new WorkspaceScanner(stateDirectory, options, digests);
-      if (options.testPattern().isEmpty()) {
-        scanner.startEarlyScan(directory);
-      }
+      FutureTask<RunPlanner> early =
+          new FutureTask<>(() -> new RunPlanner(stateDirectory, options));
+      Thread.ofPlatform().daemon().name("history-check").start(early);
       ManifestRegenerator.Result loaded =
           ManifestRegenerator.loadCurrentGraph(directory, manifestName, printLine);
-      if (loaded.hasRunCommands()) {
-        digests = FileDigests.forNewRun(state);
-        scanner = new WorkspaceScanner(stateDirectory, options, digests);
-      }
+      Optional<RunPlanner> ready = loaded.hasRunCommands() ? Optional.empty() : awaitPlanner(early);
+      RunPlanner planner =
+          ready.isPresent() ? ready.get() : new RunPlanner(stateDirectory, options);
       return new NinjaBuild(
-          stateDirectory, state, loaded.graph(), digests, Optional.of(scanner), printLine);
+          stateDirectory,
+          loaded.graph(),
+          planner.getHistory(),
+          planner.getDigests(),
+          Optional.of(planner),
+          printLine);
     } catch (IOException | InterruptedException | RuntimeException e) {
       stateDirectory.close();
       throw e;
@@ -113,109 +101,47 @@ public final class NinjaBuild implements Closeable {
     BuildGraph graph = BuildGraph.loadGraph(buildDirectory.toRealPath(), manifestName);
     StateDirectory stateDirectory = new StateDirectory(graph.getBuildDirectory());
     BuildState state = stateDirectory.readState();
-    return new NinjaBuild(
-        stateDirectory,
-        state,
-        graph,
-        FileDigests.forSubmittedRun(state),
-        Optional.empty(),
-        printLine);
+    NinjaBuild build =
+        new NinjaBuild(
+            stateDirectory,
+            graph,
+            new BuildHistory(state, stateDirectory),
+            FileDigests.forSubmittedRun(state),
+            Optional.empty(),
+            printLine);
+    build.submission =
+        state.toBuilder()
+            .clearFormatVersion()
+            .clearFiles()
+            .clearPacks()
+            .clearEdges()
+            .clearTables()
+            .build();
+    return build;
+  }
+
+  public Path getBuildDirectory() {
+    return graph.getBuildDirectory();
   }
 
   /**
    * Returns nothing if the targets are up to date and no tests are requested. It must follow {@link
    * #openForNewRun}.
    */
-  public Optional<Submission> planRun() throws IOException, InterruptedException {
-    BuildOptions options = scanner.orElseThrow().getOptions();
-    // Before the scan, because ctest writes a log into the build directory.
-    List<CTestCase> tests =
-        options.testPattern().isPresent()
-            ? CTestListing.listTests(graph.getBuildDirectory(), options.testPattern().get())
-            : List.of();
-    Optional<CTestInputs> testInputs = options.testPattern().map(_ -> new CTestInputs(graph));
-    List<String> targets = new ArrayList<>(graph.resolveTargets(options.targets()));
-    for (CTestCase test : tests) {
-      testInputs.flatMap(inputs -> inputs.findExecutable(test)).ifPresent(targets::add);
-    }
-    DirtyEdges dirtyEdges = new DirtyEdges(graph, history, digests, options, targets);
-    List<BuildEdge> executedEdges =
-        dirtyEdges.getEdges().stream().filter(dirtyEdges::needsTask).toList();
-    if (tests.isEmpty() && executedEdges.isEmpty()) {
-      return Optional.empty();
-    }
-    SourceRoots roots = SourceRoots.selectRoots(graph, options.sourceDirectories());
-    roots.describeUploads().forEach(printLine);
-    WorkspaceScanner.Scan scan = scanner.orElseThrow().scanRoots(roots);
-    scan.checkInputs(executedEdges, graph.getBuildDirectory());
-    scan.filter().describeOmissions().forEach(printLine);
-    ScannedBlobs blobs = scan.blobs();
-    BuildWorkspace workspace =
-        BuildWorkspace.newBuilder()
-            .setBuildDirectory(graph.getBuildDirectory().toString())
-            .addAllRoots(scan.roots())
-            .setReusedSources(
-                blobs.addContent(
-                    PathList.newBuilder()
-                        .addAllPaths(dirtyEdges.listReusedSources())
-                        .build()
-                        .toByteString()))
-            .build();
-    executedEdges.forEach(edge -> checkOutputInsideRoots(edge, workspace.getRootsList()));
-    PlanBuilder builder = new PlanBuilder(graph, dirtyEdges, history, digests, options);
-    Supplier<WorkflowPlan.Builder> createPlan =
-        () -> {
-          WorkflowPlan.Builder plan =
-              testInputs.isPresent()
-                  ? CTestTasks.buildPlan(tests, testInputs.get(), builder, options)
-                  : builder.buildPlan(List.of());
-          plan.getSettingsBuilder()
-              .setName(graph.getBuildDirectory().toString())
-              .setWorkspace(workspace);
-
-          return plan;
-        };
-    return Optional.of(
-        new Submission(
-            workspace,
-            blobs,
-            scan.digests(),
-            executedEdges.size(),
-            CompletableFuture.supplyAsync(createPlan)));
+  public Optional<PlannedRun> planRun() throws IOException, InterruptedException {
+    return planner.orElseThrow().planRun(graph, printLine);
   }
 
   /** Uploads the files that the cluster lacks, and returns the status of the new run. */
-  public RunStatus submitRun(FreezeframeClient client, Submission submission, SubmitOptions options)
+  public RunStatus submitRun(FreezeframeClient client, PlannedRun run, SubmitOptions options)
       throws IOException, InterruptedException {
-    submittedWorkspace = submission.workspace();
-    CompletableFuture<byte[]> compressedPlan =
-        submission.plan().thenApplyAsync(plan -> finishPlan(plan, client));
-    List<FileEntry> entries = new ArrayList<>(submittedWorkspace.getRootsList());
-    entries.add(
-        FileEntry.newBuilder()
-            .setPath("reused-sources")
-            .setFile(submittedWorkspace.getReusedSources())
-            .build());
-    Set<Digest> blobDigests = new HashSet<>(submission.digests());
-    blobDigests.add(submittedWorkspace.getReusedSources());
-    String uploadId =
-        new UploadClient(client.getConnection())
-            .uploadSources(
-                entries,
-                submission.blobs(),
-                blobDigests,
-                FileTrees.FORMAT_VERSION,
-                graph.getBuildDirectory(),
-                submission.edgeCount());
-    RunStatus status = client.submitCompressedPlan(awaitPlan(compressedPlan), uploadId, options);
+    RunStatus status = run.submitRun(client, history, options);
+    submission = run.saveSubmission(stateDirectory);
     saveState();
     return status;
   }
 
-  /**
-   * Waits for the run, and then writes the outputs of the tasks that have succeeded, even if others
-   * have not.
-   */
+  /** Waits for the run, and then writes the outputs of the tasks that have ended. */
   public RunStatus collectOutputs(FreezeframeClient client, String run, RunFollower follower)
       throws IOException, InterruptedException {
     ResultDownloader downloader =
@@ -230,7 +156,7 @@ public final class NinjaBuild implements Closeable {
     do {
       status = downloader.downloadWhileWaiting(follower);
     } while (client.getStatus(run).epoch() != status.epoch());
-    if (!downloader.getWorkspace().equals(submittedWorkspace)) {
+    if (!downloader.getWorkspace().equals(submission.getWorkspace())) {
       throw new InvalidWorkflowException(
           "run %s was not built from the files of the last submission in %s, so its outputs were not written"
               .formatted(run, graph.getBuildDirectory()));
@@ -244,65 +170,66 @@ public final class NinjaBuild implements Closeable {
     stateDirectory.close();
   }
 
-  private byte[] finishPlan(WorkflowPlan.Builder plan, FreezeframeClient client) {
-    BuildOptions options = scanner.orElseThrow().getOptions();
-    new ToolchainPlanner(plan, options.environment(), options.labels(), digests)
-        .addToolchains(client.getConnection(), printLine);
-    return FreezeframeClient.compressPlan(plan.build());
-  }
-
-  private static byte[] awaitPlan(CompletableFuture<byte[]> plan) {
+  private static Optional<RunPlanner> awaitPlanner(FutureTask<RunPlanner> planner)
+      throws InterruptedException {
     try {
-      return plan.join();
-    } catch (CompletionException e) {
-      throw e.getCause() instanceof RuntimeException cause ? cause : e;
-    }
-  }
-
-  /** Checks only the first output, since the others may be its aliases through a symbolic link. */
-  private static void checkOutputInsideRoots(BuildEdge edge, List<FileEntry> roots) {
-    String output = edge.getName();
-    if (output.startsWith("/")
-        && roots.stream().noneMatch(root -> FileTrees.isWithin(output, root.getPath()))) {
-      throw edge.statement()
-          .getLocation()
-          .createError(
-              "output \""
-                  + output
-                  + "\" would stay on a worker, because it is outside the source and build directories; see --source-directory");
+      return Optional.of(planner.get());
+    } catch (ExecutionException _) {
+      // The second planner reports a failure that persists.
+      return Optional.empty();
     }
   }
 
   private void publishResults(List<StagedResult> results, List<FileEntry> sourceOverrides)
       throws IOException {
-    HistoryRecorder recorder = new HistoryRecorder(graph, results, digests);
     OutputPublisher publisher =
-        new OutputPublisher(submittedWorkspace, digests, graph::isGenerated);
-    List<StagedResult> published = new ArrayList<>();
+        new OutputPublisher(submission.getWorkspace(), digests, graph::isGenerated);
     for (StagedResult staged : results) {
-      if (publisher.publishOutputs(staged)) {
-        published.add(staged);
-      }
+      publisher.publishOutputs(staged);
     }
-    // The local file stays as it is, so the next build reruns its readers unless it gets the same
-    // change.
-    sourceOverrides.forEach(
-        source ->
-            digests.replaceDigest(
-                graph.getBuildDirectory().resolve(source.getPath()), source.getFile()));
-    recorder.recordExecutions(published, new Fingerprints(graph, digests), history);
+    // The local file stays as it is, so the next build finds that it has changed.
+    sourceOverrides.forEach(source -> digests.replaceDigest(resolvePath(source), source.getFile()));
+    results.parallelStream()
+        .flatMap(staged -> staged.result().getOutputsList().stream())
+        .filter(FileEntry::hasFile)
+        .forEach(output -> digests.confirmOutput(resolvePath(output), output));
+    submission =
+        submission.toBuilder().setPublicationTimeNs(FileMetadata.getCurrentTimeNanos()).build();
+    recordResults(results, sourceOverrides);
     saveState();
     publisher.reportWithheldFiles(printLine);
     publisher.checkConflicts();
+  }
+
+  private void recordResults(List<StagedResult> results, List<FileEntry> sourceOverrides)
+      throws IOException {
+    // The state of version 1 lacks the listings, and its runs have no observations.
+    if (submission.getDirectoryBlobsCount() == 0) {
+      return;
+    }
+    BuildView submittedFiles =
+        new BuildView(
+            new TreeView(submission.getWorkspace().getRootsList(), stateDirectory),
+            new LocalFileView(digests));
+    FinalFiles files =
+        new FinalFiles(graph.getBuildDirectory(), submittedFiles, sourceOverrides, results);
+    ResultRecorder recorder =
+        new ResultRecorder(
+            graph, history, files, Instant.ofEpochMilli(submission.getSubmissionTimeMs()));
+    history.updateRecords(recorder.createRecords(results), graph);
+  }
+
+  private Path resolvePath(FileEntry entry) {
+    return graph.getBuildDirectory().resolve(entry.getPath());
   }
 
   private void saveState() throws IOException {
     CompletableFuture<ByteString> digestState =
         CompletableFuture.supplyAsync(digests::serializeState);
     stateDirectory.writeState(
-        List.of(
-            BuildState.newBuilder().setWorkspace(submittedWorkspace).build().toByteString(),
-            history.serializeState(),
-            digestState.join()));
+        List.of(submission.toByteString(), history.serializeState(), digestState.join()));
+    Set<Digest> blobs = new HashSet<>(history.getTableDigests());
+    blobs.addAll(submission.getDirectoryBlobsList());
+    stateDirectory.retainBlobs(blobs);
   }
 }

@@ -3,7 +3,9 @@ package dev.freezeframe.client.ninja;
 import dev.freezeframe.action.PureEdges;
 import dev.freezeframe.protocol.ArtifactInput;
 import dev.freezeframe.protocol.EdgePlan;
+import dev.freezeframe.protocol.EdgeRecord;
 import dev.freezeframe.protocol.FileEntry;
+import dev.freezeframe.protocol.ObservationSet;
 import dev.freezeframe.protocol.TaskPlan;
 import dev.freezeframe.protocol.WorkflowPlan;
 import dev.freezeframe.workflow.ninja.BuildEdge;
@@ -20,10 +22,11 @@ import java.util.TreeSet;
 import java.util.function.Consumer;
 
 /**
- * Creates one task for each edge that may have to run.
+ * Creates one task for each edge that the targets need, so that a restart can reach one that is up
+ * to date.
  *
- * <p>A phony or clean edge passes its dependencies on to its consumers. If it has many it becomes a
- * task without a command instead, so the plan stays proportional to the manifest.
+ * <p>A phony edge passes its dependencies on to its consumers. If it has many it becomes a task
+ * without a command instead, so the plan stays proportional to the manifest.
  */
 final class PlanBuilder {
   private static final int MAX_INLINED_DEPENDENCIES = 16;
@@ -37,16 +40,15 @@ final class PlanBuilder {
   private static final long SOURCE_BYTES_PER_MS = 50;
   private static final long DURATION_PER_INPUT_MS = 1;
 
-  /**
-   * The tasks that must finish first, and those of their outputs whose change makes a consumer run.
-   */
+  /** The tasks that must finish first, and those of their outputs that are declared inputs. */
   private record Prerequisites(Set<Integer> dependencies, Set<ArtifactInput> inputs) {
     static final Prerequisites NONE = new Prerequisites(Set.of(), Set.of());
   }
 
   private final BuildGraph graph;
-  private final DirtyEdges dirtyEdges;
+  private final NeededEdges neededEdges;
   private final BuildHistory history;
+  private final RecipeHashes recipes;
   private final FileDigests digests;
   private final BuildOptions options;
   private final WorkflowPlan.Builder plan = WorkflowPlan.newBuilder();
@@ -55,13 +57,15 @@ final class PlanBuilder {
 
   PlanBuilder(
       BuildGraph graph,
-      DirtyEdges dirtyEdges,
+      NeededEdges neededEdges,
       BuildHistory history,
+      RecipeHashes recipes,
       FileDigests digests,
       BuildOptions options) {
     this.graph = graph;
-    this.dirtyEdges = dirtyEdges;
+    this.neededEdges = neededEdges;
     this.history = history;
+    this.recipes = recipes;
     this.digests = digests;
     this.options = options;
   }
@@ -70,14 +74,14 @@ final class PlanBuilder {
   WorkflowPlan.Builder buildPlan(List<String> laterInputs) {
     BitSet relevantEdges = findEdgesThatLeadToTasks(laterInputs);
     List<BuildEdge> edges =
-        dirtyEdges.getEdges().stream().filter(edge -> relevantEdges.get(edge.index())).toList();
+        neededEdges.getEdges().stream().filter(edge -> relevantEdges.get(edge.index())).toList();
     for (int start = 0; start < edges.size(); start += EDGES_PER_BATCH) {
       List<BuildEdge> batch = edges.subList(start, Math.min(start + EDGES_PER_BATCH, edges.size()));
       List<Optional<TaskPlan.Builder>> commands =
           batch.parallelStream()
               .map(
                   edge ->
-                      Optional.of(edge).filter(dirtyEdges::needsTask).map(this::describeCommand))
+                      Optional.of(edge).filter(neededEdges::hasCommand).map(this::describeCommand))
               .toList();
       for (int index = 0; index < batch.size(); index++) {
         addEdge(batch.get(index), commands.get(index));
@@ -96,8 +100,8 @@ final class PlanBuilder {
     Consumer<String> addProducer =
         path -> graph.findProducer(path).ifPresent(producer -> relevant.set(producer.index()));
     laterInputs.forEach(addProducer);
-    for (BuildEdge edge : dirtyEdges.getEdges().reversed()) {
-      if (dirtyEdges.needsTask(edge) || relevant.get(edge.index())) {
+    for (BuildEdge edge : neededEdges.getEdges().reversed()) {
+      if (neededEdges.hasCommand(edge) || relevant.get(edge.index())) {
         relevant.set(edge.index());
         edge.listPrerequisites().forEach(addProducer);
       }
@@ -115,6 +119,13 @@ final class PlanBuilder {
     }
     tasksByEdge.put(edge.index(), plan.getTasksCount());
     TaskPlan.Builder task = command.orElseGet(() -> options.createPhonyTask(edge.getName()));
+    switch (neededEdges.getVerdict(edge)) {
+      case NeededEdges.Verdict.Valid(ObservationSet observations) ->
+          task.getPreviousResultBuilder().setObservations(observations).setValid(true);
+      case NeededEdges.Verdict.Unconfirmed(ObservationSet observations) ->
+          task.getPreviousResultBuilder().setObservations(observations);
+      case NeededEdges.Verdict.Dirty(String reason) -> task.setExecutionReason(reason);
+    }
     String pool = task.getRequirements().getPool();
     if (!pool.isEmpty()) {
       plan.getSettingsBuilder().putPoolDepths(pool, graph.getPoolDepth(pool));
@@ -161,8 +172,9 @@ final class PlanBuilder {
             .addAllOutputs(edge.outputs())
             .setEstimatedDurationMs(
                 history
-                    .findExecution(edge)
-                    .map(BuildHistory.Execution::elapsedMs)
+                    .findRecord(edge.getName())
+                    .map(EdgeRecord::getElapsedMs)
+                    .filter(elapsedMs -> elapsedMs > 0)
                     .orElse(
                         BASE_DURATION_MS
                             + sourceBytes / SOURCE_BYTES_PER_MS
@@ -178,9 +190,10 @@ final class PlanBuilder {
   private EdgePlan.Builder describeEdge(BuildEdge edge, EdgeRecipe recipe) {
     EdgePlan.Builder description =
         EdgePlan.newBuilder()
-            .setUpToDate(dirtyEdges.getStatus(edge) == DirtyEdges.Status.POSSIBLY_DIRTY)
             .setRestat(edge.hasRestat())
-            .setRecipeHash(recipe.computeHash(options));
+            .setObservesTimestamps(recipe.embedsTimestamps(edge))
+            .setRecipeHash(recipes.getHash(edge));
+    edge.dyndep().ifPresent(description::setDyndep);
     String depfile = edge.statement().expandPathVariable("depfile");
     if (!depfile.isEmpty()) {
       description
@@ -197,7 +210,7 @@ final class PlanBuilder {
 
   private List<FileEntry> listDeclaredSources(BuildEdge edge) {
     List<FileEntry> sources = new ArrayList<>();
-    for (String input : graph.getEdges().get(edge.index()).inputs()) {
+    for (String input : edge.inputs()) {
       if (!graph.isGenerated(input)) {
         FileEntry.Builder source = FileEntry.newBuilder().setPath(input);
         digests.findDigest(graph.getBuildDirectory().resolve(input)).ifPresent(source::setFile);

@@ -13,19 +13,24 @@ import dev.freezeframe.protocol.BuildResults;
 import dev.freezeframe.protocol.BuildWorkspace;
 import dev.freezeframe.protocol.EdgeResult;
 import dev.freezeframe.protocol.FileEntry;
+import dev.freezeframe.protocol.Observation;
 import dev.freezeframe.workflow.ninja.BuildGraph;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.InputStreamReader;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.Callable;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
 import java.util.function.Consumer;
@@ -51,6 +56,7 @@ final class ResultDownloader {
   private final Path stagingDirectory;
   private final Consumer<String> printLine;
   private final SortedMap<Integer, KnownResult> resultsByTask = new TreeMap<>();
+  private final Map<Observation, Observation> knownObservations = new ConcurrentHashMap<>();
   private BuildResults latest = BuildResults.getDefaultInstance();
 
   ResultDownloader(
@@ -103,7 +109,30 @@ final class ResultDownloader {
 
   /** Returns the results that were current at the last download, each after its dependencies. */
   List<StagedResult> listResults() {
-    return resultsByTask.values().stream().map(KnownResult::staged).toList();
+    List<StagedResult> sorted = new ArrayList<>();
+    Map<Integer, Integer> pendingCounts = new HashMap<>();
+    Map<Integer, List<StagedResult>> dependentsByTask = new HashMap<>();
+    for (KnownResult known : resultsByTask.values()) {
+      EdgeResult result = known.staged().result();
+      for (int dependency : result.getDependenciesList()) {
+        if (resultsByTask.containsKey(dependency)) {
+          pendingCounts.merge(result.getTask(), 1, Integer::sum);
+          dependentsByTask.computeIfAbsent(dependency, _ -> new ArrayList<>()).add(known.staged());
+        }
+      }
+      if (!pendingCounts.containsKey(result.getTask())) {
+        sorted.add(known.staged());
+      }
+    }
+    for (int index = 0; index < sorted.size(); index++) {
+      for (StagedResult dependent :
+          dependentsByTask.getOrDefault(sorted.get(index).result().getTask(), List.of())) {
+        if (pendingCounts.merge(dependent.result().getTask(), -1, Integer::sum) == 0) {
+          sorted.add(dependent);
+        }
+      }
+    }
+    return sorted;
   }
 
   BuildWorkspace getWorkspace() {
@@ -119,7 +148,7 @@ final class ResultDownloader {
       while (pacer.awaitDownload()) {
         try {
           downloadNewResults();
-        } catch (IOException | ClientException _) {
+        } catch (IOException | UncheckedIOException | ClientException _) {
           // The last download repeats this one, and reports a failure that persists.
         }
       }
@@ -160,9 +189,23 @@ final class ResultDownloader {
     latest = results;
   }
 
+  private StagedResult readResult(EdgeResult result) {
+    try {
+      return StagedResult.readResult(result, stagingDirectory, graph, this::internObservation);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  private Observation internObservation(Observation observation) {
+    Observation known = knownObservations.get(observation);
+    return known != null ? known : knownObservations.computeIfAbsent(observation, added -> added);
+  }
+
   private void addResults(BuildResults results) throws IOException {
-    for (EdgeResult result : results.getResultsList()) {
-      StagedResult staged = StagedResult.readResult(result, stagingDirectory, graph);
+    for (StagedResult staged :
+        results.getResultsList().parallelStream().map(this::readResult).toList()) {
+      EdgeResult result = staged.result();
       resultsByTask.put(
           result.getTask(),
           new KnownResult(results.getSucceededAttempts(result.getTask()), staged));

@@ -47,6 +47,7 @@ final class RootScanner {
   private final FilePacker packer;
   private final Map<Path, Long> hardLinkIds = new HashMap<>();
   private final Set<Digest> referencedBlobs = ConcurrentHashMap.newKeySet();
+  private final Set<Digest> directoryBlobs = ConcurrentHashMap.newKeySet();
 
   RootScanner(
       FileDigests digests, Set<Path> excludedPaths, CredentialFilter filter, ScannedBlobs blobs) {
@@ -77,9 +78,16 @@ final class RootScanner {
     return referencedBlobs;
   }
 
+  Set<Digest> getDirectoryBlobs() {
+    return directoryBlobs;
+  }
+
   private FileEntry finishEntry(FileEntry.Builder builder, String path) {
     FileEntry entry = builder.setPath(path).build();
     FileTrees.findBlob(entry).ifPresent(referencedBlobs::add);
+    if (entry.hasDirectory()) {
+      FileTrees.findBlob(entry).ifPresent(directoryBlobs::add);
+    }
     return entry;
   }
 

@@ -1,8 +1,8 @@
 package dev.freezeframe.client.ninja;
 
-import dev.freezeframe.protocol.EdgePlan;
+import dev.freezeframe.action.ObservationTables;
 import dev.freezeframe.protocol.EdgeResult;
-import dev.freezeframe.protocol.FileEntry;
+import dev.freezeframe.protocol.Observation;
 import dev.freezeframe.workflow.ninja.BuildEdge;
 import dev.freezeframe.workflow.ninja.BuildGraph;
 import java.io.IOException;
@@ -10,44 +10,77 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.UnaryOperator;
 
 /**
  * The result of one task, whose files have been downloaded to a staging directory.
  *
- * @param discoveredInputs empty if the depfile is unusable, so that the inputs are unknown
+ * @param generatedInputs the inputs in its depfile that have a producer
+ * @param observations empty unless the task has executed and all of its reads are known
  */
 record StagedResult(
-    EdgeResult result, Path stagingDirectory, Optional<List<String>> discoveredInputs) {
-  /** Deletes the depfile after reading it if Ninja would. */
-  static StagedResult readResult(EdgeResult result, Path stagingDirectory, BuildGraph graph)
+    EdgeResult result,
+    Path stagingDirectory,
+    List<String> generatedInputs,
+    Optional<List<Observation>> observations) {
+  /** {@code intern} returns one instance for equal observations, which most tasks share. */
+  static StagedResult readResult(
+      EdgeResult result, Path stagingDirectory, BuildGraph graph, UnaryOperator<Observation> intern)
       throws IOException {
-    EdgePlan plan = result.getEdge();
+    StagedResult files = new StagedResult(result, stagingDirectory, List.of(), Optional.empty());
     Optional<BuildEdge> edge = graph.findProducer(result.getTaskName());
-    // Like Ninja, take a missing depfile for an empty one if the edge has "deps".
-    Optional<List<String>> inputs =
-        !plan.hasDepfile() || plan.getDiscardsDepfile() ? Optional.of(List.of()) : Optional.empty();
-    StagedResult staged = new StagedResult(result, stagingDirectory, inputs);
-    int depfileIndex =
-        result.getOutputsList().stream()
-            .map(FileEntry::getPath)
-            .toList()
-            .indexOf(plan.getDepfile());
-    if (edge.isEmpty() || depfileIndex < 0) {
-      return staged;
+    if (edge.isEmpty() || result.getSkipped()) {
+      return files;
     }
-    Path depfile = staged.getOutputFile(depfileIndex);
-    inputs = Depfiles.readInputs(depfile, edge.get(), graph);
-    if (plan.getDiscardsDepfile()) {
-      Files.deleteIfExists(depfile);
+    return new StagedResult(
+        result,
+        stagingDirectory,
+        files.readGeneratedInputs(edge.get(), graph),
+        files.readObservations().map(list -> list.stream().map(intern).toList()));
+  }
+
+  /** Returns why the outputs need not be those that the manifest describes. */
+  Optional<String> findIrregularity() {
+    if (result.getFailed()) {
+      return Optional.of("it failed in the last build");
     }
-    return new StagedResult(result, stagingDirectory, inputs);
+    if (result.getTouchedByExec()) {
+      return Optional.of("exec ran in the sandbox of its last execution");
+    }
+    return result.getOverridden()
+        ? Optional.of("a restart changed its last execution")
+        : Optional.empty();
   }
 
   Path getOutputFile(int outputIndex) {
-    return stagingDirectory.resolve(result.getTask() + "." + outputIndex);
+    return resolveFile(Integer.toString(outputIndex));
   }
 
   Path getLogFile() {
-    return stagingDirectory.resolve(result.getTask() + ".log");
+    return resolveFile("log");
+  }
+
+  private Path resolveFile(String suffix) {
+    return stagingDirectory.resolve(result.getTask() + "." + suffix);
+  }
+
+  private List<String> readGeneratedInputs(BuildEdge edge, BuildGraph graph) throws IOException {
+    for (int index = 0; index < result.getOutputsCount(); index++) {
+      if (result.getOutputs(index).getPath().equals(result.getEdge().getDepfile())) {
+        return Depfiles.readInputs(getOutputFile(index), edge, graph).stream()
+            .filter(input -> graph.findProducer(input).isPresent())
+            .toList();
+      }
+    }
+    return List.of();
+  }
+
+  private Optional<List<Observation>> readObservations() throws IOException {
+    return result.hasObservations()
+        ? Optional.of(
+            ObservationTables.loadObservations(
+                result.getObservations(),
+                (_, output) -> Files.copy(resolveFile("observations"), output)))
+        : Optional.empty();
   }
 }

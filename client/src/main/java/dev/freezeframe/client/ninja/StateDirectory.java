@@ -2,12 +2,16 @@ package dev.freezeframe.client.ninja;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
+import dev.freezeframe.files.BlobSource;
+import dev.freezeframe.files.CorruptBlobException;
 import dev.freezeframe.files.Digests;
 import dev.freezeframe.files.LocalFiles;
 import dev.freezeframe.protocol.BuildState;
+import dev.freezeframe.protocol.Digest;
 import java.io.BufferedOutputStream;
 import java.io.Closeable;
 import java.io.IOException;
+import java.io.InputStream;
 import java.io.OutputStream;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
@@ -15,11 +19,16 @@ import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 
 /** The directory in which a build directory keeps its state. It is locked until it is closed. */
-final class StateDirectory implements Closeable {
-  private static final int FORMAT_VERSION = 1;
+final class StateDirectory implements BlobSource, Closeable {
+  private static final int FORMAT_VERSION = 2;
+
+  /** It has the same fields, except for the records of the edges. */
+  private static final int OLDEST_FORMAT_VERSION = 1;
 
   private final Path path;
   private final FileChannel lockFile;
@@ -43,13 +52,16 @@ final class StateDirectory implements Closeable {
   }
 
   /**
-   * A state that is missing, damaged or of another version counts as empty, which costs one full
+   * A state that is missing, damaged or of a later version counts as empty, which costs one full
    * build.
    */
   BuildState readState() throws IOException {
     try {
       BuildState state = BuildState.parseFrom(Files.readAllBytes(path.resolve("state")));
-      return state.getFormatVersion() == FORMAT_VERSION ? state : BuildState.getDefaultInstance();
+      int version = state.getFormatVersion();
+      return version >= OLDEST_FORMAT_VERSION && version <= FORMAT_VERSION
+          ? state
+          : BuildState.getDefaultInstance();
     } catch (NoSuchFileException | InvalidProtocolBufferException _) {
       return BuildState.getDefaultInstance();
     }
@@ -65,6 +77,40 @@ final class StateDirectory implements Closeable {
       BuildState.newBuilder().setFormatVersion(FORMAT_VERSION).build().writeTo(output);
     }
     Files.move(temporaryFile, path.resolve("state"), StandardCopyOption.ATOMIC_MOVE);
+  }
+
+  /** Stores a blob that the next state refers to. */
+  void writeBlob(Digest digest, ByteString content) throws IOException {
+    Path file = resolveBlob(digest);
+    if (!Files.exists(file)) {
+      Path temporaryFile = Files.createDirectories(path.resolve("blobs")).resolve("tmp");
+      Files.move(
+          Files.write(temporaryFile, content.toByteArray()), file, StandardCopyOption.ATOMIC_MOVE);
+    }
+  }
+
+  /** Deletes a damaged blob, so that it can be written again. */
+  @Override
+  public void copyBlob(Digest digest, OutputStream output) throws IOException {
+    try (InputStream input = Files.newInputStream(resolveBlob(digest))) {
+      Digests.copyAndVerify(input, digest, output);
+    } catch (CorruptBlobException e) {
+      Files.deleteIfExists(resolveBlob(digest));
+      throw e;
+    }
+  }
+
+  void retainBlobs(Set<Digest> digests) throws IOException {
+    Set<Path> files =
+        new HashSet<>(LocalFiles.listChildren(Files.createDirectories(path.resolve("blobs"))));
+    digests.forEach(digest -> files.remove(resolveBlob(digest)));
+    for (Path file : files) {
+      Files.delete(file);
+    }
+  }
+
+  private Path resolveBlob(Digest digest) {
+    return path.resolve("blobs", Digests.toHex(digest));
   }
 
   @Override

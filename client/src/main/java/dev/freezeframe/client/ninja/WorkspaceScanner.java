@@ -1,5 +1,7 @@
 package dev.freezeframe.client.ninja;
 
+import dev.freezeframe.action.ChangedView;
+import dev.freezeframe.action.FileView;
 import dev.freezeframe.client.storage.CredentialFilter;
 import dev.freezeframe.files.ScannedBlobs;
 import dev.freezeframe.protocol.Digest;
@@ -22,9 +24,16 @@ import java.util.concurrent.CompletionException;
  * the directories that are known without it. Not thread-safe.
  */
 final class WorkspaceScanner {
-  /** {@code digests} names every blob that the trees of {@code roots} refer to. */
+  /**
+   * {@code digests} names every blob that the trees of {@code roots} refer to, and {@code
+   * directoryBlobs} are those that list a directory.
+   */
   record Scan(
-      List<FileEntry> roots, ScannedBlobs blobs, Set<Digest> digests, CredentialFilter filter) {
+      List<FileEntry> roots,
+      ScannedBlobs blobs,
+      Set<Digest> digests,
+      Set<Digest> directoryBlobs,
+      CredentialFilter filter) {
     /** Throws if one of {@code edges} has an input that the scan has omitted. */
     void checkInputs(List<BuildEdge> edges, Path buildDirectory) throws IOException {
       if (filter.describeOmissions().isEmpty()) {
@@ -54,14 +63,20 @@ final class WorkspaceScanner {
     this.digests = digests;
   }
 
-  BuildOptions getOptions() {
-    return options;
+  /** Approximates a scan, which also omits credentials and files that are not part of the build. */
+  FileView hideExcludedPaths(FileView localFiles) throws IOException {
+    ChangedView view = new ChangedView(localFiles);
+    for (Path path : listExcludedPaths()) {
+      view.applyChange(FileEntry.newBuilder().setPath(path.toString()).setDeleted(true).build());
+    }
+    return view;
   }
 
   /** The caller must not use this scanner or its digests after running a local command. */
-  void startEarlyScan(Path buildDirectory) {
+  void startEarlyScan() {
     try {
-      SourceRoots roots = SourceRoots.predictRoots(buildDirectory, options.sourceDirectories());
+      SourceRoots roots =
+          SourceRoots.predictRoots(getBuildDirectory(), options.sourceDirectories());
       earlyScan =
           Optional.of(
               new EarlyScan(
@@ -92,20 +107,30 @@ final class WorkspaceScanner {
     return scanNow(roots);
   }
 
+  private List<Path> listExcludedPaths() throws IOException {
+    List<Path> paths = new ArrayList<>(List.of(stateDirectory.getPath()));
+    for (Path path : options.excludedPaths()) {
+      paths.add(path.toRealPath());
+    }
+    return paths;
+  }
+
+  private Path getBuildDirectory() {
+    return stateDirectory.getPath().resolveSibling("");
+  }
+
   private Scan scanNow(SourceRoots roots) throws IOException {
     Set<Path> excludedPaths = roots.listUnrelatedPaths();
-    excludedPaths.add(stateDirectory.getPath());
-    for (Path path : options.excludedPaths()) {
-      excludedPaths.add(path.toRealPath());
-    }
+    excludedPaths.addAll(listExcludedPaths());
     ScannedBlobs blobs = new ScannedBlobs();
-    CredentialFilter filter = new CredentialFilter(stateDirectory.getPath().resolveSibling(""));
+    CredentialFilter filter = new CredentialFilter(getBuildDirectory());
     RootScanner scanner = new RootScanner(digests, excludedPaths, filter, blobs);
     List<FileEntry> entries = new ArrayList<>();
     for (Path root : roots.roots()) {
       filter.checkNamedPath(root);
       entries.add(scanner.scanRoot(root));
     }
-    return new Scan(entries, blobs, scanner.getReferencedBlobs(), filter);
+    return new Scan(
+        entries, blobs, scanner.getReferencedBlobs(), scanner.getDirectoryBlobs(), filter);
   }
 }

@@ -1,5 +1,10 @@
-# Evaluates every CTestTestfile.cmake below the working directory without any effect, so that
-# CMake's trace shows the arguments of each add_test.
+# Defines the commands of CTest, so that subdirs() evaluates every CTestTestfile.cmake below a
+# directory and CMake's trace shows the arguments of each add_test.
+
+cmake_policy(VERSION 3.17)
+
+# GoogleTest's discovery script would take itself for the main one.
+unset(CMAKE_SCRIPT_MODE_FILE)
 
 function(add_test)
 endfunction()
@@ -16,5 +21,3 @@ function(subdirs)
     include("${directory}/CTestTestfile.cmake" OPTIONAL)
   endforeach()
 endfunction()
-
-subdirs("${CMAKE_BINARY_DIR}")

@@ -1,18 +1,22 @@
 package dev.freezeframe.coordinator.storage;
 
 import dev.freezeframe.coordinator.blocking.ApiException;
+import dev.freezeframe.coordinator.state.RunStates;
 import dev.freezeframe.coordinator.state.RunView;
 import dev.freezeframe.protocol.AttemptId;
 import dev.freezeframe.protocol.AttemptResult;
 import dev.freezeframe.protocol.BuildResultRequest;
 import dev.freezeframe.protocol.BuildResults;
-import dev.freezeframe.protocol.EdgePlan;
+import dev.freezeframe.protocol.EdgeResult;
 import dev.freezeframe.protocol.FileEntry;
+import dev.freezeframe.protocol.ObservationSet;
 import dev.freezeframe.protocol.TaskPlan;
 import dev.freezeframe.protocol.TaskState;
+import dev.freezeframe.protocol.WorkerState;
 import dev.freezeframe.protocol.WorkflowSettings;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 
 /** The results of a Ninja build that a client lacks, and their files. */
 final class BuildResultSelection {
@@ -21,7 +25,7 @@ final class BuildResultSelection {
   private final List<OutputSelection> files = new ArrayList<>();
   private final List<AttemptId> attempts = new ArrayList<>();
 
-  BuildResultSelection(RunView run, BuildResultRequest request) {
+  BuildResultSelection(RunView run, BuildResultRequest request, Map<String, WorkerState> workers) {
     this.run = run;
     WorkflowSettings settings = run.graph().getPlan().getSettings();
     if (!settings.hasWorkspace()) {
@@ -33,8 +37,7 @@ final class BuildResultSelection {
         .addAllSourceOverrides(run.header().getSourceOverridesList());
     for (int task = 0; task < run.tasks().size(); task++) {
       TaskState state = run.tasks().get(task);
-      int number =
-          state.getPhase() == TaskState.Phase.SUCCEEDED ? state.getCurrent().getNumber() : 0;
+      int number = hasResult(state, workers) ? state.getCurrent().getNumber() : 0;
       results.addSucceededAttempts(number);
       if (number > 0) {
         attempts.add(run.getCurrentAttempt(task));
@@ -53,9 +56,19 @@ final class BuildResultSelection {
     return files;
   }
 
-  /** Returns every attempt that has succeeded, including those that the client knows. */
+  /** Returns every attempt that has a result, including those that the client knows. */
   List<AttemptId> getAttempts() {
     return attempts;
+  }
+
+  /** Only one worker may have the files of a failure, so they are left out if it is lost. */
+  private boolean hasResult(TaskState state, Map<String, WorkerState> workers) {
+    return state.getPhase() == TaskState.Phase.SUCCEEDED
+        || (state.getPhase() == TaskState.Phase.FAILED
+            && RunStates.isFinished(run.header())
+            && state.getCurrent().getResult().getSaved().getHoldersList().stream()
+                .map(holder -> workers.get(holder.getWorker()))
+                .anyMatch(worker -> worker != null && !worker.getFenced()));
   }
 
   private static boolean isRequested(BuildResultRequest request, int task, int attemptNumber) {
@@ -69,26 +82,41 @@ final class BuildResultSelection {
     TaskPlan plan = run.graph().getTask(attempt.getTask());
     AttemptResult result = state.getCurrent().getResult();
     List<FileEntry> outputs = result.getSaved().getBundle().getEntriesList();
-    EdgePlan.Builder edge = plan.getEdge().toBuilder().clearResponseFileContent();
-    if (state.hasOverride()) {
-      edge.clearRecipeHash();
+    boolean failed = state.getPhase() == TaskState.Phase.FAILED;
+    EdgeResult.Builder description =
+        results
+            .addResultsBuilder()
+            .setTask(attempt.getTask())
+            .setTaskName(plan.getName())
+            .addAllDependencies(plan.getDependenciesList())
+            .setEdge(plan.getEdge().toBuilder().clearResponseFileContent())
+            .setSkipped(result.getSkipped())
+            .setFailed(failed)
+            .setOverridden(state.hasOverride())
+            .setTouchedByExec(result.getTouchedByExec())
+            .setElapsedMs(result.getElapsedMs())
+            .addAllOutputs(outputs);
+    if (result.getSkipped()) {
+      description.setObservations(plan.getPreviousResult().getObservations());
+    } else if (result.hasObservations()) {
+      ObservationSet observations = result.getObservations();
+      description.setObservations(observations);
+      if (observations.hasBlob()) {
+        addFile(
+            attempt,
+            result,
+            "observations",
+            FileEntry.newBuilder().setFile(observations.getBlob()));
+      }
     }
-    results
-        .addResultsBuilder()
-        .setTask(attempt.getTask())
-        .setTaskName(plan.getName())
-        .addAllDependencies(plan.getDependenciesList())
-        .setEdge(edge)
-        .setSkipped(result.getSkipped())
-        .setElapsedMs(result.getElapsedMs())
-        .addAllOutputs(outputs)
-        .setLogSizeBytes(result.getLog().getSizeBytes());
     for (int index = 0; index < outputs.size(); index++) {
       if (outputs.get(index).hasFile()) {
         addFile(attempt, result, Integer.toString(index), outputs.get(index).toBuilder());
       }
     }
-    if (result.hasLog()) {
+    // The status of the run shows the log of a failure.
+    if (result.hasLog() && !failed) {
+      description.setLogSizeBytes(result.getLog().getSizeBytes());
       addFile(attempt, result, "log", FileEntry.newBuilder().setFile(result.getLog()));
     }
   }

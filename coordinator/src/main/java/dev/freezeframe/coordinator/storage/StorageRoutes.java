@@ -108,7 +108,10 @@ public final class StorageRoutes implements RouteGroup {
     }
     String run = exchange.getPathParameter("run");
     BuildResultSelection selection =
-        new BuildResultSelection(Futures.await(coordinator.getRun(run)), request);
+        new BuildResultSelection(
+            Futures.await(coordinator.getRun(run)),
+            request,
+            Futures.await(coordinator.getWorkers()));
     OutputStream output =
         new BufferedOutputStream(exchange.startResponse(MediaTypes.PROTOBUF), Digests.CHUNK_BYTES);
     new Download(coordinator, client, run, selection.getFiles(), output)

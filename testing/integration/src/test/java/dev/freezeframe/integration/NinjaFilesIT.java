@@ -332,12 +332,12 @@ class NinjaFilesIT {
   @Test
   void refusesWhatItCannotBuildByName() throws IOException {
     project.writeManifest(
-        "build a: sh absent\nbuild dd: sh\nbuild b: sh || dd\n  dyndep = dd\nbuild /elsewhere/out: sh\n");
+        "build a: sh absent\nbuild b: sh\n  deps = msvc\nbuild /elsewhere/out: sh\n");
 
     assertThat(project.runNinja("a").expectExitCode(2).stderr())
         .contains("build.ninja:9: \"absent\"");
     assertThat(project.runNinja("b").expectExitCode(2).stderr())
-        .contains("build.ninja:11: \"b\" uses dyndep");
+        .contains("build.ninja:10: \"b\" uses deps = msvc");
     assertThat(project.runNinja("/elsewhere/out").expectExitCode(2).stderr())
         .contains("would stay on a worker");
     assertThat(project.runNinja("c").expectExitCode(2).stderr()).contains("unknown target \"c\"");

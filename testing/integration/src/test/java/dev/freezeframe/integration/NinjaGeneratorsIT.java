@@ -1,10 +1,8 @@
 package dev.freezeframe.integration;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import dev.freezeframe.fixture.CommandRunner;
 import dev.freezeframe.fixture.TestCluster;
 import dev.freezeframe.fixture.TestRun;
 import java.io.IOException;
@@ -13,6 +11,8 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledIf;
 import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Builds that CMake and Meson have generated, compared with {@code ninja}. */
 @EnabledIf("dev.freezeframe.integration.NinjaProject#areNamespacesPermitted")
@@ -38,12 +38,7 @@ class NinjaGeneratorsIT {
 
   @BeforeEach
   void writeSources() throws IOException {
-    assumeTrue(
-        CommandRunner.forProgram("sh")
-                .run("-c", "command -v cmake && command -v meson && command -v ninja")
-                .exitCode()
-            == 0,
-        "cmake, meson or ninja is not installed");
+    NinjaProject.assumeInstalled("cmake", "meson", "ninja");
     project.writeFile("my source/generate.sh", "echo '#define ANSWER 42' > \"$1\"");
     project.writeFile(
         "my source/library.c", "#include \"answer.h\"\nint get_answer(void) { return ANSWER; }");
@@ -69,8 +64,7 @@ class NinjaGeneratorsIT {
 
     project.writeFile(
         "my source/CMakeLists.txt", CMAKE_LISTS + "target_compile_definitions(app PRIVATE X)");
-    assertThat(project.buildTargets())
-        .containsExactlyInAnyOrder("CMakeFiles/app.dir/main.c.o", "app");
+    assertThat(project.buildTargets()).containsExactly("CMakeFiles/app.dir/main.c.o");
     project.writeFile("my source/library2.c", "int added;");
     assertThat(project.buildTargets()).contains("CMakeFiles/answer.dir/library2.c.o");
   }
@@ -86,7 +80,7 @@ class NinjaGeneratorsIT {
         answer = shared_library('answer', link_whole: inner, version: '1.2.3')
         executable('app', 'main.c', link_with: answer)
         """);
-    runScript("meson setup build 'my source'");
+    project.runScript("meson setup build 'my source'");
     String expected = buildLocallyAndRestore();
 
     project.buildTargets();
@@ -185,28 +179,61 @@ class NinjaGeneratorsIT {
     assertThat(project.resolveOutput("fixture")).doesNotExist();
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"POST_BUILD", "PRE_TEST"})
+  void ctestRunsTheTestsThatTheBuildDiscovers(String discoveryMode) throws IOException {
+    writeTestProgram("Old", "Removed", "DISABLED_FailingAlways");
+    configureWithCmake(
+        """
+        cmake_minimum_required(VERSION 3.18)
+        project(tests C)
+        enable_testing()
+        include(GoogleTest)
+        add_executable(unit unit.c)
+        gtest_discover_tests(unit DISCOVERY_MODE %1$s)
+        gtest_discover_tests(unit DISCOVERY_MODE %1$s TEST_PREFIX c++. PROPERTIES RUN_SERIAL ON)
+        """
+            .formatted(discoveryMode));
+    assertThat(project.buildTargets("--ctest"))
+        .contains("ctest/Suite.Old", "ctest/Suite.Removed", "ctest group/c++.Suite.Old");
+
+    writeTestProgram("Old", "Failing");
+    JsonNode status = project.runNinja("--ctest", "-k").expectExitCode(1).parseJson();
+
+    assertThat(status.path("failures").findValuesAsText("task"))
+        .containsExactlyInAnyOrder("ctest/Suite.Failing", "ctest group/c++.Suite.Failing");
+  }
+
+  /** The program has the command line of GoogleTest. */
+  private void writeTestProgram(String... testNames) throws IOException {
+    project.writeFile(
+        "my source/unit.c",
+        """
+        #include <stdio.h>
+        #include <string.h>
+        int main(int count, char **arguments) {
+          puts("Suite.\\n  %s");
+          return strstr(arguments[1], "Failing") != NULL;
+        }
+        """
+            .formatted(String.join("\\n  ", testNames)));
+  }
+
   private void configureWithCmake(String lists) throws IOException {
     project.writeFile("my source/CMakeLists.txt", lists);
-    runScript("cmake -G Ninja -DCMAKE_BUILD_TYPE=Debug -S 'my source' -B build");
+    project.runScript("cmake -G Ninja -DCMAKE_BUILD_TYPE=Debug -S 'my source' -B build");
   }
 
   /** Returns the checksums after a build by {@code ninja}. */
   private String buildLocallyAndRestore() {
-    runScript("cp -a build configured && ninja -C build");
+    project.runScript("cp -a build configured && ninja -C build");
     String checksums = listChecksums();
-    runScript("rm -r build && mv configured build");
+    project.runScript("rm -r build && mv configured build");
     return checksums;
   }
 
   private String listChecksums() {
-    return runScript(
+    return project.runScript(
         "find build -name '.*ninja*' -prune -o -type f -exec sha256sum {} + -o -printf '%p %l\\n' | sort");
-  }
-
-  private String runScript(String script) {
-    return CommandRunner.forProgram("env")
-        .run("--chdir", project.directory(), "sh", "-c", script)
-        .expectSuccess()
-        .stdout();
   }
 }

@@ -1,14 +1,21 @@
 package dev.freezeframe.integration;
 
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
+
 import com.fasterxml.jackson.databind.JsonNode;
+import dev.freezeframe.client.storage.DownloadClient;
 import dev.freezeframe.fixture.CommandResult;
 import dev.freezeframe.fixture.CommandRunner;
 import dev.freezeframe.fixture.TestCluster;
 import dev.freezeframe.fixture.TestRun;
+import dev.freezeframe.protocol.BuildResultRequest;
+import dev.freezeframe.protocol.EdgeResult;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** A source directory with a build directory named {@code build} in it. */
@@ -33,6 +40,14 @@ record NinjaProject(TestCluster cluster, Path directory) {
   static boolean areNamespacesPermitted() {
     return CommandRunner.forProgram("unshare").run("--map-root-user", "--mount", "true").exitCode()
         == 0;
+  }
+
+  static void assumeInstalled(String... programs) {
+    for (String program : programs) {
+      assumeTrue(
+          CommandRunner.forProgram("sh").run("-c", "command -v " + program).exitCode() == 0,
+          program + " is not installed");
+    }
   }
 
   Path getBuildDirectory() {
@@ -64,12 +79,26 @@ record NinjaProject(TestCluster cluster, Path directory) {
             .toArray());
   }
 
-  /** Builds, and returns the IDs of the run's tasks, or none if there was no work to do. */
+  /** Builds, and returns the IDs of the tasks that have executed a command. */
   Set<String> buildTargets(Object... arguments) {
     JsonNode status = runNinja(arguments).expectSuccess().parseJson();
-    return status.has("run")
-        ? new TestRun(cluster, status.path("run").asText()).listTasks().keySet()
-        : Set.of();
+    if (!status.has("run")) {
+      return Set.of();
+    }
+    try {
+      return new DownloadClient(cluster.getClient().getConnection())
+              .downloadBuildResults(
+                  status.path("run").asText(),
+                  BuildResultRequest.getDefaultInstance(),
+                  cluster.createDirectory("results"))
+              .getResultsList()
+              .stream()
+              .filter(result -> !result.getSkipped() && !result.getEdge().getPhony())
+              .map(EdgeResult::getTaskName)
+              .collect(Collectors.toSet());
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 
   TestRun submitPaused() {
@@ -89,6 +118,14 @@ record NinjaProject(TestCluster cluster, Path directory) {
   void resumeAndAttach(TestRun run) {
     run.resumeThroughApi();
     runNinja("--attach", run.id()).expectSuccess();
+  }
+
+  /** Returns the output of a shell script that runs in the project's directory. */
+  String runScript(String script) {
+    return CommandRunner.forProgram("env")
+        .run("--chdir", directory, "sh", "-c", script)
+        .expectSuccess()
+        .stdout();
   }
 
   String runProgram(String path) {

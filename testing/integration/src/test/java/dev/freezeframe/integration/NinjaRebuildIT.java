@@ -34,12 +34,12 @@ class NinjaRebuildIT {
 
     Files.delete(project.resolveOutput("main.o"));
     assertThat(project.buildTargets("../main.c^")).containsExactly("main.o");
-    assertThat(project.buildTargets()).containsExactly("app");
+    assertThat(project.buildTargets()).isEmpty();
     assertThat(project.buildTargets("--env", "CPATH=.")).hasSize(4);
   }
 
   @Test
-  void restatSkipsTheConsumersOfUntouchedOutputs() throws IOException {
+  void consumersOfUnchangedOutputsAreSkipped() throws IOException {
     StringBuilder manifest = new StringBuilder();
     StringBuilder copies = new StringBuilder();
     for (int index = 0; index < 20; index++) {
@@ -141,18 +141,16 @@ class NinjaRebuildIT {
   }
 
   @Test
-  void refusesToReplaceASourceOfReusedOutputs() throws IOException {
+  void replacedHeaderReachesTheEdgesThatWereUpToDate() throws IOException {
     writeProgram();
     project.buildTargets("b.o");
     TestRun run = project.submitPaused();
     Path replacement = project.writeFile("fixed.h", "#define VALUE 7");
 
-    assertThat(
-            run.runCommand("restart", "a.o", "--source", "../value.h=" + replacement)
-                .expectExitCode(2)
-                .stderr())
-        .contains("--rebuild");
-    run.runCommand("cancel");
+    run.runJson("restart", "a.o", "--source", "../value.h=" + replacement);
+    project.resumeAndAttach(run);
+
+    assertThat(project.runProgram("app")).isEqualTo("7 7");
   }
 
   @Test
@@ -175,7 +173,8 @@ class NinjaRebuildIT {
 
     assertThat(project.resolveOutput("listing")).hasContent("new.side");
     assertThat(project.resolveOutput("old.side")).doesNotExist();
-    assertThat(project.buildTargets()).containsExactly("stamp");
+    assertThat(project.buildTargets()).contains("stamp");
+    assertThat(project.resolveOutput("listing")).content().contains("old.side");
   }
 
   @Test

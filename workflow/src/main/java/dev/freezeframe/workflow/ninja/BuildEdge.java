@@ -1,6 +1,7 @@
 package dev.freezeframe.workflow.ninja;
 
 import java.util.List;
+import java.util.Optional;
 
 /**
  * An edge whose paths are distinct and in the form of {@link NinjaPaths#unifyPath}.
@@ -14,7 +15,8 @@ public record BuildEdge(
     List<String> outputs,
     List<String> inputs,
     List<String> orderOnlyInputs,
-    List<String> validations) {
+    List<String> validations,
+    Optional<String> dyndep) {
   /** Returns the first output, which is also the ID of the edge's task. */
   public String getName() {
     return outputs.getFirst();
@@ -28,10 +30,10 @@ public record BuildEdge(
     return !isPhony() && !statement.expandVariable("restat").isEmpty();
   }
 
-  /** Returns this edge with the inputs that its depfile has listed. */
-  public BuildEdge withDiscoveredInputs(List<String> discoveredInputs) {
-    List<String> allInputs = EdgePaths.concatenatePaths(inputs, discoveredInputs);
-    return new BuildEdge(index, statement, outputs, allInputs, orderOnlyInputs, validations);
+  /** Returns this edge with more order-only inputs, such as those that its depfile has listed. */
+  BuildEdge withDiscoveredInputs(List<String> discoveredInputs) {
+    List<String> allInputs = EdgePaths.concatenatePaths(orderOnlyInputs, discoveredInputs);
+    return new BuildEdge(index, statement, outputs, inputs, allInputs, validations, dyndep);
   }
 
   /** Returns the inputs of all kinds, whose producers must finish first. */

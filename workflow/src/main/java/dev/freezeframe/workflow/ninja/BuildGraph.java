@@ -51,6 +51,10 @@ public final class BuildGraph {
     return edges;
   }
 
+  public String getManifestPath() {
+    return manifestPath;
+  }
+
   /** Returns the manifest and the files that it includes. */
   public Set<Path> getManifestFiles() {
     return manifestFiles;
@@ -137,7 +141,15 @@ public final class BuildGraph {
             outputs,
             inputs,
             unifyPaths(paths.orderOnlyInputs()),
-            unifyPaths(paths.validations()));
+            unifyPaths(paths.validations()),
+            Optional.of(statement.expandPathVariable("dyndep"))
+                .filter(path -> !path.isEmpty())
+                .map(this::unifyPath));
+    if (edge.dyndep().filter(path -> !edge.listPrerequisites().contains(path)).isPresent()) {
+      throw statement
+          .getLocation()
+          .createError("the dyndep file \"" + edge.dyndep().get() + "\" is not an input");
+    }
     for (String output : outputs) {
       producers.merge(output, edge, (other, _) -> chooseProducer(output, other, edge));
     }

@@ -95,6 +95,7 @@ class ManifestParserTest {
         Arguments.of("pool p\n  depth = -1\n", "3: pool \"p\" must have one variable"),
         Arguments.of("ninja_required_version = 1.15.2\n", "3: ninja_required_version is 1.15.2"),
         Arguments.of("ninja_required_version = 2\n", "3: ninja_required_version is 2"),
+        Arguments.of("build a: r\n  dyndep = d\n", "3: the dyndep file \"d\" is not an input"),
         Arguments.of("default a\n", "3: unknown default target \"a\""),
         Arguments.of("include absent.ninja\n", "3: cannot read \"absent.ninja\""),
         Arguments.of("subninja build.ninja\n", "3: includes form a cycle"),
@@ -125,7 +126,7 @@ class ManifestParserTest {
   /** Returns what {@code ninja -t commands} prints, plus the commands of validations. */
   static List<String> listCommands(Path buildDirectory) throws IOException {
     BuildGraph graph = BuildGraph.loadGraph(buildDirectory.toRealPath(), "build.ninja");
-    return EdgeSorter.sortEdges(graph, graph.resolveTargets(List.of()), _ -> List.of()).stream()
+    return EdgeSorter.sortEdges(graph, graph.resolveTargets(List.of())).stream()
         .filter(edge -> !edge.isPhony())
         .map(edge -> edge.statement().expandVariable("command"))
         .toList();

@@ -1,0 +1,102 @@
+package dev.freezeframe.client.ninja;
+
+import dev.freezeframe.api.run.RunStatus;
+import dev.freezeframe.api.run.SubmitOptions;
+import dev.freezeframe.client.FreezeframeClient;
+import dev.freezeframe.client.storage.UploadClient;
+import dev.freezeframe.files.FileTrees;
+import dev.freezeframe.protocol.BuildState;
+import dev.freezeframe.protocol.BuildWorkspace;
+import dev.freezeframe.protocol.Digest;
+import dev.freezeframe.protocol.FileEntry;
+import dev.freezeframe.protocol.WorkflowPlan;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.function.BiConsumer;
+
+/** A run that has not been submitted yet. Its plan is created while its files are uploaded. */
+public final class PlannedRun {
+  private final BuildWorkspace workspace;
+  private final WorkspaceScanner.Scan scan;
+  private final NeededEdges edges;
+  private final Instant planningTime;
+  private final CompletableFuture<WorkflowPlan.Builder> plan;
+  private final BiConsumer<WorkflowPlan.Builder, FreezeframeClient> addToolchains;
+
+  PlannedRun(
+      BuildWorkspace workspace,
+      WorkspaceScanner.Scan scan,
+      NeededEdges edges,
+      Instant planningTime,
+      CompletableFuture<WorkflowPlan.Builder> plan,
+      BiConsumer<WorkflowPlan.Builder, FreezeframeClient> addToolchains) {
+    this.workspace = workspace;
+    this.scan = scan;
+    this.edges = edges;
+    this.planningTime = planningTime;
+    this.plan = plan;
+    this.addToolchains = addToolchains;
+  }
+
+  /**
+   * Returns whether the targets need another run after this one, because a dyndep file that it has
+   * written names an edge that was not part of it.
+   */
+  public boolean needsAnotherRun() {
+    return edges.lacksDyndepProducer();
+  }
+
+  /** Uploads the files that the cluster lacks, and returns the status of the new run. */
+  RunStatus submitRun(FreezeframeClient client, BuildHistory history, SubmitOptions options)
+      throws IOException, InterruptedException {
+    CompletableFuture<byte[]> compressedPlan =
+        plan.thenApplyAsync(
+            builder -> {
+              addToolchains.accept(builder, client);
+              return FreezeframeClient.compressPlan(builder.build());
+            });
+    List<FileEntry> entries = new ArrayList<>(workspace.getRootsList());
+    Set<Digest> digests = new HashSet<>(scan.digests());
+    for (FileEntry table : history.addTables(scan.blobs())) {
+      entries.add(table);
+      digests.add(table.getFile());
+    }
+    String uploadId =
+        new UploadClient(client.getConnection())
+            .uploadSources(
+                entries,
+                scan.blobs(),
+                digests,
+                FileTrees.FORMAT_VERSION,
+                Path.of(workspace.getBuildDirectory()),
+                edges.listOutdatedEdges().size());
+    return client.submitCompressedPlan(awaitPlan(compressedPlan), uploadId, options);
+  }
+
+  /** Stores the directory listings, and returns what else the run's results are compared with. */
+  BuildState saveSubmission(StateDirectory stateDirectory) throws IOException {
+    for (Digest directory : scan.directoryBlobs()) {
+      stateDirectory.writeBlob(directory, scan.blobs().readContent(directory));
+    }
+    return BuildState.newBuilder()
+        .setWorkspace(workspace)
+        .addAllDirectoryBlobs(scan.directoryBlobs())
+        .setSubmissionTimeMs(planningTime.toEpochMilli())
+        .build();
+  }
+
+  private static byte[] awaitPlan(CompletableFuture<byte[]> compressedPlan) {
+    try {
+      return compressedPlan.join();
+    } catch (CompletionException e) {
+      throw e.getCause() instanceof RuntimeException cause ? cause : e;
+    }
+  }
+}

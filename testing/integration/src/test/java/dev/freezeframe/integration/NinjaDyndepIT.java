@@ -1,0 +1,90 @@
+package dev.freezeframe.integration;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.freezeframe.fixture.TestCluster;
+import java.io.IOException;
+import java.nio.file.Files;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledIf;
+import org.junit.jupiter.api.extension.RegisterExtension;
+
+/** Dependencies that commands discover during the build. */
+@EnabledIf("dev.freezeframe.integration.NinjaProject#areNamespacesPermitted")
+class NinjaDyndepIT {
+  /** An edge copies its source, and appends the module that the source names, if any. */
+  private static final String MODULE_EDGES =
+      """
+      rule compile
+        command = (cat $in; for m in $$(cat $in); do cat $$m.mod; done) | tee $out.mod > $out
+        dyndep = modules.dd
+      build modules.dd: sh ../a ../b
+        c = (echo ninja_dyndep_version = 1; for f in a b; do $
+            echo "build $$f | $$f.mod: dyndep | $$(sed s/$$/.mod/ ../$$f)"; done) > modules.dd
+      build a: compile ../a || modules.dd
+      build b: compile ../b || modules.dd
+      """;
+
+  @RegisterExtension
+  static final TestCluster cluster = new TestCluster("--workers", 3, "--slots", 2);
+
+  private final NinjaProject project = new NinjaProject(cluster);
+
+  @Test
+  void dependencyBetweenTwoEdgesCanBeReversed() throws IOException {
+    project.writeManifest(MODULE_EDGES);
+    project.writeFile("a", "b\n");
+    project.writeFile("b", "");
+    assertThat(project.buildTargets("a")).containsExactlyInAnyOrder("modules.dd", "a", "b");
+    assertThat(project.buildTargets()).isEmpty();
+
+    project.writeFile("a", "");
+    project.writeFile("b", "a\n");
+    project.buildTargets();
+    assertThat(project.resolveOutput("b")).hasContent("a");
+
+    Files.delete(project.resolveOutput("a.mod"));
+    assertThat(project.buildTargets("b")).containsExactly("a");
+  }
+
+  @Test
+  void buildsAnEdgeThatOnlyADyndepFileNames() throws IOException {
+    project.writeManifest(
+        MODULE_EDGES + "build extra.mod: sh ../extra\n  c = cp ../extra extra.mod\n");
+    project.writeFile("a", "extra\n");
+    project.writeFile("b", "");
+    project.writeFile("extra", "first\n");
+    project.buildTargets("a");
+    assertThat(project.resolveOutput("a")).hasContent("extra\nfirst");
+
+    project.writeFile("extra", "second\n");
+    assertThat(project.buildTargets("a")).containsExactlyInAnyOrder("extra.mod", "a");
+    assertThat(project.resolveOutput("a")).hasContent("extra\nsecond");
+  }
+
+  @Test
+  void fortranModulesBuildIncrementally() throws IOException {
+    NinjaProject.assumeInstalled("cmake", "ninja", "gfortran");
+    String module = "module constants\ninteger, parameter :: answer = %d\nend module\n";
+    project.writeFile("src/constants.f90", module.formatted(1));
+    project.writeFile("src/derived.f90", "module derived\nuse constants\nend module\n");
+    project.writeFile("src/main.f90", "use derived\nprint '(i0)', answer\nend\n");
+    project.writeFile(
+        "src/CMakeLists.txt",
+        """
+        cmake_minimum_required(VERSION 3.16)
+        project(modules Fortran)
+        add_library(modules derived.f90 constants.f90)
+        add_executable(app main.f90)
+        target_link_libraries(app modules)
+        """);
+    project.runScript("cmake -G Ninja -S src -B build");
+    project.buildTargets();
+    assertThat(project.runProgram("app")).isEqualTo("1\n");
+
+    project.writeFile("src/constants.f90", module.formatted(2));
+    project.buildTargets();
+    assertThat(project.runProgram("app")).isEqualTo("2\n");
+    assertThat(project.buildTargets()).isEmpty();
+  }
+}
