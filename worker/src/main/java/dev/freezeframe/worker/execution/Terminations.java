@@ -1,9 +1,9 @@
 package dev.freezeframe.worker.execution;
 
-import dev.freezeframe.worker.observation.AccessRecorder;
 import dev.freezeframe.files.InvalidTreeException;
 import dev.freezeframe.protocol.Termination;
 import dev.freezeframe.worker.disturbance.Disturbance;
+import dev.freezeframe.worker.observation.AccessRecorder;
 import dev.freezeframe.worker.sandbox.SandboxExit;
 import java.io.IOException;
 import java.util.Arrays;

@@ -1,12 +1,12 @@
 package dev.freezeframe.worker.observation;
 
-import java.util.regex.Pattern;
 import dev.freezeframe.files.FileTrees;
 import dev.freezeframe.worker.sandbox.SandboxLauncher;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.regex.Pattern;
 
 /** The files of a worker's machine that differ between machines and do not determine outputs. */
 final class HostPaths {
