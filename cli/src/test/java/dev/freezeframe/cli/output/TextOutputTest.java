@@ -6,8 +6,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.freezeframe.api.run.RunState;
 import dev.freezeframe.client.text.TaskOutputText;
 import dev.freezeframe.client.text.TerminalText;
+import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
+import java.io.IOException;
 import java.io.PrintStream;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -35,6 +38,17 @@ class TextOutputTest {
   void escapingStreamShowsColorsAndReplacesALineAfterACarriageReturn() {
     assertThat(printByteByByte("\033[01;31m\033[Kerror\033]8;;file:x\033\\ 10%\r9%\r\nend"))
         .isEqualTo("\033[01;31merror 10%\r\033[K9%\r\nend\033[0m");
+  }
+
+  @Test
+  void streamedLogKeepsEmptyLinesAndLinesLongerThanABuffer() throws IOException {
+    String longLine = "中".repeat(10_000);
+    byte[] log = ("\n" + longLine + "\r\n\n1%\r\033[1mend\033[m").getBytes(UTF_8);
+    List<String> lines = new ArrayList<>();
+
+    TaskOutputText.printLines(new ByteArrayInputStream(log), lines::add);
+
+    assertThat(TerminalText.renderLines(lines, false)).isEqualTo("\n" + longLine + "\n\nend");
   }
 
   @Test

@@ -1,7 +1,6 @@
 package dev.freezeframe.client.ninja;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
+import dev.freezeframe.client.text.TaskOutputText;
 import dev.freezeframe.workflow.InvalidWorkflowException;
 import dev.freezeframe.workflow.ninja.BuildEdge;
 import dev.freezeframe.workflow.ninja.BuildGraph;
@@ -161,7 +160,7 @@ final class ManifestRegenerator {
             .redirectErrorStream(true)
             .start();
     process.getOutputStream().close();
-    process.inputReader(UTF_8).lines().forEach(printLine);
+    TaskOutputText.printLines(process.getInputStream(), printLine);
     if (process.waitFor() != 0) {
       throw new IOException(
           "the command that updates "

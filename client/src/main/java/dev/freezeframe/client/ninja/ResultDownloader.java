@@ -1,13 +1,12 @@
 package dev.freezeframe.client.ninja;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import dev.freezeframe.api.ErrorCode;
 import dev.freezeframe.api.run.RunStatus;
 import dev.freezeframe.api.task.TaskStatus;
 import dev.freezeframe.client.ClientException;
 import dev.freezeframe.client.ParallelCalls;
 import dev.freezeframe.client.storage.DownloadClient;
+import dev.freezeframe.client.text.TaskOutputText;
 import dev.freezeframe.protocol.BuildResultRequest;
 import dev.freezeframe.protocol.BuildResults;
 import dev.freezeframe.protocol.BuildWorkspace;
@@ -15,9 +14,7 @@ import dev.freezeframe.protocol.EdgeResult;
 import dev.freezeframe.protocol.FileEntry;
 import dev.freezeframe.protocol.Observation;
 import dev.freezeframe.workflow.ninja.BuildGraph;
-import java.io.BufferedReader;
 import java.io.IOException;
-import java.io.InputStreamReader;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -217,10 +214,6 @@ final class ResultDownloader {
 
   private void printLog(StagedResult staged) throws IOException {
     printLine.accept("Output of " + staged.result().getTaskName() + ":");
-    try (BufferedReader log =
-        new BufferedReader(
-            new InputStreamReader(Files.newInputStream(staged.getLogFile()), UTF_8))) {
-      log.lines().forEach(printLine);
-    }
+    TaskOutputText.printLines(Files.newInputStream(staged.getLogFile()), printLine);
   }
 }

@@ -1,9 +1,16 @@
 package dev.freezeframe.client.text;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.InputStreamReader;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
+import java.util.Scanner;
+import java.util.function.Consumer;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
@@ -18,6 +25,7 @@ public final class TaskOutputText {
       Pattern.compile("\033(?:\\[[0-9;?]{0,256}|\\(|\\](?:8\\P{Cntrl}{0,2049}\033?)?)?\\z");
 
   private static final Pattern RESETTING_STYLE = Pattern.compile("\033\\[0*m");
+  private static final Pattern LINE = Pattern.compile("[^\n]*\n|[^\n]+");
   private static final int MAX_ACTIVE_STYLES = 8;
 
   private TaskOutputText() {}
@@ -28,22 +36,44 @@ public final class TaskOutputText {
    */
   public static List<String> formatLines(String output, String prefix) {
     List<String> lines = new ArrayList<>();
-    Deque<String> activeStyles = new ArrayDeque<>();
-    String visibleText = "";
-    for (String line : removeIgnoredSequences(output).split("\n", -1)) {
-      visibleText = "";
-      for (String segment : line.substring(0, findIncompleteSuffix(line)).split("\r", -1)) {
-        if (!TerminalText.STYLE.matcher(segment).replaceAll("").isEmpty()) {
-          visibleText = String.join("", activeStyles) + segment;
-        }
-        updateStyles(activeStyles, segment);
-      }
-      lines.add((visibleText.contains("\033") ? TerminalText.RESET : "") + prefix + visibleText);
-    }
-    if (visibleText.isEmpty()) {
-      lines.removeLast();
-    }
+    scanLines(new Scanner(output), prefix, lines::add);
     return lines;
+  }
+
+  /** Like {@link #formatLines(String, String)}, but passes on each line as soon as it is read. */
+  public static void printLines(InputStream output, Consumer<String> printLine) throws IOException {
+    try (Scanner scanner = new Scanner(new InputStreamReader(output, UTF_8))) {
+      scanLines(scanner, "", printLine);
+      if (scanner.ioException() != null) {
+        throw scanner.ioException();
+      }
+    }
+  }
+
+  private static void scanLines(Scanner output, String prefix, Consumer<String> printLine) {
+    Deque<String> activeStyles = new ArrayDeque<>();
+    output
+        .findAll(LINE)
+        .map(match -> match.group())
+        .forEachOrdered(
+            line -> {
+              String text = extractVisibleText(line.replace("\n", ""), activeStyles);
+              if (!text.isEmpty() || line.endsWith("\n")) {
+                printLine.accept((text.contains("\033") ? TerminalText.RESET : "") + prefix + text);
+              }
+            });
+  }
+
+  private static String extractVisibleText(String line, Deque<String> activeStyles) {
+    String text = removeIgnoredSequences(line);
+    String visibleText = "";
+    for (String segment : text.substring(0, findIncompleteSuffix(text)).split("\r", -1)) {
+      if (!TerminalText.STYLE.matcher(segment).replaceAll("").isEmpty()) {
+        visibleText = String.join("", activeStyles) + segment;
+      }
+      updateStyles(activeStyles, segment);
+    }
+    return visibleText;
   }
 
   /** Removes the sequences that accompany colors and have no text to show. */
