@@ -90,7 +90,8 @@ final class AllLiveBenchmark extends Benchmark {
   @Mixin private final ManyRuns manyRuns = new ManyRuns();
 
   @Override
-  void measure(BenchmarkContext context, Figures figures) throws IOException, InterruptedException {
+  void measureFigures(BenchmarkContext context, Figures figures)
+      throws IOException, InterruptedException {
     BenchmarkRun run = context.submitWorkload(generateWorkload());
     GeneratedTask debuggedTask = run.getWorkload().getLiveTasks().getLast();
     RandomGenerator random = new SplittableRandom(options.seed);
@@ -104,15 +105,15 @@ final class AllLiveBenchmark extends Benchmark {
     Thread.sleep(Duration.ofSeconds(idleSeconds));
 
     measurePauses(run, random, figures.getSection("pause"));
-    QueueInspection.measure(run, figures);
+    QueueInspection.measureInspection(run, figures);
     BreakpointFreezes breakpointFreezes = new BreakpointFreezes(run);
     if (breakpointCount > 0) {
-      breakpointFreezes.measure(breakpointCount);
+      breakpointFreezes.measureFreezes(breakpointCount);
     }
     List<DebugCycle> cycles = new ArrayList<>();
     while (cycles.size() < cycleCount) {
       sleepRandomInterval(random);
-      cycles.add(DebugCycle.complete(run, run.pause(), debuggedTask.getId()));
+      cycles.add(DebugCycle.completeCycle(run, run.pauseRun(), debuggedTask.getId()));
     }
     manyRuns.stopAndReport(context, figures);
 
@@ -153,7 +154,7 @@ final class AllLiveBenchmark extends Benchmark {
     int remainingCount = PAUSE_COUNT_AFTER_LAST_START;
     while (remainingCount > 0 && !run.getStatus().state().isFinished()) {
       Thread.sleep(random.nextLong(2 * START_PAUSE_INTERVAL.toMillis()));
-      freezes.add(run.pause());
+      freezes.add(run.pauseRun());
       run.holdAndResume(freezes.getLast());
       remainingCount -= run.areLiveTasksExecuting() ? 1 : 0;
     }
@@ -166,7 +167,7 @@ final class AllLiveBenchmark extends Benchmark {
       throws InterruptedException {
     List<Freeze> freezes = new ArrayList<>();
     while (freezes.size() < pauseCount) {
-      freezes.add(run.pause());
+      freezes.add(run.pauseRun());
       if (freezes.getLast().isMiss() && run.getStatus().state().isFinished()) {
         throw new IllegalStateException(run.getId() + " has ended: " + run.getStatus().failures());
       }

@@ -16,7 +16,7 @@ abstract class Benchmark implements Callable<Integer> {
   @Mixin final CommonOptions options = new CommonOptions();
 
   /** Adds its results to {@code figures}. */
-  abstract void measure(BenchmarkContext context, Figures figures)
+  abstract void measureFigures(BenchmarkContext context, Figures figures)
       throws IOException, InterruptedException;
 
   /** Returns the exit code: 1 if a check has failed. */
@@ -26,7 +26,7 @@ abstract class Benchmark implements Callable<Integer> {
     figures.putCount("seed", options.seed);
     try (BenchmarkContext context = BenchmarkContext.open(options)) {
       putClusterSize(figures.getSection("load"), context.getClusterSize());
-      measure(context, figures);
+      measureFigures(context, figures);
       List<String> violations = context.getViolations();
       violations.stream()
           .limit(MAX_PRINTED_VIOLATIONS)

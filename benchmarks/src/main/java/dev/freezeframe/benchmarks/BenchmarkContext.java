@@ -40,7 +40,7 @@ final class BenchmarkContext implements AutoCloseable {
         FreezeframeClient.connect(
             ClientConfig.load(options.getConfigFile()), Duration.ofMinutes(1));
     Path directory = Files.createTempDirectory("freezeframe-benchmark-");
-    TaskProgram.compile(directory);
+    TaskProgram.compileProgram(directory);
     BenchmarkContext context = new BenchmarkContext(options, client, directory);
     Runtime.getRuntime().addShutdownHook(context.shutdownHook);
     return context;
@@ -73,7 +73,7 @@ final class BenchmarkContext implements AutoCloseable {
   /** Finishes and verifies the benchmark's main run, and adds its load to {@code figures}. */
   VerifiedRun completeMainRun(BenchmarkRun run, Figures figures)
       throws IOException, InterruptedException {
-    run.finish();
+    run.finishRun();
     Progress.printLine(run.getId() + ": verifying");
     VerifiedRun verified = verifyRun(run);
     RunFigures.putLoad(figures.getSection("load"), run, verified);
@@ -86,7 +86,7 @@ final class BenchmarkContext implements AutoCloseable {
 
   void deleteRun(BenchmarkRun run) {
     runs.remove(run);
-    run.delete();
+    run.deleteRun();
   }
 
   void deleteRuns() {

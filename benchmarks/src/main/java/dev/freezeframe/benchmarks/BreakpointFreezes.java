@@ -23,7 +23,7 @@ final class BreakpointFreezes {
     this.run = run;
   }
 
-  void measure(int freezeCount) throws InterruptedException {
+  void measureFreezes(int freezeCount) throws InterruptedException {
     int breakpointId = run.setBreakpoint(findTriggerTask().getId(), "safepoint:trigger");
     while (freezes.size() < freezeCount) {
       freezes.add(run.waitForBreakpoint());

@@ -55,7 +55,8 @@ final class CoordinatorBenchmark extends Benchmark {
   private int failoverCount;
 
   @Override
-  void measure(BenchmarkContext context, Figures figures) throws IOException, InterruptedException {
+  void measureFigures(BenchmarkContext context, Figures figures)
+      throws IOException, InterruptedException {
     figures.getSection("load").putText("worker_kind", "simulated");
     RandomGenerator random = new SplittableRandom(options.seed);
     BenchmarkRun smallRun = submitLiveRun(context, SMALL_TASK_COUNT);
@@ -111,8 +112,8 @@ final class CoordinatorBenchmark extends Benchmark {
     List<Freeze> freezes = new ArrayList<>();
     while (freezes.size() < pauseCount) {
       Thread.sleep(random.nextLong(MAX_PAUSE_INTERVAL_MS));
-      freezes.add(run.pause());
-      run.resume();
+      freezes.add(run.pauseRun());
+      run.resumeRun();
     }
     return freezes;
   }
@@ -121,10 +122,10 @@ final class CoordinatorBenchmark extends Benchmark {
     String taskId = run.getWorkload().getLiveTasks().getLast().getId();
     List<Double> timesMs = new ArrayList<>();
     while (timesMs.size() < cycleCount) {
-      run.pause();
+      run.pauseRun();
       Thread.sleep(LONG_HOLD_TIME);
       timesMs.add(Stopwatch.measureMs(() -> run.restartTask(taskId)));
-      run.resume();
+      run.resumeRun();
     }
     return timesMs;
   }
@@ -140,9 +141,9 @@ final class CoordinatorBenchmark extends Benchmark {
     List<Double> timesMs = new ArrayList<>();
     while (timesMs.size() < consumerRestartCount) {
       run.waitForLiveTasks();
-      run.pause();
+      run.pauseRun();
       timesMs.add(Stopwatch.measureMs(() -> run.restartTask(producerId)));
-      run.resume();
+      run.resumeRun();
     }
     run.cancelIfUnfinished();
     return timesMs;
@@ -156,13 +157,13 @@ final class CoordinatorBenchmark extends Benchmark {
     while (freezes.size() < failoverCount) {
       ProcessHandle leader = replicas.findLeaderProcess();
       // The kill falls into the first half of an undisturbed freeze.
-      long killDelayMicros = Math.round(random.nextDouble(run.pause().latencyMs() / 2) * 1e3);
-      run.resume();
+      long killDelayMicros = Math.round(random.nextDouble(run.pauseRun().latencyMs() / 2) * 1e3);
+      run.resumeRun();
       CompletableFuture.delayedExecutor(killDelayMicros, TimeUnit.MICROSECONDS)
           .execute(leader::destroyForcibly);
-      freezes.add(run.pause());
+      freezes.add(run.pauseRun());
       Progress.printLine("freeze with a failover: " + freezes.getLast().getSampleMs() + " ms");
-      run.resume();
+      run.resumeRun();
       replicas.restartReplica(leader);
     }
     return freezes;
@@ -179,7 +180,7 @@ final class CoordinatorBenchmark extends Benchmark {
     while (rates.size() < buildCount) {
       Workload workload = generator.generateWorkload(options.seed + rates.size()).omitProgram();
       BenchmarkRun run = context.submitWorkload(workload);
-      rates.add(workload.getTasks().size() * 1e3 / run.finish().elapsedMs());
+      rates.add(workload.getTasks().size() * 1e3 / run.finishRun().elapsedMs());
       finishedRuns.add(run);
       Progress.printLine("completions per second: " + Math.round(rates.getLast()));
     }

@@ -22,7 +22,8 @@ final class FanOutBenchmark extends Benchmark {
   @Mixin private final HardwareOptions hardware = new HardwareOptions();
 
   @Override
-  void measure(BenchmarkContext context, Figures figures) throws IOException, InterruptedException {
+  void measureFigures(BenchmarkContext context, Figures figures)
+      throws IOException, InterruptedException {
     int consumerCount = options.scaleCount(FanOutWorkloadGenerator.FULL_CONSUMER_COUNT);
     long artifactBytes = sizeMegabytes * 1_000_000;
     ClusterSize size = context.getClusterSize();

@@ -77,9 +77,9 @@ final class ManyRuns {
     List<DebugCycle> cycles = new ArrayList<>();
     do {
       Thread.sleep(random.nextLong(MAX_CYCLE_INTERVAL_MS));
-      cycles.add(DebugCycle.complete(run, run.pause(), taskId));
+      cycles.add(DebugCycle.completeCycle(run, run.pauseRun(), taskId));
     } while (!stopRequested);
-    run.finish();
+    run.finishRun();
     return new SmallRun(run, cycles);
   }
 }

@@ -57,7 +57,8 @@ final class NightlyBenchmark extends Benchmark {
   @Mixin private final ManyRuns manyRuns = new ManyRuns();
 
   @Override
-  void measure(BenchmarkContext context, Figures figures) throws IOException, InterruptedException {
+  void measureFigures(BenchmarkContext context, Figures figures)
+      throws IOException, InterruptedException {
     Workload workload =
         new NightlyWorkloadGenerator(
                 options.scaleCount(NightlyWorkloadGenerator.FULL_TASK_COUNT),
@@ -70,7 +71,7 @@ final class NightlyBenchmark extends Benchmark {
       workload.addDurationEstimates(
           capacity.networkBytesPerSecond(), new SplittableRandom(options.seed).split());
     }
-    LowerBound bound = LowerBound.compute(workload, capacity);
+    LowerBound bound = LowerBound.computeBound(workload, capacity);
     Progress.printLine(bound.toString());
     manyRuns.start(context, options);
 
@@ -87,7 +88,7 @@ final class NightlyBenchmark extends Benchmark {
       RunFigures.putFreezes(section, freezes);
       RunFigures.putSlowestFreezes(section, freezes);
     }
-    run.finish();
+    run.finishRun();
     putWallTime(figures.getSection("nightly"), run, bound);
 
     manyRuns.stopAndReport(context, figures);
@@ -105,7 +106,7 @@ final class NightlyBenchmark extends Benchmark {
     String taskId = freeze.frozenStatus().orElseThrow().breakpointHits().getFirst().task();
     long hitTimeMs = run.findLoggedTimeMs(taskId, "finished").orElseThrow();
     run.deleteBreakpoint(breakpointId);
-    DebugCycle cycle = DebugCycle.complete(run, freeze, taskId);
+    DebugCycle cycle = DebugCycle.completeCycle(run, freeze, taskId);
     section.putCount("hit_to_frozen_ms", freeze.replyTimeMs() - hitTimeMs);
     section.putValue("inspect_ms", cycle.inspectMs());
     section.putValue("restart_ms", cycle.restartMs());
@@ -116,7 +117,7 @@ final class NightlyBenchmark extends Benchmark {
     List<Freeze> freezes = new ArrayList<>();
     while (freezes.size() < maxPauseCount) {
       Thread.sleep(random.nextLong(2 * intervalMs + 1));
-      Freeze freeze = run.pause();
+      Freeze freeze = run.pauseRun();
       if (freeze.isMiss() && run.getStatus().state().isFinished()) {
         break;
       }

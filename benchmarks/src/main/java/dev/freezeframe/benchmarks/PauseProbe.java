@@ -48,7 +48,7 @@ final class PauseProbe implements AutoCloseable {
   }
 
   private void takeSample() {
-    double sampleMs = Math.max(run.pause().getSampleMs(), Stopwatch.measureMs(run::resume));
+    double sampleMs = Math.max(run.pauseRun().getSampleMs(), Stopwatch.measureMs(run::resumeRun));
     samplesMsByPhase.computeIfAbsent(phase, _ -> new ArrayList<>()).add(sampleMs);
   }
 

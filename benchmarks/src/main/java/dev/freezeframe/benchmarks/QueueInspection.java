@@ -20,8 +20,8 @@ final class QueueInspection {
 
   private QueueInspection() {}
 
-  static void measure(BenchmarkRun run, Figures figures) throws InterruptedException {
-    Freeze freeze = run.pause();
+  static void measureInspection(BenchmarkRun run, Figures figures) throws InterruptedException {
+    Freeze freeze = run.pauseRun();
     if (!freeze.isMiss()) {
       inspectFrozenRun(run, figures);
     }

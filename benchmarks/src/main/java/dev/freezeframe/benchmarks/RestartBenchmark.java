@@ -31,13 +31,15 @@ final class RestartBenchmark extends Benchmark {
   }
 
   @Override
-  void measure(BenchmarkContext context, Figures figures) throws IOException, InterruptedException {
+  void measureFigures(BenchmarkContext context, Figures figures)
+      throws IOException, InterruptedException {
     Workload workload = generateWorkload(options);
     BenchmarkRun run = context.submitWorkload(workload);
     List<DebugCycle> cycles = new ArrayList<>();
     while (cycles.size() < restartCount) {
       run.waitForLiveTasks();
-      cycles.add(DebugCycle.complete(run, run.pause(), workload.getTasks().getFirst().getId()));
+      cycles.add(
+          DebugCycle.completeCycle(run, run.pauseRun(), workload.getTasks().getFirst().getId()));
     }
     RunFigures.putCycleSteps(figures.getSection("restart"), cycles);
     context.completeMainRun(run, figures);

@@ -24,7 +24,8 @@ final class SubmitBenchmark extends Benchmark {
   private int submissionCount = 5;
 
   @Override
-  void measure(BenchmarkContext context, Figures figures) throws IOException, InterruptedException {
+  void measureFigures(BenchmarkContext context, Figures figures)
+      throws IOException, InterruptedException {
     int taskCount = options.scaleCount(NightlyWorkloadGenerator.FULL_TASK_COUNT);
     int awaitedTaskCount = Math.min(MAX_AWAITED_TASK_COUNT, taskCount / 10);
     NightlyWorkloadGenerator generator =

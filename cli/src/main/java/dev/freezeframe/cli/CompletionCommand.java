@@ -11,7 +11,7 @@ import picocli.CommandLine.Command;
 @Command(description = "Print a completion script for bash and zsh.")
 final class CompletionCommand extends CliCommand {
   @Override
-  protected ExitCode execute(CommandContext context) {
+  protected ExitCode executeCommand(CommandContext context) {
     String script = AutoComplete.bash("freezeframe", Main.createRootCommand());
     context.output().printResult(Map.of("script", script), () -> script.lines().toList());
     return ExitCode.SUCCESS;

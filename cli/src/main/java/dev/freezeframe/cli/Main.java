@@ -39,9 +39,10 @@ public final class Main {
       }
       CommandLine command = new CommandLine(subcommand);
       command.setCommandName("freezeframe " + arguments[0]);
-      return dispatcher.dispatch(command, Arrays.copyOfRange(arguments, 1, arguments.length));
+      return dispatcher.dispatchCommand(
+          command, Arrays.copyOfRange(arguments, 1, arguments.length));
     }
-    return dispatcher.dispatch(createRootCommand(), arguments);
+    return dispatcher.dispatchCommand(createRootCommand(), arguments);
   }
 
   static CommandLine createRootCommand() {

@@ -37,7 +37,7 @@ final class ConsoleEvaluator {
     this.statusReader = statusReader;
   }
 
-  EvaluateResponse evaluate(String task, EvaluateArguments arguments) {
+  EvaluateResponse evaluateExpression(String task, EvaluateArguments arguments) {
     String expression = arguments.getExpression().strip();
     // An editor evaluates watches at every stop, so they must have no effects.
     boolean inConsole = EvaluateArgumentsContext.REPL.equals(arguments.getContext());

@@ -25,7 +25,7 @@ public final class DapServer {
   private DapServer() {}
 
   /** Returns after a {@code disconnect} request or at the end of {@code input}. */
-  public static void serve(InputStream input, OutputStream output, ClusterConnector connector)
+  public static void serveEditor(InputStream input, OutputStream output, ClusterConnector connector)
       throws InterruptedException {
     // Requests and run events share one thread, so a response precedes the events that it causes.
     try (ExecutorService sessionThread = Executors.newSingleThreadExecutor()) {

@@ -192,7 +192,7 @@ final class DebugAdapter implements IDebugProtocolServer {
       return queryWorker(() -> evaluator.evaluateGlobally(arguments));
     }
     String task = getTask(arguments.getFrameId());
-    return queryWorker(() -> evaluator.evaluate(task, arguments));
+    return queryWorker(() -> evaluator.evaluateExpression(task, arguments));
   }
 
   @Override

@@ -144,7 +144,7 @@ final class Debuggee {
     private void showStatus(RunStatus status, Consumer<RunStatus> report) {
       sessionThread.execute(
           () -> {
-            references.clear();
+            references.clearReferences();
             report.accept(status);
             session.markSeen(status.epoch());
           });

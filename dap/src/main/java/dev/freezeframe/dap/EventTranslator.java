@@ -107,7 +107,7 @@ final class EventTranslator {
             .findFirst();
     hit.ifPresent(each -> event.setHitBreakpointIds(each.breakpoints().toArray(Integer[]::new)));
     hit.map(RunStatus.Hit::conditionError).ifPresent(event::setText);
-    Optional<TaskFailure> failure = TaskFailure.find(status, task);
+    Optional<TaskFailure> failure = TaskFailure.findFailure(status, task);
     if (failure.isPresent()) {
       event.setReason(StoppedEventArgumentsReason.EXCEPTION);
       event.setText(failure.get().summary());

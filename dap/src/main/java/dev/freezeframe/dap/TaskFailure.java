@@ -12,7 +12,7 @@ import java.util.stream.Stream;
  * exception.
  */
 record TaskFailure(String cause, String summary, String logTail) {
-  static Optional<TaskFailure> find(RunStatus status, String task) {
+  static Optional<TaskFailure> findFailure(RunStatus status, String task) {
     Stream<TaskFailure> held =
         status.breakpointHits().stream()
             .filter(

@@ -46,30 +46,33 @@ final class TaskScopes {
     TaskInspection task = inspector.inspectTask(taskId);
     Scope backtrace =
         createScope(
-            "Backtrace", references.register(() -> listLines(inspector.formatBacktrace(taskId))));
+            "Backtrace",
+            references.registerReference(() -> listLines(inspector.formatBacktrace(taskId))));
     backtrace.setExpensive(true);
     ScopesResponse response = new ScopesResponse();
     response.setScopes(
         new Scope[] {
           createScope(
               "Task",
-              references.register(
+              references.registerReference(
                   () -> listProperties(task), (name, value) -> setProperty(taskId, name, value))),
           createScope(
               "Variables",
-              references.register(() -> listFields(new TreeMap<>(task.variables()).entrySet()))),
+              references.registerReference(
+                  () -> listFields(new TreeMap<>(task.variables()).entrySet()))),
           createScope(
               "Environment",
-              references.register(
+              references.registerReference(
                   () -> listEnvironment(task),
                   (name, value) -> stagedChanges.stageVariable(taskId, name, value))),
-          createScope("Inputs", references.register(() -> listHandles(task.inputs()))),
-          createScope("Outputs", references.register(() -> listHandles(task.outputs()))),
-          createScope("Channels", references.register(() -> channels.listChannels(taskId))),
-          createScope("Processes", references.register(() -> listProcesses(task))),
+          createScope("Inputs", references.registerReference(() -> listHandles(task.inputs()))),
+          createScope("Outputs", references.registerReference(() -> listHandles(task.outputs()))),
+          createScope(
+              "Channels", references.registerReference(() -> channels.listChannels(taskId))),
+          createScope("Processes", references.registerReference(() -> listProcesses(task))),
           createScope(
               "Log",
-              references.register(
+              references.registerReference(
                   () -> listLines(inspector.readLogTail(taskId, OptionalInt.empty())))),
           backtrace
         });

@@ -83,7 +83,7 @@ final class TaskThreads {
   ExceptionInfoResponse getExceptionInfo(int threadId) {
     String task = getTask(threadId);
     TaskFailure failure =
-        TaskFailure.find(client.getStatus(run), task)
+        TaskFailure.findFailure(client.getStatus(run), task)
             .orElseThrow(() -> new IllegalArgumentException("task " + task + " has not failed"));
     ExceptionInfoResponse response = new ExceptionInfoResponse();
     response.setExceptionId(failure.cause());

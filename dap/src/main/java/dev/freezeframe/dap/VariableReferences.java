@@ -37,25 +37,26 @@ final class VariableReferences {
 
   Variable createParent(String name, String summary, Supplier<List<Variable>> listChildren) {
     Variable variable = createLeaf(name, summary);
-    variable.setVariablesReference(register(listChildren));
+    variable.setVariablesReference(registerReference(listChildren));
     return variable;
   }
 
-  int register(Supplier<List<Variable>> listChildren) {
-    return register(
+  int registerReference(Supplier<List<Variable>> listChildren) {
+    return registerReference(
         listChildren,
         (name, _) -> {
           throw createReadOnlyError(name);
         });
   }
 
-  int register(Supplier<List<Variable>> listChildren, BiConsumer<String, String> setChild) {
+  int registerReference(
+      Supplier<List<Variable>> listChildren, BiConsumer<String, String> setChild) {
     int reference = lastReference.incrementAndGet();
     containers.put(reference, new Container(listChildren, setChild));
     return reference;
   }
 
-  void clear() {
+  void clearReferences() {
     containers.clear();
   }
 

@@ -78,7 +78,7 @@ final class AncestorChannelCheck {
         graph.getTasks().get(sender).getName(),
         "sends_to",
         "channel to its own dependency ancestor "
-            + Diagnostics.quote(receiverName)
+            + Diagnostics.quoteValue(receiverName)
             + ", which finishes before this task starts");
   }
 }

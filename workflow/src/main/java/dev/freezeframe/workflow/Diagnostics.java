@@ -6,7 +6,7 @@ final class Diagnostics {
 
   private Diagnostics() {}
 
-  static String quote(String text) {
+  static String quoteValue(String text) {
     return text.length() <= MAX_QUOTED_LENGTH
         ? '"' + text + '"'
         : '"' + text.substring(0, MAX_QUOTED_LENGTH) + "...\"";

@@ -37,7 +37,7 @@ final class FieldReader {
         throw createError(
             entry.line(),
             "duplicate %s %s, first defined on line %d"
-                .formatted(keyKind, Diagnostics.quote(entry.key()), earlier.line()));
+                .formatted(keyKind, Diagnostics.quoteValue(entry.key()), earlier.line()));
       }
     }
     return fields;
@@ -61,7 +61,7 @@ final class FieldReader {
             throw createError(
                 item.line(),
                 "each item of %s must be text, but one is %s"
-                    .formatted(Diagnostics.quote(field.key()), describeType(item)));
+                    .formatted(Diagnostics.quoteValue(field.key()), describeType(item)));
           }
           items.add(scalar);
         }
@@ -82,7 +82,7 @@ final class FieldReader {
     try {
       return parser.apply(readText(field));
     } catch (IllegalArgumentException e) {
-      throw createError(field.line(), Diagnostics.quote(field.key()) + ": " + e.getMessage());
+      throw createError(field.line(), Diagnostics.quoteValue(field.key()) + ": " + e.getMessage());
     }
   }
 
@@ -97,7 +97,7 @@ final class FieldReader {
   InvalidWorkflowException createUnknownKeyError(Field field, String expectedKeys) {
     return createError(
         field.line(),
-        "unknown key " + Diagnostics.quote(field.key()) + "; expected " + expectedKeys);
+        "unknown key " + Diagnostics.quoteValue(field.key()) + "; expected " + expectedKeys);
   }
 
   InvalidWorkflowException createError(int line, String cause) {
@@ -112,12 +112,13 @@ final class FieldReader {
     return createError(
         field.line(),
         "%s must be %s, but is %s"
-            .formatted(Diagnostics.quote(field.key()), expectedType, describeType(field.value())));
+            .formatted(
+                Diagnostics.quoteValue(field.key()), expectedType, describeType(field.value())));
   }
 
   private static String describeType(Node node) {
     return switch (node) {
-      case Node.Scalar scalar -> "the text " + Diagnostics.quote(scalar.text());
+      case Node.Scalar scalar -> "the text " + Diagnostics.quoteValue(scalar.text());
       case Node.Sequence _ -> "a list";
       case Node.Mapping _ -> "a mapping";
     };

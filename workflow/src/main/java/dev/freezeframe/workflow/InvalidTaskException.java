@@ -6,7 +6,7 @@ public final class InvalidTaskException extends InvalidWorkflowException {
   private final String key;
 
   InvalidTaskException(int taskIndex, String taskName, String key, String cause) {
-    super("task " + Diagnostics.quote(taskName) + ": " + cause);
+    super("task " + Diagnostics.quoteValue(taskName) + ": " + cause);
     this.taskIndex = taskIndex;
     this.key = key;
   }

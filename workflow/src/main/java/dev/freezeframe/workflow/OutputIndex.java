@@ -41,7 +41,8 @@ final class OutputIndex {
     int other = directory.map(producersByPath::get).orElse(task);
     if (other != task) {
       String relation =
-          "has two producers: it is inside output " + Diagnostics.quote(directory.orElseThrow());
+          "has two producers: it is inside output "
+              + Diagnostics.quoteValue(directory.orElseThrow());
       throw createConflict(task, output, relation, other);
     }
   }
@@ -53,8 +54,8 @@ final class OutputIndex {
         "outputs",
         "output %s %s of task %s"
             .formatted(
-                Diagnostics.quote(output),
+                Diagnostics.quoteValue(output),
                 relation,
-                Diagnostics.quote(tasks.get(other).getName())));
+                Diagnostics.quoteValue(tasks.get(other).getName())));
   }
 }

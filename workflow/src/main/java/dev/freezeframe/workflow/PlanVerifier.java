@@ -24,7 +24,7 @@ public final class PlanVerifier {
   }
 
   /** Returns the graph of a valid plan, or throws {@link InvalidWorkflowException}. */
-  static PlanGraph verify(WorkflowPlan plan) {
+  static PlanGraph verifyPlan(WorkflowPlan plan) {
     PlanGraph graph = verifyExceptFileFlow(plan);
     if (plan.getSettings().hasWorkspace()) {
       WorkspaceVerifier.verifyWorkspace(plan);
@@ -59,7 +59,7 @@ public final class PlanVerifier {
 
   /** Throws {@link IllegalArgumentException} if a task cannot have this environment variable. */
   public static void checkVariable(String name, String value) {
-    String subject = "environment variable " + Diagnostics.quote(name);
+    String subject = "environment variable " + Diagnostics.quoteValue(name);
     require(!name.isEmpty() && !name.contains("="), subject + " has an empty name or \"=\" in it");
     WorkflowLimits.checkText(subject, name + "=" + value, WorkflowLimits.MAX_VARIABLE_BYTES);
   }
@@ -75,7 +75,10 @@ public final class PlanVerifier {
           .forEach(
               (pool, depth) ->
                   checkRange(
-                      "the depth of pool " + Diagnostics.quote(pool), depth, 1, Integer.MAX_VALUE));
+                      "the depth of pool " + Diagnostics.quoteValue(pool),
+                      depth,
+                      1,
+                      Integer.MAX_VALUE));
     } catch (IllegalArgumentException e) {
       throw new InvalidWorkflowException(requireNonNull(e.getMessage()));
     }
@@ -160,7 +163,7 @@ public final class PlanVerifier {
     checkRange("memory_bytes", requirements.getMemoryBytes(), 0, 1L << 50);
     if (requirements.hasPool() && !plan.getSettings().containsPoolDepths(requirements.getPool())) {
       throw new IllegalArgumentException(
-          "unknown pool " + Diagnostics.quote(requirements.getPool()));
+          "unknown pool " + Diagnostics.quoteValue(requirements.getPool()));
     }
   }
 
@@ -196,7 +199,7 @@ public final class PlanVerifier {
           || !outputs.findProducer(input.getPath()).equals(Optional.of(input.getProducer()))) {
         throw new IllegalArgumentException(
             "input %s is not an output of a dependency with index %d"
-                .formatted(Diagnostics.quote(input.getPath()), input.getProducer()));
+                .formatted(Diagnostics.quoteValue(input.getPath()), input.getProducer()));
       }
     }
   }
@@ -204,7 +207,9 @@ public final class PlanVerifier {
   private static void checkPath(String path) {
     if (path.equals(WorkflowPaths.ROOT) || !WorkflowPaths.normalize(path).equals(path)) {
       throw new IllegalArgumentException(
-          "path " + Diagnostics.quote(path) + " is not a normalized path inside the directory");
+          "path "
+              + Diagnostics.quoteValue(path)
+              + " is not a normalized path inside the directory");
     }
   }
 

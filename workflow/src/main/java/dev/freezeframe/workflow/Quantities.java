@@ -95,6 +95,6 @@ public final class Quantities {
 
   private static IllegalArgumentException createError(String text, String expected) {
     return new IllegalArgumentException(
-        "expected " + expected + ", but found " + Diagnostics.quote(text));
+        "expected " + expected + ", but found " + Diagnostics.quoteValue(text));
   }
 }

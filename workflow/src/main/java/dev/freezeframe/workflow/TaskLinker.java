@@ -80,7 +80,7 @@ final class TaskLinker {
             index,
             input,
             "input directory %s contains an old copy of %s; delete the copy, or list that output in inputs too"
-                .formatted(Diagnostics.quote(path), describeOutput(output)));
+                .formatted(Diagnostics.quoteValue(path), describeOutput(output)));
       }
     }
   }
@@ -88,7 +88,7 @@ final class TaskLinker {
   private String describeMissingInput(String path) {
     String cause =
         "missing input %s: it is no task's output, and no such file is beside the workflow file"
-            .formatted(Diagnostics.quote(path));
+            .formatted(Diagnostics.quoteValue(path));
     List<String> nestedOutputs = sourceDirectory.listOutputs(path);
     if (!nestedOutputs.isEmpty()) {
       return cause
@@ -101,7 +101,7 @@ final class TaskLinker {
   private String describeOutput(String output) {
     return "output %s of task %s"
         .formatted(
-            Diagnostics.quote(output), quoteName(outputs.findProducer(output).orElseThrow()));
+            Diagnostics.quoteValue(output), quoteName(outputs.findProducer(output).orElseThrow()));
   }
 
   private Set<Integer> resolveNames(int index, String key, List<Node.Scalar> names) {
@@ -110,7 +110,7 @@ final class TaskLinker {
       Integer target = indexesByName.get(name.text());
       if (target == null) {
         throw createError(
-            index, name, "unknown task " + Diagnostics.quote(name.text()) + " in " + key);
+            index, name, "unknown task " + Diagnostics.quoteValue(name.text()) + " in " + key);
       }
       indexes.add(target);
     }
@@ -122,6 +122,6 @@ final class TaskLinker {
   }
 
   private String quoteName(int index) {
-    return Diagnostics.quote(definitions.get(index).plan().getName());
+    return Diagnostics.quoteValue(definitions.get(index).plan().getName());
   }
 }

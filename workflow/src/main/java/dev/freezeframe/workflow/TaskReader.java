@@ -43,7 +43,8 @@ final class TaskReader {
     }
     if (!fields.containsKey("run")) {
       throw reader.createError(
-          task.line(), "task " + Diagnostics.quote(task.key()) + ": missing required key \"run\"");
+          task.line(),
+          "task " + Diagnostics.quoteValue(task.key()) + ": missing required key \"run\"");
     }
     return new TaskDefinition(
         plan.build(),
@@ -91,7 +92,7 @@ final class TaskReader {
       case "false", "False", "FALSE" -> false;
       default ->
           throw new IllegalArgumentException(
-              Diagnostics.quote(text) + " is neither true nor false");
+              Diagnostics.quoteValue(text) + " is neither true nor false");
     };
   }
 

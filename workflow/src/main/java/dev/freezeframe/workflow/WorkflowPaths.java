@@ -26,7 +26,7 @@ public final class WorkflowPaths {
     }
     if (path.startsWith("/")) {
       throw new IllegalArgumentException(
-          "path " + Diagnostics.quote(path) + " is absolute, so it leaves the directory");
+          "path " + Diagnostics.quoteValue(path) + " is absolute, so it leaves the directory");
     }
     boolean normal =
         !path.contains("./") && !path.contains("//") && !path.endsWith(".") && !path.endsWith("/");
@@ -66,7 +66,7 @@ public final class WorkflowPaths {
         case ".." -> {
           if (segments.pollLast() == null) {
             throw new IllegalArgumentException(
-                "path " + Diagnostics.quote(path) + " leaves the directory");
+                "path " + Diagnostics.quoteValue(path) + " leaves the directory");
           }
         }
         default -> segments.addLast(segment);

@@ -16,7 +16,7 @@ public final class WorkflowPlanner {
    * @throws InvalidWorkflowException if the plan is invalid
    */
   public static WorkflowPlan plan(WorkflowPlan submitted) {
-    PlanGraph graph = PlanVerifier.verify(submitted);
+    PlanGraph graph = PlanVerifier.verifyPlan(submitted);
     CriticalPaths paths = new CriticalPaths(graph);
     int[] channelComponents = graph.getChannels().findComponents();
     int[] componentSizes = new int[channelComponents.length];

@@ -44,13 +44,14 @@ final class WorkspaceVerifier {
     for (FileEntry root : workspace.getRootsList()) {
       checkDirectory(root.getPath(), paths);
       require(
-          root.hasDirectory(), "root " + Diagnostics.quote(root.getPath()) + " is not a directory");
+          root.hasDirectory(),
+          "root " + Diagnostics.quoteValue(root.getPath()) + " is not a directory");
     }
     checkDirectory(workspace.getBuildDirectory(), paths);
   }
 
   private static void checkDirectory(String path, List<String> roots) {
-    String subject = "directory " + Diagnostics.quote(path);
+    String subject = "directory " + Diagnostics.quoteValue(path);
     require(
         path.length() > 1 && path.equals(Path.of("/").resolve(path).normalize().toString()),
         subject + " is not a normalized absolute path below /");

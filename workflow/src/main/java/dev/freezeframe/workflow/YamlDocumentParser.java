@@ -181,7 +181,7 @@ final class YamlDocumentParser {
           file,
           line,
           "alias "
-              + Diagnostics.quote("*" + anchor.getValue())
+              + Diagnostics.quoteValue("*" + anchor.getValue())
               + " has no earlier anchor; quote the value if it is text");
     }
     budget.addUsage(value.size().valueCount(), value.size().characterCount(), line);

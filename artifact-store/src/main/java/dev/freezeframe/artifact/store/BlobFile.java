@@ -36,7 +36,8 @@ final class BlobFile implements StoredBlob {
   }
 
   /** Moves a file that no other process has synced to the path of the blob. */
-  static BlobFile install(BlobStore store, TemporaryFile file, Digest digest) throws IOException {
+  static BlobFile installFile(BlobStore store, TemporaryFile file, Digest digest)
+      throws IOException {
     return new BlobFile(store, digest, /* mayHaveLostWrites= */ false).moveFrom(file);
   }
 

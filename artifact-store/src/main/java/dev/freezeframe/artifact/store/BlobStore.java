@@ -167,7 +167,7 @@ public final class BlobStore implements BlobSource {
 
   /** Moves {@code file}, whose content the caller has hashed, into the store. */
   public void installFile(TemporaryFile file, Digest digest) throws IOException {
-    installFile(file, digest, () -> BlobFile.install(this, file, digest));
+    installFile(file, digest, () -> BlobFile.installFile(this, file, digest));
   }
 
   private void installFile(TemporaryFile file, Digest digest, BlobWriter mover) throws IOException {

@@ -53,7 +53,8 @@ final class BlobSyncer {
       // An earlier pin may depend on the original.
       LocalFiles.syncFile(copy.file().path());
       return (BlobFile)
-          store.replaceBlob(digest, original, () -> BlobFile.install(store, copy.file(), digest));
+          store.replaceBlob(
+              digest, original, () -> BlobFile.installFile(store, copy.file(), digest));
     }
   }
 }

@@ -18,7 +18,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * An append-only file of {@link PinRecord}s, each preceded by its length and CRC-32C. Callers
- * serialize everything except {@link #sync}.
+ * serialize everything except {@link #syncLog}.
  *
  * <p>It uses {@link RandomAccessFile}, which unlike a channel survives the interruption of a
  * caller.
@@ -80,7 +80,7 @@ final class PinLog implements Closeable {
   }
 
   /** Appends all of the records or none. */
-  void append(RecordProducer records) throws IOException {
+  void appendRecord(RecordProducer records) throws IOException {
     file.seek(sizeBytes);
     try {
       records.produceRecords(record -> writeRecord(file, record));
@@ -92,12 +92,12 @@ final class PinLog implements Closeable {
   }
 
   /** Makes all earlier appends durable. Concurrent callers share one fsync. */
-  void sync() throws IOException {
+  void syncLog() throws IOException {
     sharedSync.syncChanges(failureCountAtRewrite);
   }
 
   /** Atomically and durably replaces the whole log. */
-  void rewrite(RecordProducer records, TemporaryFile replacement) throws IOException {
+  void rewriteLog(RecordProducer records, TemporaryFile replacement) throws IOException {
     try (RandomAccessFile output = new RandomAccessFile(replacement.path().toFile(), "rw")) {
       records.produceRecords(record -> writeRecord(output, record));
     }

@@ -222,7 +222,7 @@ public final class PinnedBundles implements Closeable {
 
   private void syncLog(List<String> bundleIds) throws IOException {
     try {
-      log.sync();
+      log.syncLog();
     } catch (IOException e) {
       markUnsynced(bundleIds);
       throw e;
@@ -260,7 +260,7 @@ public final class PinnedBundles implements Closeable {
 
   private synchronized void appendPin(String bundleId, Set<Digest> blobs) throws IOException {
     compactLogIfDue();
-    log.append(
+    log.appendRecord(
         records -> {
           for (Digest digest : blobs) {
             PinnedBlob pinned = pinnedBlobs.get(digest);
@@ -285,7 +285,7 @@ public final class PinnedBundles implements Closeable {
     }
     releasePin(pins.remove(status.getBundleId()));
     try {
-      log.append(
+      log.appendRecord(
           records ->
               records.acceptRecord(
                   PinRecord.newBuilder().setUnpinnedBundleId(status.getBundleId()).build()));
@@ -344,7 +344,7 @@ public final class PinnedBundles implements Closeable {
       return;
     }
     try (TemporaryFile replacement = store.createTemporaryFile()) {
-      log.rewrite(this::produceLiveRecords, replacement);
+      log.rewriteLog(this::produceLiveRecords, replacement);
     }
     unsyncedBundles.clear();
   }

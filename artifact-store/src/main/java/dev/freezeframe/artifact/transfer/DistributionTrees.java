@@ -10,8 +10,8 @@ import java.util.Optional;
 import java.util.Queue;
 
 /**
- * Arranges the workers that want one blob at the same time in a tree below its holder. Each worker
- * forwards while it receives, so all finish in about {@link #FAN_OUT} times one transfer.
+ * Arranges the workers that request one blob at the same time in a tree below its holder. Each
+ * worker forwards while it receives, so all finish in about {@link #FAN_OUT} times one transfer.
  * Thread-safe.
  */
 final class DistributionTrees {

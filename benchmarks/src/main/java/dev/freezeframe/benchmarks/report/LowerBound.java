@@ -13,7 +13,7 @@ public record LowerBound(
       int coreCount, int machineCount, double diskBytesPerSecond, double networkBytesPerSecond) {}
 
   /** Each output is written twice and sent once. Inputs are assumed to be local. */
-  public static LowerBound compute(Workload workload, Hardware hardware) {
+  public static LowerBound computeBound(Workload workload, Hardware hardware) {
     double outputBytesPerMachine =
         (double) workload.sumOption(TaskOption.OUTPUT_BYTES) / hardware.machineCount();
     return new LowerBound(

@@ -131,7 +131,7 @@ public final class BenchmarkRun {
     }
   }
 
-  public Freeze pause() {
+  public Freeze pauseRun() {
     CommandRequest request =
         CommandRequest.newBuilder().setTimeout(timeouts.pauseTimeout()).build();
     return measureFreeze(() -> client.pauseRun(id, request));
@@ -150,12 +150,12 @@ public final class BenchmarkRun {
       freezeWindows.add(window);
     }
     if (!freeze.isMiss() || getStatus().state().isPaused()) {
-      resume();
+      resumeRun();
     }
     return window;
   }
 
-  public void resume() {
+  public void resumeRun() {
     client.resumeRun(id, CommandRequest.newBuilder().build());
   }
 
@@ -181,7 +181,7 @@ public final class BenchmarkRun {
   }
 
   /** Stops the live tasks, if any, and waits until the run has succeeded. */
-  public RunStatus finish() {
+  public RunStatus finishRun() {
     workload
         .findGate()
         .map(
@@ -200,7 +200,7 @@ public final class BenchmarkRun {
     }
   }
 
-  public void delete() {
+  public void deleteRun() {
     client.deleteRun(id);
   }
 

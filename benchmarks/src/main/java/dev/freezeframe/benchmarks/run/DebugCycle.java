@@ -19,7 +19,7 @@ public record DebugCycle(
     FreezeWindow window,
     long startDelayMs) {
   /** Completes the cycle that {@code freeze} began, and waits for the start of the new attempt. */
-  public static DebugCycle complete(BenchmarkRun run, Freeze freeze, String taskId)
+  public static DebugCycle completeCycle(BenchmarkRun run, Freeze freeze, String taskId)
       throws InterruptedException {
     double inspectMs = Stopwatch.measureMs(() -> run.inspectTask(taskId));
     Stopwatch stopwatch = Stopwatch.start();

@@ -28,12 +28,12 @@ public enum TaskProgram {
   }
 
   /** Links statically, so that workers need no compiler and a task loads no shared library. */
-  public static void compile(Path directory) throws IOException, InterruptedException {
-    compile(directory, TaskProgram.class);
+  public static void compileProgram(Path directory) throws IOException, InterruptedException {
+    compileProgram(directory, TaskProgram.class);
   }
 
   /** Compiles the resource {@code task.c} of {@code programOwner} with this package's headers. */
-  public static void compile(Path directory, Class<?> programOwner)
+  public static void compileProgram(Path directory, Class<?> programOwner)
       throws IOException, InterruptedException {
     for (String source : SOURCES) {
       Class<?> owner = source.endsWith(".c") ? programOwner : TaskProgram.class;

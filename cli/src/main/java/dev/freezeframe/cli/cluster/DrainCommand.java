@@ -33,7 +33,8 @@ public final class DrainCommand extends ClientCommand {
   Duration timeout = Duration.ofSeconds(10);
 
   @Override
-  protected ExitCode execute(FreezeframeClient client, Output output) throws InterruptedException {
+  protected ExitCode executeCommand(FreezeframeClient client, Output output)
+      throws InterruptedException {
     DrainStatus status = undo ? client.undoDrain(machine) : drainMachine(client);
     output.printResult(status, () -> formatDrain(status));
     return status.state() == DrainStatus.State.DRAINING ? ExitCode.TIMED_OUT : ExitCode.SUCCESS;

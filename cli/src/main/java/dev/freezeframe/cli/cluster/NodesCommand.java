@@ -12,7 +12,7 @@ import picocli.CommandLine.Command;
 @Command(description = "List the coordinators and workers.")
 public final class NodesCommand extends ClientCommand {
   @Override
-  protected ExitCode execute(FreezeframeClient client, Output output) {
+  protected ExitCode executeCommand(FreezeframeClient client, Output output) {
     NodeList nodes = client.listNodes();
     output.printResult(nodes, () -> Tables.formatNodes(nodes));
     return ExitCode.SUCCESS;

@@ -59,7 +59,7 @@ public final class TemporaryCluster implements AutoCloseable {
     }
     closed = true;
     try {
-      cluster.stop();
+      cluster.stopCluster();
       LocalFiles.deleteRecursively(directory);
     } catch (IOException e) {
       throw new UncheckedIOException(e);

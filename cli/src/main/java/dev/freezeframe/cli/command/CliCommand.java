@@ -21,6 +21,6 @@ public abstract class CliCommand {
       description = "Show this help.")
   boolean helpRequested;
 
-  protected abstract ExitCode execute(CommandContext context)
+  protected abstract ExitCode executeCommand(CommandContext context)
       throws IOException, InterruptedException;
 }

@@ -7,13 +7,13 @@ import java.io.IOException;
 /** A command that needs a configured cluster. */
 public abstract class ClientCommand extends CliCommand {
   @Override
-  protected final ExitCode execute(CommandContext context)
+  protected final ExitCode executeCommand(CommandContext context)
       throws IOException, InterruptedException {
     try (FreezeframeClient client = context.connectClient()) {
-      return execute(client, context.output());
+      return executeCommand(client, context.output());
     }
   }
 
-  protected abstract ExitCode execute(FreezeframeClient client, Output output)
+  protected abstract ExitCode executeCommand(FreezeframeClient client, Output output)
       throws IOException, InterruptedException;
 }

@@ -33,8 +33,8 @@ public final class CommandDispatcher {
   }
 
   /** Returns the exit code. */
-  public int dispatch(CommandLine commandLine, String... arguments) {
-    configure(commandLine);
+  public int dispatchCommand(CommandLine commandLine, String... arguments) {
+    configureCommandLine(commandLine);
     // A usage error is reported as JSON too, so the flag is read before parsing.
     boolean json =
         Arrays.stream(arguments)
@@ -44,7 +44,7 @@ public final class CommandDispatcher {
     try {
       ParseResult parsed = commandLine.parseArgs(arguments);
       Integer helpExitCode = CommandLine.executeHelpRequest(parsed);
-      int exitCode = helpExitCode != null ? helpExitCode : execute(parsed, output).value();
+      int exitCode = helpExitCode != null ? helpExitCode : executeCommand(parsed, output).value();
       if (!isPipeBroken()) {
         output.checkStandardOutput();
       }
@@ -76,7 +76,7 @@ public final class CommandDispatcher {
     return standardOutput.checkError() && StandardStream.OUTPUT.isPipe();
   }
 
-  private void configure(CommandLine commandLine) {
+  private void configureCommandLine(CommandLine commandLine) {
     commandLine
         .setOut(new PrintWriter(standardOutput, true, UTF_8))
         .setErr(new PrintWriter(standardError, true, UTF_8))
@@ -108,14 +108,14 @@ public final class CommandDispatcher {
     }
   }
 
-  private static ExitCode execute(ParseResult parsed, Output output)
+  private static ExitCode executeCommand(ParseResult parsed, Output output)
       throws IOException, InterruptedException {
     CommandLine selected = parsed.asCommandLineList().getLast();
     if (!(selected.getCommand() instanceof CliCommand command)) {
       selected.usage(selected.getErr());
       throw CommandException.forInvalidInput("a command is required");
     }
-    return command.execute(new CommandContext(output, findConfigFile(parsed)));
+    return command.executeCommand(new CommandContext(output, findConfigFile(parsed)));
   }
 
   private static Optional<Path> findConfigFile(ParseResult parsed) {

@@ -37,7 +37,7 @@ public final class BreakCommand extends RunScopedCommand {
   @Nullable Integer deletedId;
 
   @Override
-  protected ExitCode execute(FreezeframeClient client, Output output) {
+  protected ExitCode executeCommand(FreezeframeClient client, Output output) {
     if (Collections.frequency(List.of(glob != null, list, deletedId != null), true) != 1) {
       throw CommandException.forInvalidInput(
           "exactly one of GLOB, --list and --delete is required");

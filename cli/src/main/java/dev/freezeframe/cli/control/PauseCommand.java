@@ -38,7 +38,7 @@ public final class PauseCommand extends RunScopedCommand {
   @Mixin EpochOption epoch = new EpochOption();
 
   @Override
-  protected ExitCode execute(FreezeframeClient client, Output output) {
+  protected ExitCode executeCommand(FreezeframeClient client, Output output) {
     RunStatus status =
         client.pauseRun(
             run, epoch.newRequest().setTimeout(timeout).setReason(reason).setTtl(ttl).build());

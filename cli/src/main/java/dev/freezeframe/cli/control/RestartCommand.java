@@ -34,7 +34,7 @@ public final class RestartCommand extends TaskScopedCommand {
   @Mixin EpochOption epoch = new EpochOption();
 
   @Override
-  protected ExitCode execute(FreezeframeClient client, Output output)
+  protected ExitCode executeCommand(FreezeframeClient client, Output output)
       throws IOException, InterruptedException {
     RunStatus status =
         changes.toRestart(task).send(client, run, epoch.newRequest().setTimeout(timeout));

@@ -13,7 +13,7 @@ public final class ResumeCommand extends RunScopedCommand {
   @Mixin EpochOption epoch = new EpochOption();
 
   @Override
-  protected ExitCode execute(FreezeframeClient client, Output output) {
+  protected ExitCode executeCommand(FreezeframeClient client, Output output) {
     printStatus(output, client.resumeRun(run, epoch.newRequest().build()));
     return ExitCode.SUCCESS;
   }

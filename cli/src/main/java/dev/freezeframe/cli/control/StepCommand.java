@@ -29,7 +29,7 @@ public final class StepCommand extends TaskScopedCommand {
   @Mixin EpochOption epoch = new EpochOption();
 
   @Override
-  protected ExitCode execute(FreezeframeClient client, Output output) {
+  protected ExitCode executeCommand(FreezeframeClient client, Output output) {
     RunStatus status =
         client.stepTask(run, epoch.newRequest().setTask(task).setTimeout(timeout).build());
     output.printResult(status, () -> formatResult(client, status));

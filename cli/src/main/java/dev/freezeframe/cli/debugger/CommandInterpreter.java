@@ -85,7 +85,7 @@ final class CommandInterpreter implements DebuggerConsole.InputHandler {
   private void executeLine(String line) {
     try {
       CommandTable.Invocation invocation = commands.parseLine(line);
-      invocation.command().execute(invocation.argumentText());
+      invocation.command().executeCommand(invocation.argumentText());
     } catch (IOException | InterruptedException | RuntimeException e) {
       Failure failure =
           Failure.fromException(Thread.interrupted() ? new InterruptedException() : e);

@@ -18,10 +18,11 @@ public final class DapCommand extends CliCommand {
   private final List<ClusterAccess> openClusters = new CopyOnWriteArrayList<>();
 
   @Override
-  protected ExitCode execute(CommandContext context) throws IOException, InterruptedException {
+  protected ExitCode executeCommand(CommandContext context)
+      throws IOException, InterruptedException {
     ClientPreloader.startPreloading();
     try {
-      DapServer.serve(
+      DapServer.serveEditor(
           System.in,
           context.output().getStandardOutput(),
           (configFile, mayStartCluster) ->

@@ -42,7 +42,8 @@ public final class DebugCommand extends CliCommand {
   OnFailure onFailure = OnFailure.FREEZE;
 
   @Override
-  protected ExitCode execute(CommandContext context) throws IOException, InterruptedException {
+  protected ExitCode executeCommand(CommandContext context)
+      throws IOException, InterruptedException {
     ClientPreloader.startPreloading();
     Output output = context.output();
     if (RUN_ID.matcher(target).matches()) {

@@ -20,7 +20,7 @@ record PromptCommand(List<String> names, String parameters, String description, 
     return new PromptCommand(List.of(names.split(", ")), parameters, description, action);
   }
 
-  void execute(String argumentText) throws IOException, InterruptedException {
+  void executeCommand(String argumentText) throws IOException, InterruptedException {
     PromptArguments arguments =
         new PromptArguments(argumentText, (names.getFirst() + " " + parameters).strip());
     if (parameters.isEmpty() && !argumentText.isEmpty()) {

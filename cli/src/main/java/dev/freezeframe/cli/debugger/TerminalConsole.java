@@ -80,7 +80,7 @@ final class TerminalConsole implements DebuggerConsole {
   private void addCandidates(ParsedLine line, List<Candidate> candidates) {
     List<String> words = line.words().subList(0, line.wordIndex() + 1);
     for (String completion : currentHandler.orElseThrow().completeWord(words)) {
-      if (TerminalText.escape(completion).equals(completion)) {
+      if (TerminalText.escapeText(completion).equals(completion)) {
         candidates.add(new Candidate(completion));
       }
     }

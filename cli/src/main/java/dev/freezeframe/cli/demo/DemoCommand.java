@@ -39,7 +39,8 @@ public final class DemoCommand extends CliCommand {
   }
 
   @Override
-  protected ExitCode execute(CommandContext context) throws IOException, InterruptedException {
+  protected ExitCode executeCommand(CommandContext context)
+      throws IOException, InterruptedException {
     DemoProject.checkRequiredPrograms();
     Output output = context.output();
     PrintStream stream = output.isJson() ? output.getStandardError() : output.getStandardOutput();

@@ -21,7 +21,7 @@ public final class ChannelsCommand extends RunScopedCommand {
   @Nullable String task;
 
   @Override
-  protected ExitCode execute(FreezeframeClient client, Output output) {
+  protected ExitCode executeCommand(FreezeframeClient client, Output output) {
     ChannelList channels = new InspectionClient(client.getConnection()).listChannels(run, task);
     output.printResult(channels, () -> Tables.formatChannels(channels));
     return ExitCode.SUCCESS;

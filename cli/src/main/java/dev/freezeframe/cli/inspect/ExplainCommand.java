@@ -13,7 +13,7 @@ import picocli.CommandLine.Command;
 @Command(description = "Say why a task executed or was reused.")
 public final class ExplainCommand extends TaskScopedCommand {
   @Override
-  protected ExitCode execute(FreezeframeClient client, Output output) {
+  protected ExitCode executeCommand(FreezeframeClient client, Output output) {
     TaskExplanation explanation = client.explainTask(run, task);
     output.printResult(explanation, () -> List.of(CommandText.formatExplanation(explanation)));
     return ExitCode.SUCCESS;

@@ -13,7 +13,7 @@ import picocli.CommandLine.Command;
 @Command(description = "Show a task's command, files, processes and variables.")
 public final class InspectCommand extends TaskScopedCommand {
   @Override
-  protected ExitCode execute(FreezeframeClient client, Output output) {
+  protected ExitCode executeCommand(FreezeframeClient client, Output output) {
     TaskInspection inspection = new InspectionClient(client.getConnection()).inspectTask(run, task);
     output.printResult(inspection, () -> InspectionText.formatTask(inspection));
     return ExitCode.SUCCESS;

@@ -40,7 +40,7 @@ public final class MessagesCommand extends RunScopedCommand {
   int limit = Integer.MAX_VALUE;
 
   @Override
-  protected ExitCode execute(FreezeframeClient client, Output output) {
+  protected ExitCode executeCommand(FreezeframeClient client, Output output) {
     MessagePage messages = readPages(new InspectionClient(client.getConnection()));
     output.printResult(messages, () -> Tables.formatMessages(messages));
     return ExitCode.SUCCESS;

@@ -30,7 +30,7 @@ public final class ProfileCommand extends RunScopedCommand {
   @Nullable Path traceFile;
 
   @Override
-  protected ExitCode execute(FreezeframeClient client, Output output) throws IOException {
+  protected ExitCode executeCommand(FreezeframeClient client, Output output) throws IOException {
     InspectionClient inspection = new InspectionClient(client.getConnection());
     RunProfile profile = inspection.getProfile(run, /* includesTimeline= */ false);
     if (traceFile != null) {

@@ -15,7 +15,7 @@ import picocli.CommandLine.Command;
 @Command(description = "Print the whole cut as JSON: every task, channel and message.")
 public final class SnapshotCommand extends RunScopedCommand {
   @Override
-  protected ExitCode execute(FreezeframeClient client, Output output) throws IOException {
+  protected ExitCode executeCommand(FreezeframeClient client, Output output) throws IOException {
     // A cut can exceed memory, and a broken transfer must not leave half a document in the output.
     Path spoolFile = Files.createTempFile("freezeframe-snapshot-", ".json");
     try {

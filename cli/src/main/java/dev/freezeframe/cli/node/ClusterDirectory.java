@@ -67,7 +67,7 @@ record ClusterDirectory(Path root) {
       throw CommandException.forInvalidInput(root + " already holds a cluster");
     }
     CertificateAuthority authority = CertificateAuthority.create(cluster.clusterId());
-    JoinToken joinToken = JoinToken.issue(authority);
+    JoinToken joinToken = JoinToken.issueToken(authority);
     String adminToken = Tokens.generateToken();
     NodeProperties properties =
         NodeProperties.ofCluster(cluster)
@@ -91,7 +91,8 @@ record ClusterDirectory(Path root) {
       CoordinatorEndpoint endpoint, NodeProperties properties, CertificateAuthority authority)
       throws IOException {
     NodeDirectory directory = getNodeDirectory(endpoint.id());
-    CoordinatorNode.initialize(directory, writeReplicaFiles(directory, properties, authority));
+    CoordinatorNode.initializeStorage(
+        directory, writeReplicaFiles(directory, properties, authority));
   }
 
   /** Writes a replica's keys and configuration, and no data. */

@@ -44,7 +44,7 @@ public final class InitCommand extends CliCommand {
   Map<String, String> overrides = new HashMap<>();
 
   @Override
-  protected ExitCode execute(CommandContext context) throws IOException {
+  protected ExitCode executeCommand(CommandContext context) throws IOException {
     ClusterDirectory directory = new ClusterDirectory(root);
     List<Replica> replicas =
         directory.initializeCluster(addresses, overrides).coordinators().stream()

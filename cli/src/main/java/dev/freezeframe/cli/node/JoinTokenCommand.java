@@ -32,8 +32,8 @@ public final class JoinTokenCommand extends CliCommand {
   Path outputFile = Path.of("");
 
   @Override
-  protected ExitCode execute(CommandContext context) throws IOException {
-    JoinToken token = JoinToken.issue(CertificateAuthority.load(new NodeDirectory(root)));
+  protected ExitCode executeCommand(CommandContext context) throws IOException {
+    JoinToken token = JoinToken.issueToken(CertificateAuthority.load(new NodeDirectory(root)));
     token.save(outputFile);
     context
         .output()

@@ -65,7 +65,7 @@ public final class LocalCluster {
   }
 
   /** Stops every node, and with the workers their tasks. Returns the IDs of those that ran. */
-  public List<String> stop() throws IOException, InterruptedException {
+  public List<String> stopCluster() throws IOException, InterruptedException {
     try (var _ = lockDirectory()) {
       List<LocalNode> running = new ArrayList<>();
       for (LocalNode node : listNodes()) {

@@ -69,7 +69,8 @@ public final class LocalCommand {
     @Mixin WorkerOptions workerOptions = new WorkerOptions();
 
     @Override
-    protected ExitCode execute(CommandContext context) throws IOException, InterruptedException {
+    protected ExitCode executeCommand(CommandContext context)
+        throws IOException, InterruptedException {
       LocalCluster cluster = new LocalCluster(directory);
       List<NodeInfo> nodes =
           cluster.start(
@@ -121,12 +122,13 @@ public final class LocalCommand {
     Path directory = Path.of("");
 
     @Override
-    protected ExitCode execute(CommandContext context) throws IOException, InterruptedException {
+    protected ExitCode executeCommand(CommandContext context)
+        throws IOException, InterruptedException {
       LocalCluster cluster = new LocalCluster(directory);
       if (!Files.exists(cluster.getClientConfigFile())) {
         throw CommandException.forInvalidInput(directory + " holds no cluster");
       }
-      List<String> stoppedIds = cluster.stop();
+      List<String> stoppedIds = cluster.stopCluster();
       context
           .output()
           .printResult(

@@ -26,10 +26,10 @@ abstract class NodeCommand extends CliCommand {
   abstract Runnable startNode(NodeDirectory directory) throws IOException, InterruptedException;
 
   @Override
-  protected final ExitCode execute(CommandContext context)
+  protected final ExitCode executeCommand(CommandContext context)
       throws IOException, InterruptedException {
     NodeDirectory directory = new NodeDirectory(Files.createDirectories(root).toRealPath());
-    try (var _ = NodeLock.acquire(directory)) {
+    try (var _ = NodeLock.acquireLock(directory)) {
       Runtime.getRuntime().addShutdownHook(new Thread(startNode(directory), "shutdown"));
       Thread.currentThread().join();
     }

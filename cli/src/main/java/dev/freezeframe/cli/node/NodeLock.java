@@ -32,7 +32,7 @@ final class NodeLock {
   private NodeLock() {}
 
   /** Claims {@code directory} for this process until the result is closed. */
-  static FileChannel acquire(NodeDirectory directory) throws IOException, InterruptedException {
+  static FileChannel acquireLock(NodeDirectory directory) throws IOException, InterruptedException {
     FileChannel channel = FileChannel.open(getFile(directory), CREATE, WRITE);
     for (int attempt = 1; channel.tryLock(OWNER_OFFSET, 1, false) == null; attempt++) {
       if (attempt == LOCK_ATTEMPT_COUNT) {

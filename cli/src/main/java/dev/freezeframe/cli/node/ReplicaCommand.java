@@ -88,7 +88,7 @@ public final class ReplicaCommand {
     Map<String, String> overrides = new HashMap<>();
 
     @Override
-    protected ExitCode execute(CommandContext context) throws IOException {
+    protected ExitCode executeCommand(CommandContext context) throws IOException {
       var source = new NodeDirectory(sourceRoot);
       var target = new NodeDirectory(root);
       if (Files.exists(target.getConfigFile())) {
@@ -138,7 +138,7 @@ public final class ReplicaCommand {
     @Mixin NewReplicaOptions replacement = new NewReplicaOptions();
 
     @Override
-    protected ExitCode execute(CommandContext context) throws IOException {
+    protected ExitCode executeCommand(CommandContext context) throws IOException {
       ClientConfig config = context.loadClientConfig();
       CoordinatorEndpoint endpoint = replacement.getEndpoint();
       var address =
@@ -169,7 +169,7 @@ public final class ReplicaCommand {
     String id = "";
 
     @Override
-    protected ExitCode execute(CommandContext context) throws IOException {
+    protected ExitCode executeCommand(CommandContext context) throws IOException {
       ForcedStart result = new ReplicaClient(context.loadClientConfig()).forceStart(id);
       context
           .output()

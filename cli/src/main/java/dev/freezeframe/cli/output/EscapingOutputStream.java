@@ -58,7 +58,7 @@ public final class EscapingOutputStream extends OutputStream {
   public void close() {
     printBuffer();
     destination.print(
-        (needsReset ? TerminalText.RESET : "") + TerminalText.escape(incompleteSequence));
+        (needsReset ? TerminalText.RESET : "") + TerminalText.escapeText(incompleteSequence));
     destination.flush();
   }
 

@@ -37,7 +37,7 @@ public final class Table {
     return switch (cell) {
       case null -> "-";
       case Enum<?> constant -> StatusText.formatWords(constant);
-      default -> TerminalText.escape(cell.toString());
+      default -> TerminalText.escapeText(cell.toString());
     };
   }
 

@@ -201,7 +201,7 @@ public final class Tables {
                 formatFractionalMs(timing.acknowledgementMs()),
                 formatFractionalMs(timing.frozenCommitMs())));
     if (!timing.slowestTasks().isEmpty()) {
-      lines.addAll(Lines.indent(table.formatLines()));
+      lines.addAll(Lines.indentLines(table.formatLines()));
     }
     return lines;
   }

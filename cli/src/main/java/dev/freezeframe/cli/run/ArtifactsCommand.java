@@ -12,7 +12,7 @@ import picocli.CommandLine.Command;
 @Command(description = "List the saved outputs of a run.")
 public final class ArtifactsCommand extends RunScopedCommand {
   @Override
-  protected ExitCode execute(FreezeframeClient client, Output output) {
+  protected ExitCode executeCommand(FreezeframeClient client, Output output) {
     ArtifactList artifacts = client.listArtifacts(run);
     output.printResult(artifacts, () -> Tables.formatArtifacts(artifacts));
     return ExitCode.SUCCESS;

@@ -10,7 +10,7 @@ import picocli.CommandLine.Command;
 @Command(description = "End a run and kill its tasks.")
 public final class CancelCommand extends RunScopedCommand {
   @Override
-  protected ExitCode execute(FreezeframeClient client, Output output) {
+  protected ExitCode executeCommand(FreezeframeClient client, Output output) {
     printStatus(output, client.cancelRun(run));
     return ExitCode.SUCCESS;
   }

@@ -12,7 +12,7 @@ import picocli.CommandLine.Command;
 @Command(description = "Delete a finished run with its artifacts and logs.")
 public final class DeleteCommand extends RunScopedCommand {
   @Override
-  protected ExitCode execute(FreezeframeClient client, Output output) {
+  protected ExitCode executeCommand(FreezeframeClient client, Output output) {
     RunStatus status = client.deleteRun(run);
     output.printResult(status, () -> List.of("Deleted run " + run + " (" + status.name() + ")"));
     return ExitCode.SUCCESS;

@@ -32,7 +32,7 @@ public final class DownloadCommand extends RunScopedCommand {
   Path outputDirectory = Path.of("");
 
   @Override
-  protected ExitCode execute(FreezeframeClient client, Output output) throws IOException {
+  protected ExitCode executeCommand(FreezeframeClient client, Output output) throws IOException {
     DownloadResult result =
         new DownloadClient(client.getConnection()).downloadOutputs(run, paths, outputDirectory);
     output.printResult(result, () -> CommandText.formatDownload(result, outputDirectory));

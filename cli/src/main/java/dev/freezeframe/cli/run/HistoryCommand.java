@@ -12,7 +12,7 @@ import picocli.CommandLine.Command;
 @Command(description = "List the epochs of a run, and who began each.")
 public final class HistoryCommand extends RunScopedCommand {
   @Override
-  protected ExitCode execute(FreezeframeClient client, Output output) {
+  protected ExitCode executeCommand(FreezeframeClient client, Output output) {
     RunHistory history = client.getHistory(run);
     output.printResult(history, () -> Tables.formatHistory(history));
     return ExitCode.SUCCESS;

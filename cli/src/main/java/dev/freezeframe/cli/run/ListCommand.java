@@ -12,7 +12,7 @@ import picocli.CommandLine.Command;
 @Command(description = "List the runs.")
 public final class ListCommand extends ClientCommand {
   @Override
-  protected ExitCode execute(FreezeframeClient client, Output output) {
+  protected ExitCode executeCommand(FreezeframeClient client, Output output) {
     RunList runs = client.listRuns();
     output.printResult(runs, () -> Tables.formatRuns(runs));
     return ExitCode.SUCCESS;

@@ -31,7 +31,7 @@ public final class LogsCommand extends TaskScopedCommand {
   record Result(String task, int attempt, String log) {}
 
   @Override
-  protected ExitCode execute(FreezeframeClient client, Output output)
+  protected ExitCode executeCommand(FreezeframeClient client, Output output)
       throws IOException, InterruptedException {
     if (output.isJson()) {
       ByteArrayOutputStream log = new ByteArrayOutputStream();

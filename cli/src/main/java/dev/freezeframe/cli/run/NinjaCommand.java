@@ -114,7 +114,8 @@ public final class NinjaCommand extends CliCommand {
   @Mixin SubmissionOptions submissionOptions = new SubmissionOptions();
 
   @Override
-  protected ExitCode execute(CommandContext context) throws IOException, InterruptedException {
+  protected ExitCode executeCommand(CommandContext context)
+      throws IOException, InterruptedException {
     Output output = context.output();
     if (attachedRun != null) {
       if (detach || !targets.isEmpty()) {

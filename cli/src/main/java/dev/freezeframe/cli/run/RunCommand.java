@@ -50,7 +50,8 @@ public final class RunCommand extends CliCommand {
   @Mixin SubmissionOptions submission = new SubmissionOptions();
 
   @Override
-  protected ExitCode execute(CommandContext context) throws IOException, InterruptedException {
+  protected ExitCode executeCommand(CommandContext context)
+      throws IOException, InterruptedException {
     ClientPreloader.startPreloading();
     Workflow workflow = WorkflowReader.read(file);
     if (!downloadDisabled && workflow.hasOutputs()) {

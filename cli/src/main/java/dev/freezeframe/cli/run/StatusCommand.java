@@ -14,7 +14,7 @@ public final class StatusCommand extends RunScopedCommand {
   @Mixin TimingOption timing = new TimingOption();
 
   @Override
-  protected ExitCode execute(FreezeframeClient client, Output output) {
+  protected ExitCode executeCommand(FreezeframeClient client, Output output) {
     timing.printStatus(output, client.getStatus(run));
     return ExitCode.SUCCESS;
   }

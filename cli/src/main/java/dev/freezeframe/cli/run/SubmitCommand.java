@@ -27,7 +27,8 @@ public final class SubmitCommand extends CliCommand {
   @Mixin SubmissionOptions submission = new SubmissionOptions();
 
   @Override
-  protected ExitCode execute(CommandContext context) throws IOException, InterruptedException {
+  protected ExitCode executeCommand(CommandContext context)
+      throws IOException, InterruptedException {
     ClientPreloader.startPreloading();
     // Handshakes overlap with parsing, but an invalid file is reported before a missing cluster.
     CompletableFuture<FreezeframeClient> pendingClient =

@@ -26,7 +26,7 @@ public final class TasksCommand extends RunScopedCommand {
   @Mixin TaskQueryOptions query = new TaskQueryOptions(TaskQuery.Sort.INDEX, Integer.MAX_VALUE);
 
   @Override
-  protected ExitCode execute(FreezeframeClient client, Output output) {
+  protected ExitCode executeCommand(FreezeframeClient client, Output output) {
     TaskList tasks = client.listTasks(run, query.toQuery(glob));
     output.printResult(tasks, () -> Tables.formatTasks(tasks));
     return ExitCode.SUCCESS;

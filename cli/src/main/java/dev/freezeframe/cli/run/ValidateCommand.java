@@ -21,7 +21,7 @@ public final class ValidateCommand extends CliCommand {
   record Result(String name, int taskCount, List<String> sources) {}
 
   @Override
-  protected ExitCode execute(CommandContext context) throws IOException {
+  protected ExitCode executeCommand(CommandContext context) throws IOException {
     Workflow workflow = WorkflowReader.read(file);
     Result result =
         new Result(workflow.getName(), workflow.getTaskCount(), workflow.getSourcePaths());

@@ -22,7 +22,7 @@ public final class WaitCommand extends RunScopedCommand {
   Duration timeout = Quantities.MAX_DURATION;
 
   @Override
-  protected ExitCode execute(FreezeframeClient client, Output output) {
+  protected ExitCode executeCommand(FreezeframeClient client, Output output) {
     RunStatus status = client.waitForRun(run, condition, timeout);
     printStatus(output, status);
     return ExitCode.forState(

@@ -13,7 +13,7 @@ import picocli.CommandLine.Command;
 @Command(description = "Print the stack of every thread of a frozen task.")
 public final class BacktraceCommand extends TaskScopedCommand {
   @Override
-  protected ExitCode execute(FreezeframeClient client, Output output) {
+  protected ExitCode executeCommand(FreezeframeClient client, Output output) {
     Backtrace backtrace = new DebugClient(client.getConnection()).getBacktrace(run, task);
     output.printResult(backtrace, () -> BacktraceText.formatBacktrace(backtrace));
     return ExitCode.SUCCESS;

@@ -38,7 +38,7 @@ public final class ExecCommand extends TaskScopedCommand {
   private record ExecResult(int exitCode, String stdout, String stderr) {}
 
   @Override
-  protected ExitCode execute(FreezeframeClient client, Output output) throws IOException {
+  protected ExitCode executeCommand(FreezeframeClient client, Output output) throws IOException {
     var debugClient = new DebugClient(client.getConnection());
     if (!terminalDisabled
         && !output.isJson()

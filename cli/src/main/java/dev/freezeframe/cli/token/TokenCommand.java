@@ -70,7 +70,7 @@ public final class TokenCommand {
         String name, UserRole role, @Nullable String token, @Nullable String configFile) {}
 
     @Override
-    protected ExitCode execute(CommandContext context) throws IOException {
+    protected ExitCode executeCommand(CommandContext context) throws IOException {
       String token = Tokens.generateToken();
       try (FreezeframeClient client = context.connectClient()) {
         new TokenClient(client.getConnection()).registerToken(name, role, token, replace);
@@ -117,7 +117,7 @@ public final class TokenCommand {
   @Command(name = "list", description = "List the users and their roles.")
   static final class ListTokens extends ClientCommand {
     @Override
-    protected ExitCode execute(FreezeframeClient client, Output output) {
+    protected ExitCode executeCommand(FreezeframeClient client, Output output) {
       TokenList tokens = new TokenClient(client.getConnection()).listTokens();
       output.printResult(tokens, () -> formatTokens(tokens.tokens()));
       return ExitCode.SUCCESS;
@@ -130,7 +130,7 @@ public final class TokenCommand {
     private String name = "";
 
     @Override
-    protected ExitCode execute(FreezeframeClient client, Output output) {
+    protected ExitCode executeCommand(FreezeframeClient client, Output output) {
       TokenInfo token = new TokenClient(client.getConnection()).revokeToken(name);
       output.printResult(token, () -> formatTokens(List.of(token)));
       return ExitCode.SUCCESS;
@@ -140,7 +140,7 @@ public final class TokenCommand {
   @Command(name = "show", description = "Show the user and role of the configured token.")
   static final class ShowToken extends ClientCommand {
     @Override
-    protected ExitCode execute(FreezeframeClient client, Output output) {
+    protected ExitCode executeCommand(FreezeframeClient client, Output output) {
       TokenInfo token = new TokenClient(client.getConnection()).getOwnToken();
       output.printResult(token, () -> formatTokens(List.of(token)));
       return ExitCode.SUCCESS;

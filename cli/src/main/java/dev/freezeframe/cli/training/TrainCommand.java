@@ -157,7 +157,8 @@ public final class TrainCommand extends CliCommand {
   }
 
   @Override
-  protected ExitCode execute(CommandContext context) throws IOException, InterruptedException {
+  protected ExitCode executeCommand(CommandContext context)
+      throws IOException, InterruptedException {
     if (queries) {
       runScript(context, QUERY_SCRIPT);
       return ExitCode.SUCCESS;

@@ -38,7 +38,7 @@ public final class UiCommand extends ClientCommand {
   private boolean noBrowser;
 
   @Override
-  protected ExitCode execute(FreezeframeClient client, Output output)
+  protected ExitCode executeCommand(FreezeframeClient client, Output output)
       throws IOException, InterruptedException {
     // A wrong token or run is reported in the terminal, with its exit code.
     Object _ = run == null ? client.listRuns() : client.getStatus(run);

@@ -100,7 +100,8 @@ final class FileDigests implements DigestSource {
   }
 
   /**
-   * Spares the next build the hashing of {@code file}, if it is still the published {@code output}.
+   * Caches the digest of {@code file} for the next build, if it is still the published {@code
+   * output}.
    */
   void confirmOutput(Path file, FileEntry output) {
     try {

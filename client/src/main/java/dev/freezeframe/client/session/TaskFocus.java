@@ -10,7 +10,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 
-/** Chooses the tasks that an engineer most likely wants to see. */
+/** Chooses the tasks that are most likely relevant to an engineer. */
 public final class TaskFocus {
   private static final List<TaskStatus> STATES_BY_RELEVANCE =
       List.of(

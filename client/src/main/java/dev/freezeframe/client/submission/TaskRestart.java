@@ -37,7 +37,9 @@ public record TaskRestart(
     boolean rerunConsumers,
     boolean dryRun) {
 
-  /** Creates a restart that adds no inputs, and spares the consumers of identical outputs. */
+  /**
+   * Creates a restart that adds no inputs, and does not rerun the consumers of identical outputs.
+   */
   public TaskRestart(
       String task,
       @Nullable String command,

@@ -33,7 +33,7 @@ public final class InspectionText {
       lines.add("The task is not frozen, so these values may have changed since.");
     }
     lines.add("Command:");
-    lines.addAll(Lines.indent(task.command().lines().toList()));
+    lines.addAll(Lines.indentLines(task.command().lines().toList()));
     lines.addAll(formatMap("Environment", task.env(), "="));
     lines.addAll(Lines.formatSection("Inputs", task.inputs(), InspectionText::formatPathAndHandle));
     lines.addAll(

@@ -10,7 +10,7 @@ public final class Lines {
 
   private Lines() {}
 
-  public static List<String> indent(List<String> lines) {
+  public static List<String> indentLines(List<String> lines) {
     return lines.stream().map(line -> "  " + line).toList();
   }
 
@@ -29,7 +29,7 @@ public final class Lines {
     List<String> lines = new ArrayList<>(List.of(heading + ":"));
     items.stream()
         .limit(MAX_LISTED_ITEMS)
-        .forEach(item -> lines.addAll(indent(format.apply(item))));
+        .forEach(item -> lines.addAll(indentLines(format.apply(item))));
     if (items.size() > MAX_LISTED_ITEMS) {
       lines.add("  ... and " + (items.size() - MAX_LISTED_ITEMS) + " more");
     }

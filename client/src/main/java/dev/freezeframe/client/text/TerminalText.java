@@ -29,16 +29,18 @@ public final class TerminalText {
   public static String renderLine(String line, boolean showsColors) {
     return line.startsWith(RESET)
         ? escapeAroundStyles(line.substring(RESET.length()) + RESET, showsColors)
-        : escape(line);
+        : escapeText(line);
   }
 
-  /** Like {@link #escape}, but keeps or removes the sequences that select colors and emphasis. */
+  /**
+   * Like {@link #escapeText}, but keeps or removes the sequences that select colors and emphasis.
+   */
   public static String escapeAroundStyles(String text, boolean keepsStyles) {
     String[] parts = STYLE.splitWithDelimiters(text, -1);
     StringBuilder escaped = new StringBuilder(text.length());
     for (int index = 0; index < parts.length; index++) {
       if (index % 2 == 0) {
-        escaped.append(escape(parts[index]));
+        escaped.append(escapeText(parts[index]));
       } else if (keepsStyles) {
         escaped.append(parts[index]);
       }
@@ -47,7 +49,7 @@ public final class TerminalText {
   }
 
   /** Replaces control characters other than tab, and bidirectional overrides, with escapes. */
-  public static String escape(String text) {
+  public static String escapeText(String text) {
     StringBuilder escaped = new StringBuilder(text.length());
     for (int index = 0; index < text.length(); index++) {
       char character = text.charAt(index);

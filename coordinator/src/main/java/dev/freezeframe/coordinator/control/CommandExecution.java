@@ -14,7 +14,7 @@ import java.util.function.BooleanSupplier;
 
 /** Commits one epoch command and waits for its effect. */
 final class CommandExecution {
-  /** Waiting for a side effect is a courtesy, which an unreachable worker must not drag out. */
+  /** Bounds the wait for workers to confirm a command that has already been committed. */
   private static final Duration MAX_SIDE_EFFECT_WAIT = Duration.ofSeconds(1);
 
   private final Leader leader;
@@ -38,7 +38,7 @@ final class CommandExecution {
     }
     return leader
         .proposals
-        .commit(LogRecord.newBuilder().setRun(run.getId()).setEpochCommand(proposed).build())
+        .commitRecord(LogRecord.newBuilder().setRun(run.getId()).setEpochCommand(proposed).build())
         .thenCompose(epoch -> waitForEffect(epoch).thenApply(_ -> createResult(epoch)));
   }
 

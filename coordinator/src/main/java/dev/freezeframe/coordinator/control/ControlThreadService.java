@@ -73,7 +73,7 @@ final class ControlThreadService implements CoordinatorService {
 
   @Override
   public CompletableFuture<Long> commit(LogRecord record) {
-    return awaitLeader(leader -> leader.proposals.commit(record));
+    return awaitLeader(leader -> leader.proposals.commitRecord(record));
   }
 
   @Override

@@ -109,6 +109,6 @@ public final class Coordinator {
 
   public void restoreSnapshot(StateSnapshot snapshot) {
     onLeadershipStopped();
-    cluster.restore(snapshot);
+    cluster.restoreSnapshot(snapshot);
   }
 }

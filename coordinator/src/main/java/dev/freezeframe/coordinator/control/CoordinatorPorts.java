@@ -15,7 +15,7 @@ public interface CoordinatorPorts {
    * Appends to the Raft log if this replica still leads in {@code batch.getTerm()}. Batches commit
    * in the order proposed. If one is dropped, leadership must end.
    */
-  void propose(RecordBatch batch);
+  void proposeBatch(RecordBatch batch);
 
   /**
    * Confirms with a quorum, in an exchange that begins after this call, that this replica leads.

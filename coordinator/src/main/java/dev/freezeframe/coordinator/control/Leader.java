@@ -48,7 +48,7 @@ final class Leader {
         new Proposals(
             term,
             thread,
-            batch -> ports.propose(clockSteps.stampBatch(batch, ports.getWallTimeMs())));
+            batch -> ports.proposeBatch(clockSteps.stampBatch(batch, ports.getWallTimeMs())));
     sessions = new Sessions(term, cluster, proposals, ports::sendToWorker);
     freezes = new FreezeTracker(cluster, proposals, thread);
     waiters = new RunWaiters(cluster, thread);

@@ -21,7 +21,7 @@ import java.util.function.BiConsumer;
 
 /**
  * Turns what workers report into records. Workers repeat their reports, so those that are already
- * stale are dropped here to spare the log; applying a record checks it again.
+ * stale are dropped here to keep them out of the log; applying a record checks it again.
  */
 final class ReportHandler implements SessionListener {
   private final ClusterState cluster;

@@ -16,7 +16,7 @@ public record SubmissionRefusals(Map<String, String> reasonsByUser, Optional<Str
     return Optional.ofNullable(reasonsByUser.get(user)).or(() -> reasonForAll);
   }
 
-  public SubmissionRefusals combine(SubmissionRefusals other) {
+  public SubmissionRefusals combineRefusals(SubmissionRefusals other) {
     Map<String, String> reasons = new HashMap<>(other.reasonsByUser);
     reasons.putAll(reasonsByUser);
     return new SubmissionRefusals(reasons, reasonForAll.or(() -> other.reasonForAll));

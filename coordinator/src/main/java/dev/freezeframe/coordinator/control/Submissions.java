@@ -122,8 +122,8 @@ final class Submissions {
       int awaitedIndex = results.size() - MAX_UNCOMMITTED_CHUNKS;
       results.add(
           awaitedIndex < 0
-              ? proposals.commit(record)
-              : results.get(awaitedIndex).thenCompose(_ -> proposals.commit(record)));
+              ? proposals.commitRecord(record)
+              : results.get(awaitedIndex).thenCompose(_ -> proposals.commitRecord(record)));
     }
     return results.getLast();
   }

@@ -139,7 +139,7 @@ public final class FreezeTracker implements StateListener {
     return Optional.ofNullable(freezes.get(run)).flatMap(freeze -> freeze.timing);
   }
 
-  /** Returns the part of the current complete cut that spares receivers from the restart. */
+  /** Returns the part of the current complete cut that exempts receivers from the restart. */
   public CutEvidence collectEvidence(Run run, RestartCommand restart) {
     CutEvidence.Builder evidence = CutEvidence.newBuilder().setEpoch(run.getHeader().getEpoch());
     Freeze freeze = freezes.get(run);

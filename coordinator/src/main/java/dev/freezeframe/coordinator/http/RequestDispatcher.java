@@ -76,7 +76,8 @@ final class RequestDispatcher extends Handler.Abstract {
     if (route.requiredRole().isEmpty()) {
       route
           .handler()
-          .handle(new ApiExchange(request, response, match.pathParameters(), Optional.empty()));
+          .handleRequest(
+              new ApiExchange(request, response, match.pathParameters(), Optional.empty()));
       return;
     }
     // Read first, because a replica's users are current only once it leads.
@@ -112,7 +113,7 @@ final class RequestDispatcher extends Handler.Abstract {
       confirmLeadership();
     }
     try {
-      route.handler().handle(exchange);
+      route.handler().handleRequest(exchange);
     } catch (RefusalException e) {
       throw route.consistency() == Route.Consistency.LEADER ? verifyRefusal(e) : e;
     } catch (ApiException e) {

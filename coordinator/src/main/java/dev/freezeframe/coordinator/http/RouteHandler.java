@@ -12,5 +12,5 @@ import java.io.IOException;
  */
 @FunctionalInterface
 public interface RouteHandler {
-  void handle(ApiExchange exchange) throws IOException, InterruptedException;
+  void handleRequest(ApiExchange exchange) throws IOException, InterruptedException;
 }

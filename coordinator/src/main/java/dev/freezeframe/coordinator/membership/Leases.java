@@ -134,8 +134,8 @@ public final class Leases implements SessionListener, StateListener {
   }
 
   /**
-   * When no worker at all is heard, the outage is the leader's own: it was stalled or is cut off.
-   * Fencing would discard all running work with nowhere to rerun it.
+   * If no worker has sent a frame, the leader itself was stalled or is partitioned. Fencing would
+   * discard all running work with nowhere to rerun it.
    */
   private void restartCountdownsIfIsolated() {
     if (requestNanos.isEmpty() || !isReachable(requestNanos.lastEntry().getKey())) {

@@ -58,7 +58,7 @@ public final class TopologyPlanner implements SessionListener, StateListener {
     this.relayGroups = new RelayGroups(relayGroupSize);
     this.announcements = announcements;
     this.planning = new CoalescedAction(thread, PLANNING_DELAY, this::announceChanges);
-    // Grouping in the order of registration, as the previous leader did, spares the workers a TLS
+    // Grouping in the order of registration, as the previous leader did, saves each worker a TLS
     // handshake with a new relay after each failover.
     cluster
         .getWorkers()

@@ -48,9 +48,9 @@ public final class CoordinatorNode implements AutoCloseable {
   }
 
   /** Makes {@code directory} one of the initial replicas of a new cluster. */
-  public static void initialize(NodeDirectory directory, CoordinatorConfig config)
+  public static void initializeStorage(NodeDirectory directory, CoordinatorConfig config)
       throws IOException {
-    RaftReplica.initialize(createReplicaOptions(directory, config));
+    RaftReplica.initializeStorage(createReplicaOptions(directory, config));
   }
 
   /** Starts the node on {@code transport}, which the caller closes after the node. */

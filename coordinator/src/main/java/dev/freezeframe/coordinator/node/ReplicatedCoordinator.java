@@ -104,7 +104,7 @@ final class ReplicatedCoordinator implements Closeable {
 
   private final class Ports implements CoordinatorPorts {
     @Override
-    public void propose(RecordBatch batch) {
+    public void proposeBatch(RecordBatch batch) {
       proposalThread.execute(() -> replica.proposeEntry(batch.getTerm(), batch.toByteArray()));
     }
 

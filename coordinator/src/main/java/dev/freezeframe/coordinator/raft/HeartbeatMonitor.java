@@ -34,7 +34,7 @@ final class HeartbeatMonitor {
     thread.start();
   }
 
-  void stop() throws InterruptedException {
+  void stopMonitoring() throws InterruptedException {
     thread.interrupt();
     thread.join();
   }

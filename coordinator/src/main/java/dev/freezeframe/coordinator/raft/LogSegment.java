@@ -14,7 +14,7 @@ import java.util.function.Consumer;
 import java.util.zip.CRC32C;
 
 /**
- * One file of consecutive, checksummed log records. Not thread-safe, except for {@link #sync}.
+ * One file of consecutive, checksummed log records. Not thread-safe, except for {@link #syncFile}.
  *
  * <p>A record's header holds the payload length (4 bytes), the index of the first record of its
  * batch (8), the payload's CRC-32C (4) and the CRC-32C of those fields (4). A batch is synced
@@ -63,7 +63,7 @@ final class LogSegment implements Closeable {
     return offsets.getLast();
   }
 
-  /** Writes one batch, which is durable after {@link #sync}. */
+  /** Writes one batch, which is durable after {@link #syncFile}. */
   void appendBatch(List<byte[]> payloads) throws IOException {
     int startOffset = getSizeBytes();
     long batchIndex = getNextIndex();
@@ -83,7 +83,7 @@ final class LogSegment implements Closeable {
     }
   }
 
-  void sync() throws IOException {
+  void syncFile() throws IOException {
     channel.force(false);
   }
 

@@ -8,7 +8,8 @@ import java.util.Map;
 import java.util.stream.Stream;
 
 /**
- * Decides, free of I/O, whether a starting replica has heard enough to take part in Raft.
+ * Decides, free of I/O, whether a starting replica has enough status replies to participate in
+ * Raft.
  *
  * <p>A restored disk is indistinguishable from an ordinary restart, so the replica's own status
  * never counts as evidence of what it has voted for or acknowledged. Another member of each quorum

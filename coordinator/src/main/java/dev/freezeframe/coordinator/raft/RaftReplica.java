@@ -60,7 +60,7 @@ public final class RaftReplica implements Closeable {
   }
 
   /** Makes an empty directory one of the initial replicas of a new cluster. Nothing else does. */
-  public static void initialize(ReplicaOptions options) throws IOException {
+  public static void initializeStorage(ReplicaOptions options) throws IOException {
     try (var storage = new ReplicaStorage(options, _ -> {})) {
       storage.writeInitialConfiguration(options.cluster().coordinators());
     }
@@ -168,7 +168,7 @@ public final class RaftReplica implements Closeable {
   public void close() throws IOException {
     guard.cancelWait();
     try {
-      heartbeats.stop();
+      heartbeats.stopMonitoring();
       startupThread.join();
       Optional<RaftParticipant> last = participant;
       participant = Optional.empty();
@@ -252,7 +252,7 @@ public final class RaftReplica implements Closeable {
         .stream()
         .noneMatch(ReplicaStatus::getParticipating)) {
       if (System.nanoTime() - startNanos > REPLACEMENT_CONNECT_TIMEOUT.toNanos()) {
-        // Forgets the address, so that the operator can retry with another one.
+        // Removes the address, so that the operator can retry with another one.
         context.client().setMembers(readMembers());
         throw new IOException(
             "coordinator " + replica.getNodeAddress() + " is not ready; start it first");

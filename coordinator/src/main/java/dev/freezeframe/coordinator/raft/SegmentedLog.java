@@ -90,7 +90,7 @@ final class SegmentedLog implements Closeable {
       throw new IOException(
           "log entry %d does not follow entry %d".formatted(firstIndex, lastDurableIndex));
     }
-    writeEntries(entries).sync();
+    writeEntries(entries).syncFile();
     lastDurableIndex = entries.getLast().getId().getIndex();
   }
 

@@ -32,13 +32,13 @@ final class Candidate {
     return rejected;
   }
 
-  void reject(String reason) {
+  void markRejected(String reason) {
     rejected = true;
     lookup.recordMiss("its result in run " + sourceRun + " cannot be reused: " + reason, "");
   }
 
   /** {@code location} is empty or says where the difference is, such as " on worker w1". */
-  void reject(Difference difference, String location) {
+  void markRejected(Difference difference, String location) {
     rejected = true;
     lookup.recordMiss(
         difference.describe() + location + " since run " + sourceRun,

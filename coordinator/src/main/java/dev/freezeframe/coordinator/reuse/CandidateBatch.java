@@ -90,7 +90,7 @@ final class CandidateBatch {
   private void checkAvailability(Candidate candidate) {
     Bundle bundle = candidate.result.getSaved().getBundle();
     if (candidate.result.getPurity().hasObjection()) {
-      candidate.reject(candidate.result.getPurity().getObjection());
+      candidate.markRejected(candidate.result.getPurity().getObjection());
     } else if (bundle.getEntriesCount() + bundle.getBlobsCount() > 0) {
       candidate.holders =
           selectMachines(
@@ -99,7 +99,7 @@ final class CandidateBatch {
                   .filter(Objects::nonNull),
               HOLDER_COUNT);
       if (candidate.holders.size() < HOLDER_COUNT) {
-        candidate.reject(LOST_COPY);
+        candidate.markRejected(LOST_COPY);
       }
     }
   }
@@ -121,7 +121,7 @@ final class CandidateBatch {
           try {
             compareView(candidate, blobs);
           } catch (IOException _) {
-            candidate.reject(LOST_COPY);
+            candidate.markRejected(LOST_COPY);
           }
         });
   }
@@ -148,7 +148,7 @@ final class CandidateBatch {
     Optional<Difference> difference =
         Observations.findDifference(outputs.removeReplacedFiles(observations, view), view);
     if (difference.isPresent()) {
-      candidate.reject(difference.get(), "");
+      candidate.markRejected(difference.get(), "");
       return;
     }
     candidate.hostObservations =
@@ -167,7 +167,7 @@ final class CandidateBatch {
       List<WorkerAddress> hosts =
           listHosts(candidate).stream().filter(answers::containsKey).toList();
       if (hosts.isEmpty()) {
-        candidate.reject("no worker that could run it has answered");
+        candidate.markRejected("no worker that could run it has answered");
       }
       for (WorkerAddress host : hosts) {
         compareHost(candidate, host, Objects.requireNonNull(answers.get(host)));
@@ -217,12 +217,13 @@ final class CandidateBatch {
   private void compareHost(Candidate candidate, WorkerAddress host, HostAnswer answer) {
     if (!getPlan(candidate).containsEnvironment("PATH")
         && answer.searchPathHash() != candidate.result.getPurity().getSearchPathHash()) {
-      candidate.reject("worker " + host.getWorker() + " has another PATH");
+      candidate.markRejected("worker " + host.getWorker() + " has another PATH");
     } else if (!answer.differences().isEmpty()) {
       for (Observation recorded : candidate.hostObservations) {
         Observation actual = answer.differences().get(recorded);
         if (actual != null) {
-          candidate.reject(new Difference(recorded, actual), " on worker " + host.getWorker());
+          candidate.markRejected(
+              new Difference(recorded, actual), " on worker " + host.getWorker());
           return;
         }
       }
@@ -249,7 +250,7 @@ final class CandidateBatch {
       if (candidate.reused.getSaved().getHoldersCount() == candidate.holders.size()) {
         candidate.lookup.recordHit(candidate.sourceRun, candidate.reused.build());
       } else {
-        candidate.reject(LOST_COPY);
+        candidate.markRejected(LOST_COPY);
       }
     }
   }

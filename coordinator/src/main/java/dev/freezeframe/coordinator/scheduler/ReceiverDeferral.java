@@ -71,7 +71,7 @@ final class ReceiverDeferral {
 
   void extendToAllTasks() {
     contendingTasks.set(0, run.getGraph().getTaskCount());
-    update();
+    updateDeferral();
   }
 
   void requestUpdate() {
@@ -81,12 +81,12 @@ final class ReceiverDeferral {
           UPDATE_DELAY_PER_TASK.multipliedBy(run.getGraph().getTaskCount()),
           () -> {
             isUpdateScheduled = false;
-            update();
+            updateDeferral();
           });
     }
   }
 
-  private void update() {
+  private void updateDeferral() {
     if (!RunStates.isFinished(run.getHeader())) {
       BitSet changed = (BitSet) deferredTasks.clone();
       deferredTasks = waitGraph.findDeferrableReceivers(contendingTasks::get);

@@ -50,7 +50,7 @@ public final class ClusterState {
   private volatile Map<String, User> users = Map.of();
 
   /** Replaces all state. Only a follower installs a snapshot, so there are no listeners. */
-  public void restore(StateSnapshot snapshot) {
+  public void restoreSnapshot(StateSnapshot snapshot) {
     ClusterSnapshot cluster = snapshot.cluster();
     StateSnapshot.checkFormatVersion(cluster.getFormatVersion());
     lastRunNumber = cluster.getLastRunNumber();

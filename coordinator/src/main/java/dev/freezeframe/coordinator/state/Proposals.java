@@ -75,7 +75,7 @@ public final class Proposals {
   }
 
   /** Proposes a record and returns the result of applying it. */
-  public CompletableFuture<Long> commit(LogRecord record) {
+  public CompletableFuture<Long> commitRecord(LogRecord record) {
     CompletableFuture<Long> result = new CompletableFuture<>();
     addRecord(record, result, flush);
     return result;

@@ -146,7 +146,7 @@ public final class ProtocolWarmUp implements CoordinatorPorts {
   }
 
   @Override
-  public void propose(RecordBatch batch) {
+  public void proposeBatch(RecordBatch batch) {
     thread.execute(() -> coordinator.onCommitted(reparseMessage(batch, RecordBatch.parser())));
   }
 

@@ -33,7 +33,7 @@ final class SingleReplica implements CoordinatorPorts {
   }
 
   @Override
-  public void propose(RecordBatch batch) {
+  public void proposeBatch(RecordBatch batch) {
     thread.execute(() -> coordinator.onCommitted(batch));
   }
 

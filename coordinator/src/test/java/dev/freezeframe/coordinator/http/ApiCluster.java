@@ -228,7 +228,7 @@ final class ApiCluster implements AutoCloseable {
     }
 
     @Override
-    public void propose(RecordBatch batch) {
+    public void proposeBatch(RecordBatch batch) {
       if (freezeCommitDelay.isPositive() && batch.getRecords(0).hasFreezeCompletedEpoch()) {
         thread.schedule(freezeCommitDelay, () -> commitBatch(batch));
       } else if (index == leaderIndex) {

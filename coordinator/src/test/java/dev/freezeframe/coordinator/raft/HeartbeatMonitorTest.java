@@ -31,7 +31,7 @@ final class HeartbeatMonitorTest {
         assertThat(monitor.findSilentLeader()).contains(leader);
       }
     } finally {
-      monitor.stop();
+      monitor.stopMonitoring();
     }
   }
 }

@@ -47,7 +47,7 @@ final class ReplicaGroup implements AutoCloseable {
   static ReplicaGroup startInitialized(Path directory, int size) throws IOException {
     var group = new ReplicaGroup(directory, size);
     for (Member member : group.members) {
-      RaftReplica.initialize(member.getOptions());
+      RaftReplica.initializeStorage(member.getOptions());
       member.start();
     }
     group.commitEntries(10);

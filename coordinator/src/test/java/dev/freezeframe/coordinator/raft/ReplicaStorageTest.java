@@ -21,14 +21,14 @@ final class ReplicaStorageTest {
 
   @Test
   void refusesSecondInitialization() throws IOException {
-    RaftReplica.initialize(createOptions("one"));
-    assertThatThrownBy(() -> RaftReplica.initialize(createOptions("one")))
+    RaftReplica.initializeStorage(createOptions("one"));
+    assertThatThrownBy(() -> RaftReplica.initializeStorage(createOptions("one")))
         .hasMessageContaining("already initialized");
   }
 
   @Test
   void refusesDirectoryOfAnotherCluster() throws IOException {
-    RaftReplica.initialize(createOptions("one"));
+    RaftReplica.initializeStorage(createOptions("one"));
     assertThatThrownBy(() -> new ReplicaStorage(createOptions("two"), _ -> {}))
         .hasMessageContaining("cluster_id one");
   }

@@ -23,7 +23,7 @@ record ClusterShape(int workerCount, int machineCount, int slotCount, boolean re
           Duration.ofDays(365), Integer.MAX_VALUE, Long.MAX_VALUE, Duration.ofDays(365));
   private static final int RELAY_GROUP_SIZE = 3;
 
-  static ClusterShape generate(EventQueue events) {
+  static ClusterShape generateShape(EventQueue events) {
     int workerCount = events.drawInt(2, 6);
     return new ClusterShape(
         workerCount, events.drawInt(2, workerCount), events.drawInt(1, 4), events.drawBoolean(0.5));

@@ -71,7 +71,7 @@ final class DiskFaultInjector {
             ? events.drawDuration(MAX_FAULT_MS)
             : Duration.ofMillis(events.drawInt(0, MAX_FAULT_MS));
     switch (fault) {
-      case LOSE_DISK -> crashWorker(worker, duration, SimulatedDisk::wipe);
+      case LOSE_DISK -> crashWorker(worker, duration, SimulatedDisk::eraseContent);
       case ROLL_BACK_DISK -> {
         if (events.drawBoolean(0.5)) {
           disk.takeBackup();
@@ -122,7 +122,8 @@ final class DiskFaultInjector {
     }
     simulation.countEvent("drains completed");
     simulation.storageChecker.checkDrained(machine);
-    listWorkers(machine).forEach(worker -> crashWorker(worker, downtime, SimulatedDisk::wipe));
+    listWorkers(machine)
+        .forEach(worker -> crashWorker(worker, downtime, SimulatedDisk::eraseContent));
     setDrained(machine, false);
   }
 

@@ -42,9 +42,9 @@ final class FaultInjector {
   }
 
   /** Injects nothing further. Every fault ends within {@link Simulation#MAX_FAULT_MS}. */
-  void stop() {
+  void stopInjection() {
     stopped = true;
-    simulation.network.heal();
+    simulation.network.removeFaults();
     simulation.network.setFaultProbability(0);
     simulation.setSlowIoProbability(0);
     simulation.log.setMaxLatencyMs(5);
@@ -123,7 +123,7 @@ final class FaultInjector {
         impairment.accept((outbound ? node : other).getId(), (outbound ? other : node).getId());
       }
     }
-    events.schedule(duration, simulation.network::heal);
+    events.schedule(duration, simulation.network::removeFaults);
   }
 
   /**
@@ -134,7 +134,7 @@ final class FaultInjector {
     simulation
         .getCoordinators()
         .forEach(coordinator -> simulation.network.holdFrames(coordinator.getId(), worker));
-    events.schedule(duration, simulation.network::heal);
+    events.schedule(duration, simulation.network::removeFaults);
     String run = events.drawElement(simulation.state.getRunIds());
     simulation.client.execute(run, Commands.createPause());
     simulation.client.execute(run, Commands.createResume());

@@ -24,7 +24,7 @@ final class RandomScenario implements SeededScenario {
     ClusterShape shape =
         contention != Contention.NONE
             ? new ClusterShape(2, 2, 4, false)
-            : ClusterShape.generate(events);
+            : ClusterShape.generateShape(events);
     simulation = new Simulation(events, shape, interceptor);
   }
 
@@ -60,11 +60,11 @@ final class RandomScenario implements SeededScenario {
     var faults = new FaultInjector(simulation);
     faults.start();
     simulation.runFor(Duration.ofMillis(durationMs));
-    faults.stop();
+    faults.stopInjection();
     faulty = false;
   }
 
   private void submitRun() {
-    simulation.client.submit(RandomWorkload.generate(events, () -> faulty, contention));
+    simulation.client.submit(RandomWorkload.generateWorkload(events, () -> faulty, contention));
   }
 }

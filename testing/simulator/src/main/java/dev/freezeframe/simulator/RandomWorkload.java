@@ -44,7 +44,8 @@ final class RandomWorkload {
   }
 
   /** Returns a workload whose attempts sometimes fail if they start while {@code mayFail} holds. */
-  static Workload generate(EventQueue events, BooleanSupplier mayFail, Contention contention) {
+  static Workload generateWorkload(
+      EventQueue events, BooleanSupplier mayFail, Contention contention) {
     // Many short tasks without channels, as in a Ninja build, fill the queues of the workers.
     boolean isBuild = events.drawBoolean(0.25);
     var generator =

@@ -35,7 +35,7 @@ final class ReuseScenario implements SeededScenario, Interceptor {
 
   ReuseScenario(long seed, Interceptor interceptor) {
     events = new EventQueue(seed);
-    simulation = new Simulation(events, ClusterShape.generate(events), this);
+    simulation = new Simulation(events, ClusterShape.generateShape(events), this);
     faults = new FaultInjector(simulation);
     this.interceptor = interceptor;
     leaderCrashProbability = events.drawElement(List.of(0.0, 0.02, 0.1));
@@ -83,7 +83,7 @@ final class ReuseScenario implements SeededScenario, Interceptor {
       faults.start();
     }
     simulation.runFor(Duration.ofMillis(events.drawInt(2000, 20_000)));
-    faults.stop();
+    faults.stopInjection();
     faulty = false;
     simulation.runFor(RECOVERY_PERIOD);
     new ProgressCheck(simulation).requireCompletion();

@@ -210,7 +210,7 @@ final class SimulatedAttempt implements TaskExecution {
   }
 
   private void sealLogs() {
-    Endpoint.FinalState sealed = endpoint.seal();
+    Endpoint.FinalState sealed = endpoint.sealLogs();
     worker.getLogStorage().writeChunks(id, sealed.unspilledChunks(), _ -> {});
     EndpointState.Builder state = sealed.state().toBuilder();
     for (OutboundState.Builder channel : state.getOutboundBuilderList()) {

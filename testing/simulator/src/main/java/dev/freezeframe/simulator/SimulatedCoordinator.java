@@ -103,7 +103,7 @@ final class SimulatedCoordinator implements SimulatedNode, CoordinatorPorts {
   }
 
   @Override
-  public void propose(RecordBatch batch) {
+  public void proposeBatch(RecordBatch batch) {
     List<LogRecord> records =
         batch.getRecordsList().stream().map(simulation.interceptor::interceptProposal).toList();
     simulation.log.propose(batch.toBuilder().clearRecords().addAllRecords(records).build());

@@ -162,7 +162,7 @@ final class SimulatedDisk {
   }
 
   /** A running worker still lists its pins, and notices the loss only when it reads them. */
-  void wipe() {
+  void eraseContent() {
     listBundles().forEach(this::corruptBundle);
     if (!simulation.getWorker(worker).getProcess().isAlive()) {
       simulation.events.writeTrace(worker, "loses its disk", "");

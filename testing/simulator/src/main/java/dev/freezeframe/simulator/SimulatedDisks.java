@@ -71,7 +71,7 @@ final class SimulatedDisks {
   }
 
   void wipeDisk(String worker) {
-    getDisk(worker).wipe();
+    getDisk(worker).eraseContent();
   }
 
   boolean isLost(String bundleId) {

@@ -38,13 +38,13 @@ final class SimulatedNetwork {
     blockedDirections.add(new Direction(from, to));
   }
 
-  /** Delays every frame in one direction until {@link #heal}. */
+  /** Delays every frame in one direction until {@link #removeFaults}. */
   void holdFrames(String from, String to) {
     heldFrames.putIfAbsent(new Direction(from, to), new ArrayList<>());
   }
 
   /** Ends every partition and delivers the held frames. */
-  void heal() {
+  void removeFaults() {
     events.writeTrace("network", "heals", "");
     blockedDirections.clear();
     heldFrames.values().forEach(frames -> frames.forEach(Runnable::run));

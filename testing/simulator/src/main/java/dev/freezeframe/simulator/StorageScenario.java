@@ -45,7 +45,7 @@ final class StorageScenario implements SeededScenario {
 
   StorageScenario(long seed, Interceptor interceptor) {
     events = new EventQueue(seed);
-    simulation = new Simulation(events, ClusterShape.generate(events), interceptor, RETENTION);
+    simulation = new Simulation(events, ClusterShape.generateShape(events), interceptor, RETENTION);
     int capacityBytes = events.drawElement(List.of(20, 1000));
     simulation.disks.listDisks().forEach(disk -> disk.setCapacityBytes(capacityBytes));
   }
@@ -84,7 +84,7 @@ final class StorageScenario implements SeededScenario {
     var diskFaults = new DiskFaultInjector(simulation, () -> faulty);
     diskFaults.start();
     simulation.runFor(Duration.ofMillis(events.drawInt(5000, 30_000)));
-    faults.stop();
+    faults.stopInjection();
     faulty = false;
     simulation.runFor(RECOVERY_PERIOD);
     for (String machine : new TreeSet<>(simulation.state.createClusterView().drainedMachines())) {
@@ -109,7 +109,7 @@ final class StorageScenario implements SeededScenario {
   }
 
   private void submitRun() {
-    Workload workload = RandomWorkload.generate(events, () -> faulty, Contention.NONE);
+    Workload workload = RandomWorkload.generateWorkload(events, () -> faulty, Contention.NONE);
     simulation.sources.uploadSource(
         "manifest", sources -> simulation.client.submit(addSources(workload, sources)));
   }

@@ -57,7 +57,7 @@ final class CommandRaceTest {
     scenario.blockDirectives(scenario.getWorkerOf(0));
     List.of(createPause(), createResume(), createPause()).forEach(scenario::sendCommand);
     simulation.runFor(Duration.ofMillis(100));
-    simulation.network.heal();
+    simulation.network.removeFaults();
     scenario.awaitState(State.FROZEN);
     assertThat(scenario.getAttempt(0).history.recordedCuts).containsOnlyKeys(4L);
   }
@@ -81,7 +81,7 @@ final class CommandRaceTest {
     scenario.holdReports(scenario.getWorkerOf(0));
     scenario.holdReports(scenario.getWorkerOf(1));
     simulation.runFor(Duration.ofSeconds(1));
-    simulation.network.heal();
+    simulation.network.removeFaults();
     scenario.awaitState(State.FROZEN);
     assertThat(scenario.getHeader().getEpoch()).isEqualTo(2);
     assertThat(scenario.getHeader().getHitsList()).hasSize(2);
@@ -94,7 +94,7 @@ final class CommandRaceTest {
     scenario.awaitState(State.PARTIALLY_FROZEN);
     simulation.runFor(Duration.ofMillis(100));
     scenario.executeCommand(createResume());
-    simulation.network.heal();
+    simulation.network.removeFaults();
     scenario.awaitState(State.FROZEN);
     assertThat(scenario.getHeader().getEpoch()).isEqualTo(4);
     assertThat(scenario.getHeader().getHitsList())

@@ -32,7 +32,7 @@ final class FreezeRaceTest {
     scenario.blockDirectives(scenario.getWorkerOf(0));
     scenario.executeCommand(createPause());
 
-    simulation.network.heal();
+    simulation.network.removeFaults();
     scenario.blockDirectives(scenario.getWorkerOf(0));
     assertThat(scenario.getMissingTasks()).isEqualTo(Map.of(0, Reason.WORKER_UNREACHABLE));
   }
@@ -47,7 +47,7 @@ final class FreezeRaceTest {
     simulation.runFor(BEYOND_FENCE_TIMEOUT);
     assertThat(scenario.getMissingTasks()).isEqualTo(Map.of(1, Reason.WORKER_UNREACHABLE));
 
-    simulation.network.heal();
+    simulation.network.removeFaults();
     scenario.awaitState(State.FROZEN);
     assertThat(scenario.finishRun()).containsExactly(1, 1);
   }
@@ -103,7 +103,7 @@ final class FreezeRaceTest {
     scenario.holdReports(scenario.getWorkerOf(0));
     simulation.runFor(Duration.ofMillis(700));
     scenario.executeCommand(createPause());
-    simulation.network.heal();
+    simulation.network.removeFaults();
     scenario.awaitState(State.FROZEN);
     assertThat(scenario.getTask(0).getPhase()).isEqualTo(TaskState.Phase.ASSIGNED);
     assertThat(scenario.finishRun()).containsExactly(1);

@@ -36,7 +36,7 @@ final class NodeLossRaceTest {
     SimulatedAttempt first = scenario.getAttempt(0);
     scenario.isolateWorker(scenario.getWorkerOf(0));
     simulation.runFor(BEYOND_FENCE_TIMEOUT);
-    simulation.network.heal();
+    simulation.network.removeFaults();
     assertThat(simulation.runUntil(first.task::isExecuting, BEYOND_FENCE_TIMEOUT)).isFalse();
     assertThat(scenario.finishRun()).containsExactly(2);
   }

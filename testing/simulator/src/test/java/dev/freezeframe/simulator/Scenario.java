@@ -184,7 +184,7 @@ final class Scenario {
 
   /** Heals the network, resumes the run and returns its attempt numbers once it has succeeded. */
   List<Integer> finishRun() {
-    simulation.network.heal();
+    simulation.network.removeFaults();
     if (getHeader().hasPause()) {
       executeCommand(Commands.createResume());
     }

@@ -31,7 +31,7 @@ public record JoinToken(NodeCredentials credentials) {
   private static final Pattern FORMAT =
       Pattern.compile(Pattern.quote(PREFIX) + "([\\w-]+)\\.([\\w-]+)\\.([\\w-]+)");
 
-  public static JoinToken issue(CertificateAuthority authority) {
+  public static JoinToken issueToken(CertificateAuthority authority) {
     NodeIdentity identity = new NodeIdentity(NodeRole.JOIN_TOKEN, UUID.randomUUID().toString());
     return new JoinToken(authority.issueCredentials(identity, List.of()));
   }

@@ -32,7 +32,7 @@ class JoinTest {
           ClusterTimeouts.DEFAULT);
 
   @AutoClose private final TestCluster cluster = new TestCluster();
-  private final JoinToken token = JoinToken.issue(cluster.getAuthority());
+  private final JoinToken token = JoinToken.issueToken(cluster.getAuthority());
   private InetSocketAddress coordinatorAddress;
 
   @BeforeEach
@@ -85,14 +85,15 @@ class JoinTest {
 
   @Test
   void refusesReplacedToken() {
-    assertThatThrownBy(() -> joinCluster(JoinToken.issue(cluster.getAuthority()), "worker-9"))
+    assertThatThrownBy(() -> joinCluster(JoinToken.issueToken(cluster.getAuthority()), "worker-9"))
         .hasMessageContaining("is revoked");
   }
 
   @Test
   void refusesTokenOfAnotherCluster() {
     assertThatThrownBy(
-            () -> joinCluster(JoinToken.issue(CertificateAuthority.create("other")), "worker-9"))
+            () ->
+                joinCluster(JoinToken.issueToken(CertificateAuthority.create("other")), "worker-9"))
         .hasMessageContaining("the join token is not for the cluster");
   }
 

@@ -9,6 +9,8 @@ import dev.freezeframe.protocol.MissingAttempt;
 import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Drives one attempt's gate and processes toward a goal.
@@ -17,6 +19,8 @@ import java.util.concurrent.TimeUnit;
  * attempt without processes starts at RECORDING. A new goal abandons the stages of the old one.
  */
 final class FreezeControl {
+  private static final Logger LOGGER = LoggerFactory.getLogger(FreezeControl.class);
+
   /** What the attempt should be doing. */
   sealed interface Goal {}
 
@@ -92,7 +96,7 @@ final class FreezeControl {
       return;
     }
     generation++;
-    stage = Stage.IDLE;
+    changeStage(Stage.IDLE);
     if (!sameFreeze) {
       freezeStartNanos = thread.getNanoTime();
     }
@@ -103,7 +107,7 @@ final class FreezeControl {
         thawProcesses();
       }
       case Hold hold -> closeGate(hold.mayExecute());
-      case Defer _ -> stage = Stage.DEFERRING;
+      case Defer _ -> changeStage(Stage.DEFERRING);
       case Freeze freeze -> {
         closeGate(freeze.mayExecute());
         beginFreeze(freeze);
@@ -127,7 +131,7 @@ final class FreezeControl {
     safepointNanos = thread.getNanoTime();
     switch (processes) {
       case NOT_STARTED, GONE -> recordCut(freeze.epoch());
-      case LAUNCHING -> stage = Stage.STOPPING;
+      case LAUNCHING -> changeStage(Stage.STOPPING);
       case PRESENT -> awaitSafepoint(freeze);
     }
   }
@@ -137,7 +141,7 @@ final class FreezeControl {
       stopAtSafepoint(freeze.epoch());
       return;
     }
-    stage = Stage.AWAITING_SAFEPOINT;
+    changeStage(Stage.AWAITING_SAFEPOINT);
     Executor callbacks = createGoalExecutor();
     ports.endpoint().awaitSafepoint(() -> callbacks.execute(() -> stopAtSafepoint(freeze.epoch())));
     if (stopRequested && freeze.mayExecute()) {
@@ -154,7 +158,7 @@ final class FreezeControl {
   private void stopAtSafepoint(long epoch) {
     atSafepoint = true;
     safepointNanos = thread.getNanoTime();
-    stage = Stage.STOPPING;
+    changeStage(Stage.STOPPING);
     Executor callbacks = createGoalExecutor();
     stopProcesses(() -> callbacks.execute(() -> recordCut(epoch)));
     onProgress.run();
@@ -162,7 +166,7 @@ final class FreezeControl {
 
   private void recordCut(long epoch) {
     stoppedNanos = thread.getNanoTime();
-    stage = Stage.RECORDING;
+    changeStage(Stage.RECORDING);
     Executor callbacks = createGoalExecutor();
     ports
         .endpoint()
@@ -172,7 +176,7 @@ final class FreezeControl {
 
   private void acknowledgeFreeze(List<Integer> consumedSenders) {
     acknowledgedNanos = thread.getNanoTime();
-    stage = Stage.ACKNOWLEDGED;
+    changeStage(Stage.ACKNOWLEDGED);
     acknowledgement =
         Acknowledgement.newBuilder()
             .setTask(attempt.getTask())
@@ -212,7 +216,7 @@ final class FreezeControl {
 
   void onStopBlockedByIo() {
     if (stage == Stage.STOPPING) {
-      stage = Stage.BLOCKED_BY_IO;
+      changeStage(Stage.BLOCKED_BY_IO);
       onProgress.run();
     }
   }
@@ -221,7 +225,7 @@ final class FreezeControl {
   void onContinuedExternally() {
     if (stage == Stage.RECORDING || stage == Stage.ACKNOWLEDGED) {
       abandonGoal();
-      stage = Stage.CONTINUED_EXTERNALLY;
+      changeStage(Stage.CONTINUED_EXTERNALLY);
       onProgress.run();
     }
   }
@@ -271,5 +275,18 @@ final class FreezeControl {
 
   private static long toMicros(long nanos) {
     return TimeUnit.NANOSECONDS.toMicros(nanos);
+  }
+
+  private void changeStage(Stage nextStage) {
+    if (LOGGER.isDebugEnabled() && nextStage != stage) {
+      LOGGER.debug(
+          "freeze stage of task {} in run {} changes from {} to {}, goal {}",
+          attempt.getTask(),
+          attempt.getRun(),
+          stage,
+          nextStage,
+          goal);
+    }
+    stage = nextStage;
   }
 }

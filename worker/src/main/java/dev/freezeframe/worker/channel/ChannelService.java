@@ -113,7 +113,7 @@ public final class ChannelService implements AttemptEndpoint.Factory, AutoClosea
     @Override
     public Sealed seal() throws IOException {
       socket.ifPresent(TaskSocket::close);
-      Endpoint.FinalState finalState = endpoint.seal();
+      Endpoint.FinalState finalState = endpoint.sealLogs();
       if (logFailure.isPresent()) {
         throw logFailure.get();
       }

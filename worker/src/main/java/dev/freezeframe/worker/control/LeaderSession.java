@@ -78,7 +78,7 @@ final class LeaderSession {
   void onDisconnected(String coordinator) {
     connectedCoordinators.remove(coordinator);
     if (coordinator.equals(leader)) {
-      state = State.NONE;
+      changeState(State.NONE);
     }
   }
 
@@ -91,9 +91,10 @@ final class LeaderSession {
         .addKeyValue("leader", coordinator)
         .addKeyValue("term", offeredTerm)
         .log("accepting session {}", offeredId);
-    state = State.GREETED;
+
     leader = coordinator;
     term = offeredTerm;
+    changeState(State.GREETED);
     id = offeredId;
     sentSequence = 0;
     receivedSequence = 0;
@@ -110,7 +111,7 @@ final class LeaderSession {
     }
     if (desired.getSequence() > receivedSequence + 1
         || desired.getIncarnationNonce() != registration.getIncarnation().getNonce()) {
-      state = State.NONE;
+      changeState(State.NONE);
       requestSession(leader);
       return Optional.empty();
     }
@@ -121,7 +122,7 @@ final class LeaderSession {
       return Optional.empty();
     }
     boolean first = state == State.GREETED;
-    state = State.ESTABLISHED;
+    changeState(State.ESTABLISHED);
     DesiredState whole = fragments.isEmpty() ? desired : assembleFragments();
     appliedBatch = whole.getAppliedBatch();
     return Optional.of(new Received(whole, first));
@@ -225,5 +226,17 @@ final class LeaderSession {
               .build());
     }
     nextReport.clear();
+  }
+
+  private void changeState(State nextState) {
+    if (LOGGER.isDebugEnabled() && nextState != state) {
+      LOGGER.debug(
+          "session with leader {} of term {} changes from {} to {}",
+          leader,
+          term,
+          state,
+          nextState);
+    }
+    state = nextState;
   }
 }

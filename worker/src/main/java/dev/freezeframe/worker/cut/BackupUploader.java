@@ -28,7 +28,7 @@ import org.slf4j.LoggerFactory;
 final class BackupUploader implements AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(BackupUploader.class);
 
-  /** Lets the rest of the cluster freeze first, and spares a short pause the work. */
+  /** Delays the upload until other workers have frozen. A shorter pause uploads nothing. */
   private static final Duration BACKUP_DELAY = Duration.ofSeconds(1);
 
   /** Attempts that were recorded within this time of each other share one upload. */

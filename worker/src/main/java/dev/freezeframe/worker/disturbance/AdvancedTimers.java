@@ -61,7 +61,7 @@ final class AdvancedTimers {
         .map(entry -> entry.timer().description());
   }
 
-  /** Forgets the timers whose owners have ended before the expiry. */
+  /** Removes the timers whose owners have ended before the expiry. */
   void removeCancelledTimers() {
     var table = new ProcessTable();
     entries

@@ -86,7 +86,7 @@ final class DiskMonitor implements DiskContention.Disk, AutoCloseable {
   @Override
   public synchronized long measureFreeBytes() {
     long checkNanos = System.nanoTime();
-    FileSystemSpace free = FileSystemSpace.measure(directory);
+    FileSystemSpace free = FileSystemSpace.measureSpace(directory);
     boolean lacksInodes = free.freeInodeCount() < free.freeBytes() / INODE_BYTES;
     long freeBytes = lacksInodes ? free.freeInodeCount() * INODE_BYTES : free.freeBytes();
     if (freeBytes < NEARLY_FULL_DISK_BYTES) {

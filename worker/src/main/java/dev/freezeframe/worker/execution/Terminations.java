@@ -50,7 +50,7 @@ final class Terminations {
     };
   }
 
-  /** Blames the task with {@code cause} if it would fail in the same way on any worker. */
+  /** Reports a task failure with {@code cause} if it would fail in the same way on any worker. */
   static Termination describeException(Exception exception, Termination.Cause cause) {
     if (exception instanceof InputSpace.InsufficientSpaceException refusal) {
       return createFailure(Termination.Cause.LOST, String.valueOf(refusal.getMessage())).toBuilder()

@@ -22,7 +22,7 @@ public record FileSystemSpace(long freeBytes, long freeInodeCount) {
   private static final int F_FAVAIL = 7;
 
   /** A file system that cannot be queried has no space, as in {@link java.io.File}. */
-  public static FileSystemSpace measure(Path directory) {
+  public static FileSystemSpace measureSpace(Path directory) {
     try (Arena arena = Arena.ofConfined()) {
       MemorySegment fields = arena.allocate(JAVA_LONG, STRUCT_LENGTH);
       long pathAddress = arena.allocateFrom(directory.toString()).address();

@@ -52,8 +52,8 @@ public final class SpawnOperation implements AutoCloseable {
 
   /**
    * Waits until the children of other operations have closed their copies of the JVM's descriptors,
-   * for at most {@link #COPY_TIMEOUT} or until {@link #abort}. Must precede {@link #startPrograms}
-   * if a program may execute a file that the JVM has written.
+   * for at most {@link #COPY_TIMEOUT} or until {@link #abortSpawn}. Must precede {@link
+   * #startPrograms} if a program may execute a file that the JVM has written.
    */
   public void waitForDescriptorCopies() {
     DESCRIPTOR_COPIES.waitUntilClosed(() -> aborted);
@@ -83,7 +83,7 @@ public final class SpawnOperation implements AutoCloseable {
   }
 
   /** Kills the processes of an unfinished {@link #startPrograms}. Thread-safe. */
-  public synchronized void abort() {
+  public synchronized void abortSpawn() {
     aborted = true;
     killSetupGroup();
   }
@@ -155,7 +155,7 @@ public final class SpawnOperation implements AutoCloseable {
     }
   }
 
-  /** Keeps {@link #abort} from signaling the PID once it can be reused. */
+  /** Keeps {@link #abortSpawn} from signaling the PID once it can be reused. */
   private synchronized int takeSetupPid() {
     int pid = setupPid.get(JAVA_INT, 0);
     setupPid.set(JAVA_INT, 0, 0);

@@ -179,7 +179,7 @@ final class LinuxSandbox implements Sandbox {
 
   @Override
   public Closeable permitTracing(int pid) throws IOException {
-    return tracingHold.acquire(pid);
+    return tracingHold.acquireHold(pid);
   }
 
   void watchSetup() throws IOException {
@@ -210,7 +210,7 @@ final class LinuxSandbox implements Sandbox {
     }
     needsThaw = false;
     if (phase == Phase.GATED) {
-      phase = Phase.STARTED;
+      changePhase(Phase.STARTED);
       setup.openGate();
       commandStarted.complete(true);
       supervisor.getLoop().scheduleAction(STOP_PREPARATION_DELAY.toNanos(), this::prepareStop);
@@ -365,7 +365,7 @@ final class LinuxSandbox implements Sandbox {
     ChildProcess main = result.main();
     processes =
         Optional.of(new Processes(Optional.of(main), result.init(), result.parent(), scope));
-    phase = Phase.GATED;
+    changePhase(Phase.GATED);
     supervisor.getLoop().watchExit(main, () -> handleMainExit(main));
     if (killRequested) {
       killProcesses();
@@ -429,7 +429,7 @@ final class LinuxSandbox implements Sandbox {
     killRequested = true;
     cancelStop();
     if (phase == Phase.SETTING_UP) {
-      setup.abort();
+      setup.abortSetup();
     }
     if (processes.isEmpty()) {
       return;
@@ -444,7 +444,7 @@ final class LinuxSandbox implements Sandbox {
   }
 
   private void beginExit() {
-    phase = Phase.EXITING;
+    changePhase(Phase.EXITING);
     cancelStop();
   }
 
@@ -488,7 +488,7 @@ final class LinuxSandbox implements Sandbox {
   }
 
   private void finishExit(ProcessScope scope, SandboxExit exit) throws IOException {
-    phase = Phase.EXITED;
+    changePhase(Phase.EXITED);
     try (setup;
         scope;
         freezer) {
@@ -508,5 +508,12 @@ final class LinuxSandbox implements Sandbox {
             completed ->
                 exitListener.accept(
                     killedByWatchdog ? new SandboxExit.KilledByWatchdog() : completed));
+  }
+
+  private void changePhase(Phase nextPhase) {
+    if (LOGGER.isDebugEnabled() && nextPhase != phase) {
+      LOGGER.debug("sandbox phase changes from {} to {}", phase, nextPhase);
+    }
+    phase = nextPhase;
   }
 }

@@ -9,7 +9,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 
-/** A PID namespace, whose init process inherits all orphans and takes them along when it dies. */
+/** A PID namespace, whose init process inherits all orphans. Its exit kills them. */
 final class NamespaceScope implements ProcessScope {
   private final Supervisor supervisor;
   private final ChildProcess init;

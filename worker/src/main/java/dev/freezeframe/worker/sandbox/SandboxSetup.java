@@ -73,7 +73,7 @@ final class SandboxSetup implements AutoCloseable {
             .whenComplete(
                 (_, failure) -> {
                   if (failure instanceof TimeoutException) {
-                    abort();
+                    abortSetup();
                   }
                 });
     SETUP_THREADS.execute(() -> completeSetup(actions, cgroupProcessList, failureListener));
@@ -101,8 +101,8 @@ final class SandboxSetup implements AutoCloseable {
   }
 
   /** Makes an unfinished setup end early, with a failure or with killed processes. */
-  void abort() {
-    operation.abort();
+  void abortSetup() {
+    operation.abortSpawn();
   }
 
   /** Lets the command start. */

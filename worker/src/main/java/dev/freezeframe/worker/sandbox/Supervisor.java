@@ -78,7 +78,7 @@ final class Supervisor implements AutoCloseable {
 
   /** Moves the watchdog's deadline. Thread-safe. */
   void feedWatchdog(long deadlineNanos) throws IOException {
-    watchdog.feed(deadlineNanos);
+    watchdog.extendDeadline(deadlineNanos);
     loop.submitAction(
         () -> {
           sandboxesAwaitingFeed.forEach(sandbox -> loop.submitAction(sandbox::executeIfPermitted));

@@ -33,7 +33,7 @@ final class TracingHold {
   }
 
   /** Implements {@link Sandbox#permitTracing}. Must not be called on the event loop. */
-  Closeable acquire(int pid) throws IOException {
+  Closeable acquireHold(int pid) throws IOException {
     var granted = new CompletableFuture<Boolean>();
     loop.submitAction(
         () -> {
@@ -47,7 +47,7 @@ final class TracingHold {
     if (!granted.join()) {
       throw new IOException("the task is not frozen in mid-execution");
     }
-    Closeable hold = this::release;
+    Closeable hold = this::releaseHold;
     try {
       Closeable permission = freezer.permitTracing(pid);
       return () -> {
@@ -61,7 +61,7 @@ final class TracingHold {
     }
   }
 
-  private void release() {
+  private void releaseHold() {
     var released = new CompletableFuture<Boolean>();
     long deadlineNanos = System.nanoTime() + RELEASE_TIMEOUT.toNanos();
     loop.submitAction(() -> releaseOnceStopped(deadlineNanos, released));

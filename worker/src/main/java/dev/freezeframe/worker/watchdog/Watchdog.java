@@ -35,8 +35,8 @@ import org.slf4j.LoggerFactory;
  * script reads the table <em>after</em> the deadline. However long the JVM stalls between its check
  * and the start or thaw, the script therefore sees that sandbox.
  *
- * <p>Only {@link #feed}, {@link #getKeeper} and {@link #close} may be called outside the event
- * loop.
+ * <p>Only {@link #extendDeadline}, {@link #getKeeper} and {@link #close} may be called outside the
+ * event loop.
  */
 public final class Watchdog implements AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(Watchdog.class);
@@ -92,7 +92,7 @@ public final class Watchdog implements AutoCloseable {
   }
 
   /** Moves the deadline to a value of {@link System#nanoTime}, with one system call. */
-  public synchronized void feed(long newDeadlineNanos) throws IOException {
+  public synchronized void extendDeadline(long newDeadlineNanos) throws IOException {
     if (!closed) {
       timer.setDeadline(newDeadlineNanos);
       deadlineNanos = newDeadlineNanos;
@@ -136,7 +136,7 @@ public final class Watchdog implements AutoCloseable {
     }
   }
 
-  /** Returns whether the script has killed the sandbox, and forgets the answer. */
+  /** Returns whether the script has killed the sandbox, and clears that record. */
   public boolean takeKillRecord(long tag) throws IOException {
     String text = buffer.readText(killLog, killLogOffset);
     String completeLines = text.substring(0, text.lastIndexOf('\n') + 1);

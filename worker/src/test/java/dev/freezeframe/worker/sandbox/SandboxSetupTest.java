@@ -80,7 +80,7 @@ class SandboxSetupTest {
     try (SandboxSetup setup = startSetup(LauncherFixture.TIMEOUT, createHangingActions())) {
       LauncherFixture.waitUntil(() -> listTaggedPids().size() == 3);
 
-      setup.abort();
+      setup.abortSetup();
 
       assertThatThrownBy(setup::waitForResult).hasMessageContaining("killed");
     }
@@ -116,7 +116,7 @@ class SandboxSetupTest {
         later.waitForResult().killAndReap();
         assertThat(finishedEarly).isFalse();
       } finally {
-        earlier.abort();
+        earlier.abortSetup();
         assertThatThrownBy(earlier::waitForResult).isInstanceOf(IOException.class);
       }
     }
@@ -126,7 +126,7 @@ class SandboxSetupTest {
   void abortsSetupThatWaitsForDescriptorCopy() throws Exception {
     try (var _ = new StalledSpawn();
         SandboxSetup setup = startSetup(StalledSpawn.TIMEOUT, _ -> {})) {
-      setup.abort();
+      setup.abortSetup();
 
       assertThatThrownBy(setup::waitForResult).hasMessageContaining("aborted");
     }

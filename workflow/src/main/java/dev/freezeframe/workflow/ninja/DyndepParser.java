@@ -76,7 +76,7 @@ public final class DyndepParser {
     ManifestLocation location = lexer.getLocation();
     lexer.expectName(name);
     lexer.expectSymbol("=");
-    return lexer.readValue().expand(_ -> "", location);
+    return lexer.readValue().expandVariables(_ -> "", location);
   }
 
   private List<String> readImplicitPaths() {
@@ -86,7 +86,7 @@ public final class DyndepParser {
   private List<String> readPaths() {
     ManifestLocation location = lexer.getLocation();
     return lexer.readPaths().stream()
-        .map(path -> NinjaPaths.unifyPath(buildDirectory, path.expand(_ -> "", location)))
+        .map(path -> NinjaPaths.unifyPath(buildDirectory, path.expandVariables(_ -> "", location)))
         .toList();
   }
 }

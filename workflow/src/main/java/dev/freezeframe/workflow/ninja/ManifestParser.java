@@ -122,7 +122,7 @@ final class ManifestParser {
     if (++includeCount > MAX_INCLUDE_COUNT) {
       throw location.createError("the manifest includes more than " + MAX_INCLUDE_COUNT + " files");
     }
-    String name = paths.getFirst().expand(scope::getVariable, location);
+    String name = paths.getFirst().expandVariables(scope::getVariable, location);
     try {
       parseFile(name, scope, depth + 1);
     } catch (IOException | InvalidPathException e) {
@@ -168,7 +168,8 @@ final class ManifestParser {
     String name = lexer.readName("a pool name");
     Map<String, Template> variables = readVariables(lexer);
     Template template = variables.get("depth");
-    String depth = template == null ? "" : template.expand(scope::getVariable, location).strip();
+    String depth =
+        template == null ? "" : template.expandVariables(scope::getVariable, location).strip();
     if (variables.size() != 1 || !POOL_DEPTH.matcher(depth).matches()) {
       throw location.createError(
           "pool \"" + name + "\" must have one variable, depth, with a non-negative integer");
@@ -185,7 +186,8 @@ final class ManifestParser {
       throw location.createError("a default statement needs a target");
     }
     for (Template template : targets) {
-      String target = NinjaPaths.canonicalizePath(template.expand(scope::getVariable, location));
+      String target =
+          NinjaPaths.canonicalizePath(template.expandVariables(scope::getVariable, location));
       if (!knownPaths.containsKey(target)) {
         throw location.createError("unknown default target \"" + target + "\"");
       }
@@ -244,7 +246,7 @@ final class ManifestParser {
   /** Expands a value that stays in memory. */
   private String expandTemplate(
       Template template, UnaryOperator<String> variables, ManifestLocation location) {
-    String value = template.expand(variables, location);
+    String value = template.expandVariables(variables, location);
     expansionBudget -= value.length();
     if (expansionBudget < 0) {
       throw location.createError(

@@ -93,7 +93,8 @@ public final class NinjaEdge {
               + name);
     }
     String value =
-        template.expand(reference -> expandVariable(reference, quoting, expanding), location);
+        template.expandVariables(
+            reference -> expandVariable(reference, quoting, expanding), location);
     expanding.remove(name);
     return value;
   }

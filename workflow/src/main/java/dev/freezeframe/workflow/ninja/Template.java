@@ -14,7 +14,7 @@ record Template(List<Part> parts) {
     return parts.isEmpty();
   }
 
-  String expand(UnaryOperator<String> variables, ManifestLocation location) {
+  String expandVariables(UnaryOperator<String> variables, ManifestLocation location) {
     if (parts.size() == 1
         && !parts.getFirst().isVariable()
         && parts.getFirst().text().length() <= MAX_EXPANDED_LENGTH) {

@@ -36,7 +36,7 @@ record CommandRoutes(CoordinatorService service) implements RouteGroup {
   }
 
   private void pauseRun(ApiExchange exchange) throws IOException, InterruptedException {
-    ParsedCommand parsed = ParsedCommand.read(exchange, EpochCommand.KindCase.PAUSE);
+    ParsedCommand parsed = ParsedCommand.readCommand(exchange, EpochCommand.KindCase.PAUSE);
     PauseCommand.Builder pause = PauseCommand.newBuilder();
     Long ttlMs = parsed.request().ttlMs();
     if (ttlMs != null) {
@@ -48,7 +48,7 @@ record CommandRoutes(CoordinatorService service) implements RouteGroup {
   }
 
   private void resumeRun(ApiExchange exchange) throws IOException, InterruptedException {
-    ParsedCommand parsed = ParsedCommand.read(exchange, EpochCommand.KindCase.RESUME);
+    ParsedCommand parsed = ParsedCommand.readCommand(exchange, EpochCommand.KindCase.RESUME);
     exchange.sendJson(
         executeCommand(
             parsed,
@@ -57,7 +57,7 @@ record CommandRoutes(CoordinatorService service) implements RouteGroup {
   }
 
   private void stepTask(ApiExchange exchange) throws IOException, InterruptedException {
-    ParsedCommand parsed = ParsedCommand.read(exchange, EpochCommand.KindCase.STEP);
+    ParsedCommand parsed = ParsedCommand.readCommand(exchange, EpochCommand.KindCase.STEP);
     int task = parsed.getTaskIndex(Futures.await(service.getRun(parsed.run())));
     exchange.sendJson(
         executeCommand(

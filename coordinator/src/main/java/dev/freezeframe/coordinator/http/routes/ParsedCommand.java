@@ -16,7 +16,8 @@ record ParsedCommand(String run, String user, EpochCommand.KindCase kind, Comman
   private static final int MAX_COMMAND_ID_LENGTH = 256;
   private static final int MAX_REASON_LENGTH = 1024;
 
-  static ParsedCommand read(ApiExchange exchange, EpochCommand.KindCase kind) throws IOException {
+  static ParsedCommand readCommand(ApiExchange exchange, EpochCommand.KindCase kind)
+      throws IOException {
     ParsedCommand command =
         new ParsedCommand(
             exchange.getPathParameter("run"),

@@ -54,7 +54,7 @@ record RestartRoute(
   }
 
   private void restartTask(ApiExchange exchange) throws IOException, InterruptedException {
-    ParsedCommand parsed = ParsedCommand.read(exchange, EpochCommand.KindCase.RESTART);
+    ParsedCommand parsed = ParsedCommand.readCommand(exchange, EpochCommand.KindCase.RESTART);
     for (int preparationCount = 1; ; preparationCount++) {
       try {
         exchange.sendJson(executeRestart(parsed));

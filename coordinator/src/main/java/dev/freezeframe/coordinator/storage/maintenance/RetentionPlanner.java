@@ -88,7 +88,7 @@ final class RetentionPlanner {
         finishedRuns.stream().filter(run -> expired.contains(run.getId())).toList(),
         budgets.stream()
             .map(budget -> budget.planRefusals(retainedByUser))
-            .reduce(SubmissionRefusals.NONE, SubmissionRefusals::combine));
+            .reduce(SubmissionRefusals.NONE, SubmissionRefusals::combineRefusals));
   }
 
   private Set<String> selectTooOld(List<RunHeader> finishedRuns, long wallTimeMs, long nowNanos) {

@@ -39,7 +39,7 @@ public record ClockAnchor(int formatVersion, String machine, long offsetMs) {
         .orElseThrow();
   }
 
-  static ClockAnchor read(Path recordDirectory) throws IOException {
+  static ClockAnchor readAnchor(Path recordDirectory) throws IOException {
     Path file = recordDirectory.resolve(FILE_NAME);
     if (!Files.exists(file)) {
       throw new IOException(

@@ -24,7 +24,7 @@ public final class EventLog implements AutoCloseable {
 
   /** Creates the log in a prepared record directory that has none yet. */
   public EventLog(Path recordDirectory) throws IOException {
-    ClockAnchor.read(recordDirectory);
+    ClockAnchor.readAnchor(recordDirectory);
     writer =
         Files.newBufferedWriter(recordDirectory.resolve(FILE_NAME), StandardOpenOption.CREATE_NEW);
   }

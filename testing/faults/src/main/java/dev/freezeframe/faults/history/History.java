@@ -25,7 +25,7 @@ public record History(List<Event> events, Map<String, List<Execution>> execution
               + ", found "
               + driverDirectories.size());
     }
-    long driverOffsetMs = ClockAnchor.read(driverDirectories.getFirst()).offsetMs();
+    long driverOffsetMs = ClockAnchor.readAnchor(driverDirectories.getFirst()).offsetMs();
     History history =
         new History(EventLog.readEvents(driverDirectories.getFirst()), new HashMap<>());
     for (Path directory : findDirectories(root, ClockAnchor.FILE_NAME)) {
@@ -35,7 +35,7 @@ public record History(List<Event> events, Map<String, List<Execution>> execution
   }
 
   private void readExecutions(Path recordDirectory, long driverOffsetMs) throws IOException {
-    ClockAnchor anchor = ClockAnchor.read(recordDirectory);
+    ClockAnchor anchor = ClockAnchor.readAnchor(recordDirectory);
     try (Stream<Path> paths = Files.walk(recordDirectory, 2)) {
       for (Path file :
           paths.filter(path -> recordDirectory.relativize(path).getNameCount() == 2).toList()) {

@@ -65,7 +65,7 @@ public final class Driver implements AutoCloseable {
     this.recordDirectory = recordDirectory.toAbsolutePath();
     this.tick = tick;
     this.workflowDirectory = TemporaryDirectory.create();
-    TaskProgram.compile(workflowDirectory.path(), Driver.class);
+    TaskProgram.compileProgram(workflowDirectory.path(), Driver.class);
     writeSource(resolveFile(FileLayout.WORKFLOW.getPath(TaskSpec.SOURCE)), TaskSpec.SOURCE, 0);
   }
 

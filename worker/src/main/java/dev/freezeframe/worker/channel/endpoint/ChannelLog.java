@@ -41,7 +41,7 @@ final class ChannelLog {
   }
 
   /** Frees the tail, after which the log must not be used. */
-  void destroy() {
+  void releaseResources() {
     tail.removePrefix(tail.getSizeBytes());
   }
 

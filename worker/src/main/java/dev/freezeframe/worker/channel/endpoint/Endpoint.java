@@ -132,7 +132,7 @@ public final class Endpoint implements TaskEndpoint {
   }
 
   /** Ends all calls, once the task has exited. The logs are served until the endpoint is gone. */
-  public FinalState seal() {
+  public FinalState sealLogs() {
     EndpointState.Builder state;
     List<LogStorage.Chunk> unspilledChunks;
     synchronized (context) {
@@ -263,15 +263,15 @@ public final class Endpoint implements TaskEndpoint {
 
   void destroy() {
     markExited();
-    outbox.destroy();
+    outbox.releaseResources();
     cut = Optional.empty();
   }
 
   private void markExited() {
     stage = CutPart.Stage.EXITED;
     dispatcher.removeAllConnections();
-    inbox.stop();
-    outbox.seal();
+    inbox.stopReceiving();
+    outbox.stopSpilling();
     notifySafepoint();
   }
 

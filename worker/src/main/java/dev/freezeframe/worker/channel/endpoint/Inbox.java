@@ -143,7 +143,7 @@ final class Inbox {
   }
 
   /** Discards every buffer and keeps the counters. */
-  void stop() {
+  void stopReceiving() {
     stopped = true;
     pullers.values().forEach(this::stopPuller);
   }
@@ -180,7 +180,7 @@ final class Inbox {
   }
 
   private void stopPuller(LogPuller puller) {
-    puller.stop();
+    puller.stopPulling();
     readyPullers.remove(puller);
     withheldPullers.remove(puller);
     endedSenders.remove(puller.getSender().getTask());

@@ -90,7 +90,7 @@ final class LogPuller {
   }
 
   /** Discards the buffer and fetches nothing more. */
-  void stop() {
+  void stopPulling() {
     if (source.hasLive() && state != State.STOPPED) {
       context.network.sendPull(source.getLive(), createPull().setCancelled(true).build());
       context.removePuller(source.getLive(), this);

@@ -61,8 +61,8 @@ final class OutboundChannel {
   }
 
   /** Frees the log and abandons the pull, including a read that is in progress. */
-  void destroy() {
-    log.destroy();
+  void releaseResources() {
+    log.releaseResources();
     subscription = null;
   }
 

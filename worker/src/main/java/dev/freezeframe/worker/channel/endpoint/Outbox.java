@@ -82,12 +82,12 @@ final class Outbox {
   }
 
   /** Stops spilling. The caller writes what {@link #getUnspilledChunks} returns. */
-  void seal() {
+  void stopSpilling() {
     sealed = true;
   }
 
-  void destroy() {
-    channels.values().forEach(OutboundChannel::destroy);
+  void releaseResources() {
+    channels.values().forEach(OutboundChannel::releaseResources);
     channels.clear();
     channelsByName.clear();
   }

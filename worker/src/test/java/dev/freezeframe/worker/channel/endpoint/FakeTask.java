@@ -128,7 +128,7 @@ final class FakeTask implements TaskConnection, TaskEndpoint.Listener {
 
   /** Seals, saves and destroys {@code sender}, and reads its saved log from now on. */
   void setSavedSource(FakeTask sender, boolean senderSucceeded) {
-    Endpoint.FinalState finalState = sender.endpoint.seal();
+    Endpoint.FinalState finalState = sender.endpoint.sealLogs();
     cluster.storage.storeChunks(sender.attempt, finalState.unspilledChunks());
     sender.destroy();
     int fileBytes =

@@ -45,7 +45,7 @@ class GateTest {
     task.freeze(2);
 
     task.call(FakeTask.createSend(1, "after"));
-    task.endpoint.seal();
+    task.endpoint.sealLogs();
 
     assertThat(task.endpoint.getRecordedPart()).contains(expected);
   }

@@ -44,7 +44,7 @@ class LogMemoryTest {
 
     log.markSpilled(recordBytes);
     log.appendMessage(1, ByteString.copyFromUtf8("second"));
-    log.destroy();
+    log.releaseResources();
 
     assertThat(tail.toStringUtf8()).endsWith("first");
     assertThat(pool.acquirePage()).isSameAs(page);
