@@ -1,5 +1,6 @@
 package dev.freezeframe.action;
 
+import java.util.BitSet;
 import dev.freezeframe.files.BlobSource;
 import dev.freezeframe.files.FileTrees;
 import dev.freezeframe.protocol.Digest;
@@ -18,12 +19,17 @@ import java.util.stream.Collectors;
  */
 public final class TreeView implements FileView {
   private final Map<String, FileEntry> roots = new HashMap<>();
+
+  /** Spares {@link #findRoot} from copying and hashing most prefixes of a path. */
+  private final BitSet rootPathLengths = new BitSet();
+
   private final BlobSource blobs;
   private final Map<Digest, Map<String, FileEntry>> directories = new ConcurrentHashMap<>();
 
   /** Of {@code roots} with the same path, the last one counts. */
   public TreeView(List<FileEntry> roots, BlobSource blobs) {
     roots.forEach(root -> this.roots.put(root.getPath(), root));
+    roots.forEach(root -> rootPathLengths.set(root.getPath().length()));
     this.blobs = blobs;
   }
 
@@ -60,7 +66,7 @@ public final class TreeView implements FileView {
 
   private Optional<FileEntry> findRoot(String path) {
     for (int end = path.length(); end > 0; end = path.lastIndexOf('/', end - 1)) {
-      FileEntry root = roots.get(path.substring(0, end));
+      FileEntry root = rootPathLengths.get(end) ? roots.get(path.substring(0, end)) : null;
       if (root != null) {
         return Optional.of(root);
       }

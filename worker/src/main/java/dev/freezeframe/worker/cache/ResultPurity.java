@@ -1,5 +1,6 @@
 package dev.freezeframe.worker.cache;
 
+import dev.freezeframe.protocol.Termination;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import dev.freezeframe.artifact.store.BlobStore;
@@ -39,8 +40,15 @@ public final class ResultPurity {
             ? recorder.get().findImpurity().or(() -> inspectOutputs(result, store))
             : Optional.empty();
     Purity.Builder purity = Purity.newBuilder().setSearchPathHash(HostFiles.SEARCH_PATH_HASH);
-    objection.ifPresent(purity::setObjection);
+    objection.or(() -> inspectTermination(result.getTermination())).ifPresent(purity::setObjection);
     return result.toBuilder().setPurity(purity).build();
+  }
+
+  /** Returns an objection if a stop may have changed a result that its own run keeps. */
+  public static Optional<String> inspectTermination(Termination termination) {
+    return termination.getStoppedClockReader()
+        ? Optional.of("it was stopped while it could read a clock")
+        : Optional.empty();
   }
 
   private static Optional<String> inspectOutputs(AttemptResult result, BlobStore store) {
