@@ -1,11 +1,11 @@
 package dev.freezeframe.action;
 
-import java.util.BitSet;
 import dev.freezeframe.files.BlobSource;
 import dev.freezeframe.files.FileTrees;
 import dev.freezeframe.protocol.Digest;
 import dev.freezeframe.protocol.FileEntry;
 import java.io.IOException;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;

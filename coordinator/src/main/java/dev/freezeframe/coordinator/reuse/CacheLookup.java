@@ -16,6 +16,7 @@ final class CacheLookup {
   private final RunView run;
   private final Verdict.Builder verdict;
   private final Queue<Candidate> candidates = new ArrayDeque<>(0);
+  private boolean hasMissReason;
 
   CacheLookup(RunView run, Verdict verdict) {
     this.run = run;
@@ -56,8 +57,21 @@ final class CacheLookup {
                 .setReason("everything that it observed in run " + sourceRun + " is identical"));
   }
 
+  /**
+   * Adds why the most recent result is unusable whatever the view, which a reason such as a deleted
+   * output does not explain.
+   */
+  void recordUnusableResult(String reason) {
+    String previous = verdict.getDecided().getReason();
+    if (!hasMissReason && !previous.isEmpty()) {
+      verdict.getDecidedBuilder().setReason(previous + ", and " + reason);
+    }
+    recordMiss(reason, "");
+  }
+
   /** Keeps the first reason, which concerns the most recent result. {@code path} may be empty. */
   void recordMiss(String reason, String path) {
+    hasMissReason = true;
     if (verdict.getDecided().getReason().isEmpty()) {
       verdict.getDecidedBuilder().setReason(reason).setPath(path);
     }

@@ -34,7 +34,7 @@ final class Candidate {
 
   void markRejected(String reason) {
     rejected = true;
-    lookup.recordMiss("its result in run " + sourceRun + " cannot be reused: " + reason, "");
+    lookup.recordUnusableResult("its result in run " + sourceRun + " cannot be reused: " + reason);
   }
 
   /** {@code location} is empty or says where the difference is, such as " on worker w1". */

@@ -1,6 +1,5 @@
 package dev.freezeframe.worker.cache;
 
-import dev.freezeframe.protocol.Termination;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import dev.freezeframe.artifact.store.BlobStore;
@@ -8,6 +7,7 @@ import dev.freezeframe.protocol.AttemptResult;
 import dev.freezeframe.protocol.AttemptSpecification;
 import dev.freezeframe.protocol.FileEntry;
 import dev.freezeframe.protocol.Purity;
+import dev.freezeframe.protocol.Termination;
 import dev.freezeframe.worker.observation.AccessRecorder;
 import java.io.IOException;
 import java.io.InputStream;
