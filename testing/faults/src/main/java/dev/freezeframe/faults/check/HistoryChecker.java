@@ -33,17 +33,18 @@ public final class HistoryChecker {
         new ClusterEvents(
             new ArrayList<>(), new ArrayList<>(), new ArrayList<>(), new ArrayList<>());
     Map<String, List<Event.OfRun>> eventsByRun = new LinkedHashMap<>();
+    Report report = new Report();
     for (Event event : history.events()) {
       switch (event) {
         case Outage outage -> cluster.outages().add(outage);
         case DiskLoss loss -> cluster.diskLosses().add(loss);
         case Drain drain -> cluster.drains().add(drain);
         case RunListing listing -> cluster.runListings().add(listing);
+        case Event.OfReuse reuse -> ReuseCheck.checkEvent(reuse, report);
         case Event.OfRun runEvent ->
             eventsByRun.computeIfAbsent(runEvent.run(), _ -> new ArrayList<>()).add(runEvent);
       }
     }
-    Report report = new Report();
     Suspensions suspensions = new Suspensions(suspendedMachines, report);
     eventsByRun.forEach(
         (id, events) ->
@@ -56,7 +57,11 @@ public final class HistoryChecker {
                 cluster,
                 report));
     DrainCheck.checkStates(cluster.drains(), report);
-    for (String countName : List.of(FreezeCheck.FROZEN_COUNT, CutCheck.COMPARED_COUNT)) {
+    List<String> requiredCounts =
+        history.events().stream().anyMatch(Event.OfReuse.class::isInstance)
+            ? ReuseCheck.REQUIRED_COUNTS
+            : List.of(FreezeCheck.FROZEN_COUNT, CutCheck.COMPARED_COUNT);
+    for (String countName : requiredCounts) {
       if (report.getCount(countName) == 0) {
         report.addViolation(Promise.PROGRESS, "all runs", "there are no %s", countName);
       }

@@ -5,6 +5,7 @@ import dev.freezeframe.api.cluster.DrainStatus;
 import dev.freezeframe.api.inspection.ChannelInfo;
 import dev.freezeframe.api.inspection.ChannelList;
 import dev.freezeframe.api.run.RunState;
+import dev.freezeframe.api.task.TaskExplanation.Decision;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -16,6 +17,20 @@ public sealed interface Event {
   sealed interface OfRun extends Event {
     String run();
   }
+
+  /** An event of a run with deterministic tasks, which write no records of their own. */
+  sealed interface OfReuse extends Event {}
+
+  /** The tasks with listed artifacts, while a breakpoint held the restarted ancestor of all. */
+  record StaleListing(String run, List<String> tasks) implements OfReuse {}
+
+  /** The {@code value} in a task's output, and what {@code explain} said about the task. */
+  record ComputedOutput(String task, int divisor, String value, Decision decision) {}
+
+  /** A download after the acknowledgement of the source that contains {@code sourceValue}. */
+  record ReuseDownload(
+      String run, boolean ninja, int sourceValue, int minOutputCount, List<ComputedOutput> outputs)
+      implements OfReuse {}
 
   /** A time in which the tasks of a machine may have been lost. */
   record Outage(String machine, Interval time) implements Event {}

@@ -33,6 +33,7 @@ public final class EventLog implements AutoCloseable {
     ObjectMapper mapper = Json.getMapper().copy();
     mapper.registerSubtypes(Outage.class, DiskLoss.class, Drain.class, RunListing.class);
     mapper.registerSubtypes(Event.OfRun.class.getPermittedSubclasses());
+    mapper.registerSubtypes(Event.OfReuse.class.getPermittedSubclasses());
     return mapper;
   }
 

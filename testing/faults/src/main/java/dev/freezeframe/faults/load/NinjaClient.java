@@ -46,9 +46,14 @@ public final class NinjaClient implements AutoCloseable {
         new FutureTask<>(
             () ->
                 runNinja(
-                    "--paused",
-                    "--idempotency-key=" + UUID.randomUUID(),
-                    "--source-directory=" + project.path()));
+                        launcher,
+                        buildDirectory,
+                        "--paused",
+                        "--idempotency-key=" + UUID.randomUUID(),
+                        "--source-directory=" + project.path())
+                    .parseJson()
+                    .required("epoch")
+                    .asLong());
   }
 
   /** Starts the command, and returns its run, which is paused. */
@@ -84,7 +89,7 @@ public final class NinjaClient implements AutoCloseable {
     if (ParallelCalls.getResult(build) != run.readStatus().epoch()) {
       // The command exited before the last restart, so the copies that it wrote were current.
       new TemporaryDirectory(copyDirectory).close();
-      runNinja("--attach=" + run.getId());
+      runNinja(launcher, buildDirectory, "--attach=" + run.getId());
     }
 
     Set<String> taskNames = run.getTasks().stream().map(TaskSpec::name).collect(toSet());
@@ -97,8 +102,8 @@ public final class NinjaClient implements AutoCloseable {
     run.requestDeletion();
   }
 
-  /** Repeats the command while the cluster is unreachable. Returns the run's last epoch. */
-  private long runNinja(String... options) {
+  /** Repeats the command while the cluster is unreachable. */
+  static CommandResult runNinja(CommandRunner launcher, Path buildDirectory, String... options) {
     Object[] arguments =
         Stream.concat(
                 Stream.of("ninja", "--json", "-C", buildDirectory.toString()), Stream.of(options))
@@ -112,7 +117,7 @@ public final class NinjaClient implements AutoCloseable {
                 "retrying ninja: " + result.stderr().lines().reduce("", (_, last) -> last));
             return Optional.empty();
           }
-          return Optional.of(result.expectSuccess().parseJson().required("epoch").asLong());
+          return Optional.of(result.expectSuccess());
         });
   }
 

@@ -19,8 +19,6 @@ final class RandomScenario extends Scenario {
   private static final int OBJECT_RESTART_COUNT = 2;
   private static final int MAX_OBJECT_RESTART_GAP_MS = 2000;
 
-  private volatile boolean faultsHaveEnded;
-
   RandomScenario(Driver driver, Faults faults, ScenarioOptions options) {
     super(driver, faults, options);
   }
@@ -43,13 +41,9 @@ final class RandomScenario extends Scenario {
       Random random = createRandom();
       jobs.add(repeatDuringFaults(() -> debugFanIn(random)));
     }
-    jobs.add(this::applyFaults);
+    jobs.add(this::applyRandomFaults);
     runConcurrently(jobs);
     retainedRun.recordCollection();
-  }
-
-  private Job repeatDuringFaults(Job job) {
-    return repeatJob(() -> faultsHaveEnded, job);
   }
 
   /**
@@ -88,13 +82,5 @@ final class RandomScenario extends Scenario {
   private void drainMachine(Random random) throws InterruptedException {
     Thread.sleep(random.nextInt(MAX_DRAIN_GAP_MS));
     new DrainClient(driver, random).drainRandomMachine();
-  }
-
-  private void applyFaults() throws IOException, InterruptedException {
-    try {
-      faults.applyRandomFaults();
-    } finally {
-      faultsHaveEnded = true;
-    }
   }
 }

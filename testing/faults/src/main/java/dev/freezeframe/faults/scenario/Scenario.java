@@ -40,6 +40,7 @@ abstract class Scenario {
   final Faults faults;
   final ScenarioOptions options;
   private final Random seeds;
+  private volatile boolean faultsHaveEnded;
 
   Scenario(Driver driver, Faults faults, ScenarioOptions options) {
     this.driver = driver;
@@ -108,6 +109,18 @@ abstract class Scenario {
         options.isolatedMachines.stream().filter(candidates::contains).count() >= count,
         "--isolate must name " + count + " of the machines that run " + glob + ": " + candidates);
     return options.isolatedMachines;
+  }
+
+  final Job repeatDuringFaults(Job job) {
+    return repeatJob(() -> faultsHaveEnded, job);
+  }
+
+  final void applyRandomFaults() throws IOException, InterruptedException {
+    try {
+      faults.applyRandomFaults();
+    } finally {
+      faultsHaveEnded = true;
+    }
   }
 
   /** Returns a job that runs {@code job} once, and then again until {@code isDone}. */

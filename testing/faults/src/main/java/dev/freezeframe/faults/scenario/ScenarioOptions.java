@@ -14,10 +14,11 @@ public final class ScenarioOptions {
     RANDOM,
     F1,
     F2,
-    F3
+    F3,
+    REUSE
   }
 
-  @Parameters(paramLabel = "SCENARIO", description = "random, f1, f2 or f3.")
+  @Parameters(paramLabel = "SCENARIO", description = "random, f1, f2, f3 or reuse.")
   public Name name = Name.RANDOM;
 
   @Option(names = "--seed", description = "Seeds workloads, commands and local faults.")
@@ -82,6 +83,7 @@ public final class ScenarioOptions {
           case RANDOM -> new RandomScenario(driver, faults, this);
           case F1 -> new PartialFreezeScenario(driver, faults, this);
           case F2 -> new RacingClientsScenario(driver, faults, this);
+          case REUSE -> new ReuseScenario(driver, faults, this);
           case F3 -> new InterruptedRestartScenario(driver, faults, this);
         };
     scenario.run();

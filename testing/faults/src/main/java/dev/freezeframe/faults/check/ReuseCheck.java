@@ -1,0 +1,69 @@
+package dev.freezeframe.faults.check;
+
+import dev.freezeframe.api.Json;
+import dev.freezeframe.api.task.TaskExplanation.Decision;
+import dev.freezeframe.faults.history.Event;
+import dev.freezeframe.faults.history.Event.ComputedOutput;
+import dev.freezeframe.faults.history.Event.ReuseDownload;
+import dev.freezeframe.faults.history.Event.StaleListing;
+import java.util.List;
+
+/** P6: stale results are hidden, and a reused result is what its task would compute now. */
+final class ReuseCheck {
+  /** Each must be positive, so that a cluster cannot pass by executing every task. */
+  static final List<String> REQUIRED_COUNTS =
+      List.of(
+          formatCountName(/* isNinja= */ false, Decision.RESTORED),
+          formatCountName(/* isNinja= */ false, Decision.CACHED),
+          formatCountName(/* isNinja= */ true, Decision.RESTORED),
+          formatCountName(/* isNinja= */ true, Decision.CACHED));
+
+  private ReuseCheck() {}
+
+  static void checkEvent(Event.OfReuse event, Report report) {
+    switch (event) {
+      case StaleListing listing -> checkListing(listing, report);
+      case ReuseDownload download -> checkDownload(download, report);
+    }
+  }
+
+  private static void checkListing(StaleListing listing, Report report) {
+    if (!listing.tasks().isEmpty()) {
+      report.addViolation(
+          Promise.P6_SUPERSEDED_OUTPUTS,
+          listing.run(),
+          "the outputs of %s were visible before the restarted task had executed",
+          listing.tasks());
+    }
+    report.addCount("listings of stale results", 1);
+  }
+
+  private static void checkDownload(ReuseDownload download, Report report) {
+    if (download.outputs().size() < download.minOutputCount()) {
+      report.addViolation(
+          Promise.P5_DURABLE_ARTIFACTS,
+          download.run(),
+          "the download has %d outputs, expected %d",
+          download.outputs().size(),
+          download.minOutputCount());
+    }
+    for (ComputedOutput output : download.outputs()) {
+      String expected = Integer.toString(download.sourceValue() / output.divisor());
+      if (!output.value().equals(expected)) {
+        report.addViolation(
+            Promise.P6_SUPERSEDED_OUTPUTS,
+            download.run(),
+            "the %s output of %s contains %s, expected %s",
+            Json.formatEnum(output.decision()),
+            output.task(),
+            output.value(),
+            expected);
+      }
+      report.addCount(formatCountName(download.ninja(), output.decision()), 1);
+    }
+  }
+
+  private static String formatCountName(boolean isNinja, Decision decision) {
+    return (isNinja ? "ninja" : "workflow") + " outputs " + Json.formatEnum(decision);
+  }
+}
