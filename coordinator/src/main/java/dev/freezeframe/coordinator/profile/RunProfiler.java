@@ -4,7 +4,7 @@ import dev.freezeframe.api.Json;
 import dev.freezeframe.api.profile.AttemptOutcome;
 import dev.freezeframe.api.profile.RunProfile;
 import dev.freezeframe.api.profile.Timeline;
-import dev.freezeframe.coordinator.http.documents.RunDocuments;
+import dev.freezeframe.api.run.RunState;
 import dev.freezeframe.coordinator.state.RunStates;
 import dev.freezeframe.coordinator.state.RunView;
 import dev.freezeframe.protocol.ActivityReport;
@@ -50,7 +50,7 @@ public final class RunProfiler {
     return new RunProfile(
         run.header().getId(),
         run.header().getEpoch(),
-        RunDocuments.getState(run.header()),
+        RunState.valueOf(run.header().getState().name()),
         durationMs,
         spans.isComplete(),
         new RunProfile.Totals(
