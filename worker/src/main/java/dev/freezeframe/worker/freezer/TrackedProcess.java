@@ -7,15 +7,10 @@ import dev.freezeframe.worker.linux.ProcessStatus;
 import dev.freezeframe.worker.linux.ProcessTable;
 import dev.freezeframe.worker.linux.ReadBuffer;
 import dev.freezeframe.worker.linux.Signal;
-import java.io.IOException;
-import java.nio.charset.StandardCharsets;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.OptionalInt;
-import java.util.regex.Pattern;
 
 /** One process under the signal freezer. Its open procfs directory makes it safe from PID reuse. */
 final class TrackedProcess implements AutoCloseable {
@@ -27,26 +22,12 @@ final class TrackedProcess implements AutoCloseable {
    */
   record Observation(boolean stopped, List<Integer> stoppableChildren) {}
 
-  private static final Pattern WRITABLE_SHARED_MAPPING = Pattern.compile("^\\S+ .w.s ");
-
-  /** A line of a status file. SIGCHLD (0x10000) and SIGSTOP (0x40000) cannot end a process. */
-  private static final Pattern TRACER_OR_OTHER_SIGNAL =
-      Pattern.compile("^(TracerPid:\\t[1-9]|(Sig|Shd)Pnd:\\t(?!0+[0145]0000$))");
-
   private final int pid;
   private final ReadBuffer buffer;
   private final Descriptor directory;
   private final TrackedThread mainThread;
   private final Map<Integer, TrackedThread> otherThreads = new HashMap<>();
   private boolean signaled;
-
-  /** Whether the process counts as stopped although its SIGSTOP is only pending. */
-  private boolean heldInKernel;
-
-  /**
-   * Whether the last walk found the main thread stopped, so that anything else proves a SIGCONT.
-   */
-  private boolean stopObserved;
 
   /** Read just before the first signal, which makes the process runnable. */
   private ChildWait childWait = ChildWait.UNKNOWN;
@@ -88,83 +69,23 @@ final class TrackedProcess implements AutoCloseable {
   /** Observes every thread and sends SIGSTOP if one can still run. */
   Observation advanceStop() throws ErrnoException {
     ProcessStatus status = mainThread.readStatus();
-    boolean mainThreadStopped = isThreadStopped(mainThread, status) || isHeldInKernel(status);
-    heldInKernel &= !status.isStoppedOrDead();
-    stopObserved = mainThreadStopped;
+    boolean mainThreadStopped = isThreadStopped(mainThread, status);
     // Children are read after the state, because only a stopped thread's list is final.
     List<Integer> children = mainThread.readChildren();
     boolean singleThreaded = status.threadCount() <= 1;
     if (!mainThreadStopped) {
-      boolean mayStopChildren = signalProcess(singleThreaded && !children.isEmpty());
+      if (!signaled) {
+        childWait =
+            singleThreaded && !children.isEmpty() ? mainThread.readChildWait() : ChildWait.UNKNOWN;
+      }
+      signaled = true;
+      Signal.STOP.sendToProcess(directory);
       // After the signal, so that no child is forked with the raised priority.
       raisePriority();
-      return new Observation(false, mayStopChildren ? children : List.of());
+      return new Observation(false, childWait == ChildWait.EXITS_ONLY ? children : List.of());
     }
     boolean stopped = singleThreaded || advanceOtherThreads(status.threadCount(), children);
     return new Observation(stopped, stopped ? children : List.of());
-  }
-
-  /**
-   * Sends SIGSTOP, and returns whether the process cannot get a child's stop as the result of a
-   * wait.
-   *
-   * <p>That holds if it was blocked in another system call, and has not had a CPU from then until
-   * the signal.
-   */
-  private boolean signalProcess(boolean isSingleThreadedParent) {
-    OptionalInt timeSliceCount = OptionalInt.empty();
-    if (!signaled && isSingleThreadedParent) {
-      childWait = mainThread.readChildWait();
-      if (childWait == ChildWait.NONE) {
-        timeSliceCount = mainThread.readTimeSliceCount();
-        childWait = mainThread.readChildWait();
-      }
-    }
-    signaled = true;
-    Signal.STOP.sendToProcess(directory);
-    return childWait == ChildWait.EXITS_ONLY
-        || (childWait == ChildWait.NONE
-            && timeSliceCount.isPresent()
-            && timeSliceCount.equals(mainThread.readTimeSliceCount()));
-  }
-
-  /**
-   * Returns whether the process, which has not stopped, can neither return to user mode nor change
-   * a file. Its disk may take seconds to answer. journal/pending-stops.md has the argument.
-   */
-  private boolean isHeldInKernel(ProcessStatus status) throws ErrnoException {
-    if (heldInKernel) {
-      // The kernel reads the state before the signals, so one read can miss both.
-      heldInKernel = status.hasPendingStop() || mainThread.readStatus().isStoppedOrDead();
-    } else if (signaled
-        && !stopObserved
-        && status.isUninterruptible()
-        && status.threadCount() == 1) {
-      heldInKernel = Signal.STOP.sendToThread(pid, pid) && isBlockedWithoutSideEffect();
-    }
-    return heldInKernel;
-  }
-
-  private boolean isBlockedWithoutSideEffect() {
-    try {
-      if (!mainThread.isBlockedInReadOrFlush()) {
-        return false;
-      }
-      ProcessStatus status = mainThread.readStatus();
-      return status.hasPendingStop()
-          && status.threadCount() == 1
-          && Files.readString(
-                  directory.getProcPath().resolve("status"), StandardCharsets.ISO_8859_1)
-              .lines()
-              .noneMatch(TRACER_OR_OTHER_SIGNAL.asPredicate())
-          && Files.readAllLines(
-                  directory.getProcPath().resolve("maps"), StandardCharsets.ISO_8859_1)
-              .stream()
-              .noneMatch(WRITABLE_SHARED_MAPPING.asPredicate());
-    } catch (IOException _) {
-      // Without ptrace access, the stop is awaited as usual.
-      return false;
-    }
   }
 
   private boolean advanceOtherThreads(int threadCount, List<Integer> children)
@@ -173,7 +94,6 @@ final class TrackedProcess implements AutoCloseable {
       reloadOtherThreads();
     }
     try {
-      boolean allStopped = true;
       for (Map.Entry<Integer, TrackedThread> entry : otherThreads.entrySet()) {
         TrackedThread thread = entry.getValue();
         if (!isThreadStopped(thread, thread.readStatus())) {
@@ -181,12 +101,11 @@ final class TrackedProcess implements AutoCloseable {
           signaled = true;
           Signal.STOP.sendToThread(pid, entry.getKey());
           thread.raisePriority();
-          allStopped = false;
-        } else if (allStopped) {
-          children.addAll(thread.readChildren());
+          return false;
         }
+        children.addAll(thread.readChildren());
       }
-      return allStopped && otherThreads.size() == threadCount - 1;
+      return otherThreads.size() == threadCount - 1;
     } catch (ErrnoException e) {
       if (!e.isProcessGone()) {
         throw e;
@@ -236,8 +155,6 @@ final class TrackedProcess implements AutoCloseable {
     otherThreads.values().forEach(TrackedThread::restorePriority);
     if (signaled) {
       signaled = false;
-      heldInKernel = false;
-      stopObserved = false;
       childWait = ChildWait.UNKNOWN;
       Signal.CONTINUE.sendToProcess(directory);
     }

@@ -1,6 +1,5 @@
 package dev.freezeframe.worker.freezer;
 
-import dev.freezeframe.worker.linux.BlockedCall;
 import dev.freezeframe.worker.linux.ChildWait;
 import dev.freezeframe.worker.linux.Descriptor;
 import dev.freezeframe.worker.linux.ErrnoException;
@@ -8,7 +7,6 @@ import dev.freezeframe.worker.linux.ProcessStatus;
 import dev.freezeframe.worker.linux.ReadBuffer;
 import dev.freezeframe.worker.linux.SchedulingPolicy;
 import java.util.List;
-import java.util.OptionalInt;
 
 /** The procfs files of one thread. */
 final class TrackedThread implements AutoCloseable {
@@ -22,7 +20,6 @@ final class TrackedThread implements AutoCloseable {
   private final CachedFile childrenFile;
   private final CachedFile systemCallFile;
   private final CachedFile waitChannelFile;
-  private final CachedFile schedulingFile;
   private boolean priorityRaised;
 
   TrackedThread(Descriptor processDirectory, int threadId, ReadBuffer buffer) {
@@ -33,7 +30,6 @@ final class TrackedThread implements AutoCloseable {
     childrenFile = new CachedFile(processDirectory, directory + "/children");
     systemCallFile = new CachedFile(processDirectory, directory + "/syscall");
     waitChannelFile = new CachedFile(processDirectory, directory + "/wchan");
-    schedulingFile = new CachedFile(processDirectory, directory + "/schedstat");
   }
 
   ProcessStatus readStatus() throws ErrnoException {
@@ -77,20 +73,6 @@ final class TrackedThread implements AutoCloseable {
             waitChannelFile.readContent(file -> buffer.readText(file, 0)));
   }
 
-  /** Returns nothing on a kernel that does not count time slices. */
-  OptionalInt readTimeSliceCount() {
-    try {
-      int count = schedulingFile.readContent(buffer::readTimeSliceCount);
-      return count == 0 ? OptionalInt.empty() : OptionalInt.of(count);
-    } catch (ErrnoException _) {
-      return OptionalInt.empty();
-    }
-  }
-
-  boolean isBlockedInReadOrFlush() throws ErrnoException {
-    return BlockedCall.isReadOrFlush(systemCallFile.readContent(file -> buffer.readText(file, 0)));
-  }
-
   ChildWait readChildWait() {
     try {
       return systemCallFile.readContent(buffer::readChildWait);
@@ -107,6 +89,5 @@ final class TrackedThread implements AutoCloseable {
     childrenFile.close();
     systemCallFile.close();
     waitChannelFile.close();
-    schedulingFile.close();
   }
 }

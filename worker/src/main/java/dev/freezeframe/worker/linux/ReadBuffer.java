@@ -16,9 +16,7 @@ public final class ReadBuffer {
   /** procfs ends a read early only if the next record does not fit, and records are short. */
   private static final int FULL_CHUNK_BYTES = CHUNK_BYTES - 64;
 
-  private static final int FIELDS_BETWEEN_PARENT_AND_FLAGS = 4;
-  private static final int FIELDS_BETWEEN_FLAGS_AND_THREAD_COUNT = 10;
-  private static final int FIELDS_BETWEEN_THREAD_COUNT_AND_SIGNALS = 10;
+  private static final int FIELDS_BETWEEN_PARENT_AND_THREAD_COUNT = 15;
 
   private final MemorySegment chunk = Arena.ofAuto().allocate(CHUNK_BYTES);
   private byte[] content = new byte[CHUNK_BYTES];
@@ -52,20 +50,8 @@ public final class ReadBuffer {
     char state = (char) content[position + 2];
     position += 4;
     int parentPid = parseField();
-    skipFields(FIELDS_BETWEEN_PARENT_AND_FLAGS);
-    int flags = parseField();
-    skipFields(FIELDS_BETWEEN_FLAGS_AND_THREAD_COUNT);
-    int threadCount = parseField();
-    skipFields(FIELDS_BETWEEN_THREAD_COUNT_AND_SIGNALS);
-    return new ProcessStatus(state, parentPid, threadCount, flags, parseField());
-  }
-
-  /** Reads from a {@code schedstat} file how often the thread has been given a CPU, modulo 2^32. */
-  public int readTimeSliceCount(Descriptor file) throws ErrnoException {
-    loadContent(file, 0);
-    skipFields(2);
-    content[length - 1] = ' ';
-    return parseField();
+    skipFields(FIELDS_BETWEEN_PARENT_AND_THREAD_COUNT);
+    return new ProcessStatus(state, parentPid, parseField());
   }
 
   /** Reads a {@code syscall} file, which holds a number and arguments, or the word "running". */

@@ -16,8 +16,8 @@ public enum SchedulingPolicy {
 
   private static final MemorySegment ZERO_PRIORITY = Arena.global().allocate(JAVA_INT);
 
-  /** A start burst makes hundreds of threads of normal priority runnable, and this outweighs 87. */
-  private static final int FREEZE_PATH_NICE_VALUE = -20;
+  /** About nine times the CPU share of a thread that moves messages or blobs. */
+  static final int FREEZE_PATH_NICE_VALUE = -10;
 
   static final int PRIO_PROCESS = 0;
   private static final int SCHED_RESET_ON_FORK = 0x40000000;
@@ -35,16 +35,7 @@ public enum SchedulingPolicy {
     // Threads and processes that this one starts must not inherit the nice value.
     SystemCall.SCHED_SETSCHEDULER.tryInvoke(
         0, NORMAL.number | SCHED_RESET_ON_FORK, ZERO_PRIORITY.address());
-    tryFavorThread(0);
-  }
-
-  /** Gives the thread the lowest negative nice value that RLIMIT_NICE permits, if any. */
-  static void tryFavorThread(int threadId) {
-    int niceValue = FREEZE_PATH_NICE_VALUE;
-    while (niceValue < 0
-        && SystemCall.SETPRIORITY.tryInvoke(PRIO_PROCESS, threadId, niceValue) != 0) {
-      niceValue++;
-    }
+    SystemCall.SETPRIORITY.tryInvoke(PRIO_PROCESS, 0, FREEZE_PATH_NICE_VALUE);
   }
 
   public boolean isAppliedTo(int threadId) {

@@ -142,6 +142,7 @@ public final class WorkerNode implements AutoCloseable {
             new CelConditionEvaluator());
     links.start(controller);
     controller.start();
+    HeapLimiter.start();
     storage.monitorDiskSpace(
         isLow -> controlThread.execute(() -> controller.setLowDiskSpace(isLow)));
   }

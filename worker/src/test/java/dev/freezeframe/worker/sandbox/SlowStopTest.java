@@ -133,27 +133,6 @@ class SlowStopTest {
   }
 
   @Test
-  void confirmsAPendingStopInFsyncUntilSomethingDiscardsIt() throws Exception {
-    assumeTrue(!kind.cgroup, "the kernel confirms the stop of a cgroup");
-    TestTask task = launchTaskThatWaitsForFileServer("fsync");
-    int pid = task.listPids().getLast();
-    var listener = new RecordingListener();
-
-    task.sandbox().requestStop(listener);
-
-    waitUntil(() -> !listener.events.isEmpty());
-    assertThat(task.sandbox().listProcesses().getLast().state()).isEqualTo('D');
-    assertThat(listener.events).hasSize(1);
-    LauncherFixture.sendSignal("CONT", pid);
-    waitUntil(() -> listener.events.size() == 3);
-  }
-
-  @Test
-  void awaitsTheFsyncOfAProcessWithAWritableSharedMapping() throws Exception {
-    requestStopAndWaitForDelay(launchTaskThatWaitsForFileServer("fsync", "mmap"));
-  }
-
-  @Test
   void blockedReadOfAWaitChannelDelaysNoOtherStop() throws Exception {
     TestTask blockedTask = launchTaskThatWaitsForFileServer();
     TestTask otherTask = fixture.launchTask(HEARTBEAT_LOOP);
@@ -223,7 +202,7 @@ class SlowStopTest {
     return listener;
   }
 
-  private TestTask launchTaskThatWaitsForFileServer(String... arguments) throws IOException {
+  private TestTask launchTaskThatWaitsForFileServer() throws IOException {
     assumeTrue(
         kind.namespaces
             && Files.getAttribute(Path.of("/proc/self"), "unix:uid").equals(0)
@@ -233,7 +212,7 @@ class SlowStopTest {
       Path file = Files.createTempFile("wait_for_file_server", ".py");
       file.toFile().deleteOnExit();
       Files.write(file, script.readAllBytes());
-      TestTask task = fixture.launchTask("python3 " + file + " " + String.join(" ", arguments));
+      TestTask task = fixture.launchTask("python3 " + file);
       waitUntil(() -> task.getHeartbeatCount() > 0 || task.exit().isDone());
       assumeTrue(!task.exit().isDone(), "FUSE cannot be mounted");
       return task;

@@ -1,19 +1,15 @@
 """Makes a child flush a file whose FUSE server never answers, and then writes the file "heartbeat".
 
-Once it has a pending signal, the child sleeps uninterruptibly. With the argument "fsync" it waits
-in that call instead of close, and with "mmap" it has a writable shared mapping.
+Once it has a pending signal, the child sleeps uninterruptibly.
 """
 
 import ctypes
-import mmap
 import os
 import signal
 import struct
-import sys
 from pathlib import Path
 
 FUSE_OPEN = 14
-FUSE_FSYNC = 20
 FUSE_FLUSH = 25
 FUSE_INIT = 26
 ENOSYS = 38
@@ -28,16 +24,12 @@ if ctypes.CDLL(None).mount(b"test", b"file", b"fuse", 0, options) != 0:
 
 if os.fork() == 0:
     os.close(device)
-    mapping = mmap.mmap(-1, mmap.PAGESIZE) if "mmap" in sys.argv else None
-    descriptor = os.open("file", os.O_RDONLY)
-    if "fsync" in sys.argv:
-        os.fsync(descriptor)
-    os.close(descriptor)
+    os.close(os.open("file", os.O_RDONLY))
     os._exit(0)
 
 while True:
     _, opcode, request_id = struct.unpack_from("IIQ", os.read(device, 1 << 17))
-    if opcode in (FUSE_FSYNC, FUSE_FLUSH):
+    if opcode == FUSE_FLUSH:
         break
     reply = REPLIES.get(opcode, b"")
     error = 0 if reply else -ENOSYS
