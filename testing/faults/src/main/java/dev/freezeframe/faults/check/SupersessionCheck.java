@@ -4,9 +4,13 @@ import static java.util.stream.Collectors.groupingBy;
 
 import dev.freezeframe.faults.history.Activity;
 import dev.freezeframe.faults.history.Attempt;
+import dev.freezeframe.faults.history.Event.Artifact;
+import dev.freezeframe.faults.history.Event.ArtifactReply;
 import dev.freezeframe.faults.history.Event.CommandReply;
 import dev.freezeframe.faults.history.Event.Outcome;
+import dev.freezeframe.faults.history.Event.StatusReply;
 import dev.freezeframe.faults.history.Execution;
+import dev.freezeframe.faults.history.Interval;
 import dev.freezeframe.faults.history.TaskSpec;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -54,7 +58,7 @@ final class SupersessionCheck extends RunCheck {
   private void checkRestart(CommandReply restart) {
     Set<Attempt> superseded = computeSuperseded(restart);
     long acknowledgedMs = restart.time().endMs();
-    superseded.stream()
+    Stream.concat(superseded.stream(), restart.superseded().stream())
         .flatMap(attempt -> run.findExecution(attempt).stream())
         .forEach(
             execution ->
@@ -65,21 +69,74 @@ final class SupersessionCheck extends RunCheck {
                     execution.getLifetime(),
                     restart.epoch(),
                     acknowledgedMs));
-    run.listArtifactReplies().stream()
-        .filter(reply -> reply.time().startMs() > acknowledgedMs)
-        .flatMap(reply -> reply.artifacts().stream())
-        .forEach(
-            artifact ->
-                expectThat(
-                    !superseded.contains(artifact.attempt()),
-                    "the artifact of %s was visible after restart %d",
-                    artifact.attempt(),
-                    restart.epoch()));
+    Set<Attempt> restorable = new HashSet<>(restart.superseded());
+    restorable.removeAll(superseded);
+    report.addCount("stale results with unchanged inputs", restorable.size());
+    for (ArtifactReply reply : run.listArtifactReplies()) {
+      if (reply.time().startMs() <= acknowledgedMs) {
+        continue;
+      }
+      for (Artifact artifact : reply.artifacts()) {
+        Attempt attempt = artifact.attempt();
+        expectThat(
+            !superseded.contains(attempt)
+                && (!restorable.contains(attempt) || mayBeRestored(attempt, restart, reply.time())),
+            "the artifact of %s was visible after restart %d",
+            attempt,
+            restart.epoch());
+      }
+    }
+    long firstRequestMs = run.findFirstRequestMs(restart.command());
+    for (Attempt attempt : restorable) {
+      for (Attempt consumer : consumersByAttempt.getOrDefault(attempt, Set.of())) {
+        Interval lifetime = run.findExecution(consumer).orElseThrow().getLifetime();
+        long latestStartMs = lifetime.startMs() + run.getClockToleranceMs();
+        expectThat(
+            lifetime.endMs() < acknowledgedMs + run.getClockToleranceMs()
+                || (latestStartMs > firstRequestMs
+                    && mayBeRestored(
+                        attempt, restart, new Interval(firstRequestMs, latestStartMs))),
+            "%s executed during %s with the output of %s, which restart %d had made stale",
+            consumer,
+            lifetime,
+            attempt,
+            restart.epoch());
+      }
+    }
   }
 
-  /** Extends the reply's list by what the tasks' own records show must be superseded. */
+  /**
+   * Returns whether {@code stale} may be visible at some point of {@code time}. A paused run
+   * restores nothing, and a later attempt of a producer writes different contents.
+   */
+  private boolean mayBeRestored(Attempt stale, CommandReply restart, Interval time) {
+    boolean isStillPaused =
+        run.listEvents(StatusReply.class).stream()
+            .filter(status -> status.epoch() == restart.epoch() && status.state().isPaused())
+            .anyMatch(
+                status ->
+                    time.endMs() < run.computeStoppedIntervals(status).apply(stale.task()).endMs());
+    return !isStillPaused
+        && Graphs.findReachable(List.of(stale), this::listProducers).stream()
+            .allMatch(
+                attempt ->
+                    run.findReplacementMs(attempt) + run.getClockToleranceMs() > time.startMs());
+  }
+
+  private List<Attempt> listProducers(Attempt attempt) {
+    return run.findExecution(attempt).stream()
+        .flatMap(execution -> execution.listActivities(Activity.Kind.INPUT).stream())
+        .map(input -> input.peer().attempt())
+        .toList();
+  }
+
+  /**
+   * Returns the attempts that can never be visible again. Every attempt and every version of a
+   * source has different contents, so this includes each stale attempt that has read from one.
+   */
   private Set<Attempt> computeSuperseded(CommandReply restart) {
     List<Attempt> roots = new ArrayList<>(restart.superseded());
+    roots.removeIf(attempt -> restart.staleTasks().contains(attempt.task()));
     long firstRequestMs = run.findFirstRequestMs(restart.command());
     executionsByTask.getOrDefault(restart.command().task(), List.of()).stream()
         .filter(

@@ -92,6 +92,7 @@ public sealed interface Event {
    *
    * @param epoch the epoch that an accepted command was given, the current one if it was stale, and
    *     otherwise the expected one
+   * @param staleTasks the tasks among {@code superseded} whose result may be restored
    */
   record CommandReply(
       String run,
@@ -99,7 +100,8 @@ public sealed interface Event {
       EpochCommand command,
       Outcome outcome,
       long epoch,
-      List<Attempt> superseded)
+      List<Attempt> superseded,
+      Set<String> staleTasks)
       implements OfRun {
     public boolean isAccepted() {
       return outcome == Outcome.ACKNOWLEDGED || outcome == Outcome.PENDING;

@@ -118,12 +118,14 @@ public final class RecordedRun {
     Outcome outcome = Outcome.UNKNOWN;
     long epoch = command.expectedEpoch();
     List<Attempt> superseded = List.of();
+    Set<String> staleTasks = Set.of();
     try {
       RunStatus status = recordStatus(() -> callCluster(command, timeout));
       RestartResult restart = status.restart();
       epoch = requireNonNull(status.commandEpoch(), "command_epoch");
       outcome = isPending(status) ? Outcome.PENDING : Outcome.ACKNOWLEDGED;
       if (restart != null) {
+        staleTasks = Set.copyOf(restart.stale());
         superseded =
             restart.superseded().stream()
                 .map(attempt -> new Attempt(attempt.task(), attempt.attempt()))
@@ -138,7 +140,8 @@ public final class RecordedRun {
       driver
           .getLog()
           .appendEvent(
-              new CommandReply(id, Interval.since(startMs), command, outcome, epoch, superseded));
+              new CommandReply(
+                  id, Interval.since(startMs), command, outcome, epoch, superseded, staleTasks));
     }
   }
 

@@ -328,7 +328,8 @@ class HistoryCheckerTest extends SampleHistoryFixture {
             step,
             Outcome.UNKNOWN,
             1,
-            List.of()));
+            List.of(),
+            Set.of()));
   }
 
   private void addWakeUp(String lines) {

@@ -34,6 +34,7 @@ import dev.freezeframe.faults.history.TaskSpec;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -55,6 +56,8 @@ final class SampleHistory {
 
   final Map<String, Event> events = new LinkedHashMap<>();
 
+  final List<String> linkProducers = new ArrayList<>(List.of("source"));
+  final Set<String> staleTasks = new HashSet<>();
   final Set<String> suspendedMachines = new HashSet<>();
 
   /** The lines of each record file, by stamp, with times on the driver's clock. */
@@ -107,7 +110,7 @@ final class SampleHistory {
             List.of(
                 createTask("source", sourceFiles, List.of("sink")),
                 createTask("sink", List.of(), List.of()),
-                createTask("link", List.of("source"), List.of()),
+                createTask("link", List.copyOf(linkProducers), List.of()),
                 createTask("other", List.of(), List.of()))));
   }
 
@@ -139,7 +142,8 @@ final class SampleHistory {
             new EpochCommand(kind, id, expectedEpoch, ""),
             outcome,
             epoch,
-            List.of()));
+            List.of(),
+            Set.of()));
   }
 
   void putRestart(Outcome outcome, String... supersededTasks) {
@@ -151,7 +155,8 @@ final class SampleHistory {
             new EpochCommand(RESTART, "restart", 2, restartedTask),
             outcome,
             3,
-            Stream.of(supersededTasks).map(task -> new Attempt(task, 1)).toList()));
+            Stream.of(supersededTasks).map(task -> new Attempt(task, 1)).toList(),
+            Set.copyOf(staleTasks)));
   }
 
   void putStatus(String name, long startMs, long epoch, RunState state, Attempt... missing) {
