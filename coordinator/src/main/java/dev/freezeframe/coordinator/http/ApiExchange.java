@@ -3,6 +3,8 @@ package dev.freezeframe.coordinator.http;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
+import com.google.protobuf.InvalidProtocolBufferException;
+import com.google.protobuf.Parser;
 import dev.freezeframe.api.ErrorCode;
 import dev.freezeframe.api.Json;
 import dev.freezeframe.api.MediaTypes;
@@ -120,6 +122,16 @@ public final class ApiExchange {
     throw new ApiException(
         ErrorCode.REQUEST_TOO_LARGE,
         "the request body exceeds the limit of " + maxBytes + " bytes");
+  }
+
+  /** Reads a body of at most {@code maxBytes}, which must be the message {@code messageName}. */
+  public <T> T readMessage(Parser<T> parser, String messageName, int maxBytes) throws IOException {
+    try {
+      return parser.parseFrom(readBody(maxBytes));
+    } catch (InvalidProtocolBufferException e) {
+      throw ApiException.createInvalidRequest(
+          "the body is not a " + messageName + ": " + e.getMessage());
+    }
   }
 
   /**

@@ -112,6 +112,18 @@ class ImportRulesTest {
         .check(PRODUCTION_CLASSES);
   }
 
+  /** It depends on the layout of glibc's structures, and must stay replaceable. */
+  @Test
+  void onlyTheSpawnClassesUseCallChain() {
+    classes()
+        .that()
+        .haveSimpleName("CallChain")
+        .should()
+        .onlyHaveDependentClassesThat()
+        .haveNameMatching(".*[.]linux[.](CallChain|SpawnActions|SpawnOperation)([$].*)?")
+        .check(PRODUCTION_CLASSES);
+  }
+
   @Test
   void taskApiNeedsOnlyTheJdk() {
     classes()

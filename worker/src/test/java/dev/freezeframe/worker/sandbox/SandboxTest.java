@@ -252,6 +252,7 @@ class SandboxTest {
 
   @Test
   void mountsOverlaysAtExistingAndMissingTargets() throws Exception {
+    assumeTrue(kind.namespaces, "mounts need namespaces");
     assumeTrue(fixture.launcher.getCapabilities().overlays(), "overlays are not permitted");
     List<Path> targets =
         new ArrayList<>(List.of(directory, directory.resolve("missing/source tree")));
@@ -277,6 +278,7 @@ class SandboxTest {
 
   @Test
   void mountsTheDirectoriesOfAnEndedSandboxAgain() throws Exception {
+    assumeTrue(kind.namespaces, "mounts need namespaces");
     assumeTrue(fixture.launcher.getCapabilities().overlays(), "overlays are not permitted");
     List<OverlayMount> overlays = List.of(createOverlay(directory));
     fixture

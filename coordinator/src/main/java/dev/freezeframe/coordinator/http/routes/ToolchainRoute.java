@@ -1,8 +1,6 @@
 package dev.freezeframe.coordinator.http.routes;
 
-import com.google.protobuf.InvalidProtocolBufferException;
 import dev.freezeframe.api.MediaTypes;
-import dev.freezeframe.coordinator.blocking.ApiException;
 import dev.freezeframe.coordinator.blocking.Futures;
 import dev.freezeframe.coordinator.control.ClusterView;
 import dev.freezeframe.coordinator.control.CoordinatorService;
@@ -44,13 +42,8 @@ public record ToolchainRoute(CoordinatorService service, RpcClient rpcClient)
   }
 
   private void sendSurvey(ApiExchange exchange) throws IOException, InterruptedException {
-    ToolchainQuery query;
-    try {
-      query = ToolchainQuery.parseFrom(exchange.readBody(MAX_QUERY_BYTES));
-    } catch (InvalidProtocolBufferException e) {
-      throw ApiException.createInvalidRequest(
-          "the body is not a ToolchainQuery: " + e.getMessage());
-    }
+    ToolchainQuery query =
+        exchange.readMessage(ToolchainQuery.parser(), "ToolchainQuery", MAX_QUERY_BYTES);
     List<WorkerDescriptor> workers = selectWorkers(Futures.await(service.getCluster()), query);
     Map<WorkerDescriptor, Toolchain> replies = callWorkers(workers, query);
     Map<Toolchain, ToolchainSurvey.Group.Builder> groups = new LinkedHashMap<>();

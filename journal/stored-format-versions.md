@@ -1,0 +1,21 @@
+# Format versions after release 81491b7
+
+Many protobuf fields were added without a new version. Protobuf ignores unknown fields, so a node of 81491b7 would have accepted them
+and got other results: a replica would treat a stale task as ready, and a worker would ignore file modes and toolchains.
+
+Negotiating each feature would have kept rolling upgrades, at the price of a branch per feature that only mixed clusters execute.
+Instead the node protocol, the log, the snapshot and the blob store have new versions, and this upgrade stops the cluster. A coordinator
+of 81491b7 that is started on newer data stops with `coordinator state has format version 2`.
+
+## Replaying old logs
+
+The guess was that old logs would no longer replay, because a restart now makes consumers stale instead of giving them a new attempt
+number. It was wrong: only a result with observations becomes stale, and old results have none.
+
+As a check, the simulator of 81491b7 wrote every record and the state after it for 1,500 seeds, 355,308 records. The present appliers
+produced the same state after each one, apart from the format version and the new fields for running times. Those logs lack
+`holders_changed`, `run_deleted`, `worker_removed`, `machine_drained` and `user_saved`. The archive in `testing/stored-data/` has
+`run_deleted` and `user_saved`.
+
+A resume now fails a run whose task had failed under a step. The separate record `run_stopped_epoch` could not simply be deleted: in an old
+log, other records can lie between the resume and it. So the new rule applies only to entries of version 2.
