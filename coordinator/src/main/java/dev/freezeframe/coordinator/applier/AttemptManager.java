@@ -8,6 +8,7 @@ import dev.freezeframe.protocol.AttemptAssigned;
 import dev.freezeframe.protocol.AttemptFinished;
 import dev.freezeframe.protocol.AttemptResult;
 import dev.freezeframe.protocol.FailurePolicy;
+import dev.freezeframe.protocol.Incarnation;
 import dev.freezeframe.protocol.SavedBundle;
 import dev.freezeframe.protocol.TaskState;
 import dev.freezeframe.protocol.Termination;
@@ -62,7 +63,7 @@ public final class AttemptManager {
     }
     AttemptResult result = finished.getResult();
     if (result.getTermination().getCause() != Termination.Cause.SUCCESS) {
-      storeFailure(run, task, result, timeMs);
+      storeFailure(run, task, retainLiveHolders(result), timeMs);
     } else if (isDurable(result.getSaved())) {
       storeSuccess(run, task, result);
     } else {
@@ -72,6 +73,21 @@ public final class AttemptManager {
               attempt.setSaveRound(Math.max(attempt.getSaveRound(), finished.getSaveRound() + 1)));
     }
     runs.finishIfDone(run, timeMs);
+  }
+
+  /**
+   * A failure is stored with any number of copies. Repair takes every holder but the registered
+   * incarnation for an earlier one, so it must not see an incarnation that has yet to join.
+   */
+  private AttemptResult retainLiveHolders(AttemptResult result) {
+    if (!result.hasSaved()) {
+      return result;
+    }
+    List<Incarnation> holders =
+        result.getSaved().getHoldersList().stream().filter(cluster::isLive).toList();
+    return result.toBuilder()
+        .setSaved(result.getSaved().toBuilder().clearHolders().addAllHolders(holders))
+        .build();
   }
 
   /** A receipt from an incarnation that has since been replaced may be for a disk that is gone. */

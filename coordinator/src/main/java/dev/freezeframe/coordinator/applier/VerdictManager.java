@@ -65,6 +65,8 @@ public final class VerdictManager {
     if (addedByTask.keySet().stream().noneMatch(extended::isOnDependencyCycle)) {
       addedByTask.keySet().forEach(task -> Supersession.invalidateView(run, task, cluster));
       run.replaceGraph(extended);
+      // A new dependency may be a task that waits for a failed one.
+      runs.finishIfDone(run, timeMs);
       return;
     }
     for (Verdict verdict : discovered.getVerdictsList()) {
