@@ -38,6 +38,6 @@ class LostFrozenTaskIT {
     run.waitForTaskState("idle", "lost");
     assertThat(run.getStatus().at("/task_counts/frozen").asInt()).isZero();
     assertThat(run.getStatus().at("/task_counts/lost").asInt()).isOne();
-    assertThat(run.readResource("task-map").path("states").asText()).isEqualTo("m");
+    assertThat(run.readResource("task-map").path("states").asText()).isEqualTo("l");
   }
 }

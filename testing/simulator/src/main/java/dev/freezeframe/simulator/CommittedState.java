@@ -157,6 +157,11 @@ final class CommittedState {
     return snapshot.runs().stream().map(Supplier::get).toList();
   }
 
+  /** A record's clock step moves this time in every run, also if the record is refused. */
+  private static RunSnapshot clearTransitionTime(RunSnapshot run) {
+    return run.toBuilder().setHeader(run.getHeader().toBuilder().clearTransitionTimeMs()).build();
+  }
+
   private void recordDeletion(LogRecord record) {
     simulation.countEvent("runs deleted");
     deletedRuns.add(record.getRun());
@@ -170,7 +175,7 @@ final class CommittedState {
     if (before != null && !before.getPlan().equals(after.getPlan())) {
       graphs.remove(after.getHeader().getId());
     }
-    if (before != null && !before.equals(after)) {
+    if (before != null && !clearTransitionTime(before).equals(clearTransitionTime(after))) {
       simulation.events.writeTrace("log", "now has", after.getHeader());
       simulation.checker.checkTransition(record, before, after);
       simulation.storageChecker.checkTransition(record, before, after);
