@@ -23,6 +23,9 @@ final class LocalCommand implements Callable<Integer> {
   /** All machines share one clock, so only the rounding of times and anchors remains. */
   private static final long CLOCK_TOLERANCE_MS = 3;
 
+  /** Every fault is recorded, so only the delivery of a resume or a lease remains. */
+  private static final long STOP_TOLERANCE_MS = 1000;
+
   @Mixin ScenarioOptions scenario = new ScenarioOptions();
 
   @Option(
@@ -71,7 +74,9 @@ final class LocalCommand implements Callable<Integer> {
         cluster.waitUntilReady(driver);
         System.out.println("peak worker memory in MiB: " + cluster.readPeakWorkerMemoryMebibytes());
       } finally {
-        hasPassed = Main.printReport(directory.getHistoryDirectory(), CLOCK_TOLERANCE_MS, Set.of());
+        hasPassed =
+            Main.printReport(
+                directory.getHistoryDirectory(), CLOCK_TOLERANCE_MS, STOP_TOLERANCE_MS, Set.of());
       }
     }
     return hasPassed ? 0 : 1;

@@ -114,6 +114,13 @@ public final class Main {
               description = "How far a machine's clock may be from the driver's.")
           long clockToleranceMs,
       @Option(
+              names = "--stop-tolerance-ms",
+              paramLabel = "MS",
+              defaultValue = "6000",
+              description =
+                  "How long a worker can be unresponsive before the driver records an outage.")
+          long stopToleranceMs,
+      @Option(
               names = "--suspended",
               split = ",",
               paramLabel = "MACHINE",
@@ -124,6 +131,7 @@ public final class Main {
     return printReport(
             historyDirectory,
             clockToleranceMs,
+            stopToleranceMs,
             Objects.requireNonNullElse(suspendedMachines, Set.of()))
         ? 0
         : 1;
@@ -131,11 +139,14 @@ public final class Main {
 
   /** Returns whether the history has no violation. */
   static boolean printReport(
-      Path historyDirectory, long clockToleranceMs, Set<String> suspendedMachines)
+      Path historyDirectory,
+      long clockToleranceMs,
+      long stopToleranceMs,
+      Set<String> suspendedMachines)
       throws IOException {
     Report report =
         HistoryChecker.checkHistory(
-            History.read(historyDirectory), clockToleranceMs, suspendedMachines);
+            History.read(historyDirectory), clockToleranceMs, stopToleranceMs, suspendedMachines);
     System.out.println(report);
     return report.getViolatedPromises().isEmpty();
   }

@@ -1,5 +1,6 @@
 package dev.freezeframe.faults.check;
 
+import dev.freezeframe.faults.history.Event.CoordinatorOutage;
 import dev.freezeframe.faults.history.Event.DiskLoss;
 import dev.freezeframe.faults.history.Event.Drain;
 import dev.freezeframe.faults.history.Event.HolderReply;
@@ -12,6 +13,7 @@ import java.util.List;
 /** The events of a history that belong to no single run. */
 record ClusterEvents(
     List<Outage> outages,
+    List<CoordinatorOutage> coordinatorOutages,
     List<DiskLoss> diskLosses,
     List<Drain> drains,
     List<RunListing> runListings) {

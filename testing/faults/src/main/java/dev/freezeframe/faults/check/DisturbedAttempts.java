@@ -2,12 +2,12 @@ package dev.freezeframe.faults.check;
 
 import static java.util.stream.Collectors.groupingBy;
 
-import dev.freezeframe.api.run.RunState;
 import dev.freezeframe.faults.history.Activity;
 import dev.freezeframe.faults.history.Attempt;
+import dev.freezeframe.faults.history.Event.CoordinatorOutage;
 import dev.freezeframe.faults.history.Event.DisturbanceReport;
 import dev.freezeframe.faults.history.Event.Outage;
-import dev.freezeframe.faults.history.Event.StatusReply;
+import dev.freezeframe.faults.history.Execution;
 import dev.freezeframe.faults.history.Interval;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -20,7 +20,8 @@ import java.util.stream.Stream;
 /**
  * Compares the reruns that statuses attribute to stops with the tasks' own records. The task
  * program only reads clocks, so nothing but one stop that exceeds the documented tolerance
- * justifies one.
+ * justifies one. Only a pause of the run, or an outage of the coordinators or the attempt's own
+ * machine, justifies such a stop.
  */
 final class DisturbedAttempts {
   private static final long TOLERANCE_MS = 2000;
@@ -33,23 +34,19 @@ final class DisturbedAttempts {
   private final RunRecords run;
   private final Map<String, List<DisturbanceReport>> reportsByTask;
 
-  /** When the driver saw a reason for tasks to be stopped: a pause, or a lease that may lapse. */
-  private final List<Interval> stopCauses;
+  private final ClusterEvents cluster;
+  private final long stopToleranceMs;
+  private final List<Interval> pauses;
 
-  DisturbedAttempts(RunRecords run, List<Outage> outages) {
+  /** {@code stopToleranceMs} bounds the part of a stop that no pause or outage covers. */
+  DisturbedAttempts(RunRecords run, ClusterEvents cluster, long stopToleranceMs) {
     this.run = run;
+    this.cluster = cluster;
+    this.stopToleranceMs = stopToleranceMs;
     reportsByTask =
         run.listEvents(DisturbanceReport.class).stream()
             .collect(groupingBy(DisturbanceReport::task));
-    stopCauses =
-        Stream.concat(
-                outages.stream().map(Outage::time),
-                run.listEvents(StatusReply.class).stream()
-                    .filter(
-                        status ->
-                            status.state() != RunState.RUNNING && !status.state().isFinished())
-                    .map(StatusReply::time))
-            .toList();
+    pauses = reportsByTask.isEmpty() ? List.of() : run.computePausedIntervals();
   }
 
   /**
@@ -86,29 +83,56 @@ final class DisturbedAttempts {
   }
 
   private boolean wasStoppedFor(Attempt attempt, long lengthMs) {
-    return listSilences(attempt).stream()
+    List<Interval> causes = run.findExecution(attempt).map(this::listStopCauses).orElse(List.of());
+    return listSilences(attempt, lengthMs, causes).stream()
         .filter(silence -> silence.measureLengthMs() >= lengthMs - SIGNAL_DELAY_MS)
-        .anyMatch(silence -> stopCauses.stream().anyMatch(silence::overlaps));
+        .anyMatch(
+            silence ->
+                silence.measureCoverageMs(causes) >= Math.max(1, lengthMs - stopToleranceMs));
+  }
+
+  /** Returns when the run was paused, or the machine may have lacked its lease or a resume. */
+  private List<Interval> listStopCauses(Execution execution) {
+    return Stream.of(
+            pauses.stream(),
+            cluster.coordinatorOutages().stream().map(CoordinatorOutage::time),
+            cluster.outages().stream()
+                .filter(outage -> outage.machine().equals(execution.machine()))
+                .map(Outage::time))
+        .flatMap(intervals -> intervals)
+        .toList();
   }
 
   /**
-   * Returns the gaps in the attempt's heartbeats. A stop can also come before the first or after
-   * the last of them, where only the task's other attempts bound it.
+   * Returns the gaps in the attempt's heartbeats. The program's first and last actions are
+   * heartbeats, so a stop of {@code lengthMs} before or after all of them must adjoin them.
    */
-  private List<Interval> listSilences(Attempt attempt) {
+  private List<Interval> listSilences(Attempt attempt, long lengthMs, List<Interval> causes) {
     List<Interval> heartbeats = listHeartbeats(attempt);
-    if (heartbeats.isEmpty()) {
-      return List.of();
-    }
-    List<Interval> earlier = listHeartbeats(new Attempt(attempt.task(), attempt.number() - 1));
-    long startMs =
-        earlier.isEmpty() ? run.getSubmission().time().startMs() : earlier.getLast().endMs();
     List<Interval> silences = new ArrayList<>();
-    for (Interval heartbeat : heartbeats) {
-      silences.add(new Interval(startMs, heartbeat.startMs()));
-      startMs = heartbeat.endMs();
+    if (heartbeats.isEmpty()) {
+      return silences;
     }
-    silences.add(new Interval(startMs, run.findReplacementMs(attempt)));
+    for (int index = 1; index < heartbeats.size(); index++) {
+      long gapStartMs = heartbeats.get(index - 1).endMs();
+      long gapEndMs = heartbeats.get(index).startMs();
+      silences.add(new Interval(gapStartMs, gapEndMs));
+    }
+    long firstMs = heartbeats.getFirst().startMs();
+    if (causes.stream().anyMatch(new Interval(firstMs - stopToleranceMs, firstMs)::overlaps)) {
+      List<Interval> earlier = listHeartbeats(new Attempt(attempt.task(), attempt.number() - 1));
+      long earliestMs =
+          earlier.isEmpty() ? run.getSubmission().time().startMs() : earlier.getLast().endMs();
+      silences.add(
+          new Interval(Math.max(earliestMs, firstMs - lengthMs - stopToleranceMs), firstMs));
+    }
+    long lastMs = heartbeats.getLast().endMs();
+    if (causes.stream().anyMatch(new Interval(lastMs, lastMs + stopToleranceMs)::overlaps)) {
+      silences.add(
+          new Interval(
+              lastMs,
+              Math.min(run.findReplacementMs(attempt), lastMs + lengthMs + stopToleranceMs)));
+    }
     return silences;
   }
 

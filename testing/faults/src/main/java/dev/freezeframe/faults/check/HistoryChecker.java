@@ -3,6 +3,7 @@ package dev.freezeframe.faults.check;
 import dev.freezeframe.faults.history.Event;
 import dev.freezeframe.faults.history.Event.CommandKind;
 import dev.freezeframe.faults.history.Event.CommandReply;
+import dev.freezeframe.faults.history.Event.CoordinatorOutage;
 import dev.freezeframe.faults.history.Event.DiskLoss;
 import dev.freezeframe.faults.history.Event.Drain;
 import dev.freezeframe.faults.history.Event.EpochCommand;
@@ -25,18 +26,24 @@ public final class HistoryChecker {
 
   /**
    * {@code clockToleranceMs} bounds the difference between the driver's anchored clock and any
-   * other machine's, drift included. {@link Suspensions} explains {@code suspendedMachines}.
+   * other machine's, drift included. {@code stopToleranceMs} bounds the part of a task's stop that
+   * no recorded pause or outage covers. {@link Suspensions} explains {@code suspendedMachines}.
    */
   public static Report checkHistory(
-      History history, long clockToleranceMs, Set<String> suspendedMachines) {
+      History history, long clockToleranceMs, long stopToleranceMs, Set<String> suspendedMachines) {
     ClusterEvents cluster =
         new ClusterEvents(
-            new ArrayList<>(), new ArrayList<>(), new ArrayList<>(), new ArrayList<>());
+            new ArrayList<>(),
+            new ArrayList<>(),
+            new ArrayList<>(),
+            new ArrayList<>(),
+            new ArrayList<>());
     Map<String, List<Event.OfRun>> eventsByRun = new LinkedHashMap<>();
     Report report = new Report();
     for (Event event : history.events()) {
       switch (event) {
         case Outage outage -> cluster.outages().add(outage);
+        case CoordinatorOutage outage -> cluster.coordinatorOutages().add(outage);
         case DiskLoss loss -> cluster.diskLosses().add(loss);
         case Drain drain -> cluster.drains().add(drain);
         case RunListing listing -> cluster.runListings().add(listing);
@@ -55,6 +62,7 @@ public final class HistoryChecker {
                         history.executionsByRun().getOrDefault(id, List.of()), events),
                     clockToleranceMs),
                 cluster,
+                stopToleranceMs,
                 report));
     DrainCheck.checkStates(cluster.drains(), report);
     List<String> requiredCounts =
@@ -69,8 +77,11 @@ public final class HistoryChecker {
     return report;
   }
 
-  private static void checkRun(RunRecords run, ClusterEvents cluster, Report report) {
-    RerunCauses causes = new RerunCauses(run, cluster.outages());
+  private static void checkRun(
+      RunRecords run, ClusterEvents cluster, long stopToleranceMs, Report report) {
+    RerunCauses causes =
+        new RerunCauses(
+            run, cluster.outages(), new DisturbedAttempts(run, cluster, stopToleranceMs));
     List.of(
             new FreezeCheck(run, report),
             new CutCheck(run, report),

@@ -7,6 +7,7 @@ import dev.freezeframe.faults.history.Event.CommandReply;
 import dev.freezeframe.faults.history.Event.Completion;
 import dev.freezeframe.faults.history.Event.DisturbanceReport;
 import dev.freezeframe.faults.history.Event.EpochCommand;
+import dev.freezeframe.faults.history.Event.FullDiskExposure;
 import dev.freezeframe.faults.history.Event.Outage;
 import dev.freezeframe.faults.history.Execution;
 import dev.freezeframe.faults.history.Interval;
@@ -29,10 +30,12 @@ final class RerunCauses {
   private final Map<String, Long> causeCountsByTask = new HashMap<>();
   private final Set<EpochCommand> restarts;
   private final Set<Attempt> supersededByRestart;
+  private final Set<Attempt> exposedToFullDisk;
   private final Map<Attempt, Long> savedMsByAttempt;
   private final DisturbedAttempts disturbances;
 
-  RerunCauses(RunRecords run, List<Outage> allOutages) {
+  RerunCauses(RunRecords run, List<Outage> allOutages, DisturbedAttempts disturbances) {
+    this.disturbances = disturbances;
     this.run = run;
     Interval lifetime =
         new Interval(
@@ -47,8 +50,11 @@ final class RerunCauses {
         run.listAcceptedRestarts().stream()
             .flatMap(reply -> reply.superseded().stream())
             .collect(toSet());
+    exposedToFullDisk =
+        run.listEvents(FullDiskExposure.class).stream()
+            .flatMap(exposure -> exposure.attempts().stream())
+            .collect(toSet());
     savedMsByAttempt = run.computeSavedTimes();
-    disturbances = new DisturbedAttempts(run, outages);
     for (TaskSpec task : run.getSubmission().tasks()) {
       getPredecessors(task.name()).addAll(task.producers());
       task.receivers().forEach(receiver -> getPredecessors(receiver).add(task.name()));
@@ -123,7 +129,9 @@ final class RerunCauses {
   /** The result of a disturbed attempt is lost too. */
   private List<Attempt> listPossiblyLostAttempts(String task) {
     List<Attempt> unsaved = listUnsavedAttempts(task);
-    List<Attempt> disturbed = disturbances.selectDisturbed(task, unsaved);
+    List<Attempt> disturbed =
+        disturbances.selectDisturbed(
+            task, unsaved.stream().filter(attempt -> !mayHaveBeenLost(attempt)).toList());
     return unsaved.stream()
         .filter(attempt -> disturbed.contains(attempt) || mayHaveBeenLost(attempt))
         .toList();
@@ -153,7 +161,8 @@ final class RerunCauses {
 
   private boolean mayHaveBeenLost(Attempt attempt) {
     // An attempt that was lost before it started leaves no record of its machine.
-    return run.findExecution(attempt).map(this::isAffectedByOutage).orElse(!outages.isEmpty());
+    return run.findExecution(attempt).map(this::isAffectedByOutage).orElse(!outages.isEmpty())
+        || exposedToFullDisk.contains(attempt);
   }
 
   private boolean isAffectedByOutage(Execution execution) {

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.toMap;
 
+import dev.freezeframe.api.run.RunState;
 import dev.freezeframe.faults.history.Activity;
 import dev.freezeframe.faults.history.Attempt;
 import dev.freezeframe.faults.history.Event;
@@ -157,6 +158,39 @@ final class RunRecords {
 
   Optional<Execution> findFinalExecution(String task) {
     return findFinalAttempt(task).flatMap(this::findExecution);
+  }
+
+  /** Returns the longest time that each paused or stepping epoch can have lasted. */
+  List<Interval> computePausedIntervals() {
+    List<StatusReply> statuses = listEvents(StatusReply.class);
+    return statuses.stream()
+        .filter(status -> status.state() != RunState.RUNNING && !status.state().isFinished())
+        .map(StatusReply::epoch)
+        .distinct()
+        .map(epoch -> computeEpochInterval(epoch, statuses))
+        .toList();
+  }
+
+  private Interval computeEpochInterval(long epoch, List<StatusReply> statuses) {
+    long startMs = submission.time().startMs();
+    long endMs = END_OF_TIME_MS;
+    for (StatusReply status : statuses) {
+      if (status.epoch() < epoch) {
+        startMs = Math.max(startMs, status.time().startMs());
+      } else if (status.epoch() > epoch || status.state().isFinished()) {
+        endMs = Math.min(endMs, status.time().endMs());
+      }
+    }
+    for (CommandReply reply : commands) {
+      if (reply.isAccepted() && reply.epoch() > epoch) {
+        endMs = Math.min(endMs, reply.time().endMs());
+      } else if (reply.isAccepted()
+          && reply.epoch() == epoch
+          && reply.command().expectedEpoch() < epoch) {
+        startMs = Math.max(startMs, findFirstRequestMs(reply.command()));
+      }
+    }
+    return new Interval(startMs, endMs);
   }
 
   /**

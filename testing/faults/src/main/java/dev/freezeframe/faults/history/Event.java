@@ -35,6 +35,9 @@ public sealed interface Event {
   /** A time in which the tasks of a machine may have been lost. */
   record Outage(String machine, Interval time) implements Event {}
 
+  /** A time in which no leader may have renewed leases or delivered commands. */
+  record CoordinatorOutage(Interval time) implements Event {}
+
   /** A time in which the disk of a machine may have been wiped or rolled back. */
   record DiskLoss(String machine, Interval time) implements Event {}
 
@@ -66,6 +69,9 @@ public sealed interface Event {
 
   /** A status said that stops had disturbed {@code count} attempts of a task, and how the last. */
   record DisturbanceReport(String run, String task, int count, String reason) implements OfRun {}
+
+  /** The attempts that were assigned to a worker just after its disk had been full. */
+  record FullDiskExposure(String run, Set<Attempt> attempts) implements OfRun {}
 
   /** The commands that begin an epoch. */
   enum CommandKind {

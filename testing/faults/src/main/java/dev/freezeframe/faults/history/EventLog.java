@@ -3,6 +3,7 @@ package dev.freezeframe.faults.history;
 import com.fasterxml.jackson.databind.MappingIterator;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import dev.freezeframe.api.Json;
+import dev.freezeframe.faults.history.Event.CoordinatorOutage;
 import dev.freezeframe.faults.history.Event.DiskLoss;
 import dev.freezeframe.faults.history.Event.Drain;
 import dev.freezeframe.faults.history.Event.Outage;
@@ -31,7 +32,8 @@ public final class EventLog implements AutoCloseable {
 
   private static ObjectMapper createMapper() {
     ObjectMapper mapper = Json.getMapper().copy();
-    mapper.registerSubtypes(Outage.class, DiskLoss.class, Drain.class, RunListing.class);
+    mapper.registerSubtypes(
+        Outage.class, CoordinatorOutage.class, DiskLoss.class, Drain.class, RunListing.class);
     mapper.registerSubtypes(Event.OfRun.class.getPermittedSubclasses());
     mapper.registerSubtypes(Event.OfReuse.class.getPermittedSubclasses());
     return mapper;

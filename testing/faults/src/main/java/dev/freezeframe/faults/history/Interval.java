@@ -1,5 +1,8 @@
 package dev.freezeframe.faults.history;
 
+import java.util.Comparator;
+import java.util.List;
+
 /** A closed range of times on one clock. */
 public record Interval(long startMs, long endMs) {
   /** Returns the interval from {@code startMs} until now, on the monotonic clock. */
@@ -17,6 +20,19 @@ public record Interval(long startMs, long endMs) {
 
   public boolean contains(long timeMs) {
     return startMs <= timeMs && timeMs <= endMs;
+  }
+
+  /** Returns how much of this interval lies in at least one of {@code others}. */
+  public long measureCoverageMs(List<Interval> others) {
+    long coverageMs = 0;
+    long positionMs = startMs;
+    for (Interval other :
+        others.stream().sorted(Comparator.comparingLong(Interval::startMs)).toList()) {
+      long coveredEndMs = Math.min(endMs, other.endMs);
+      coverageMs += Math.max(0, coveredEndMs - Math.max(positionMs, other.startMs));
+      positionMs = Math.max(positionMs, coveredEndMs);
+    }
+    return coverageMs;
   }
 
   /** Returns the length, which is negative if the interval is empty. */

@@ -9,12 +9,16 @@ import dev.freezeframe.api.run.OnFailure;
 import dev.freezeframe.api.run.RunStatus;
 import dev.freezeframe.api.run.RunSummary;
 import dev.freezeframe.api.run.SubmitOptions;
+import dev.freezeframe.api.task.TaskQuery;
+import dev.freezeframe.api.task.TaskStatus;
 import dev.freezeframe.benchmarks.workload.TaskProgram;
 import dev.freezeframe.client.ClientConfig;
 import dev.freezeframe.client.ClientException;
 import dev.freezeframe.client.FreezeframeClient;
 import dev.freezeframe.client.submission.WorkflowSubmitter;
+import dev.freezeframe.faults.history.Attempt;
 import dev.freezeframe.faults.history.ClockAnchor;
+import dev.freezeframe.faults.history.Event.FullDiskExposure;
 import dev.freezeframe.faults.history.Event.RunListing;
 import dev.freezeframe.faults.history.Event.Submission;
 import dev.freezeframe.faults.history.EventLog;
@@ -183,6 +187,30 @@ public final class Driver implements AutoCloseable {
         new RunListing(
             Interval.since(startMs), runs.stream().map(RunSummary::run).collect(toSet())));
     return runs;
+  }
+
+  /**
+   * Records the attempts on {@code worker}, whose disk has just been full. One that was launching
+   * then is discarded, although its first heartbeat comes later.
+   */
+  public void recordFullDiskExposure(String worker) {
+    for (RecordedRun run : undeletedRuns) {
+      try {
+        Set<Attempt> attempts =
+            run.listTasks(TaskQuery.ALL).stream()
+                .filter(task -> worker.equals(task.worker()))
+                .filter(
+                    task -> task.state() == TaskStatus.RUNNING || task.state() == TaskStatus.FROZEN)
+                .map(task -> new Attempt(task.task(), task.attempt()))
+                .collect(toSet());
+        log.appendEvent(new FullDiskExposure(run.getId(), attempts));
+      } catch (ClientException e) {
+        // The run may have been deleted meanwhile.
+        if (!e.getError().hasCode(ErrorCode.NOT_FOUND)) {
+          throw e;
+        }
+      }
+    }
   }
 
   public List<NodeInfo> listNodes() {

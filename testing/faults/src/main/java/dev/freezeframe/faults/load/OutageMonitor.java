@@ -2,6 +2,7 @@ package dev.freezeframe.faults.load;
 
 import dev.freezeframe.api.cluster.NodeInfo;
 import dev.freezeframe.faults.history.ClockAnchor;
+import dev.freezeframe.faults.history.Event.CoordinatorOutage;
 import dev.freezeframe.faults.history.Event.Outage;
 import dev.freezeframe.faults.history.Interval;
 import java.time.Duration;
@@ -22,6 +23,9 @@ public final class OutageMonitor implements AutoCloseable {
 
   /** A worker can be lost and return unnoticed between two answers that are this far apart. */
   private static final long MAX_POLL_GAP_MS = 10_000;
+
+  /** The poll interval, and 1 s for each of two replies, which wait that long for a replica. */
+  private static final long MAX_HEALTHY_POLL_GAP_MS = 3000;
 
   private final Driver driver;
   private final Thread thread;
@@ -44,6 +48,9 @@ public final class OutageMonitor implements AutoCloseable {
   }
 
   private void recordOutages(List<NodeInfo> nodes, Interval time) {
+    if (time.measureLengthMs() > MAX_HEALTHY_POLL_GAP_MS) {
+      driver.getLog().appendEvent(new CoordinatorOutage(time));
+    }
     Set<String> machines = new TreeSet<>();
     for (NodeInfo node : nodes) {
       if (node.role() == NodeInfo.Role.WORKER) {

@@ -1,6 +1,7 @@
 package dev.freezeframe.faults.local;
 
 import dev.freezeframe.faults.history.ClockAnchor;
+import dev.freezeframe.faults.history.Event.CoordinatorOutage;
 import dev.freezeframe.faults.history.Event.Outage;
 import dev.freezeframe.faults.history.Interval;
 import dev.freezeframe.faults.load.Driver;
@@ -62,8 +63,15 @@ public final class LocalFaults implements Faults {
   @Override
   public void crashReplica(String nodeId) throws IOException {
     Machine replica = cluster.getMachine(nodeId);
+    long startMs = ClockAnchor.readMonotonicMs();
     replica.killNode();
     replica.startNode();
+    // The caller must not wait for the election, because it may have separated the replicas.
+    Thread.startVirtualThread(
+        () -> {
+          driver.findLeader();
+          driver.getLog().appendEvent(new CoordinatorOutage(Interval.since(startMs)));
+        });
   }
 
   @Override

@@ -1,6 +1,7 @@
 package dev.freezeframe.faults.local;
 
 import dev.freezeframe.faults.history.ClockAnchor;
+import dev.freezeframe.faults.history.Event.CoordinatorOutage;
 import dev.freezeframe.faults.history.Event.DiskLoss;
 import dev.freezeframe.faults.history.Event.Outage;
 import dev.freezeframe.faults.history.Interval;
@@ -93,6 +94,9 @@ final class RandomFaults {
       endFault(fault.action(), machine);
     }
     cluster.waitUntilReady(driver);
+    if (!Collections.disjoint(machines, cluster.getReplicas())) {
+      driver.getLog().appendEvent(new CoordinatorOutage(Interval.since(startMs)));
+    }
     for (Machine machine : machines) {
       driver.getLog().appendEvent(new Outage(machine.getName(), Interval.since(startMs)));
       if (fault.target() == Target.FIRST_WORKER && fault.action() != Action.CORRUPT_BLOBS) {
@@ -151,6 +155,8 @@ final class RandomFaults {
         // A replica that cannot write its log exits, and relies on its service manager.
         if (cluster.getReplicas().contains(machine)) {
           machine.restartNode();
+        } else {
+          driver.recordFullDiskExposure(machine.getName());
         }
       }
     }

@@ -2,7 +2,12 @@ package dev.freezeframe.faults.check;
 
 import static dev.freezeframe.faults.check.Promise.PROGRESS;
 
+import dev.freezeframe.faults.history.Event.CommandKind;
+import dev.freezeframe.faults.history.Event.CoordinatorOutage;
 import dev.freezeframe.faults.history.Event.DisturbanceReport;
+import dev.freezeframe.faults.history.Event.Outage;
+import dev.freezeframe.faults.history.Event.Outcome;
+import dev.freezeframe.faults.history.Interval;
 import java.io.IOException;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -17,6 +22,7 @@ class DisturbedAttemptsTest extends SampleHistoryFixture {
   @BeforeEach
   void rerunTask() {
     history.rerunUnrelatedTask();
+    beginPause(200);
     history.appendLine("other.1.41", "HEARTBEAT -.0.0 3 40 2500 4700");
   }
 
@@ -62,6 +68,51 @@ class DisturbedAttemptsTest extends SampleHistoryFixture {
     history.events.remove("frozen");
     putReport(1, TRUE_REASON);
     expectViolation(PROGRESS, "1 reruns of other");
+  }
+
+  @Test
+  void detectsStopThatOutlastsThePause() throws IOException {
+    beginPause(900);
+    putReport(1, TRUE_REASON);
+    expectViolation(PROGRESS, "no long stop explains");
+  }
+
+  @Test
+  void detectsStopDuringOutageOfAnotherMachine() throws IOException {
+    beginPause(900);
+    history.events.put("outage", new Outage("machine-2", new Interval(200, 2500)));
+    putReport(1, TRUE_REASON);
+    expectViolation(PROGRESS, "no long stop explains");
+  }
+
+  @Test
+  void acceptsStopThatCoordinatorOutageAndPauseCoverTogether() throws IOException {
+    beginPause(900);
+    history.events.put("outage", new CoordinatorOutage(new Interval(200, 1000)));
+    putReport(1, TRUE_REASON);
+    expectNoViolation();
+  }
+
+  @Test
+  void detectsRerunOfAttemptThatHadEndedBeforeThePause() throws IOException {
+    history.records.put("other.1.41", "HEARTBEAT -.0.0 1 2 100 200\n");
+    beginPause(900);
+    history.events.put("outage", new CoordinatorOutage(new Interval(2000, 4000)));
+    putReport(1, TRUE_REASON);
+    expectViolation(PROGRESS, "no long stop explains");
+  }
+
+  @Test
+  void acceptsDisturbedAttemptWhoseSuccessorWasLostInAnOutage() throws IOException {
+    history.records.put("other.3.43", "HEARTBEAT -.0.0 1 2 7500 7600\n");
+    history.putCompletion("link.1.31", "other.3.43");
+    history.events.put("outage", new Outage("machine-1", new Interval(4950, 7400)));
+    putReport(1, TRUE_REASON);
+    expectNoViolation();
+  }
+
+  private void beginPause(long startMs) {
+    history.putCommand("pause", startMs, CommandKind.PAUSE, 0, Outcome.ACKNOWLEDGED, 1);
   }
 
   private void putReport(int count, String reason) {

@@ -14,6 +14,7 @@ import dev.freezeframe.faults.history.Event.CommandKind;
 import dev.freezeframe.faults.history.Event.CommandReply;
 import dev.freezeframe.faults.history.Event.DiskLoss;
 import dev.freezeframe.faults.history.Event.EpochCommand;
+import dev.freezeframe.faults.history.Event.FullDiskExposure;
 import dev.freezeframe.faults.history.Event.LogReply;
 import dev.freezeframe.faults.history.Event.Outage;
 import dev.freezeframe.faults.history.Event.Outcome;
@@ -57,6 +58,20 @@ class HistoryCheckerTest extends SampleHistoryFixture {
   void acceptsLogOfFinalAttempt() throws IOException {
     history.events.put("log", new LogReply(SampleHistory.RUN, "source", "source.2.12"));
     expectNoViolation();
+  }
+
+  @Test
+  void acceptsRerunOfAttemptThatWasLaunchedOnFullDisk() throws IOException {
+    history.rerunUnrelatedTask();
+    putFullDiskExposure("other");
+    expectNoViolation();
+  }
+
+  @Test
+  void detectsRerunOfAttemptThatWasLaunchedAfterFullDisk() throws IOException {
+    history.rerunUnrelatedTask();
+    putFullDiskExposure("link");
+    expectViolation(PROGRESS, "1 reruns of other");
   }
 
   @Test
@@ -330,6 +345,11 @@ class HistoryCheckerTest extends SampleHistoryFixture {
             1,
             List.of(),
             Set.of()));
+  }
+
+  private void putFullDiskExposure(String task) {
+    history.events.put(
+        "full disk", new FullDiskExposure(SampleHistory.RUN, Set.of(new Attempt(task, 1))));
   }
 
   private void addWakeUp(String lines) {

@@ -66,7 +66,7 @@ class ReuseCheckTest {
   }
 
   private Report checkHistory() {
-    return HistoryChecker.checkHistory(new History(events, Map.of()), 0, Set.of());
+    return HistoryChecker.checkHistory(new History(events, Map.of()), 0, 0, Set.of());
   }
 
   private void expectViolation(Promise promise, String message) {

@@ -52,6 +52,7 @@ import java.util.stream.Stream;
 final class SampleHistory {
   static final String RUN = "r-1";
   private static final long TICK_MS = 50;
+  private static final long STOP_TOLERANCE_MS = 500;
   private static final int OUTPUT_BYTES = 10;
 
   final Map<String, Event> events = new LinkedHashMap<>();
@@ -217,7 +218,10 @@ final class SampleHistory {
           record.getValue().lines().map(line -> shiftTimes(line, clockShiftMs)).toList());
     }
     return HistoryChecker.checkHistory(
-        History.read(directory), HistoryChecker.DEFAULT_CLOCK_TOLERANCE_MS, suspendedMachines);
+        History.read(directory),
+        HistoryChecker.DEFAULT_CLOCK_TOLERANCE_MS,
+        STOP_TOLERANCE_MS,
+        suspendedMachines);
   }
 
   void putCompletion(String linkStamp, String otherStamp) {
