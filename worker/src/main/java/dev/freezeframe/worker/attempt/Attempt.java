@@ -8,6 +8,7 @@ import dev.freezeframe.protocol.AttemptResult;
 import dev.freezeframe.protocol.ChannelSource;
 import dev.freezeframe.protocol.ControlThread;
 import dev.freezeframe.protocol.EpochReport;
+import dev.freezeframe.protocol.Identifiers;
 import dev.freezeframe.protocol.Location;
 import dev.freezeframe.protocol.RunDirective;
 import dev.freezeframe.protocol.StepEnd;
@@ -20,6 +21,8 @@ import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.OptionalLong;
 import java.util.Set;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * One attempt on a worker. Every event changes some state and then calls {@link #reconcile}, which
@@ -29,6 +32,8 @@ import java.util.Set;
  * refused receipt goes from SAVED back to TERMINATED, and DESTROYING can follow any stage.
  */
 public final class Attempt {
+  private static final Logger LOGGER = LoggerFactory.getLogger(Attempt.class);
+
   private enum Stage {
     PREPARING,
     PREPARED,
@@ -40,7 +45,27 @@ public final class Attempt {
     SAVED,
     RETAINED,
     DESTROYING,
-    REAPED
+    REAPED;
+
+    boolean isLive() {
+      return this != RETAINED && this != DESTROYING && this != REAPED;
+    }
+
+    boolean canEnter(Stage next) {
+      return switch (next) {
+        case PREPARING -> false;
+        case PREPARED -> this == PREPARING;
+        case LAUNCHING -> this == PREPARED;
+        case EXECUTING -> this == LAUNCHING;
+        case TIMING_OUT -> this == EXECUTING;
+        case TERMINATED -> isLive();
+        case SAVING -> this == TERMINATED;
+        case SAVED -> this == SAVING;
+        case RETAINED -> this == SAVED;
+        case DESTROYING -> isLive() || this == RETAINED;
+        case REAPED -> this == DESTROYING;
+      };
+    }
   }
 
   private record SafepointCall(String label, Runnable release, Set<Integer> evaluatedIds) {}
@@ -99,9 +124,9 @@ public final class Attempt {
     if (next.getDisposition() == Assignment.Disposition.REAP) {
       destroy();
     } else if (stage == Stage.SAVED && next.getDisposition() == Assignment.Disposition.RETAIN) {
-      stage = Stage.RETAINED;
+      enterStage(Stage.RETAINED, "the result is committed");
     } else if (stage == Stage.SAVED && next.getSaveRound() > saveRound) {
-      stage = Stage.TERMINATED;
+      enterStage(Stage.TERMINATED, "the receipts were refused");
     }
   }
 
@@ -110,8 +135,8 @@ public final class Attempt {
   }
 
   public void destroy() {
-    if (stage.compareTo(Stage.DESTROYING) < 0) {
-      stage = Stage.DESTROYING;
+    if (stage.canEnter(Stage.DESTROYING)) {
+      enterStage(Stage.DESTROYING, "the assignment has ended");
       context.getSlots().releaseSlot(id);
       freeze.abandonGoal();
       ports.endpoint().closeGate();
@@ -121,7 +146,7 @@ public final class Attempt {
               () ->
                   thread.execute(
                       () -> {
-                        stage = Stage.REAPED;
+                        enterStage(Stage.REAPED, "no process is left");
                         reportReaped();
                       }));
     }
@@ -129,7 +154,7 @@ public final class Attempt {
 
   /** Returns whether the attempt takes part in freezes. */
   public boolean isLive() {
-    return stage.compareTo(Stage.RETAINED) < 0;
+    return stage.isLive();
   }
 
   public boolean hasAcknowledged() {
@@ -284,7 +309,7 @@ public final class Attempt {
         && !context.getSlots().tryAcquireSlot(id, this::reconcile)) {
       setActivity(ActivityReport.Activity.WAITING_FOR_SLOT);
     } else if (evaluateBreakpoints(Location.Kind.BEFORE)) {
-      stage = Stage.LAUNCHING;
+      enterStage(Stage.LAUNCHING, "nothing holds the attempt");
       launchedByStep = isStepping();
       ports.execution().launch(() -> postTransition(Stage.LAUNCHING, Stage.EXECUTING));
       setActivity(ActivityReport.Activity.EXECUTING);
@@ -310,7 +335,7 @@ public final class Attempt {
       return;
     }
     if (evaluateBreakpoints(Location.Kind.TIMEOUT)) {
-      stage = Stage.TIMING_OUT;
+      enterStage(Stage.TIMING_OUT, "the timeout has expired");
       ports.execution().kill();
     }
   }
@@ -323,7 +348,7 @@ public final class Attempt {
 
   private void saveResult() {
     if (evaluateEndBreakpoints()) {
-      stage = Stage.SAVING;
+      enterStage(Stage.SAVING, "nothing holds the attempt");
       saveRound = assignment.getSaveRound();
       setActivity(ActivityReport.Activity.SAVING_OUTPUTS);
       ports.execution().save(termination.orElseThrow(), saved -> postEvent(() -> onSaved(saved)));
@@ -331,7 +356,7 @@ public final class Attempt {
   }
 
   private void onSaved(AttemptResult saved) {
-    stage = Stage.SAVED;
+    enterStage(Stage.SAVED, "the result is stored");
     setTermination(saved.getTermination());
     reportedResultEpoch = OptionalLong.empty();
     result =
@@ -414,11 +439,27 @@ public final class Attempt {
         ports.endpoint().getVariables());
   }
 
+  private void enterStage(Stage next, String reason) {
+    if (!stage.canEnter(next)) {
+      throw new IllegalStateException(
+          "attempt %s cannot go from %s to %s (%s)"
+              .formatted(Identifiers.toBundleId(id), stage, next, reason));
+    }
+    if (LOGGER.isDebugEnabled()) {
+      LOGGER
+          .atDebug()
+          .addKeyValue("attempt", Identifiers.toBundleId(id))
+          .addKeyValue("epoch", context.getDirective().getEpoch())
+          .log("{} -> {}: {}", stage, next, reason);
+    }
+    stage = next;
+  }
+
   private void postTransition(Stage from, Stage to) {
     postEvent(
         () -> {
           if (stage == from) {
-            stage = to;
+            enterStage(to, "the step has completed");
           }
         });
   }
@@ -462,7 +503,7 @@ public final class Attempt {
                         .setMessage("exceeded its timeout of " + assignment.getTimeoutMs() + " ms")
                         .build()
                     : reported);
-            stage = Stage.TERMINATED;
+            enterStage(Stage.TERMINATED, reported.getCause().name());
             context.getSlots().releaseSlot(id);
           });
     }
