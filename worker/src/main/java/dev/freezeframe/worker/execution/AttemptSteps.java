@@ -6,6 +6,7 @@ import dev.freezeframe.files.LocalFiles;
 import dev.freezeframe.protocol.AttemptId;
 import dev.freezeframe.protocol.AttemptResult;
 import dev.freezeframe.protocol.AttemptSpecification;
+import dev.freezeframe.protocol.Identifiers;
 import dev.freezeframe.protocol.Observation;
 import dev.freezeframe.protocol.OverlaySpecification;
 import dev.freezeframe.protocol.Termination;
@@ -14,7 +15,6 @@ import dev.freezeframe.transport.rpc.RpcException;
 import dev.freezeframe.worker.attempt.TaskExecution;
 import dev.freezeframe.worker.cache.ResultPurity;
 import dev.freezeframe.worker.channel.AttemptEndpoint;
-import dev.freezeframe.worker.linux.SchedulingPolicy;
 import dev.freezeframe.worker.observation.AccessRecorder;
 import dev.freezeframe.worker.sandbox.ExposedDirectory;
 import dev.freezeframe.worker.sandbox.Sandbox;
@@ -22,7 +22,6 @@ import dev.freezeframe.worker.sandbox.SandboxExit;
 import dev.freezeframe.worker.sandbox.SandboxLauncher;
 import dev.freezeframe.worker.sandbox.SystemCallHandler;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -52,8 +51,7 @@ final class AttemptSteps implements FailedSandboxes.AttemptFiles {
   private final WorkerStorage storage;
   private final SandboxLauncher launcher;
   private final AttemptEndpoint endpoint;
-  private final Path directory;
-  private final ExposedDirectory socketDirectory;
+
   private final ExposedDirectory pythonDirectory;
   private final TaskLog log;
   private final InputSpace.Share inputSpace;
@@ -74,7 +72,6 @@ final class AttemptSteps implements FailedSandboxes.AttemptFiles {
       WorkerStorage storage,
       SandboxLauncher launcher,
       AttemptEndpoint endpoint,
-      Path directory,
       ExposedDirectory pythonDirectory,
       InputSpace.Share inputSpace,
       FailedSandboxes failedSandboxes,
@@ -83,19 +80,10 @@ final class AttemptSteps implements FailedSandboxes.AttemptFiles {
     this.storage = storage;
     this.launcher = launcher;
     this.endpoint = endpoint;
-    this.directory = directory;
-    this.socketDirectory =
-        new ExposedDirectory(
-            "socket", directory.resolveSibling(directory.getFileName() + ".socket"));
+
     this.pythonDirectory = pythonDirectory;
     this.inputSpace = inputSpace;
-    this.workspace =
-        new PrivateWorkspace(
-            directory.resolve("work"),
-            storage.getStore(),
-            storage.getFetcher(),
-            inputSpace,
-            launcher.getCapabilities().overlays());
+    this.workspace = createPrivateWorkspace();
     this.log = storage.getLogs().createLog(attempt);
     this.listener = listener;
     this.failedSandboxes = failedSandboxes;
@@ -113,7 +101,7 @@ final class AttemptSteps implements FailedSandboxes.AttemptFiles {
   }
 
   private List<Path> listWrittenPaths() {
-    List<Path> paths = new ArrayList<>(List.of(directory, log.getFile()));
+    List<Path> paths = new ArrayList<>(List.of(log.getFile()));
     workspace.findScratchDirectory().ifPresent(paths::add);
     paths.addAll(endpoint.listLogFiles());
     return paths;
@@ -139,7 +127,7 @@ final class AttemptSteps implements FailedSandboxes.AttemptFiles {
     endpoint.open(
         specification.getSenderNamesMap(),
         specification.getReceiverNamesMap(),
-        socketDirectory.hostDirectory());
+        workspace.getSocketDirectory().hostDirectory());
   }
 
   Sandbox launchCommand(Consumer<SandboxExit> exitListener) throws IOException {
@@ -152,12 +140,7 @@ final class AttemptSteps implements FailedSandboxes.AttemptFiles {
     Sandbox sandbox =
         launcher.launch(
             workspace.describeSandbox(
-                specification.getCommand(),
-                createEnvironment(),
-                log.getFile(),
-                List.of(socketDirectory, pythonDirectory),
-                specification.getCritical() ? SchedulingPolicy.BATCH : SchedulingPolicy.IDLE,
-                specification.getOutputsList()),
+                specification, createEnvironment(), log.getFile(), pythonDirectory),
             findRecorder().map(SystemCallHandler.class::cast),
             exitListener);
     log.setFlusher(sandbox::flushLog);
@@ -192,7 +175,11 @@ final class AttemptSteps implements FailedSandboxes.AttemptFiles {
     try {
       workspace.removeLeasedInputs();
     } catch (IOException e) {
-      LOGGER.atWarn().addKeyValue("directory", directory).setCause(e).log("cannot unlink an input");
+      LOGGER
+          .atWarn()
+          .addKeyValue("attempt", Identifiers.toBundleId(attempt))
+          .setCause(e)
+          .log("cannot unlink an input");
     }
   }
 
@@ -335,13 +322,11 @@ final class AttemptSteps implements FailedSandboxes.AttemptFiles {
       if (touchedByExec || hasFailed) {
         discardScratchDirectory();
       }
-      workspace.releaseSharedFiles();
-      LocalFiles.deleteRecursively(socketDirectory.hostDirectory());
-      LocalFiles.deleteRecursively(directory);
+      workspace.releaseFiles();
     } catch (IOException e) {
       LOGGER
           .atWarn()
-          .addKeyValue("directory", directory)
+          .addKeyValue("attempt", Identifiers.toBundleId(attempt))
           .setCause(e)
           .log("cannot delete a sandbox");
     } finally {
@@ -360,17 +345,23 @@ final class AttemptSteps implements FailedSandboxes.AttemptFiles {
   }
 
   private void prepareFiles() throws IOException, InterruptedException {
+    // The files of a failed try would count against the space for this one.
+    workspace.releaseFiles();
     storage.getStore().getSpace().ensureSpace(DiskMonitor.MIN_START_BYTES);
     // Fetched again for each try, because repair moves bundles.
     AttemptSpecification fetched = storage.getLeader().getSpecification(attempt);
     isSender = fetched.getReceiverNamesCount() > 0;
-    if (fetched.hasOverlay()) {
-      workspace.releaseSharedFiles();
-      workspace = createOverlayWorkspace(fetched.getOverlay());
-    }
+    workspace =
+        fetched.hasOverlay()
+            ? createOverlayWorkspace(fetched.getOverlay())
+            : createPrivateWorkspace();
     workspace.prepareFiles(fetched);
-    Files.createDirectories(socketDirectory.hostDirectory());
+
     specification = fetched.toBuilder().clearInputs().clearWorkers().build();
+  }
+
+  private Workspace createPrivateWorkspace() {
+    return new PrivateWorkspace(storage, inputSpace, launcher.getCapabilities().overlays());
   }
 
   private Workspace createOverlayWorkspace(OverlaySpecification overlay)
@@ -402,7 +393,10 @@ final class AttemptSteps implements FailedSandboxes.AttemptFiles {
     environment.put("FREEZEFRAME_ATTEMPT", Integer.toString(attempt.getNumber()));
     environment.put(
         AttemptEndpoint.SOCKET_VARIABLE,
-        launcher.getTaskPath(socketDirectory).resolve(AttemptEndpoint.SOCKET_NAME).toString());
+        launcher
+            .getTaskPath(workspace.getSocketDirectory())
+            .resolve(AttemptEndpoint.SOCKET_NAME)
+            .toString());
     return environment;
   }
 

@@ -1,9 +1,7 @@
 package dev.freezeframe.worker.execution;
 
 import dev.freezeframe.artifact.store.StoreSpace;
-import dev.freezeframe.files.LocalFiles;
 import dev.freezeframe.protocol.AttemptId;
-import dev.freezeframe.protocol.Identifiers;
 import dev.freezeframe.worker.attempt.AttemptPorts;
 import dev.freezeframe.worker.attempt.TaskEndpoint;
 import dev.freezeframe.worker.attempt.TaskExecution;
@@ -25,7 +23,7 @@ public final class ExecutionService implements AttemptPorts.Factory {
   private final WorkerStorage storage;
   private final SandboxLauncher launcher;
   private final AttemptEndpoint.Factory endpoints;
-  private final Path attemptsDirectory;
+
   private final ExposedDirectory pythonDirectory;
   private final InputSpace inputSpace;
   private final FailedSandboxes failedSandboxes;
@@ -39,7 +37,7 @@ public final class ExecutionService implements AttemptPorts.Factory {
     this.storage = storage;
     this.launcher = launcher;
     this.endpoints = endpoints;
-    this.attemptsDirectory = dataDirectory.resolve("attempts");
+
     this.pythonDirectory = new ExposedDirectory("python", dataDirectory.resolve("python"));
     this.inputSpace = new InputSpace(storage.getStore().getSpace());
     StoreSpace space = storage.getStore().getSpace();
@@ -52,7 +50,7 @@ public final class ExecutionService implements AttemptPorts.Factory {
                         - DiskMonitor.NEARLY_FULL_DISK_BYTES));
   }
 
-  /** Deletes the sandboxes of the previous incarnation, whose processes must be gone. */
+  /** Installs the Python SDK below {@code dataDirectory}. */
   public static ExecutionService start(
       WorkerStorage storage,
       SandboxLauncher launcher,
@@ -60,7 +58,7 @@ public final class ExecutionService implements AttemptPorts.Factory {
       Path dataDirectory)
       throws IOException {
     ExecutionService service = new ExecutionService(storage, launcher, endpoints, dataDirectory);
-    LocalFiles.recreateDirectory(service.attemptsDirectory);
+
     PythonSdk.install(service.pythonDirectory.hostDirectory());
     return service;
   }
@@ -77,7 +75,6 @@ public final class ExecutionService implements AttemptPorts.Factory {
             storage,
             launcher,
             endpoint,
-            attemptsDirectory.resolve(Identifiers.toBundleId(attempt)),
             pythonDirectory,
             inputSpace.createShare(executionListener::isHeld),
             failedSandboxes,

@@ -6,25 +6,18 @@ import dev.freezeframe.protocol.AttemptId;
 import dev.freezeframe.protocol.AttemptSpecification;
 import dev.freezeframe.protocol.Observation;
 import dev.freezeframe.protocol.OverlaySpecification;
-import dev.freezeframe.worker.linux.SchedulingPolicy;
-import dev.freezeframe.worker.observation.AccessRecorder;
 import dev.freezeframe.worker.observation.BuildScopes;
 import dev.freezeframe.worker.overlay.BuildOverlay;
-import dev.freezeframe.worker.overlay.GitRepositories;
 import dev.freezeframe.worker.overlay.Layer;
 import dev.freezeframe.worker.overlay.LayerLayout;
 import dev.freezeframe.worker.overlay.LayerView;
-import dev.freezeframe.worker.overlay.ScratchDirectories;
 import dev.freezeframe.worker.overlay.UpperLayer;
-import dev.freezeframe.worker.sandbox.ExposedDirectory;
 import dev.freezeframe.worker.sandbox.OverlayMount;
-import dev.freezeframe.worker.sandbox.SandboxSpecification;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 
@@ -32,8 +25,8 @@ import java.util.Set;
  * The source and build directories of a Ninja build, mounted at their original paths. The outputs
  * are whatever the task changes in them, declared or not.
  */
-final class OverlayWorkspace implements Workspace {
-  private static final Path PRIVATE_DIRECTORY = Path.of("work");
+final class OverlayWorkspace extends Workspace {
+
   private static final Path UPPER_DIRECTORY = Path.of("upper");
   private static final Path OVERLAY_WORK_DIRECTORY = Path.of("overlay");
 
@@ -41,16 +34,14 @@ final class OverlayWorkspace implements Workspace {
   private final OverlaySpecification overlay;
   private final WorkerStorage storage;
   private final LayerLayout layout;
-  private final AccessRecorder recorder = new AccessRecorder();
 
   /** The layers that have been acquired, in the order of their keys. */
   private final List<Layer> layers = new ArrayList<>();
 
   private Optional<BuildOverlay> files = Optional.empty();
 
-  private volatile Optional<ScratchDirectories.Tree> scratch = Optional.empty();
-
   OverlayWorkspace(AttemptId attempt, OverlaySpecification overlay, WorkerStorage storage) {
+    super(storage.getScratchDirectories());
     this.attempt = attempt;
     this.overlay = overlay;
     this.storage = storage;
@@ -58,8 +49,7 @@ final class OverlayWorkspace implements Workspace {
   }
 
   @Override
-  public void prepareFiles(AttemptSpecification specification)
-      throws IOException, InterruptedException {
+  void prepareFiles(AttemptSpecification specification) throws IOException, InterruptedException {
     for (ByteString key : overlay.getLayerKeysList()) {
       layers.add(
           storage
@@ -69,50 +59,38 @@ final class OverlayWorkspace implements Workspace {
     }
     List<String> outputs = specification.getOutputsList();
     Set<Path> outputDirectories = BuildOverlay.listOutputDirectories(overlay, outputs, layers);
-    Set<Path> directories = new HashSet<>(List.of(PRIVATE_DIRECTORY, OVERLAY_WORK_DIRECTORY));
+    Set<Path> directories = new HashSet<>(List.of(OVERLAY_WORK_DIRECTORY));
     outputDirectories.forEach(directory -> directories.add(UPPER_DIRECTORY.resolve(directory)));
-    scratch = Optional.of(storage.getScratchDirectories().acquireTree(directories));
+    acquireDirectories(directories);
     files = Optional.of(new BuildOverlay(overlay, layers, resolveScratch(UPPER_DIRECTORY)));
     files.orElseThrow().prepareUpperLayer(outputs, outputDirectories);
   }
 
   @Override
-  public SandboxSpecification describeSandbox(
-      String command,
-      Map<String, String> environment,
-      Path logFile,
-      List<ExposedDirectory> exposedDirectories,
-      SchedulingPolicy policy,
-      List<String> outputs) {
-    List<OverlayMount> mounts =
-        layout.getRoots().stream()
-            .map(
-                root ->
-                    new OverlayMount(
-                        Layer.listDirectories(layers),
-                        resolveScratch(UPPER_DIRECTORY),
-                        resolveScratch(OVERLAY_WORK_DIRECTORY),
-                        layout.resolveRoot(Path.of(""), root),
-                        root))
-            .toList();
-    return new SandboxSpecification(
-        command,
-        GitRepositories.configureGit(environment),
-        resolveScratch(PRIVATE_DIRECTORY),
-        logFile,
-        exposedDirectories,
-        mounts,
-        Optional.of(layout.getBuildDirectory()),
-        policy,
-        outputs);
+  List<OverlayMount> listMounts() {
+    return layout.getRoots().stream()
+        .map(
+            root ->
+                new OverlayMount(
+                    Layer.listDirectories(layers),
+                    resolveScratch(UPPER_DIRECTORY),
+                    resolveScratch(OVERLAY_WORK_DIRECTORY),
+                    layout.resolveRoot(Path.of(""), root),
+                    root))
+        .toList();
+  }
+
+  @Override
+  Optional<Path> findTaskDirectory() {
+    return Optional.of(layout.getBuildDirectory());
   }
 
   /** Ninja does not require a command to create its outputs. */
   @Override
-  public void checkOutputs(List<String> outputs) {}
+  void checkOutputs(List<String> outputs) {}
 
   @Override
-  public Optional<ResultSaver.OutputCollector> findOutputs(List<String> outputs, boolean succeeded)
+  Optional<ResultSaver.OutputCollector> findOutputs(List<String> outputs, boolean succeeded)
       throws IOException {
     BuildOverlay prepared = files.orElseThrow();
     List<UpperLayer.Change> changes = prepared.listOutputs(succeeded);
@@ -122,34 +100,15 @@ final class OverlayWorkspace implements Workspace {
   }
 
   @Override
-  public Optional<AccessRecorder> findRecorder(AttemptSpecification specification) {
-    return Optional.of(recorder);
-  }
-
-  @Override
-  public Optional<List<Observation>> collectObservations(
+  Optional<List<Observation>> collectObservations(
       AttemptSpecification specification, DigestCache digests) {
     var roots = new LayerView(layout, layers, digests);
     return recorder.collectObservations(BuildScopes.createScope(specification, roots), digests);
   }
 
   @Override
-  public Optional<Path> findScratchDirectory() {
-    return scratch.map(ScratchDirectories.Tree::root);
-  }
-
-  @Override
-  public void releaseSharedFiles() throws IOException {
+  void releaseInputs() {
     overlay.getLayerKeysList().subList(0, layers.size()).forEach(storage.getLayers()::releaseLayer);
     layers.clear();
-    if (scratch.isPresent()) {
-      ScratchDirectories.Tree released = scratch.get();
-      scratch = Optional.empty();
-      storage.getScratchDirectories().releaseTree(released);
-    }
-  }
-
-  private Path resolveScratch(Path relativePath) {
-    return scratch.orElseThrow().root().resolve(relativePath);
   }
 }

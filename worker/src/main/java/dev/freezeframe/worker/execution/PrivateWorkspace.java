@@ -12,7 +12,6 @@ import dev.freezeframe.files.BlobSink;
 import dev.freezeframe.files.BlobSource;
 import dev.freezeframe.files.FileTrees;
 import dev.freezeframe.files.InvalidTreeException;
-import dev.freezeframe.files.LocalFiles;
 import dev.freezeframe.files.TreeScanner;
 import dev.freezeframe.files.TreeWriter;
 import dev.freezeframe.protocol.AttemptSpecification;
@@ -21,11 +20,8 @@ import dev.freezeframe.protocol.FileEntry;
 import dev.freezeframe.protocol.InputHandle;
 import dev.freezeframe.protocol.Observation;
 import dev.freezeframe.protocol.WorkerAddress;
-import dev.freezeframe.worker.linux.SchedulingPolicy;
-import dev.freezeframe.worker.observation.AccessRecorder;
 import dev.freezeframe.worker.observation.WorkflowObserver;
-import dev.freezeframe.worker.sandbox.ExposedDirectory;
-import dev.freezeframe.worker.sandbox.SandboxSpecification;
+import dev.freezeframe.worker.sandbox.OverlayMount;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -40,37 +36,32 @@ import java.util.Set;
  * A directory with private copies of the declared inputs, from which the declared outputs are
  * taken.
  */
-final class PrivateWorkspace implements Workspace {
+final class PrivateWorkspace extends Workspace {
   private static final int BLOCK_BYTES = 4096;
 
-  private final Path directory;
   private final BlobStore store;
   private final BlobFetcher fetcher;
   private final InputSpace.Share inputSpace;
-  private final LinkedInputs linkedInputs;
+
   private final boolean supportsOverlays;
-  private final AccessRecorder recorder = new AccessRecorder();
+  private Optional<LinkedInputs> linkedInputs = Optional.empty();
   private List<FileEntry> inputEntries = List.of();
 
-  PrivateWorkspace(
-      Path directory,
-      BlobStore store,
-      BlobFetcher fetcher,
-      InputSpace.Share inputSpace,
-      boolean supportsOverlays) {
-    this.directory = directory;
-    this.store = store;
-    this.fetcher = fetcher;
+  PrivateWorkspace(WorkerStorage storage, InputSpace.Share inputSpace, boolean supportsOverlays) {
+    super(storage.getScratchDirectories());
+    this.store = storage.getStore();
+    this.fetcher = storage.getFetcher();
     this.inputSpace = inputSpace;
-    this.linkedInputs = new LinkedInputs(store, directory);
+
     this.supportsOverlays = supportsOverlays;
   }
 
   @Override
-  public void prepareFiles(AttemptSpecification specification)
-      throws IOException, InterruptedException {
-    // The copies of a failed call would count against the space for this one.
-    TreeWriter writer = new TreeWriter(LocalFiles.recreateDirectory(directory));
+  void prepareFiles(AttemptSpecification specification) throws IOException, InterruptedException {
+    acquireDirectories(Set.of());
+    Path directory = resolveScratch(PRIVATE_DIRECTORY);
+    linkedInputs = Optional.of(new LinkedInputs(store, directory));
+    TreeWriter writer = new TreeWriter(directory);
     try (Reservation reservation = store.createReservation()) {
       reservation.readBlobs(
           () ->
@@ -83,34 +74,20 @@ final class PrivateWorkspace implements Workspace {
   }
 
   @Override
-  public SandboxSpecification describeSandbox(
-      String command,
-      Map<String, String> environment,
-      Path logFile,
-      List<ExposedDirectory> exposedDirectories,
-      SchedulingPolicy policy,
-      List<String> outputs) {
-    return new SandboxSpecification(
-        command,
-        environment,
-        directory,
-        logFile,
-        exposedDirectories,
-        linkedInputs.listMounts(),
-        Optional.empty(),
-        policy,
-        outputs);
+  List<OverlayMount> listMounts() {
+    return linkedInputs.orElseThrow().listMounts();
   }
 
   @Override
-  public void checkOutputs(List<String> outputs) throws IOException {
+  void checkOutputs(List<String> outputs) throws IOException {
+    Path directory = resolveScratch(PRIVATE_DIRECTORY);
     Path realDirectory = directory.toRealPath();
     boolean hasLinkedParent = false;
     for (String output : outputs) {
       Path parent = realDirectory.resolve(output).resolveSibling(".").normalize();
       hasLinkedParent |= !Files.isDirectory(parent) || !parent.toRealPath().equals(parent);
     }
-    linkedInputs.copyUpOutputs(hasLinkedParent);
+    linkedInputs.orElseThrow().copyUpOutputs(hasLinkedParent);
     for (String output : outputs) {
       Path file = directory.resolve(output);
       if (!Files.exists(file, NOFOLLOW_LINKS)) {
@@ -127,31 +104,26 @@ final class PrivateWorkspace implements Workspace {
   }
 
   @Override
-  public Optional<ResultSaver.OutputCollector> findOutputs(
-      List<String> outputs, boolean succeeded) {
+  Optional<ResultSaver.OutputCollector> findOutputs(List<String> outputs, boolean succeeded) {
     return succeeded && !outputs.isEmpty()
         ? Optional.of(sink -> collectOutputs(outputs, sink))
         : Optional.empty();
   }
 
   @Override
-  public long estimateOutputBytes(List<String> outputs) {
+  long estimateOutputBytes(List<String> outputs) {
+    Path directory = resolveScratch(PRIVATE_DIRECTORY);
     return outputs.stream().mapToLong(output -> directory.resolve(output).toFile().length()).sum();
   }
 
   private List<FileEntry> collectOutputs(List<String> outputs, BlobSink sink) throws IOException {
     // An engineer may have changed the files while a breakpoint held the attempt.
     checkOutputs(outputs);
-    return new TreeScanner(sink).scanPaths(directory, outputs);
+    return new TreeScanner(sink).scanPaths(resolveScratch(PRIVATE_DIRECTORY), outputs);
   }
 
   @Override
-  public Optional<AccessRecorder> findRecorder(AttemptSpecification specification) {
-    return specification.getObservesHostFiles() ? Optional.of(recorder) : Optional.empty();
-  }
-
-  @Override
-  public Optional<List<Observation>> collectObservations(
+  Optional<List<Observation>> collectObservations(
       AttemptSpecification specification, DigestCache digests) throws IOException {
     var observer = new WorkflowObserver(inputEntries, store);
     return specification.getObservesHostFiles()
@@ -160,23 +132,25 @@ final class PrivateWorkspace implements Workspace {
   }
 
   @Override
-  public boolean hasInputLeases() {
-    return linkedInputs.hasLeases();
+  boolean hasInputLeases() {
+    return linkedInputs.filter(LinkedInputs::hasLeases).isPresent();
   }
 
   @Override
-  public boolean hasInputWriter() {
-    return linkedInputs.hasWriter();
+  boolean hasInputWriter() {
+    return linkedInputs.filter(LinkedInputs::hasWriter).isPresent();
   }
 
   @Override
-  public void removeLeasedInputs() throws IOException {
-    linkedInputs.unlinkFiles();
+  void removeLeasedInputs() throws IOException {
+    if (linkedInputs.isPresent()) {
+      linkedInputs.get().unlinkFiles();
+    }
   }
 
   @Override
-  public void releaseSharedFiles() {
-    linkedInputs.releaseFiles();
+  void releaseInputs() {
+    linkedInputs.ifPresent(LinkedInputs::releaseFiles);
   }
 
   private List<FileEntry> fetchInputs(AttemptSpecification specification, Reservation reservation)
@@ -220,13 +194,13 @@ final class PrivateWorkspace implements Workspace {
             claim.recordWrite(roundUpToBlocks(digest));
           };
       for (FileEntry input : inputs) {
-        if (linkable.contains(input) && linkedInputs.tryLinkFile(input)) {
+        if (linkable.contains(input) && linkedInputs.orElseThrow().tryLinkFile(input)) {
           writer.clearPath(input.getPath());
         } else {
           writer.writeTree(input, blobs);
         }
       }
-      linkedInputs.verifyFiles();
+      linkedInputs.orElseThrow().verifyFiles();
     }
   }
 

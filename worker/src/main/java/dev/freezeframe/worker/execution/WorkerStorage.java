@@ -58,7 +58,7 @@ public final class WorkerStorage implements SavedLogFetcher, Closeable {
     this.diskMonitor = new DiskMonitor(store.getSpace(), dataDirectory);
     this.saver = new BundleSaver(store, pins, client, leader, config.address());
     this.layers = new LayerCache(dataDirectory.resolve("layers"), store, fetcher);
-    this.scratchDirectories = new ScratchDirectories(dataDirectory.resolve("layers/scratch"));
+    this.scratchDirectories = new ScratchDirectories(dataDirectory.resolve("attempts"));
     this.logs = TaskLogs.start(dataDirectory.resolve("task-logs"), store, pins);
   }
 
