@@ -28,6 +28,12 @@ final class RunSchedule {
    */
   private static final double MAX_QUEUED_TASK_DURATION_MS = 1000;
 
+  /**
+   * Below this, a commit per task costs about as much as the task. Only such tasks of a workflow
+   * are queued, because its durations vary more than those of a Ninja build.
+   */
+  private static final double MAX_BATCHED_TASK_DURATION_MS = 25;
+
   /** An attempt can be queued behind long ones, so the other workers need work for that long. */
   private static final long MIN_READY_TASKS_PER_QUEUED = 8;
 
@@ -255,12 +261,24 @@ final class RunSchedule {
 
   /** Queues shrink with the backlog, so that no worker still has one when the others are idle. */
   boolean benefitsFromQueueing() {
-    if (!run.getGraph().hasQueueableTasks() || meanDurationMs >= MAX_QUEUED_TASK_DURATION_MS) {
+    double maxDurationMs =
+        run.getGraph().isNinjaBuild() ? MAX_QUEUED_TASK_DURATION_MS : MAX_BATCHED_TASK_DURATION_MS;
+    if (!run.getGraph().hasQueueableTasks() || meanDurationMs >= maxDurationMs) {
       return false;
     }
     long readyCount = queues.values().stream().mapToLong(ReadyQueue::getTaskCount).sum();
     return readyCount > reservations.size()
         && readyCount > MIN_READY_TASKS_PER_QUEUED * workers.getQueuedSlotCount();
+  }
+
+  /**
+   * Returns a worker that can queue {@code task}. A workflow's task keeps its input locality
+   * instead.
+   */
+  Optional<String> findQueueingWorker(ReadyQueue queue, int task) {
+    return run.getGraph().isNinjaBuild() || queue.getLocalities(task).isEmpty()
+        ? workers.findWorker(queue.requirements, WorkerPool.Scope.QUEUEING)
+        : Optional.empty();
   }
 
   boolean hasReadyTasks() {

@@ -318,7 +318,7 @@ public final class Scheduler implements StateListener, SessionListener {
       Optional<String> worker =
           task.isEmpty() || schedule.isPoolFull(queue.requirements)
               ? Optional.empty()
-              : workers.findWorker(queue.requirements, WorkerPool.Scope.QUEUEING);
+              : schedule.findQueueingWorker(queue, task.getAsInt());
       if (worker.isPresent()) {
         queueTask(schedule, task.getAsInt(), worker.get());
         return true;

@@ -1,5 +1,6 @@
 package dev.freezeframe.coordinator.scheduler;
 
+import dev.freezeframe.coordinator.state.TaskGraph;
 import dev.freezeframe.protocol.Incarnation;
 import dev.freezeframe.protocol.Requirements;
 import dev.freezeframe.protocol.WorkerDescriptor;
@@ -17,7 +18,7 @@ import java.util.function.Predicate;
 
 /** The free capacity of every worker. Candidates are tried in rotation, which spreads the load. */
 final class WorkerPool {
-  static final int MILLI_CPUS_PER_SLOT = 1000;
+  static final int MILLI_CPUS_PER_SLOT = TaskGraph.MILLI_CPUS_PER_SLOT;
 
   /** One covers a worker's delayed report, and one the assignment that answers it. */
   private static final int MAX_QUEUED_ATTEMPTS_PER_SLOT = 2;

@@ -32,6 +32,8 @@ import java.util.stream.Stream;
  * one from {@link GraphChanges}.
  */
 public final class TaskGraph {
+  public static final int MILLI_CPUS_PER_SLOT = 1000;
+
   private static final int HIGH_FAN_IN_INPUT_COUNT = 256;
 
   private final WorkflowPlan plan;
@@ -52,6 +54,7 @@ public final class TaskGraph {
   private final Supplier<int[]> topologicalRanks = new Lazy<>(this::computeTopologicalRanks);
   private final Supplier<Map<String, Integer>> producersByOutput = new Lazy<>(this::indexOutputs);
   private final Supplier<List<String>> dyndepFiles = new Lazy<>(this::collectDyndepFiles);
+  private final Supplier<Boolean> takesOneSlotPerTask = new Lazy<>(this::checkOneSlotPerTask);
 
   /** Indexes tasks as they are staged, so that creating the run does not visit them again. */
   public static final class Builder {
@@ -158,11 +161,13 @@ public final class TaskGraph {
     return plan.getSettings().hasWorkspace();
   }
 
-  /**
-   * The tasks of a Ninja build take one slot each and have no channels, so workers can queue them.
-   */
+  /** Workers can queue tasks that take one slot each and have no channels, as in a Ninja build. */
   public boolean hasQueueableTasks() {
-    return isNinjaBuild();
+    return isNinjaBuild() || (!hasChannels() && takesOneSlotPerTask.get());
+  }
+
+  private boolean checkOneSlotPerTask() {
+    return requirements.stream().allMatch(task -> task.getMilliCpus() == MILLI_CPUS_PER_SLOT);
   }
 
   public boolean hasChannels() {
