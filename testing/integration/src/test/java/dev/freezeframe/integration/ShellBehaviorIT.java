@@ -1,5 +1,6 @@
 package dev.freezeframe.integration;
 
+import java.util.List;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -55,7 +56,14 @@ class ShellBehaviorIT {
     assertThat(failures.findValuesAsText("cause")).containsExactly("timeout");
   }
 
-  private static String runTask(String command) {
+  @Test
+void startsInAnEmptyDirectoryWhateverEarlierTasksLeft() {
+String command = "state=$(ls -A; stat -c %a .); echo \"$state\" >out; mkdir -p .hidden/a; ";
+for (String change : List.of("true", "true", "chmod 700 .", "chmod 0 .hidden", "true", "true")) {
+assertThat(runTask(command + change)).isEqualTo("750\n");
+}}
+
+private static String runTask(String command) {
     TestWorkflow workflow = cluster.createWorkflow();
     workflow.addTask("task", command).outputs("out");
     TestRun run = workflow.submit();
