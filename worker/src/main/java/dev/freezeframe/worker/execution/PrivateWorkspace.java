@@ -112,8 +112,9 @@ final class PrivateWorkspace extends Workspace {
 
   @Override
   long estimateOutputBytes(List<String> outputs) {
-    Path directory = resolveScratch(PRIVATE_DIRECTORY);
-    return outputs.stream().mapToLong(output -> directory.resolve(output).toFile().length()).sum();
+    return outputs.stream()
+        .mapToLong(output -> resolveScratch(PRIVATE_DIRECTORY.resolve(output)).toFile().length())
+        .sum();
   }
 
   private List<FileEntry> collectOutputs(List<String> outputs, BlobSink sink) throws IOException {
