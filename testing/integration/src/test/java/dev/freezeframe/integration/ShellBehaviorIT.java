@@ -1,6 +1,5 @@
 package dev.freezeframe.integration;
 
-import java.util.List;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -8,6 +7,7 @@ import dev.freezeframe.fixture.CommandRunner;
 import dev.freezeframe.fixture.TestCluster;
 import dev.freezeframe.fixture.TestRun;
 import dev.freezeframe.fixture.TestWorkflow;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 
@@ -57,13 +57,15 @@ class ShellBehaviorIT {
   }
 
   @Test
-void startsInAnEmptyDirectoryWhateverEarlierTasksLeft() {
-String command = "state=$(ls -A; stat -c %a .); echo \"$state\" >out; mkdir -p .hidden/a; ";
-for (String change : List.of("true", "true", "chmod 700 .", "chmod 0 .hidden", "true", "true")) {
-assertThat(runTask(command + change)).isEqualTo("750\n");
-}}
+  void startsInAnEmptyDirectoryWhateverEarlierTasksLeft() {
+    String command = "state=$(ls -A; stat -c %a .); echo \"$state\" >out; mkdir -p .hidden/a; ";
+    for (String change :
+        List.of("true", "true", "chmod 700 .", "chmod 0 .hidden", "true", "true")) {
+      assertThat(runTask(command + change)).isEqualTo("750\n");
+    }
+  }
 
-private static String runTask(String command) {
+  private static String runTask(String command) {
     TestWorkflow workflow = cluster.createWorkflow();
     workflow.addTask("task", command).outputs("out");
     TestRun run = workflow.submit();

@@ -51,7 +51,6 @@ final class AttemptSteps implements FailedSandboxes.AttemptFiles {
   private final WorkerStorage storage;
   private final SandboxLauncher launcher;
   private final AttemptEndpoint endpoint;
-
   private final ExposedDirectory pythonDirectory;
   private final TaskLog log;
   private final InputSpace.Share inputSpace;
@@ -80,7 +79,6 @@ final class AttemptSteps implements FailedSandboxes.AttemptFiles {
     this.storage = storage;
     this.launcher = launcher;
     this.endpoint = endpoint;
-
     this.pythonDirectory = pythonDirectory;
     this.inputSpace = inputSpace;
     this.workspace = createPrivateWorkspace();
@@ -356,7 +354,6 @@ final class AttemptSteps implements FailedSandboxes.AttemptFiles {
             ? createOverlayWorkspace(fetched.getOverlay())
             : createPrivateWorkspace();
     workspace.prepareFiles(fetched);
-
     specification = fetched.toBuilder().clearInputs().clearWorkers().build();
   }
 

@@ -23,7 +23,6 @@ public final class ExecutionService implements AttemptPorts.Factory {
   private final WorkerStorage storage;
   private final SandboxLauncher launcher;
   private final AttemptEndpoint.Factory endpoints;
-
   private final ExposedDirectory pythonDirectory;
   private final InputSpace inputSpace;
   private final FailedSandboxes failedSandboxes;
@@ -37,7 +36,6 @@ public final class ExecutionService implements AttemptPorts.Factory {
     this.storage = storage;
     this.launcher = launcher;
     this.endpoints = endpoints;
-
     this.pythonDirectory = new ExposedDirectory("python", dataDirectory.resolve("python"));
     this.inputSpace = new InputSpace(storage.getStore().getSpace());
     StoreSpace space = storage.getStore().getSpace();
@@ -58,7 +56,6 @@ public final class ExecutionService implements AttemptPorts.Factory {
       Path dataDirectory)
       throws IOException {
     ExecutionService service = new ExecutionService(storage, launcher, endpoints, dataDirectory);
-
     PythonSdk.install(service.pythonDirectory.hostDirectory());
     return service;
   }
