@@ -1,15 +1,12 @@
 package dev.freezeframe.coordinator.reuse;
 
 import com.google.protobuf.ByteString;
-import dev.freezeframe.coordinator.state.RunView;
 import dev.freezeframe.files.FileTrees;
-import dev.freezeframe.protocol.ArtifactInput;
 import dev.freezeframe.protocol.FileEntry;
 import dev.freezeframe.protocol.RunHeader;
 import dev.freezeframe.protocol.SavedBundle;
 import java.io.IOException;
 import java.util.List;
-import java.util.Optional;
 
 /**
  * A file or tree, and the bundle that has its blobs.
@@ -33,15 +30,6 @@ public record SavedEntry(String path, FileEntry entry, SavedBundle saved) {
                         .findFirst()
                         .orElseThrow()))
         .toList();
-  }
-
-  /** Returns nothing if the producer has not succeeded, or is an edge that has not written it. */
-  public static Optional<SavedEntry> findArtifact(RunView run, ArtifactInput input) {
-    SavedBundle saved = run.tasks().get(input.getProducer()).getCurrent().getResult().getSaved();
-    return saved.getBundle().getEntriesList().stream()
-        .filter(output -> FileTrees.isWithin(input.getPath(), output.getPath()))
-        .findFirst()
-        .map(output -> new SavedEntry(input.getPath(), output, saved));
   }
 
   /** Reads a regular file that is small enough to hold in memory. */

@@ -43,9 +43,11 @@ public final class WorkflowInputs implements FileView {
       }
     }
     inputs.addAll(overrides);
+    var artifacts = new ArtifactIndex(run);
     for (ArtifactInput input : plan.getArtifactInputsList()) {
       inputs.add(
-          SavedEntry.findArtifact(run, input)
+          artifacts
+              .findArtifact(input)
               .orElseThrow(
                   () ->
                       new IllegalStateException(

@@ -1,6 +1,6 @@
 package dev.freezeframe.coordinator.storage;
 
-import dev.freezeframe.coordinator.reuse.SavedEntry;
+import dev.freezeframe.coordinator.reuse.ArtifactIndex;
 import dev.freezeframe.coordinator.state.RunView;
 import dev.freezeframe.protocol.ArtifactInput;
 import dev.freezeframe.protocol.InputHandle;
@@ -61,6 +61,7 @@ final class TaskPrefetch {
     InputHandles handles = new InputHandles(workers);
     PrefetchRequest.Builder request = PrefetchRequest.newBuilder();
     List<Integer> indexes = new ArrayList<>();
+    var artifacts = new ArtifactIndex(run);
     long previousBytes = totalBytes;
     for (int index = handledInputs.nextClearBit(0);
         index < inputs.size() && indexes.size() < MAX_BATCH_INPUT_COUNT;
@@ -70,7 +71,8 @@ final class TaskPrefetch {
       }
       handledInputs.set(index);
       Optional<InputHandle> found =
-          SavedEntry.findArtifact(run, inputs.get(index))
+          artifacts
+              .findArtifact(inputs.get(index))
               .map(input -> handles.createHandle(input).build());
       if (found.isEmpty()) {
         continue;
