@@ -32,6 +32,17 @@ and size. `restat` cannot be decided at submission, so consumers are submitted a
 every clean edge as a skipped task would allow it, at the price of a one-file build that takes as many
 tasks as a full one. It is refused instead, for exactly the sources that such edges read.
 
+## Interrupted commands and `-j`
+
+A client that was killed left its run going, and the same command then built everything again. The first fix saved the run's ID
+after the submission. That left a window in which the run existed and the state did not name it, and it reused only finished runs.
+The state now gets a random idempotency key during the upload, and the run is looked up by that key, which also cannot match
+another cluster's `r-1`. An unfinished run is adopted only if the workspace and the options are identical. Waiting for it in every
+case would reuse more work, but would hang when the edit is the fix for a command that never ends.
+
+`-j` was first a pool. A task has one pool, so edges in `console` or a link pool ran in addition to the N others. It is now a limit
+of the run, which the scheduler checks beside the pools.
+
 ## Checks
 
 Every file in the build directory was compared with `ninja` 1.11.1, on three local workers, once

@@ -12,6 +12,7 @@ import dev.freezeframe.api.run.ArtifactList;
 import dev.freezeframe.api.run.RunHistory;
 import dev.freezeframe.api.run.RunList;
 import dev.freezeframe.api.run.RunStatus;
+import dev.freezeframe.api.run.RunSummary;
 import dev.freezeframe.api.run.SubmitOptions;
 import dev.freezeframe.api.run.WaitCondition;
 import dev.freezeframe.api.task.TaskExplanation;
@@ -129,6 +130,12 @@ public final class FreezeframeClient implements AutoCloseable {
 
   public RunList listRuns() {
     return connection.send(ApiCall.get("/v1/runs"), RunList.class);
+  }
+
+  /** Returns the ID of the run that this user has submitted with {@code idempotencyKey}. */
+  public Optional<String> findSubmittedRun(String idempotencyKey) {
+    ApiCall call = ApiCall.get("/v1/runs").withQuery("idempotency_key", idempotencyKey);
+    return connection.send(call, RunList.class).runs().stream().map(RunSummary::run).findFirst();
   }
 
   public RunStatus getStatus(String run) {

@@ -21,10 +21,12 @@ import dev.freezeframe.workflow.ninja.NinjaPaths;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.EnumSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -61,6 +63,26 @@ public final class NinjaCommand extends CliCommand {
       fallbackValue = "0",
       description = "Unless N is 1, finish the independent tasks after a failure.")
   int maxFailureCount = 1;
+
+  @Option(
+      names = "-j",
+      paramLabel = "N",
+      description = "Run N tasks at a time. Default: 0, no limit.")
+  int maxJobCount;
+
+  @Option(names = "-n", description = "List the edges that may have to run, and run none.")
+  boolean dryRun;
+
+  @Option(
+      names = {"-v", "--verbose"},
+      description = "Print the command of each edge that is not up to date.")
+  boolean verbose;
+
+  @Option(
+      names = "-d",
+      paramLabel = "MODE",
+      description = "explain: print why each edge is not up to date.")
+  @Nullable String debugMode;
 
   @Option(
       names = "--rebuild",
@@ -118,8 +140,9 @@ public final class NinjaCommand extends CliCommand {
       throws IOException, InterruptedException {
     Output output = context.output();
     if (attachedRun != null) {
-      if (detach || !targets.isEmpty()) {
-        throw CommandException.forInvalidInput("--attach takes neither targets nor --detach");
+      if (detach || dryRun || !targets.isEmpty()) {
+        throw CommandException.forInvalidInput(
+            "--attach takes neither targets nor --detach nor -n");
       }
       try (NinjaBuild build =
               NinjaBuild.openForSubmittedRun(buildDirectory, manifestName, output::printProgress);
@@ -127,11 +150,28 @@ public final class NinjaCommand extends CliCommand {
         return reportStatus(followBuild(build, client, attachedRun, output), output);
       }
     }
-    for (int runCount = 1; ; runCount++) {
+    return buildTargets(context, output);
+  }
+
+  private ExitCode buildTargets(CommandContext context, Output output)
+      throws IOException, InterruptedException {
+    // A temporary local cluster ends with its command.
+    boolean mayReuseRun = !dryRun && context.configFile().isPresent();
+    int runCount = 0;
+    while (true) {
       try (PendingAccess access = PendingAccess.startConnecting(context);
           NinjaBuild build =
               NinjaBuild.openForNewRun(
                   buildDirectory, manifestName, createBuildOptions(), output::printProgress)) {
+        Optional<RunStatus> interrupted =
+            mayReuseRun && build.hasInterruptedCommand()
+                ? build.findInterruptedRun(access.getConfigured().getClient())
+                : Optional.empty();
+        mayReuseRun = false;
+        if (interrupted.isPresent() && interrupted.get().state().isFinished()) {
+          build.collectInterruptedRun(access.getConfigured().getClient(), interrupted.get());
+          continue;
+        }
         Optional<PlannedRun> run = build.planRun();
         if (run.isEmpty()) {
           output.printResult(
@@ -140,10 +180,13 @@ public final class NinjaCommand extends CliCommand {
               () -> List.of("No work to do."));
           return ExitCode.SUCCESS;
         }
+        if (dryRun) {
+          return reportDryRun(run.get(), output);
+        }
         if (detach) {
           return submitDetached(build, run.get(), access, output);
         }
-        RunStatus status = executeRun(build, run.get(), access, runCount, output);
+        RunStatus status = executeRun(build, run.get(), interrupted, access, ++runCount, output);
         if (status.state() == RunState.CANCELLED
             || runCount == MAX_RUN_COUNT
             || !run.get().needsAnotherRun()) {
@@ -154,11 +197,32 @@ public final class NinjaCommand extends CliCommand {
     }
   }
 
+  private ExitCode reportDryRun(PlannedRun run, Output output) {
+    List<PlannedRun.OutdatedEdge> edges = run.listOutdatedEdges();
+    output.printResult(
+        Map.of(
+            "edges",
+            edges.stream()
+                .map(
+                    edge ->
+                        new TreeMap<>(
+                            Map.of(
+                                "task",
+                                edge.task(),
+                                "command",
+                                edge.command(),
+                                "reason",
+                                edge.reason())))
+                .toList()),
+        () -> edges.stream().map(edge -> verbose ? edge.command() : edge.task()).toList());
+    return ExitCode.SUCCESS;
+  }
+
   private ExitCode submitDetached(
       NinjaBuild build, PlannedRun run, PendingAccess access, Output output)
       throws IOException, InterruptedException {
     try (ClusterAccess cluster = access.getConfigured()) {
-      RunStatus status = build.submitRun(cluster.getClient(), run, createSubmitOptions(1));
+      RunStatus status = build.submitDetachedRun(cluster.getClient(), run, createSubmitOptions(1));
       output.printResult(status, () -> StatusText.formatStatus(status));
       output.printProgress(
           "To write its outputs: freezeframe ninja -C %s --attach %s"
@@ -169,10 +233,26 @@ public final class NinjaCommand extends CliCommand {
   }
 
   private RunStatus executeRun(
-      NinjaBuild build, PlannedRun run, PendingAccess access, int runCount, Output output)
+      NinjaBuild build,
+      PlannedRun run,
+      Optional<RunStatus> interrupted,
+      PendingAccess access,
+      int runCount,
+      Output output)
       throws IOException, InterruptedException {
+    SubmitOptions options = createSubmitOptions(runCount);
     try (ClusterAccess cluster = access.getConfiguredOrStart()) {
-      RunStatus status = build.submitRun(cluster.getClient(), run, createSubmitOptions(runCount));
+      if (interrupted.isPresent()) {
+        String runId = interrupted.get().run();
+        if (build.adoptInterruptedRun(interrupted.get(), run, options)) {
+          output.printProgress("Continuing with run " + runId + ", whose command was interrupted");
+          return followBuild(build, cluster.getClient(), runId, output);
+        }
+        output.printProgress(
+            "Run %s of an interrupted command has other files or options. To end it: freezeframe cancel %s"
+                .formatted(runId, runId));
+      }
+      RunStatus status = build.submitRun(cluster.getClient(), run, options);
       output.printProgress(StatusText.formatSubmission(status));
       return followBuild(build, cluster.getClient(), status.run(), output);
     }
@@ -190,7 +270,28 @@ public final class NinjaCommand extends CliCommand {
     return ExitCode.forState(status.state(), RunState.SUCCEEDED);
   }
 
+  private Set<BuildOptions.Mode> selectModes() {
+    Set<BuildOptions.Mode> modes = EnumSet.noneOf(BuildOptions.Mode.class);
+    if (debugMode != null) {
+      if (!debugMode.equals("explain")) {
+        throw CommandException.forInvalidInput(
+            "-d supports only \"explain\", not \"" + debugMode + "\"");
+      }
+      modes.add(BuildOptions.Mode.EXPLAIN);
+    }
+    if (dryRun) {
+      modes.add(BuildOptions.Mode.DRY_RUN);
+    }
+    if (verbose) {
+      modes.add(BuildOptions.Mode.VERBOSE);
+    }
+    return modes;
+  }
+
   private BuildOptions createBuildOptions() {
+    if (maxJobCount < 0) {
+      throw CommandException.forInvalidInput("-j must be at least 0, but is " + maxJobCount);
+    }
     return new BuildOptions(
         targets,
         sourceDirectories,
@@ -198,7 +299,9 @@ public final class NinjaCommand extends CliCommand {
         environment,
         labels,
         rebuild,
-        Optional.ofNullable(testPattern).or(() -> runsTests ? Optional.of(".") : Optional.empty()));
+        Optional.ofNullable(testPattern).or(() -> runsTests ? Optional.of(".") : Optional.empty()),
+        maxJobCount,
+        selectModes());
   }
 
   /** Each run of one command needs an idempotency key of its own. */

@@ -13,6 +13,7 @@ import dev.freezeframe.protocol.FileEntry;
 import dev.freezeframe.protocol.Observation;
 import dev.freezeframe.protocol.ObservationSet;
 import dev.freezeframe.protocol.TableUsage;
+import dev.freezeframe.workflow.ninja.BuildEdge;
 import dev.freezeframe.workflow.ninja.BuildGraph;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -75,6 +76,32 @@ final class BuildHistory {
   List<Observation> listObservations(EdgeRecord record) {
     StoredTable table = getTable(getTableDigest(record));
     return table.listIndexes(record).mapToObj(table::getObservation).toList();
+  }
+
+  /**
+   * Returns the first edge that has read the file {@code path}, which may have been deleted since.
+   * An edge with a depfile is preferred, because the others include the writer of a byproduct.
+   */
+  Optional<BuildEdge> findReader(String path, BuildGraph graph) {
+    String realPath;
+    try {
+      realPath = graph.getBuildDirectory().resolve(path).toFile().getCanonicalPath();
+    } catch (IOException _) {
+      return Optional.empty();
+    }
+    return graph.getEdges().stream()
+        .filter(edge -> !edge.outputs().contains(path) && hasRead(edge, realPath))
+        .min(
+            Comparator.comparing(edge -> edge.statement().expandPathVariable("depfile").isEmpty()));
+  }
+
+  private boolean hasRead(BuildEdge edge, String realPath) {
+    return findRecord(edge.getName()).filter(EdgeRecord::hasObservations).stream()
+        .flatMap(record -> listObservations(record).stream())
+        .anyMatch(
+            observation ->
+                observation.getPath().equals(realPath)
+                    && observation.getType() != Observation.Type.ABSENT);
   }
 
   /** Adds the tables to {@code blobs}, and returns them as the entries of an upload. */

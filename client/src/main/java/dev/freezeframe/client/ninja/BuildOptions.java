@@ -1,5 +1,11 @@
 package dev.freezeframe.client.ninja;
 
+import static java.util.stream.Collectors.joining;
+
+import com.google.protobuf.ByteString;
+import dev.freezeframe.api.run.SubmitOptions;
+import dev.freezeframe.files.Digests;
+import dev.freezeframe.protocol.Digest;
 import dev.freezeframe.protocol.EdgePlan;
 import dev.freezeframe.protocol.Requirements;
 import dev.freezeframe.protocol.TaskPlan;
@@ -7,6 +13,8 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
 
 /**
  * What to build, and how.
@@ -17,6 +25,7 @@ import java.util.Optional;
  * @param labels labels that the worker of every task must have
  * @param rebuild whether edges that are up to date run too
  * @param testPattern a regular expression that selects CTest tests to run after the targets
+ * @param maxJobCount the limit on concurrent tasks, or 0 for none
  */
 public record BuildOptions(
     List<String> targets,
@@ -25,7 +34,34 @@ public record BuildOptions(
     Map<String, String> environment,
     Map<String, String> labels,
     boolean rebuild,
-    Optional<String> testPattern) {
+    Optional<String> testPattern,
+    int maxJobCount,
+    Set<Mode> modes) {
+  /** Ninja's {@code -n}, {@code -v} and {@code -d explain}. */
+  public enum Mode {
+    DRY_RUN,
+    VERBOSE,
+    EXPLAIN
+  }
+
+  /** Returns a digest that two commands share if they submit the same run from the same files. */
+  Digest computeCommandDigest(String manifestPath, SubmitOptions submitOptions) {
+    List<Object> parts =
+        List.of(
+            manifestPath,
+            String.join("\0", targets),
+            new TreeMap<>(environment),
+            new TreeMap<>(labels),
+            rebuild,
+            testPattern,
+            maxJobCount,
+            submitOptions.paused(),
+            submitOptions.onFailure(),
+            submitOptions.noCache());
+    return Digests.computeDigest(
+        ByteString.copyFromUtf8(parts.stream().map(Object::toString).collect(joining("\0\0"))));
+  }
+
   TaskPlan.Builder createPhonyTask(String name) {
     return createTask(name, "true")
         .setEdge(EdgePlan.newBuilder().setPhony(true))

@@ -31,22 +31,24 @@ final class ManifestRegenerator {
 
   private final BuildGraph graph;
   private final Consumer<String> printLine;
+  private final boolean dryRun;
   private boolean hasRunCommand;
 
   /** The outputs of the phony edges that have inputs, with the time of the newest. */
   private final Map<String, Long> phonyTimesNanos = new HashMap<>();
 
-  private ManifestRegenerator(BuildGraph graph, Consumer<String> printLine) {
+  private ManifestRegenerator(BuildGraph graph, boolean dryRun, Consumer<String> printLine) {
+    this.dryRun = dryRun;
     this.graph = graph;
     this.printLine = printLine;
   }
 
   static Result loadCurrentGraph(
-      Path buildDirectory, String manifestName, Consumer<String> printLine)
+      Path buildDirectory, String manifestName, boolean dryRun, Consumer<String> printLine)
       throws IOException, InterruptedException {
     for (int count = 0; count < MAX_REGENERATION_COUNT; count++) {
       BuildGraph graph = BuildGraph.loadGraph(buildDirectory, manifestName);
-      ManifestRegenerator regenerator = new ManifestRegenerator(graph, printLine);
+      ManifestRegenerator regenerator = new ManifestRegenerator(graph, dryRun, printLine);
       List<Optional<Long>> loadedTimes = regenerator.listManifestTimes();
       regenerator.updateManifest(graph.getManifestPath());
       if (!regenerator.hasRunCommand || regenerator.listManifestTimes().equals(loadedTimes)) {
@@ -143,6 +145,10 @@ final class ManifestRegenerator {
   }
 
   private void runEdge(BuildEdge edge) throws IOException, InterruptedException {
+    if (dryRun) {
+      printLine.accept("A build would first update " + edge.getName() + " on this machine");
+      return;
+    }
     Path buildDirectory = graph.getBuildDirectory();
     EdgeRecipe recipe = EdgeRecipe.expandRecipe(edge);
     for (String output : edge.outputs()) {

@@ -85,6 +85,12 @@ final class NeededEdges {
     return edges.stream().filter(edge -> hasCommand(edge) && !isValid(edge)).toList();
   }
 
+  String explainOutdatedEdge(BuildEdge edge) {
+    return getVerdict(edge) instanceof Verdict.Dirty(String reason)
+        ? reason
+        : "it executes only if an ancestor changes what it has read";
+  }
+
   /** Returns whether the dyndep files, as they are now, name an edge that is not among these. */
   boolean lacksDyndepProducer() {
     DyndepFiles currentFiles = new DyndepFiles(graph);
@@ -154,7 +160,7 @@ final class NeededEdges {
     if (record.isEmpty()) {
       return new Verdict.Dirty("this is its first build in the build directory");
     }
-    if (!record.get().hasObservations()) {
+    if (!record.get().hasObservations() || !record.get().getExecutionReason().isEmpty()) {
       return new Verdict.Dirty(record.get().getExecutionReason());
     }
     if (!record.get().getRecipeHash().equals(recipes.getHash(edge))) {

@@ -5,22 +5,26 @@ import dev.freezeframe.action.LocalFileView;
 import dev.freezeframe.action.TreeView;
 import dev.freezeframe.api.run.RunStatus;
 import dev.freezeframe.api.run.SubmitOptions;
+import dev.freezeframe.client.ClientException;
 import dev.freezeframe.client.FreezeframeClient;
 import dev.freezeframe.client.storage.DownloadClient;
 import dev.freezeframe.files.FileMetadata;
 import dev.freezeframe.protocol.BuildState;
 import dev.freezeframe.protocol.Digest;
 import dev.freezeframe.protocol.FileEntry;
+import dev.freezeframe.protocol.PendingSubmission;
 import dev.freezeframe.workflow.InvalidWorkflowException;
 import dev.freezeframe.workflow.ninja.BuildGraph;
 import java.io.Closeable;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.FutureTask;
@@ -78,7 +82,11 @@ public final class NinjaBuild implements Closeable {
           new FutureTask<>(() -> new RunPlanner(stateDirectory, options));
       Thread.ofPlatform().daemon().name("history-check").start(early);
       ManifestRegenerator.Result loaded =
-          ManifestRegenerator.loadCurrentGraph(directory, manifestName, printLine);
+          ManifestRegenerator.loadCurrentGraph(
+              directory,
+              manifestName,
+              options.modes().contains(BuildOptions.Mode.DRY_RUN),
+              printLine);
       Optional<RunPlanner> ready = loaded.hasRunCommands() ? Optional.empty() : awaitPlanner(early);
       RunPlanner planner =
           ready.isPresent() ? ready.get() : new RunPlanner(stateDirectory, options);
@@ -100,7 +108,14 @@ public final class NinjaBuild implements Closeable {
       Path buildDirectory, String manifestName, Consumer<String> printLine) throws IOException {
     BuildGraph graph = BuildGraph.loadGraph(buildDirectory.toRealPath(), manifestName);
     StateDirectory stateDirectory = new StateDirectory(graph.getBuildDirectory());
-    BuildState state = stateDirectory.readState();
+    return restoreBuild(stateDirectory, stateDirectory.readState(), graph, printLine);
+  }
+
+  private static NinjaBuild restoreBuild(
+      StateDirectory stateDirectory,
+      BuildState state,
+      BuildGraph graph,
+      Consumer<String> printLine) {
     NinjaBuild build =
         new NinjaBuild(
             stateDirectory,
@@ -109,15 +124,18 @@ public final class NinjaBuild implements Closeable {
             FileDigests.forSubmittedRun(state),
             Optional.empty(),
             printLine);
-    build.submission =
-        state.toBuilder()
-            .clearFormatVersion()
-            .clearFiles()
-            .clearPacks()
-            .clearEdges()
-            .clearTables()
-            .build();
+    build.submission = extractSubmission(state);
     return build;
+  }
+
+  private static BuildState extractSubmission(BuildState state) {
+    return state.toBuilder()
+        .clearFormatVersion()
+        .clearFiles()
+        .clearPacks()
+        .clearEdges()
+        .clearTables()
+        .build();
   }
 
   public Path getBuildDirectory() {
@@ -132,25 +150,104 @@ public final class NinjaBuild implements Closeable {
     return planner.orElseThrow().planRun(graph, printLine);
   }
 
-  /** Uploads the files that the cluster lacks, and returns the status of the new run. */
-  public RunStatus submitRun(FreezeframeClient client, PlannedRun run, SubmitOptions options)
+  /** Submits a run that only {@code --attach} collects, and returns its status. */
+  public RunStatus submitDetachedRun(
+      FreezeframeClient client, PlannedRun run, SubmitOptions options)
       throws IOException, InterruptedException {
-    RunStatus status = run.submitRun(client, history, options);
+    RunStatus status = run.submitRun(client, history, options, CompletableFuture.allOf());
     submission = run.saveSubmission(stateDirectory);
     saveState();
     return status;
   }
 
+  /** Submits a run that the next command reuses if this one is interrupted. */
+  public RunStatus submitRun(FreezeframeClient client, PlannedRun run, SubmitOptions options)
+      throws IOException, InterruptedException {
+    if (options.idempotencyKey() != null) {
+      // The caller's own key finds the run again.
+      return submitDetachedRun(client, run, options);
+    }
+    PendingSubmission pending =
+        PendingSubmission.newBuilder()
+            .setIdempotencyKey(UUID.randomUUID().toString())
+            .setCommandDigest(computeCommandDigest(options))
+            .build();
+    // The key is saved during the upload, so no run exists that the state does not identify.
+    CompletableFuture<Void> saved =
+        CompletableFuture.runAsync(() -> savePendingSubmission(run, pending));
+    try {
+      return run.submitRun(
+          client,
+          history,
+          new SubmitOptions(
+              options.paused(),
+              options.onFailure(),
+              pending.getIdempotencyKey(),
+              options.noCache()),
+          saved);
+    } finally {
+      // After a failed upload, the state directory must stay locked until the write has ended.
+      saved.exceptionally(_ -> null).join();
+    }
+  }
+
+  /** Returns whether an earlier command ended before it had written the outputs of its run. */
+  public boolean hasInterruptedCommand() {
+    return getEarlierState().hasPending();
+  }
+
+  /** Returns the run of the interrupted command, if the cluster has it. */
+  public Optional<RunStatus> findInterruptedRun(FreezeframeClient client) {
+    return client
+        .findSubmittedRun(getEarlierState().getPending().getIdempotencyKey())
+        .map(client::getStatus);
+  }
+
+  /**
+   * Makes the interrupted command's run this build's, if it is what {@code run} would start.
+   *
+   * @return whether it has done so
+   */
+  public boolean adoptInterruptedRun(RunStatus interrupted, PlannedRun run, SubmitOptions options) {
+    BuildState state = getEarlierState();
+    boolean isSameRun =
+        interrupted.overrides().isEmpty()
+            && state.getWorkspace().equals(run.getWorkspace())
+            && state.getPending().getCommandDigest().equals(computeCommandDigest(options));
+    if (isSameRun) {
+      submission = extractSubmission(state);
+    }
+    return isSameRun;
+  }
+
+  /**
+   * Writes the outputs of the interrupted command's run, which has finished, unless one would
+   * replace a later local change. The build must be opened again afterwards.
+   */
+  public void collectInterruptedRun(FreezeframeClient client, RunStatus interrupted)
+      throws IOException, InterruptedException {
+    String run = interrupted.run();
+    ResultDownloader downloader = createDownloader(client, run);
+    try {
+      if (downloader.downloadWhileWaiting(_ -> interrupted).epoch()
+          != client.getStatus(run).epoch()) {
+        return;
+      }
+    } catch (ClientException _) {
+      // The run has been deleted or its outputs are lost, so its edges execute again.
+      return;
+    }
+    NinjaBuild earlier = restoreBuild(stateDirectory, getEarlierState(), graph, printLine);
+    if (!earlier.createPublisher().wouldReplaceLocalChange(downloader.listResults())) {
+      printLine.accept("Writing the outputs of run " + run + ", whose command was interrupted");
+      earlier.publishResults(downloader.listResults(), downloader.getSourceOverrides());
+    }
+  }
+
   /** Waits for the run, and then writes the outputs of the tasks that have ended. */
   public RunStatus collectOutputs(FreezeframeClient client, String run, RunFollower follower)
       throws IOException, InterruptedException {
-    ResultDownloader downloader =
-        new ResultDownloader(
-            new DownloadClient(client.getConnection()),
-            run,
-            graph,
-            stateDirectory.createEmptyStagingDirectory(),
-            printLine);
+    ResultDownloader downloader = createDownloader(client, run);
     RunStatus status;
     // A restart can reopen the run between its end and the last download.
     do {
@@ -170,6 +267,26 @@ public final class NinjaBuild implements Closeable {
     stateDirectory.close();
   }
 
+  private BuildState getEarlierState() {
+    return planner.orElseThrow().getState();
+  }
+
+  private Digest computeCommandDigest(SubmitOptions options) {
+    return planner
+        .orElseThrow()
+        .getOptions()
+        .computeCommandDigest(graph.getManifestPath(), options);
+  }
+
+  private void savePendingSubmission(PlannedRun run, PendingSubmission pending) {
+    try {
+      submission = run.saveSubmission(stateDirectory).toBuilder().setPending(pending).build();
+      saveState();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
   private static Optional<RunPlanner> awaitPlanner(FutureTask<RunPlanner> planner)
       throws InterruptedException {
     try {
@@ -180,10 +297,27 @@ public final class NinjaBuild implements Closeable {
     }
   }
 
+  private ResultDownloader createDownloader(FreezeframeClient client, String run)
+      throws IOException {
+    boolean printsCommands =
+        planner.isPresent()
+            && planner.get().getOptions().modes().contains(BuildOptions.Mode.VERBOSE);
+    return new ResultDownloader(
+        new DownloadClient(client.getConnection()),
+        run,
+        graph,
+        stateDirectory.createEmptyStagingDirectory(),
+        printsCommands,
+        printLine);
+  }
+
+  private OutputPublisher createPublisher() {
+    return new OutputPublisher(submission.getWorkspace(), digests, graph::isGenerated);
+  }
+
   private void publishResults(List<StagedResult> results, List<FileEntry> sourceOverrides)
       throws IOException {
-    OutputPublisher publisher =
-        new OutputPublisher(submission.getWorkspace(), digests, graph::isGenerated);
+    OutputPublisher publisher = createPublisher();
     for (StagedResult staged : results) {
       publisher.publishOutputs(staged);
     }
@@ -194,7 +328,10 @@ public final class NinjaBuild implements Closeable {
         .filter(FileEntry::hasFile)
         .forEach(output -> digests.confirmOutput(resolvePath(output), output));
     submission =
-        submission.toBuilder().setPublicationTimeNs(FileMetadata.getCurrentTimeNanos()).build();
+        submission.toBuilder()
+            .clearPending()
+            .setPublicationTimeNs(FileMetadata.getCurrentTimeNanos())
+            .build();
     recordResults(results, sourceOverrides);
     saveState();
     publisher.reportWithheldFiles(printLine);

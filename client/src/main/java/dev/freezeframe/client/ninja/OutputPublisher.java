@@ -46,15 +46,15 @@ final class OutputPublisher {
     this.isDeclaredOutput = isDeclaredOutput;
   }
 
-  /** Returns whether all outputs were published. Call it for each task after its dependencies. */
-  boolean publishOutputs(StagedResult staged) throws IOException {
+  /** Call it for each task after its dependencies. */
+  void publishOutputs(StagedResult staged) throws IOException {
     EdgeResult result = staged.result();
     boolean dependsOnExec =
         result.getTouchedByExec()
             || result.getDependenciesList().stream().anyMatch(execDependentTasks::get);
     execDependentTasks.set(result.getTask(), dependsOnExec);
     List<FileEntry> outputs = clampTimes(result.getOutputsList());
-    boolean complete = true;
+
     try (ChangeWriter writer = new ChangeWriter(roots)) {
       for (int index = 0; index < outputs.size(); index++) {
         FileEntry output = outputs.get(index);
@@ -64,14 +64,36 @@ final class OutputPublisher {
         }
         if (dependsOnExec && !admitExecDependentChange(output, file)) {
           withheldFiles.add(file);
-          complete = false;
+
         } else if (!publishOutput(output, staged.getOutputFile(index), file, writer)) {
           conflicts.add(file);
-          complete = false;
         }
       }
     }
-    return complete;
+  }
+
+  /** Returns whether an output would replace a file that is new or edited since the submission. */
+  boolean wouldReplaceLocalChange(List<StagedResult> results) throws IOException {
+    for (StagedResult staged : results) {
+      for (FileEntry output : staged.result().getOutputsList()) {
+        if (!isReplaceable(buildDirectory.resolve(output.getPath()).normalize(), output)) {
+          return true;
+        }
+      }
+    }
+    return false;
+  }
+
+  private boolean isReplaceable(Path file, FileEntry output) throws IOException {
+    if (Files.isRegularFile(file, NOFOLLOW_LINKS)) {
+      Digest current = digests.readCurrentDigest(file);
+      return current.equals(output.getFile())
+          || digests.findDigest(file).equals(Optional.of(current));
+    }
+    if (Files.isSymbolicLink(file)) {
+      return Files.readSymbolicLink(file).toString().equals(output.getSymlinkTarget());
+    }
+    return output.hasDirectory() || !Files.exists(file);
   }
 
   void reportWithheldFiles(Consumer<String> printLine) {

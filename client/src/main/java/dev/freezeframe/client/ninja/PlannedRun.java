@@ -23,6 +23,9 @@ import java.util.function.BiConsumer;
 
 /** A run that has not been submitted yet. Its plan is created while its files are uploaded. */
 public final class PlannedRun {
+  /** An edge that the run may have to execute. */
+  public record OutdatedEdge(String task, String command, String reason) {}
+
   private final BuildWorkspace workspace;
   private final WorkspaceScanner.Scan scan;
   private final NeededEdges edges;
@@ -53,8 +56,31 @@ public final class PlannedRun {
     return edges.lacksDyndepProducer();
   }
 
-  /** Uploads the files that the cluster lacks, and returns the status of the new run. */
-  RunStatus submitRun(FreezeframeClient client, BuildHistory history, SubmitOptions options)
+  public List<OutdatedEdge> listOutdatedEdges() {
+    return edges.listOutdatedEdges().stream()
+        .map(
+            edge ->
+                new OutdatedEdge(
+                    edge.getName(),
+                    EdgeRecipe.expandRecipe(edge).command(),
+                    edges.explainOutdatedEdge(edge)))
+        .toList();
+  }
+
+  BuildWorkspace getWorkspace() {
+    return workspace;
+  }
+
+  /**
+   * Uploads the files that the cluster lacks, and returns the status of the new run.
+   *
+   * @param prerequisite completes before the run is submitted
+   */
+  RunStatus submitRun(
+      FreezeframeClient client,
+      BuildHistory history,
+      SubmitOptions options,
+      CompletableFuture<?> prerequisite)
       throws IOException, InterruptedException {
     CompletableFuture<byte[]> compressedPlan =
         plan.thenApplyAsync(
@@ -77,7 +103,8 @@ public final class PlannedRun {
                 FileTrees.FORMAT_VERSION,
                 Path.of(workspace.getBuildDirectory()),
                 edges.listOutdatedEdges().size());
-    return client.submitCompressedPlan(awaitPlan(compressedPlan), uploadId, options);
+    awaitResult(prerequisite);
+    return client.submitCompressedPlan(awaitResult(compressedPlan), uploadId, options);
   }
 
   /** Stores the directory listings, and returns what else the run's results are compared with. */
@@ -92,9 +119,9 @@ public final class PlannedRun {
         .build();
   }
 
-  private static byte[] awaitPlan(CompletableFuture<byte[]> compressedPlan) {
+  private static <T> T awaitResult(CompletableFuture<T> future) {
     try {
-      return compressedPlan.join();
+      return future.join();
     } catch (CompletionException e) {
       throw e.getCause() instanceof RuntimeException cause ? cause : e;
     }

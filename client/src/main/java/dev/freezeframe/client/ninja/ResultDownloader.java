@@ -51,6 +51,7 @@ final class ResultDownloader {
   private final String run;
   private final BuildGraph graph;
   private final Path stagingDirectory;
+  private final boolean printsCommands;
   private final Consumer<String> printLine;
   private final SortedMap<Integer, KnownResult> resultsByTask = new TreeMap<>();
   private final Map<Observation, Observation> knownObservations = new ConcurrentHashMap<>();
@@ -61,11 +62,13 @@ final class ResultDownloader {
       String run,
       BuildGraph graph,
       Path stagingDirectory,
+      boolean printsCommands,
       Consumer<String> printLine) {
     this.client = client;
     this.run = run;
     this.graph = graph;
     this.stagingDirectory = stagingDirectory;
+    this.printsCommands = printsCommands;
     this.printLine = printLine;
   }
 
@@ -206,10 +209,19 @@ final class ResultDownloader {
       resultsByTask.put(
           result.getTask(),
           new KnownResult(results.getSucceededAttempts(result.getTask()), staged));
+      if (printsCommands && !result.getSkipped() && graph.isGenerated(result.getTaskName())) {
+        printCommand(result);
+      }
       if (result.getLogSizeBytes() > 0 && graph.isGenerated(result.getTaskName())) {
         printLog(staged);
       }
     }
+  }
+
+  private void printCommand(EdgeResult result) {
+    String command =
+        EdgeRecipe.expandRecipe(graph.findProducer(result.getTaskName()).orElseThrow()).command();
+    printLine.accept(result.getOverridden() ? command + " # changed by a restart" : command);
   }
 
   private void printLog(StagedResult staged) throws IOException {

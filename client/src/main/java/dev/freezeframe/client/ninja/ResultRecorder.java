@@ -82,7 +82,6 @@ final class ResultRecorder {
     EdgeResult result = staged.result();
     EdgeRecord.Builder record =
         history.findRecord(edge.getName()).orElse(EdgeRecord.getDefaultInstance()).toBuilder()
-            .clearObservations()
             .clearExecutionReason();
     if (!result.getFailed()) {
       record
@@ -96,7 +95,7 @@ final class ResultRecorder {
       record.setExecutionReason(reason.orElse("the reads of its last execution are unknown"));
       return new BuildHistory.NewRecord(record.build(), List.of());
     }
-    return finishRecord(edge, record, selectObservations(edge, staged));
+    return finishRecord(edge, record.clearObservations(), selectObservations(edge, staged));
   }
 
   private Selection selectObservations(BuildEdge edge, StagedResult staged) throws IOException {

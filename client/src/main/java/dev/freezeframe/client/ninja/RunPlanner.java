@@ -55,6 +55,14 @@ final class RunPlanner {
     }
   }
 
+  BuildOptions getOptions() {
+    return options;
+  }
+
+  BuildState getState() {
+    return state;
+  }
+
   BuildHistory getHistory() {
     return history;
   }
@@ -66,7 +74,9 @@ final class RunPlanner {
   /** Returns nothing if the targets are up to date and no tests are requested. */
   Optional<PlannedRun> planRun(BuildGraph graph, Consumer<String> printLine)
       throws IOException, InterruptedException {
-    List<String> targets = new ArrayList<>(graph.resolveTargets(options.targets()));
+    List<String> targets =
+        new ArrayList<>(
+            graph.resolveTargets(options.targets(), path -> history.findReader(path, graph)));
     Optional<TestSuite> tests = Optional.empty();
     if (options.testPattern().isPresent()) {
       tests = Optional.of(new CTestSuite(graph, options));
@@ -86,7 +96,15 @@ final class RunPlanner {
     if (tests.isEmpty() && outdatedEdges.isEmpty()) {
       return Optional.empty();
     }
-    roots.describeUploads().forEach(printLine);
+    if (options.modes().contains(BuildOptions.Mode.EXPLAIN)) {
+      outdatedEdges.forEach(
+          edge ->
+              printLine.accept(
+                  "explain: " + edge.getName() + ": " + edges.explainOutdatedEdge(edge)));
+    }
+    if (!options.modes().contains(BuildOptions.Mode.DRY_RUN)) {
+      roots.describeUploads().forEach(printLine);
+    }
     scan.checkInputs(outdatedEdges, graph.getBuildDirectory());
     scan.filter().describeOmissions().forEach(printLine);
     outdatedEdges.forEach(edge -> checkOutputInsideRoots(edge, view));
@@ -118,13 +136,16 @@ final class RunPlanner {
     return new NeededEdges(graph, history, check, isHostPath, recipes, options.rebuild(), targets);
   }
 
-  private static CompletableFuture<WorkflowPlan.Builder> startPlan(
+  private CompletableFuture<WorkflowPlan.Builder> startPlan(
       PlanBuilder builder, Optional<TestSuite> tests, BuildWorkspace workspace) {
     return CompletableFuture.supplyAsync(
         () -> {
           WorkflowPlan.Builder plan =
               tests.isPresent() ? tests.get().buildPlan(builder) : builder.buildPlan(List.of());
-          plan.getSettingsBuilder().setName(workspace.getBuildDirectory()).setWorkspace(workspace);
+          plan.getSettingsBuilder()
+              .setName(workspace.getBuildDirectory())
+              .setWorkspace(workspace)
+              .setMaxJobCount(options.maxJobCount());
           return plan;
         });
   }

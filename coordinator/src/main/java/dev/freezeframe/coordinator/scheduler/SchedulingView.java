@@ -27,6 +27,7 @@ public record SchedulingView(
     MATCHING_WORKER,
     /** Tasks that wait for each other need more memory at once than the workers have. */
     CYCLE_MEMORY,
-    POOL
+    POOL,
+    JOB_LIMIT
   }
 }

@@ -12,6 +12,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Function;
 
 /** The edges of a manifest, linked by their files. */
 public final class BuildGraph {
@@ -97,8 +98,14 @@ public final class BuildGraph {
    * Returns the paths of the {@code requested} targets or, if there are none, the default targets.
    */
   public List<String> resolveTargets(List<String> requested) {
+    return resolveTargets(requested, _ -> Optional.empty());
+  }
+
+  /** {@code findReader} returns an edge that reads a path which the manifest does not name. */
+  public List<String> resolveTargets(
+      List<String> requested, Function<String, Optional<BuildEdge>> findReader) {
     if (!requested.isEmpty()) {
-      return requested.stream().map(this::resolveTarget).toList();
+      return requested.stream().map(target -> resolveTarget(target, findReader)).toList();
     }
     if (!defaultTargets.isEmpty()) {
       return defaultTargets;
@@ -113,7 +120,7 @@ public final class BuildGraph {
   }
 
   /** As in Ninja, {@code FILE^} names the first output that is made from a file. */
-  private String resolveTarget(String target) {
+  private String resolveTarget(String target, Function<String, Optional<BuildEdge>> findReader) {
     boolean namesConsumer = target.endsWith("^");
     String path = unifyPath(namesConsumer ? target.substring(0, target.length() - 1) : target);
     if (!namesConsumer && producers.containsKey(path)) {
@@ -122,6 +129,7 @@ public final class BuildGraph {
     return edges.stream()
         .filter(edge -> edge.listPrerequisites().contains(path))
         .findFirst()
+        .or(() -> namesConsumer ? findReader.apply(path) : Optional.empty())
         .map(consumer -> namesConsumer ? consumer.getName() : path)
         .orElseThrow(() -> new InvalidWorkflowException("unknown target \"" + target + "\""));
   }

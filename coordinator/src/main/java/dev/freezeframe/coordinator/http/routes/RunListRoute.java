@@ -17,6 +17,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.stream.Collectors;
 
 /**
@@ -40,9 +41,15 @@ final class RunListRoute implements RouteGroup {
     List<RunHeader> headers = Futures.await(service.getCluster()).runs();
     Map<String, PlanSummary> plansByRun = summarizePlans(headers);
     List<RunSummary> runs = new ArrayList<>();
+    Optional<String> key = exchange.findQueryParameter("idempotency_key");
+    String user = exchange.getUser().getName();
     for (RunHeader header : headers) {
       PlanSummary plan = plansByRun.get(header.getId());
-      if (plan != null) {
+      boolean isSelected =
+          key.isEmpty()
+              || (header.getIdempotencyKey().equals(key.get())
+                  && header.getSubmittedBy().equals(user));
+      if (plan != null && isSelected) {
         runs.add(RunDocuments.summarizeRun(header, plan, System.currentTimeMillis()));
       }
     }

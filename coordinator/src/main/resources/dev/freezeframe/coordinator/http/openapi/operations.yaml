@@ -32,6 +32,8 @@ operations:
   GET /v1/runs:
     id: listRuns
     summary: Lists the runs in order of submission.
+    query:
+      idempotency_key: {description: Lists only the run that this user has submitted with the key.}
     reply: run.RunList
   GET /v1/runs/{run}:
     id: getStatus
