@@ -63,8 +63,7 @@ public final class EscapingOutputStream extends OutputStream {
   }
 
   private void printBuffer() {
-    String text =
-        TaskOutputText.removeIgnoredSequences(incompleteSequence + buffer.toString(UTF_8));
+    String text = TaskOutputText.normalizeSequences(incompleteSequence + buffer.toString(UTF_8));
     int endIndex = TaskOutputText.findIncompleteSuffix(text);
     incompleteSequence = text.substring(endIndex);
     String[] parts = text.substring(0, endIndex).splitWithDelimiters("[\r\n]+", -1);

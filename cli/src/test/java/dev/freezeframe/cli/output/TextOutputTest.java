@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.freezeframe.api.run.RunState;
+import dev.freezeframe.client.text.Lines;
 import dev.freezeframe.client.text.TaskOutputText;
 import dev.freezeframe.client.text.TerminalText;
 import java.io.ByteArrayInputStream;
@@ -60,6 +61,24 @@ class TextOutputTest {
         .isEqualTo("| \033[31mred\033[0m\n| \033[31mstill\033[m\033[0m\n| plain");
     assertThat(TerminalText.renderLines(lines, false)).isEqualTo("| red\n| still\n| plain");
     assertThat(TerminalText.renderLine("payload \033[31m", true)).isEqualTo("payload \\x1b[31m");
+  }
+
+  @Test
+  void indentedLogKeepsItsColorsAndItsSummaryIsEscaped() {
+    List<String> block = new ArrayList<>(List.of("\033[0mname"));
+    block.addAll(TaskOutputText.formatLines("\033[31merror\n", "| "));
+    List<String> lines = Lines.formatBlocks("Failures", List.of(block), item -> item);
+
+    assertThat(TerminalText.renderLines(lines, true))
+        .isEqualTo("Failures:\n  \\x1b[0mname\n  | \033[31merror\033[0m");
+  }
+
+  @Test
+  void moveToTheFirstColumnReplacesTheLine() {
+    String output = "10%\033[2K\033[1Gdone";
+
+    assertThat(TaskOutputText.formatLines(output, "")).containsExactly("done");
+    assertThat(printByteByByte(output)).startsWith("10%\r\033[Kdone");
   }
 
   @ParameterizedTest

@@ -3,6 +3,7 @@ package dev.freezeframe.client.text;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Function;
+import java.util.stream.Stream;
 
 /** Builds indented, bounded lists of text lines. */
 public final class Lines {
@@ -20,7 +21,7 @@ public final class Lines {
     return formatBlocks(heading, items, item -> List.of(format.apply(item)));
   }
 
-  /** Like {@link #formatSection}, for items of several lines. */
+  /** Like {@link #formatSection}, for items whose later lines may be a task's colored output. */
   public static <T> List<String> formatBlocks(
       String heading, List<T> items, Function<T, List<String>> format) {
     if (items.isEmpty()) {
@@ -29,10 +30,17 @@ public final class Lines {
     List<String> lines = new ArrayList<>(List.of(heading + ":"));
     items.stream()
         .limit(MAX_LISTED_ITEMS)
-        .forEach(item -> lines.addAll(indentLines(format.apply(item))));
+        .forEach(item -> lines.addAll(indentBlock(format.apply(item))));
     if (items.size() > MAX_LISTED_ITEMS) {
       lines.add("  ... and " + (items.size() - MAX_LISTED_ITEMS) + " more");
     }
     return lines;
+  }
+
+  private static List<String> indentBlock(List<String> block) {
+    return Stream.concat(
+            indentLines(block.subList(0, 1)).stream(),
+            block.stream().skip(1).map(line -> TerminalText.prefixOutputLine("  ", line)))
+        .toList();
   }
 }

@@ -24,6 +24,7 @@ public final class TaskOutputText {
   private static final Pattern INCOMPLETE_SUFFIX =
       Pattern.compile("\033(?:\\[[0-9;?]{0,256}|\\(|\\](?:8\\P{Cntrl}{0,2049}\033?)?)?\\z");
 
+  private static final Pattern MOVE_TO_FIRST_COLUMN = Pattern.compile("\033\\[[01]?G");
   private static final Pattern RESETTING_STYLE = Pattern.compile("\033\\[0*m");
   private static final Pattern LINE = Pattern.compile("[^\n]*\n|[^\n]+");
   private static final int MAX_ACTIVE_STYLES = 8;
@@ -65,7 +66,7 @@ public final class TaskOutputText {
   }
 
   private static String extractVisibleText(String line, Deque<String> activeStyles) {
-    String text = removeIgnoredSequences(line);
+    String text = normalizeSequences(line);
     String visibleText = "";
     for (String segment : text.substring(0, findIncompleteSuffix(text)).split("\r", -1)) {
       if (!TerminalText.STYLE.matcher(segment).replaceAll("").isEmpty()) {
@@ -76,9 +77,13 @@ public final class TaskOutputText {
     return visibleText;
   }
 
-  /** Removes the sequences that accompany colors and have no text to show. */
-  public static String removeIgnoredSequences(String output) {
-    return IGNORED_SEQUENCE.matcher(output).replaceAll("");
+  /**
+   * Removes the sequences that accompany colors and have no text to show, and replaces a move to
+   * the first column with a carriage return.
+   */
+  public static String normalizeSequences(String output) {
+    String text = IGNORED_SEQUENCE.matcher(output).replaceAll("");
+    return MOVE_TO_FIRST_COLUMN.matcher(text).replaceAll("\r");
   }
 
   /**

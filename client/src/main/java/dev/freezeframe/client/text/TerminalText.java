@@ -20,6 +20,11 @@ public final class TerminalText {
 
   private TerminalText() {}
 
+  /** Inserts {@code prefix} before a line of a task's output, which keeps its colors. */
+  static String prefixOutputLine(String prefix, String line) {
+    return line.startsWith(RESET) ? RESET + prefix + line.substring(RESET.length()) : prefix + line;
+  }
+
   /** Renders each line and joins the lines with line feeds. */
   public static String renderLines(List<String> lines, boolean showsColors) {
     return lines.stream().map(line -> renderLine(line, showsColors)).collect(joining("\n"));

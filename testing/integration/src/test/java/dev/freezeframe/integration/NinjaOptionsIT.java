@@ -53,6 +53,28 @@ class NinjaOptionsIT {
   }
 
   @Test
+  void coloredCompileErrorIsPrintedWithoutEscapes() throws IOException {
+    project.writeFile("broken.c", "#error broken\n");
+    project.writeManifest(
+        "build broken.o: sh\n  c = cc -fdiagnostics-color=always -c ../broken.c\n");
+    String runId = project.runNinja().parseJson().path("run").asText();
+
+    CommandResult status = cluster.getCli().run("status", runId);
+
+    assertThat(status.stdout()).contains("error: #error broken").doesNotContain("\\x1b", "\033");
+  }
+
+  @Test
+  void directoryInputMayBeMissing() throws IOException {
+    project.writeManifest("build stamp: sh ../plugins/\n  c = touch stamp\n");
+
+    assertThat(project.buildTargets()).containsExactly("stamp");
+    assertThat(project.buildTargets()).isEmpty();
+    project.writeFile("plugins/first", "");
+    assertThat(project.buildTargets()).containsExactly("stamp");
+  }
+
+  @Test
   void oneJobSerializesEdgesOfAllPools() throws IOException {
     project.writeManifest(
         """

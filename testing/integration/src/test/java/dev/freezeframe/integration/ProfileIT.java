@@ -11,7 +11,11 @@ import dev.freezeframe.fixture.TestRun;
 import dev.freezeframe.fixture.TestWorkflow;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
@@ -62,6 +66,42 @@ class ProfileIT {
                 Json.getMapper().readTree(traceFile.toFile()).path("traceEvents"), "ph", "name"))
         .containsOnlyOnce(
             "X short", "X long", "X link", "X critical: long", "X epoch 3: breakpoint");
+  }
+
+  /** The trace event format requires the complete events of one thread to nest. */
+  @Test
+  void tasksOfOneTrackAreDisjointAndContainTheirPhases() throws Exception {
+    TestWorkflow workflow = cluster.createWorkflow();
+    for (int index = 0; index < 40; index++) {
+      workflow.addTask("task" + index, "sleep 0.0" + index % 10);
+    }
+    TestRun run = workflow.submit();
+    run.waitUntilSucceeded();
+    Path traceFile = cluster.createDirectory("profile").resolve("trace.json");
+    run.runJson("profile", "--trace", traceFile);
+
+    Map<Integer, List<JsonNode>> slicesByThread =
+        Json.getMapper()
+            .readTree(traceFile.toFile())
+            .path("traceEvents")
+            .valueStream()
+            .filter(event -> event.path("ph").asText().equals("X"))
+            .sorted(Comparator.comparingLong(event -> event.required("ts").asLong()))
+            .collect(Collectors.groupingBy(event -> event.required("tid").asInt()));
+
+    for (List<JsonNode> slices : slicesByThread.values()) {
+      long parentEndMicros = 0;
+      for (JsonNode slice : slices) {
+        long startMicros = slice.required("ts").asLong();
+        long endMicros = startMicros + slice.required("dur").asLong();
+        if (slice.path("cat").asText().equals("phase")) {
+          assertThat(endMicros).as("%s", slice).isBetween(startMicros, parentEndMicros);
+        } else if (endMicros != startMicros) {
+          assertThat(startMicros).as("%s", slice).isBetween(parentEndMicros, endMicros);
+          parentEndMicros = endMicros;
+        }
+      }
+    }
   }
 
   @Test
