@@ -1,5 +1,8 @@
 package dev.freezeframe.faults.check;
 
+import static java.util.stream.Collectors.groupingBy;
+import static java.util.stream.Collectors.summarizingLong;
+
 import dev.freezeframe.api.run.RunState;
 import dev.freezeframe.faults.history.Activity;
 import dev.freezeframe.faults.history.Attempt;
@@ -16,6 +19,7 @@ import java.util.function.Function;
  */
 final class FreezeCheck extends RunCheck {
   static final String FROZEN_COUNT = "frozen epochs";
+  private static final long LONG_PAUSE_MS = 10_000;
 
   private final Map<Long, Integer> succeededCountsByEpoch = new HashMap<>();
 
@@ -30,6 +34,17 @@ final class FreezeCheck extends RunCheck {
         .forEach(this::checkStatus);
     report.addCount(FROZEN_COUNT, countEpochs(RunState.FROZEN));
     report.addCount("partially frozen epochs", countEpochs(RunState.PARTIALLY_FROZEN));
+    report.addCount("pauses of over 10 s", countLongPauses());
+  }
+
+  private long countLongPauses() {
+    return run.listEvents(StatusReply.class).stream()
+        .filter(status -> status.state().isPaused())
+        .collect(groupingBy(StatusReply::epoch, summarizingLong(status -> status.time().endMs())))
+        .values()
+        .stream()
+        .filter(times -> times.getMax() - times.getMin() > LONG_PAUSE_MS)
+        .count();
   }
 
   private void checkStatus(StatusReply status) {

@@ -65,10 +65,13 @@ public final class HistoryChecker {
                 stopToleranceMs,
                 report));
     DrainCheck.checkStates(cluster.drains(), report);
-    List<String> requiredCounts =
-        history.events().stream().anyMatch(Event.OfReuse.class::isInstance)
-            ? ReuseCheck.REQUIRED_COUNTS
-            : List.of(FreezeCheck.FROZEN_COUNT, CutCheck.COMPARED_COUNT);
+    List<String> requiredCounts = new ArrayList<>();
+    if (history.events().stream().anyMatch(Event.OfReuse.class::isInstance)) {
+      requiredCounts.addAll(ReuseCheck.REQUIRED_COUNTS);
+    }
+    if (requiredCounts.isEmpty() || !eventsByRun.isEmpty()) {
+      requiredCounts.addAll(List.of(FreezeCheck.FROZEN_COUNT, CutCheck.COMPARED_COUNT));
+    }
     for (String countName : requiredCounts) {
       if (report.getCount(countName) == 0) {
         report.addViolation(Promise.PROGRESS, "all runs", "there are no %s", countName);

@@ -4,6 +4,8 @@ import dev.freezeframe.api.Json;
 import dev.freezeframe.api.task.TaskExplanation.Decision;
 import dev.freezeframe.faults.history.Event;
 import dev.freezeframe.faults.history.Event.ComputedOutput;
+import dev.freezeframe.faults.history.Event.ForcedRerun;
+import dev.freezeframe.faults.history.Event.InterruptedReuse;
 import dev.freezeframe.faults.history.Event.ReuseDownload;
 import dev.freezeframe.faults.history.Event.StaleListing;
 import java.util.List;
@@ -24,7 +26,22 @@ final class ReuseCheck {
     switch (event) {
       case StaleListing listing -> checkListing(listing, report);
       case ReuseDownload download -> checkDownload(download, report);
+      case ForcedRerun rerun -> checkForcedRerun(rerun, report);
+      case InterruptedReuse reuse ->
+          report.addCount(
+              "leader kills between " + Json.formatEnum(reuse.decision()) + " results", 1);
     }
+  }
+
+  private static void checkForcedRerun(ForcedRerun rerun, Report report) {
+    if (!rerun.reusedTasks().isEmpty()) {
+      report.addViolation(
+          Promise.P6_SUPERSEDED_OUTPUTS,
+          rerun.run(),
+          "%s did not execute after --rerun-consumers",
+          rerun.reusedTasks());
+    }
+    report.addCount("restarts with --rerun-consumers", 1);
   }
 
   private static void checkListing(StaleListing listing, Report report) {
@@ -60,6 +77,9 @@ final class ReuseCheck {
             expected);
       }
       report.addCount(formatCountName(download.ninja(), output.decision()), 1);
+      if (output.task().startsWith("ctest/")) {
+        report.addCount("discovered tests verified", 1);
+      }
     }
   }
 

@@ -32,6 +32,12 @@ public sealed interface Event {
       String run, boolean ninja, int sourceValue, int minOutputCount, List<ComputedOutput> outputs)
       implements OfReuse {}
 
+  /** The tasks that kept their result, or took one from the cache, despite --rerun-consumers. */
+  record ForcedRerun(String run, List<String> reusedTasks) implements OfReuse {}
+
+  /** The leader was killed after some and before other tasks of a run got {@code decision}. */
+  record InterruptedReuse(String run, Decision decision) implements OfReuse {}
+
   /** A time in which the tasks of a machine may have been lost. */
   record Outage(String machine, Interval time) implements Event {}
 

@@ -52,7 +52,8 @@ public final class ArtifactReader {
     List<Holders> holders = new ArrayList<>();
     for (ArtifactInfo artifact : listing) {
       if (artifact.type() == ArtifactInfo.Type.FILE
-          && !artifact.path().endsWith(NinjaManifest.DEPFILE_SUFFIX)) {
+          && !artifact.path().endsWith(NinjaManifest.DEPFILE_SUFFIX)
+          && !artifact.path().endsWith(NinjaManifest.DYNDEP_SUFFIX)) {
         Attempt attempt = new Attempt(artifact.task(), artifact.attempt());
         artifacts.add(new Artifact(attempt, Stamp.shortenDigest(artifact.sha256())));
         holders.add(new Holders(attempt, Set.copyOf(artifact.machines())));

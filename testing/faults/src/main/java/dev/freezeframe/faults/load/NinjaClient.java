@@ -57,7 +57,8 @@ public final class NinjaClient implements AutoCloseable {
   }
 
   /** Starts the command, and returns its run, which is paused. */
-  public RecordedRun startBuild(List<TaskSpec> tasks, Random random) throws IOException {
+  public RecordedRun startBuild(List<TaskSpec> tasks, boolean usesDyndep, Random random)
+      throws IOException {
     driver.copyTaskProgram(project.path());
     for (String header : Workloads.HEADERS) {
       Driver.writeSource(
@@ -65,7 +66,7 @@ public final class NinjaClient implements AutoCloseable {
     }
     Files.writeString(
         buildDirectory.resolve("build.ninja"),
-        new NinjaManifest(driver, tasks).formatManifest(random));
+        new NinjaManifest(driver, tasks, usesDyndep).formatManifest(random));
     long startMs = ClockAnchor.readMonotonicMs();
     Thread.ofPlatform().daemon().start(build);
     String id = Driver.waitForValue("the run of " + buildDirectory, this::findRun);

@@ -10,31 +10,35 @@ import java.util.stream.Collectors;
 
 /**
  * Formats a workload as a {@code build.ninja} that declares as little as a generator does: no
- * header, no copy of an output, and no input that another input depends on.
+ * header, no copy of an output, and no input that another input depends on. With dyndep, an edge
+ * declares only its generator, whose dyndep file names the other inputs.
  */
 final class NinjaManifest {
   static final String DEPFILE_SUFFIX = ".d";
+  static final String DYNDEP_SUFFIX = ".dd";
 
   private static final String RULES =
       """
       rule without_depfile
-        command = exec env $environment ../task
+        command = ${prologue}exec env $environment ../task
       rule with_depfile
-        command = echo $out: $headers > $out.d && exec env $environment ../task
+        command = ${prologue}echo $out: $headers > $out.d && exec env $environment ../task
         depfile = $out.d
       """;
 
   private final Driver driver;
+  private final boolean usesDyndep;
   private final Map<String, TaskSpec> tasksByName = new LinkedHashMap<>();
 
-  NinjaManifest(Driver driver, List<TaskSpec> tasks) {
+  NinjaManifest(Driver driver, List<TaskSpec> tasks, boolean usesDyndep) {
     this.driver = driver;
+    this.usesDyndep = usesDyndep;
     tasks.forEach(task -> tasksByName.put(task.name(), task));
   }
 
   String formatManifest(Random random) {
     return tasksByName.values().stream()
-        .map(task -> formatEdge(task, random))
+        .map(task -> formatEdge(task, random) + formatDyndepVariable(task))
         .collect(Collectors.joining("", RULES, ""));
   }
 
@@ -46,9 +50,12 @@ final class NinjaManifest {
           deps = %s
         """
         .formatted(
-            task.name(),
+            task.name() + (writesDyndepFile(task) ? " | " + getDyndepFile(task) : ""),
             task.hasDepfile() ? "with_depfile" : "without_depfile",
-            (random.nextInt(3) == 0 ? "|| " : "") + String.join(" ", listDeclaredInputs(task)),
+            (random.nextInt(3) == 0 ? "|| " : "")
+                + (readsDyndepFile(task)
+                    ? getDyndepFile(task)
+                    : String.join(" ", listDeclaredInputs(task))),
             task.producers().stream()
                 .filter(TaskSpec::isSource)
                 .map(FileLayout.NINJA::getPath)
@@ -57,6 +64,40 @@ final class NinjaManifest {
                 .map(variable -> NinjaPaths.quoteForShell(variable.toString()).replace("$", "$$"))
                 .collect(Collectors.joining(" ")),
             task.hasDepfile() && random.nextBoolean() ? "gcc" : "");
+  }
+
+  private boolean writesDyndepFile(TaskSpec task) {
+    return usesDyndep && task.name().startsWith("generate");
+  }
+
+  private boolean readsDyndepFile(TaskSpec task) {
+    return usesDyndep && task.name().matches("(archive|link)-.+");
+  }
+
+  /** The second part of a task's name is the number of its group. */
+  private static String getDyndepFile(TaskSpec task) {
+    return "generate-" + task.name().split("-", -1)[1] + DYNDEP_SUFFIX;
+  }
+
+  private String formatDyndepVariable(TaskSpec task) {
+    if (readsDyndepFile(task)) {
+      return "  dyndep = " + getDyndepFile(task) + "\n";
+    }
+    if (!writesDyndepFile(task)) {
+      return "";
+    }
+    String statements =
+        tasksByName.values().stream()
+            .filter(
+                reader ->
+                    readsDyndepFile(reader) && getDyndepFile(reader).equals(getDyndepFile(task)))
+            .map(
+                reader ->
+                    "'build %s: dyndep | %s'"
+                        .formatted(reader.name(), String.join(" ", listDeclaredInputs(reader))))
+            .collect(Collectors.joining(" "));
+    return "  prologue = printf '%%s\\n' 'ninja_dyndep_version = 1' %s > %s;\n"
+        .formatted(statements, getDyndepFile(task));
   }
 
   private List<String> listDeclaredInputs(TaskSpec task) {

@@ -60,6 +60,18 @@ public final class RandomDebugger {
     pendingRestarts.forEach(run::completeRestart);
   }
 
+  /** Lets the run execute briefly, and then keeps it paused for {@code duration}. */
+  public void holdLongPause(Duration duration) throws InterruptedException {
+    Driver.waitUntil(lastStatus.run() + " has resumed", this::tryResume);
+    Thread.sleep(random.nextLong(2 * MAX_RUNNING_TICKS * tick.toMillis()));
+    pauseAndInspect();
+    if (lastStatus.state().isPaused()) {
+      Thread.sleep(duration);
+      pauseAndInspect();
+    }
+    tryResume();
+  }
+
   /** Begins further epochs while the acknowledgements of a pause are still on their way. */
   private void overtakePause() {
     sendCommand(CommandKind.PAUSE, "", Duration.ZERO);

@@ -18,6 +18,12 @@ final class ReuseProject {
   /** The task's name is also the path of its output. */
   record Task(String name, int divisor, String command, List<String> inputs) {}
 
+  /** Precedes the path of a discovered test's output in the name of its task. */
+  static final String TEST_PREFIX = "ctest/";
+
+  /** Applies to every discovered test, which copies {@link #ROOT_TASK}. */
+  static final int TEST_DIVISOR = 2;
+
   static final String SOURCE = "value.txt";
   static final String WORKFLOW_FILE = "reuse.json";
 
@@ -25,6 +31,14 @@ final class ReuseProject {
   static final String ROOT_TASK = "half.h";
 
   private static final int OBJECTS_PER_HEADER = 10;
+
+  /** Each link waits for the decision on the previous one, so a fault can fall between them. */
+  private static final int LINK_CHAIN_LENGTH = 30;
+
+  /** Defines one test for each "x" in {@link #SOURCE}. */
+  private static final String WRITE_TESTS =
+      " && for i in $(seq $(tr -cd x < %s | wc -c)); do echo \"add_test(test-$i cp %s test-$i)\"; done > tests.cmake"
+          .formatted(SOURCE, ROOT_TASK);
 
   static final List<Task> TASKS = createTasks();
 
@@ -34,6 +48,11 @@ final class ReuseProject {
     List<Task> tasks = new ArrayList<>();
     addLibraries(tasks, "half", 2, SOURCE);
     addLibraries(tasks, "quarter", 4, ROOT_TASK);
+    String input = "quarter-1.o";
+    for (String name : Workloads.createNames("link", LINK_CHAIN_LENGTH)) {
+      tasks.add(new Task(name, 4, "ld -r %s -o %s".formatted(input, name), List.of(input)));
+      input = name;
+    }
     return List.copyOf(tasks);
   }
 
@@ -50,6 +69,10 @@ final class ReuseProject {
     }
   }
 
+  static String formatSource(int value, int testCount) {
+    return value + "x".repeat(testCount) + "\n";
+  }
+
   /** Writes every file but {@link #SOURCE} to {@code directory}. */
   static void writeFiles(Path directory) throws IOException {
     for (String stem : List.of("half", "quarter")) {
@@ -58,6 +81,7 @@ final class ReuseProject {
           directory.resolve(stem + ".c"),
           "char padding[1 << 17] = {1};\nchar text[] =\n#include \"" + stem + ".h\"\n;\n");
     }
+    Files.writeString(directory.resolve("CTestTestfile.cmake"), "include(tests.cmake OPTIONAL)\n");
     Map<String, Object> definitions = new LinkedHashMap<>();
     StringBuilder manifest = new StringBuilder("rule shell\n  command = $script\n");
     for (Task task : TASKS) {
@@ -78,7 +102,8 @@ final class ReuseProject {
               .formatted(
                   task.name(),
                   String.join(" || ", task.inputs()),
-                  task.command().replace("$", "$$")));
+                  (task.command() + (task.name().equals(ROOT_TASK) ? WRITE_TESTS : ""))
+                      .replace("$", "$$")));
     }
     Files.write(directory.resolve(WORKFLOW_FILE), Json.toBytes(Map.of("tasks", definitions)));
     Files.writeString(directory.resolve("build.ninja"), manifest);

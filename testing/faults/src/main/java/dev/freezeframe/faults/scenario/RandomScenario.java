@@ -7,6 +7,7 @@ import dev.freezeframe.faults.load.NinjaClient;
 import dev.freezeframe.faults.load.RandomDebugger;
 import dev.freezeframe.faults.load.RecordedRun;
 import dev.freezeframe.faults.load.RetainedRun;
+import dev.freezeframe.faults.load.ReuseClient;
 import dev.freezeframe.faults.load.Workloads;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -33,13 +34,23 @@ final class RandomScenario extends Scenario {
     }
     for (int client = 0; client < options.ninjaClientCount; client++) {
       Random random = createRandom();
-      jobs.add(repeatDuringFaults(() -> debugNinjaBuild(random)));
+      jobs.add(repeatDuringFaults(() -> debugNinjaBuild(/* usesDyndep= */ false, random)));
     }
     Random drainRandom = createRandom();
     jobs.add(repeatDuringFaults(() -> drainMachine(drainRandom)));
     for (int client = 0; client < options.fanInClientCount; client++) {
       Random random = createRandom();
       jobs.add(repeatDuringFaults(() -> debugFanIn(random)));
+    }
+    for (int client = 0; client < options.dyndepClientCount; client++) {
+      Random random = createRandom();
+      jobs.add(repeatDuringFaults(() -> debugNinjaBuild(/* usesDyndep= */ true, random)));
+    }
+    List<ReuseClient.Kind> kinds = List.of(ReuseClient.Kind.values());
+    for (int client = 0; client < options.reuseClientCount; client++) {
+      ReuseClient.Kind kind = kinds.get(client % kinds.size());
+      Random random = createRandom();
+      jobs.add(() -> repeatReuseBuild(kind, random));
     }
     jobs.add(this::applyRandomFaults);
     runConcurrently(jobs);
@@ -70,10 +81,21 @@ final class RandomScenario extends Scenario {
     }
   }
 
-  private void debugNinjaBuild(Random random) throws IOException, InterruptedException {
+  private void repeatReuseBuild(ReuseClient.Kind kind, Random random)
+      throws IOException, InterruptedException {
+    try (ReuseClient client = new ReuseClient(driver, kind, random)) {
+      // Only a second build can hit the cache.
+      client.runBuild();
+      repeatDuringFaults(client::runBuild).run();
+    }
+  }
+
+  private void debugNinjaBuild(boolean usesDyndep, Random random)
+      throws IOException, InterruptedException {
     try (NinjaClient client = new NinjaClient(driver)) {
       RecordedRun run =
-          client.startBuild(Workloads.createNinjaBuild(options.groupCount, random), random);
+          client.startBuild(
+              Workloads.createNinjaBuild(options.groupCount, random), usesDyndep, random);
       debugUntilFinished(run, random);
       client.completeBuild(run);
     }

@@ -2,7 +2,9 @@ package dev.freezeframe.faults.scenario;
 
 import dev.freezeframe.faults.load.Driver;
 import dev.freezeframe.faults.load.ReuseClient;
+import dev.freezeframe.faults.load.ReuseClient.Kind;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.List;
 
 /**
@@ -16,16 +18,19 @@ final class ReuseScenario extends Scenario {
 
   @Override
   void run() throws IOException, InterruptedException {
-    try (ReuseClient workflow = new ReuseClient(driver, /* isNinja= */ false, createRandom());
-        ReuseClient ninja = new ReuseClient(driver, /* isNinja= */ true, createRandom())) {
-      for (ReuseClient client : List.of(workflow, ninja)) {
-        client.runBuild(() -> faults.crashReplica(driver.findLeader().id()));
+    try (ReuseClient workflow = new ReuseClient(driver, Kind.WORKFLOW, createRandom());
+        ReuseClient ninja = new ReuseClient(driver, Kind.NINJA, createRandom());
+        ReuseClient tests = new ReuseClient(driver, Kind.NINJA_WITH_TESTS, createRandom())) {
+      List<ReuseClient> clients = List.of(workflow, ninja, tests);
+      for (ReuseClient client : clients) {
+        // This build fills the cache.
+        client.runBuild();
+        client.runBuildWithFailovers(faults::crashReplica);
       }
-      runConcurrently(
-          List.of(
-              repeatDuringFaults(() -> workflow.runBuild(() -> {})),
-              repeatDuringFaults(() -> ninja.runBuild(() -> {})),
-              this::applyRandomFaults));
+      List<Job> jobs = new ArrayList<>();
+      clients.forEach(client -> jobs.add(repeatDuringFaults(client::runBuild)));
+      jobs.add(this::applyRandomFaults);
+      runConcurrently(jobs);
     }
   }
 }

@@ -35,6 +35,7 @@ abstract class Scenario {
   }
 
   static final int CYCLES_PER_BUILD = 6;
+  private static final int BUILDS_PER_LONG_PAUSE = 3;
 
   final Driver driver;
   final Faults faults;
@@ -80,7 +81,11 @@ abstract class Scenario {
   final void debugUntilFinished(RecordedRun run, Random random)
       throws IOException, InterruptedException {
     run.setBreakpoint("link-0", random.nextBoolean() ? "before" : "after");
-    new RandomDebugger(run, random).runCycles(CYCLES_PER_BUILD);
+    RandomDebugger debugger = new RandomDebugger(run, random);
+    if (options.longPauseMs > 0 && random.nextInt(BUILDS_PER_LONG_PAUSE) == 0) {
+      debugger.holdLongPause(Duration.ofMillis(options.longPauseMs));
+    }
+    debugger.runCycles(CYCLES_PER_BUILD);
     run.resumeUntilFinished();
   }
 

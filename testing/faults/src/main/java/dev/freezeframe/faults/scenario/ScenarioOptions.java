@@ -43,6 +43,22 @@ public final class ScenarioOptions {
           "random: the number of runs with links of 1,200 inputs that are debugged at once.")
   int fanInClientCount = 1;
 
+  @Option(
+      names = "--dyndep-clients",
+      description = "random: the number of further Ninja builds, whose edges gain dependencies.")
+  int dyndepClientCount = 0;
+
+  @Option(
+      names = "--reuse-clients",
+      description =
+          "random: the number of clients with the three builds of the scenario reuse in turn.")
+  int reuseClientCount = 0;
+
+  @Option(
+      names = "--long-pause-ms",
+      description = "random, f2: the length of a further pause in one of three builds.")
+  long longPauseMs = 0;
+
   @Option(names = "--groups", description = "random: the groups of six or seven tasks in each run.")
   int groupCount = 2;
 

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.freezeframe.api.task.TaskExplanation.Decision;
 import dev.freezeframe.faults.history.Event;
 import dev.freezeframe.faults.history.Event.ComputedOutput;
+import dev.freezeframe.faults.history.Event.ForcedRerun;
 import dev.freezeframe.faults.history.Event.ReuseDownload;
 import dev.freezeframe.faults.history.Event.StaleListing;
 import dev.freezeframe.faults.history.History;
@@ -46,6 +47,12 @@ class ReuseCheckTest {
   void detectsVisibleStaleResult() {
     events.add(new StaleListing("r-1", List.of("half.o")));
     expectViolation(Promise.P6_SUPERSEDED_OUTPUTS, "[half.o] were visible");
+  }
+
+  @Test
+  void detectsIgnoredRerunConsumers() {
+    events.add(new ForcedRerun("r-1", List.of("half.o")));
+    expectViolation(Promise.P6_SUPERSEDED_OUTPUTS, "[half.o] did not execute");
   }
 
   @Test
