@@ -32,6 +32,7 @@ public final class SupersessionPlan {
   private final Exemption exemption;
   private final boolean rerunsConsumers;
   private final Deque<Visit> frontier = new ArrayDeque<>();
+  private final BitSet traversed = new BitSet();
 
   /** The tasks that must execute. */
   final BitSet superseded = new BitSet();
@@ -94,7 +95,15 @@ public final class SupersessionPlan {
     int task = visit.task();
     TaskState state = run.getTask(task);
     boolean pending = state.getPhase() == TaskState.Phase.PENDING;
-    if (superseded.get(task) || (pending && !state.hasRevalidation())) {
+    if (superseded.get(task)) {
+      return;
+    }
+    if (pending && !state.hasRevalidation()) {
+      // The task has nothing to undo, but the results of its consumers may be stale.
+      if (rerunsConsumers && !traversed.get(task)) {
+        traversed.set(task);
+        pushConsumersOfSuperseded(task);
+      }
       return;
     }
     if (!visit.mayKeepResult() || rerunsConsumers || !(pending || canBecomeStale(task))) {

@@ -111,6 +111,24 @@ class EarlyCutoffIT {
   }
 
   @Test
+  void rerunConsumersAlsoExecutesThoseThatAnEarlierRestartMadeStale() {
+    workflow.addTask("unrelated", probe.createCommand("wait_for_gate end"));
+    TestRun run = workflow.submit();
+    run.waitForTaskState("transitive", "succeeded");
+    run.waitForTaskState("after-constant", "succeeded");
+    run.pause();
+    run.runJson("restart", "generate");
+
+    run.runJson("restart", "generate", "--rerun-consumers");
+    run.resume();
+    probe.openGate("end");
+    run.waitUntilSucceeded();
+
+    assertThat(listRepeatedTasks(run))
+        .contains("generate", "stable", "varying", "transitive", "constant", "after-constant");
+  }
+
+  @Test
   void restartAddsAnOutputASourceAndALocalFileAsInputs() throws IOException {
     workflow.writeSource("data/submitted", "submitted\n");
     workflow.addTask("archive", "true").inputs("data");
