@@ -27,6 +27,9 @@ final class AttemptHistory {
   /** The attempts whose artifacts, messages or end of stream this one has consumed. */
   final Set<AttemptId> consumedAttempts = new LinkedHashSet<>();
 
+  /** For each consumed attempt, the one that was current when the result was last restored. */
+  final Map<AttemptId, AttemptId> revalidatedProducers = new HashMap<>();
+
   /** By path. */
   final Map<String, Long> sourceVersions = new HashMap<>();
 

@@ -2,6 +2,7 @@ package dev.freezeframe.simulator;
 
 import dev.freezeframe.coordinator.state.TaskStates;
 import dev.freezeframe.protocol.AttemptId;
+import dev.freezeframe.protocol.Explanation;
 import dev.freezeframe.protocol.Identifiers;
 import dev.freezeframe.protocol.LogRecord;
 import dev.freezeframe.protocol.RunHeader;
@@ -47,6 +48,9 @@ final class PromiseChecker {
     String run = after.getHeader().getId();
     transitions.checkRecord(record, before, after);
     simulation.files.checkRun(after);
+    if (record.getVerdict().getDecided().getDecision() == Explanation.Decision.RESTORED) {
+      recordRevalidation(record.getVerdict().getAttempt());
+    }
     checkProcesses(run);
     getAttempts(run).values().forEach(this::checkConsumedAttempts);
     if (after.getHeader().getState() == RunHeader.State.FROZEN) {
@@ -70,18 +74,31 @@ final class PromiseChecker {
     }
   }
 
+  /** {@link SimulatedFiles} has checked that the current producers wrote what it had read. */
+  private void recordRevalidation(AttemptId restored) {
+    AttemptHistory history = getHistory(restored);
+    for (AttemptId consumed : history.consumedAttempts) {
+      history.revalidatedProducers.put(
+          consumed, simulation.state.getCurrentAttempt(consumed.getRun(), consumed.getTask()));
+    }
+  }
+
   /**
-   * Checks that a current attempt, unless it has failed, has consumed only current attempts. {@link
-   * SimulatedFiles} checks the content that a result with observations has consumed.
+   * Checks that a current attempt, unless it has failed or is stale, has consumed only current
+   * attempts, or has been restored since their successors became current.
    */
   void checkConsumedAttempts(SimulatedAttempt attempt) {
     CommittedState state = simulation.state;
-    if (state.isCurrent(attempt.id)
-        && state.getTask(attempt.id).getPhase() != TaskState.Phase.FAILED
-        && !TaskStates.getLatestAttempt(state.getTask(attempt.id)).getResult().hasObservations()) {
+    TaskState task = state.getTask(attempt.id);
+    if (state.isCurrent(attempt.id) && TaskStates.isStale(task)) {
+      Property.P6_SUPERSEDED_OUTPUTS.check(
+          task.getRevalidation().getStale().getResult().hasObservations()
+              && attempt.history.receivedCounts.isEmpty(),
+          () -> attempt + " is stale, but files alone cannot show that it is still valid");
+    } else if (state.isCurrent(attempt.id) && task.getPhase() != TaskState.Phase.FAILED) {
       for (AttemptId consumed : attempt.history.consumedAttempts) {
         Property.P6_SUPERSEDED_OUTPUTS.check(
-            state.isCurrent(consumed),
+            state.isCurrent(attempt.history.revalidatedProducers.getOrDefault(consumed, consumed)),
             () ->
                 attempt
                     + " is current but consumed the superseded "

@@ -123,6 +123,14 @@ final class SimulatedClient {
         : OptionalLong.empty();
   }
 
+  /** Returns whether the sender of a committed command asked for {@code --rerun-consumers}. */
+  boolean rerunsConsumers(EpochCommand committed) {
+    return commands
+        .getOrDefault(committed.getCommandId(), committed)
+        .getRestart()
+        .getRerunConsumers();
+  }
+
   private void checkResult(EpochCommand command, long minEpoch, CommandResult result) {
     checkReport(result.report(), minEpoch);
     long firstEpoch =

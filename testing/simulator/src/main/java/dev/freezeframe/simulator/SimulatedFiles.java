@@ -102,6 +102,10 @@ final class SimulatedFiles {
     Bundle.Builder bundle = result.getSavedBuilder().getBundleBuilder().clearEntries();
     attempt.history.writtenFiles.forEach(
         (path, content) -> bundle.addEntries(createEntry(path, content)));
+    if (attempt.id.getTask() % 2 == 0) {
+      // A log makes the bundle of a task without outputs worth saving.
+      bundle.addBlobs(Digests.computeDigest(ByteString.copyFromUtf8("log")));
+    }
     if (simulation.events.drawBoolean(0.95)) {
       result.setObservations(storeObservations(attempt.history.readFiles, graph.isNinjaBuild()));
       if (graph.getTask(attempt.id.getTask()).getCacheable()) {

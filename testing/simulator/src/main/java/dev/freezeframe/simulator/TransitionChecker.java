@@ -2,19 +2,27 @@ package dev.freezeframe.simulator;
 
 import dev.freezeframe.coordinator.scheduler.Scheduler;
 import dev.freezeframe.coordinator.state.RunStates;
+import dev.freezeframe.coordinator.state.TaskStates;
 import dev.freezeframe.protocol.AttemptId;
+import dev.freezeframe.protocol.AttemptResult;
 import dev.freezeframe.protocol.AttemptState;
+import dev.freezeframe.protocol.Bundle;
 import dev.freezeframe.protocol.EpochCommand;
 import dev.freezeframe.protocol.Explanation;
 import dev.freezeframe.protocol.Identifiers;
+import dev.freezeframe.protocol.Incarnation;
 import dev.freezeframe.protocol.LogRecord;
 import dev.freezeframe.protocol.RunHeader;
 import dev.freezeframe.protocol.RunSnapshot;
+import dev.freezeframe.protocol.SavedBundle;
 import dev.freezeframe.protocol.TaskPlan;
 import dev.freezeframe.protocol.TaskState;
 import dev.freezeframe.protocol.Verdict;
 import java.util.BitSet;
+import java.util.HashMap;
 import java.util.HashSet;
+import java.util.Map;
+import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.Set;
 
@@ -22,6 +30,10 @@ import java.util.Set;
 final class TransitionChecker {
   private final Simulation simulation;
   private final Set<String> effectiveCommandIds = new HashSet<>();
+  private final Map<AttemptId, Bundle> durableBundles = new HashMap<>();
+
+  /** The attempts that {@code --rerun-consumers} has created, until they succeed. */
+  private final Set<AttemptId> forcedAttempts = new HashSet<>();
 
   TransitionChecker(Simulation simulation) {
     this.simulation = simulation;
@@ -58,15 +70,86 @@ final class TransitionChecker {
         Property.P2_CONSISTENT_CUT.check(
             mayChangePhase(record, before.getHeader(), task),
             () -> Identifiers.toBundleId(attempt) + " became " + phase + " in a paused run");
-        AttemptState current = after.getTasks(task).getCurrent();
-        // A restored result was checked when it was saved.
-        if (phase == TaskState.Phase.SUCCEEDED
-            && current.getResult().getSaved().getBundle().getEntriesCount() > 0
-            && record.getVerdict().getDecided().getDecision() != Explanation.Decision.RESTORED) {
-          checkDurability(attempt.toBuilder().setNumber(current.getNumber()).build());
-        }
+      }
+      if (hasGainedResult(before.getTasks(task), after.getTasks(task))) {
+        AttemptState latest = TaskStates.getLatestAttempt(after.getTasks(task));
+        checkSuccess(
+            record, attempt.toBuilder().setNumber(latest.getNumber()).build(), latest.getResult());
       }
     }
+    if (simulation.client.rerunsConsumers(record.getEpochCommand())
+        && after.getHeader().getEpoch() != before.getHeader().getEpoch()) {
+      checkForcedRerun(record.getEpochCommand().getRestart().getTask(), before);
+    }
+  }
+
+  /** A new result that conflicts with another task's outputs becomes stale in the same record. */
+  private static boolean hasGainedResult(TaskState before, TaskState after) {
+    return before.getPhase() != TaskState.Phase.SUCCEEDED
+        && (after.getPhase() == TaskState.Phase.SUCCEEDED
+            || (TaskStates.isStale(after)
+                && !(TaskStates.isStale(before)
+                    && before.getCurrent().getNumber() == after.getCurrent().getNumber())));
+  }
+
+  /** Checks that every started task downstream of {@code root} has been superseded. */
+  private void checkForcedRerun(int root, RunSnapshot before) {
+    BitSet downstream = new BitSet();
+    downstream.set(root);
+    addDownstreamTasks(downstream, before, /* includesReceivers= */ false);
+    for (int task : downstream.stream().toArray()) {
+      if (TaskStates.hasStarted(before.getTasks(task))) {
+        AttemptId attempt =
+            Identifiers.createAttemptId(
+                before.getHeader().getId(), task, before.getTasks(task).getCurrent().getNumber());
+        Property.P6_SUPERSEDED_OUTPUTS.check(
+            !simulation.state.isCurrent(attempt),
+            () -> Identifiers.toBundleId(attempt) + " is current after --rerun-consumers");
+        forcedAttempts.add(attempt.toBuilder().setNumber(attempt.getNumber() + 1).build());
+      }
+    }
+  }
+
+  private void checkSuccess(LogRecord record, AttemptId attempt, AttemptResult result) {
+    Property.P6_SUPERSEDED_OUTPUTS.check(
+        !forcedAttempts.remove(attempt) || record.hasAttemptFinished(),
+        () -> Identifiers.toBundleId(attempt) + " did not execute after --rerun-consumers");
+    if (result.getSkipped()) {
+      // The outputs of an earlier build are among the run's sources.
+      Property.P5_DURABLE_ARTIFACTS.check(
+          record.hasVerdict() && !result.hasSaved(),
+          () -> Identifiers.toBundleId(attempt) + " has executed but counts as up to date");
+    } else if (result.getSaved().getBundle().getEntriesCount() == 0
+        && result.getSaved().getBundle().getBlobsCount() == 0) {
+      Property.P5_DURABLE_ARTIFACTS.check(
+          simulation.checker.getHistory(attempt).writtenFiles.isEmpty()
+              && !durableBundles.containsKey(attempt),
+          () -> Identifiers.toBundleId(attempt) + " has written files, but its bundle is empty");
+    } else if (record.getVerdict().getDecided().getDecision() == Explanation.Decision.RESTORED) {
+      checkRestoredCopies(attempt, result.getSaved());
+    } else {
+      checkDurability(attempt);
+      durableBundles.put(attempt, result.getSaved().getBundle());
+    }
+  }
+
+  /** Only a disk fault may have taken a copy from the result while it was stale. */
+  private void checkRestoredCopies(AttemptId attempt, SavedBundle saved) {
+    String bundleId = Identifiers.toBundleId(attempt);
+    Property.P5_DURABLE_ARTIFACTS.check(
+        Objects.equals(saved.getBundle(), durableBundles.get(attempt)),
+        () -> bundleId + " was restored with other files than it had saved");
+    long machineCount =
+        saved.getHoldersList().stream()
+            .map(Incarnation::getWorker)
+            .filter(holder -> simulation.disks.getDisk(holder).hasIntactCopy(bundleId))
+            .map(holder -> simulation.getWorker(holder).getRegistration().getAddress().getMachine())
+            .distinct()
+            .count();
+    Property.P5_DURABLE_ARTIFACTS.check(
+        machineCount >= 2
+            || simulation.disks.listDisks().stream().anyMatch(disk -> disk.hasLostCopy(bundleId)),
+        () -> bundleId + " was restored with copies on " + machineCount + " machines");
   }
 
   private void checkEpoch(LogRecord record, long before, long after) {
@@ -150,15 +233,21 @@ final class TransitionChecker {
         && !simulation.checker.getHistory(record.getAttemptFinished().getAttempt()).succeeded) {
       affected.set(record.getAttemptFinished().getAttempt().getTask());
     }
-    for (int round = 0; round < before.getTasksCount(); round++) {
-      for (int task = 0; task < before.getTasksCount(); task++) {
-        TaskPlan plan = before.getPlan().getTasks(task);
-        if (affected.get(task) || plan.getDependenciesList().stream().anyMatch(affected::get)) {
-          affected.set(task);
-          plan.getReceiversList().forEach(affected::set);
+    addDownstreamTasks(affected, before, /* includesReceivers= */ true);
+    return affected;
+  }
+
+  private static void addDownstreamTasks(BitSet tasks, RunSnapshot run, boolean includesReceivers) {
+    for (int round = 0; round < run.getTasksCount(); round++) {
+      for (int task = 0; task < run.getTasksCount(); task++) {
+        TaskPlan plan = run.getPlan().getTasks(task);
+        if (tasks.get(task) || plan.getDependenciesList().stream().anyMatch(tasks::get)) {
+          tasks.set(task);
+          if (includesReceivers) {
+            plan.getReceiversList().forEach(tasks::set);
+          }
         }
       }
     }
-    return affected;
   }
 }

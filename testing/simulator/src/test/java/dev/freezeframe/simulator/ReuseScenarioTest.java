@@ -58,6 +58,14 @@ final class ReuseScenarioTest {
         }
       }
     },
+    RERUN_CONSUMERS_IGNORED(Property.P6_SUPERSEDED_OUTPUTS) {
+      @Override
+      void corruptRecord(LogRecord.Builder record) {
+        if (record.getEpochCommand().hasRestart()) {
+          record.getEpochCommandBuilder().getRestartBuilder().clearRerunConsumers();
+        }
+      }
+    },
     CONFLICTING_WRITES_IGNORED(Property.WRITES_ARE_ORDERED) {
       @Override
       void corruptRecord(LogRecord.Builder record) {
