@@ -259,3 +259,68 @@ its 15th attempt after 360 s, and succeeded after the resume. Three gaps were op
 No lease or descriptor was left after those cases and 700 further writes. Four frozen or held failures kept their 400 leases until a cancel,
 deletion or restart, and then left none, as root and as `nobody`. No changed test is less strict. Power loss, clock jumps, separate machines,
 the cgroup freezer and a ring whose copies never fit together were not checked.
+
+## Stale results, the cache, graphs that grow and long pauses
+
+Another comparison of the documents with the checker found these gaps.
+
+| Promise | Before | Now |
+| --- | --- | --- |
+| A stale result is invisible, and returns only if its inputs are identical | Treated as superseded for good | Derived from what the attempt had read |
+| Restored results and cache hits survive a failover | The leader was killed after a random delay | It is killed within a chain of 30 links, and the report counts the kills between two such results |
+| `--rerun-consumers` executes every consumer | One test without faults | In every build of `reuse`, and in the simulator |
+| P1, P5 and P6 hold for dependencies from dyndep files | Outside the history | `--dyndep-clients`, with all existing checks |
+| Every discovered test runs on the current outputs | Outside the history | Each replaced source adds three tests, whose outputs are recomputed |
+| A pause longer than the lease changes no result, and reruns only disturbed attempts | Pauses of at most 2.5 s, unless a fault prolonged one | `--long-pause-ms` |
+
+`restart --input`, `--no-cache`, the purity rules, toolchains, `exec`, `profile` and incremental builds still have only their own tests.
+
+### Three false violations
+
+- **Restored results counted as superseded.** `RandomFaultsIT` reported attempts that "executed after the acknowledgement" although they had
+  first started after it. The guess that the reply listed attempts which had not started, whose numbers were then reused, was wrong. Ten Ninja
+  clients reproduced it in one of 29 source replacements: a generator that reads no header was listed as superseded, kept its attempt
+  number, and its first consumers were then blamed. The reply has a second list, `stale`, which the checker had not recorded. A result that
+  is not known to be valid when the readers are computed becomes stale, and is restored, as documented.
+- **A disturbance was attributed to the wrong attempt.** The silence after an attempt's last heartbeat counted as a stop, so the one report
+  went to a later attempt that an outage already explained.
+- **A full disk discards attempts that are still launching.** At a load average of 75, eight of them wrote their first heartbeat up to 1.3 s after
+  the recorded outage. Extending the outage would excuse every later attempt too, so the harness lists those that are assigned as it ends.
+
+### Checks that had become weaker
+
+Each row is a product with one deliberate defect. The simulator ran 1,000 seeds of `--reuse`.
+
+| Defect | Old check | New check |
+| --- | --- | --- |
+| A worker thaws some tasks 2.5 s late, which disturbs them | No violation | Names the one reported stop, in the same history |
+| `--rerun-consumers` is ignored | No seed fails | 414 fail |
+| A restored result loses its second holder | No seed fails | 721 fail |
+| A bundle with a log but no outputs needs no copies | No seed fails | 1 fails. The model had no logs before. |
+
+A stop must now be covered by pauses of its run and outages of its machine or the coordinators, except for 1 s. That accepted all 57 disturbances
+of the history with a load average of 75. On separate machines the allowance is 6 s, because `nodes` shows a silent worker only after 5 s.
+Demanding two copies of every bundle was wrong: one with neither files nor a log has nothing to lose. The simulator had also never checked P5
+for a result that a conflicting write makes stale in the record that saves it.
+
+### Faults in the product
+
+| Fault | Reproduction |
+| --- | --- |
+| `--rerun-consumers` spared consumers that were already stale, because the search ended at a pending task. Fixed. | Pause, `restart X`, `restart X --rerun-consumers`, resume. The simulator found it with seed 14. |
+| A restart that removes a discovered test fails the run, although a clean build succeeds. The test's task stays in the graph, and CTest finds no such test. Open when the check ended. | Generate the list of tests from a source, and replace it with one that lists fewer. The workload only adds tests. |
+
+### Results
+
+All ran on one shared host, on twelve cores for two clusters, and none had a violation.
+
+| Scenario | Seeds |
+| --- | --- |
+| `random` as in `RandomFaultsIT` | 1 |
+| `random` with dyndep builds, three `reuse` clients and pauses of 20 s | 9102, 9211, 9212, 9213 |
+| `reuse` | 9101, and 9204 with five replicas |
+| `f1`, `f2`, `f3` | 9201, 9202, 9203 |
+
+Together they have 16,337 recorded attempts, 1,962 frozen epochs, 31 pauses of over 10 s, 433 disturbances, 553 restarts, and in downloads 7,371
+restored outputs, 2,436 cached ones and 714 of discovered tests. The leader was killed 12 times between two restored results and 6 times between
+two cache hits. The simulator passed 6,000 seeds of `--reuse`, and 500 each of the default, `--storage` and `--contention all`.
