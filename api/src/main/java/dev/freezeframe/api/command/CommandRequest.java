@@ -19,6 +19,8 @@ import org.jspecify.annotations.Nullable;
  * @param command restart only: replaces the task's command
  * @param env restart only: added to the task's environment
  * @param sources restart only: the ID of an upload of replacement source files
+ * @param localCopies restart only: the real paths of the client's files that have the content of
+ *     {@code sources}
  * @param inputs restart only: sources or other tasks' outputs that are added to the task's inputs
  * @param rerunConsumers restart only: consumers execute even if their inputs are identical
  * @param dryRun restart only: reports what would be superseded and changes nothing
@@ -34,6 +36,7 @@ public record CommandRequest(
     @Nullable String command,
     @Nullable Map<String, String> env,
     @Nullable String sources,
+    @Nullable List<String> localCopies,
     @Nullable List<String> inputs,
     @Nullable Boolean rerunConsumers,
     @Nullable Boolean dryRun) {
@@ -56,6 +59,7 @@ public record CommandRequest(
     private @Nullable String command;
     private @Nullable Map<String, String> env;
     private @Nullable String sources;
+    private @Nullable List<String> localCopies;
     private @Nullable List<String> inputs;
     private @Nullable Boolean rerunConsumers;
     private @Nullable Boolean dryRun;
@@ -107,6 +111,11 @@ public record CommandRequest(
       return this;
     }
 
+    public Builder setLocalCopies(List<String> realPaths) {
+      this.localCopies = realPaths.isEmpty() ? null : List.copyOf(realPaths);
+      return this;
+    }
+
     public Builder setInputs(List<String> inputs) {
       this.inputs = inputs.isEmpty() ? null : List.copyOf(inputs);
       return this;
@@ -133,6 +142,7 @@ public record CommandRequest(
           command,
           env,
           sources,
+          localCopies,
           inputs,
           rerunConsumers,
           dryRun);

@@ -11,13 +11,16 @@ import java.util.List;
  * @param pending superseded attempts that may still have processes
  * @param messageRanges the messages that are replayed or discarded, as far as the workers reported
  *     them in time
+ * @param regeneratesManifest a restart has replaced an input of a Ninja build's manifest, so the
+ *     build continues in a new run once this one is running
  */
 public record RestartResult(
     State state,
     List<SupersededAttempt> superseded,
     List<String> stale,
     List<PendingAttempt> pending,
-    List<MessageRange> messageRanges) {
+    List<MessageRange> messageRanges,
+    boolean regeneratesManifest) {
   /** How far the restart has come. */
   public enum State {
     /** Every superseded attempt has been reaped or its worker fenced. */

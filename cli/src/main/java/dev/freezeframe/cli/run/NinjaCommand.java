@@ -1,5 +1,8 @@
 package dev.freezeframe.cli.run;
 
+import dev.freezeframe.api.breakpoint.BreakpointInfo;
+import dev.freezeframe.api.breakpoint.BreakpointRequest;
+import dev.freezeframe.api.command.CommandRequest;
 import dev.freezeframe.api.run.OnFailure;
 import dev.freezeframe.api.run.RunState;
 import dev.freezeframe.api.run.RunStatus;
@@ -147,7 +150,13 @@ public final class NinjaCommand extends CliCommand {
       try (NinjaBuild build =
               NinjaBuild.openForSubmittedRun(buildDirectory, manifestName, output::printProgress);
           FreezeframeClient client = context.connectClient()) {
-        return reportStatus(followBuild(build, client, attachedRun, output), output);
+        NinjaBuild.Outcome outcome = followBuild(build, client, attachedRun, output);
+        if (outcome.needsNewManifest()) {
+          throw new IOException(
+              "a restart has replaced an input of the manifest, so run %s is incomplete. Repeat the build's own command, which reuses the results"
+                  .formatted(attachedRun));
+        }
+        return reportStatus(outcome.status(), output);
       }
     }
     return buildTargets(context, output);
@@ -158,6 +167,7 @@ public final class NinjaCommand extends CliCommand {
     // A temporary local cluster ends with its command.
     boolean mayReuseRun = !dryRun && context.configFile().isPresent();
     int runCount = 0;
+    List<BreakpointInfo> breakpoints = List.of();
     while (true) {
       try (PendingAccess access = PendingAccess.startConnecting(context);
           NinjaBuild build =
@@ -186,9 +196,18 @@ public final class NinjaCommand extends CliCommand {
         if (detach) {
           return submitDetached(build, run.get(), access, output);
         }
-        RunStatus status = executeRun(build, run.get(), interrupted, access, ++runCount, output);
+        NinjaBuild.Outcome outcome =
+            executeRun(build, run.get(), interrupted, access, ++runCount, breakpoints, output);
+        RunStatus status = outcome.status();
+        breakpoints = status.breakpoints();
+        if (outcome.needsNewManifest()) {
+          output.printProgress(
+              "An input of the manifest has changed, so the build continues from the local files, without the overrides of run "
+                  + status.run());
+          continue;
+        }
         if (status.state() == RunState.CANCELLED
-            || runCount == MAX_RUN_COUNT
+            || runCount >= MAX_RUN_COUNT
             || !run.get().needsAnotherRun()) {
           return reportStatus(status, output);
         }
@@ -222,7 +241,9 @@ public final class NinjaCommand extends CliCommand {
       NinjaBuild build, PlannedRun run, PendingAccess access, Output output)
       throws IOException, InterruptedException {
     try (ClusterAccess cluster = access.getConfigured()) {
-      RunStatus status = build.submitDetachedRun(cluster.getClient(), run, createSubmitOptions(1));
+      RunStatus status =
+          build.submitDetachedRun(
+              cluster.getClient(), run, createSubmitOptions(1, /* inheritsBreakpoints= */ false));
       output.printResult(status, () -> StatusText.formatStatus(status));
       output.printProgress(
           "To write its outputs: freezeframe ninja -C %s --attach %s"
@@ -232,15 +253,16 @@ public final class NinjaCommand extends CliCommand {
     }
   }
 
-  private RunStatus executeRun(
+  private NinjaBuild.Outcome executeRun(
       NinjaBuild build,
       PlannedRun run,
       Optional<RunStatus> interrupted,
       PendingAccess access,
       int runCount,
+      List<BreakpointInfo> breakpoints,
       Output output)
       throws IOException, InterruptedException {
-    SubmitOptions options = createSubmitOptions(runCount);
+    SubmitOptions options = createSubmitOptions(runCount, !breakpoints.isEmpty());
     try (ClusterAccess cluster = access.getConfiguredOrStart()) {
       if (interrupted.isPresent()) {
         String runId = interrupted.get().run();
@@ -253,12 +275,26 @@ public final class NinjaCommand extends CliCommand {
                 .formatted(runId, runId));
       }
       RunStatus status = build.submitRun(cluster.getClient(), run, options);
+      if (!breakpoints.isEmpty()) {
+        status = resumeWithBreakpoints(cluster.getClient(), status.run(), breakpoints);
+      }
       output.printProgress(StatusText.formatSubmission(status));
       return followBuild(build, cluster.getClient(), status.run(), output);
     }
   }
 
-  private static RunStatus followBuild(
+  private static RunStatus resumeWithBreakpoints(
+      FreezeframeClient client, String run, List<BreakpointInfo> breakpoints) {
+    for (BreakpointInfo breakpoint : breakpoints) {
+      client.setBreakpoint(
+          run,
+          BreakpointRequest.of(
+              breakpoint.glob(), breakpoint.at(), breakpoint.condition(), breakpoint.once()));
+    }
+    return client.resumeRun(run, CommandRequest.newBuilder().build());
+  }
+
+  private static NinjaBuild.Outcome followBuild(
       NinjaBuild build, FreezeframeClient client, String run, Output output)
       throws IOException, InterruptedException {
     return build.collectOutputs(
@@ -282,6 +318,9 @@ public final class NinjaCommand extends CliCommand {
     if (dryRun) {
       modes.add(BuildOptions.Mode.DRY_RUN);
     }
+    if (detach) {
+      modes.add(BuildOptions.Mode.DETACHED);
+    }
     if (verbose) {
       modes.add(BuildOptions.Mode.VERBOSE);
     }
@@ -304,12 +343,14 @@ public final class NinjaCommand extends CliCommand {
         selectModes());
   }
 
-  /** Each run of one command needs an idempotency key of its own. */
-  private SubmitOptions createSubmitOptions(int runCount) {
+  /**
+   * Each run of one command needs an idempotency key of its own, and only the first stays paused.
+   */
+  private SubmitOptions createSubmitOptions(int runCount, boolean inheritsBreakpoints) {
     SubmitOptions options = submissionOptions.toSubmitOptions();
     String key = options.idempotencyKey();
     return new SubmitOptions(
-        options.paused(),
+        runCount == 1 ? options.paused() : inheritsBreakpoints,
         maxFailureCount != 1 && options.onFailure() == OnFailure.STOP
             ? OnFailure.CONTINUE
             : options.onFailure(),

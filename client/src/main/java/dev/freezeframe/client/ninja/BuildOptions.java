@@ -37,11 +37,12 @@ public record BuildOptions(
     Optional<String> testPattern,
     int maxJobCount,
     Set<Mode> modes) {
-  /** Ninja's {@code -n}, {@code -v} and {@code -d explain}. */
+  /** Ninja's {@code -n}, {@code -v} and {@code -d explain}, and {@code --detach}. */
   public enum Mode {
     DRY_RUN,
     VERBOSE,
-    EXPLAIN
+    EXPLAIN,
+    DETACHED
   }
 
   /** Returns a digest that two commands share if they submit the same run from the same files. */

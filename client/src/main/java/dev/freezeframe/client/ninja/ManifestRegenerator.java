@@ -1,6 +1,7 @@
 package dev.freezeframe.client.ninja;
 
 import dev.freezeframe.client.text.TaskOutputText;
+import dev.freezeframe.protocol.ManifestStamp;
 import dev.freezeframe.workflow.InvalidWorkflowException;
 import dev.freezeframe.workflow.ninja.BuildEdge;
 import dev.freezeframe.workflow.ninja.BuildGraph;
@@ -9,6 +10,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -33,6 +35,7 @@ final class ManifestRegenerator {
   private final Consumer<String> printLine;
   private final boolean dryRun;
   private boolean hasRunCommand;
+  private boolean hasRunProducer;
 
   /** The outputs of the phony edges that have inputs, with the time of the newest. */
   private final Map<String, Long> phonyTimesNanos = new HashMap<>();
@@ -44,14 +47,23 @@ final class ManifestRegenerator {
   }
 
   static Result loadCurrentGraph(
-      Path buildDirectory, String manifestName, boolean dryRun, Consumer<String> printLine)
+      StateDirectory stateDirectory,
+      String manifestName,
+      boolean dryRun,
+      Consumer<String> printLine)
       throws IOException, InterruptedException {
+    Path buildDirectory = stateDirectory.getPath().resolveSibling("");
+    ManifestStamp stamp = stateDirectory.readManifestStamp();
     for (int count = 0; count < MAX_REGENERATION_COUNT; count++) {
       BuildGraph graph = BuildGraph.loadGraph(buildDirectory, manifestName);
       ManifestRegenerator regenerator = new ManifestRegenerator(graph, dryRun, printLine);
       List<Optional<Long>> loadedTimes = regenerator.listManifestTimes();
-      regenerator.updateManifest(graph.getManifestPath());
+      regenerator.updateManifest(count == 0 && ManifestStamps.hasChangedInput(stamp, graph));
       if (!regenerator.hasRunCommand || regenerator.listManifestTimes().equals(loadedTimes)) {
+        if (!dryRun
+            && (regenerator.hasRunProducer || !ManifestStamps.describesManifest(stamp, graph))) {
+          stateDirectory.writeManifestStamp(ManifestStamps.createStamp(graph));
+        }
         return new Result(graph, count > 0 || regenerator.hasRunCommand);
       }
     }
@@ -62,10 +74,21 @@ final class ManifestRegenerator {
 
   /** Returns the real paths of the manifest's files and of those from which it is generated. */
   static Set<String> listManifestInputs(BuildGraph graph) throws IOException {
-    Set<Path> files = new HashSet<>(graph.getManifestFiles());
+    Set<String> realPaths = listGeneratorInputs(graph);
+    realPaths.addAll(listRealPaths(graph.getManifestFiles()));
+    return realPaths;
+  }
+
+  /** Returns the real paths of the files from which the manifest is generated. */
+  static Set<String> listGeneratorInputs(BuildGraph graph) throws IOException {
+    Set<Path> files = new HashSet<>();
     for (BuildEdge edge : EdgeSorter.sortEdges(graph, List.of(graph.getManifestPath()))) {
       listInputs(graph, edge).forEach(input -> files.add(graph.getBuildDirectory().resolve(input)));
     }
+    return listRealPaths(files);
+  }
+
+  private static Set<String> listRealPaths(Collection<Path> files) throws IOException {
     Set<String> realPaths = new TreeSet<>();
     for (Path file : files) {
       if (Files.exists(file)) {
@@ -83,13 +106,16 @@ final class ManifestRegenerator {
     return times;
   }
 
-  private void updateManifest(String manifest) throws IOException, InterruptedException {
+  private void updateManifest(boolean hasChangedInput) throws IOException, InterruptedException {
+    String manifest = graph.getManifestPath();
     for (BuildEdge edge : EdgeSorter.sortEdges(graph, List.of(manifest))) {
       long newestInputNanos = Long.MIN_VALUE;
       for (String input : listInputs(graph, edge)) {
         newestInputNanos = Math.max(newestInputNanos, getInputTimeNanos(input));
       }
-      if (!edge.isPhony()) {
+      if (hasChangedInput && graph.isManifestProducer(edge) && !edge.isPhony()) {
+        runEdge(edge);
+      } else if (!edge.isPhony()) {
         // CMake lists further outputs, which it leaves untouched if their content is unchanged.
         runIfOlder(
             edge,
@@ -159,6 +185,7 @@ final class ManifestRegenerator {
           buildDirectory.resolve(recipe.responseFile()), recipe.responseFileContent());
     }
     hasRunCommand = true;
+    hasRunProducer |= graph.isManifestProducer(edge);
     printLine.accept("Updating " + edge.getName() + " on this machine");
     Process process =
         new ProcessBuilder("/bin/sh", "-c", recipe.command())

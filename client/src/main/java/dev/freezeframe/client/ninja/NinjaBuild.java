@@ -40,6 +40,14 @@ public final class NinjaBuild implements Closeable {
     RunStatus followRun(Consumer<RunStatus> progressListener);
   }
 
+  /**
+   * How a run has ended.
+   *
+   * @param needsNewManifest a restart has replaced an input of the manifest, so the build is
+   *     incomplete whatever {@code status} says
+   */
+  public record Outcome(RunStatus status, boolean needsNewManifest) {}
+
   private final StateDirectory stateDirectory;
   private final BuildGraph graph;
   private final BuildHistory history;
@@ -83,7 +91,7 @@ public final class NinjaBuild implements Closeable {
       Thread.ofPlatform().daemon().name("history-check").start(early);
       ManifestRegenerator.Result loaded =
           ManifestRegenerator.loadCurrentGraph(
-              directory,
+              stateDirectory,
               manifestName,
               options.modes().contains(BuildOptions.Mode.DRY_RUN),
               printLine);
@@ -245,13 +253,16 @@ public final class NinjaBuild implements Closeable {
   }
 
   /** Waits for the run, and then writes the outputs of the tasks that have ended. */
-  public RunStatus collectOutputs(FreezeframeClient client, String run, RunFollower follower)
+  public Outcome collectOutputs(FreezeframeClient client, String run, RunFollower follower)
       throws IOException, InterruptedException {
     ResultDownloader downloader = createDownloader(client, run);
+    ManifestRestartWatcher watcher = new ManifestRestartWatcher(client, submission.getWorkspace());
     RunStatus status;
     // A restart can reopen the run between its end and the last download.
     do {
-      status = downloader.downloadWhileWaiting(follower);
+      status =
+          downloader.downloadWhileWaiting(
+              listener -> follower.followRun(listener.andThen(watcher::inspectStatus)));
     } while (client.getStatus(run).epoch() != status.epoch());
     if (!downloader.getWorkspace().equals(submission.getWorkspace())) {
       throw new InvalidWorkflowException(
@@ -259,7 +270,7 @@ public final class NinjaBuild implements Closeable {
               .formatted(run, graph.getBuildDirectory()));
     }
     publishResults(downloader.listResults(), downloader.getSourceOverrides());
-    return status;
+    return new Outcome(status, watcher.needsNewManifest(status));
   }
 
   @Override

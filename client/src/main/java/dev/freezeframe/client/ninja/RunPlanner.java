@@ -113,6 +113,7 @@ final class RunPlanner {
             .setBuildDirectory(graph.getBuildDirectory().toString())
             .addAllRoots(scan.roots())
             .addAllManifestInputs(ManifestRegenerator.listManifestInputs(graph))
+            .setHasWaitingClient(!options.modes().contains(BuildOptions.Mode.DETACHED))
             .addAllScratchGlobs(ScratchGlobs.listGlobs(edges.getEdges(), tests.isPresent()))
             .build();
     PlanBuilder builder = new PlanBuilder(graph, edges, history, recipes, digests, options);

@@ -8,6 +8,7 @@ import dev.freezeframe.files.Digests;
 import dev.freezeframe.files.LocalFiles;
 import dev.freezeframe.protocol.BuildState;
 import dev.freezeframe.protocol.Digest;
+import dev.freezeframe.protocol.ManifestStamp;
 import java.io.BufferedOutputStream;
 import java.io.Closeable;
 import java.io.IOException;
@@ -77,6 +78,19 @@ final class StateDirectory implements BlobSource, Closeable {
       BuildState.newBuilder().setFormatVersion(FORMAT_VERSION).build().writeTo(output);
     }
     Files.move(temporaryFile, path.resolve("state"), StandardCopyOption.ATOMIC_MOVE);
+  }
+
+  /** Returns an empty stamp if it is missing or damaged. */
+  ManifestStamp readManifestStamp() throws IOException {
+    try {
+      return ManifestStamp.parseFrom(Files.readAllBytes(path.resolve("manifest-stamp")));
+    } catch (NoSuchFileException | InvalidProtocolBufferException _) {
+      return ManifestStamp.getDefaultInstance();
+    }
+  }
+
+  void writeManifestStamp(ManifestStamp stamp) throws IOException {
+    Files.write(path.resolve("manifest-stamp"), stamp.toByteArray());
   }
 
   /** Stores a blob that the next state refers to. */

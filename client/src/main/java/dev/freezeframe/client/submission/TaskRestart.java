@@ -69,9 +69,24 @@ public record TaskRestart(
       }
     }
     if (!files.isEmpty()) {
-      request.setSources(uploadSources(client, files));
+      request.setSources(uploadSources(client, files)).setLocalCopies(listLocalCopies());
     }
     return client.restartTask(run, request.build());
+  }
+
+  /** Returns each replacement, and the local file at its path if that has the same content. */
+  private List<String> listLocalCopies() throws IOException {
+    List<String> realPaths = new ArrayList<>();
+    for (Map.Entry<String, Path> source : sources.entrySet()) {
+      realPaths.add(source.getValue().toRealPath().toString());
+      Path original = Path.of(source.getKey());
+      if (Files.isRegularFile(original)
+          && Files.isReadable(original)
+          && Files.mismatch(original, source.getValue()) < 0) {
+        realPaths.add(original.toRealPath().toString());
+      }
+    }
+    return realPaths;
   }
 
   /** Returns whether {@code path} is a source of the run or an output of one of its tasks. */

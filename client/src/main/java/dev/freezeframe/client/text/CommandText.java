@@ -67,6 +67,10 @@ public final class CommandText {
                     + attempt.worker()));
     lines.addAll(
         Lines.formatSection("Messages", restart.messageRanges(), CommandText::formatRange));
+    if (restart.regeneratesManifest()) {
+      lines.add(
+          "Once the run is running, the waiting `freezeframe ninja` regenerates the manifest and continues in a new run");
+    }
     return lines;
   }
 

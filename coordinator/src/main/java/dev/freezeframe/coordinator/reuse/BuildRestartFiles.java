@@ -56,11 +56,6 @@ final class BuildRestartFiles implements RestartFiles {
     if (producer.isPresent()) {
       throw RestartFiles.createOutputRefusal(unified, run.graph().getTask(producer.getAsInt()));
     }
-    if (workspace.getManifestInputsList().contains(located.toString())) {
-      throw ApiException.createInvalidRequest(
-          "cannot replace \"%s\", from which the build's commands were generated. Change the task with --command or --input, or edit the file and build again"
-              .formatted(unified));
-    }
     if (workspace.hasReusedSources()) {
       checkNotReused(unified);
     }

@@ -243,7 +243,19 @@ class ClientFailoverTest {
     cluster.worker.responsive = false;
     CommandRequest request =
         new CommandRequest(
-            null, null, TIMEOUT.toMillis(), null, null, "a", null, null, null, null, null, null);
+            null,
+            null,
+            TIMEOUT.toMillis(),
+            null,
+            null,
+            "a",
+            null,
+            null,
+            null,
+            null,
+            null,
+            null,
+            null);
     CompletableFuture<ClientException> failure =
         CompletableFuture.supplyAsync(
             () -> catchFailure(Kind.OUTCOME_UNKNOWN, () -> client.restartTask(run, request)));

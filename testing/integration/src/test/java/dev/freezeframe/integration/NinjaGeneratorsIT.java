@@ -1,12 +1,23 @@
 package dev.freezeframe.integration;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import dev.freezeframe.api.run.RunState;
+import dev.freezeframe.fixture.CommandResult;
 import dev.freezeframe.fixture.TestCluster;
 import dev.freezeframe.fixture.TestRun;
 import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledIf;
@@ -17,6 +28,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** Builds that CMake and Meson have generated, compared with {@code ninja}. */
 @EnabledIf("dev.freezeframe.integration.NinjaProject#areNamespacesPermitted")
 class NinjaGeneratorsIT {
+  private static final Duration TIMEOUT = Duration.ofMinutes(2);
   private static final String CMAKE_LISTS =
       """
       cmake_minimum_required(VERSION 3.16)
@@ -67,6 +79,59 @@ class NinjaGeneratorsIT {
     assertThat(project.buildTargets()).containsExactly("CMakeFiles/app.dir/main.c.o");
     project.writeFile("my source/library2.c", "int added;");
     assertThat(project.buildTargets()).contains("CMakeFiles/answer.dir/library2.c.o");
+  }
+
+  @Test
+  void restartWithAnEditedCmakeListsContinuesWithTheNewManifest() throws Exception {
+    // The fix is older than the manifest, so only its content shows that it has changed.
+    Path fix = project.writeFile("fix.txt", CMAKE_LISTS);
+    configureWithCmake(CMAKE_LISTS.replace("target_link_libraries(app answer)", ""));
+    Path lists = project.directory().resolve("my source/CMakeLists.txt");
+    CompletableFuture<Set<String>> build =
+        CompletableFuture.supplyAsync(() -> project.buildTargets("--paused", "--no-cache"));
+    TestRun run = waitForFrozenRun();
+    run.runJson("break", "app");
+    run.runJson("break", "libanswer.so.1", "--at", "after", "--once");
+    while (run.getStatus().path("breakpoints").size() > 1) {
+      run.resumeThroughApi();
+      run.waitUntilFrozen();
+    }
+
+    CommandResult refusal = run.runCommand("restart", "app", "--source", lists + "=" + fix);
+    assertThat(refusal.exitCode()).isNotZero();
+    assertThat(refusal.stdout() + refusal.stderr()).contains("edit the file itself");
+
+    Files.move(fix, lists, StandardCopyOption.REPLACE_EXISTING);
+    JsonNode reply = run.runJson("restart", "app", "--source", lists + "=" + lists);
+    assertThat(reply.at("/restart/regenerates_manifest").asBoolean()).isTrue();
+    assertThat(run.getState()).isEqualTo("frozen");
+    run.resumeThroughApi();
+
+    await().atMost(TIMEOUT).until(() -> run.getState().equals("cancelled"));
+    await()
+        .atMost(TIMEOUT)
+        .until(() -> !waitForFrozenRun().getStatus().path("breakpoint_hits").isEmpty());
+    waitForFrozenRun().resumeThroughApi();
+    assertThat(build.get(TIMEOUT.toSeconds(), TimeUnit.SECONDS))
+        .contains("app")
+        .doesNotContain("answer.h", "CMakeFiles/answer.dir/library.c.o");
+    assertThat(project.runProgram("app")).isEqualTo("42");
+    String checksums = listChecksums();
+    project.runScript("ninja -C build -t clean && ninja -C build");
+    assertThat(listChecksums()).isEqualTo(checksums);
+  }
+
+  @Test
+  void restartWithAnEditedCmakeListsIsRefusedWithoutAWaitingClient() throws IOException {
+    configureWithCmake(CMAKE_LISTS);
+    TestRun run = project.submitPaused();
+    Path lists = project.writeFile("my source/CMakeLists.txt", CMAKE_LISTS + "# edited");
+
+    CommandResult refusal = run.runCommand("restart", "app", "--source", lists + "=" + lists);
+
+    assertThat(refusal.exitCode()).isNotZero();
+    assertThat(refusal.stdout() + refusal.stderr()).contains("no client waits");
+    cluster.getClient().cancelRun(run.id());
   }
 
   @Test
@@ -217,6 +282,20 @@ class NinjaGeneratorsIT {
         }
         """
             .formatted(String.join("\\n  ", testNames)));
+  }
+
+  private TestRun waitForFrozenRun() {
+    String name = project.getBuildDirectory().toString();
+    return await()
+        .atMost(TIMEOUT)
+        .until(
+            () ->
+                cluster.getClient().listRuns().runs().stream()
+                    .filter(run -> run.name().equals(name) && run.state() == RunState.FROZEN)
+                    .map(run -> new TestRun(cluster, run.run()))
+                    .findFirst(),
+            Optional::isPresent)
+        .orElseThrow();
   }
 
   private void configureWithCmake(String lists) throws IOException {

@@ -69,6 +69,7 @@ record ParsedCommand(String run, String user, EpochCommand.KindCase kind, Comman
     checkFieldApplies("command", request.command(), restart);
     checkFieldApplies("env", request.env(), restart);
     checkFieldApplies("sources", request.sources(), restart);
+    checkFieldApplies("local_copies", request.localCopies(), restart);
     checkFieldApplies("inputs", request.inputs(), restart);
     checkFieldApplies("rerun_consumers", request.rerunConsumers(), restart);
     checkFieldApplies("dry_run", request.dryRun(), restart);

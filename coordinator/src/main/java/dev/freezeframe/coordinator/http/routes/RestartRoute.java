@@ -17,6 +17,7 @@ import dev.freezeframe.coordinator.http.RouteGroup;
 import dev.freezeframe.coordinator.http.Router;
 import dev.freezeframe.coordinator.http.documents.StatusBuilder;
 import dev.freezeframe.coordinator.inspection.MessageRangeFinder;
+import dev.freezeframe.coordinator.reuse.ManifestReplacements;
 import dev.freezeframe.coordinator.reuse.RestartFiles;
 import dev.freezeframe.coordinator.state.RefusalException;
 import dev.freezeframe.coordinator.state.RunView;
@@ -124,6 +125,10 @@ record RestartRoute(
     } catch (InvalidPathException e) {
       throw ApiException.createInvalidRequest(String.valueOf(e.getMessage()));
     }
+    ManifestReplacements.checkReplacements(
+        run,
+        restart.build(),
+        Objects.requireNonNullElse(parsed.request().localCopies(), List.of()));
     return parsed.createCommand().setRestart(restart).setFingerprint(fingerprint).build();
   }
 
@@ -201,7 +206,8 @@ record RestartRoute(
                         run.graph().getTaskName(attempt.getTask()), attempt.getNumber()))
             .toList();
     List<String> stale = event.getStaleTasksList().stream().map(run.graph()::getTaskName).toList();
-    return new RestartResult(state, superseded, stale, pending, ranges);
+    return new RestartResult(
+        state, superseded, stale, pending, ranges, ManifestReplacements.hasReplacement(run));
   }
 
   private static List<AttemptId> listAttempts(RunView run, EpochEvent event) {

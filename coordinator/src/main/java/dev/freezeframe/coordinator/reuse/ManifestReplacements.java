@@ -1,0 +1,67 @@
+package dev.freezeframe.coordinator.reuse;
+
+import dev.freezeframe.coordinator.blocking.ApiException;
+import dev.freezeframe.coordinator.state.RunStates;
+import dev.freezeframe.coordinator.state.RunView;
+import dev.freezeframe.protocol.BuildWorkspace;
+import dev.freezeframe.protocol.FileEntry;
+import dev.freezeframe.protocol.RestartCommand;
+import dev.freezeframe.protocol.TaskOverride;
+import java.nio.file.Path;
+import java.util.List;
+
+/**
+ * Restarts that replace a file from which a Ninja build's commands were generated. Only the waiting
+ * client can apply one, by running the generator on its own files and submitting a new run.
+ */
+public final class ManifestReplacements {
+  private ManifestReplacements() {}
+
+  /**
+   * Refuses {@code restart} if that client would not apply all of it.
+   *
+   * @param localCopies the real paths of the files that have the new content on the user's machine
+   */
+  public static void checkReplacements(
+      RunView run, RestartCommand restart, List<String> localCopies) {
+    BuildWorkspace workspace = getWorkspace(run);
+    List<String> paths =
+        listPaths(workspace, restart.getSources().getSaved().getBundle().getEntriesList());
+    if (paths.stream().noneMatch(workspace.getManifestInputsList()::contains)) {
+      return;
+    }
+    if (!workspace.getHasWaitingClient() || RunStates.isFinished(run.header())) {
+      throw ApiException.createInvalidRequest(
+          "the manifest would have to be regenerated, but no client waits for this run. Edit the file and build again, or change the task with --command or --input");
+    }
+    if (restart.hasAddedInputs()
+        || !restart.getOverride().equals(TaskOverride.getDefaultInstance())) {
+      throw ApiException.createInvalidRequest(
+          "a restart that regenerates the manifest takes neither --command nor --env nor --input");
+    }
+    for (String path : paths) {
+      if (!localCopies.contains(path)) {
+        throw ApiException.createInvalidRequest(
+            "the manifest is regenerated from the files of the machine that submitted the build, so edit the file itself there, and pass --source %s=%s"
+                .formatted(path, path));
+      }
+    }
+  }
+
+  public static boolean hasReplacement(RunView run) {
+    BuildWorkspace workspace = getWorkspace(run);
+    return listPaths(workspace, run.header().getSourceOverridesList()).stream()
+        .anyMatch(workspace.getManifestInputsList()::contains);
+  }
+
+  private static BuildWorkspace getWorkspace(RunView run) {
+    return run.graph().getPlan().getSettings().getWorkspace();
+  }
+
+  private static List<String> listPaths(BuildWorkspace workspace, List<FileEntry> sources) {
+    Path buildDirectory = Path.of(workspace.getBuildDirectory());
+    return sources.stream()
+        .map(source -> buildDirectory.resolve(source.getPath()).toString())
+        .toList();
+  }
+}
