@@ -93,14 +93,14 @@ public final class NinjaCommand extends CliCommand {
   boolean rebuild;
 
   @Option(
-      names = "--ctest",
-      description = "Run each CTest test as a task after the targets that it needs.")
+      names = {"--test", "--ctest"},
+      description = "Run each CTest or Meson test as a task after the targets that it needs.")
   boolean runsTests;
 
   @Option(
-      names = "--ctest-regex",
+      names = {"--test-regex", "--ctest-regex"},
       paramLabel = "REGEX",
-      description = "Like --ctest, for the tests whose names match.")
+      description = "Like --test, for the tests whose names match.")
   @Nullable String testPattern;
 
   @Option(

@@ -24,7 +24,8 @@ import java.util.TreeMap;
  * @param excludedPaths files and directories that are not uploaded
  * @param labels labels that the worker of every task must have
  * @param rebuild whether edges that are up to date run too
- * @param testPattern a regular expression that selects CTest tests to run after the targets
+ * @param testPattern a regular expression that selects CTest or Meson tests to run after the
+ *     targets
  * @param maxJobCount the limit on concurrent tasks, or 0 for none
  */
 public record BuildOptions(

@@ -79,7 +79,11 @@ final class RunPlanner {
             graph.resolveTargets(options.targets(), path -> history.findReader(path, graph)));
     Optional<TestSuite> tests = Optional.empty();
     if (options.testPattern().isPresent()) {
-      tests = Optional.of(new CTestSuite(graph, options));
+      tests =
+          Optional.of(
+              MesonSuite.isMesonBuild(graph)
+                  ? new MesonSuite(graph, options)
+                  : new CTestSuite(graph, options));
       targets.addAll(tests.get().listTargets());
     }
     if (localCheck.isPresent()

@@ -16,6 +16,7 @@ final class ScratchGlobs {
     if (runsTests) {
       // The rest of "Testing" may be the build directory of a source directory with that name.
       globs.add("Testing/Temporary");
+      globs.add("meson-logs/testlog*");
     }
     if (edges.parallelStream().noneMatch(ScratchGlobs::compilesPython)) {
       globs.add("{,**/}" + PYTHON_CACHE);

@@ -85,17 +85,14 @@ class NinjaGeneratorsIT {
   void restartWithAnEditedCmakeListsContinuesWithTheNewManifest() throws Exception {
     // The fix is older than the manifest, so only its content shows that it has changed.
     Path fix = project.writeFile("fix.txt", CMAKE_LISTS);
-    configureWithCmake(CMAKE_LISTS.replace("target_link_libraries(app answer)", ""));
+    configureWithCmake(CMAKE_LISTS.replace("target_link_libraries", "add_dependencies"));
     Path lists = project.directory().resolve("my source/CMakeLists.txt");
     CompletableFuture<Set<String>> build =
         CompletableFuture.supplyAsync(() -> project.buildTargets("--paused", "--no-cache"));
     TestRun run = waitForFrozenRun();
     run.runJson("break", "app");
-    run.runJson("break", "libanswer.so.1", "--at", "after", "--once");
-    while (run.getStatus().path("breakpoints").size() > 1) {
-      run.resumeThroughApi();
-      run.waitUntilFrozen();
-    }
+    run.resumeThroughApi();
+    run.waitUntilFrozen();
 
     CommandResult refusal = run.runCommand("restart", "app", "--source", lists + "=" + fix);
     assertThat(refusal.exitCode()).isNotZero();
@@ -132,6 +129,27 @@ class NinjaGeneratorsIT {
     assertThat(refusal.exitCode()).isNotZero();
     assertThat(refusal.stdout() + refusal.stderr()).contains("no client waits");
     cluster.getClient().cancelRun(run.id());
+  }
+
+  @Test
+  void mesonTestsRunAsTasks() throws IOException {
+    String definition =
+        """
+        project('answer', 'c')
+        test('first', executable('first', 'test.c', build_by_default: false))
+        test('not parallel', find_program('true'), is_parallel: false)
+        """;
+    project.writeFile("my source/test.c", "int main() { return 0; }");
+    project.writeFile("my source/meson.build", definition);
+    project.runScript("meson setup build 'my source'");
+
+    assertThat(project.buildTargets("--test"))
+        .contains("meson test/first", "meson test/not parallel");
+
+    project.writeFile("my source/meson.build", definition + "test('added', find_program('false'))");
+    assertThat(project.buildTargets("--test-regex", "^first")).containsExactly("meson test/first");
+    assertThat(project.runNinja("--test").parseJson().at("/failures/0/task").asText())
+        .isEqualTo("meson test/added");
   }
 
   @Test
