@@ -22,7 +22,13 @@ final class SimpleCommands {
     char quote = 0;
     for (int index = 0; index < text.length(); index++) {
       char character = text.charAt(index);
-      if (quote != 0 && character == quote) {
+      if (isOrdinary(character)) {
+        int start = index;
+        while (index + 1 < text.length() && isOrdinary(text.charAt(index + 1))) {
+          index++;
+        }
+        word.append(text.substring(start, index + 1));
+      } else if (quote != 0 && character == quote) {
         quote = 0;
       } else if (quote == '\'') {
         word.append(character);
@@ -50,6 +56,15 @@ final class SimpleCommands {
     return quote != 0 || commands.stream().anyMatch(List::isEmpty)
         ? Optional.empty()
         : Optional.of(commands);
+  }
+
+  /** Covers most characters of a command, and none with a meaning. */
+  private static boolean isOrdinary(char character) {
+    return (character >= 'a' && character <= 'z')
+        || (character >= '+' && character <= ':')
+        || (character >= 'A' && character <= 'Z')
+        || character == '_'
+        || character == '=';
   }
 
   private static void endWord(StringBuilder word, List<String> command) {

@@ -10,7 +10,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Collectors;
 
 /**
@@ -24,7 +23,7 @@ public final class TreeView implements FileView {
   private final BitSet rootPathLengths = new BitSet();
 
   private final BlobSource blobs;
-  private final Map<Digest, Map<String, FileEntry>> directories = new ConcurrentHashMap<>();
+  private final LoadingMap<Digest, Map<String, FileEntry>> directories = new LoadingMap<>();
 
   /** Of {@code roots} with the same path, the last one counts. */
   public TreeView(List<FileEntry> roots, BlobSource blobs) {
@@ -75,13 +74,11 @@ public final class TreeView implements FileView {
   }
 
   private Map<String, FileEntry> readChildren(FileEntry directory) throws IOException {
-    Map<String, FileEntry> children = directories.get(directory.getDirectory());
-    if (children == null) {
-      children =
-          FileTrees.readEntries(directory, blobs).stream()
-              .collect(Collectors.toMap(FileEntry::getPath, entry -> entry, (_, later) -> later));
-      directories.put(directory.getDirectory(), children);
-    }
-    return children;
+    return directories.getOrLoad(
+        directory.getDirectory(),
+        () ->
+            FileTrees.readEntries(directory, blobs).stream()
+                .collect(
+                    Collectors.toMap(FileEntry::getPath, entry -> entry, (_, later) -> later)));
   }
 }

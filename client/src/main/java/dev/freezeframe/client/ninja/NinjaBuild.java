@@ -9,9 +9,11 @@ import dev.freezeframe.client.ClientException;
 import dev.freezeframe.client.FreezeframeClient;
 import dev.freezeframe.client.storage.DownloadClient;
 import dev.freezeframe.files.FileMetadata;
+import dev.freezeframe.files.FileTrees;
 import dev.freezeframe.protocol.BuildState;
 import dev.freezeframe.protocol.Digest;
 import dev.freezeframe.protocol.FileEntry;
+import dev.freezeframe.protocol.Observation;
 import dev.freezeframe.protocol.PendingSubmission;
 import dev.freezeframe.workflow.InvalidWorkflowException;
 import dev.freezeframe.workflow.ninja.BuildGraph;
@@ -319,7 +321,24 @@ public final class NinjaBuild implements Closeable {
         graph,
         stateDirectory.createEmptyStagingDirectory(),
         printsCommands,
+        this::prefetchHostDigest,
         printLine);
+  }
+
+  /** Hashes the compilers and system headers while the run continues, and each only once. */
+  private void prefetchHostDigest(Observation observation) {
+    String path = observation.getPath();
+    if ((observation.getType() == Observation.Type.FILE
+            || observation.getType() == Observation.Type.EXECUTABLE)
+        && submission.getWorkspace().getRootsCount() > 0
+        && submission.getWorkspace().getRootsList().stream()
+            .noneMatch(root -> FileTrees.isWithin(path, root.getPath()))) {
+      try {
+        var _ = new LocalFileView(digests).findEntry(path);
+      } catch (IOException _) {
+        // The recording of the results reads the file again.
+      }
+    }
   }
 
   private OutputPublisher createPublisher() {

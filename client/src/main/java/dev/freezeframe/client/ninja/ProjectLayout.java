@@ -91,19 +91,18 @@ record ProjectLayout(Path buildDirectory, Path directory, boolean isWorkTree) {
   }
 
   private Set<Reference> listReferences(BuildGraph graph) {
-    Set<Reference> references = new LinkedHashSet<>();
-    for (BuildEdge edge : graph.getEdges()) {
-      if (edge.isPhony() || graph.isManifestProducer(edge)) {
-        continue;
-      }
-      EdgePaths paths = edge.statement().getPaths();
-      boolean hasDepfile = !edge.statement().expandVariable("depfile").isEmpty();
-      paths.explicitInputs().forEach(input -> references.add(new Reference(input, hasDepfile)));
-      Stream.concat(
-              paths.implicitInputs().stream(), isWorkTree ? Stream.of() : listOtherPaths(edge))
-          .forEach(path -> references.add(new Reference(path, false)));
-    }
-    return references;
+    return graph.getEdges().parallelStream()
+        .filter(edge -> !edge.isPhony() && !graph.isManifestProducer(edge))
+        .collect(
+            LinkedHashSet::new, (references, edge) -> addReferences(edge, references), Set::addAll);
+  }
+
+  private void addReferences(BuildEdge edge, Set<Reference> references) {
+    EdgePaths paths = edge.statement().getPaths();
+    boolean hasDepfile = !edge.statement().expandVariable("depfile").isEmpty();
+    paths.explicitInputs().forEach(input -> references.add(new Reference(input, hasDepfile)));
+    Stream.concat(paths.implicitInputs().stream(), isWorkTree ? Stream.of() : listOtherPaths(edge))
+        .forEach(path -> references.add(new Reference(path, false)));
   }
 
   /** Returns the relative outputs outside the build directory, and the paths of include options. */

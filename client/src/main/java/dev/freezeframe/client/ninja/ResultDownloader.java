@@ -52,6 +52,7 @@ final class ResultDownloader {
   private final BuildGraph graph;
   private final Path stagingDirectory;
   private final boolean printsCommands;
+  private final Consumer<Observation> onNewObservation;
   private final Consumer<String> printLine;
   private final SortedMap<Integer, KnownResult> resultsByTask = new TreeMap<>();
   private final Map<Observation, Observation> knownObservations = new ConcurrentHashMap<>();
@@ -63,7 +64,9 @@ final class ResultDownloader {
       BuildGraph graph,
       Path stagingDirectory,
       boolean printsCommands,
+      Consumer<Observation> onNewObservation,
       Consumer<String> printLine) {
+    this.onNewObservation = onNewObservation;
     this.client = client;
     this.run = run;
     this.graph = graph;
@@ -199,7 +202,14 @@ final class ResultDownloader {
 
   private Observation internObservation(Observation observation) {
     Observation known = knownObservations.get(observation);
-    return known != null ? known : knownObservations.computeIfAbsent(observation, added -> added);
+    if (known == null) {
+      known = knownObservations.putIfAbsent(observation, observation);
+    }
+    if (known != null) {
+      return known;
+    }
+    onNewObservation.accept(observation);
+    return observation;
   }
 
   private void addResults(BuildResults results) throws IOException {

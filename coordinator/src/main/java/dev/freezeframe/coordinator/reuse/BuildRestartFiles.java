@@ -1,6 +1,7 @@
 package dev.freezeframe.coordinator.reuse;
 
 import com.google.protobuf.ByteString;
+import dev.freezeframe.action.Observations;
 import dev.freezeframe.artifact.store.ParallelTasks;
 import dev.freezeframe.coordinator.applier.RestartManager;
 import dev.freezeframe.coordinator.blocking.ApiException;
@@ -9,6 +10,7 @@ import dev.freezeframe.protocol.AddedInputs;
 import dev.freezeframe.protocol.AttemptResult;
 import dev.freezeframe.protocol.BuildWorkspace;
 import dev.freezeframe.protocol.FileEntry;
+import dev.freezeframe.protocol.Observation;
 import dev.freezeframe.protocol.PathList;
 import dev.freezeframe.protocol.SavedBundle;
 import dev.freezeframe.protocol.TaskState;
@@ -17,13 +19,17 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.Queue;
+import java.util.Set;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** In a Ninja build every task sees every source, and its observations say which it has read. */
 final class BuildRestartFiles implements RestartFiles {
@@ -72,12 +78,13 @@ final class BuildRestartFiles implements RestartFiles {
             run.tasks(),
             run.history());
     RunFiles files = new RunFiles(replaced, bundles);
+    Set<String> affectedPaths = listAffectedPaths(replacements);
     Queue<Integer> readers = new ConcurrentLinkedQueue<>();
     ParallelTasks.runAll(
         IntStream.range(0, run.tasks().size()).boxed().toList(),
         RevalidationService.MAX_CONCURRENT_TASKS,
         task -> {
-          if (!hasValidResult(files, task)) {
+          if (!hasValidResult(files, task, affectedPaths)) {
             readers.add(task);
           }
         });
@@ -138,13 +145,30 @@ final class BuildRestartFiles implements RestartFiles {
         .toList();
   }
 
-  private static boolean hasValidResult(RunFiles files, int task) {
+  /** Returns the replaced files and their directories, whose listings may gain a name. */
+  private Set<String> listAffectedPaths(SavedBundle replacements) {
+    Set<String> paths = new HashSet<>();
+    for (FileEntry entry : replacements.getBundle().getEntriesList()) {
+      Path file = Path.of(workspace.getBuildDirectory()).resolve(entry.getPath()).normalize();
+      Stream.iterate(file, Objects::nonNull, Path::getParent)
+          .forEach(path -> paths.add(path.toString()));
+    }
+    return paths;
+  }
+
+  private static boolean hasValidResult(RunFiles files, int task, Set<String> affectedPaths) {
     TaskState state = files.getRun().tasks().get(task);
     AttemptResult result = state.getCurrent().getResult();
     try {
-      return state.getPhase() == TaskState.Phase.SUCCEEDED
-          && result.hasObservations()
-          && files.findDifference(result, files.createView(task)).isEmpty();
+      if (state.getPhase() != TaskState.Phase.SUCCEEDED || !result.hasObservations()) {
+        return false;
+      }
+      List<Observation> affected =
+          files.loadObservations(result).stream()
+              .filter(observation -> affectedPaths.contains(observation.getPath()))
+              .toList();
+      return affected.isEmpty()
+          || Observations.findDifference(affected, files.createView(task)).isEmpty();
     } catch (IOException _) {
       // Observations that cannot be read prove nothing.
       return false;

@@ -1,5 +1,6 @@
 package dev.freezeframe.coordinator.reuse;
 
+import dev.freezeframe.action.LoadingMap;
 import dev.freezeframe.coordinator.state.TaskGraph;
 import dev.freezeframe.protocol.Digest;
 import dev.freezeframe.protocol.TaskPlan;
@@ -15,7 +16,6 @@ import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.Set;
 import java.util.TreeSet;
-import java.util.concurrent.ConcurrentHashMap;
 
 /** Finds the dependencies that the dyndep files of one run add. Thread-safe. */
 final class DyndepResolver {
@@ -24,7 +24,7 @@ final class DyndepResolver {
       Map<String, DyndepParser.Dyndeps> statements, Map<String, String> producers) {}
 
   private final RunFiles files;
-  private final Map<Digest, DyndepFile> parsedFiles = new ConcurrentHashMap<>();
+  private final LoadingMap<Digest, DyndepFile> parsedFiles = new LoadingMap<>();
 
   DyndepResolver(RunFiles files) {
     this.files = files;
@@ -84,19 +84,18 @@ final class DyndepResolver {
     if (saved.isEmpty()) {
       return Optional.empty();
     }
-    Digest digest = saved.get().entry().getFile();
-    DyndepFile file = parsedFiles.get(digest);
-    if (file == null) {
-      String text = saved.get().readContent(files.getBundles()).toStringUtf8();
-      Map<String, DyndepParser.Dyndeps> statements =
-          DyndepParser.parseDyndeps(files.getBuildDirectory(), path, text);
-      Map<String, String> producers = new HashMap<>();
-      statements.forEach(
-          (output, dyndeps) ->
-              dyndeps.implicitOutputs().forEach(implicit -> producers.put(implicit, output)));
-      file = new DyndepFile(statements, producers);
-      parsedFiles.put(digest, file);
-    }
-    return Optional.of(file);
+    return Optional.of(
+        parsedFiles.getOrLoad(saved.get().entry().getFile(), () -> parseFile(path, saved.get())));
+  }
+
+  private DyndepFile parseFile(String path, SavedEntry saved) throws IOException {
+    String text = saved.readContent(files.getBundles()).toStringUtf8();
+    Map<String, DyndepParser.Dyndeps> statements =
+        DyndepParser.parseDyndeps(files.getBuildDirectory(), path, text);
+    Map<String, String> producers = new HashMap<>();
+    statements.forEach(
+        (output, dyndeps) ->
+            dyndeps.implicitOutputs().forEach(implicit -> producers.put(implicit, output)));
+    return new DyndepFile(statements, producers);
   }
 }

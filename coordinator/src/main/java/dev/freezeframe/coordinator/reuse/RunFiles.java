@@ -23,7 +23,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.IntPredicate;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
@@ -41,6 +40,7 @@ public final class RunFiles {
 
   private RunView run;
   private BundleReader bundles;
+  private AncestorFinder ancestors;
 
   public RunFiles(RunView run, BundleReader bundles) {
     this.run = run;
@@ -48,6 +48,7 @@ public final class RunFiles {
     this.workspace = run.graph().getPlan().getSettings().getWorkspace();
     this.submitted = new TreeView(workspace.getRootsList(), this::copySubmittedBlob);
     this.outputs = new OutputIndex(workspace.getBuildDirectory());
+    this.ancestors = new AncestorFinder(run.graph());
     update(run, bundles);
   }
 
@@ -55,6 +56,9 @@ public final class RunFiles {
   public void update(RunView laterRun, BundleReader laterBundles) {
     run = laterRun;
     bundles = laterBundles;
+    if (!ancestors.isFor(run.graph())) {
+      ancestors = new AncestorFinder(run.graph());
+    }
     if (run.graph().isNinjaBuild()) {
       outputs.setChanges(OutputIndex.RESTART, SavedEntry.listOverrides(run.header()));
       for (int task = 0; task < run.tasks().size(); task++) {
@@ -92,7 +96,7 @@ public final class RunFiles {
   }
 
   BuildView createBuildView(int task) {
-    return createBuildView(run.graph().findAncestors(IntStream.of(task))::get);
+    return createBuildView(ancestors.findAncestors(task)::get);
   }
 
   /** Returns the files of a task without ancestors. */
@@ -105,7 +109,7 @@ public final class RunFiles {
     return Observations.findDifference(loadObservations(result), view);
   }
 
-  private List<Observation> loadObservations(AttemptResult result) throws IOException {
+  List<Observation> loadObservations(AttemptResult result) throws IOException {
     ObservationSet set = result.getObservations();
     return result.getSkipped() && set.hasBlob()
         ? ObservationTables.selectObservations(

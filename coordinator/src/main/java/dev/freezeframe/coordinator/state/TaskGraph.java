@@ -284,7 +284,7 @@ public final class TaskGraph {
     return dyndepFiles.get();
   }
 
-  private IntStream getDependencies(int task) {
+  public IntStream getDependencies(int task) {
     return getTask(task).getDependenciesList().stream().mapToInt(Integer::intValue);
   }
 
