@@ -37,6 +37,22 @@ what the first changed, as a test does with a coverage file.
 - **That indexing the graph again for each added dependency is cheap enough.** It is linear in the graph, and a build with C++ modules adds
   dependencies to every compile. The verdicts of one request that add inputs now share a record and one indexing.
 
+## A changed CMakeLists.txt
+
+A new manifest can remove edges and dependencies, and its generator probes the client's machine.
+
+| Option | Outcome |
+| --- | --- |
+| Refuse the restart | Sound, and was the first version. The user had to cancel, build again and set the breakpoints again. |
+| Replace the run's graph | Needs records that remove tasks and dependencies, and a second workspace in one run. Not built. |
+| Regenerate from a replacement that is not the local file | Leaves a manifest that is newer than its input and does not match it, which `ninja` would keep. Refused. |
+| The waiting client ends the run at the resume, and submits the rest | Chosen. The incremental build already decides what is valid, and no applier changed. |
+
+The cost is a second run ID, and that live tasks start again.
+
+Comparing only modification times missed a fix that was moved into place, because it was older than the manifest. `ManifestStamps` now
+compares the content of each input whose ctime is later.
+
 ## Left out
 
 A frozen live consumer is still superseded. Its observations are known only when it ends, and it would have to stay stopped in a running

@@ -98,3 +98,34 @@ tree format that they read, and the leader refuses the upload by name. An old wo
 
 Each worker of a local cluster creates the same tree. Sharing one layer would save an estimated 2.8 CPU seconds for curl and 4.5 for libgit2,
 but simulated machines would then share a disk. Where cores are idle, extracting packs as they arrive would save up to 0.3 s.
+
+## Clean builds before reads were observed
+
+`benchmarks/ninja BUILD_DIRECTORY JOBS` builds a freshly configured directory alternately with `ninja`
+and on a cluster, and checks that all files are identical. These rounds ran on a 32-vCPU AMD EPYC virtual
+machine, against `ninja` with two jobs more than cores. Each used a new cluster from `local start` with
+defaults, so it includes the upload and cold JVMs. The nodes and the client shared the cores of the build,
+and no node ran beside `ninja`.
+
+| Project | Cores | `ninja`, seconds | Freezeframe, seconds | Ratio | Median |
+| --- | --- | --- | --- | --- | --- |
+| zstd 1.5.4, 102 edges | 8 | 17.1, 13.5, 12.3 | 18.1, 13.0, 13.4 | 1.06, 0.97, 1.09 | 1.06 |
+| OpenBLAS 0.3.21, 5,154 edges | 32 | 37.4, 37.9, 36.7, 34.9, 40.6, 36.8, 37.5, 40.6, 38.4 | 47.5, 46.1, 44.9, 45.6, 43.8, 43.5, 45.1, 49.4, 45.4 | 1.27, 1.22, 1.22, 1.31, 1.08, 1.18, 1.20, 1.22, 1.18 | 1.22 |
+| libgit2 1.5.1, about 770 edges | 8 | 13.3, 13.0, 13.7 | 25.9, 18.7, 19.3 | 1.95, 1.44, 1.41 | 1.44 |
+| libuv 1.44.2, 447 edges | 8 | 6.4, 6.0, 6.2 | 9.7, 9.9, 9.8 | 1.52, 1.64, 1.57 | 1.57 |
+| curl 7.88.1, 211 edges | 8 | 3.4, 3.2, 3.3 | 6.3, 5.9, 6.0 | 1.86, 1.85, 1.82 | 1.85 |
+
+zstd is a `RelWithDebInfo` build and the others are `Release` builds, with these further options:
+
+| Project | Options |
+| --- | --- |
+| OpenBLAS | `-DBUILD_WITHOUT_LAPACK=ON -DTARGET=HASWELL -DDYNAMIC_ARCH=ON '-DDYNAMIC_LIST=NEHALEM;SANDYBRIDGE;HASWELL;ZEN;SKYLAKEX'` |
+| libgit2 | `-DUSE_HTTPS=OFF -DUSE_SSH=OFF -DUSE_NTLMCLIENT=OFF -DREGEX_BACKEND=pcre2 -DUSE_HTTP_PARSER=system` |
+| curl | `-DCURL_ENABLE_SSL=OFF` |
+
+zstd meets the required ratio of 1.3 in every round, and OpenBLAS in eight of nine, with a mean of 1.21 and a standard error of 0.02.
+Its 1.08 comes from a run on a contended host. The other three projects miss 1.3. A first build costs about 12 CPU seconds in the
+eight cold JVMs and about 30 ms per task, which on 8 cores adds 3 to 6 s.
+
+On the same machine, `ninja --detach --paused` loads and submits a generated manifest of 30,000 edges
+in 1.9 to 2.1 s with 0.54 GiB resident in the client, and one of 300,000 edges in 10.5 to 12.3 s with 1.65 GiB (three runs).

@@ -103,7 +103,7 @@ An earlier series without those options had the stop of 200 sandboxes slower by 
 exposes both versions to the same load, did not confirm that.
 
 Whole clusters were then compared on a 32-vCPU machine, before and after this change and the leases on inputs, with the commands of the
-[performance page](../docs/reference/performance.md) (500 pauses) and of the [Ninja guide](../docs/guides/ninja.md#speed). The host was
+[performance page](../docs/reference/performance.md) (500 pauses) and of the [Ninja guide](ninja-latency.md#clean-builds-before-reads-were-observed). The host was
 contended in the second and third pair, in which each run's vCPUs waited for 700 to 2,100 s. The first pair waited for less than 40 s.
 
 | | Before | After |
