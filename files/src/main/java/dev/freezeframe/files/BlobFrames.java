@@ -42,11 +42,7 @@ public final class BlobFrames {
   /** Copies the content that follows {@code header}, verifies it, and returns its digest. */
   public static Digest readBlob(PutFrame header, InputStream input, OutputStream content)
       throws IOException {
-    return verifyTrailer(Digests.copyAndHash(input, header.getBlobSizeBytes(), content), input);
-  }
-
-  /** Reads the digest that follows a blob, and returns it if it equals {@code actual}. */
-  public static Digest verifyTrailer(Digest actual, InputStream input) throws IOException {
+    Digest actual = Digests.copyAndHash(input, header.getBlobSizeBytes(), content);
     Digest expected = readMessage(input, Digest.parser());
     if (!actual.equals(expected)) {
       throw new CorruptBlobException(expected);

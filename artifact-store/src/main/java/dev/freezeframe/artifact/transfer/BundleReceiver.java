@@ -6,7 +6,10 @@ import dev.freezeframe.artifact.store.PendingBlob;
 import dev.freezeframe.artifact.store.PinnedBundles;
 import dev.freezeframe.artifact.store.Reservation;
 import dev.freezeframe.files.BlobFrames;
+import dev.freezeframe.files.CorruptBlobException;
+import dev.freezeframe.files.Digests;
 import dev.freezeframe.protocol.BlobOffer;
+import dev.freezeframe.protocol.BlobTrailer;
 import dev.freezeframe.protocol.Digest;
 import dev.freezeframe.protocol.Incarnation;
 import dev.freezeframe.protocol.PutFrame;
@@ -17,6 +20,8 @@ import java.io.InputStream;
 import java.io.OutputStream;
 import java.nio.file.Path;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.zip.CRC32;
+import java.util.zip.CheckedOutputStream;
 
 /** The receiving end of one {@link BundleUpload}. */
 final class BundleReceiver {
@@ -61,7 +66,11 @@ final class BundleReceiver {
 
   private void receiveBlob(PutFrame header, Reservation reservation) throws IOException {
     long sizeBytes =
-        header.hasOffer() ? header.getOffer().getToken().getSizeBytes() : header.getBlobSizeBytes();
+        switch (header.getKindCase()) {
+          case OFFER -> header.getOffer().getToken().getSizeBytes();
+          case HASHED_BLOB_SIZE_BYTES -> header.getHashedBlobSizeBytes();
+          case BLOB_SIZE_BYTES, PIN, KIND_NOT_SET -> header.getBlobSizeBytes();
+        };
     if (sizeBytes < 0) {
       throw new IOException("blob size " + Long.toUnsignedString(sizeBytes) + " is out of range");
     }
@@ -85,7 +94,13 @@ final class BundleReceiver {
       try (OutputStream output = pending.openOutput()) {
         OutputStream observed =
             pending.findFile().map(file -> observeWrites(file, sizeBytes, output)).orElse(output);
-        digest = BlobFrames.readBlob(header, input, observed);
+        if (header.hasHashedBlobSizeBytes()) {
+          var checksum = new CRC32();
+          Digests.copyBytes(input, sizeBytes, new CheckedOutputStream(observed, checksum));
+          digest = verifyTrailer(checksum, sizeBytes);
+        } else {
+          digest = BlobFrames.readBlob(header, input, observed);
+        }
       }
       reservation.addBlob(digest);
       pending.installBlob(digest);
@@ -96,13 +111,30 @@ final class BundleReceiver {
       throws IOException {
     try (PendingBlob.InFile pending = store.createPendingFile(sizeBytes)) {
       Path file = pending.file().path();
-      Digest digest =
-          new StripedDownload(client, sizeBytes, file, pending.claim()::recordWrite)
-              .downloadOffer(
-                  offer, observeWrites(file, sizeBytes, OutputStream.nullOutputStream()));
-      reservation.addBlob(BlobFrames.verifyTrailer(digest, input));
+      var checksum = new CRC32();
+      new StripedDownload(client, sizeBytes, file, pending.claim()::recordWrite)
+          .downloadOffer(
+              offer,
+              new CheckedOutputStream(
+                  observeWrites(file, sizeBytes, OutputStream.nullOutputStream()), checksum));
+      Digest digest = verifyTrailer(checksum, sizeBytes);
+      reservation.addBlob(digest);
       pending.installBlob(digest);
     }
+  }
+
+  /**
+   * Returns the sender's digest if the received bytes are those that it has hashed. The checksum
+   * only has to detect accidents, because every later read of the blob is verified against that
+   * digest.
+   */
+  private Digest verifyTrailer(CRC32 checksum, long sizeBytes) throws IOException {
+    BlobTrailer trailer = BlobFrames.readMessage(input, BlobTrailer.parser());
+    if (trailer.getCrc32() != (int) checksum.getValue()
+        || trailer.getDigest().getSizeBytes() != sizeBytes) {
+      throw new CorruptBlobException(trailer.getDigest());
+    }
+    return trailer.getDigest();
   }
 
   private OutputStream observeWrites(Path file, long sizeBytes, OutputStream output) {

@@ -11,8 +11,10 @@ import dev.freezeframe.artifact.store.TemporaryFile;
 import dev.freezeframe.files.BlobFrames;
 import dev.freezeframe.files.BlobSink;
 import dev.freezeframe.files.Digests;
+import dev.freezeframe.protocol.BlobTrailer;
 import dev.freezeframe.protocol.Bundle;
 import dev.freezeframe.protocol.Digest;
+import dev.freezeframe.protocol.PutFrame;
 import dev.freezeframe.protocol.SavedBundle;
 import java.io.IOException;
 import java.io.InputStream;
@@ -26,6 +28,8 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.zip.CRC32;
+import java.util.zip.CheckedOutputStream;
 
 /**
  * Saves one bundle locally and on a peer. Each file is read once, which hashes it and streams it to
@@ -85,17 +89,24 @@ public final class BundleWriter implements BlobSink, AutoCloseable {
         TemporaryFile stored = store.createTemporaryFile()) {
       boolean linked = tryLink(file, stored);
       OutputStream replicaContent = startReplication(stored, linked, sizeBytes);
+      var checksum = new CRC32();
       Digest digest;
       try (OutputStream copy =
           linked ? OutputStream.nullOutputStream() : Files.newOutputStream(stored.path())) {
-        OutputStream bothCopies = new ObservedOutputStream(replicaContent, copy::write);
+        OutputStream bothCopies =
+            new ObservedOutputStream(
+                new CheckedOutputStream(replicaContent, checksum), copy::write);
         var writeback =
             new WritebackObserver(
                 store.getFileAdvisor(), stored.path(), FileAdvisor.Advice.WRITE_BACK);
         digest =
             Digests.copyAndHash(input, sizeBytes, new ObservedOutputStream(bothCopies, writeback));
       }
-      digest.writeDelimitedTo(replicaOutput);
+      BlobTrailer.newBuilder()
+          .setDigest(digest)
+          .setCrc32((int) checksum.getValue())
+          .build()
+          .writeDelimitedTo(replicaOutput);
       reservation.addBlob(digest);
       store.installFile(stored, digest);
       return digest;
@@ -138,7 +149,10 @@ public final class BundleWriter implements BlobSink, AutoCloseable {
         || sizeBytes < MIN_OFFERED_BYTES
         || replica.isEmpty()
         || !replica.get().acceptsOffers()) {
-      BlobFrames.writeHeader(sizeBytes, replicaOutput);
+      PutFrame.newBuilder()
+          .setHashedBlobSizeBytes(sizeBytes)
+          .build()
+          .writeDelimitedTo(replicaOutput);
       return replicaOutput;
     }
     byte[] randomBytes = new byte[16];

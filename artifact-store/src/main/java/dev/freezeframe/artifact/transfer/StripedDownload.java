@@ -11,6 +11,8 @@ import java.io.InputStream;
 import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.security.DigestOutputStream;
+import java.security.MessageDigest;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -67,15 +69,15 @@ public final class StripedDownload {
     this.schedule = new StripeSchedule(sizeBytes, prefixListener);
   }
 
-  /** Downloads an offered blob. See {@link #downloadAndHash}. */
-  Digest downloadOffer(BlobOffer offer, OutputStream copy) throws IOException {
+  /** Downloads an offered blob. See {@link #downloadBlob}. */
+  void downloadOffer(BlobOffer offer, OutputStream copy) throws IOException {
     var direct =
         new RangeRoute(
             offer.getProducer(),
             0,
             RangeRequest.newBuilder().setDigest(offer.getToken()).setOffered(true).build());
     offer.getForwardersList().stream().map(direct::forwardThrough).forEach(forwardedRoutes::add);
-    return downloadAndHash(List.of(direct), copy);
+    downloadBlob(List.of(direct), copy);
   }
 
   void downloadAndVerify(Digest digest, FetchSource.Striped sources) throws IOException {
@@ -83,18 +85,18 @@ public final class StripedDownload {
         RangeRequest.newBuilder().setDigest(digest).setAwaitsFetch(!sources.areHolders()).build();
     List<RangeRoute> routes =
         sources.workers().stream().map(worker -> new RangeRoute(worker, 0, request)).toList();
-    if (!downloadAndHash(routes, OutputStream.nullOutputStream()).equals(digest)) {
+    MessageDigest hash = Digests.createHash();
+    downloadBlob(routes, new DigestOutputStream(OutputStream.nullOutputStream(), hash));
+    if (!Digests.createDigest(hash.digest(), sizeBytes).equals(digest)) {
       throw new CorruptBlobException(digest);
     }
   }
 
-  /**
-   * Hashes the file, and passes it to {@code copy}, as its prefix grows. Fails if every route does.
-   */
-  private Digest downloadAndHash(List<RangeRoute> routes, OutputStream copy) throws IOException {
+  /** Passes the file to {@code copy} as its prefix grows. Fails if every route does. */
+  private void downloadBlob(List<RangeRoute> routes, OutputStream copy) throws IOException {
     try (InputStream input = new PrefixInputStream(Files.newInputStream(file))) {
       routes.forEach(route -> firstReceivers.add(startReceiver(route)));
-      return Digests.copyAndHash(input, sizeBytes, copy);
+      Digests.copyBytes(input, sizeBytes, copy);
     } finally {
       executor.shutdownNow();
       executor.close();

@@ -5,15 +5,21 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.freezeframe.files.BlobFrames;
 import dev.freezeframe.files.Digests;
+import dev.freezeframe.protocol.BlobTrailer;
 import dev.freezeframe.protocol.Bundle;
 import dev.freezeframe.protocol.Digest;
+import dev.freezeframe.protocol.PutFrame;
 import dev.freezeframe.protocol.PutRequest;
+import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.Future;
+import java.util.zip.CRC32;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class BundleSaveTest extends TransferFixture {
   @Test
@@ -88,6 +94,30 @@ class BundleSaveTest extends TransferFixture {
     holder.putRequest = PutRequest.getDefaultInstance();
     assertThat(consumer.containsBundle(holder.saveTree(file, Optional.of(consumer)))).isTrue();
     assertThat(holder.sentBytes).hasValueGreaterThan(BundleWriter.MIN_OFFERED_BYTES);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1, 0", "0, 1"})
+  void refusesABlobThatDiffersFromItsTrailer(int checksumError, int sizeError) throws Exception {
+    byte[] content = Files.readAllBytes(writeFile("file", LARGE_BYTES));
+    var checksum = new CRC32();
+    checksum.update(content);
+    Digest digest =
+        Digests.createDigest(Digests.createHash().digest(content), LARGE_BYTES + sizeError);
+    try (BundleUpload upload = holder.client.startUpload(peer.address)) {
+      OutputStream output = upload.getOutput();
+      PutFrame.newBuilder().setHashedBlobSizeBytes(LARGE_BYTES).build().writeDelimitedTo(output);
+      output.write(content);
+      BlobTrailer.newBuilder()
+          .setDigest(digest)
+          .setCrc32((int) checksum.getValue() ^ checksumError)
+          .build()
+          .writeDelimitedTo(output);
+      output.flush();
+
+      assertThatThrownBy(upload::awaitReceipt).hasMessageContaining(Digests.toHex(digest));
+    }
+    assertThat(peer.store.getSpace().getTotalBytes()).isZero();
   }
 
   @Test

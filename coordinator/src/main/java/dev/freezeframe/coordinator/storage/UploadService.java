@@ -226,6 +226,12 @@ final class UploadService implements SourceUploads {
   private static Digest forwardBlobs(InputStream input, OutputStream output) throws IOException {
     PutFrame frame = BlobFrames.readMessage(input, PutFrame.parser());
     for (; !frame.hasPin(); frame = BlobFrames.readMessage(input, PutFrame.parser())) {
+      if (!frame.hasBlobSizeBytes()) {
+        throw ApiException.createInvalidRequest(
+            "a frame of the upload is "
+                + frame.getKindCase()
+                + ", expected BLOB_SIZE_BYTES or PIN");
+      }
       frame.writeDelimitedTo(output);
       BlobFrames.readBlob(frame, input, output).writeDelimitedTo(output);
     }
