@@ -1,6 +1,8 @@
 package dev.freezeframe.client.storage;
 
 import com.google.protobuf.ByteString;
+import com.google.protobuf.CodedInputStream;
+import com.google.protobuf.UnsafeByteOperations;
 import dev.freezeframe.api.ApiError;
 import dev.freezeframe.api.ErrorCode;
 import dev.freezeframe.client.ClientException;
@@ -15,7 +17,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
 import java.nio.file.Path;
-import java.security.DigestOutputStream;
+import java.security.MessageDigest;
 import java.util.HashSet;
 import java.util.Locale;
 import java.util.Set;
@@ -25,6 +27,10 @@ import java.util.stream.Collectors;
 final class DownloadReader {
   private final InputStream input;
   private final Set<String> entryPaths = new HashSet<>();
+
+  /** {@link ByteString#writeTo} would allocate a copy of each frame. */
+  private byte[] dataBuffer = new byte[0];
+
   private int fileCount;
   private long sizeBytes;
 
@@ -73,14 +79,19 @@ final class DownloadReader {
   }
 
   private void receiveFile(Digest expected, OutputStream output) throws IOException {
-    DigestOutputStream hashingOutput = new DigestOutputStream(output, Digests.createHash());
+    MessageDigest hash = Digests.createHash();
     DownloadFrame frame = readFrame();
     for (; frame.hasData(); frame = readFrame()) {
-      frame.getData().writeTo(hashingOutput);
+      int byteCount = frame.getData().size();
+      if (dataBuffer.length < byteCount) {
+        dataBuffer = new byte[byteCount];
+      }
+      frame.getData().copyTo(dataBuffer, 0);
+      hash.update(dataBuffer, 0, byteCount);
+      output.write(dataBuffer, 0, byteCount);
     }
     if (frame.getFileValid()) {
-      if (!ByteString.copyFrom(hashingOutput.getMessageDigest().digest())
-          .equals(expected.getSha256())) {
+      if (!ByteString.copyFrom(hash.digest()).equals(expected.getSha256())) {
         throw new CorruptBlobException(expected);
       }
       fileCount++;
@@ -91,7 +102,10 @@ final class DownloadReader {
   private DownloadFrame readFrame() {
     DownloadFrame frame;
     try {
-      frame = BlobFrames.readMessage(input, DownloadFrame.parser());
+      CodedInputStream message =
+          UnsafeByteOperations.unsafeWrap(BlobFrames.readMessageBytes(input)).newCodedInput();
+      message.enableAliasing(true);
+      frame = DownloadFrame.parseFrom(message);
     } catch (IOException e) {
       throw new ClientException(
           ClientException.Kind.UNREACHABLE,

@@ -1,6 +1,8 @@
 package dev.freezeframe.coordinator.storage;
 
 import com.google.protobuf.ByteString;
+import com.google.protobuf.CodedOutputStream;
+import com.google.protobuf.WireFormat;
 import dev.freezeframe.api.ErrorCode;
 import dev.freezeframe.api.Json;
 import dev.freezeframe.artifact.transfer.ObservedOutputStream;
@@ -42,6 +44,9 @@ final class Download {
 
   private static final int MAX_CONCURRENT_BATCHES = 2;
   private static final int MAX_REQUESTS_PER_BATCH = 16;
+
+  /** Two varints and a tag. */
+  private static final int DATA_HEADER_BYTES = 11;
 
   /** An entry to send, with its content if that has been read ahead. */
   private record PendingEntry(
@@ -203,7 +208,20 @@ final class Download {
   }
 
   private void sendData(byte[] buffer, int offset, int length) {
-    sendFrame(DownloadFrame.newBuilder().setData(ByteString.copyFrom(buffer, offset, length)));
+    // A DownloadFrame would copy the data three times.
+    try {
+      CodedOutputStream header = CodedOutputStream.newInstance(output, DATA_HEADER_BYTES);
+      header.writeUInt32NoTag(
+          CodedOutputStream.computeTagSize(DownloadFrame.DATA_FIELD_NUMBER)
+              + CodedOutputStream.computeUInt32SizeNoTag(length)
+              + length);
+      header.writeTag(DownloadFrame.DATA_FIELD_NUMBER, WireFormat.WIRETYPE_LENGTH_DELIMITED);
+      header.writeUInt32NoTag(length);
+      header.flush();
+      output.write(buffer, offset, length);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 
   /** A linearizable read, so it sees every restart that has been acknowledged. */
