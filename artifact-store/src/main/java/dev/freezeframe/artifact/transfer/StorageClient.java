@@ -89,12 +89,30 @@ public final class StorageClient {
   /** Streams one blob to {@code output}, and throws afterwards if it was corrupt. */
   public void copyBlob(WorkerAddress holder, Digest digest, OutputStream output)
       throws IOException {
-    try (PeerStream stream =
-        requestBlobs(holder, BlobRequest.newBuilder().addDigests(digest).build())) {
+    try (PeerStream stream = requestBlob(holder, digest)) {
+      receiveBlob(holder, stream, digest, output);
+    }
+  }
+
+  /** Like {@link #copyBlob}, for a reader of {@code output} that verifies the content. */
+  public void copyUnverifiedBlob(WorkerAddress holder, Digest digest, OutputStream output)
+      throws IOException {
+    try (PeerStream stream = requestBlob(holder, digest)) {
+      Digests.copyBytes(stream.getInput(), digest.getSizeBytes(), output);
+    }
+  }
+
+  /** Returns a stream that is positioned at the content. */
+  private PeerStream requestBlob(WorkerAddress holder, Digest digest) throws IOException {
+    PeerStream stream = requestBlobs(holder, BlobRequest.newBuilder().addDigests(digest).build());
+    try {
       if (!stream.readMessage(BlobReply.parser()).hasContentFollows()) {
         throw new MissingBlobException(digest);
       }
-      receiveBlob(holder, stream, digest, output);
+      return stream;
+    } catch (IOException | RuntimeException e) {
+      stream.close();
+      throw e;
     }
   }
 

@@ -6,6 +6,7 @@ import dev.freezeframe.api.storage.DownloadRequest;
 import dev.freezeframe.client.ApiCall;
 import dev.freezeframe.client.ClientException;
 import dev.freezeframe.client.ClusterConnection;
+import dev.freezeframe.files.CorruptBlobException;
 import dev.freezeframe.protocol.BuildResultRequest;
 import dev.freezeframe.protocol.BuildResults;
 import java.io.IOException;
@@ -47,8 +48,20 @@ public final class DownloadClient {
    */
   public DownloadResult downloadOutputs(String run, List<String> paths, Path outputDirectory)
       throws IOException {
+    try {
+      return downloadOutputs(run, paths, outputDirectory, /* clientVerifies= */ true);
+    } catch (CorruptBlobException _) {
+      // The leader now finds the corrupt copy, has it discarded and reads another one.
+      return downloadOutputs(run, paths, outputDirectory, /* clientVerifies= */ false);
+    }
+  }
+
+  private DownloadResult downloadOutputs(
+      String run, List<String> paths, Path outputDirectory, boolean clientVerifies)
+      throws IOException {
     ApiCall call =
         ApiCall.post("/v1/runs/{run}/download", run)
+            .withQuery("client_verifies", clientVerifies)
             .withJson(new DownloadRequest(paths))
             .withServerWait(SERVER_WAIT);
     for (int retryCount = 0; ; retryCount++) {

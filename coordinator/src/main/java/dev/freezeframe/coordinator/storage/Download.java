@@ -56,6 +56,7 @@ final class Download {
   private final StorageClient client;
   private final String run;
   private final List<OutputSelection> selections;
+  private final boolean clientVerifies;
   private final OutputStream output;
 
   Download(
@@ -63,11 +64,13 @@ final class Download {
       StorageClient client,
       String run,
       List<OutputSelection> selections,
+      boolean clientVerifies,
       OutputStream output) {
     this.coordinator = coordinator;
     this.client = client;
     this.run = run;
     this.selections = selections;
+    this.clientVerifies = clientVerifies;
     this.output = output;
   }
 
@@ -195,10 +198,12 @@ final class Download {
   private FileEntry sendFile(FileEntry entry, WorkerAddress holder) throws IOException {
     sendFrame(DownloadFrame.newBuilder().setEntry(entry));
     try {
-      client.copyBlob(
-          holder,
-          entry.getFile(),
-          new ObservedOutputStream(OutputStream.nullOutputStream(), this::sendData));
+      OutputStream data = new ObservedOutputStream(OutputStream.nullOutputStream(), this::sendData);
+      if (clientVerifies) {
+        client.copyUnverifiedBlob(holder, entry.getFile(), data);
+      } else {
+        client.copyBlob(holder, entry.getFile(), data);
+      }
     } catch (IOException e) {
       sendFrame(DownloadFrame.newBuilder().setFileValid(false));
       throw e;

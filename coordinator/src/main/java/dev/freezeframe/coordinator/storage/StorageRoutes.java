@@ -90,11 +90,12 @@ public final class StorageRoutes implements RouteGroup {
     List<String> paths =
         Objects.requireNonNullElse(exchange.readJson(DownloadRequest.class).paths(), List.of());
     String run = exchange.getPathParameter("run");
+    boolean clientVerifies = exchange.getBooleanParameter("client_verifies");
     List<OutputSelection> selections =
         OutputSelection.selectOutputs(Futures.await(coordinator.getRun(run)), paths);
     OutputStream output =
         new BufferedOutputStream(exchange.startResponse(MediaTypes.PROTOBUF), Digests.CHUNK_BYTES);
-    new Download(coordinator, client, run, selections, output).sendOutputs();
+    new Download(coordinator, client, run, selections, clientVerifies, output).sendOutputs();
     output.flush();
   }
 
@@ -114,7 +115,8 @@ public final class StorageRoutes implements RouteGroup {
             Futures.await(coordinator.getWorkers()));
     OutputStream output =
         new BufferedOutputStream(exchange.startResponse(MediaTypes.PROTOBUF), Digests.CHUNK_BYTES);
-    new Download(coordinator, client, run, selection.getFiles(), output)
+    new Download(
+            coordinator, client, run, selection.getFiles(), /* clientVerifies= */ false, output)
         .sendOutputs(
             selection.getAttempts(),
             DownloadFrame.newBuilder().setBuildResults(selection.getResults()));

@@ -247,6 +247,11 @@ operations:
   POST /v1/runs/{run}/download:
     id: downloadOutputs
     summary: Streams outputs, and fails if a restart supersedes one of them meanwhile.
+    query:
+      client_verifies:
+        type: boolean
+        default: false
+        description: The client compares each file with its digest, and after a mismatch repeats the request without this parameter.
     request: storage.DownloadRequest
     reply: {application/x-protobuf: {schema: {description: Length-delimited DownloadFrame messages.}}}
 
