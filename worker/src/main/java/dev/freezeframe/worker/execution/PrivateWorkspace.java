@@ -81,26 +81,36 @@ final class PrivateWorkspace extends Workspace {
   @Override
   void checkOutputs(List<String> outputs) throws IOException {
     Path directory = resolveScratch(PRIVATE_DIRECTORY);
-    Path realDirectory = directory.toRealPath();
-    boolean hasLinkedParent = false;
+    Map<Path, Boolean> isRealByParent = new HashMap<>();
     for (String output : outputs) {
-      Path parent = realDirectory.resolve(output).resolveSibling(".").normalize();
-      hasLinkedParent |= !Files.isDirectory(parent) || !parent.toRealPath().equals(parent);
+      isRealByParent.computeIfAbsent(
+          directory.resolve(output).resolveSibling(""),
+          parent -> isRealDirectory(parent, directory));
     }
-    linkedInputs.orElseThrow().copyUpOutputs(hasLinkedParent);
+    linkedInputs.orElseThrow().copyUpOutputs(isRealByParent.containsValue(false));
     for (String output : outputs) {
       Path file = directory.resolve(output);
       if (!Files.exists(file, NOFOLLOW_LINKS)) {
         throw new InvalidTreeException("the command did not create its output \"" + output + "\"");
       }
       // The worker would resolve the link outside the sandbox, where its own files are not hidden.
-      if (!file.resolveSibling(".").toRealPath().startsWith(realDirectory)) {
+      Path parent = file.resolveSibling("");
+      if (!isRealByParent.getOrDefault(parent, false)
+          && !parent.toRealPath().startsWith(directory.toRealPath())) {
         throw new InvalidTreeException(
             "output \""
                 + output
                 + "\" is behind a symbolic link that leaves the working directory");
       }
     }
+  }
+
+  /**
+   * Returns whether {@code path} is a directory with no symbolic link on its way from {@code root}.
+   */
+  private static boolean isRealDirectory(Path path, Path root) {
+    return Files.isDirectory(path, NOFOLLOW_LINKS)
+        && (path.equals(root) || isRealDirectory(path.resolveSibling(""), root));
   }
 
   @Override
