@@ -31,6 +31,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Collectors;
 
 /**
  * A directory with private copies of the declared inputs, from which the declared outputs are
@@ -38,6 +39,7 @@ import java.util.Set;
  */
 final class PrivateWorkspace extends Workspace {
   private static final int BLOCK_BYTES = 4096;
+  private static final int MAX_REUSED_PARENT_COUNT = 8;
 
   private final BlobStore store;
   private final BlobFetcher fetcher;
@@ -58,7 +60,7 @@ final class PrivateWorkspace extends Workspace {
 
   @Override
   void prepareFiles(AttemptSpecification specification) throws IOException, InterruptedException {
-    acquireDirectories(Set.of());
+    acquireDirectories(listOutputParents(specification.getOutputsList()));
     Path directory = resolveScratch(PRIVATE_DIRECTORY);
     linkedInputs = Optional.of(new LinkedInputs(store, directory));
     TreeWriter writer = new TreeWriter(directory);
@@ -71,6 +73,15 @@ final class PrivateWorkspace extends Workspace {
     for (String output : specification.getOutputsList()) {
       writer.createParents(output);
     }
+  }
+
+  /** Successive tasks mostly write to the same few directories, which are worth reusing. */
+  private static Set<Path> listOutputParents(List<String> outputs) {
+    return outputs.stream()
+        .limit(MAX_REUSED_PARENT_COUNT)
+        .map(output -> PRIVATE_DIRECTORY.resolve(output).normalize().resolveSibling(""))
+        .filter(parent -> parent.startsWith(PRIVATE_DIRECTORY))
+        .collect(Collectors.toSet());
   }
 
   @Override

@@ -27,6 +27,11 @@ public final class ScratchDirectories {
   private static final int MAX_IDLE_TREES = 256;
 
   /**
+   * From this many on, an idle tree is adapted to other directories instead of creating one more.
+   */
+  static final int SUFFICIENT_IDLE_TREES = 128;
+
+  /**
    * What a task could have changed about a directory that it has not replaced, besides its extended
    * attributes.
    */
@@ -56,7 +61,13 @@ public final class ScratchDirectories {
   /** Returns a tree that contains only {@code subdirectories} and their ancestors. */
   public Tree acquireTree(Set<Path> subdirectories) throws IOException {
     Optional<Tree> idle = takeIdleTree(subdirectories);
-    return idle.isPresent() ? idle.get() : createTree(subdirectories);
+    if (idle.isEmpty()) {
+      return createTree(
+          directory.resolve(Long.toString(treeCount.incrementAndGet())), subdirectories);
+    }
+    return idle.get().subdirectories().equals(subdirectories)
+        ? idle.get()
+        : adaptTree(idle.get(), subdirectories);
   }
 
   /** Deletes everything that was added to {@code tree}, which no process may use any more. */
@@ -67,8 +78,19 @@ public final class ScratchDirectories {
     }
   }
 
-  private Tree createTree(Set<Path> subdirectories) throws IOException {
-    Path root = directory.resolve(Long.toString(treeCount.incrementAndGet()));
+  private Tree adaptTree(Tree tree, Set<Path> subdirectories) throws IOException {
+    for (Path path : tree.attributesByDirectory().keySet()) {
+      if (!path.equals(tree.root())
+          && subdirectories.stream()
+              .map(tree.root()::resolve)
+              .noneMatch(needed -> needed.startsWith(path))) {
+        LocalFiles.deleteRecursively(path);
+      }
+    }
+    return createTree(tree.root(), subdirectories);
+  }
+
+  private Tree createTree(Path root, Set<Path> subdirectories) throws IOException {
     Map<Path, Map<String, Object>> attributesByDirectory = new HashMap<>();
     for (Path subdirectory : subdirectories) {
       Files.createDirectories(root.resolve(subdirectory));
@@ -113,7 +135,9 @@ public final class ScratchDirectories {
         return Optional.of(tree);
       }
     }
-    return Optional.empty();
+    return idleTrees.size() >= SUFFICIENT_IDLE_TREES
+        ? Optional.of(idleTrees.removeLast())
+        : Optional.empty();
   }
 
   /** Returns the tree that no longer fits. */

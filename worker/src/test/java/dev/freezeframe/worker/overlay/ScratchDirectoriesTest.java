@@ -9,6 +9,7 @@ import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -30,6 +31,25 @@ class ScratchDirectoriesTest {
     assertThat(pool.acquireTree(SUBDIRECTORIES).root()).isEqualTo(first.root());
     assertThat(first.root().resolve("upper/objects")).isEmptyDirectory();
     assertThat(pool.acquireTree(SUBDIRECTORIES).root()).isNotEqualTo(first.root());
+  }
+
+  @Test
+  void adaptsTheOldestIdleTreeOnceThereAreEnough() throws IOException {
+    ScratchDirectories pool = new ScratchDirectories(directory.resolve("pool"));
+    for (int index = 0; index < ScratchDirectories.SUFFICIENT_IDLE_TREES; index++) {
+      pool.releaseTree(
+          pool.acquireTree(Set.of(Path.of("upper/" + index + "/nested"), Path.of("other"))));
+    }
+
+    ScratchDirectories.Tree adapted = pool.acquireTree(SUBDIRECTORIES);
+
+    assertThat(adapted.root()).hasFileName("1");
+    try (Stream<Path> paths = Files.walk(adapted.root())) {
+      assertThat(paths.map(path -> adapted.root().relativize(path).toString()))
+          .containsExactly("", "upper", "upper/objects");
+    }
+    pool.releaseTree(adapted);
+    assertThat(pool.acquireTree(SUBDIRECTORIES).root()).isEqualTo(adapted.root());
   }
 
   @Test
