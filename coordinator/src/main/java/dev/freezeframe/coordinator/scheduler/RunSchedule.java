@@ -22,23 +22,8 @@ import java.util.stream.Stream;
  * One unfinished run's ready tasks, and the capacity that its assigned and proposed attempts take.
  */
 final class RunSchedule {
-  /**
-   * Beyond this, the gap between two tasks on a slot is negligible, and a queue delays urgent
-   * tasks.
-   */
-  private static final double MAX_QUEUED_TASK_DURATION_MS = 1000;
-
-  /**
-   * Below this, a commit per task costs about as much as the task. Only such tasks of a workflow
-   * are queued, because its durations vary more than those of a Ninja build.
-   */
-  private static final double MAX_BATCHED_TASK_DURATION_MS = 25;
-
   /** An attempt can be queued behind long ones, so the other workers need work for that long. */
   private static final long MIN_READY_TASKS_PER_QUEUED = 8;
-
-  /** The weight of the latest task in {@link #meanDurationMs}. */
-  private static final double DURATION_SMOOTHING_FACTOR = 1.0 / 16;
 
   /** Runs an action after a delay, and then a pass of the scheduler. */
   interface Timers {
@@ -50,6 +35,7 @@ final class RunSchedule {
   final PlacementPlan placementPlan;
   final WaitGraph waitGraph;
   final ReceiverDeferral deferral;
+  final ShortTasks shortTasks;
 
   private final Run run;
   private final WorkerPool workers;
@@ -69,7 +55,6 @@ final class RunSchedule {
   private boolean holdsCpus;
   private long usedMilliCpus;
   private long claimedMilliCpus;
-  private double meanDurationMs = MAX_QUEUED_TASK_DURATION_MS;
 
   RunSchedule(Run run, WorkerPool workers, Timers timers) {
     this.run = run;
@@ -78,6 +63,10 @@ final class RunSchedule {
     this.placementPlan = new PlacementPlan(run, workers);
     this.waitGraph = new WaitGraph(run);
     this.deferral = new ReceiverDeferral(run, waitGraph, timers, this::synchronizeTask);
+    this.shortTasks =
+        run.getGraph().isNinjaBuild()
+            ? ShortTasks.createForNinjaBuild()
+            : ShortTasks.createForWorkflow(task -> run.getGraph().getTaskName(task));
     this.poolOccupancy = countPoolTasks(Stream.empty());
     this.priorityOrder = ReadyQueue.createPriorityOrder(this::getPriority);
     this.holdsCpus = RunStates.isRunning(run.getHeader());
@@ -177,6 +166,7 @@ final class RunSchedule {
       releaseCapacity(task);
       previous = new Reservation(worker, WorkerPool.Usage.NONE);
       poolOccupancy.changeCount(getRequirements(task), 1);
+      shortTasks.setAssigned(task, true);
     }
     WorkerPool.Usage usage = computeUsage(task, worker);
     reservations.put(task, new Reservation(worker, usage));
@@ -195,6 +185,7 @@ final class RunSchedule {
     if (reservation != null) {
       changeUsage(reservation, WorkerPool.Usage.NONE);
       poolOccupancy.changeCount(getRequirements(task), -1);
+      shortTasks.setAssigned(task, false);
       yieldingTasks.clear(task);
       activities.set(task, ActivityReport.Activity.FETCHING_INPUTS);
     }
@@ -255,15 +246,9 @@ final class RunSchedule {
     }
   }
 
-  void recordDuration(long durationMs) {
-    meanDurationMs += DURATION_SMOOTHING_FACTOR * ((double) durationMs - meanDurationMs);
-  }
-
   /** Queues shrink with the backlog, so that no worker still has one when the others are idle. */
   boolean benefitsFromQueueing() {
-    double maxDurationMs =
-        run.getGraph().isNinjaBuild() ? MAX_QUEUED_TASK_DURATION_MS : MAX_BATCHED_TASK_DURATION_MS;
-    if (!run.getGraph().hasQueueableTasks() || meanDurationMs >= maxDurationMs) {
+    if (!run.getGraph().hasQueueableTasks()) {
       return false;
     }
     long readyCount = queues.values().stream().mapToLong(ReadyQueue::getTaskCount).sum();
@@ -276,7 +261,8 @@ final class RunSchedule {
    * instead.
    */
   Optional<String> findQueueingWorker(ReadyQueue queue, int task) {
-    return run.getGraph().isNinjaBuild() || queue.getLocalities(task).isEmpty()
+    return shortTasks.isQueueable(task)
+            && (run.getGraph().isNinjaBuild() || queue.getLocalities(task).isEmpty())
         ? workers.findWorker(queue.requirements, WorkerPool.Scope.QUEUEING)
         : Optional.empty();
   }

@@ -164,7 +164,10 @@ public final class Scheduler implements StateListener, SessionListener {
         && state.getPhase() == TaskState.Phase.SUCCEEDED
         && !state.getCurrent().getResult().getSkipped()) {
       updateSchedule(
-          run, schedule -> schedule.recordDuration(state.getCurrent().getResult().getElapsedMs()));
+          run,
+          schedule ->
+              schedule.shortTasks.recordDuration(
+                  task, state.getCurrent().getResult().getElapsedMs()));
     }
     updateSchedule(run, schedule -> schedule.deferral.requestUpdate());
     onReadinessChanged(run, task);
