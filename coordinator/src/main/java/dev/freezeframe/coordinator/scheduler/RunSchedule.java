@@ -261,9 +261,14 @@ final class RunSchedule {
    * instead.
    */
   Optional<String> findQueueingWorker(ReadyQueue queue, int task) {
-    return shortTasks.isQueueable(task)
-            && (run.getGraph().isNinjaBuild() || queue.getLocalities(task).isEmpty())
-        ? workers.findWorker(queue.requirements, WorkerPool.Scope.QUEUEING)
+    if (!shortTasks.isQueueable(task)) {
+      return Optional.empty();
+    }
+    if (run.getGraph().isNinjaBuild()) {
+      return workers.findWorker(queue.requirements, WorkerPool.Scope.QUEUEING);
+    }
+    return queue.getLocalities(task).isEmpty()
+        ? workers.findWorker(queue.requirements, WorkerPool.Scope.BATCHING)
         : Optional.empty();
   }
 
@@ -279,17 +284,7 @@ final class RunSchedule {
   }
 
   boolean isPoolFull(Requirements requirements) {
-    return countFreePoolSlots(requirements) <= 0;
-  }
-
-  /** The job limit acts as a pool that contains every task of the run. */
-  private int countFreePoolSlots(Requirements requirements) {
-    return Math.min(poolOccupancy.getFreeSlotCount(requirements), countFreeJobSlots());
-  }
-
-  private int countFreeJobSlots() {
-    int maxJobCount = run.getGraph().getPlan().getSettings().getMaxJobCount();
-    return maxJobCount > 0 ? maxJobCount - reservations.size() : Integer.MAX_VALUE;
+    return poolOccupancy.getFreeSlotCount(requirements) <= 0;
   }
 
   PoolOccupancy countPoolTasks(Stream<Integer> tasks) {
@@ -313,7 +308,7 @@ final class RunSchedule {
   /** Returns how many of the queue's tasks would start now if workers had the capacity. */
   int countStartableTasks(ReadyQueue queue) {
     return RunStates.isRunning(run.getHeader()) && !queue.isDeadlocked
-        ? Math.clamp(countFreePoolSlots(queue.requirements), 0, queue.getTaskCount())
+        ? Math.clamp(poolOccupancy.getFreeSlotCount(queue.requirements), 0, queue.getTaskCount())
         : 0;
   }
 
@@ -375,9 +370,6 @@ final class RunSchedule {
   private SchedulingView.BlockingReason findBlockingReason(Requirements requirements) {
     if (!workers.hasMatchingWorker(requirements)) {
       return SchedulingView.BlockingReason.MATCHING_WORKER;
-    }
-    if (countFreeJobSlots() <= 0) {
-      return SchedulingView.BlockingReason.JOB_LIMIT;
     }
     return isPoolFull(requirements)
         ? SchedulingView.BlockingReason.POOL

@@ -23,6 +23,9 @@ final class WorkerPool {
   /** One covers a worker's delayed report, and one the assignment that answers it. */
   private static final int MAX_QUEUED_ATTEMPTS_PER_SLOT = 2;
 
+  /** Tasks of a few milliseconds would use up a shallower queue during a single commit. */
+  private static final int MAX_BATCHED_ATTEMPTS_PER_SLOT = 8;
+
   /** Saving needs no CPU slot, but a worker whose disk or network is behind takes no more work. */
   private static final int MAX_SAVING_ATTEMPTS_PER_SLOT = 1;
 
@@ -38,6 +41,8 @@ final class WorkerPool {
     AVAILABLE,
     /** Workers that can queue an attempt until a slot is free. */
     QUEUEING,
+    /** Like {@link #QUEUEING}, with a longer queue. */
+    BATCHING,
     /** Every worker that takes work, whether or not it has a free CPU slot. */
     OVERCOMMITTED
   }
@@ -68,7 +73,8 @@ final class WorkerPool {
     }
 
     boolean fits(Requirements requirements, Scope scope) {
-      boolean ignoresSlots = scope == Scope.OVERCOMMITTED || scope == Scope.QUEUEING;
+      boolean ignoresSlots =
+          scope == Scope.OVERCOMMITTED || scope == Scope.QUEUEING || scope == Scope.BATCHING;
       return (ignoresSlots || (hasCpusFor(requirements) && !delaysClaim(requirements)))
           && hasMemoryFor(requirements)
           && matches(requirements);
@@ -101,6 +107,7 @@ final class WorkerPool {
   private final SequencedSet<Load> accepting = new LinkedHashSet<>();
   private final SequencedSet<Load> available = new LinkedHashSet<>();
   private final SequencedSet<Load> queueing = new LinkedHashSet<>();
+  private final SequencedSet<Load> batching = new LinkedHashSet<>();
   private final SequencedSet<Load> increasedLoads = new LinkedHashSet<>();
   private final SequencedSet<Load> lowOnDiskSpace = new LinkedHashSet<>();
 
@@ -192,12 +199,15 @@ final class WorkerPool {
     } else {
       withoutSuccessor.remove(load);
     }
-    if (takesWork
-        && queuedMilliCpus < MAX_QUEUED_ATTEMPTS_PER_SLOT * slotCount * MILLI_CPUS_PER_SLOT) {
-      queueing.add(load);
-    } else {
-      queueing.remove(load);
-    }
+    long slotMilliCpus = slotCount * MILLI_CPUS_PER_SLOT;
+    setMembership(
+        queueing,
+        load,
+        takesWork && queuedMilliCpus < MAX_QUEUED_ATTEMPTS_PER_SLOT * slotMilliCpus);
+    setMembership(
+        batching,
+        load,
+        takesWork && queuedMilliCpus < MAX_BATCHED_ATTEMPTS_PER_SLOT * slotMilliCpus);
     if (takesWork && load.getFreeMilliCpus() > 0) {
       available.add(load);
       if (hasCapacityIncreased) {
@@ -206,6 +216,14 @@ final class WorkerPool {
     } else {
       available.remove(load);
       increasedLoads.remove(load);
+    }
+  }
+
+  private static void setMembership(Set<Load> members, Load load, boolean isMember) {
+    if (isMember) {
+      members.add(load);
+    } else {
+      members.remove(load);
     }
   }
 
@@ -349,6 +367,7 @@ final class WorkerPool {
           case CAPACITY_INCREASED -> increasedLoads;
           case AVAILABLE -> available;
           case QUEUEING -> queueing;
+          case BATCHING -> batching;
           case OVERCOMMITTED -> accepting;
         };
     for (int remaining = candidates.size(); remaining > 0; remaining--) {
