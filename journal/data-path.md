@@ -184,3 +184,35 @@ cache has the same effect: clearing pages then fell from 20 s to 4 s.
 
 With four workers on each of four 12 GB file systems, 9 GB of pinned blobs on each and inputs cached up
 to the headroom, a nightly of 180 tasks passed its checks without a retry.
+
+## One hash per saved byte, and cheaper downloads
+
+The roofline of a save on two workers of one machine, in CPU seconds per GB, from a `perf` profile of 2 GB: one SHA-256 0.74, reading
+0.22, TLS at both ends 0.27, loopback TCP 0.6, writing 0.22, and writeback of both copies 0.45. That is 2.5, or three times `openssl dgst`.
+The workers spent 5.1: the rest was the second hash 0.74, copies between buffers 0.5, wake-ups, and Netty under C1.
+
+`benchmarks/overhead transfers 20 100`, second round, on eight cores of a VM that ran nothing else, alternated three times. The host's
+speed drifted by 40%, so each figure is divided by the same nodes' cost of the upload in that round, which none of the changes affects.
+
+| Change, each alone | Figure | Before | After |
+| --- | --- | --- | --- |
+| The replica compares a CRC-32 | Save, workers | 1.04, 1.08, 1.07 | 1.10, 0.94, 1.02 |
+| No copies through `DownloadFrame` | Download, coordinators | 0.81, 0.72, 0.79 | 0.76, 0.66, 0.72 |
+| Only the client hashes a download | Download, coordinators | 0.81, 0.72, 0.79 | 0.64, 0.62, 0.62 |
+
+The checksum gained less than the 14% that the profile had promised: 0.4 s per GB in the one undisturbed run. It covers the bytes that the
+producer has hashed, so a receipt still vouches for them, and every read verifies the SHA-256. Uploads of clients are still hashed by
+every node, and the leader refuses the new frame from a client.
+
+| Tried | Outcome |
+| --- | --- |
+| A dedicated TLS connection for each blob of 16 MiB or more, driven by the transferring thread | Dropped. In its one run a save cost 5.6 s per GB against 4.8 and 5.0, with the checksum included. Each blob paid for a handshake. |
+| Clients that exchange large blobs with workers under a ticket | Dropped, although a download cost the leader 0.7 s per GB instead of 5.1. It opened the nodes' ports to peers without a certificate. |
+
+Not built: direct buffers from the file to the socket, which would save at most the 0.5 s of copies.
+
+## Consumers of many files
+
+A consumer of 30,000 files started 13 s after its producer's command, because the leader scanned all of the producer's outputs for each
+input. `ArtifactIndex` halved that. The worker then resolved the real path of each output four times. Checking each parent directory once
+took 8.8, 5.9 and 8.1 s to 5.9, 4.6 and 6.5 s, and 3,000 files from 1.1, 0.9 and 1.0 s to 0.9, 0.6 and 0.7 s.
