@@ -38,7 +38,11 @@ variants alternated three times. The host's speed drifted by 40%, so the figures
 | Eight queued attempts per slot instead of two, with `ShortTasks` | 5.1, 5.1, 4.9 | 1.0, 1.0, 1.2 | Yes |
 | Cancelling a stream's stall check, and no eager exception in a save | 5.9, 6.1, 6.2 | 1.9, 1.7, 1.8 | No |
 
-The third run of the first change was disturbed by the host. The profile had promised 2% for the last one.
+The third run of the first change was disturbed by the host. The profile had promised 2% for the last one. All of them together, the
+dropped one included, took the sum from 7.5 to 5.2 in the one run that reached that variant before its timeout.
+
+Queued attempts take part in a freeze. Eleven pauses during 30,000 trivial tasks had medians of 30, 19 and 14 ms before, and 13 ms in that
+one run with the longer queues.
 
 ## What remains
 
