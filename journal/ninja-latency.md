@@ -129,3 +129,49 @@ eight cold JVMs and about 30 ms per task, which on 8 cores adds 3 to 6 s.
 
 On the same machine, `ninja --detach --paused` loads and submits a generated manifest of 30,000 edges
 in 1.9 to 2.1 s with 0.54 GiB resident in the client, and one of 300,000 edges in 10.5 to 12.3 s with 1.65 GiB (three runs).
+
+## With observed reads
+
+Observation made clean builds of short compiles much slower. A picolibc compile makes about 630 observed calls. In a profile at a load
+average above 100, the four workers used as much CPU time as the tasks, in these shares:
+
+| Part of a worker | Share |
+| --- | --- |
+| The seccomp handler: waiting and waking, reading the path, `statx`, and the working directory | 34% |
+| Resolving the accesses after the exit, including 6% for the scratch globs | 20% |
+| JIT compilation; garbage collection | 7%; 5% |
+
+No other part is large. Sharing a `LayerView` between attempts would save about 5%, and caching the working directory 3%. Neither was built,
+since closing a ratio of 3 needs fewer round trips, as from an observer inside the task.
+
+These changes were made together. Their shares are of CPU samples before the change, and **their gains were not measured one by one**.
+
+| Change | Share before |
+| --- | --- |
+| Scratch globs are matched only if the path contains their literal text | 6% of a worker |
+| Host files are hashed once while results arrive, not at the end by every thread at once | 11% of the client in a cached picolibc build |
+| One thread parses a directory or a dyndep file while the others wait | 14% of the client and 15% of the leader after an edit of LAPACK |
+| The ancestors of a common dependency are traversed once | 25% of the leader after an edit of LAPACK |
+| A restart compares only the observations of the replaced files and their directories | 72% of the leader during picolibc's `restart` |
+| Include options are searched in parallel, and commands are split by runs of characters | 8% of the client in a cached picolibc build |
+
+| Seconds | Before | After |
+| --- | --- | --- |
+| picolibc: restart | 4.5, 3.9 | 3.7, 3.6, 3.3 |
+| picolibc: cached | 5.4, 4.0 | 4.9, 3.6, 3.7 |
+| picolibc: clean | 32.2 | 26.4, 27.4, 25.8 |
+| LAPACK: restart | 4.6, 4.8 | 4.1, 4.5, 4.1 |
+| LAPACK: new build after an edit | 5.9, 5.3 | 5.5, 5.7, 5.8 |
+| LAPACK: clean | 60.5 | 65.4, 62.6, 63.1 |
+
+The two columns are from different machines of one kind, and three projects ran at once in the first, so a part of picolibc's gain may be
+from that. The guess that these shares would show in LAPACK's wall time was wrong. At a load average of 80, its one `ar` of 2,000 objects took 3 s
+of a 5 s run.
+
+The projects' development versions gave identical files too, on eight cores of a machine with load averages of 14 to 125:
+
+| Freezeframe / `ninja`, medians of three, seconds | Cached | Nothing to do | Restart | Clean, two runs |
+| --- | --- | --- | --- | --- |
+| FlatBuffers | 3.0 / 0.73 | 0.55 / 0.01 | 5.3 / 16.6 | |
+| LAPACK | 33 / 57 | 1.05 / 0.12 | 6.5 / 1.8 | |
+| picolibc, 2,890 edges | | | | 86 / 31, 87 / 31 |
