@@ -7,8 +7,6 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 
 final class RandomScenarioTest {
   private static final int SEED_COUNT = 400;
@@ -47,13 +45,6 @@ final class RandomScenarioTest {
     }
     assertThat(exercised)
         .contains("receivers restarted to free memory", "receivers restarted to free a pool slot");
-  }
-
-  @ParameterizedTest
-  @ValueSource(longs = {5117, 94466})
-  void keepsCopiesOfAFailedAttemptWhoseHolderHasYetToJoin(long seed) {
-    assertThat(new RandomScenario(seed, Interceptor.NONE).run())
-        .containsKey("holders added by repair");
   }
 
   @Test

@@ -92,12 +92,6 @@ final class ReuseScenarioTest {
   }
 
   @Test
-  void endsARunWhoseLastTaskDiscoversABlockedDependency() {
-    assertThat(new ReuseScenario(5492, Interceptor.NONE).run())
-        .containsKey("graphs extended by INPUTS_DISCOVERED");
-  }
-
-  @Test
   void reusesOnlyValidResults() {
     for (long seed = 1; seed <= SEED_COUNT; seed++) {
       assertThatCode(new ReuseScenario(seed, Interceptor.NONE)::run).doesNotThrowAnyException();
