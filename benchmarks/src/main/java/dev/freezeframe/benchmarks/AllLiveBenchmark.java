@@ -153,7 +153,9 @@ final class AllLiveBenchmark extends Benchmark {
     List<Freeze> freezes = new ArrayList<>();
     int remainingCount = PAUSE_COUNT_AFTER_LAST_START;
     while (remainingCount > 0 && !run.getStatus().state().isFinished()) {
-      Thread.sleep(random.nextLong(2 * START_PAUSE_INTERVAL.toMillis()));
+      // A pause that overtakes the thaw continues the stop, and a stop of 2 s reruns the task.
+      Thread.sleep(
+          random.nextLong(START_PAUSE_INTERVAL.toMillis(), 2 * START_PAUSE_INTERVAL.toMillis()));
       freezes.add(run.pauseRun());
       run.holdAndResume(freezes.getLast());
       remainingCount -= run.areLiveTasksExecuting() ? 1 : 0;
@@ -161,6 +163,8 @@ final class AllLiveBenchmark extends Benchmark {
     section.putValue("first_ms", freezes.getFirst().getSampleMs());
     RunFigures.putFreezes(section, freezes);
     RunFigures.putSlowestFreezes(section, freezes);
+    Progress.printLine(
+        run.getId() + ": freeze_ms at the start " + section.getValues().get("freeze_ms"));
   }
 
   private void measurePauses(BenchmarkRun run, RandomGenerator random, Figures section)

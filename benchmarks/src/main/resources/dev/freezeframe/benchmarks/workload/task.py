@@ -36,7 +36,7 @@ class Program:
         self.options: dict[str, int] = defaultdict(int)
         self.receivers: dict[str, list[str]] = {"periodic": [], "stop": []}
         for name, value in (argument.split("=") for argument in arguments):
-            if name in UNSUPPORTED_ARGUMENTS:
+            if name in UNSUPPORTED_ARGUMENTS and value != "0":
                 sys.exit(f"the argument {name} needs --task-program native")
             elif name in self.receivers:
                 self.receivers[name].append(value)
