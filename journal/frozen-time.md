@@ -61,6 +61,14 @@ the spawning process had been killed at the thaw. A watcher now needs a handler,
 
 ## Cost
 
-Nothing is read between the request and the acknowledgement. Watchers are inspected 100 ms after each confirmed stop, and clocks and timers
+Nothing is read between the request and the acknowledgement. Watchers are inspected 60 ms after each confirmed stop, and clocks and timers
 once per 0.5 s of stopped time, on two threads of their own. A thaw that comes earlier waits for the inspection, since a tracer reacts
 within milliseconds and leaves no evidence.
+
+At first every stop got a full inspection. With 150 Python tasks on two cores and three pauses a second, that took 30 to 44% of a core,
+and the median freeze went from 91 to 167 ms. Classifications and script searches are now cached, and the states, handlers and system
+calls that the signal freezer has at hand rule out watchers in most stops. [The freeze](freeze-under-load.md) is back at its old median.
+
+**Two wrong rules.** Stopped time was added up per thread, so a loop of 1.4 s waits counted as one long timer and was rerun after a few
+dozen pauses. It is now added up per wait. And a shell that stops at the end of `wait4` still shows that call, which made a sleep
+beside its loop look as if nothing raced it. A wait for a child now counts as blocked only while there is a child.

@@ -38,6 +38,7 @@ final class SimulatedAttempt implements TaskExecution {
   private final Map<Integer, ByteString> sealedLogs = new HashMap<>();
   private EndpointState finalState = EndpointState.getDefaultInstance();
   private long thawCount;
+  private boolean commandStarted;
   private boolean destroyed;
 
   SimulatedAttempt(
@@ -94,11 +95,8 @@ final class SimulatedAttempt implements TaskExecution {
     scheduleIo(
         () -> {
           endpoint.markLaunched();
+          task.load(simulation.state.getWorkload(id.getRun()).scripts().apply(id));
           onLaunched.run();
-          listener.onCommandStarted();
-          task.start(simulation.state.getWorkload(id.getRun()).scripts().apply(id));
-          worker.checkWatchdog();
-          simulation.checker.checkProcesses(id.getRun());
         });
   }
 
@@ -115,6 +113,10 @@ final class SimulatedAttempt implements TaskExecution {
 
   @Override
   public void thaw() {
+    if (!commandStarted) {
+      commandStarted = true;
+      listener.onCommandStarted();
+    }
     thawCount++;
     task.resume();
     worker.checkWatchdog();

@@ -57,10 +57,11 @@ final class SimulatedTask implements TaskConnection {
         || pendingRequest.filter(Request::isGated).isPresent();
   }
 
-  void start(List<Instruction> instructions) {
+  /** Creates the process, which executes nothing until it is resumed. */
+  void load(List<Instruction> instructions) {
     program.addAll(instructions);
-    enterState(State.EXECUTING);
-    wakeUpAfter(Duration.ZERO);
+    runnable = true;
+    enterState(State.STOPPED);
   }
 
   /** Returns false if there is no process. */

@@ -12,7 +12,10 @@ import dev.freezeframe.coordinator.control.CommandResult;
 import dev.freezeframe.protocol.MissingAttempt.Reason;
 import dev.freezeframe.protocol.RunHeader.State;
 import dev.freezeframe.protocol.TaskState;
+import dev.freezeframe.worker.attempt.TaskExecution;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -35,6 +38,36 @@ final class FreezeRaceTest {
     simulation.network.removeFaults();
     scenario.blockDirectives(scenario.getWorkerOf(0));
     assertThat(scenario.getMissingTasks()).isEqualTo(Map.of(0, Reason.WORKER_UNREACHABLE));
+  }
+
+  @Test
+  void slowLaunchDelaysNoFreezeAndStartsNothingInIt() {
+    List<Runnable> launches = new ArrayList<>();
+    var delayed =
+        new Scenario(
+            new ClusterShape(2, 2, 4, false),
+            new Interceptor() {
+              @Override
+              public TaskExecution decorateExecution(TaskExecution execution) {
+                return new ForwardingExecution(execution) {
+                  @Override
+                  public void launch(Runnable onLaunched) {
+                    launches.add(() -> super.launch(onLaunched));
+                  }
+                };
+              }
+            });
+    delayed.addTask(computeFor(60));
+    delayed.startRun();
+    delayed.waitUntil(() -> !launches.isEmpty());
+
+    delayed.executeCommand(createPause());
+    delayed.awaitState(State.FROZEN);
+    launches.removeFirst().run();
+    delayed.simulation.runFor(Duration.ofSeconds(1));
+
+    assertThat(delayed.getAttempt(0).task.isExecuting()).isFalse();
+    assertThat(delayed.finishRun()).containsExactly(1);
   }
 
   @Test

@@ -16,7 +16,8 @@ import org.slf4j.LoggerFactory;
  * Drives one attempt's gate and processes toward a goal.
  *
  * <p>A freeze goes through the stages AWAITING_SAFEPOINT, STOPPING, RECORDING and ACKNOWLEDGED. An
- * attempt without processes starts at RECORDING. A new goal abandons the stages of the old one.
+ * attempt without processes starts at RECORDING, and so does one that is being launched, because
+ * only a thaw starts its command. A new goal abandons the stages of the old one.
  */
 final class FreezeControl {
   private static final Logger LOGGER = LoggerFactory.getLogger(FreezeControl.class);
@@ -91,6 +92,7 @@ final class FreezeControl {
             && previous.epoch() == next.epoch();
     goal = nextGoal;
     processes = nextProcesses;
+    stopRequested |= processes == Processes.LAUNCHING;
     if (sameFreeze && stage.compareTo(Stage.RECORDING) >= 0) {
       // The cut of one epoch is immutable.
       return;
@@ -107,7 +109,10 @@ final class FreezeControl {
         thawProcesses();
       }
       case Hold hold -> closeGate(hold.mayExecute());
-      case Defer _ -> changeStage(Stage.DEFERRING);
+      case Defer _ -> {
+        changeStage(Stage.DEFERRING);
+        thawProcesses();
+      }
       case Freeze freeze -> {
         closeGate(freeze.mayExecute());
         beginFreeze(freeze);
@@ -131,7 +136,10 @@ final class FreezeControl {
     safepointNanos = thread.getNanoTime();
     switch (processes) {
       case NOT_STARTED, GONE -> recordCut(freeze.epoch());
-      case LAUNCHING -> changeStage(Stage.STOPPING);
+      case LAUNCHING -> {
+        everStopped = true;
+        recordCut(freeze.epoch());
+      }
       case PRESENT -> awaitSafepoint(freeze);
     }
   }

@@ -13,8 +13,9 @@ public interface TaskExecution {
   void prepare(Runnable onPrepared);
 
   /**
-   * Starts the sandbox and calls back once it accepts stops, which can be during its setup. {@link
-   * Listener#onCommandStarted} follows the setup. A failure is reported through {@link
+   * Creates the sandbox and calls back once it accepts stops, which can be during its setup. The
+   * command starts after the setup and the first {@link #thaw}, and {@link
+   * Listener#onCommandStarted} follows. A failure is reported through {@link
    * Listener#onTerminated}.
    */
   void launch(Runnable onLaunched);

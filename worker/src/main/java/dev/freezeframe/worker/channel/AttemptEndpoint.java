@@ -34,7 +34,7 @@ public interface AttemptEndpoint {
       throws IOException;
 
   /**
-   * Records that the command has started. Called before the launch is reported. Does not block.
+   * Records that the sandbox exists. Called before the launch is reported.
    *
    * @param processLister lists the task's processes; never called on the control thread
    */

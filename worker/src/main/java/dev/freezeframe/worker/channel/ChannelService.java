@@ -100,20 +100,20 @@ public final class ChannelService implements AttemptEndpoint.Factory, AutoClosea
       if (!receivers.isEmpty()) {
         logs.setFailureListener(endpoint.getAttempt(), this::onLogFailure);
       }
-      endpoint.openChannels(senderNames, receiverNames);
+      loop.runAndWait(() -> endpoint.openChannels(senderNames, receiverNames));
       releaseIfDestroyed();
     }
 
     @Override
     public void markLaunched(Supplier<List<SandboxProcess>> processLister) {
       localAttempt.setProcessLister(processLister);
-      endpoint.markLaunched();
+      loop.runAndWait(endpoint::markLaunched);
     }
 
     @Override
     public Sealed seal() throws IOException {
       socket.ifPresent(TaskSocket::close);
-      Endpoint.FinalState finalState = endpoint.sealLogs();
+      Endpoint.FinalState finalState = loop.callAndWait(endpoint::sealLogs);
       if (logFailure.isPresent()) {
         throw logFailure.get();
       }

@@ -127,12 +127,12 @@ final class PeerConnections implements PeerNetwork, AutoCloseable {
     public void onOpen(FrameConnection opened) {
       everOpened = true;
       handshakes.removeHandshake(this);
-      hub.handleConnected(worker);
+      loop.execute(() -> hub.handleConnected(worker));
     }
 
     @Override
     public void onFrame(FrameConnection origin, byte[] frame) throws IOException {
-      hub.handleData(ChannelData.parseFrom(frame));
+      loop.execute(hub.prepareData(ChannelData.parseFrom(frame)));
     }
   }
 
@@ -146,7 +146,8 @@ final class PeerConnections implements PeerNetwork, AutoCloseable {
 
     @Override
     public void onFrame(FrameConnection origin, byte[] frame) throws IOException {
-      hub.handlePull(this, ChannelPull.parseFrom(frame));
+      ChannelPull pull = ChannelPull.parseFrom(frame);
+      loop.execute(() -> hub.handlePull(this, pull));
     }
 
     @Override

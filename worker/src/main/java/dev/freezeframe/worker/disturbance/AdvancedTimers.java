@@ -3,6 +3,7 @@ package dev.freezeframe.worker.disturbance;
 import dev.freezeframe.worker.disturbance.KernelTimers.Timer;
 import dev.freezeframe.worker.linux.ProcessTable;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -13,9 +14,25 @@ import java.util.Optional;
  * disturbs the command only if it expires.
  */
 final class AdvancedTimers {
+  /** Covers the error of converting a deadline between clocks, and a thread that stops late. */
+  private static final Duration EXPIRY_MARGIN = Duration.ofMillis(100);
+
   private record Key(int ownerId, String description) {}
 
-  private record Entry(Timer timer, Duration stoppedTime) {
+  private record Entry(Timer timer, Duration stoppedTime, long latestExpiryNanos) {
+    Entry(Timer timer, long stopNanos, Duration stoppedTime) {
+      this(
+          timer,
+          stoppedTime,
+          stopNanos + EXPIRY_MARGIN.toNanos() + timer.timeout().maxRemaining().toNanos());
+    }
+
+    /** A thread that has begun another wait counts its stopped time from zero. */
+    boolean hasEndedBefore(Timer next, long stopNanos) {
+      return stopNanos - latestExpiryNanos > 0
+          || next.timeout().earliestExpiryNanos() - latestExpiryNanos > 0;
+    }
+
     boolean isAdvanced() {
       return timer.exact() || stoppedTime.compareTo(DisturbanceDetector.TOLERANCE) > 0;
     }
@@ -23,22 +40,37 @@ final class AdvancedTimers {
 
   private final Map<Key, Entry> entries = new HashMap<>();
 
-  /** Records that {@code timers} were running during another {@code stoppedTime}. */
-  void addStoppedTime(List<Timer> timers, Duration stoppedTime) {
+  /**
+   * Records that {@code timers}, found in the stop that began at {@code stopNanos}, were running
+   * during that stop, which took {@code stopLength}, and during {@code earlierTime} of unsampled
+   * stops.
+   */
+  void addStoppedTime(
+      List<Timer> timers, long stopNanos, Duration stopLength, Duration earlierTime) {
     Map<Key, Entry> previousEntries = Map.copyOf(entries);
     entries.values().removeIf(entry -> !entry.isAdvanced());
     for (Timer timer : timers) {
       var key = new Key(timer.ownerId(), timer.description());
       Entry previous = previousEntries.get(key);
-      if (previous == null) {
+      Duration stoppedTime = earlierTime.plus(getCountedTime(timer, stopLength));
+      if (previous == null
+          || (!previous.isAdvanced() && previous.hasEndedBefore(timer, stopNanos))) {
         if (timer.exact() || !timer.timeout().isPollingInterval()) {
-          entries.merge(key, new Entry(timer, stoppedTime), AdvancedTimers::selectEarlier);
+          entries.merge(
+              key, new Entry(timer, stopNanos, stoppedTime), AdvancedTimers::selectEarlier);
         }
       } else if (!previous.isAdvanced()) {
-        var entry = new Entry(timer, previous.stoppedTime().plus(stoppedTime));
+        var entry = new Entry(timer, stopNanos, previous.stoppedTime().plus(stoppedTime));
         entries.merge(key, entry, AdvancedTimers::selectEarlier);
       }
     }
+  }
+
+  /** Within the tolerance, a timer counts only the part of a stop that precedes its expiry. */
+  private static Duration getCountedTime(Timer timer, Duration stopLength) {
+    return stopLength.compareTo(DisturbanceDetector.TOLERANCE) > 0
+        ? stopLength
+        : Collections.min(List.of(stopLength, timer.timeout().maxRemaining()));
   }
 
   private static Entry selectEarlier(Entry first, Entry second) {

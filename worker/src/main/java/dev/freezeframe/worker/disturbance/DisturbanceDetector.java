@@ -62,17 +62,35 @@ public final class DisturbanceDetector {
     currentStop.ifPresent(stop -> stop.confirmed = true);
   }
 
+  /**
+   * Something else has continued a process, so an inspection may have read processes that were
+   * changing. An observer has noticed the stop all the same.
+   */
+  public void discardFindings() {
+    currentStop.ifPresent(
+        stop -> stop.findings = stop.findings.filter(findings -> findings.observer().isPresent()));
+  }
+
   /** Returns what must be inspected if the current stop is to end now. */
   public Optional<Inspection> planInspection() {
     return currentStop.flatMap(this::planInspection);
   }
 
   private Optional<Inspection> planInspection(Stop stop) {
-    boolean includesTime =
-        message.isEmpty() && unsampledTime.plus(stop.getLength()).compareTo(SAMPLING_INTERVAL) >= 0;
+    Duration length = stop.getLength();
+    boolean includesTimers =
+        message.isEmpty() && unsampledTime.plus(length).compareTo(SAMPLING_INTERVAL) >= 0;
+    boolean includesClocks =
+        includesTimers && (firstClockReader.isEmpty() || length.compareTo(TOLERANCE) > 0);
     Optional<Inspection> inspection =
         Optional.of(
-            new Inspection(command, stop.startNanos, stop.signaled, stop.confirmed, includesTime));
+            new Inspection(
+                command,
+                stop.startNanos,
+                stop.signaled,
+                stop.confirmed,
+                includesTimers,
+                includesClocks));
     return stop.findings.map(Findings::inspection).equals(inspection)
         ? Optional.empty()
         : inspection;
@@ -97,11 +115,12 @@ public final class DisturbanceDetector {
     Findings findings = stop.findings.orElseThrow();
     stopCount++;
     stoppedTime = stoppedTime.plus(length);
-    unsampledTime = unsampledTime.plus(length);
-    if (findings.inspection().includesTime()) {
-      timers.addStoppedTime(findings.timers(), unsampledTime);
+    if (findings.inspection().includesTimers()) {
+      timers.addStoppedTime(findings.timers(), stop.startNanos, length, unsampledTime);
       unsampledTime = Duration.ZERO;
       firstClockReader = firstClockReader.or(findings::clockReader);
+    } else {
+      unsampledTime = unsampledTime.plus(length);
     }
     Optional<String> cause =
         findings

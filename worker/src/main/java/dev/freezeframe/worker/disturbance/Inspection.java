@@ -1,6 +1,7 @@
 package dev.freezeframe.worker.disturbance;
 
 import dev.freezeframe.worker.disturbance.StopObservers.Observer;
+import dev.freezeframe.worker.linux.ProcessSummary;
 import dev.freezeframe.worker.linux.ProcessTable;
 import java.util.List;
 import java.util.Optional;
@@ -11,10 +12,23 @@ import java.util.Optional;
  * @param stopNanos when the stop began
  * @param signaled whether the stop has used SIGSTOP
  * @param confirmed whether it has reached every process
- * @param includesTime whether clocks and timers are examined, which costs more
+ * @param includesTimers whether kernel timers are examined, which costs more
+ * @param includesClocks whether programs and scripts are searched for clock reads, which costs most
  */
 public record Inspection(
-    String command, long stopNanos, boolean signaled, boolean confirmed, boolean includesTime) {
+    String command,
+    long stopNanos,
+    boolean signaled,
+    boolean confirmed,
+    boolean includesTimers,
+    boolean includesClocks) {
+  /** Returns the findings if {@code summaries} prove that there are none. Does not block. */
+  public Optional<Findings> inspectSummaries(List<ProcessSummary> summaries) {
+    return includesTimers || summaries.stream().anyMatch(StopObservers::mayBeObserver)
+        ? Optional.empty()
+        : Optional.of(new Findings(this, Optional.empty(), Optional.empty(), List.of()));
+  }
+
   /** Reads the memory and the files of the processes, so it can block. Parents come first. */
   public Findings inspectProcesses(List<Integer> pids) {
     var table = new ProcessTable();
@@ -24,13 +38,11 @@ public record Inspection(
             .filter(StoppedProcess::isAlive)
             .toList();
     Optional<Observer> observer = new StopObservers(processes).findObserver(signaled);
-    return includesTime
-        ? new Findings(
-            this,
-            observer,
-            new ClockReaders(command, processes).findClockReader(),
-            new KernelTimers(processes, stopNanos).listTimers())
-        : new Findings(this, observer, Optional.empty(), List.of());
+    return new Findings(
+        this,
+        observer,
+        includesClocks ? new ClockReaders(command, processes).findClockReader() : Optional.empty(),
+        includesTimers ? new KernelTimers(processes, stopNanos).listTimers() : List.of());
   }
 
   /** Returns findings that count as a disturbance. */

@@ -2,6 +2,7 @@ package dev.freezeframe.worker.disturbance;
 
 import dev.freezeframe.worker.disturbance.ThreadWait.Kind;
 import dev.freezeframe.worker.disturbance.ThreadWait.Timeout;
+import dev.freezeframe.worker.linux.BlockingCall;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -10,10 +11,15 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 
 /** Finds the timers and timed waits that keep running in the kernel during a stop. */
 final class KernelTimers {
   private static final int SIGALRM = 14;
+  private static final List<String> CHILD_WAIT_NAMES =
+      Stream.of(BlockingCall.WAIT4, BlockingCall.WAITID, BlockingCall.VFORK)
+          .map(BlockingCall::getName)
+          .toList();
   private static final Pattern TIMERFD_VALUE = Pattern.compile("it_value: \\((\\d+), (\\d+)\\)");
   private static final Pattern TIMEOUT_DURATION =
       Pattern.compile("(\\d+\\.?\\d*|\\.\\d+)([smhd]?)");
@@ -66,8 +72,8 @@ final class KernelTimers {
   private void addRacingSleeps() {
     long activeThreadCount =
         processes.stream()
-            .flatMap(process -> process.getWaits().stream())
-            .filter(wait -> wait.kind() != Kind.BLOCKED)
+            .flatMap(
+                process -> process.getWaits().stream().filter(wait -> !isBlocked(process, wait)))
             .count();
     if (activeThreadCount > 1) {
       for (StoppedProcess process : processes) {
@@ -76,6 +82,13 @@ final class KernelTimers {
         }
       }
     }
+  }
+
+  /** A thread that has stopped at the end of a call still shows it, although it waits no longer. */
+  private boolean isBlocked(StoppedProcess process, ThreadWait wait) {
+    return wait.kind() == Kind.BLOCKED
+        && (!CHILD_WAIT_NAMES.contains(wait.callName())
+            || processes.stream().anyMatch(child -> child.getParentPid() == process.getPid()));
   }
 
   private void addTimedWaits(StoppedProcess process) {

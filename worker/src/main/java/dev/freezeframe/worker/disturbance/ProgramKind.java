@@ -49,6 +49,9 @@ enum ProgramKind {
 
   OTHER(".*");
 
+  private static final MemoizedFunction<ProgramKind> CLASSIFIER =
+      new MemoizedFunction<>(ProgramKind::matchPath);
+
   private final Pattern pathPattern;
 
   ProgramKind(String pathPattern) {
@@ -56,6 +59,10 @@ enum ProgramKind {
   }
 
   static ProgramKind classifyExecutable(String path) {
+    return CLASSIFIER.apply(path);
+  }
+
+  private static ProgramKind matchPath(String path) {
     return Arrays.stream(values())
         .filter(kind -> kind.pathPattern.matcher(path).matches())
         .findFirst()

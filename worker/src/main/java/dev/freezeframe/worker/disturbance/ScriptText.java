@@ -57,6 +57,11 @@ final class ScriptText {
           struct subprocess sys tempfile textwrap time typing zlib"""
               .split("\\s+", -1));
 
+  private static final MemoizedFunction<ClockUse> SHELL_SEARCH =
+      new MemoizedFunction<>(text -> new ScriptText(text).searchShellScript());
+  private static final MemoizedFunction<ClockUse> PYTHON_SEARCH =
+      new MemoizedFunction<>(text -> new ScriptText(text).searchPythonScript());
+
   private final String text;
 
   ScriptText(String text) {
@@ -64,10 +69,18 @@ final class ScriptText {
   }
 
   ClockUse findShellClockUse() {
-    return findEvidence(SHELL_CLOCK_USE).orElse(ClockUse.NONE);
+    return SHELL_SEARCH.apply(text);
   }
 
   ClockUse findPythonClockUse() {
+    return PYTHON_SEARCH.apply(text);
+  }
+
+  private ClockUse searchShellScript() {
+    return findEvidence(SHELL_CLOCK_USE).orElse(ClockUse.NONE);
+  }
+
+  private ClockUse searchPythonScript() {
     return findEvidence(PYTHON_CLOCK_USE)
         .or(() -> findMatch(PYTHON_TIMEOUT).map(match -> describeDoubt("contains '" + match + "'")))
         .or(

@@ -2,6 +2,7 @@ package dev.freezeframe.worker.disturbance;
 
 import dev.freezeframe.worker.disturbance.ThreadWait.Resumption;
 import dev.freezeframe.worker.linux.BlockingCall;
+import dev.freezeframe.worker.linux.ProcessSummary;
 import dev.freezeframe.worker.linux.ProcessTable;
 import java.util.Comparator;
 import java.util.List;
@@ -23,6 +24,24 @@ final class StopObservers {
 
   StopObservers(List<StoppedProcess> processes) {
     this.processes = processes;
+  }
+
+  /**
+   * Returns false only for a process that no rule of {@link #findObserver} can match. That spares
+   * most short stops the inspection, which costs ten times as much.
+   */
+  static boolean mayBeObserver(ProcessSummary process) {
+    if (!process.inGroupStop() || (process.caughtSignals() >>> (SIGCONT - 1) & 1) == 1) {
+      return true;
+    }
+    boolean mayBeInterrupted =
+        process.systemCalls().stream().anyMatch(WaitDecoder::mayBeInterrupted);
+    if (!mayBeInterrupted && !process.isParent()) {
+      return false;
+    }
+    ProgramKind kind =
+        ProgramKind.classifyExecutable(StoppedProcess.readLink(process.pid(), "exe"));
+    return kind == ProgramKind.OTHER || (kind == ProgramKind.PYTHON && process.isParent());
   }
 
   /** A stop through a cgroup is not {@code signaled}, unless a debugger has joined it. */
@@ -73,7 +92,7 @@ final class StopObservers {
     return (process.hasSignal("SigCgt", SIGCHLD)
             && (pending || process.hasSignal("SigBlk", SIGCHLD)))
         || (pending && acceptsBlockedSignals(process))
-        || findWait(process, Resumption.REPORTS_CHILD).isPresent();
+        || process.findEndedWait(Resumption.REPORTS_CHILD).isPresent();
   }
 
   /** Others block SIGCHLD only briefly, as while they spawn a child, and then discard it. */
@@ -88,14 +107,11 @@ final class StopObservers {
     if (process.getKind() != ProgramKind.OTHER) {
       return Optional.empty();
     }
-    return findWait(process, Resumption.INTERRUPTED)
+    return process
+        .findEndedWait(Resumption.INTERRUPTED)
         .filter(_ -> !process.isGoProgram())
         .map(wait -> "was in " + wait.callName() + ", which a stop interrupts")
         .flatMap(mechanism -> describeObserver(process, mechanism, /* mayHang= */ false));
-  }
-
-  private static Optional<ThreadWait> findWait(StoppedProcess process, Resumption resumption) {
-    return process.getWaits().stream().filter(wait -> wait.resumption() == resumption).findFirst();
   }
 
   private static Optional<Observer> describeObserver(

@@ -43,7 +43,7 @@ final class StoppedProcess {
     this.pid = pid;
     this.table = table;
     directory = Path.of("/proc/" + pid);
-    executablePath = readLink("exe");
+    executablePath = readLink(pid, "exe");
     kind = ProgramKind.classifyExecutable(executablePath);
     status = "\n" + readText("status");
     this.stopNanos = stopNanos;
@@ -79,6 +79,12 @@ final class StoppedProcess {
       waits = new WaitDecoder(this, stopNanos).decodeThreads();
     }
     return waits;
+  }
+
+  /** Returns a wait that the thaw will end with {@code resumption} instead of restarting it. */
+  Optional<ThreadWait> findEndedWait(ThreadWait.Resumption resumption) {
+    return (waits != null ? waits : new WaitDecoder(this, stopNanos).decodeInterruptibleCalls())
+        .stream().filter(wait -> wait.resumption() == resumption).findFirst();
   }
 
   /** A process whose main thread has exited is alive while it has other threads. */
@@ -142,7 +148,7 @@ final class StoppedProcess {
 
   /** Returns a path, or a text such as {@code pipe:[12]}. */
   String readDescriptorTarget(int descriptorNumber) {
-    return readLink("fd/" + descriptorNumber);
+    return readLink(pid, "fd/" + descriptorNumber);
   }
 
   /** Returns the descriptors whose target starts with {@code targetPrefix}. */
@@ -158,9 +164,9 @@ final class StoppedProcess {
         .toList();
   }
 
-  private String readLink(String name) {
+  static String readLink(int pid, String name) {
     try {
-      return Files.readSymbolicLink(directory.resolve(name)).toString();
+      return Files.readSymbolicLink(Path.of("/proc/" + pid, name)).toString();
     } catch (IOException _) {
       return "";
     }

@@ -14,8 +14,10 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.regex.Pattern;
 
 /**
@@ -30,6 +32,17 @@ final class WaitDecoder {
           "VM |G1 |GC Thread|Z[A-Z]|Shenandoah|C[12] Compiler|JVMCI|Sweeper |Service Thread"
               + "|Monitor Deflati|Common-Cleaner|Reference Handl|Finalizer|Signal Dispatch"
               + "|Notification Th|Attach Listener|Str(ing)?Dedup");
+
+  private static final Set<BlockingCall> RESTARTED_CALLS =
+      EnumSet.of(
+          BlockingCall.NANOSLEEP,
+          BlockingCall.CLOCK_NANOSLEEP,
+          BlockingCall.POLL,
+          BlockingCall.PPOLL,
+          BlockingCall.SELECT,
+          BlockingCall.PSELECT6,
+          BlockingCall.FUTEX,
+          BlockingCall.RESTART_SYSCALL);
 
   private static final long WORKER_PID = ProcessHandle.current().pid();
   private static final int WCONTINUED = 8;
@@ -55,11 +68,23 @@ final class WaitDecoder {
   }
 
   List<ThreadWait> decodeThreads() {
+    return decodeThreads(Set.of());
+  }
+
+  /** Reports a thread in a call that is always restarted as active, which saves most reads. */
+  List<ThreadWait> decodeInterruptibleCalls() {
+    return decodeThreads(RESTARTED_CALLS);
+  }
+
+  private List<ThreadWait> decodeThreads(Set<BlockingCall> ignoredCalls) {
     List<Integer> threadIds =
         process.getStatusNumber("Threads") == 1
             ? List.of(process.getPid())
             : ProcessTable.listThreadIds(process.getPid());
-    return threadIds.stream().filter(id -> !isJvmThread(id)).map(this::decodeThread).toList();
+    return threadIds.stream()
+        .filter(id -> !isJvmThread(id))
+        .map(id -> decodeThread(id, ignoredCalls))
+        .toList();
   }
 
   private boolean isJvmThread(int threadId) {
@@ -67,17 +92,14 @@ final class WaitDecoder {
         && JVM_THREAD_NAME.matcher(process.readText("task/" + threadId + "/comm")).lookingAt();
   }
 
-  private ThreadWait decodeThread(int threadId) {
+  private ThreadWait decodeThread(int threadId, Set<BlockingCall> ignoredCalls) {
     String line = process.readText("task/" + threadId + "/syscall").strip();
     if (line.isEmpty()) {
       return createWait(threadId, Kind.UNKNOWN);
     }
     List<String> fields = List.of(line.split(" ", -1));
-    Optional<BlockingCall> call =
-        line.equals("running")
-            ? Optional.empty()
-            : BlockingCall.findCall(Long.parseLong(fields.getFirst()));
-    if (call.isEmpty()) {
+    Optional<BlockingCall> call = findCall(line);
+    if (call.isEmpty() || ignoredCalls.contains(call.get())) {
       return createWait(threadId, Kind.ACTIVE);
     }
     long[] arguments =
@@ -90,6 +112,17 @@ final class WaitDecoder {
     } catch (IOException _) {
       return createWait(threadId, Kind.UNKNOWN);
     }
+  }
+
+  /** Judges the content of a {@code syscall} file by the call alone, without its arguments. */
+  static boolean mayBeInterrupted(String line) {
+    return findCall(line).filter(call -> !RESTARTED_CALLS.contains(call)).isPresent();
+  }
+
+  /** The line has no arguments if the thread is running. */
+  private static Optional<BlockingCall> findCall(String line) {
+    int end = line.indexOf(' ');
+    return end < 0 ? Optional.empty() : BlockingCall.findCall(Long.parseLong(line, 0, end, 10));
   }
 
   private static ThreadWait createWait(int threadId, Kind kind) {

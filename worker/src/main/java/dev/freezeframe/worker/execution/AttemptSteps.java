@@ -136,7 +136,7 @@ final class AttemptSteps implements FailedSandboxes.AttemptFiles {
     diskUser.recordLaunch();
     storage.getLogs().startLimiting(log);
     Sandbox sandbox =
-        launcher.launch(
+        launcher.createSandbox(
             workspace.describeSandbox(
                 specification, createEnvironment(), log.getFile(), pythonDirectory),
             findRecorder().map(SystemCallHandler.class::cast),

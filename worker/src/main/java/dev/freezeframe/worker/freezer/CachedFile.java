@@ -20,6 +20,11 @@ final class CachedFile implements AutoCloseable {
     this.relativePath = relativePath;
   }
 
+  /** Opens the file for later reads, without the locks that a read may take. */
+  void openFile() throws ErrnoException {
+    readContent(_ -> true);
+  }
+
   <T> T readContent(FileParser<T> parser) throws ErrnoException {
     if (cachedDescriptor == null) {
       Descriptor descriptor = directory.openChild(relativePath);

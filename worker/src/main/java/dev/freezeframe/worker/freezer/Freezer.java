@@ -1,7 +1,10 @@
 package dev.freezeframe.worker.freezer;
 
+import dev.freezeframe.worker.linux.ProcessSummary;
 import java.io.Closeable;
 import java.io.IOException;
+import java.util.List;
+import java.util.Optional;
 
 /** Stops the processes of one sandbox. Only {@link #permitTracing} is thread-safe or blocks. */
 public interface Freezer extends Closeable {
@@ -28,6 +31,11 @@ public interface Freezer extends Closeable {
 
   /** Checks cheaply whether a confirmed stop still holds. */
   boolean verifyStop() throws IOException;
+
+  /** Describes the processes of a confirmed stop, parents first, if confirming it has read them. */
+  default Optional<List<ProcessSummary>> summarizeStop() {
+    return Optional.empty();
+  }
 
   /** Continues the processes that this freezer has stopped or asked to stop. */
   void thaw() throws IOException;

@@ -1,7 +1,10 @@
 package dev.freezeframe.worker.freezer;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.freezeframe.worker.linux.ErrnoException;
 import dev.freezeframe.worker.linux.ProcessStatus;
+import dev.freezeframe.worker.linux.ProcessSummary;
 import dev.freezeframe.worker.linux.ProcessTable;
 import dev.freezeframe.worker.linux.ReadBuffer;
 import dev.freezeframe.worker.linux.Signal;
@@ -88,7 +91,7 @@ public final class SignalFreezer implements Freezer {
   public boolean pollStop() throws IOException {
     waitingForCpu = false;
     if (awaitedProcess != null && awaitedProcess.repeatStopIfRunnable()) {
-      waitingForCpu = !awaitedProcess.raisePriority();
+      waitingForCpu = true;
       return false;
     }
     List<Integer> pids = new ArrayList<>();
@@ -182,6 +185,16 @@ public final class SignalFreezer implements Freezer {
   public boolean verifyStop() throws IOException {
     List<Integer> pids = new ArrayList<>();
     return walkTrees(pids) && pids.equals(confirmedPids);
+  }
+
+  @Override
+  public Optional<List<ProcessSummary>> summarizeStop() {
+    Set<Integer> parentPids = new HashSet<>();
+    confirmedPids.forEach(pid -> parentPids.add(requireNonNull(processes.get(pid)).getParentPid()));
+    return Optional.of(
+        confirmedPids.stream()
+            .map(pid -> requireNonNull(processes.get(pid)).summarizeStop(parentPids.contains(pid)))
+            .toList());
   }
 
   /** Adds each process that it visits to {@code pids}, and returns whether all were stopped. */

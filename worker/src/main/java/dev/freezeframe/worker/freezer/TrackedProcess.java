@@ -4,10 +4,12 @@ import dev.freezeframe.worker.linux.ChildWait;
 import dev.freezeframe.worker.linux.Descriptor;
 import dev.freezeframe.worker.linux.ErrnoException;
 import dev.freezeframe.worker.linux.ProcessStatus;
+import dev.freezeframe.worker.linux.ProcessSummary;
 import dev.freezeframe.worker.linux.ProcessTable;
 import dev.freezeframe.worker.linux.ReadBuffer;
 import dev.freezeframe.worker.linux.Signal;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -40,11 +42,8 @@ final class TrackedProcess implements AutoCloseable {
   }
 
   List<Integer> openFilesAndListChildren() throws ErrnoException {
-    mainThread.readStatus();
     List<Integer> children = mainThread.readChildren();
-    if (!children.isEmpty()) {
-      mainThread.readChildWait();
-    }
+    mainThread.openFiles(!children.isEmpty());
     return children;
   }
 
@@ -62,12 +61,9 @@ final class TrackedProcess implements AutoCloseable {
     return true;
   }
 
-  boolean raisePriority() {
-    return mainThread.raisePriority();
-  }
-
   /** Observes every thread and sends SIGSTOP if one can still run. */
   Observation advanceStop() throws ErrnoException {
+    mainThread.raisePriority();
     ProcessStatus status = mainThread.readStatus();
     boolean mainThreadStopped = isThreadStopped(mainThread, status);
     // Children are read after the state, because only a stopped thread's list is final.
@@ -80,8 +76,6 @@ final class TrackedProcess implements AutoCloseable {
       }
       signaled = true;
       Signal.STOP.sendToProcess(directory);
-      // After the signal, so that no child is forked with the raised priority.
-      raisePriority();
       return new Observation(false, childWait == ChildWait.EXITS_ONLY ? children : List.of());
     }
     boolean stopped = singleThreaded || advanceOtherThreads(status.threadCount(), children);
@@ -94,6 +88,7 @@ final class TrackedProcess implements AutoCloseable {
       reloadOtherThreads();
     }
     try {
+      boolean allStopped = true;
       for (Map.Entry<Integer, TrackedThread> entry : otherThreads.entrySet()) {
         TrackedThread thread = entry.getValue();
         if (!isThreadStopped(thread, thread.readStatus())) {
@@ -101,11 +96,12 @@ final class TrackedProcess implements AutoCloseable {
           signaled = true;
           Signal.STOP.sendToThread(pid, entry.getKey());
           thread.raisePriority();
-          return false;
+          allStopped = false;
+        } else if (allStopped) {
+          children.addAll(thread.readChildren());
         }
-        children.addAll(thread.readChildren());
       }
-      return otherThreads.size() == threadCount - 1;
+      return allStopped && otherThreads.size() == threadCount - 1;
     } catch (ErrnoException e) {
       if (!e.isProcessGone()) {
         throw e;
@@ -120,7 +116,10 @@ final class TrackedProcess implements AutoCloseable {
     otherThreads.clear();
     for (int threadId : ProcessTable.listThreadIds(pid)) {
       if (threadId != pid) {
-        otherThreads.put(threadId, new TrackedThread(directory, threadId, buffer));
+        var thread = new TrackedThread(directory, threadId, buffer);
+        otherThreads.put(threadId, thread);
+        // Even if it has stopped already, because it may have inherited a raised priority.
+        thread.raisePriority();
       }
     }
   }
@@ -130,6 +129,26 @@ final class TrackedProcess implements AutoCloseable {
       throws ErrnoException {
     return status.isStoppedOrDead()
         || (signaled && status.isUninterruptible() && thread.isWaitingForVforkChild());
+  }
+
+  /** Describes the process as the last walk has found it, which must have been stopped. */
+  ProcessSummary summarizeStop(boolean isParent) {
+    List<TrackedThread> threads = new ArrayList<>(List.of(mainThread));
+    if (mainThread.getLastStatus().threadCount() > 1) {
+      threads.addAll(otherThreads.values());
+    }
+    boolean inGroupStop = true;
+    List<String> systemCalls = new ArrayList<>();
+    for (TrackedThread thread : threads) {
+      inGroupStop &= thread.getLastStatus().state() == 'T';
+      systemCalls.add(thread.readSystemCall());
+    }
+    return new ProcessSummary(
+        pid, inGroupStop, mainThread.getLastStatus().caughtSignals(), isParent, systemCalls);
+  }
+
+  int getParentPid() {
+    return mainThread.getLastStatus().parentPid();
   }
 
   boolean isStoppedByTask() throws ErrnoException {

@@ -1,12 +1,14 @@
 package dev.freezeframe.worker.freezer;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.freezeframe.worker.linux.ChildWait;
 import dev.freezeframe.worker.linux.Descriptor;
 import dev.freezeframe.worker.linux.ErrnoException;
 import dev.freezeframe.worker.linux.ProcessStatus;
 import dev.freezeframe.worker.linux.ReadBuffer;
-import dev.freezeframe.worker.linux.SchedulingPolicy;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** The procfs files of one thread. */
 final class TrackedThread implements AutoCloseable {
@@ -20,44 +22,71 @@ final class TrackedThread implements AutoCloseable {
   private final CachedFile childrenFile;
   private final CachedFile systemCallFile;
   private final CachedFile waitChannelFile;
-  private boolean priorityRaised;
+  private final CachedFile nameFile;
+  private @Nullable PriorityBoost boost;
+  private @Nullable ProcessStatus lastStatus;
 
   TrackedThread(Descriptor processDirectory, int threadId, ReadBuffer buffer) {
     this.threadId = threadId;
     this.buffer = buffer;
     String directory = "task/" + threadId;
     statusFile = new CachedFile(processDirectory, directory + "/stat");
+    nameFile = new CachedFile(processDirectory, directory + "/comm");
     childrenFile = new CachedFile(processDirectory, directory + "/children");
     systemCallFile = new CachedFile(processDirectory, directory + "/syscall");
     waitChannelFile = new CachedFile(processDirectory, directory + "/wchan");
   }
 
   ProcessStatus readStatus() throws ErrnoException {
-    return statusFile.readContent(buffer::readStatus);
+    lastStatus = statusFile.readContent(buffer::readStatus);
+    return lastStatus;
+  }
+
+  ProcessStatus getLastStatus() {
+    return requireNonNull(lastStatus);
+  }
+
+  /** Returns an empty string without ptrace access. */
+  String readSystemCall() {
+    try {
+      return systemCallFile.readContent(file -> buffer.readText(file, 0));
+    } catch (ErrnoException _) {
+      return "";
+    }
   }
 
   /**
-   * A thread has to run to act on its stop, which at idle priority can take seconds on a saturated
-   * core. Returns whether this call has changed the priority.
+   * Must precede the first read of the thread's state in each stop. That read waits for an exec in
+   * progress, which an idle thread may not get the CPU to complete.
    */
-  boolean raisePriority() {
-    if (priorityRaised || !SchedulingPolicy.IDLE.isAppliedTo(threadId)) {
-      return false;
+  void raisePriority() {
+    if (boost == null && exists()) {
+      boost = PriorityBoost.raisePriority(threadId);
     }
-    priorityRaised = SchedulingPolicy.NORMAL.tryApply(threadId);
-    return priorityRaised;
   }
 
   void restorePriority() {
-    if (priorityRaised) {
-      priorityRaised = false;
-      try {
-        // Proves that the ID still belongs to this thread.
-        readStatus();
-        SchedulingPolicy.IDLE.tryApply(threadId);
-      } catch (ErrnoException _) {
-        // The thread was killed while it was stopped.
-      }
+    if (boost != null && exists()) {
+      boost.restorePriority();
+    }
+    boost = null;
+  }
+
+  /** Returns whether the ID still belongs to this thread, from the cheapest of its files. */
+  private boolean exists() {
+    try {
+      nameFile.readContent(file -> buffer.readText(file, 0));
+      return true;
+    } catch (ErrnoException _) {
+      return false;
+    }
+  }
+
+  void openFiles(boolean isParent) throws ErrnoException {
+    statusFile.openFile();
+    nameFile.openFile();
+    if (isParent) {
+      systemCallFile.openFile();
     }
   }
 
@@ -86,6 +115,7 @@ final class TrackedThread implements AutoCloseable {
   public void close() {
     restorePriority();
     statusFile.close();
+    nameFile.close();
     childrenFile.close();
     systemCallFile.close();
     waitChannelFile.close();

@@ -116,7 +116,7 @@ public final class EventLoop implements AutoCloseable {
 
   private void runLoop(boolean favored) {
     if (favored) {
-      SchedulingPolicy.tryFavorCurrentThread();
+      ThreadPriority.FREEZE_PATH.applyToCurrentThread();
     }
     try (epoll;
         wakeup) {

@@ -14,9 +14,6 @@ final class InheritedAttributes {
 
   private static final long SIG_DFL = 0;
 
-  /** {@code getpriority(2)} returns this number minus the nice value. */
-  private static final int NICE_VALUE_OFFSET = 20;
-
   private InheritedAttributes() {}
 
   /** Looks the signals up each time, because the JDK installs some handlers on first use. */
@@ -42,10 +39,7 @@ final class InheritedAttributes {
     }
   }
 
-  /** The first thread keeps its nice value, whereas a favored thread resets that of new ones. */
-  static void restoreNiceValue(SpawnActions actions) throws ErrnoException {
-    long priority =
-        SystemCall.GETPRIORITY.invoke(SchedulingPolicy.PRIO_PROCESS, ProcessHandle.current().pid());
-    actions.trySetNiceValue(NICE_VALUE_OFFSET - priority);
+  static void restoreNiceValue(SpawnActions actions) {
+    actions.trySetNiceValue(ThreadPriority.readInitialNiceValue());
   }
 }

@@ -47,7 +47,7 @@ public final class ProcessTable {
   }
 
   public Optional<ProcessStatus> readStatus(int pid) {
-    return readFile(pid, "stat", buffer::readStatus);
+    return readFile(pid, "status", buffer::readLongStatus);
   }
 
   public String readCommandLine(int pid) {

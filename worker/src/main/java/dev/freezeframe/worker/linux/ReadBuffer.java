@@ -11,12 +11,13 @@ import java.util.List;
 
 /** A reusable buffer that reads and parses small kernel files. Not thread-safe. */
 public final class ReadBuffer {
-  private static final int CHUNK_BYTES = 1024;
+  private static final int CHUNK_BYTES = 2048;
 
   /** procfs ends a read early only if the next record does not fit, and records are short. */
   private static final int FULL_CHUNK_BYTES = CHUNK_BYTES - 64;
 
   private static final int FIELDS_BETWEEN_PARENT_AND_THREAD_COUNT = 15;
+  private static final int FIELDS_BETWEEN_THREAD_COUNT_AND_CAUGHT_SIGNALS = 13;
 
   private final MemorySegment chunk = Arena.ofAuto().allocate(CHUNK_BYTES);
   private byte[] content = new byte[CHUNK_BYTES];
@@ -51,7 +52,28 @@ public final class ReadBuffer {
     position += 4;
     int parentPid = parseField();
     skipFields(FIELDS_BETWEEN_PARENT_AND_THREAD_COUNT);
-    return new ProcessStatus(state, parentPid, parseField());
+    int threadCount = parseField();
+    skipFields(FIELDS_BETWEEN_THREAD_COUNT_AND_CAUGHT_SIGNALS);
+    return new ProcessStatus(state, parentPid, threadCount, parseField());
+  }
+
+  /** Reads a {@code status} file, which is slower than {@code stat} but never waits for an exec. */
+  ProcessStatus readLongStatus(Descriptor file) throws ErrnoException {
+    String text = readText(file, 0);
+    return new ProcessStatus(
+        text.charAt(findValue(text, "\nState:\t")),
+        (int) parseValue(text, "\nPPid:\t", 10),
+        (int) parseValue(text, "\nThreads:\t", 10),
+        (int) parseValue(text, "\nSigCgt:\t", 16) & Integer.MAX_VALUE);
+  }
+
+  private static int findValue(String text, String label) {
+    return text.indexOf(label) + label.length();
+  }
+
+  private static long parseValue(String text, String label, int radix) {
+    int start = findValue(text, label);
+    return Long.parseUnsignedLong(text, start, text.indexOf('\n', start), radix);
   }
 
   /** Reads a {@code syscall} file, which holds a number and arguments, or the word "running". */

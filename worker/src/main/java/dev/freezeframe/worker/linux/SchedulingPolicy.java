@@ -16,10 +16,6 @@ public enum SchedulingPolicy {
 
   private static final MemorySegment ZERO_PRIORITY = Arena.global().allocate(JAVA_INT);
 
-  /** About nine times the CPU share of a thread that moves messages or blobs. */
-  static final int FREEZE_PATH_NICE_VALUE = -10;
-
-  static final int PRIO_PROCESS = 0;
   private static final int SCHED_RESET_ON_FORK = 0x40000000;
 
   private final int number;
@@ -28,14 +24,10 @@ public enum SchedulingPolicy {
     this.number = number;
   }
 
-  /**
-   * Favors the calling thread, through which every freeze passes, if the worker is permitted to.
-   */
-  public static void tryFavorCurrentThread() {
-    // Threads and processes that this one starts must not inherit the nice value.
+  /** Makes the threads and processes that the calling thread starts begin at nice 0. */
+  static void resetCurrentThreadOnFork() {
     SystemCall.SCHED_SETSCHEDULER.tryInvoke(
         0, NORMAL.number | SCHED_RESET_ON_FORK, ZERO_PRIORITY.address());
-    SystemCall.SETPRIORITY.tryInvoke(PRIO_PROCESS, 0, FREEZE_PATH_NICE_VALUE);
   }
 
   public boolean isAppliedTo(int threadId) {

@@ -229,7 +229,7 @@ public final class SpawnActions {
   void trySetNiceValue(long niceValue) {
     chain.addUncheckedCall(
         SystemCall.FUNCTION,
-        SystemCall.SETPRIORITY.prependNumber(SchedulingPolicy.PRIO_PROCESS, 0, niceValue));
+        SystemCall.SETPRIORITY.prependNumber(ThreadPriority.PRIO_PROCESS, 0, niceValue));
   }
 
   /** Cannot fail for a signal whose action can be changed. */

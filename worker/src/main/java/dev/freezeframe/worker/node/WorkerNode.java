@@ -20,7 +20,7 @@ import dev.freezeframe.worker.execution.ToolchainGuard;
 import dev.freezeframe.worker.execution.WorkerStorage;
 import dev.freezeframe.worker.linux.DescriptorTable;
 import dev.freezeframe.worker.linux.JvmThreads;
-import dev.freezeframe.worker.linux.SchedulingPolicy;
+import dev.freezeframe.worker.linux.ThreadPriority;
 import dev.freezeframe.worker.sandbox.LauncherOptions;
 import dev.freezeframe.worker.sandbox.LinuxSandboxLauncher;
 import dev.freezeframe.worker.sandbox.SandboxLauncher;
@@ -131,7 +131,7 @@ public final class WorkerNode implements AutoCloseable {
   }
 
   private void startController(WorkerDescriptor descriptor, WorkerConfig config) {
-    SchedulingPolicy.tryFavorCurrentThread();
+    ThreadPriority.FREEZE_PATH.applyToCurrentThread();
     WorkerController controller =
         new WorkerController(
             descriptor,
@@ -142,7 +142,6 @@ public final class WorkerNode implements AutoCloseable {
             new CelConditionEvaluator());
     links.start(controller);
     controller.start();
-    HeapLimiter.start();
     storage.monitorDiskSpace(
         isLow -> controlThread.execute(() -> controller.setLowDiskSpace(isLow)));
   }

@@ -7,6 +7,7 @@ import dev.freezeframe.worker.freezer.KernelWaits;
 import dev.freezeframe.worker.freezer.SignalFreezer;
 import dev.freezeframe.worker.linux.ChildProcess;
 import dev.freezeframe.worker.linux.ParentThread;
+import dev.freezeframe.worker.linux.ProcessSummary;
 import dev.freezeframe.worker.linux.ProcessTable;
 import dev.freezeframe.worker.linux.ReadBuffer;
 import dev.freezeframe.worker.linux.SchedulingPolicy;
@@ -75,7 +76,9 @@ final class LinuxSandbox implements Sandbox {
   private SandboxExit killedExit = new SandboxExit.Signaled(Signal.KILL.getNumber());
 
   private volatile Optional<Disturbance> disturbance = Optional.empty();
+  private boolean startRequested;
   private boolean killRequested;
+  private boolean stopConfirmedByFreezer;
   private volatile boolean needsThaw;
 
   LinuxSandbox(
@@ -133,6 +136,7 @@ final class LinuxSandbox implements Sandbox {
         .getLoop()
         .submitAction(
             () -> {
+              startRequested = true;
               cancelStop();
               executeIfPermitted();
             });
@@ -193,7 +197,8 @@ final class LinuxSandbox implements Sandbox {
    * it.
    */
   void executeIfPermitted() throws IOException {
-    boolean waiting = phase == Phase.GATED || (phase == Phase.STARTED && needsThaw);
+    boolean waiting =
+        (phase == Phase.GATED && startRequested) || (phase == Phase.STARTED && needsThaw);
     if (!waiting
         || stopRequest.isPresent()
         || tracingHold.isHeld()
@@ -209,6 +214,7 @@ final class LinuxSandbox implements Sandbox {
       return;
     }
     needsThaw = false;
+    stopConfirmedByFreezer = false;
     if (phase == Phase.GATED) {
       changePhase(Phase.STARTED);
       setup.openGate();
@@ -229,10 +235,15 @@ final class LinuxSandbox implements Sandbox {
     return phase == Phase.STARTED && stopRequest.filter(StopRequest::isConfirmed).isPresent();
   }
 
+  Optional<List<ProcessSummary>> summarizeStop() {
+    return stopConfirmedByFreezer ? freezer.summarizeStop() : Optional.empty();
+  }
+
   boolean pollStop() throws IOException {
     if (isControlledByFreezer() && !freezer.pollStop()) {
       return false;
     }
+    stopConfirmedByFreezer = isControlledByFreezer();
     supervisor.getWatchdog().disarm(tag);
     return true;
   }
@@ -266,6 +277,7 @@ final class LinuxSandbox implements Sandbox {
     if (!isControlledByFreezer() || freezer.verifyStop()) {
       return true;
     }
+    stopConfirmedByFreezer = false;
     supervisor.getWatchdog().tryArm(tag);
     return false;
   }
@@ -402,6 +414,7 @@ final class LinuxSandbox implements Sandbox {
       return;
     }
     cancelStop();
+    stopConfirmedByFreezer = false;
     var request = new StopRequest(this, listener);
     stopRequest = Optional.of(request);
     needsThaw = true;

@@ -112,7 +112,7 @@ public final class LinuxSandboxLauncher implements SandboxLauncher {
   }
 
   @Override
-  public Sandbox launch(
+  public Sandbox createSandbox(
       SandboxSpecification specification,
       Optional<SystemCallHandler> handler,
       Consumer<SandboxExit> exitListener)

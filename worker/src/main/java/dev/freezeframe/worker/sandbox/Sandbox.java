@@ -25,9 +25,9 @@ public interface Sandbox {
   void requestStop(StopListener listener);
 
   /**
-   * Continues every process and cancels a pending stop. After the watchdog deadline, a stopped
-   * sandbox stays stopped until the watchdog is fed again. A sandbox that may hang because it has
-   * noticed the stop is killed instead.
+   * Starts the command or continues every process, and cancels a pending stop. After the watchdog
+   * deadline, a stopped sandbox stays stopped until the watchdog is fed again. A sandbox that may
+   * hang because it has noticed the stop is killed instead.
    */
   void thaw();
 

@@ -29,24 +29,26 @@ public interface SandboxLauncher extends AutoCloseable {
   Path getTaskPath(ExposedDirectory directory);
 
   /**
-   * Starts a sandbox. This blocks on file I/O and process creation, so the control thread must not
-   * call it. If the watchdog deadline has passed, the command does not run and the exit is {@link
-   * SandboxExit.KilledByWatchdog}.
+   * Creates a sandbox, whose command starts at the first {@link Sandbox#thaw}. This blocks on file
+   * I/O and process creation, so the control thread must not call it. If the watchdog deadline has
+   * passed, the command does not run and the exit is {@link SandboxExit.KilledByWatchdog}.
    *
    * @param handler sees no call of an attached command
    * @param exitListener called once, on the supervisor thread, when every process of the sandbox is
    *     gone, which may be before this method returns; not called if this method throws
    */
-  Sandbox launch(
+  Sandbox createSandbox(
       SandboxSpecification specification,
       Optional<SystemCallHandler> handler,
       Consumer<SandboxExit> exitListener)
       throws IOException;
 
-  /** Starts a sandbox whose system calls no handler sees. */
+  /** Creates a sandbox whose system calls no handler sees, and starts its command. */
   default Sandbox launch(SandboxSpecification specification, Consumer<SandboxExit> exitListener)
       throws IOException {
-    return launch(specification, Optional.empty(), exitListener);
+    Sandbox sandbox = createSandbox(specification, Optional.empty(), exitListener);
+    sandbox.thaw();
+    return sandbox;
   }
 
   /**

@@ -16,6 +16,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.function.Consumer;
@@ -26,6 +27,16 @@ final class SandboxSetup implements AutoCloseable {
   /** A setup suspends its thread, so a hung one must not share that thread with others. */
   private static final Executor SETUP_THREADS =
       Executors.newCachedThreadPool(Thread.ofPlatform().name("sandbox-setup").daemon().factory());
+
+  /**
+   * Setups run at normal priority and take the lock of the JVM's address space, so a burst of them
+   * delays a freeze. See journal/freeze-under-load.md.
+   */
+  private static final Semaphore SETUP_PERMITS =
+      new Semaphore(Math.max(1, Runtime.getRuntime().availableProcessors() / 2), /* fair= */ true);
+
+  /** A setup that takes longer releases its permit, so that a hung one blocks no other. */
+  private static final Duration PERMIT_TIMEOUT = Duration.ofMillis(250);
 
   /**
    * The started processes, which the caller must reap before it closes {@code parent}.
@@ -67,15 +78,6 @@ final class SandboxSetup implements AutoCloseable {
     this.operation = operation;
     this.gate = gate;
     this.timeout = timeout;
-    var _ =
-        result
-            .orTimeout(timeout.toNanos(), TimeUnit.NANOSECONDS)
-            .whenComplete(
-                (_, failure) -> {
-                  if (failure instanceof TimeoutException) {
-                    abortSetup();
-                  }
-                });
     SETUP_THREADS.execute(() -> completeSetup(actions, cgroupProcessList, failureListener));
   }
 
@@ -113,6 +115,8 @@ final class SandboxSetup implements AutoCloseable {
 
   private void completeSetup(
       Actions actions, Optional<Path> cgroupProcessList, Consumer<Exception> failureListener) {
+    SETUP_PERMITS.acquireUninterruptibly();
+    startTimeouts();
     try {
       Result started = startProcesses(actions, cgroupProcessList);
       if (!result.complete(started)) {
@@ -122,6 +126,23 @@ final class SandboxSetup implements AutoCloseable {
       failureListener.accept(e);
       result.completeExceptionally(e);
     }
+  }
+
+  private void startTimeouts() {
+    var _ =
+        result
+            .copy()
+            .orTimeout(PERMIT_TIMEOUT.toNanos(), TimeUnit.NANOSECONDS)
+            .whenComplete((_, _) -> SETUP_PERMITS.release());
+    var _ =
+        result
+            .orTimeout(timeout.toNanos(), TimeUnit.NANOSECONDS)
+            .whenComplete(
+                (_, failure) -> {
+                  if (failure instanceof TimeoutException) {
+                    abortSetup();
+                  }
+                });
   }
 
   private Result startProcesses(Actions actions, Optional<Path> cgroupProcessList)

@@ -2,9 +2,12 @@ package dev.freezeframe.worker.sandbox;
 
 import dev.freezeframe.worker.disturbance.Disturbance;
 import dev.freezeframe.worker.disturbance.DisturbanceDetector;
+import dev.freezeframe.worker.disturbance.Findings;
 import dev.freezeframe.worker.disturbance.Inspection;
 import dev.freezeframe.worker.linux.EventLoop;
+import dev.freezeframe.worker.linux.ProcessSummary;
 import dev.freezeframe.worker.linux.ProcessTable;
+import dev.freezeframe.worker.linux.ThreadPriority;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
@@ -17,12 +20,15 @@ import java.util.concurrent.TimeUnit;
 /**
  * Runs the inspections of a sandbox's {@link DisturbanceDetector}: well after the confirmation of a
  * stop, so that they delay no freeze, and usually before the thaw, which otherwise waits for them.
- * Must be called on the event loop, which an inspection never occupies.
+ * Must be called on the event loop, which only an inspection that cannot block occupies.
  */
 final class StopInspector {
   /** From the confirmation. After the last of them, no stop needs another inspection. */
   private static final List<Duration> INSPECTION_DELAYS =
-      List.of(Duration.ofMillis(100), DisturbanceDetector.SAMPLING_INTERVAL);
+      List.of(
+          Duration.ofMillis(60),
+          DisturbanceDetector.SAMPLING_INTERVAL,
+          DisturbanceDetector.TOLERANCE);
 
   /** A task's files can be on a server that does not answer. */
   private static final Duration INSPECTION_TIMEOUT = Duration.ofSeconds(10);
@@ -38,7 +44,7 @@ final class StopInspector {
           0,
           TimeUnit.SECONDS,
           new LinkedBlockingQueue<>(),
-          Thread.ofPlatform().name("stop-inspector").daemon().factory());
+          ThreadPriority.THAW_PATH.createThreadFactory("stop-inspector"));
 
   private final LinuxSandbox sandbox;
   private final EventLoop loop;
@@ -63,6 +69,10 @@ final class StopInspector {
   /** With either freezer, a signal holds the process to which a debugger attaches. */
   void beginTracing() {
     detector.beginStop(/* signaled= */ true);
+  }
+
+  void discardFindings() {
+    detector.discardFindings();
   }
 
   void confirmStop() {
@@ -91,10 +101,21 @@ final class StopInspector {
   }
 
   private void startInspection(Inspection inspection) {
+    Optional<List<ProcessSummary>> summaries = sandbox.summarizeStop();
+    Optional<Findings> immediate = summaries.flatMap(inspection::inspectSummaries);
+    if (immediate.isPresent()) {
+      detector.recordFindings(immediate.get());
+      return;
+    }
     inspecting = true;
+    Optional<List<Integer>> pids =
+        summaries.map(list -> list.stream().map(ProcessSummary::pid).toList());
     var _ =
         CompletableFuture.supplyAsync(
-                () -> inspection.inspectProcesses(sandbox.listPids(new ProcessTable())), EXECUTOR)
+                () ->
+                    inspection.inspectProcesses(
+                        pids.orElseGet(() -> sandbox.listPids(new ProcessTable()))),
+                EXECUTOR)
             .orTimeout(INSPECTION_TIMEOUT.toSeconds(), TimeUnit.SECONDS)
             .exceptionally(inspection::describeFailure)
             .thenAccept(

@@ -6,7 +6,6 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
-import java.util.concurrent.Executor;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
@@ -25,15 +24,20 @@ final class StopRequest {
   private static final int MAX_QUEUED_LOG_LINE_COUNT = 1024;
 
   /** A blocked native read on a virtual thread would hold one of the worker's few carriers. */
-  private static final Executor DELAY_LOG_EXECUTOR =
+  private static final ThreadPoolExecutor DELAY_LOG_EXECUTOR =
       new ThreadPoolExecutor(
-          /* corePoolSize= */ 0,
+          /* corePoolSize= */ 1,
           /* maximumPoolSize= */ 1,
           1,
           TimeUnit.SECONDS,
           new LinkedBlockingQueue<>(MAX_QUEUED_LOG_LINE_COUNT),
           Thread.ofPlatform().name("slow-stop-log").daemon().factory(),
           new ThreadPoolExecutor.DiscardPolicy());
+
+  static {
+    // Starting a thread waits until it has had a CPU, which is scarce whenever a stop is slow.
+    DELAY_LOG_EXECUTOR.prestartCoreThread();
+  }
 
   private final long requestNanos = System.nanoTime();
   private final LinuxSandbox sandbox;
@@ -95,6 +99,7 @@ final class StopRequest {
       if (!confirmed) {
         reportedReason = null;
         nextDiagnosisNanos = System.nanoTime() + DIAGNOSIS_INTERVAL.toNanos();
+        sandbox.getInspector().discardFindings();
         listener.onContinued();
       }
     } catch (IOException | RuntimeException e) {

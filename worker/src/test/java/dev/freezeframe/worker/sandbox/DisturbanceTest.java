@@ -112,6 +112,7 @@ class DisturbanceTest {
     addCase("static sleep", UNDISTURBED);
     addCase("python3 -c 'import time\nwhile time.time(): time.sleep(0.1)'", UNDISTURBED);
     addCase("plain poll", UNDISTURBED);
+    addCase("python3 -c 'import threading\nwhile True: threading.Event().wait(1.4)'", UNDISTURBED);
     addCase(
         "timed alarm", "stopped \\d+ times for .* in total, and timed .* may have set an alarm");
     addCase("timed posix_timer", ".* had a POSIX timer");

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import dev.freezeframe.worker.linux.SchedulingPolicy;
+import dev.freezeframe.worker.linux.ThreadPriority;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -131,6 +132,34 @@ class FreezerTest {
       List<Integer> shellAndSleepPids = task.listPids().subList(0, 2);
       waitUntil(() -> shellAndSleepPids.stream().allMatch(policy::isAppliedTo));
     }
+  }
+
+  @Test
+  void noProcessKeepsThePriorityOfAStop() throws Exception {
+    TestTask task =
+        fixture.launchTask(
+            "nice -n 3 sleep 600 & while :; do sleep 0.3 & echo >>heartbeat; /bin/true; done");
+    int initialValue = ThreadPriority.readInitialNiceValue();
+
+    for (int cycle = 0; cycle < 20; cycle++) {
+      task.waitForHeartbeat();
+      task.stopSandbox();
+      task.sandbox().thaw();
+    }
+    task.waitForHeartbeat();
+
+    List<SandboxProcess> processes = task.sandbox().listProcesses();
+    assertThat(processes)
+        .allSatisfy(
+            process ->
+                assertThat(ThreadPriority.readNiceValue(process.pid()))
+                    .isGreaterThanOrEqualTo(initialValue));
+    assertThat(processes)
+        .filteredOn(process -> process.commandLine().equals("sleep 600"))
+        .allSatisfy(
+            process ->
+                assertThat(ThreadPriority.readNiceValue(process.pid()))
+                    .isEqualTo(Math.min(initialValue + 3, 19)));
   }
 
   @Test

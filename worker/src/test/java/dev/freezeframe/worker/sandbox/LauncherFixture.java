@@ -125,7 +125,9 @@ public final class LauncherFixture implements AutoCloseable {
             taskDirectory,
             policy,
             List.of("output"));
-    return new TestTask(launcher.launch(specification, handler, exit::complete), directory, exit);
+    Sandbox sandbox = launcher.createSandbox(specification, handler, exit::complete);
+    sandbox.thaw();
+    return new TestTask(sandbox, directory, exit);
   }
 
   static Path createCgroup() throws IOException {

@@ -65,7 +65,7 @@ class SlowStopTest {
 
   @Test
   void sparesStarvedProcessesWhichThenExecuteNothingUntilTheThaw() throws Exception {
-    // Unlike SCHED_IDLE, a nice value is not raised for the stop by a worker that runs as root.
+    // They stay starved only if the worker may not raise priorities, as in UnprivilegedUserTest.
     fixture.policy = SchedulingPolicy.BATCH;
     String cpu = findAllowedCpu();
     TestTask task = fixture.launchTask("taskset -c " + cpu + " nice -n 19 " + THREADED_WRITERS);

@@ -68,7 +68,16 @@ public final class ChannelHub {
    * @throws IllegalArgumentException if its records are malformed, in which case it has no effect
    */
   public void handleData(ChannelData data) {
+    prepareData(data).run();
+  }
+
+  /** Checks the records as {@link #handleData} does, and returns the step that takes the lock. */
+  public Runnable prepareData(ChannelData data) {
     int recordCount = LogFormat.countRecords(data.getRecords());
+    return () -> bufferData(data, recordCount);
+  }
+
+  private void bufferData(ChannelData data, int recordCount) {
     synchronized (context) {
       Endpoint receiver = endpoints.get(data.getReceiver());
       if (receiver != null) {

@@ -45,7 +45,7 @@ public final class LogFiles implements LogStorage, AutoCloseable {
   /** One thread, so that sealing and deleting a log follow every earlier write. */
   private final ThreadPoolExecutor diskExecutor =
       new ThreadPoolExecutor(
-          0,
+          1,
           1,
           THREAD_KEEP_ALIVE_SECONDS,
           TimeUnit.SECONDS,
@@ -59,6 +59,8 @@ public final class LogFiles implements LogStorage, AutoCloseable {
   public LogFiles(Path directory, SavedLogFetcher fetcher) throws IOException {
     this.directory = ScratchDirectory.createEmpty(directory);
     this.fetcher = fetcher;
+    // The control thread submits deletions, and starting a thread waits until that one has run.
+    diskExecutor.prestartCoreThread();
   }
 
   public Path getPath(AttemptId sender, int receiver) {
@@ -154,6 +156,7 @@ public final class LogFiles implements LogStorage, AutoCloseable {
 
   @Override
   public void close() {
+    diskExecutor.allowCoreThreadTimeOut(true);
     fetchExecutor.shutdownNow();
   }
 

@@ -1,6 +1,7 @@
 package dev.freezeframe.worker.channel.socket;
 
 import dev.freezeframe.protocol.ControlThread;
+import dev.freezeframe.worker.linux.ThreadPriority;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
@@ -11,13 +12,20 @@ import java.time.Duration;
 import java.util.Comparator;
 import java.util.PriorityQueue;
 import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * The thread that serves every task socket and runs the channel timers. It does no disk I/O and no
  * TLS, so a cooperative task's way to its safepoint never waits behind a blob transfer.
+ *
+ * <p>The control thread needs the lock of the channels for every freeze, so threads of normal
+ * priority leave their frequent calls on channels to this one. Preempted while holding that lock,
+ * they would delay the freeze by up to a second.
  */
 public final class SocketLoop implements ControlThread, AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(SocketLoop.class);
@@ -37,11 +45,12 @@ public final class SocketLoop implements ControlThread, AutoCloseable {
 
   private final Selector selector = Selector.open();
   private final Queue<Runnable> actions = new ConcurrentLinkedQueue<>();
+  private final AtomicBoolean needsWakeup = new AtomicBoolean();
   private final Queue<Timer> timers =
       new PriorityQueue<>(Comparator.comparingLong(Timer::dueNanos));
   private final ByteBuffer transferBuffer = ByteBuffer.allocateDirect(BUFFER_BYTES);
   private final Thread thread =
-      Thread.ofPlatform().name("task-io").daemon().unstarted(this::runLoop);
+      ThreadPriority.FREEZE_PATH.createThreadFactory("task-io").newThread(this::runLoop);
   private volatile boolean closed;
   private long lastReadyNanos;
   private long burstLength;
@@ -58,9 +67,20 @@ public final class SocketLoop implements ControlThread, AutoCloseable {
   @Override
   public void execute(Runnable action) {
     actions.add(action);
-    if (!thread.equals(Thread.currentThread())) {
+    // A wakeup takes a lock, which a preempted caller of normal priority may hold.
+    if (needsWakeup.getAndSet(false)) {
       selector.wakeup();
     }
+  }
+
+  /** Runs {@code action} on the loop's thread, from any other thread, and waits for its end. */
+  public void runAndWait(Runnable action) {
+    CompletableFuture.runAsync(action, this).join();
+  }
+
+  /** Like {@link #runAndWait}, and returns the result of {@code action}. */
+  public <T> T callAndWait(Supplier<T> action) {
+    return CompletableFuture.supplyAsync(action, this).join();
   }
 
   @Override
@@ -115,11 +135,16 @@ public final class SocketLoop implements ControlThread, AutoCloseable {
     if (burstLength >= MIN_BURST_LENGTH && System.nanoTime() - lastReadyNanos < POLL_NANOS) {
       selector.selectNow(this::serveSocket);
     } else {
-      selector.select(this::serveSocket, getTimeoutMs());
+      needsWakeup.set(true);
+      if (actions.isEmpty()) {
+        selector.select(this::serveSocket, getTimeoutMs());
+      }
+      needsWakeup.set(false);
     }
   }
 
   private void serveSocket(SelectionKey key) {
+    needsWakeup.set(false);
     burstLength = System.nanoTime() - lastReadyNanos < POLL_NANOS ? burstLength + 1 : 0;
     runAction((Runnable) key.attachment());
     lastReadyNanos = System.nanoTime();
