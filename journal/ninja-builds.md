@@ -87,6 +87,12 @@ identical, the two `.clarcache` files after sorting their entries.
 trace of CMake evaluating `CTestTestfile.cmake`. Setting up a fixture in each test's own task was dropped:
 tests could not pass files through it, and one task's cleanup could remove what another still used.
 
+A test in a file that `CTestTestfile.cmake` includes can change during the run. Planning it from the previous build's list let it start
+before its new definition was written, and kept its old locks and order. Such tests now always come from the discovery after the build,
+at the cost of not overlapping an incremental build. The graph is append-only, so each discovered task first checks that its name is still in
+its list. Dropping `--no-tests=error` instead would have run a test twice after it gained or lost a constraint, and hidden a pattern that
+matches nothing.
+
 ## Speed
 
 The figures are in `docs/guides/ninja.md`. OpenBLAS took 1.71, 1.57 and 1.28 times as long as `ninja` on two

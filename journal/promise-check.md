@@ -308,7 +308,7 @@ for a result that a conflicting write makes stale in the record that saves it.
 | Fault | Reproduction |
 | --- | --- |
 | `--rerun-consumers` spared consumers that were already stale, because the search ended at a pending task. Fixed. | Pause, `restart X`, `restart X --rerun-consumers`, resume. The simulator found it with seed 14. |
-| A restart that removes a discovered test fails the run, although a clean build succeeds. The test's task stays in the graph, and CTest finds no such test. Open when the check ended. | Generate the list of tests from a source, and replace it with one that lists fewer. The workload only adds tests. |
+| A restart that removes a discovered test fails the run, although a clean build succeeds. The test's task stays in the graph, and CTest finds no such test. Fixed; see [CTest](ninja-builds.md#ctest). | Generate the list of tests from a source, and replace it with one that lists fewer. The workload only adds tests. |
 
 ### Results
 

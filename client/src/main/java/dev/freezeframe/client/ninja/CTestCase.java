@@ -14,8 +14,17 @@ import java.util.stream.Stream;
  */
 record CTestCase(
     String name, Map<String, List<String>> properties, Optional<Definition> definition) {
-  /** A call of {@code add_test} in {@code directory}, which is the default working directory. */
-  record Definition(Path directory, List<String> command) {}
+  /**
+   * A call of {@code add_test} in {@code directory}, which is the default working directory.
+   *
+   * @param isIncluded the call is in a file that a {@code CTestTestfile.cmake} includes
+   */
+  record Definition(Path directory, List<String> command, boolean isIncluded) {}
+
+  /** Returns whether the build may change or remove the test, by rewriting an included file. */
+  boolean mayChange() {
+    return definition.map(Definition::isIncluded).orElse(false);
+  }
 
   List<String> listValues(String property) {
     return properties.getOrDefault(property, List.of());

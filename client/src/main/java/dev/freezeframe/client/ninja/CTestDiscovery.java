@@ -23,7 +23,7 @@ final class CTestDiscovery {
   private CTestDiscovery() {}
 
   /**
-   * @param plannedTests the tests with a constraint that have a task already
+   * @param plannedTests the tests that have a task already, and may have a constraint
    * @param targets the tasks that together follow the whole build
    */
   static void addTasks(
@@ -43,14 +43,33 @@ final class CTestDiscovery {
             .addAllDependencies(targets));
     TaskPlan.Builder constrainedTests =
         options.createTask(
-            "ctest group/", COMMAND + "\"$(cat " + LIST_DIRECTORY + "/constrained-pattern)\"");
+            "ctest group/",
+            formatCommand("constrained", "\"$(cat " + LIST_DIRECTORY + "/constrained-pattern)\""));
     CTestTasks.makeSerial(constrainedTests, plan);
     plan.addTasks(
             createExpansion(
-                    options, "independent", options.createTask("ctest/", COMMAND + NAME_PATTERN))
+                    options,
+                    "independent",
+                    options.createTask("ctest/", formatCommand("independent", NAME_PATTERN)))
                 .addDependencies(listTask))
         .addTasks(
             createExpansion(options, "constrained", constrainedTests).addDependencies(listTask));
+  }
+
+  /**
+   * The graph is append-only, so a task remains if a restart removes its name from the list. It
+   * then runs no test. An unreadable list, for which {@code grep} exits with 2, is a failure.
+   */
+  private static String formatCommand(String listName, String pattern) {
+    return """
+        grep -qxFe "$%1$s" %2$s/%3$s
+        case $? in
+          0) %4$s ;;
+          1) printf 'Skipped: %%s is no longer listed in %2$s/%3$s\\n' "$%1$s" ;;
+          *) exit 2 ;;
+        esac
+        """
+        .formatted(NAME_VARIABLE, LIST_DIRECTORY, listName, COMMAND + pattern);
   }
 
   private static TaskPlan.Builder createExpansion(

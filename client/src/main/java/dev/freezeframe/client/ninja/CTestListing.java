@@ -128,13 +128,15 @@ record CTestListing(List<CTestCase> tests, List<String> unbuiltTargets, boolean 
         List<String> arguments = call.path("args").valueStream().map(JsonNode::asText).toList();
         String command = call.path("cmd").asText();
         Path file = Path.of(call.path("file").asText());
-        hasIncludes |= command.equalsIgnoreCase("include") && file.endsWith("CTestTestfile.cmake");
+        boolean isIncluded = !file.endsWith("CTestTestfile.cmake");
+        hasIncludes |= command.equalsIgnoreCase("include") && !isIncluded;
         if (command.equalsIgnoreCase("add_test") && arguments.size() > 1) {
           Path directory = requireNonNull(file.getParent());
           definitions.merge(
               arguments.getFirst(),
               Optional.of(
-                  new CTestCase.Definition(directory, arguments.subList(1, arguments.size()))),
+                  new CTestCase.Definition(
+                      directory, arguments.subList(1, arguments.size()), isIncluded)),
               (_, _) -> Optional.empty());
         }
       }

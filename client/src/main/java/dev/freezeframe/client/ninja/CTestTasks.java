@@ -58,12 +58,19 @@ final class CTestTasks {
     for (List<CTestCase> group : CTestGroups.groupTests(tests)) {
       group.forEach(test -> tasks.pendingGroupsByTest.put(test.name(), group));
     }
-    tests.forEach(test -> tasks.addGroupOf(test.name()));
+    // The others are discovered after the build, unless one of these needs them.
+    tests.stream()
+        .filter(test -> !(listing.mayChange() && test.mayChange()))
+        .forEach(test -> tasks.addGroupOf(test.name()));
     if (listing.mayChange()) {
       CTestDiscovery.addTasks(
           tasks.plan,
           options,
-          tests.stream().filter(CTestCase::isConstrained).map(CTestCase::name).toList(),
+          tests.stream()
+              .filter(test -> test.isConstrained() || test.mayChange())
+              .map(CTestCase::name)
+              .filter(tasks.tasksByTest::containsKey)
+              .toList(),
           tasks.joinTargets());
     }
     return tasks.plan;
@@ -102,7 +109,7 @@ final class CTestTasks {
 
   private Collection<Integer> resolveInputs(CTestCase test) {
     Optional<Set<String>> paths = inputs.findNamedPaths(test);
-    if (paths.isEmpty()) {
+    if (paths.isEmpty() || test.mayChange()) {
       return joinTargets();
     }
     List<Integer> dependencies = new ArrayList<>();

@@ -1,5 +1,6 @@
 package dev.freezeframe.coordinator.reuse;
 
+import com.google.protobuf.ByteString;
 import dev.freezeframe.coordinator.state.TaskGraph;
 import dev.freezeframe.protocol.TaskExpansion;
 import dev.freezeframe.protocol.TaskPlan;
@@ -16,18 +17,23 @@ final class TaskExpander {
   /**
    * Returns the tasks that the graph lacks.
    *
-   * @throws InvalidWorkflowException if the list is missing, or a task would be invalid
+   * @throws InvalidWorkflowException if the list is missing or not UTF-8, or a task would be
+   *     invalid
    */
   static List<TaskPlan> expandTask(RunFiles files, int task, BuildView view) throws IOException {
     TaskGraph graph = files.getRun().graph();
     TaskPlan plan = graph.getTask(task);
     String path = plan.getEdge().getExpansion().getListFile();
-    List<TaskPlan> added =
+    ByteString list =
         view.findFile(Path.of(files.getBuildDirectory()).resolve(path))
             .orElseThrow(
                 () -> new InvalidWorkflowException("task list \"" + path + "\" does not exist"))
-            .readContent(files.getBundles())
-            .toStringUtf8()
+            .readContent(files.getBundles());
+    if (!list.isValidUtf8()) {
+      throw new InvalidWorkflowException("task list \"" + path + "\" is not valid UTF-8");
+    }
+    List<TaskPlan> added =
+        list.toStringUtf8()
             .lines()
             .filter(line -> !line.isEmpty())
             .distinct()

@@ -284,7 +284,7 @@ class NinjaGeneratorsIT {
     JsonNode status = project.runNinja("--ctest", "-k").expectExitCode(1).parseJson();
 
     assertThat(status.path("failures").findValuesAsText("task"))
-        .containsExactlyInAnyOrder("ctest/Suite.Failing", "ctest group/c++.Suite.Failing");
+        .containsExactlyInAnyOrder("ctest/Suite.Failing", "ctest group/c++.Suite.Old");
   }
 
   /** The program has the command line of GoogleTest. */
