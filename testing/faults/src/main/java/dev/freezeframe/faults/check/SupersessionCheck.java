@@ -69,7 +69,11 @@ final class SupersessionCheck extends RunCheck {
                     execution.getLifetime(),
                     restart.epoch(),
                     acknowledgedMs));
-    Set<Attempt> restorable = new HashSet<>(restart.superseded());
+    long firstRequestMs = run.findFirstRequestMs(restart.command());
+    Set<Attempt> restorable =
+        new HashSet<>(
+            Graphs.findReachable(
+                restart.superseded(), attempt -> listEarlierConsumers(attempt, firstRequestMs)));
     restorable.removeAll(superseded);
     report.addCount("stale results with unchanged inputs", restorable.size());
     for (ArtifactReply reply : run.listArtifactReplies()) {
@@ -86,16 +90,20 @@ final class SupersessionCheck extends RunCheck {
             restart.epoch());
       }
     }
-    long firstRequestMs = run.findFirstRequestMs(restart.command());
     for (Attempt attempt : restorable) {
       for (Attempt consumer : consumersByAttempt.getOrDefault(attempt, Set.of())) {
         Interval lifetime = run.findExecution(consumer).orElseThrow().getLifetime();
         long latestStartMs = lifetime.startMs() + run.getClockToleranceMs();
+        // A consumer that a later restart supersedes may still start until that is acknowledged.
+        long earliestStartMs =
+            isSupersededAfter(consumer, restart)
+                ? firstRequestMs
+                : lifetime.startMs() - run.getClockToleranceMs();
         expectThat(
             lifetime.endMs() < acknowledgedMs + run.getClockToleranceMs()
                 || (latestStartMs > firstRequestMs
                     && mayBeRestored(
-                        attempt, restart, new Interval(firstRequestMs, latestStartMs))),
+                        attempt, restart, new Interval(earliestStartMs, latestStartMs))),
             "%s executed during %s with the output of %s, which restart %d had made stale",
             consumer,
             lifetime,
@@ -103,6 +111,22 @@ final class SupersessionCheck extends RunCheck {
             restart.epoch());
       }
     }
+  }
+
+  /** Returns the consumers of {@code attempt} that had started before {@code timeMs}. */
+  private List<Attempt> listEarlierConsumers(Attempt attempt, long timeMs) {
+    return consumersByAttempt.getOrDefault(attempt, Set.of()).stream()
+        .filter(
+            consumer ->
+                run.findExecution(consumer).orElseThrow().getLifetime().startMs()
+                        + run.getClockToleranceMs()
+                    < timeMs)
+        .toList();
+  }
+
+  private boolean isSupersededAfter(Attempt attempt, CommandReply restart) {
+    return run.listAcceptedRestarts().stream()
+        .anyMatch(later -> later.epoch() > restart.epoch() && later.superseded().contains(attempt));
   }
 
   /**

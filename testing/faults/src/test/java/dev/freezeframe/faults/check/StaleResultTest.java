@@ -68,6 +68,23 @@ class StaleResultTest extends SampleHistoryFixture {
   }
 
   @Test
+  void detectsVisibleConsumerOfStaleResultThatReplyOmits() throws IOException {
+    history.replaceText("link.1.31", "1 2 4800 4900", "1 2 3000 3100");
+    history.replaceText("link.1.31", "4800 4800", "3000 3000");
+    history.putStatus("paused", 4000, 3, RunState.FROZEN);
+    history.putCommand("second resume", 4600, CommandKind.RESUME, 3, Outcome.UNKNOWN, 3);
+    history.putListing(4150, "link.1.31");
+    expectViolation(P6_SUPERSEDED_OUTPUTS, "link#1 was visible after restart 3");
+  }
+
+  @Test
+  void detectsConsumerOfStaleResultThatStartsAfterItsReplacement() throws IOException {
+    history.rerunUnrelatedTask();
+    history.replaceText("other.2.42", "4800 4900", "4300 4400");
+    expectViolation(P6_SUPERSEDED_OUTPUTS, "which restart 3 had made stale");
+  }
+
+  @Test
   void detectsStaleResultThatIsVisibleAfterItsReplacementStarted() throws IOException {
     history.rerunUnrelatedTask();
     history.putListing(5500, "other.1.41");
