@@ -7,6 +7,6 @@ public enum TaskStatus {
   FROZEN,
   SUCCEEDED,
   FAILED,
-  /** It was frozen, but its worker has since been fenced or restarted. */
+  /** The run is paused, and the worker of the live attempt has been fenced or restarted. */
   LOST
 }

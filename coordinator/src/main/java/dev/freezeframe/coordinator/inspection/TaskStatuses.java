@@ -31,10 +31,12 @@ public final class TaskStatuses {
   public static TaskStatus getStatus(RunView run, int task, boolean missing, boolean lost) {
     return switch (run.tasks().get(task).getPhase()) {
       case PENDING, UNRECOGNIZED -> TaskStatus.PENDING;
-      case ASSIGNED ->
-          RunStates.mayAdvance(run.header(), task) || missing
-              ? TaskStatus.RUNNING
-              : lost ? TaskStatus.LOST : TaskStatus.FROZEN;
+      case ASSIGNED -> {
+        if (RunStates.mayAdvance(run.header(), task)) {
+          yield TaskStatus.RUNNING;
+        }
+        yield lost ? TaskStatus.LOST : missing ? TaskStatus.RUNNING : TaskStatus.FROZEN;
+      }
       case SUCCEEDED -> TaskStatus.SUCCEEDED;
       case FAILED -> TaskStatus.FAILED;
     };

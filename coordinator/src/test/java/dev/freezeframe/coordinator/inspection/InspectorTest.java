@@ -80,6 +80,7 @@ class InspectorTest {
       String worker = "worker-" + task;
       WorkerState.Builder workerState = WorkerState.newBuilder();
       workerState.getRegistrationBuilder().getAddressBuilder().setWorker(worker).setMachine(worker);
+      workerState.getRegistrationBuilder().getIncarnationBuilder().setWorker(worker);
       workers.put(worker, workerState.build());
       TaskState.Builder taskState = TaskState.newBuilder().setPhase(TaskState.Phase.ASSIGNED);
       taskState.getCurrentBuilder().setNumber(1).getWorkerBuilder().setWorker(worker);

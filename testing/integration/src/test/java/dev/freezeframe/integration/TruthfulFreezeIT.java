@@ -81,6 +81,8 @@ class TruthfulFreezeIT {
     cluster.start();
 
     waitForMissingTasks(run, lostTasks, "worker_restarted");
+    assertThat(run.getTask("a").path("state").asText()).isEqualTo("lost");
+    assertThat(run.getStatus().at("/task_counts/lost").asInt()).isEqualTo(lostTasks.size());
     probe.openGate("end");
     run.resume();
     run.waitUntilSucceeded();
