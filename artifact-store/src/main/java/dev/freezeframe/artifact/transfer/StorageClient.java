@@ -161,9 +161,7 @@ public final class StorageClient {
             .toList();
     BlobOffer template =
         BlobOffer.newBuilder().setProducer(producer).addAllForwarders(forwarders).build();
-    return new BundleUpload(
-        stream,
-        monitor.getStatus(worker).getAcceptsOffers() ? Optional.of(template) : Optional.empty());
+    return new BundleUpload(stream, Optional.of(template));
   }
 
   private PeerStream openUploadStream(WorkerAddress worker, PutRequest request)

@@ -66,7 +66,6 @@ public final class StorageServer {
                 .setAvailableBytes(store.getSpace().getAvailableBytes())
                 .setHeadroomBytes(store.getSpace().getHeadroomBytes())
                 .setIncomingBytes(store.getSpace().getIncomingBytes())
-                .setAcceptsOffers(true)
                 .build());
     registerHandler(
         server,

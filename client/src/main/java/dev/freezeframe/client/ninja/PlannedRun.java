@@ -4,7 +4,6 @@ import dev.freezeframe.api.run.RunStatus;
 import dev.freezeframe.api.run.SubmitOptions;
 import dev.freezeframe.client.FreezeframeClient;
 import dev.freezeframe.client.storage.UploadClient;
-import dev.freezeframe.files.FileTrees;
 import dev.freezeframe.protocol.BuildState;
 import dev.freezeframe.protocol.BuildWorkspace;
 import dev.freezeframe.protocol.Digest;
@@ -100,7 +99,6 @@ public final class PlannedRun {
                 entries,
                 scan.blobs(),
                 digests,
-                FileTrees.FORMAT_VERSION,
                 Path.of(workspace.getBuildDirectory()),
                 edges.listOutdatedEdges().size());
     awaitResult(prerequisite);

@@ -53,8 +53,7 @@ public final class UploadClient {
       throws IOException, InterruptedException {
     Set<Digest> digests =
         FileTrees.listBlobs(Bundle.newBuilder().addAllEntries(entries).build(), blobs);
-    return uploadSources(
-        entries, blobs, digests, /* treeFormatVersion= */ 1, sourceDirectory, /* edgeCount= */ 0);
+    return uploadSources(entries, blobs, digests, sourceDirectory, /* edgeCount= */ 0);
   }
 
   /**
@@ -66,7 +65,6 @@ public final class UploadClient {
       List<FileEntry> entries,
       BlobSource blobs,
       Set<Digest> digests,
-      int treeFormatVersion,
       Path sourceDirectory,
       int edgeCount)
       throws IOException, InterruptedException {
@@ -77,8 +75,7 @@ public final class UploadClient {
     for (int retryCount = 0; ; retryCount++) {
       try {
         // A retry uses another key, because a chosen worker may have a full disk.
-        return uploadBundle(
-            sources, digestList, treeFormatVersion, directoryHash + "." + retryCount, edgeCount);
+        return uploadBundle(sources, digestList, directoryHash + "." + retryCount, edgeCount);
       } catch (ClientException e) {
         if (retryCount == MAX_RETRIES || !e.getError().hasCode(ErrorCode.WORKER_UNAVAILABLE)) {
           throw e;
@@ -92,18 +89,13 @@ public final class UploadClient {
   }
 
   private String uploadBundle(
-      SourceBundle sources,
-      DigestList digests,
-      int treeFormatVersion,
-      String placementKey,
-      int edgeCount)
+      SourceBundle sources, DigestList digests, String placementKey, int edgeCount)
       throws IOException, InterruptedException {
     UploadPlan plan =
         UploadPlan.parseFrom(
             connection.send(
                 ApiCall.post("/v1/uploads/plan")
                     .withQuery("key", placementKey)
-                    .withQuery("tree_format_version", treeFormatVersion)
                     .withBody(MediaTypes.PROTOBUF, digests.toByteArray())
                     .withServerWait(SERVER_WAIT)));
     if (plan.getMissingCount() >= MIN_PARALLEL_BLOB_COUNT) {

@@ -58,8 +58,6 @@ public final class StorageRoutes implements RouteGroup {
   }
 
   private void planUpload(ApiExchange exchange) throws IOException, InterruptedException {
-    uploads.checkTreeFormat(
-        exchange.findLongParameter("tree_format_version", 1, Integer.MAX_VALUE).orElse(1));
     try {
       DigestList digests = DigestList.parseFrom(exchange.readBody(MAX_PLAN_REQUEST_BYTES));
       exchange.sendBytes(

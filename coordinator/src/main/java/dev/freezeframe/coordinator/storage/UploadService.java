@@ -27,7 +27,6 @@ import dev.freezeframe.protocol.SavedBundle;
 import dev.freezeframe.protocol.UploadPlan;
 import dev.freezeframe.protocol.UploadTicket;
 import dev.freezeframe.protocol.WorkerAddress;
-import dev.freezeframe.protocol.WorkerDescriptor;
 import dev.freezeframe.protocol.WorkerState;
 import dev.freezeframe.transport.rpc.RpcException;
 import java.io.IOException;
@@ -75,22 +74,6 @@ final class UploadService implements SourceUploads {
     this.coordinator = coordinator;
     this.client = client;
     this.layerPrefetcher = layerPrefetcher;
-  }
-
-  /** Refuses trees that a worker could not read, since its tasks would wait for them forever. */
-  void checkTreeFormat(long version) throws InterruptedException {
-    ClusterView cluster = Futures.await(coordinator.getCluster());
-    for (WorkerState worker : cluster.workers().values()) {
-      WorkerDescriptor descriptor = worker.getRegistration();
-      if (Math.max(1, descriptor.getTreeFormatVersion()) < version
-          && !worker.getFenced()
-          && !cluster.drainedMachines().contains(descriptor.getAddress().getMachine())) {
-        throw new ApiException(
-            ErrorCode.INVALID_STATE,
-            "worker %s cannot read file trees of format version %d; upgrade or drain it, or use an older client"
-                .formatted(descriptor.getAddress().getWorker(), version));
-      }
-    }
   }
 
   /** Chooses the workers for {@code placementKey} and asks them which blobs they lack. */

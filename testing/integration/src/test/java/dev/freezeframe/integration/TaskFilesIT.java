@@ -4,14 +4,12 @@ import static dev.freezeframe.fixture.JsonRows.formatRows;
 import static dev.freezeframe.fixture.Polling.waitUntil;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.freezeframe.api.command.CommandRequest;
 import dev.freezeframe.api.storage.DownloadRequest;
 import dev.freezeframe.client.ApiCall;
 import dev.freezeframe.client.storage.LogClient;
 import dev.freezeframe.client.storage.UploadClient;
-import dev.freezeframe.files.FileTrees;
 import dev.freezeframe.files.ScannedBlobs;
 import dev.freezeframe.files.TreeScanner;
 import dev.freezeframe.fixture.Polling;
@@ -29,7 +27,6 @@ import java.nio.file.attribute.PosixFilePermissions;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalInt;
-import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.concurrent.Future;
 import java.util.concurrent.FutureTask;
@@ -224,23 +221,6 @@ class TaskFilesIT {
             workflow.getDirectory());
 
     assertThat(contents).contains("changed").noneMatch(content -> content.startsWith("source "));
-  }
-
-  @Test
-  void refusesATreeFormatThatAWorkerCannotRead() {
-    UploadClient uploads = new UploadClient(cluster.getClient().getConnection());
-    int version = FileTrees.FORMAT_VERSION + 1;
-
-    assertThatThrownBy(
-            () ->
-                uploads.uploadSources(
-                    List.of(),
-                    new ScannedBlobs(),
-                    Set.of(),
-                    version,
-                    Path.of(""),
-                    /* edgeCount= */ 0))
-        .hasMessageContaining("cannot read file trees of format version " + version);
   }
 
   @Test

@@ -224,7 +224,6 @@ operations:
     summary: Chooses the workers for an upload and names the blobs that they lack.
     query:
       key: {required: true, description: Uploads with the same key go to the same workers.}
-      tree_format_version: {type: integer, minimum: 1, description: "The version of the file trees, by default 1. It is refused while a worker cannot read it."}
     request: {application/x-protobuf: {schema: {description: A DigestList.}}}
     reply: {application/x-protobuf: {schema: {description: An UploadPlan.}}}
   POST /v1/uploads:
