@@ -7,6 +7,7 @@ import dev.freezeframe.benchmarks.run.Freeze;
 import dev.freezeframe.benchmarks.run.Stopwatch;
 import dev.freezeframe.benchmarks.workload.GeneratedTask;
 import dev.freezeframe.benchmarks.workload.LiveWorkloadGenerator;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -17,18 +18,11 @@ import java.util.stream.IntStream;
 /** Times the inspection of a frozen all-live run, and records its queue depth. */
 final class QueueInspection {
   private static final int SAMPLE_COUNT = 20;
+  private static final Duration THAW_DELAY = Duration.ofMillis(500);
 
   private QueueInspection() {}
 
   static void measureInspection(BenchmarkRun run, Figures figures) throws InterruptedException {
-    Freeze freeze = run.pauseRun();
-    if (!freeze.isMiss()) {
-      inspectFrozenRun(run, figures);
-    }
-    run.holdAndResume(freeze);
-  }
-
-  private static void inspectFrozenRun(BenchmarkRun run, Figures figures) {
     List<String> taskIds =
         run.getWorkload().getLiveTasks().stream().map(GeneratedTask::getId).toList();
     List<String> sampledTaskIds =
@@ -36,22 +30,41 @@ final class QueueInspection {
             .mapToObj(index -> taskIds.get(index * taskIds.size() / SAMPLE_COUNT))
             .toList();
     Figures section = figures.getSection("inspection");
-    section.putDistribution(
-        "task_ms", sampledTaskIds, taskId -> Stopwatch.measureMs(() -> run.inspectTask(taskId)));
+    runWhileFrozen(
+        run,
+        () ->
+            section.putDistribution(
+                "task_ms",
+                sampledTaskIds,
+                taskId -> Stopwatch.measureMs(() -> run.inspectTask(taskId))));
 
     List<Long> queueDepths = new ArrayList<>();
-    List<ChannelInfo> deepestChannels = new ArrayList<>();
+    List<Double> pageTimesMs = new ArrayList<>();
     for (String receiver : taskIds.subList(0, LiveWorkloadGenerator.HOT_RECEIVER_COUNT)) {
-      List<ChannelInfo> channels = run.listInboundChannels(receiver);
-      queueDepths.add(channels.stream().mapToLong(QueueInspection::countInFlight).sum());
-      deepestChannels.add(
-          Collections.max(channels, Comparator.comparingLong(QueueInspection::countInFlight)));
+      runWhileFrozen(
+          run,
+          () -> {
+            List<ChannelInfo> channels = run.listInboundChannels(receiver);
+            queueDepths.add(channels.stream().mapToLong(QueueInspection::countInFlight).sum());
+            ChannelInfo deepest =
+                Collections.max(channels, Comparator.comparingLong(QueueInspection::countInFlight));
+            pageTimesMs.add(Stopwatch.measureMs(() -> run.readFirstMessagePage(deepest)));
+          });
     }
-    section.putDistribution(
-        "first_message_page_ms",
-        deepestChannels,
-        channel -> Stopwatch.measureMs(() -> run.readFirstMessagePage(channel)));
-    figures.getSection("load").putCount("hot_receiver_queue_depth", Collections.min(queueDepths));
+    if (!queueDepths.isEmpty()) {
+      section.putDistribution("first_message_page_ms", pageTimesMs, timeMs -> timeMs);
+      figures.getSection("load").putCount("hot_receiver_queue_depth", Collections.min(queueDepths));
+    }
+  }
+
+  /** Each step has a freeze of its own, because one of over 2 s reruns tasks that read a clock. */
+  private static void runWhileFrozen(BenchmarkRun run, Runnable step) throws InterruptedException {
+    Freeze freeze = run.pauseRun();
+    if (!freeze.isMiss()) {
+      step.run();
+    }
+    run.holdAndResume(freeze);
+    Thread.sleep(THAW_DELAY);
   }
 
   private static long countInFlight(ChannelInfo channel) {

@@ -15,9 +15,6 @@ import java.util.Set;
 
 /** Traverses Merkle trees. Paths are relative and normalized, with "/" separators. */
 public final class FileTrees {
-  /** Version 2 has added packs and inline entries, which only Ninja builds use. */
-  public static final int FORMAT_VERSION = 2;
-
   private FileTrees() {}
 
   /** Returns whether {@code path} is {@code ancestor} or lies below it. */

@@ -1,6 +1,7 @@
 package dev.freezeframe.worker.disturbance;
 
 import dev.freezeframe.worker.disturbance.KernelTimers.Timer;
+import dev.freezeframe.worker.disturbance.KernelTimers.TimerKind;
 import dev.freezeframe.worker.linux.ProcessTable;
 import java.time.Duration;
 import java.util.Collections;
@@ -29,12 +30,14 @@ final class AdvancedTimers {
 
     /** A thread that has begun another wait counts its stopped time from zero. */
     boolean hasEndedBefore(Timer next, long stopNanos) {
-      return stopNanos - latestExpiryNanos > 0
-          || next.timeout().earliestExpiryNanos() - latestExpiryNanos > 0;
+      return timer.kind() == TimerKind.WAIT
+          && (stopNanos - latestExpiryNanos > 0
+              || next.timeout().earliestExpiryNanos() - latestExpiryNanos > 0);
     }
 
     boolean isAdvanced() {
-      return timer.exact() || stoppedTime.compareTo(DisturbanceDetector.TOLERANCE) > 0;
+      return timer.kind() == TimerKind.EXACT
+          || stoppedTime.compareTo(DisturbanceDetector.TOLERANCE) > 0;
     }
   }
 
@@ -55,7 +58,7 @@ final class AdvancedTimers {
       Duration stoppedTime = earlierTime.plus(getCountedTime(timer, stopLength));
       if (previous == null
           || (!previous.isAdvanced() && previous.hasEndedBefore(timer, stopNanos))) {
-        if (timer.exact() || !timer.timeout().isPollingInterval()) {
+        if (timer.kind() == TimerKind.EXACT || !timer.timeout().isPollingInterval()) {
           entries.merge(
               key, new Entry(timer, stopNanos, stoppedTime), AdvancedTimers::selectEarlier);
         }
@@ -66,9 +69,9 @@ final class AdvancedTimers {
     }
   }
 
-  /** Within the tolerance, a timer counts only the part of a stop that precedes its expiry. */
+  /** Within the tolerance, a wait counts only the part of a stop that precedes its expiry. */
   private static Duration getCountedTime(Timer timer, Duration stopLength) {
-    return stopLength.compareTo(DisturbanceDetector.TOLERANCE) > 0
+    return timer.kind() != TimerKind.WAIT || stopLength.compareTo(DisturbanceDetector.TOLERANCE) > 0
         ? stopLength
         : Collections.min(List.of(stopLength, timer.timeout().maxRemaining()));
   }

@@ -32,9 +32,17 @@ final class KernelTimers {
    * One timer.
    *
    * @param ownerId the thread that waits, or the process for a timer that any thread can receive
-   * @param exact whether it is certain to expire at its earliest time, unless its owner ends
    */
-  record Timer(int ownerId, String description, Timeout timeout, boolean exact) {}
+  record Timer(int ownerId, String description, Timeout timeout, TimerKind kind) {}
+
+  enum TimerKind {
+    /** It is certain to expire at its earliest time, unless its owner ends. */
+    EXACT,
+    /** The timeout of one system call. */
+    WAIT,
+    /** It can be periodic, and its process can have several of the same description. */
+    REARMABLE
+  }
 
   private final List<StoppedProcess> processes;
   private final long stopNanos;
@@ -55,7 +63,7 @@ final class KernelTimers {
                 process.getPid(),
                 process.describeProcess() + " had a timer that expired early",
                 timeout.orElseGet(Timeout::createUnknown),
-                timeout.isPresent()));
+                timeout.isPresent() ? TimerKind.EXACT : TimerKind.REARMABLE));
       } else if (!process.getKind().ignoresTime()) {
         addTimedWaits(process);
         addTimerDescriptors(process);
@@ -100,7 +108,8 @@ final class KernelTimers {
       if (wait.kind() == kind) {
         String description =
             process.describeProcess() + " " + mechanismFormat.formatted(wait.callName());
-        timers.add(new Timer(wait.threadId(), description, wait.timeout().orElseThrow(), false));
+        timers.add(
+            new Timer(wait.threadId(), description, wait.timeout().orElseThrow(), TimerKind.WAIT));
       }
     }
   }
@@ -143,7 +152,11 @@ final class KernelTimers {
 
   private void addTimer(StoppedProcess process, String mechanism, Timeout timeout) {
     timers.add(
-        new Timer(process.getPid(), process.describeProcess() + " " + mechanism, timeout, false));
+        new Timer(
+            process.getPid(),
+            process.describeProcess() + " " + mechanism,
+            timeout,
+            TimerKind.REARMABLE));
   }
 
   /** Parses {@code timeout [OPTION] DURATION COMMAND}, in which a duration of 0 means none. */

@@ -17,7 +17,7 @@ record PriorityBoost(int threadId, boolean wasIdle, int originalNiceValue) {
   static PriorityBoost raisePriority(int threadId) {
     int niceValue = ThreadPriority.readNiceValue(threadId);
     int boostedValue = ThreadPriority.STOPPING.getNiceValue();
-    // A boosted thread can create another before it stops, and the unusual value marks that one.
+    // A fork that had begun before the signal can pass on the boost, which the unusual value marks.
     boolean inherited = niceValue == boostedValue && INITIAL_NICE_VALUE != boostedValue;
     if (niceValue > boostedValue) {
       ThreadPriority.trySetNiceValue(threadId, boostedValue);

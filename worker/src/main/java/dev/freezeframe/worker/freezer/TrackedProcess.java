@@ -63,19 +63,23 @@ final class TrackedProcess implements AutoCloseable {
 
   /** Observes every thread and sends SIGSTOP if one can still run. */
   Observation advanceStop() throws ErrnoException {
-    mainThread.raisePriority();
-    ProcessStatus status = mainThread.readStatus();
+    ProcessStatus status =
+        signaled ? mainThread.readStatus() : mainThread.readStatusWithoutBlocking();
     boolean mainThreadStopped = isThreadStopped(mainThread, status);
     // Children are read after the state, because only a stopped thread's list is final.
     List<Integer> children = mainThread.readChildren();
     boolean singleThreaded = status.threadCount() <= 1;
     if (!mainThreadStopped) {
       if (!signaled) {
+        // Reading the system call also waits for an exec, in which no process sleeps interruptibly.
         childWait =
-            singleThreaded && !children.isEmpty() ? mainThread.readChildWait() : ChildWait.UNKNOWN;
+            singleThreaded && !children.isEmpty() && status.state() == 'S'
+                ? mainThread.readChildWait()
+                : ChildWait.UNKNOWN;
       }
       signaled = true;
       Signal.STOP.sendToProcess(directory);
+      mainThread.raisePriority();
       return new Observation(false, childWait == ChildWait.EXITS_ONLY ? children : List.of());
     }
     boolean stopped = singleThreaded || advanceOtherThreads(status.threadCount(), children);
@@ -116,10 +120,7 @@ final class TrackedProcess implements AutoCloseable {
     otherThreads.clear();
     for (int threadId : ProcessTable.listThreadIds(pid)) {
       if (threadId != pid) {
-        var thread = new TrackedThread(directory, threadId, buffer);
-        otherThreads.put(threadId, thread);
-        // Even if it has stopped already, because it may have inherited a raised priority.
-        thread.raisePriority();
+        otherThreads.put(threadId, new TrackedThread(directory, threadId, buffer));
       }
     }
   }

@@ -22,7 +22,7 @@ final class TrackedThread implements AutoCloseable {
   private final CachedFile childrenFile;
   private final CachedFile systemCallFile;
   private final CachedFile waitChannelFile;
-  private final CachedFile nameFile;
+  private final CachedFile longStatusFile;
   private @Nullable PriorityBoost boost;
   private @Nullable ProcessStatus lastStatus;
 
@@ -31,7 +31,7 @@ final class TrackedThread implements AutoCloseable {
     this.buffer = buffer;
     String directory = "task/" + threadId;
     statusFile = new CachedFile(processDirectory, directory + "/stat");
-    nameFile = new CachedFile(processDirectory, directory + "/comm");
+    longStatusFile = new CachedFile(processDirectory, directory + "/status");
     childrenFile = new CachedFile(processDirectory, directory + "/children");
     systemCallFile = new CachedFile(processDirectory, directory + "/syscall");
     waitChannelFile = new CachedFile(processDirectory, directory + "/wchan");
@@ -39,6 +39,15 @@ final class TrackedThread implements AutoCloseable {
 
   ProcessStatus readStatus() throws ErrnoException {
     lastStatus = statusFile.readContent(buffer::readStatus);
+    return lastStatus;
+  }
+
+  /**
+   * Slower than {@link #readStatus}, which however waits for an exec in progress. At idle priority
+   * that can take seconds.
+   */
+  ProcessStatus readStatusWithoutBlocking() throws ErrnoException {
+    lastStatus = longStatusFile.readContent(buffer::readLongStatus);
     return lastStatus;
   }
 
@@ -55,36 +64,29 @@ final class TrackedThread implements AutoCloseable {
     }
   }
 
-  /**
-   * Must precede the first read of the thread's state in each stop. That read waits for an exec in
-   * progress, which an idle thread may not get the CPU to complete.
-   */
+  /** Must follow the stop signal, after which the thread starts no fork that would inherit it. */
   void raisePriority() {
-    if (boost == null && exists()) {
+    if (boost == null) {
       boost = PriorityBoost.raisePriority(threadId);
     }
   }
 
   void restorePriority() {
-    if (boost != null && exists()) {
-      boost.restorePriority();
-    }
-    boost = null;
-  }
-
-  /** Returns whether the ID still belongs to this thread, from the cheapest of its files. */
-  private boolean exists() {
-    try {
-      nameFile.readContent(file -> buffer.readText(file, 0));
-      return true;
-    } catch (ErrnoException _) {
-      return false;
+    if (boost != null) {
+      try {
+        // Proves that the ID still belongs to this thread.
+        readStatus();
+        boost.restorePriority();
+      } catch (ErrnoException _) {
+        // The thread was killed while it was stopped.
+      }
+      boost = null;
     }
   }
 
   void openFiles(boolean isParent) throws ErrnoException {
     statusFile.openFile();
-    nameFile.openFile();
+    longStatusFile.openFile();
     if (isParent) {
       systemCallFile.openFile();
     }
@@ -115,7 +117,7 @@ final class TrackedThread implements AutoCloseable {
   public void close() {
     restorePriority();
     statusFile.close();
-    nameFile.close();
+    longStatusFile.close();
     childrenFile.close();
     systemCallFile.close();
     waitChannelFile.close();

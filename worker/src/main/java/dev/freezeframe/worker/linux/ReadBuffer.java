@@ -58,7 +58,7 @@ public final class ReadBuffer {
   }
 
   /** Reads a {@code status} file, which is slower than {@code stat} but never waits for an exec. */
-  ProcessStatus readLongStatus(Descriptor file) throws ErrnoException {
+  public ProcessStatus readLongStatus(Descriptor file) throws ErrnoException {
     String text = readText(file, 0);
     return new ProcessStatus(
         text.charAt(findValue(text, "\nState:\t")),

@@ -1,6 +1,5 @@
 package dev.freezeframe.worker.node;
 
-import dev.freezeframe.files.FileTrees;
 import dev.freezeframe.protocol.Incarnation;
 import dev.freezeframe.protocol.Release;
 import dev.freezeframe.protocol.Topology;
@@ -156,7 +155,6 @@ public final class WorkerNode implements AutoCloseable {
         .putAllLabels(config.labels())
         .setPid(ProcessHandle.current().pid())
         .setVersion(Release.VERSION)
-        .setTreeFormatVersion(FileTrees.FORMAT_VERSION)
         .setLacksOverlays(!launcher.getCapabilities().overlays())
         .build();
   }

@@ -227,6 +227,12 @@ final class LinuxSandbox implements Sandbox {
     }
   }
 
+  /** From now on the freezer's last walk may not describe the processes. */
+  void beginTracing() {
+    stopConfirmedByFreezer = false;
+    inspector.beginTracing();
+  }
+
   StopInspector getInspector() {
     return inspector;
   }

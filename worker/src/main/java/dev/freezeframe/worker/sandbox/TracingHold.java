@@ -40,7 +40,7 @@ final class TracingHold {
           boolean available = !held && sandbox.isStartedAndStopped();
           if (available) {
             held = true;
-            sandbox.getInspector().beginTracing();
+            sandbox.beginTracing();
           }
           granted.complete(available);
         });
