@@ -284,7 +284,17 @@ final class RunSchedule {
   }
 
   boolean isPoolFull(Requirements requirements) {
-    return poolOccupancy.getFreeSlotCount(requirements) <= 0;
+    return countFreePoolSlots(requirements) <= 0;
+  }
+
+  /** The job limit acts as a pool that contains every task of the run. */
+  private int countFreePoolSlots(Requirements requirements) {
+    return Math.min(poolOccupancy.getFreeSlotCount(requirements), countFreeJobSlots());
+  }
+
+  private int countFreeJobSlots() {
+    int maxJobCount = run.getGraph().getPlan().getSettings().getMaxJobCount();
+    return maxJobCount > 0 ? maxJobCount - reservations.size() : Integer.MAX_VALUE;
   }
 
   PoolOccupancy countPoolTasks(Stream<Integer> tasks) {
@@ -308,7 +318,7 @@ final class RunSchedule {
   /** Returns how many of the queue's tasks would start now if workers had the capacity. */
   int countStartableTasks(ReadyQueue queue) {
     return RunStates.isRunning(run.getHeader()) && !queue.isDeadlocked
-        ? Math.clamp(poolOccupancy.getFreeSlotCount(queue.requirements), 0, queue.getTaskCount())
+        ? Math.clamp(countFreePoolSlots(queue.requirements), 0, queue.getTaskCount())
         : 0;
   }
 
@@ -370,6 +380,9 @@ final class RunSchedule {
   private SchedulingView.BlockingReason findBlockingReason(Requirements requirements) {
     if (!workers.hasMatchingWorker(requirements)) {
       return SchedulingView.BlockingReason.MATCHING_WORKER;
+    }
+    if (countFreeJobSlots() <= 0) {
+      return SchedulingView.BlockingReason.JOB_LIMIT;
     }
     return isPoolFull(requirements)
         ? SchedulingView.BlockingReason.POOL
