@@ -12,7 +12,7 @@ kernel stacks. On 20 machines, 21 pauses from the start of all-live took up to 1
 | --- | --- |
 | Priority inversion in the worker | The control thread waited in a futex for up to 2,200. One collection took 2,227 to reach its safepoint, and 24 to run. |
 | What competes in a burst | About 35 runnable threads of normal priority per machine: TLS verification, ten compilers, carriers and network threads. |
-| Deep trees | One poll round per level, and threads in page faults, `fork` and `exit`. See [pending-stops.md](pending-stops.md). |
+| Deep trees | One poll round per level, and threads in page faults, `fork` and `exit`. |
 | First touch of memory | Three of nightly's few samples were clearing new pages. |
 | Not the log | No commit took over 9. |
 
@@ -24,7 +24,7 @@ It omits the wait for a blocked control thread on the first worker. Machines dif
 | Variant, three machines, about 210 samples in each of two runs | p99 | Maximum | Longest safepoint |
 | --- | --- | --- | --- |
 | Before, but without forced collections: serial, 8 MiB young | 427, 971 | 1,468, 1,270 | 1,636, 737 |
-| G1 with 64 MiB young, nice -20, compiler at nice 0, both rules | 665, 429 | 1,327, 1,404 | 1,074, 725 |
+| G1 with 64 MiB young, nice -20, compiler at nice 0, both [rules](#pending-stops) | 665, 429 | 1,327, 1,404 | 1,074, 725 |
 | That with the serial collector | 576, 236 | 1,406, 717 | 178, 191 |
 | With the compiler at nice 10 | 922, 892 | 1,255, 1,497 | 811, 1,898 |
 | With nice -10 | 713, 535 | 1,530, 1,250 | 1,167, 831 |
@@ -52,7 +52,57 @@ The limit on setups, the pre-touched heap and the warm-ups stay. A worker then h
 - **The stop's own priority or its number of rounds sets the tail.** Nice -20 and rule 2 are within the noise. `SCHED_RR` may be
   better, but a real-time thread that spins inside the JVM could lock out the thread that it waits for.
 
+## The inversions
+
+A thread inside each worker then sent a no-op to the control and supervisor threads every 40 ms, and logged the kernel and Java stacks of
+one that had not answered after 50. Three clusters of 15 machines ran one variant each. Machines differ, so only large differences count.
+
+| The freeze waited for | Longest wait | Change | Afterwards |
+| --- | --- | --- | --- |
+| The channel lock, held by a preempted network or virtual thread | 1,582 | Those threads hand their calls to the socket thread, which is favored | No longer among the frequent stalls |
+| An attempt's launch, on a virtual thread | 1,278 | A sandbox starts its command only at its first thaw, so a launching attempt acknowledges at once | Gone by construction |
+| `stat` of an idle task inside `exec`, which holds `exec_update_lock` | 2,255 | The first read is of `status`, which takes no such lock | The burst's slowest pause fell from 3,513 to 714, in runs that also differed in the probe |
+| A stopping task at nice 0, among 35 runnable threads | 1,890 | Nice -15 for it (now -11), with a favored socket thread | 27 stops over 400 ms instead of 428 |
+| `Thread.start` on the control or supervisor thread | 939 | The two executors start their thread in advance | Not timed alone |
+| Young collections | 1,044 | Rare collections (above), and promotion after one | 21 over 150 ms instead of 186; promotion showed no clear gain |
+
+| 15 machines, the release and the new code side by side | Release 81491b7 | New |
+| --- | --- | --- |
+| nightly with 56 GB, 200 pauses: p50, p99, maximum | 89, 290, 366 | 72, 177, 222 |
+| Slowest pause of a start burst, native tasks, two runs | 1,411 and 1,804 | 619 and 1,049 |
+| Median pause of that burst, which now lasts longer | 74 and 61 | 148 and 129 |
+| all-live, 120 pauses: p50, p99 | 57, 138 | 58, 203 |
+| The same with the release's nice values in the new code | | 72, 357 |
+
+The steady all-live load has gained nothing. [Inspections](frozen-time.md#cost) cost about what the changes save there.
+
+At 200 machines, the variant that raised priorities before the signal (501282b6) gave 92, 211 and 288 over 1,000 all-live pauses, on a
+cluster that had run a build. Its heartbeat check is void: the benchmark held one freeze for 3.1 s, which reran every task. The manual's
+nightly and Python rows for 2,000 workers are from that variant too. The final code gave 106, 284 and 318 over 400 pauses on a new cluster.
+Whether the order or the cold cluster explains the difference was not measured.
+
+### More wrong guesses
+
+- **A concurrent collector ends the collection pauses.** Shenandoah had 585 safepoints over 80 ms, 190 in its generational mode, against 49
+  with the parallel collector, and a worker took 450 MiB. Each of its cycles has four safepoints, and each waits for every thread.
+- **`SCHED_RR` for the worker's threads.** The median rose from about 110 to 152, presumably because polling starved the stopping tasks.
+- **Short time slices** (`sched_setattr`, 0.3 ms) and **a young generation of 128 MiB** showed no gain.
+- **Raising the priority before the signal** avoids the slower `status` file. A review found that children forked in between kept nice -11:
+  six in 430 cancelled stops.
+
+## Pending stops
+
+Two rules that need no scheduling were built and then removed.
+
+1. A single-threaded process that is blocked in a page fault, `read` or `fsync`, with SIGSTOP pending, no tracer and no writable shared
+   mapping, counts as stopped. In nightly, 94 stops took over 70 ms, and the frequent ones were all runnable, mostly inside a `write` that
+   was clearing new pages. The rule covers none of those, and a `write` in progress must be awaited, since nobody may see a frozen task's files
+   change. A runnable thread in user mode cannot be told from one in a `write` without root.
+2. The children of a parent are signaled with it if its `schedstat` shows that it has stayed blocked in a call that is no wait. That saves a
+   poll round per level of a tree, and was within the noise.
+
 ## What remains
 
-The slowest pauses of a burst show their time before the safepoint or before the directive is read. The probable cause is the channel
-lock, which threads of normal priority hold. A stop of over 2 s then disturbs a script that waits with a timeout, and all-live runs again.
+With ten workers on two cores, a burst is bound by CPU time: TLS handshakes, ten compilers and 150 process trees. Its slowest pauses wait
+for a control thread, for causes that include collections and the JVM's address-space lock. With one worker per machine the same burst takes
+at most 121.

@@ -67,7 +67,7 @@ within milliseconds and leaves no evidence.
 
 At first every stop got a full inspection. With 150 Python tasks on two cores and three pauses a second, that took 30 to 44% of a core,
 and the median freeze went from 91 to 167 ms. Classifications and script searches are now cached, and the states, handlers and system
-calls that the signal freezer has at hand rule out watchers in most stops. [The freeze](freeze-under-load.md) is back at its old median.
+calls that the signal freezer has at hand rule out watchers in most stops. With native tasks, [the freeze](freeze-under-load.md) is back at its old median. Python tasks were last at about 120 ms, before that shortcut.
 
 **Two wrong rules.** Stopped time was added up per thread, so a loop of 1.4 s waits counted as one long timer and was rerun after a few
 dozen pauses. It is now added up per wait. And a shell that stops at the end of `wait4` still shows that call, which made a sleep

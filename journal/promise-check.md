@@ -324,3 +324,7 @@ All ran on one shared host, on twelve cores for two clusters, and none had a vio
 Together they have 16,337 recorded attempts, 1,962 frozen epochs, 31 pauses of over 10 s, 433 disturbances, 553 restarts, and in downloads 7,371
 restored outputs, 2,436 cached ones and 714 of discovered tests. The leader was killed 12 times between two restored results and 6 times between
 two cache hits. The simulator passed 6,000 seeds of `--reuse`, and 500 each of the default, `--storage` and `--contention all`.
+
+On 24 virtual machines, 7e148ec1 then ran `random` with all these clients for six minutes, also without a violation. It had 213 faults on
+single machines (kills, stops, clock steps) and 16 from outside: partitions, suspended machines, and power losses, two of them of all
+replicas and all workers. The history has 113 runs, 16,384 attempts, 984 frozen epochs, 48 pauses of over 10 s and 339 restarts.
