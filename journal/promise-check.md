@@ -328,3 +328,6 @@ two cache hits. The simulator passed 6,000 seeds of `--reuse`, and 500 each of t
 On 24 virtual machines, 7e148ec1 then ran `random` with all these clients for six minutes, also without a violation. It had 213 faults on
 single machines (kills, stops, clock steps) and 16 from outside: partitions, suspended machines, and power losses, two of them of all
 replicas and all workers. The history has 113 runs, 16,384 attempts, 984 frozen epochs, 48 pauses of over 10 s and 339 restarts.
+
+Two of 10,000 `--reuse` seeds (3272, 5744) then showed a wrong check in the simulator. A result that was restored after the order of two
+writers had been revoked still counted as a consumer of the other writer. Only such writers are now forgotten, as a second reader required.

@@ -27,6 +27,9 @@ final class AttemptHistory {
   /** The attempts whose artifacts, messages or end of stream this one has consumed. */
   final Set<AttemptId> consumedAttempts = new LinkedHashSet<>();
 
+  /** The tasks that it has consumed from only because they wrote one of its outputs first. */
+  final Set<Integer> earlierWriters = new LinkedHashSet<>();
+
   /** For each consumed attempt, the one that was current when the result was last restored. */
   final Map<AttemptId, AttemptId> revalidatedProducers = new HashMap<>();
 

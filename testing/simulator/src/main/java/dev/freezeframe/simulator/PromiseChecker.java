@@ -8,12 +8,14 @@ import dev.freezeframe.protocol.LogRecord;
 import dev.freezeframe.protocol.RunHeader;
 import dev.freezeframe.protocol.RunSnapshot;
 import dev.freezeframe.protocol.TaskState;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.IntStream;
 
 /**
  * Compares the committed state with what the task processes and disks really did. Each check runs
@@ -74,9 +76,21 @@ final class PromiseChecker {
     }
   }
 
-  /** {@link SimulatedFiles} has checked that the current producers wrote what it had read. */
+  /**
+   * {@link SimulatedFiles} has checked that the current producers wrote what it had read. An
+   * earlier writer whose order has been revoked is no longer one of them.
+   */
   private void recordRevalidation(AttemptId restored) {
     AttemptHistory history = getHistory(restored);
+    BitSet ancestors =
+        simulation
+            .state
+            .getGraph(restored.getRun())
+            .findAncestors(IntStream.of(restored.getTask()));
+    history.consumedAttempts.removeIf(
+        consumed ->
+            history.earlierWriters.contains(consumed.getTask())
+                && !ancestors.get(consumed.getTask()));
     for (AttemptId consumed : history.consumedAttempts) {
       history.revalidatedProducers.put(
           consumed, simulation.state.getCurrentAttempt(consumed.getRun(), consumed.getTask()));

@@ -78,6 +78,8 @@ final class SimulatedAttempt implements TaskExecution {
             return false;
           }
           history.consumedAttempts.addAll(producers);
+          history.earlierWriters.addAll(
+              simulation.state.getGraph(id.getRun()).getTask(id.getTask()).getEarlierWritersList());
           simulation.files.readFiles(this);
           scheduleIo(
               () -> {
