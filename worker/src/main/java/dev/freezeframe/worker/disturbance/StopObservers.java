@@ -28,7 +28,7 @@ final class StopObservers {
 
   /**
    * Returns false only for a process that no rule of {@link #findObserver} can match. That spares
-   * most short stops the inspection, which costs ten times as much.
+   * most short stops the inspection, which opens procfs files on another thread.
    */
   static boolean mayBeObserver(ProcessSummary process) {
     if (!process.inGroupStop() || (process.caughtSignals() >>> (SIGCONT - 1) & 1) == 1) {
