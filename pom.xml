@@ -30,6 +30,7 @@
     <module>coordinator</module>
     <module>worker</module>
     <module>client</module>
+    <module>ninja</module>
     <module>dap</module>
     <module>cli</module>
     <module>testing/architecture</module>
@@ -115,6 +116,11 @@
       <dependency>
         <groupId>dev.freezeframe</groupId>
         <artifactId>freezeframe-client</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>dev.freezeframe</groupId>
+        <artifactId>freezeframe-ninja</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

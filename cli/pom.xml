@@ -28,6 +28,10 @@
     </dependency>
     <dependency>
       <groupId>dev.freezeframe</groupId>
+      <artifactId>freezeframe-ninja</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>dev.freezeframe</groupId>
       <artifactId>freezeframe-worker</artifactId>
     </dependency>
     <dependency>

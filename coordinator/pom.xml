@@ -30,6 +30,11 @@
       <groupId>dev.freezeframe</groupId>
       <artifactId>freezeframe-conditions</artifactId>
     </dependency>
+    <!-- Only for ninja.manifest: the leader reads the dyndep files that tasks write. -->
+    <dependency>
+      <groupId>dev.freezeframe</groupId>
+      <artifactId>freezeframe-ninja</artifactId>
+    </dependency>
     <dependency>
       <groupId>dev.freezeframe</groupId>
       <artifactId>freezeframe-web</artifactId>
@@ -82,11 +87,6 @@
       <groupId>io.prometheus</groupId>
       <artifactId>prometheus-metrics-instrumentation-jvm</artifactId>
       <version>${prometheus.version}</version>
-    </dependency>
-    <dependency>
-      <groupId>dev.freezeframe</groupId>
-      <artifactId>freezeframe-client</artifactId>
-      <scope>test</scope>
     </dependency>
   </dependencies>
 </project>

@@ -76,7 +76,7 @@ and the final outputs, were one rule written twice in different words, which onl
 | `OverlayWorkspace` and `PrivateWorkspace` | They share the signatures of their interface. |
 | `SimulatedLogStorage` and `FakeLogStorage` | They share signatures and about five lines, and model time differently. |
 | The two C task programs | They already share their protocol code in a header. |
-| `WorkflowPaths.normalize` and `NinjaPaths.canonicalizePath` | One refuses a path that leaves its directory, and the other must keep it, as Ninja does. |
+| `WorkflowPaths.normalize` and `FileTrees.canonicalizePath` | One refuses a path that leaves its directory, and the other must keep it, as Ninja does. |
 | `ParallelTasks`, `ParallelRanges` and the benchmarks' `ParallelCalls` | They use virtual threads for I/O, a few ranges for computation, and a fixed pool. |
 | SHA-256 in `Tokens` and the history checker | `api` depends on no module, and the checker should not trust the product's digests. |
 

@@ -40,6 +40,10 @@
       <version>4.4.0</version>
       <scope>runtime</scope>
     </dependency>
+    <dependency>
+      <groupId>dev.freezeframe</groupId>
+      <artifactId>freezeframe-ninja</artifactId>
+    </dependency>
   </dependencies>
 
   <build>

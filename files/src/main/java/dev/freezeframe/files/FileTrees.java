@@ -6,6 +6,7 @@ import dev.freezeframe.protocol.Directory;
 import dev.freezeframe.protocol.FileEntry;
 import java.io.IOException;
 import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -21,6 +22,27 @@ public final class FileTrees {
   public static boolean isWithin(String path, String ancestor) {
     return path.startsWith(ancestor)
         && (path.length() == ancestor.length() || path.charAt(ancestor.length()) == '/');
+  }
+
+  /** Removes empty components, "." and each ".." that follows a name, without resolving links. */
+  public static String canonicalizePath(String path) {
+    if (!path.isEmpty()
+        && !path.contains("./")
+        && !path.contains("//")
+        && !path.endsWith(".")
+        && !path.endsWith("/")) {
+      return path;
+    }
+    Deque<String> components = new ArrayDeque<>();
+    for (String component : path.split("/", -1)) {
+      if (component.equals("..") && !components.isEmpty() && !components.getLast().equals("..")) {
+        components.removeLast();
+      } else if (!component.isEmpty() && !component.equals(".")) {
+        components.add(component);
+      }
+    }
+    String canonical = (path.startsWith("/") ? "/" : "") + String.join("/", components);
+    return canonical.isEmpty() ? "." : canonical;
   }
 
   /** Returns the blob with the content of {@code entry}. A link or an inline entry has none. */

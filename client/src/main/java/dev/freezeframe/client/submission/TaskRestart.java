@@ -7,10 +7,10 @@ import dev.freezeframe.client.ClientException;
 import dev.freezeframe.client.FreezeframeClient;
 import dev.freezeframe.client.storage.CredentialFilter;
 import dev.freezeframe.client.storage.UploadClient;
+import dev.freezeframe.files.FileTrees;
 import dev.freezeframe.files.ScannedBlobs;
 import dev.freezeframe.files.TreeScanner;
 import dev.freezeframe.protocol.FileEntry;
-import dev.freezeframe.workflow.ninja.NinjaPaths;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -119,7 +119,7 @@ public record TaskRestart(
       filter.checkNamedPath(source.getValue());
       entries.add(
           scanner.scanFile(
-              source.getValue().toRealPath(), NinjaPaths.canonicalizePath(source.getKey())));
+              source.getValue().toRealPath(), FileTrees.canonicalizePath(source.getKey())));
     }
     return new UploadClient(client.getConnection()).uploadSources(entries, blobs, directory);
   }

@@ -2,10 +2,10 @@ package dev.freezeframe.coordinator.reuse;
 
 import dev.freezeframe.action.LoadingMap;
 import dev.freezeframe.coordinator.state.TaskGraph;
+import dev.freezeframe.ninja.manifest.DyndepParser;
 import dev.freezeframe.protocol.Digest;
 import dev.freezeframe.protocol.TaskPlan;
 import dev.freezeframe.workflow.InvalidWorkflowException;
-import dev.freezeframe.workflow.ninja.DyndepParser;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.HashMap;

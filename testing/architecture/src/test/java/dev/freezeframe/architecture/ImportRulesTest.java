@@ -50,11 +50,17 @@ class ImportRulesTest {
           transport,   protocol files
           artifact,    protocol files transport
           client,      protocol files action api workflow
+          ninja,       protocol files action api workflow client
           worker,      protocol files action transport artifact condition task
-          coordinator, protocol files action transport artifact condition api workflow web
+          coordinator, protocol files action transport artifact condition api workflow web ninja.manifest
           """)
   void modulesDependOnlyOnLowerModules(String module, String lowerModules) {
     checkDependsOnlyOn(module, lowerModules);
+  }
+
+  @Test
+  void manifestParsersDoNotDependOnTheClient() {
+    checkDependsOnlyOn("ninja.manifest", "protocol files workflow");
   }
 
   @Test
@@ -84,7 +90,7 @@ class ImportRulesTest {
   void frontEndsReachAClusterOnlyThroughTheClient() {
     noClasses()
         .that()
-        .resideInAnyPackage(toPatterns("cli dap debugger web"))
+        .resideInAnyPackage(toPatterns("cli dap debugger ninja web"))
         .and()
         .resideOutsideOfPackages(toPatterns("cli.node"))
         .should()

@@ -3,11 +3,11 @@ package dev.freezeframe.integration;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.freezeframe.api.run.SubmitOptions;
-import dev.freezeframe.client.ninja.BuildOptions;
-import dev.freezeframe.client.ninja.NinjaBuild;
 import dev.freezeframe.fixture.CommandResult;
 import dev.freezeframe.fixture.TestCluster;
 import dev.freezeframe.fixture.TestRun;
+import dev.freezeframe.ninja.BuildOptions;
+import dev.freezeframe.ninja.run.NinjaBuild;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.util.List;

@@ -1,7 +1,7 @@
 package dev.freezeframe.faults.load;
 
 import dev.freezeframe.faults.history.TaskSpec;
-import dev.freezeframe.workflow.ninja.NinjaPaths;
+import dev.freezeframe.ninja.manifest.NinjaPaths;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;

@@ -1,5 +1,0 @@
-/**
- * Runs a Ninja build on a cluster: decides what is out of date, submits it and writes the outputs
- * back.
- */
-package dev.freezeframe.client.ninja;

@@ -1,0 +1,81 @@
+package dev.freezeframe.ninja;
+
+import static java.util.stream.Collectors.joining;
+
+import com.google.protobuf.ByteString;
+import dev.freezeframe.api.run.SubmitOptions;
+import dev.freezeframe.files.Digests;
+import dev.freezeframe.protocol.Digest;
+import dev.freezeframe.protocol.EdgePlan;
+import dev.freezeframe.protocol.Requirements;
+import dev.freezeframe.protocol.TaskPlan;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+
+/**
+ * What to build, and how.
+ *
+ * @param targets none means the manifest's default targets
+ * @param sourceDirectories none means that they are detected
+ * @param excludedPaths files and directories that are not uploaded
+ * @param labels labels that the worker of every task must have
+ * @param rebuild whether edges that are up to date run too
+ * @param testPattern a regular expression that selects CTest or Meson tests to run after the
+ *     targets
+ * @param maxJobCount the limit on concurrent tasks, or 0 for none
+ */
+public record BuildOptions(
+    List<String> targets,
+    List<Path> sourceDirectories,
+    List<Path> excludedPaths,
+    Map<String, String> environment,
+    Map<String, String> labels,
+    boolean rebuild,
+    Optional<String> testPattern,
+    int maxJobCount,
+    Set<Mode> modes) {
+  /** Ninja's {@code -n}, {@code -v} and {@code -d explain}, and {@code --detach}. */
+  public enum Mode {
+    DRY_RUN,
+    VERBOSE,
+    EXPLAIN,
+    DETACHED
+  }
+
+  /** Returns a digest that two commands share if they submit the same run from the same files. */
+  public Digest computeCommandDigest(String manifestPath, SubmitOptions submitOptions) {
+    List<Object> parts =
+        List.of(
+            manifestPath,
+            String.join("\0", targets),
+            new TreeMap<>(environment),
+            new TreeMap<>(labels),
+            rebuild,
+            testPattern,
+            maxJobCount,
+            submitOptions.paused(),
+            submitOptions.onFailure(),
+            submitOptions.noCache());
+    return Digests.computeDigest(
+        ByteString.copyFromUtf8(parts.stream().map(Object::toString).collect(joining("\0\0"))));
+  }
+
+  public TaskPlan.Builder createPhonyTask(String name) {
+    return createTask(name, "true")
+        .setEdge(EdgePlan.newBuilder().setPhony(true))
+        .setEstimatedDurationMs(1);
+  }
+
+  /** Returns a task with the environment and the labels. */
+  public TaskPlan.Builder createTask(String name, String command) {
+    return TaskPlan.newBuilder()
+        .setName(name)
+        .setCommand(command)
+        .putAllEnvironment(environment)
+        .setRequirements(Requirements.newBuilder().putAllLabels(labels).setOverlays(true));
+  }
+}

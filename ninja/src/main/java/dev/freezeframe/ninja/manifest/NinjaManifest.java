@@ -1,0 +1,20 @@
+package dev.freezeframe.ninja.manifest;
+
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/**
+ * A parsed manifest with everything that it includes.
+ *
+ * @param poolDepths 0 means unlimited
+ * @param files the manifest and its includes
+ * @param directoryInputs the paths that are written with a trailing "/"
+ */
+record NinjaManifest(
+    List<NinjaEdge> edges,
+    List<String> defaultTargets,
+    Map<String, Integer> poolDepths,
+    Set<Path> files,
+    Set<String> directoryInputs) {}

@@ -1,0 +1,2 @@
+/** Reads Ninja manifests. */
+package dev.freezeframe.ninja.manifest;

@@ -1,0 +1,239 @@
+package dev.freezeframe.ninja.plan;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.freezeframe.action.Difference;
+import dev.freezeframe.ninja.manifest.BuildEdge;
+import dev.freezeframe.ninja.manifest.BuildGraph;
+import dev.freezeframe.ninja.manifest.EdgeSorter;
+import dev.freezeframe.ninja.state.BuildHistory;
+import dev.freezeframe.ninja.state.HistoryCheck;
+import dev.freezeframe.protocol.EdgeRecord;
+import dev.freezeframe.protocol.ObservationSet;
+import java.nio.file.Files;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+
+/** The edges that the targets need, and what becomes of the last result of each. */
+public final class NeededEdges {
+  sealed interface Verdict {
+    /** The edge and its ancestors are up to date. */
+    record Valid(ObservationSet observations) implements Verdict {}
+
+    /** The coordinator checks the result once the ancestors have succeeded. */
+    record Unconfirmed(ObservationSet observations) implements Verdict {}
+
+    record Dirty(String reason) implements Verdict {}
+  }
+
+  private final BuildGraph graph;
+  private final BuildHistory history;
+  private final HistoryCheck check;
+  private final Predicate<String> isHostPath;
+  private final RecipeHashes recipes;
+  private final boolean rebuild;
+  private final DyndepFiles dyndepFiles;
+  private final List<BuildEdge> edges = new ArrayList<>();
+  private final Map<Integer, Verdict> verdictsByEdge = new HashMap<>();
+  private final Set<String> checkedSources = new HashSet<>();
+
+  /** Paths whose consumers execute in every build, as they do with Ninja. */
+  private final Set<String> alwaysDirtyPaths = new HashSet<>();
+
+  public NeededEdges(
+      BuildGraph graph,
+      BuildHistory history,
+      HistoryCheck check,
+      Predicate<String> isHostPath,
+      RecipeHashes recipes,
+      boolean rebuild,
+      List<String> targets) {
+    this.graph = graph;
+    this.history = history;
+    this.check = check;
+    this.isHostPath = isHostPath;
+    this.recipes = recipes;
+    this.rebuild = rebuild;
+    this.dyndepFiles = new DyndepFiles(graph);
+    EdgeSorter sorter = new EdgeSorter(graph, this::discoverInputs, this::addEdge);
+    for (List<String> pending = targets; !pending.isEmpty(); pending = listPossibleProducers()) {
+      sorter.addTargets(pending);
+    }
+  }
+
+  /** Returns the edges, each after the producers of its prerequisites. */
+  public List<BuildEdge> getEdges() {
+    return edges;
+  }
+
+  Verdict getVerdict(BuildEdge edge) {
+    return requireNonNull(verdictsByEdge.get(edge.index()));
+  }
+
+  /** The edge that regenerates the manifest has already run on this machine. */
+  boolean hasCommand(BuildEdge edge) {
+    return !edge.isPhony() && !graph.isManifestProducer(edge);
+  }
+
+  /** Returns the edges that may have to execute. */
+  public List<BuildEdge> listOutdatedEdges() {
+    return edges.stream().filter(edge -> hasCommand(edge) && !isValid(edge)).toList();
+  }
+
+  public String explainOutdatedEdge(BuildEdge edge) {
+    return getVerdict(edge) instanceof Verdict.Dirty(String reason)
+        ? reason
+        : "it executes only if an ancestor changes what it has read";
+  }
+
+  /** Returns whether the dyndep files, as they are now, name an edge that is not among these. */
+  public boolean lacksDyndepProducer() {
+    DyndepFiles currentFiles = new DyndepFiles(graph);
+    return listOutdatedEdges().stream()
+        .flatMap(edge -> currentFiles.listProducers(edge).stream())
+        .anyMatch(producer -> !isNeeded(producer));
+  }
+
+  /** A dyndep file that is about to change could form a cycle, so the coordinator reads it. */
+  private List<String> discoverInputs(BuildEdge edge) {
+    List<String> inputs = new ArrayList<>();
+    if (!rebuild) {
+      history
+          .findRecord(edge.getName())
+          .ifPresent(record -> inputs.addAll(record.getGeneratedInputsList()));
+    }
+    if (edge.dyndep().filter(this::isUpToDate).isPresent()) {
+      inputs.addAll(dyndepFiles.listProducers(edge));
+    }
+    return inputs;
+  }
+
+  /**
+   * Returns the further edges that a dyndep file may name once it has been written: those that it
+   * names now, and those that can get outputs from a dyndep file of this build.
+   */
+  private List<String> listPossibleProducers() {
+    List<BuildEdge> waitingEdges =
+        edges.stream()
+            .filter(edge -> edge.dyndep().filter(file -> !isUpToDate(file)).isPresent())
+            .toList();
+    if (waitingEdges.isEmpty()) {
+      return List.of();
+    }
+    return Stream.concat(
+            waitingEdges.stream().flatMap(edge -> dyndepFiles.listProducers(edge).stream()),
+            graph.getEdges().stream()
+                .filter(edge -> edge.dyndep().filter(this::isNeeded).isPresent())
+                .map(BuildEdge::getName))
+        .filter(producer -> !isNeeded(producer))
+        .toList();
+  }
+
+  private void addEdge(BuildEdge edge) {
+    boolean hasValidAncestors = edge.listPrerequisites().stream().allMatch(this::isUpToDate);
+    Verdict verdict =
+        hasCommand(edge)
+            ? judgeResult(edge, hasValidAncestors)
+            : offerResult(ObservationSet.getDefaultInstance(), hasValidAncestors);
+    edges.add(edge);
+    verdictsByEdge.put(edge.index(), verdict);
+    if (edge.isPhony()) {
+      checkSourcesExist(edge, edge.inputs());
+    } else if (verdict instanceof Verdict.Dirty) {
+      checkSourcesExist(edge, graph.getEdges().get(edge.index()).listPrerequisites());
+    } else if (verdict instanceof Verdict.Unconfirmed) {
+      checkSourcesExist(edge, edge.inputs());
+    }
+    alwaysDirtyPaths.addAll(listAlwaysDirtyOutputs(edge));
+  }
+
+  private Verdict judgeResult(BuildEdge edge, boolean hasValidAncestors) {
+    if (rebuild) {
+      return new Verdict.Dirty("the build was submitted with --rebuild");
+    }
+    Optional<EdgeRecord> record = history.findRecord(edge.getName());
+    if (record.isEmpty()) {
+      return new Verdict.Dirty("this is its first build in the build directory");
+    }
+    if (!record.get().hasObservations() || !record.get().getExecutionReason().isEmpty()) {
+      return new Verdict.Dirty(record.get().getExecutionReason());
+    }
+    if (!record.get().getRecipeHash().equals(recipes.getHash(edge))) {
+      return new Verdict.Dirty("its command, declared files, environment or labels have changed");
+    }
+    for (String input : edge.inputs()) {
+      if (alwaysDirtyPaths.contains(input)) {
+        return new Verdict.Dirty("its input " + input + " is always out of date");
+      }
+    }
+    // An ancestor may restore a file of the build, but not one of this machine.
+    for (Difference difference : check.listDifferences(record.get())) {
+      if (hasValidAncestors || isHostPath.test(difference.recorded().getPath())) {
+        return new Verdict.Dirty(difference.describe());
+      }
+    }
+    return offerResult(record.get().getObservations(), hasValidAncestors);
+  }
+
+  private static Verdict offerResult(ObservationSet observations, boolean hasValidAncestors) {
+    return hasValidAncestors
+        ? new Verdict.Valid(observations)
+        : new Verdict.Unconfirmed(observations);
+  }
+
+  private List<String> listAlwaysDirtyOutputs(BuildEdge edge) {
+    if (!edge.isPhony()) {
+      return history
+          .findRecord(edge.getName())
+          .<List<String>>map(EdgeRecord::getMissingOutputsList)
+          .filter(missing -> !missing.isEmpty() && !edge.hasRestat())
+          .orElse(List.of());
+    }
+    if (edge.listPrerequisites().isEmpty()) {
+      return edge.outputs().stream().filter(this::isMissing).toList();
+    }
+    return edge.inputs().stream().anyMatch(alwaysDirtyPaths::contains) ? edge.outputs() : List.of();
+  }
+
+  private void checkSourcesExist(BuildEdge edge, List<String> paths) {
+    for (String path : paths) {
+      if (graph.findProducer(path).isEmpty()
+          && !graph.isDirectoryInput(path)
+          && checkedSources.add(path)
+          && isMissing(path)) {
+        throw edge.statement()
+            .getLocation()
+            .createError(
+                "\"%s\", an input of \"%s\", does not exist and no edge produces it"
+                    .formatted(path, edge.getName()));
+      }
+    }
+  }
+
+  private boolean isMissing(String path) {
+    return !Files.exists(graph.getBuildDirectory().resolve(path));
+  }
+
+  private boolean isValid(BuildEdge edge) {
+    return getVerdict(edge) instanceof Verdict.Valid;
+  }
+
+  private boolean isUpToDate(String path) {
+    return graph.findProducer(path).map(this::isValid).orElse(true);
+  }
+
+  /** Returns whether {@code path} is a source or its producer is among the edges. */
+  private boolean isNeeded(String path) {
+    return graph
+        .findProducer(path)
+        .map(edge -> verdictsByEdge.containsKey(edge.index()))
+        .orElse(true);
+  }
+}

@@ -1,0 +1,2 @@
+/** Turns the edges that the targets need into tasks. */
+package dev.freezeframe.ninja.plan;

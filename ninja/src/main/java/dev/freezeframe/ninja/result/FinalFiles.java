@@ -1,0 +1,82 @@
+package dev.freezeframe.ninja.result;
+
+import dev.freezeframe.action.ChangedView;
+import dev.freezeframe.action.Observations;
+import dev.freezeframe.ninja.scan.BuildView;
+import dev.freezeframe.protocol.EdgePlan;
+import dev.freezeframe.protocol.FileEntry;
+import dev.freezeframe.protocol.Observation;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+
+/**
+ * The files after a run: the submitted ones, the sources that restarts have replaced, and the
+ * outputs. It never reads the source and build directories, which may have been edited since.
+ * Thread-safe.
+ */
+public final class FinalFiles {
+  private final Path buildDirectory;
+  private final ChangedView roots;
+  private final BuildView view;
+
+  /** Every version of a path that a task has written, as an observation of its entry. */
+  private final Set<Observation> writtenVersions = new HashSet<>();
+
+  /** The paths whose last writer has failed, or has not run as the manifest says. */
+  private final Set<String> irregularPaths = new HashSet<>();
+
+  /** Each of {@code results} must follow its dependencies. */
+  public FinalFiles(
+      Path buildDirectory,
+      BuildView submitted,
+      List<FileEntry> sourceOverrides,
+      List<StagedResult> results)
+      throws IOException {
+    this.buildDirectory = buildDirectory;
+    this.roots = new ChangedView(submitted.roots());
+    this.view = new BuildView(roots, submitted.host());
+    sourceOverrides.forEach(source -> roots.applyChange(makeAbsolute(source)));
+    for (StagedResult staged : results) {
+      for (FileEntry output : listOutputs(staged)) {
+        roots.applyChange(output);
+        writtenVersions.add(
+            Observations.observePath(roots, output.getPath(), Observation.Kind.ENTRY));
+        if (staged.findIrregularity().isPresent()) {
+          irregularPaths.add(output.getPath());
+        } else {
+          irregularPaths.remove(output.getPath());
+        }
+      }
+    }
+  }
+
+  BuildView getView() {
+    return view;
+  }
+
+  /** Returns the outputs that outlive the task, with absolute paths. */
+  List<FileEntry> listOutputs(StagedResult staged) {
+    EdgePlan edge = staged.result().getEdge();
+    return staged.result().getOutputsList().stream()
+        .filter(output -> !edge.getDiscardsDepfile() || !output.getPath().equals(edge.getDepfile()))
+        .map(this::makeAbsolute)
+        .toList();
+  }
+
+  boolean isWrittenVersion(Observation observation) {
+    return writtenVersions.contains(observation);
+  }
+
+  boolean isIrregular(String path) {
+    return irregularPaths.contains(path);
+  }
+
+  private FileEntry makeAbsolute(FileEntry entry) {
+    return entry.toBuilder()
+        .setPath(buildDirectory.resolve(entry.getPath()).normalize().toString())
+        .build();
+  }
+}

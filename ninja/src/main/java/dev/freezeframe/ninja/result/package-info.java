@@ -1,0 +1,2 @@
+/** Writes downloaded results into the build directory and records them. */
+package dev.freezeframe.ninja.result;

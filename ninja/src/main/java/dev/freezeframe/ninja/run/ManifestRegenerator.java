@@ -1,0 +1,208 @@
+package dev.freezeframe.ninja.run;
+
+import dev.freezeframe.client.text.TaskOutputText;
+import dev.freezeframe.ninja.manifest.BuildEdge;
+import dev.freezeframe.ninja.manifest.BuildGraph;
+import dev.freezeframe.ninja.manifest.EdgeSorter;
+import dev.freezeframe.ninja.plan.EdgeRecipe;
+import dev.freezeframe.ninja.result.Depfiles;
+import dev.freezeframe.ninja.state.StateDirectory;
+import dev.freezeframe.protocol.ManifestStamp;
+import dev.freezeframe.workflow.InvalidWorkflowException;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+
+/**
+ * Brings the manifest itself up to date. A generator probes this machine and leaves files that
+ * {@code ninja} must accept too, so its edges run locally and are compared by modification time.
+ */
+final class ManifestRegenerator {
+  private static final int MAX_REGENERATION_COUNT = 10;
+
+  /** {@code hasRunCommands} tells whether files may have changed while the graph was loaded. */
+  record Result(BuildGraph graph, boolean hasRunCommands) {}
+
+  private final BuildGraph graph;
+  private final Consumer<String> printLine;
+  private final boolean dryRun;
+  private boolean hasRunCommand;
+  private boolean hasRunProducer;
+
+  /** The outputs of the phony edges that have inputs, with the time of the newest. */
+  private final Map<String, Long> phonyTimesNanos = new HashMap<>();
+
+  private ManifestRegenerator(BuildGraph graph, boolean dryRun, Consumer<String> printLine) {
+    this.dryRun = dryRun;
+    this.graph = graph;
+    this.printLine = printLine;
+  }
+
+  static Result loadCurrentGraph(
+      StateDirectory stateDirectory,
+      String manifestName,
+      boolean dryRun,
+      Consumer<String> printLine)
+      throws IOException, InterruptedException {
+    Path buildDirectory = stateDirectory.getPath().resolveSibling("");
+    ManifestStamp stamp = stateDirectory.readManifestStamp();
+    for (int count = 0; count < MAX_REGENERATION_COUNT; count++) {
+      BuildGraph graph = BuildGraph.loadGraph(buildDirectory, manifestName);
+      ManifestRegenerator regenerator = new ManifestRegenerator(graph, dryRun, printLine);
+      List<Optional<Long>> loadedTimes = regenerator.listManifestTimes();
+      regenerator.updateManifest(count == 0 && ManifestStamps.hasChangedInput(stamp, graph));
+      if (!regenerator.hasRunCommand || regenerator.listManifestTimes().equals(loadedTimes)) {
+        if (!dryRun
+            && (regenerator.hasRunProducer || !ManifestStamps.describesManifest(stamp, graph))) {
+          stateDirectory.writeManifestStamp(ManifestStamps.createStamp(graph));
+        }
+        return new Result(graph, count > 0 || regenerator.hasRunCommand);
+      }
+    }
+    throw new InvalidWorkflowException(
+        "%s is still out of date after %d regenerations; check for inputs with modification times in the future"
+            .formatted(manifestName, MAX_REGENERATION_COUNT));
+  }
+
+  /** Returns the real paths of the manifest's files and of those from which it is generated. */
+  static Set<String> listManifestInputs(BuildGraph graph) throws IOException {
+    Set<String> realPaths = listGeneratorInputs(graph);
+    realPaths.addAll(listRealPaths(graph.getManifestFiles()));
+    return realPaths;
+  }
+
+  /** Returns the real paths of the files from which the manifest is generated. */
+  static Set<String> listGeneratorInputs(BuildGraph graph) throws IOException {
+    Set<Path> files = new HashSet<>();
+    for (BuildEdge edge : EdgeSorter.sortEdges(graph, List.of(graph.getManifestPath()))) {
+      listInputs(graph, edge).forEach(input -> files.add(graph.getBuildDirectory().resolve(input)));
+    }
+    return listRealPaths(files);
+  }
+
+  private static Set<String> listRealPaths(Collection<Path> files) throws IOException {
+    Set<String> realPaths = new TreeSet<>();
+    for (Path file : files) {
+      if (Files.exists(file)) {
+        realPaths.add(file.toRealPath().toString());
+      }
+    }
+    return realPaths;
+  }
+
+  private List<Optional<Long>> listManifestTimes() throws IOException {
+    List<Optional<Long>> times = new ArrayList<>();
+    for (Path file : graph.getManifestFiles()) {
+      times.add(findFileTimeNanos(file));
+    }
+    return times;
+  }
+
+  private void updateManifest(boolean hasChangedInput) throws IOException, InterruptedException {
+    String manifest = graph.getManifestPath();
+    for (BuildEdge edge : EdgeSorter.sortEdges(graph, List.of(manifest))) {
+      long newestInputNanos = Long.MIN_VALUE;
+      for (String input : listInputs(graph, edge)) {
+        newestInputNanos = Math.max(newestInputNanos, getInputTimeNanos(input));
+      }
+      if (hasChangedInput && graph.isManifestProducer(edge) && !edge.isPhony()) {
+        runEdge(edge);
+      } else if (!edge.isPhony()) {
+        // CMake lists further outputs, which it leaves untouched if their content is unchanged.
+        runIfOlder(
+            edge,
+            graph.isManifestProducer(edge) ? List.of(manifest) : edge.outputs(),
+            newestInputNanos);
+      } else if (!edge.listPrerequisites().isEmpty()) {
+        for (String output : edge.outputs()) {
+          phonyTimesNanos.put(output, newestInputNanos);
+        }
+      }
+    }
+  }
+
+  private static List<String> listInputs(BuildGraph graph, BuildEdge edge) throws IOException {
+    Path depfile =
+        graph.getBuildDirectory().resolve(edge.statement().expandPathVariable("depfile"));
+    List<String> inputs = new ArrayList<>(edge.inputs());
+    inputs.addAll(Depfiles.readInputs(depfile, edge, graph));
+    return inputs;
+  }
+
+  /** A missing input is newer than any output. A missing directory is as old as its parent. */
+  private long getInputTimeNanos(String input) throws IOException {
+    Optional<Long> timeNanos = findTimeNanos(input);
+    Path path = graph.getBuildDirectory().resolve(input);
+    while (timeNanos.isEmpty() && graph.isDirectoryInput(input)) {
+      path = path.resolveSibling("");
+      timeNanos = findFileTimeNanos(path);
+    }
+    return timeNanos.orElse(Long.MAX_VALUE);
+  }
+
+  private Optional<Long> findTimeNanos(String path) throws IOException {
+    return phonyTimesNanos.containsKey(path)
+        ? Optional.of(phonyTimesNanos.get(path))
+        : findFileTimeNanos(graph.getBuildDirectory().resolve(path));
+  }
+
+  private static Optional<Long> findFileTimeNanos(Path file) throws IOException {
+    return Files.exists(file)
+        ? Optional.of(Files.getLastModifiedTime(file).to(TimeUnit.NANOSECONDS))
+        : Optional.empty();
+  }
+
+  private void runIfOlder(BuildEdge edge, List<String> outputs, long inputTimeNanos)
+      throws IOException, InterruptedException {
+    for (String output : outputs) {
+      if (findTimeNanos(output).filter(timeNanos -> timeNanos >= inputTimeNanos).isEmpty()) {
+        runEdge(edge);
+        return;
+      }
+    }
+  }
+
+  private void runEdge(BuildEdge edge) throws IOException, InterruptedException {
+    if (dryRun) {
+      printLine.accept("A build would first update " + edge.getName() + " on this machine");
+      return;
+    }
+    Path buildDirectory = graph.getBuildDirectory();
+    EdgeRecipe recipe = EdgeRecipe.expandRecipe(edge);
+    for (String output : edge.outputs()) {
+      Files.createDirectories(buildDirectory.resolve(output).resolveSibling(""));
+    }
+    if (!recipe.responseFile().isEmpty()) {
+      Files.writeString(
+          buildDirectory.resolve(recipe.responseFile()), recipe.responseFileContent());
+    }
+    hasRunCommand = true;
+    hasRunProducer |= graph.isManifestProducer(edge);
+    printLine.accept("Updating " + edge.getName() + " on this machine");
+    Process process =
+        new ProcessBuilder("/bin/sh", "-c", recipe.command())
+            .directory(buildDirectory.toFile())
+            .redirectErrorStream(true)
+            .start();
+    process.getOutputStream().close();
+    TaskOutputText.printLines(process.getInputStream(), printLine);
+    if (process.waitFor() != 0) {
+      throw new IOException(
+          "the command that updates "
+              + edge.getName()
+              + " exited with code "
+              + process.exitValue());
+    }
+  }
+}

@@ -1,0 +1,411 @@
+package dev.freezeframe.ninja.run;
+
+import com.google.protobuf.ByteString;
+import dev.freezeframe.action.LocalFileView;
+import dev.freezeframe.action.TreeView;
+import dev.freezeframe.api.run.RunStatus;
+import dev.freezeframe.api.run.SubmitOptions;
+import dev.freezeframe.client.ClientException;
+import dev.freezeframe.client.FreezeframeClient;
+import dev.freezeframe.client.storage.DownloadClient;
+import dev.freezeframe.files.FileMetadata;
+import dev.freezeframe.files.FileTrees;
+import dev.freezeframe.ninja.BuildOptions;
+import dev.freezeframe.ninja.manifest.BuildGraph;
+import dev.freezeframe.ninja.result.FinalFiles;
+import dev.freezeframe.ninja.result.OutputPublisher;
+import dev.freezeframe.ninja.result.ResultRecorder;
+import dev.freezeframe.ninja.result.StagedResult;
+import dev.freezeframe.ninja.scan.BuildView;
+import dev.freezeframe.ninja.state.BuildHistory;
+import dev.freezeframe.ninja.state.FileDigests;
+import dev.freezeframe.ninja.state.StateDirectory;
+import dev.freezeframe.protocol.BuildState;
+import dev.freezeframe.protocol.Digest;
+import dev.freezeframe.protocol.FileEntry;
+import dev.freezeframe.protocol.Observation;
+import dev.freezeframe.protocol.PendingSubmission;
+import dev.freezeframe.workflow.InvalidWorkflowException;
+import java.io.Closeable;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.FutureTask;
+import java.util.function.Consumer;
+
+/**
+ * One use of a build directory: plans a run, submits it and collects its outputs. Not thread-safe.
+ */
+public final class NinjaBuild implements Closeable {
+  /** Waits for the end of a run. */
+  public interface RunFollower {
+    /** Returns the final status, and passes the earlier ones to {@code progressListener}. */
+    RunStatus followRun(Consumer<RunStatus> progressListener);
+  }
+
+  /**
+   * How a run has ended.
+   *
+   * @param needsNewManifest a restart has replaced an input of the manifest, so the build is
+   *     incomplete whatever {@code status} says
+   */
+  public record Outcome(RunStatus status, boolean needsNewManifest) {}
+
+  private final StateDirectory stateDirectory;
+  private final BuildGraph graph;
+  private final BuildHistory history;
+  private final FileDigests digests;
+  private final Optional<RunPlanner> planner;
+  private final Consumer<String> printLine;
+
+  /** The fields of the state that describe the last submission. */
+  private BuildState submission = BuildState.getDefaultInstance();
+
+  private NinjaBuild(
+      StateDirectory stateDirectory,
+      BuildGraph graph,
+      BuildHistory history,
+      FileDigests digests,
+      Optional<RunPlanner> planner,
+      Consumer<String> printLine) {
+    this.stateDirectory = stateDirectory;
+    this.graph = graph;
+    this.history = history;
+    this.digests = digests;
+    this.planner = planner;
+    this.printLine = printLine;
+  }
+
+  /**
+   * Regenerates the manifest if it is out of date, and loads it while the files are examined.
+   *
+   * @param printLine receives what commands print
+   */
+  public static NinjaBuild openForNewRun(
+      Path buildDirectory, String manifestName, BuildOptions options, Consumer<String> printLine)
+      throws IOException, InterruptedException {
+    Path directory = buildDirectory.toRealPath();
+    // Fails before it leaves a state in what is not a build directory.
+    var _ = directory.resolve(manifestName).toRealPath();
+    StateDirectory stateDirectory = new StateDirectory(directory);
+    try {
+      FutureTask<RunPlanner> early =
+          new FutureTask<>(() -> new RunPlanner(stateDirectory, options));
+      Thread.ofPlatform().daemon().name("history-check").start(early);
+      ManifestRegenerator.Result loaded =
+          ManifestRegenerator.loadCurrentGraph(
+              stateDirectory,
+              manifestName,
+              options.modes().contains(BuildOptions.Mode.DRY_RUN),
+              printLine);
+      Optional<RunPlanner> ready = loaded.hasRunCommands() ? Optional.empty() : awaitPlanner(early);
+      RunPlanner planner =
+          ready.isPresent() ? ready.get() : new RunPlanner(stateDirectory, options);
+      return new NinjaBuild(
+          stateDirectory,
+          loaded.graph(),
+          planner.getHistory(),
+          planner.getDigests(),
+          Optional.of(planner),
+          printLine);
+    } catch (IOException | InterruptedException | RuntimeException e) {
+      stateDirectory.close();
+      throw e;
+    }
+  }
+
+  /** Opens a build directory to collect the outputs of the last run that was submitted from it. */
+  public static NinjaBuild openForSubmittedRun(
+      Path buildDirectory, String manifestName, Consumer<String> printLine) throws IOException {
+    BuildGraph graph = BuildGraph.loadGraph(buildDirectory.toRealPath(), manifestName);
+    StateDirectory stateDirectory = new StateDirectory(graph.getBuildDirectory());
+    return restoreBuild(stateDirectory, stateDirectory.readState(), graph, printLine);
+  }
+
+  private static NinjaBuild restoreBuild(
+      StateDirectory stateDirectory,
+      BuildState state,
+      BuildGraph graph,
+      Consumer<String> printLine) {
+    NinjaBuild build =
+        new NinjaBuild(
+            stateDirectory,
+            graph,
+            new BuildHistory(state, stateDirectory),
+            FileDigests.forSubmittedRun(state),
+            Optional.empty(),
+            printLine);
+    build.submission = extractSubmission(state);
+    return build;
+  }
+
+  private static BuildState extractSubmission(BuildState state) {
+    return state.toBuilder()
+        .clearFormatVersion()
+        .clearFiles()
+        .clearPacks()
+        .clearEdges()
+        .clearTables()
+        .build();
+  }
+
+  public Path getBuildDirectory() {
+    return graph.getBuildDirectory();
+  }
+
+  /**
+   * Returns nothing if the targets are up to date and no tests are requested. It must follow {@link
+   * #openForNewRun}.
+   */
+  public Optional<PlannedRun> planRun() throws IOException, InterruptedException {
+    return planner.orElseThrow().planRun(graph, printLine);
+  }
+
+  /** Submits a run that only {@code --attach} collects, and returns its status. */
+  public RunStatus submitDetachedRun(
+      FreezeframeClient client, PlannedRun run, SubmitOptions options)
+      throws IOException, InterruptedException {
+    RunStatus status = run.submitRun(client, history, options, CompletableFuture.allOf());
+    submission = run.saveSubmission(stateDirectory);
+    saveState();
+    return status;
+  }
+
+  /** Submits a run that the next command reuses if this one is interrupted. */
+  public RunStatus submitRun(FreezeframeClient client, PlannedRun run, SubmitOptions options)
+      throws IOException, InterruptedException {
+    if (options.idempotencyKey() != null) {
+      // The caller's own key finds the run again.
+      return submitDetachedRun(client, run, options);
+    }
+    PendingSubmission pending =
+        PendingSubmission.newBuilder()
+            .setIdempotencyKey(UUID.randomUUID().toString())
+            .setCommandDigest(computeCommandDigest(options))
+            .build();
+    // The key is saved during the upload, so no run exists that the state does not identify.
+    CompletableFuture<Void> saved =
+        CompletableFuture.runAsync(() -> savePendingSubmission(run, pending));
+    try {
+      return run.submitRun(
+          client,
+          history,
+          new SubmitOptions(
+              options.paused(),
+              options.onFailure(),
+              pending.getIdempotencyKey(),
+              options.noCache()),
+          saved);
+    } finally {
+      // After a failed upload, the state directory must stay locked until the write has ended.
+      saved.exceptionally(_ -> null).join();
+    }
+  }
+
+  /** Returns whether an earlier command ended before it had written the outputs of its run. */
+  public boolean hasInterruptedCommand() {
+    return getEarlierState().hasPending();
+  }
+
+  /** Returns the run of the interrupted command, if the cluster has it. */
+  public Optional<RunStatus> findInterruptedRun(FreezeframeClient client) {
+    return client
+        .findSubmittedRun(getEarlierState().getPending().getIdempotencyKey())
+        .map(client::getStatus);
+  }
+
+  /**
+   * Makes the interrupted command's run this build's, if it is what {@code run} would start.
+   *
+   * @return whether it has done so
+   */
+  public boolean adoptInterruptedRun(RunStatus interrupted, PlannedRun run, SubmitOptions options) {
+    BuildState state = getEarlierState();
+    boolean isSameRun =
+        interrupted.overrides().isEmpty()
+            && state.getWorkspace().equals(run.getWorkspace())
+            && state.getPending().getCommandDigest().equals(computeCommandDigest(options));
+    if (isSameRun) {
+      submission = extractSubmission(state);
+    }
+    return isSameRun;
+  }
+
+  /**
+   * Writes the outputs of the interrupted command's run, which has finished, unless one would
+   * replace a later local change. The build must be opened again afterwards.
+   */
+  public void collectInterruptedRun(FreezeframeClient client, RunStatus interrupted)
+      throws IOException, InterruptedException {
+    String run = interrupted.run();
+    ResultDownloader downloader = createDownloader(client, run);
+    try {
+      if (downloader.downloadWhileWaiting(_ -> interrupted).epoch()
+          != client.getStatus(run).epoch()) {
+        return;
+      }
+    } catch (ClientException _) {
+      // The run has been deleted or its outputs are lost, so its edges execute again.
+      return;
+    }
+    NinjaBuild earlier = restoreBuild(stateDirectory, getEarlierState(), graph, printLine);
+    if (!earlier.createPublisher().wouldReplaceLocalChange(downloader.listResults())) {
+      printLine.accept("Writing the outputs of run " + run + ", whose command was interrupted");
+      earlier.publishResults(downloader.listResults(), downloader.getSourceOverrides());
+    }
+  }
+
+  /** Waits for the run, and then writes the outputs of the tasks that have ended. */
+  public Outcome collectOutputs(FreezeframeClient client, String run, RunFollower follower)
+      throws IOException, InterruptedException {
+    ResultDownloader downloader = createDownloader(client, run);
+    ManifestRestartWatcher watcher = new ManifestRestartWatcher(client, submission.getWorkspace());
+    RunStatus status;
+    // A restart can reopen the run between its end and the last download.
+    do {
+      status =
+          downloader.downloadWhileWaiting(
+              listener -> follower.followRun(listener.andThen(watcher::inspectStatus)));
+    } while (client.getStatus(run).epoch() != status.epoch());
+    if (!downloader.getWorkspace().equals(submission.getWorkspace())) {
+      throw new InvalidWorkflowException(
+          "run %s was not built from the files of the last submission in %s, so its outputs were not written"
+              .formatted(run, graph.getBuildDirectory()));
+    }
+    publishResults(downloader.listResults(), downloader.getSourceOverrides());
+    return new Outcome(status, watcher.needsNewManifest(status));
+  }
+
+  @Override
+  public void close() throws IOException {
+    stateDirectory.close();
+  }
+
+  private BuildState getEarlierState() {
+    return planner.orElseThrow().getState();
+  }
+
+  private Digest computeCommandDigest(SubmitOptions options) {
+    return planner
+        .orElseThrow()
+        .getOptions()
+        .computeCommandDigest(graph.getManifestPath(), options);
+  }
+
+  private void savePendingSubmission(PlannedRun run, PendingSubmission pending) {
+    try {
+      submission = run.saveSubmission(stateDirectory).toBuilder().setPending(pending).build();
+      saveState();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  private static Optional<RunPlanner> awaitPlanner(FutureTask<RunPlanner> planner)
+      throws InterruptedException {
+    try {
+      return Optional.of(planner.get());
+    } catch (ExecutionException _) {
+      // The second planner reports a failure that persists.
+      return Optional.empty();
+    }
+  }
+
+  private ResultDownloader createDownloader(FreezeframeClient client, String run)
+      throws IOException {
+    boolean printsCommands =
+        planner.isPresent()
+            && planner.get().getOptions().modes().contains(BuildOptions.Mode.VERBOSE);
+    return new ResultDownloader(
+        new DownloadClient(client.getConnection()),
+        run,
+        graph,
+        stateDirectory.createEmptyStagingDirectory(),
+        printsCommands,
+        this::prefetchHostDigest,
+        printLine);
+  }
+
+  /** Hashes the compilers and system headers while the run continues, and each only once. */
+  private void prefetchHostDigest(Observation observation) {
+    String path = observation.getPath();
+    if ((observation.getType() == Observation.Type.FILE
+            || observation.getType() == Observation.Type.EXECUTABLE)
+        && submission.getWorkspace().getRootsCount() > 0
+        && submission.getWorkspace().getRootsList().stream()
+            .noneMatch(root -> FileTrees.isWithin(path, root.getPath()))) {
+      try {
+        var _ = new LocalFileView(digests).findEntry(path);
+      } catch (IOException _) {
+        // The recording of the results reads the file again.
+      }
+    }
+  }
+
+  private OutputPublisher createPublisher() {
+    return new OutputPublisher(submission.getWorkspace(), digests, graph::isGenerated);
+  }
+
+  private void publishResults(List<StagedResult> results, List<FileEntry> sourceOverrides)
+      throws IOException {
+    OutputPublisher publisher = createPublisher();
+    for (StagedResult staged : results) {
+      publisher.publishOutputs(staged);
+    }
+    // The local file stays as it is, so the next build finds that it has changed.
+    sourceOverrides.forEach(source -> digests.replaceDigest(resolvePath(source), source.getFile()));
+    results.parallelStream()
+        .flatMap(staged -> staged.result().getOutputsList().stream())
+        .filter(FileEntry::hasFile)
+        .forEach(output -> digests.confirmOutput(resolvePath(output), output));
+    submission =
+        submission.toBuilder()
+            .clearPending()
+            .setPublicationTimeNs(FileMetadata.getCurrentTimeNanos())
+            .build();
+    recordResults(results, sourceOverrides);
+    saveState();
+    publisher.reportWithheldFiles(printLine);
+    publisher.checkConflicts();
+  }
+
+  private void recordResults(List<StagedResult> results, List<FileEntry> sourceOverrides)
+      throws IOException {
+    // The state of version 1 lacks the listings, and its runs have no observations.
+    if (submission.getDirectoryBlobsCount() == 0) {
+      return;
+    }
+    BuildView submittedFiles =
+        new BuildView(
+            new TreeView(submission.getWorkspace().getRootsList(), stateDirectory),
+            new LocalFileView(digests));
+    FinalFiles files =
+        new FinalFiles(graph.getBuildDirectory(), submittedFiles, sourceOverrides, results);
+    ResultRecorder recorder =
+        new ResultRecorder(
+            graph, history, files, Instant.ofEpochMilli(submission.getSubmissionTimeMs()));
+    history.updateRecords(recorder.createRecords(results), graph);
+  }
+
+  private Path resolvePath(FileEntry entry) {
+    return graph.getBuildDirectory().resolve(entry.getPath());
+  }
+
+  private void saveState() throws IOException {
+    CompletableFuture<ByteString> digestState =
+        CompletableFuture.supplyAsync(digests::serializeState);
+    stateDirectory.writeState(
+        List.of(submission.toByteString(), history.serializeState(), digestState.join()));
+    Set<Digest> blobs = new HashSet<>(history.getTableDigests());
+    blobs.addAll(submission.getDirectoryBlobsList());
+    stateDirectory.retainBlobs(blobs);
+  }
+}

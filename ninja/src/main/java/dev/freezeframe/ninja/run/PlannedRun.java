@@ -1,0 +1,132 @@
+package dev.freezeframe.ninja.run;
+
+import dev.freezeframe.api.run.RunStatus;
+import dev.freezeframe.api.run.SubmitOptions;
+import dev.freezeframe.client.FreezeframeClient;
+import dev.freezeframe.client.storage.UploadClient;
+import dev.freezeframe.ninja.plan.EdgeRecipe;
+import dev.freezeframe.ninja.plan.NeededEdges;
+import dev.freezeframe.ninja.scan.WorkspaceScanner;
+import dev.freezeframe.ninja.state.BuildHistory;
+import dev.freezeframe.ninja.state.StateDirectory;
+import dev.freezeframe.protocol.BuildState;
+import dev.freezeframe.protocol.BuildWorkspace;
+import dev.freezeframe.protocol.Digest;
+import dev.freezeframe.protocol.FileEntry;
+import dev.freezeframe.protocol.WorkflowPlan;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.function.BiConsumer;
+
+/** A run that has not been submitted yet. Its plan is created while its files are uploaded. */
+public final class PlannedRun {
+  /** An edge that the run may have to execute. */
+  public record OutdatedEdge(String task, String command, String reason) {}
+
+  private final BuildWorkspace workspace;
+  private final WorkspaceScanner.Scan scan;
+  private final NeededEdges edges;
+  private final Instant planningTime;
+  private final CompletableFuture<WorkflowPlan.Builder> plan;
+  private final BiConsumer<WorkflowPlan.Builder, FreezeframeClient> addToolchains;
+
+  PlannedRun(
+      BuildWorkspace workspace,
+      WorkspaceScanner.Scan scan,
+      NeededEdges edges,
+      Instant planningTime,
+      CompletableFuture<WorkflowPlan.Builder> plan,
+      BiConsumer<WorkflowPlan.Builder, FreezeframeClient> addToolchains) {
+    this.workspace = workspace;
+    this.scan = scan;
+    this.edges = edges;
+    this.planningTime = planningTime;
+    this.plan = plan;
+    this.addToolchains = addToolchains;
+  }
+
+  /**
+   * Returns whether the targets need another run after this one, because a dyndep file that it has
+   * written names an edge that was not part of it.
+   */
+  public boolean needsAnotherRun() {
+    return edges.lacksDyndepProducer();
+  }
+
+  public List<OutdatedEdge> listOutdatedEdges() {
+    return edges.listOutdatedEdges().stream()
+        .map(
+            edge ->
+                new OutdatedEdge(
+                    edge.getName(),
+                    EdgeRecipe.expandRecipe(edge).command(),
+                    edges.explainOutdatedEdge(edge)))
+        .toList();
+  }
+
+  BuildWorkspace getWorkspace() {
+    return workspace;
+  }
+
+  /**
+   * Uploads the files that the cluster lacks, and returns the status of the new run.
+   *
+   * @param prerequisite completes before the run is submitted
+   */
+  RunStatus submitRun(
+      FreezeframeClient client,
+      BuildHistory history,
+      SubmitOptions options,
+      CompletableFuture<?> prerequisite)
+      throws IOException, InterruptedException {
+    CompletableFuture<byte[]> compressedPlan =
+        plan.thenApplyAsync(
+            builder -> {
+              addToolchains.accept(builder, client);
+              return FreezeframeClient.compressPlan(builder.build());
+            });
+    List<FileEntry> entries = new ArrayList<>(workspace.getRootsList());
+    Set<Digest> digests = new HashSet<>(scan.digests());
+    for (FileEntry table : history.addTables(scan.blobs())) {
+      entries.add(table);
+      digests.add(table.getFile());
+    }
+    String uploadId =
+        new UploadClient(client.getConnection())
+            .uploadSources(
+                entries,
+                scan.blobs(),
+                digests,
+                Path.of(workspace.getBuildDirectory()),
+                edges.listOutdatedEdges().size());
+    awaitResult(prerequisite);
+    return client.submitCompressedPlan(awaitResult(compressedPlan), uploadId, options);
+  }
+
+  /** Stores the directory listings, and returns what else the run's results are compared with. */
+  BuildState saveSubmission(StateDirectory stateDirectory) throws IOException {
+    for (Digest directory : scan.directoryBlobs()) {
+      stateDirectory.writeBlob(directory, scan.blobs().readContent(directory));
+    }
+    return BuildState.newBuilder()
+        .setWorkspace(workspace)
+        .addAllDirectoryBlobs(scan.directoryBlobs())
+        .setSubmissionTimeMs(planningTime.toEpochMilli())
+        .build();
+  }
+
+  private static <T> T awaitResult(CompletableFuture<T> future) {
+    try {
+      return future.join();
+    } catch (CompletionException e) {
+      throw e.getCause() instanceof RuntimeException cause ? cause : e;
+    }
+  }
+}

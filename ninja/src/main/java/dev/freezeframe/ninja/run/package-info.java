@@ -1,0 +1,2 @@
+/** Plans, submits and follows one build. */
+package dev.freezeframe.ninja.run;

@@ -1,0 +1,195 @@
+package dev.freezeframe.ninja.scan;
+
+import com.google.protobuf.ByteString;
+import dev.freezeframe.action.FileStatus;
+import dev.freezeframe.client.storage.CredentialFilter;
+import dev.freezeframe.files.Digests;
+import dev.freezeframe.files.FileMetadata;
+import dev.freezeframe.files.FileTrees;
+import dev.freezeframe.files.LocalFiles;
+import dev.freezeframe.files.ScannedBlobs;
+import dev.freezeframe.files.TreeScanner;
+import dev.freezeframe.ninja.state.FileDigests;
+import dev.freezeframe.protocol.Digest;
+import dev.freezeframe.protocol.Directory;
+import dev.freezeframe.protocol.FileEntry;
+import dev.freezeframe.workflow.InvalidWorkflowException;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ForkJoinTask;
+import java.util.function.Function;
+
+/**
+ * Turns source and build directories into Merkle trees, in parallel and with cached digests. Unlike
+ * a {@link TreeScanner} it records modes, times and hard links, stores small files and directories
+ * without blobs of their own, and leaves out sockets, FIFOs and devices.
+ */
+final class RootScanner {
+  private static final int MAX_INLINE_DIRECTORY_BYTES = 32 << 10;
+  private static final int DEFAULT_UMASK = 0022;
+  private static final int GROUP_WRITE_BIT = 0020;
+
+  /** {@code children} are sorted by name. */
+  private record Node(String name, FileStatus status, List<Node> children, String linkTarget) {}
+
+  private final Set<Path> excludedPaths;
+  private final CredentialFilter filter;
+  private final ScannedBlobs blobs;
+  private final FilePacker packer;
+  private final Map<Path, Long> hardLinkIds = new HashMap<>();
+  private final Set<Digest> referencedBlobs = ConcurrentHashMap.newKeySet();
+  private final Set<Digest> directoryBlobs = ConcurrentHashMap.newKeySet();
+
+  RootScanner(
+      FileDigests digests, Set<Path> excludedPaths, CredentialFilter filter, ScannedBlobs blobs) {
+    this.filter = filter;
+    this.excludedPaths = excludedPaths;
+    this.blobs = blobs;
+    this.packer = new FilePacker(digests, filter, blobs);
+  }
+
+  static InvalidWorkflowException createReadError(Path file, IOException cause) {
+    return new InvalidWorkflowException(
+        "cannot upload " + file + " (" + cause + "); --exclude leaves it out");
+  }
+
+  FileEntry scanRoot(Path root) throws IOException {
+    List<Node> children = listDirectory(root);
+    List<FileStatus> files = new ArrayList<>();
+    collectFiles(children, files);
+    packer.addFiles(files);
+    findHardLinks(files);
+    return finishEntry(
+        FileEntry.newBuilder().setDirectory(blobs.addContent(serializeDirectory(children))),
+        root.toString());
+  }
+
+  /** Returns every blob of the trees that have been scanned. */
+  Set<Digest> getReferencedBlobs() {
+    return referencedBlobs;
+  }
+
+  Set<Digest> getDirectoryBlobs() {
+    return directoryBlobs;
+  }
+
+  private FileEntry finishEntry(FileEntry.Builder builder, String path) {
+    FileEntry entry = builder.setPath(path).build();
+    FileTrees.findBlob(entry).ifPresent(referencedBlobs::add);
+    if (entry.hasDirectory()) {
+      FileTrees.findBlob(entry).ifPresent(directoryBlobs::add);
+    }
+    return entry;
+  }
+
+  private List<Node> listDirectory(Path directory) throws IOException {
+    List<Node> children = mapInParallel(LocalFiles.listChildren(directory), this::readNode);
+    children.sort(Comparator.comparing(Node::name));
+    return children;
+  }
+
+  private Optional<Node> readNode(Path file) {
+    if (excludedPaths.contains(file)) {
+      return Optional.empty();
+    }
+    try {
+      FileStatus status = FileStatus.readStatus(file);
+      String name = TreeScanner.decodePath(file.getFileName(), file);
+      if (status.isRegularFile()) {
+        return Optional.of(new Node(name, status, List.of(), ""));
+      }
+      if (status.isSymbolicLink() && filter.acceptEntry(file)) {
+        String target = TreeScanner.decodePath(Files.readSymbolicLink(file), file);
+        return Optional.of(new Node(name, status, List.of(), target));
+      }
+      return status.isDirectory() && filter.acceptDirectory(file)
+          ? Optional.of(new Node(name, status, listDirectory(file), ""))
+          : Optional.empty();
+    } catch (NoSuchFileException _) {
+      // A temporary file has been deleted since its directory was listed.
+      return Optional.empty();
+    } catch (IOException e) {
+      throw createReadError(file, e);
+    }
+  }
+
+  private static void collectFiles(List<Node> nodes, List<FileStatus> files) {
+    for (Node node : nodes) {
+      if (node.status().isRegularFile()) {
+        files.add(node.status());
+      }
+      collectFiles(node.children(), files);
+    }
+  }
+
+  private void findHardLinks(List<FileStatus> files) {
+    Map<List<Long>, FileStatus> firstNames = new HashMap<>();
+    for (FileStatus file : files) {
+      FileStatus first =
+          firstNames.putIfAbsent(List.of(file.inode(), file.changeTimeNanos()), file);
+      if (first != null) {
+        long id =
+            FileMetadata.computeHardLinkId(first.path().toString(), first.modifiedTimeNanos());
+        hardLinkIds.put(first.path(), id);
+        hardLinkIds.put(file.path(), id);
+      }
+    }
+  }
+
+  private ByteString serializeDirectory(List<Node> children) {
+    return Directory.newBuilder()
+        .addAllEntries(
+            mapInParallel(
+                children,
+                child -> describeNode(child).map(entry -> finishEntry(entry, child.name()))))
+        .build()
+        .toByteString();
+  }
+
+  private Optional<FileEntry.Builder> describeNode(Node node) {
+    FileStatus status = node.status();
+    if (status.isRegularFile()) {
+      return packer
+          .removeEntry(status.path())
+          .map(
+              entry ->
+                  FileMetadata.recordMode(entry, status.mode(), DEFAULT_UMASK)
+                      .setHardLinkId(hardLinkIds.getOrDefault(status.path(), 0L)));
+    }
+    FileEntry.Builder entry = FileEntry.newBuilder().setModifiedTimeNs(status.modifiedTimeNanos());
+    if (status.isSymbolicLink()) {
+      return Optional.of(entry.setSymlinkTarget(node.linkTarget()));
+    }
+    ByteString content = serializeDirectory(node.children());
+    if (content.size() <= MAX_INLINE_DIRECTORY_BYTES) {
+      entry.setDirectory(Digests.computeDigest(content)).setInlineContent(content);
+    } else {
+      entry.setDirectory(blobs.addContent(content));
+    }
+    // Every task that writes below a directory with a mode reports that directory as an output.
+    int umask = DEFAULT_UMASK & ~(status.mode() & GROUP_WRITE_BIT);
+    return Optional.of(FileMetadata.recordMode(entry, status.mode(), umask));
+  }
+
+  /** Returns the results that are present, in the order of {@code items}. */
+  private static <T, R> List<R> mapInParallel(List<T> items, Function<T, Optional<R>> function) {
+    List<R> results = new ArrayList<>(items.size());
+    // While the pool has a backlog, splitting a directory among threads only costs time.
+    if (ForkJoinTask.getSurplusQueuedTaskCount() > 0 || items.size() == 1) {
+      items.forEach(item -> function.apply(item).ifPresent(results::add));
+    } else {
+      items.parallelStream().map(function).toList().forEach(item -> item.ifPresent(results::add));
+    }
+    return results;
+  }
+}

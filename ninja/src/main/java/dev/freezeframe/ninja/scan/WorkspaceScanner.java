@@ -1,0 +1,140 @@
+package dev.freezeframe.ninja.scan;
+
+import dev.freezeframe.action.ChangedView;
+import dev.freezeframe.action.FileView;
+import dev.freezeframe.client.storage.CredentialFilter;
+import dev.freezeframe.files.ScannedBlobs;
+import dev.freezeframe.ninja.BuildOptions;
+import dev.freezeframe.ninja.manifest.BuildEdge;
+import dev.freezeframe.ninja.state.FileDigests;
+import dev.freezeframe.ninja.state.StateDirectory;
+import dev.freezeframe.protocol.Digest;
+import dev.freezeframe.protocol.FileEntry;
+import dev.freezeframe.workflow.InvalidWorkflowException;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+
+/**
+ * Scans the directories of one submission. It can start before the manifest has been loaded, with
+ * the directories that are known without it. Not thread-safe.
+ */
+public final class WorkspaceScanner {
+  /**
+   * {@code digests} names every blob that the trees of {@code roots} refer to, and {@code
+   * directoryBlobs} are those that list a directory.
+   */
+  public record Scan(
+      List<FileEntry> roots,
+      ScannedBlobs blobs,
+      Set<Digest> digests,
+      Set<Digest> directoryBlobs,
+      CredentialFilter filter) {
+    /** Throws if one of {@code edges} has an input that the scan has omitted. */
+    public void checkInputs(List<BuildEdge> edges, Path buildDirectory) throws IOException {
+      if (filter.describeOmissions().isEmpty()) {
+        return;
+      }
+      Set<String> inputs = new HashSet<>();
+      edges.forEach(edge -> inputs.addAll(edge.statement().getPaths().listInputs()));
+      for (String input : inputs) {
+        Path path = buildDirectory.resolve(input).normalize();
+        if (filter.isOmitted(path)) {
+          filter.checkNamedPath(path);
+        }
+      }
+    }
+  }
+
+  private record EarlyScan(SourceRoots roots, CompletableFuture<Scan> result) {}
+
+  private final StateDirectory stateDirectory;
+  private final BuildOptions options;
+  private final FileDigests digests;
+  private Optional<EarlyScan> earlyScan = Optional.empty();
+
+  public WorkspaceScanner(
+      StateDirectory stateDirectory, BuildOptions options, FileDigests digests) {
+    this.stateDirectory = stateDirectory;
+    this.options = options;
+    this.digests = digests;
+  }
+
+  /** Approximates a scan, which also omits credentials and files that are not part of the build. */
+  public FileView hideExcludedPaths(FileView localFiles) throws IOException {
+    ChangedView view = new ChangedView(localFiles);
+    for (Path path : listExcludedPaths()) {
+      view.applyChange(FileEntry.newBuilder().setPath(path.toString()).setDeleted(true).build());
+    }
+    return view;
+  }
+
+  /** The caller must not use this scanner or its digests after running a local command. */
+  public void startEarlyScan() {
+    try {
+      SourceRoots roots =
+          SourceRoots.predictRoots(getBuildDirectory(), options.sourceDirectories());
+      earlyScan =
+          Optional.of(
+              new EarlyScan(
+                  roots,
+                  CompletableFuture.supplyAsync(
+                      () -> {
+                        try {
+                          return scanNow(roots);
+                        } catch (IOException e) {
+                          throw new UncheckedIOException(e);
+                        }
+                      })));
+    } catch (IOException | InvalidWorkflowException _) {
+      // The selection of the roots reports this, unless there is no work to do.
+    }
+  }
+
+  public Scan scanRoots(SourceRoots roots) throws IOException {
+    Optional<EarlyScan> matching = earlyScan.filter(scan -> scan.roots().equals(roots));
+    earlyScan = Optional.empty();
+    if (matching.isPresent()) {
+      try {
+        return matching.get().result().join();
+      } catch (CompletionException _) {
+        // The second scan reports a failure that persists.
+      }
+    }
+    return scanNow(roots);
+  }
+
+  private List<Path> listExcludedPaths() throws IOException {
+    List<Path> paths = new ArrayList<>(List.of(stateDirectory.getPath()));
+    for (Path path : options.excludedPaths()) {
+      paths.add(path.toRealPath());
+    }
+    return paths;
+  }
+
+  private Path getBuildDirectory() {
+    return stateDirectory.getPath().resolveSibling("");
+  }
+
+  private Scan scanNow(SourceRoots roots) throws IOException {
+    Set<Path> excludedPaths = roots.listUnrelatedPaths();
+    excludedPaths.addAll(listExcludedPaths());
+    ScannedBlobs blobs = new ScannedBlobs();
+    CredentialFilter filter = new CredentialFilter(getBuildDirectory());
+    RootScanner scanner = new RootScanner(digests, excludedPaths, filter, blobs);
+    List<FileEntry> entries = new ArrayList<>();
+    for (Path root : roots.roots()) {
+      filter.checkNamedPath(root);
+      entries.add(scanner.scanRoot(root));
+    }
+    return new Scan(
+        entries, blobs, scanner.getReferencedBlobs(), scanner.getDirectoryBlobs(), filter);
+  }
+}

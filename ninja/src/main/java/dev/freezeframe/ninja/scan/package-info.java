@@ -1,0 +1,2 @@
+/** Finds and hashes the files that a build uploads. */
+package dev.freezeframe.ninja.scan;

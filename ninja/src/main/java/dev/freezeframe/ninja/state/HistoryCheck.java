@@ -1,0 +1,77 @@
+package dev.freezeframe.ninja.state;
+
+import dev.freezeframe.action.Difference;
+import dev.freezeframe.action.FileView;
+import dev.freezeframe.action.Observations;
+import dev.freezeframe.protocol.Digest;
+import dev.freezeframe.protocol.EdgeRecord;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+
+/**
+ * Compares a history with a view. Edges share most of their observations, so each is checked once.
+ * Immutable.
+ */
+public final class HistoryCheck {
+  private final BuildHistory history;
+
+  /** {@code indexes} are the keys of {@code byIndex}, and faster to search. */
+  private record TableDifferences(BitSet indexes, Map<Integer, Difference> byIndex) {}
+
+  /** Has only the tables with a difference. */
+  private final Map<Digest, TableDifferences> differencesByTable = new HashMap<>();
+
+  public HistoryCheck(BuildHistory history, FileView view) {
+    this.history = history;
+    for (Digest table : history.getTableDigests()) {
+      Map<Integer, Difference> differences =
+          findDifferences(history.getTable(table), history.getUsedIndexes(table), view);
+      if (!differences.isEmpty()) {
+        BitSet indexes = new BitSet();
+        differences.keySet().forEach(indexes::set);
+        differencesByTable.put(table, new TableDifferences(indexes, differences));
+      }
+    }
+  }
+
+  public boolean hasDifferences() {
+    return !differencesByTable.isEmpty();
+  }
+
+  /** {@code record} must be one of the history's, with observations. */
+  public List<Difference> listDifferences(EdgeRecord record) {
+    Digest table = BuildHistory.getTableDigest(record);
+    TableDifferences differences = differencesByTable.get(table);
+    return differences == null
+        ? List.of()
+        : history
+            .getTable(table)
+            .listIndexes(record)
+            .filter(differences.indexes()::get)
+            .mapToObj(differences.byIndex()::get)
+            .toList();
+  }
+
+  private static Map<Integer, Difference> findDifferences(
+      StoredTable table, BitSet indexes, FileView view) {
+    Map<Integer, Difference> differences = new ConcurrentHashMap<>();
+    Arrays.stream(indexes.stream().toArray())
+        .parallel()
+        .forEach(
+            index -> {
+              try {
+                Observations.findDifference(List.of(table.getObservation(index)), view)
+                    .ifPresent(difference -> differences.put(index, difference));
+              } catch (IOException e) {
+                throw new UncheckedIOException(e);
+              }
+            });
+    return differences;
+  }
+}

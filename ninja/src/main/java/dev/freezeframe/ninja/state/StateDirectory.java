@@ -1,0 +1,136 @@
+package dev.freezeframe.ninja.state;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
+import dev.freezeframe.files.BlobSource;
+import dev.freezeframe.files.CorruptBlobException;
+import dev.freezeframe.files.Digests;
+import dev.freezeframe.files.LocalFiles;
+import dev.freezeframe.protocol.BuildState;
+import dev.freezeframe.protocol.Digest;
+import dev.freezeframe.protocol.ManifestStamp;
+import java.io.BufferedOutputStream;
+import java.io.Closeable;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+
+/** The directory in which a build directory keeps its state. It is locked until it is closed. */
+public final class StateDirectory implements BlobSource, Closeable {
+  private static final int FORMAT_VERSION = 2;
+
+  /** It has the same fields, except for the records of the edges. */
+  private static final int OLDEST_FORMAT_VERSION = 1;
+
+  private final Path path;
+  private final FileChannel lockFile;
+
+  public StateDirectory(Path buildDirectory) throws IOException {
+    this.path = Files.createDirectories(buildDirectory.resolve(".freezeframe-ninja"));
+    this.lockFile =
+        FileChannel.open(path.resolve("lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
+    if (lockFile.tryLock() == null) {
+      lockFile.close();
+      throw new IOException("another freezeframe process is building in " + buildDirectory);
+    }
+  }
+
+  public Path getPath() {
+    return path;
+  }
+
+  public Path createEmptyStagingDirectory() throws IOException {
+    return LocalFiles.recreateDirectory(path.resolve("staging"));
+  }
+
+  /**
+   * A state that is missing, damaged or of a later version counts as empty, which costs one full
+   * build.
+   */
+  public BuildState readState() throws IOException {
+    try {
+      BuildState state = BuildState.parseFrom(Files.readAllBytes(path.resolve("state")));
+      int version = state.getFormatVersion();
+      return version >= OLDEST_FORMAT_VERSION && version <= FORMAT_VERSION
+          ? state
+          : BuildState.getDefaultInstance();
+    } catch (NoSuchFileException | InvalidProtocolBufferException _) {
+      return BuildState.getDefaultInstance();
+    }
+  }
+
+  /** Writes the union of {@code parts}, each of which is a serialized {@link BuildState}. */
+  public void writeState(List<ByteString> parts) throws IOException {
+    Path temporaryFile = path.resolve("state.tmp");
+    try (OutputStream output =
+        new BufferedOutputStream(Files.newOutputStream(temporaryFile), Digests.CHUNK_BYTES)) {
+      ByteString.copyFrom(parts).writeTo(output);
+      // Last, so that a truncated file has no version.
+      BuildState.newBuilder().setFormatVersion(FORMAT_VERSION).build().writeTo(output);
+    }
+    Files.move(temporaryFile, path.resolve("state"), StandardCopyOption.ATOMIC_MOVE);
+  }
+
+  /** Returns an empty stamp if it is missing or damaged. */
+  public ManifestStamp readManifestStamp() throws IOException {
+    try {
+      return ManifestStamp.parseFrom(Files.readAllBytes(path.resolve("manifest-stamp")));
+    } catch (NoSuchFileException | InvalidProtocolBufferException _) {
+      return ManifestStamp.getDefaultInstance();
+    }
+  }
+
+  public void writeManifestStamp(ManifestStamp stamp) throws IOException {
+    Files.write(path.resolve("manifest-stamp"), stamp.toByteArray());
+  }
+
+  /** Stores a blob that the next state refers to. */
+  public void writeBlob(Digest digest, ByteString content) throws IOException {
+    Path file = resolveBlob(digest);
+    if (!Files.exists(file)) {
+      Path temporaryFile = Files.createDirectories(path.resolve("blobs")).resolve("tmp");
+      Files.move(
+          Files.write(temporaryFile, content.toByteArray()), file, StandardCopyOption.ATOMIC_MOVE);
+    }
+  }
+
+  /** Deletes a damaged blob, so that it can be written again. */
+  @Override
+  public void copyBlob(Digest digest, OutputStream output) throws IOException {
+    try (InputStream input = Files.newInputStream(resolveBlob(digest))) {
+      Digests.copyAndVerify(input, digest, output);
+    } catch (CorruptBlobException e) {
+      Files.deleteIfExists(resolveBlob(digest));
+      throw e;
+    }
+  }
+
+  public void retainBlobs(Set<Digest> digests) throws IOException {
+    Set<Path> files =
+        new HashSet<>(LocalFiles.listChildren(Files.createDirectories(path.resolve("blobs"))));
+    digests.forEach(digest -> files.remove(resolveBlob(digest)));
+    for (Path file : files) {
+      Files.delete(file);
+    }
+  }
+
+  private Path resolveBlob(Digest digest) {
+    return path.resolve("blobs", Digests.toHex(digest));
+  }
+
+  @Override
+  public void close() throws IOException {
+    try (lockFile) {
+      LocalFiles.deleteRecursively(path.resolve("staging"));
+    }
+  }
+}

@@ -1,0 +1,59 @@
+package dev.freezeframe.ninja.state;
+
+import com.google.protobuf.ByteString;
+import dev.freezeframe.action.ObservationTables;
+import dev.freezeframe.protocol.EdgeRecord;
+import dev.freezeframe.protocol.Observation;
+import dev.freezeframe.protocol.ObservationTable;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.IntStream;
+
+/**
+ * An observation table of a history. Its selections are by far its larger part, and are decoded
+ * only if something has changed. Thread-safe.
+ */
+final class StoredTable {
+  private final ByteString encoded;
+  private final List<Observation> observations;
+  private Optional<ObservationTable> content = Optional.empty();
+
+  StoredTable(ByteString encoded) throws IOException {
+    this.encoded = encoded;
+    this.observations = ObservationTables.decodeObservations(encoded);
+  }
+
+  StoredTable(ObservationTable content) throws IOException {
+    this.encoded = ObservationTables.encodeTable(content);
+    this.observations = content.getObservationsList();
+    this.content = Optional.of(content);
+  }
+
+  ByteString getEncoded() {
+    return encoded;
+  }
+
+  Observation getObservation(int index) {
+    return observations.get(index);
+  }
+
+  /** Returns the indexes of the observations of {@code record}, which must refer to this table. */
+  IntStream listIndexes(EdgeRecord record) {
+    ObservationTable.Selection selection =
+        getContent().getSelections(record.getObservations().getSelectionIndex());
+    return IntStream.range(0, selection.getIndexesCount()).map(selection::getIndexes);
+  }
+
+  private synchronized ObservationTable getContent() {
+    if (content.isEmpty()) {
+      try {
+        content = Optional.of(ObservationTables.decodeTable(encoded));
+      } catch (IOException e) {
+        throw new UncheckedIOException(e);
+      }
+    }
+    return content.orElseThrow();
+  }
+}

@@ -1,0 +1,2 @@
+/** What a build directory stores between builds. */
+package dev.freezeframe.ninja.state;

@@ -1,0 +1,2 @@
+/** Turns the tests of CTest and Meson into tasks. */
+package dev.freezeframe.ninja.suite;

@@ -1,2 +1,0 @@
-/** Reads Ninja manifests. */
-package dev.freezeframe.workflow.ninja;
