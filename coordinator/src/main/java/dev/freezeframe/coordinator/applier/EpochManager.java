@@ -6,6 +6,7 @@ import dev.freezeframe.coordinator.state.Run;
 import dev.freezeframe.coordinator.state.RunStates;
 import dev.freezeframe.protocol.AttemptState;
 import dev.freezeframe.protocol.BreakpointHit;
+import dev.freezeframe.protocol.Epoch;
 import dev.freezeframe.protocol.EpochCommand;
 import dev.freezeframe.protocol.EpochEvent;
 import dev.freezeframe.protocol.PauseCommand;
@@ -167,7 +168,7 @@ public final class EpochManager {
     run.setHeader(next);
   }
 
-  public void applyStepEnded(Run run, long epoch, long timeMs) {
+  public void applyStepEnded(Run run, Epoch epoch, long timeMs) {
     if (isInState(run, RunHeader.State.STEPPING, epoch)) {
       beginPausedEpoch(
           run,
@@ -180,7 +181,7 @@ public final class EpochManager {
     RunHeader header = run.getHeader();
     int task = header.getSteppingTask();
     if (header.hasSteppingTask() && !run.isReady(task) && !run.isVerdictDue(task)) {
-      applyStepEnded(run, header.getEpoch(), timeMs);
+      applyStepEnded(run, run.getEpoch(), timeMs);
     }
   }
 
@@ -191,25 +192,25 @@ public final class EpochManager {
       if (header.hasSteppingTask()) {
         AttemptState attempt = run.getTask(header.getSteppingTask()).getCurrent();
         if (attempt.hasWorker() && !cluster.isLive(attempt.getWorker())) {
-          applyStepEnded(run, header.getEpoch(), timeMs);
+          applyStepEnded(run, run.getEpoch(), timeMs);
         }
       }
     }
   }
 
-  public void applyFreezeCompleted(Run run, long epoch, long timeMs) {
+  public void applyFreezeCompleted(Run run, Epoch epoch, long timeMs) {
     if (isInState(run, RunHeader.State.PARTIALLY_FROZEN, epoch)) {
       run.changeState(RunHeader.State.FROZEN, timeMs, "every live attempt has acknowledged");
     }
   }
 
-  public void applyFreezeRevoked(Run run, long epoch, long timeMs) {
+  public void applyFreezeRevoked(Run run, Epoch epoch, long timeMs) {
     if (isInState(run, RunHeader.State.FROZEN, epoch)) {
       run.changeState(RunHeader.State.PARTIALLY_FROZEN, timeMs, "a task was continued externally");
     }
   }
 
-  private static boolean isInState(Run run, RunHeader.State state, long epoch) {
-    return run.getHeader().getState() == state && run.getHeader().getEpoch() == epoch;
+  private static boolean isInState(Run run, RunHeader.State state, Epoch epoch) {
+    return run.getHeader().getState() == state && run.getEpoch().equals(epoch);
   }
 }

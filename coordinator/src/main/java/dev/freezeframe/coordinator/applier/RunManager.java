@@ -8,6 +8,7 @@ import dev.freezeframe.coordinator.state.TaskGraph;
 import dev.freezeframe.coordinator.state.TaskStates;
 import dev.freezeframe.protocol.AttemptState;
 import dev.freezeframe.protocol.Breakpoint;
+import dev.freezeframe.protocol.Epoch;
 import dev.freezeframe.protocol.EpochEvent;
 import dev.freezeframe.protocol.FailurePolicy;
 import dev.freezeframe.protocol.HoldersChanged;
@@ -193,14 +194,12 @@ public final class RunManager {
   void stopIfStepFailed(Run run, long timeMs) {
     if (run.getHeader().getFailedStepTasksList().stream()
         .anyMatch(task -> run.getTask(task).getPhase() == TaskState.Phase.FAILED)) {
-      applyStopped(run, run.getHeader().getEpoch(), timeMs);
+      applyStopped(run, run.getEpoch(), timeMs);
     }
   }
 
-  public void applyStopped(Run run, long epoch, long timeMs) {
-    if (RunStates.isRunning(run.getHeader())
-        && run.getHeader().getEpoch() == epoch
-        && run.hasFailures()) {
+  public void applyStopped(Run run, Epoch epoch, long timeMs) {
+    if (RunStates.isRunning(run.getHeader()) && run.getEpoch().equals(epoch) && run.hasFailures()) {
       finishRun(run, timeMs, "a task failed under a step");
     }
   }

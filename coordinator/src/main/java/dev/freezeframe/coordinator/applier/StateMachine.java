@@ -2,6 +2,7 @@ package dev.freezeframe.coordinator.applier;
 
 import dev.freezeframe.coordinator.state.ClusterState;
 import dev.freezeframe.coordinator.state.Run;
+import dev.freezeframe.protocol.Epoch;
 import dev.freezeframe.protocol.LogRecord;
 import dev.freezeframe.protocol.RecordBatch;
 
@@ -84,20 +85,23 @@ public final class StateMachine {
         runs.finishIfDone(getRun(record), timeMs);
       }
       case FREEZE_COMPLETED_EPOCH ->
-          epochs.applyFreezeCompleted(getRun(record), record.getFreezeCompletedEpoch(), timeMs);
+          epochs.applyFreezeCompleted(
+              getRun(record), new Epoch(record.getFreezeCompletedEpoch()), timeMs);
       case FREEZE_REVOKED_EPOCH ->
-          epochs.applyFreezeRevoked(getRun(record), record.getFreezeRevokedEpoch(), timeMs);
+          epochs.applyFreezeRevoked(
+              getRun(record), new Epoch(record.getFreezeRevokedEpoch()), timeMs);
       case STEP_ENDED_EPOCH ->
-          epochs.applyStepEnded(getRun(record), record.getStepEndedEpoch(), timeMs);
+          epochs.applyStepEnded(getRun(record), new Epoch(record.getStepEndedEpoch()), timeMs);
       case RUN_STOPPED_EPOCH ->
-          runs.applyStopped(getRun(record), record.getRunStoppedEpoch(), timeMs);
+          runs.applyStopped(getRun(record), new Epoch(record.getRunStoppedEpoch()), timeMs);
       case BREAKPOINT_HIT ->
           breakpoints.applyHit(getRun(record), record.getBreakpointHit(), timeMs);
       case ATTEMPT_ASSIGNED ->
           attempts.applyAssigned(getRun(record), record.getAttemptAssigned(), timeMs);
       case ATTEMPT_FINISHED -> {
         attempts.applyFinished(getRun(record), record.getAttemptFinished(), timeMs);
-        epochs.applyStepEnded(getRun(record), record.getAttemptFinished().getEpoch(), timeMs);
+        epochs.applyStepEnded(
+            getRun(record), new Epoch(record.getAttemptFinished().getEpoch()), timeMs);
       }
       case VERDICT -> {
         verdicts.applyVerdict(getRun(record), record.getVerdict(), timeMs);

@@ -3,6 +3,7 @@ package dev.freezeframe.coordinator.control;
 import dev.freezeframe.coordinator.state.RefusalException;
 import dev.freezeframe.coordinator.state.Run;
 import dev.freezeframe.coordinator.state.RunStates;
+import dev.freezeframe.protocol.Epoch;
 import dev.freezeframe.protocol.EpochCommand;
 import dev.freezeframe.protocol.LogRecord;
 import dev.freezeframe.protocol.RunHeader;
@@ -39,10 +40,11 @@ final class CommandExecution {
     return leader
         .proposals
         .commitRecord(LogRecord.newBuilder().setRun(run.getId()).setEpochCommand(proposed).build())
+        .thenApply(Epoch::new)
         .thenCompose(epoch -> waitForEffect(epoch).thenApply(_ -> createResult(epoch)));
   }
 
-  private CompletableFuture<Run> waitForEffect(long epoch) {
+  private CompletableFuture<Run> waitForEffect(Epoch epoch) {
     Duration sideEffectTimeout = Collections.min(List.of(timeout, MAX_SIDE_EFFECT_WAIT));
     return switch (command.getKindCase()) {
       case PAUSE -> waitUntil(() -> isEpochStale(epoch) || !isFreezing(), timeout);
@@ -70,7 +72,7 @@ final class CommandExecution {
     return leader.waiters.waitUntil(run, _ -> condition.getAsBoolean(), maxWait);
   }
 
-  private CommandResult createResult(long epoch) {
+  private CommandResult createResult(Epoch epoch) {
     // The current epoch may be frozen too, but it is not the freeze that this command asked for.
     if (command.hasPause() && isEpochStale(epoch)) {
       throw RefusalException.createStaleEpoch(
@@ -79,8 +81,8 @@ final class CommandExecution {
     return new CommandResult(epoch, leader.createReport(run));
   }
 
-  private boolean isEpochStale(long epoch) {
-    return run.getHeader().getEpoch() != epoch;
+  private boolean isEpochStale(Epoch epoch) {
+    return !run.getEpoch().equals(epoch);
   }
 
   private boolean isFreezing() {

@@ -1,4 +1,6 @@
 package dev.freezeframe.coordinator.control;
 
+import dev.freezeframe.protocol.Epoch;
+
 /** The epoch that a command was given, and the run's status when the command returned. */
-public record CommandResult(long commandEpoch, RunReport report) {}
+public record CommandResult(Epoch commandEpoch, RunReport report) {}

@@ -5,6 +5,7 @@ import dev.freezeframe.coordinator.epoch.MissingTask;
 import dev.freezeframe.coordinator.scheduler.SchedulingView;
 import dev.freezeframe.coordinator.state.RunStates;
 import dev.freezeframe.coordinator.state.RunView;
+import dev.freezeframe.protocol.Epoch;
 import dev.freezeframe.protocol.TaskState;
 import java.util.List;
 import java.util.Map;
@@ -68,7 +69,7 @@ public record RunReport(
    * Returns the tasks whose unreaped attempt keeps the restart of {@code epoch} pending. The
    * restart is acknowledged when there are none.
    */
-  public List<Integer> getUnreapedTasks(long epoch) {
+  public List<Integer> getUnreapedTasks(Epoch epoch) {
     return tasksWithDiagnostics.stream()
         .filter(task -> RunStates.isUnreapedThrough(run.tasks().get(task), epoch))
         .toList();

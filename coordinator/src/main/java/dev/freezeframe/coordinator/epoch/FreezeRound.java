@@ -5,6 +5,7 @@ import dev.freezeframe.coordinator.state.Placement;
 import dev.freezeframe.coordinator.state.Run;
 import dev.freezeframe.protocol.Acknowledgement;
 import dev.freezeframe.protocol.Assignment;
+import dev.freezeframe.protocol.Epoch;
 import dev.freezeframe.protocol.EpochReport;
 import dev.freezeframe.protocol.Identifiers;
 import dev.freezeframe.protocol.MissingAttempt;
@@ -29,7 +30,7 @@ final class FreezeRound {
 
   private final Run run;
   private final ClusterState cluster;
-  private final long epoch;
+  private final Epoch epoch;
   private final long startNanos;
   private final Duration pauseCommit;
 
@@ -42,7 +43,7 @@ final class FreezeRound {
   FreezeRound(Run run, ClusterState cluster, long startNanos, Duration pauseCommit) {
     this.run = run;
     this.cluster = cluster;
-    this.epoch = run.getHeader().getEpoch();
+    this.epoch = run.getEpoch();
     this.startNanos = startNanos;
     this.pauseCommit = pauseCommit;
     this.incompleteWorkers = new LinkedHashSet<>(run.getWorkers());
@@ -51,7 +52,7 @@ final class FreezeRound {
 
   /** Returns false for a report of another epoch or incarnation, or one that has been overtaken. */
   boolean acceptReport(EpochReport report, long nowNanos) {
-    if (report.getEpoch() != epoch || !cluster.isCurrent(report.getWorker())) {
+    if (report.getEpoch() != epoch.value() || !cluster.isCurrent(report.getWorker())) {
       return false;
     }
     String worker = report.getWorker().getWorker();

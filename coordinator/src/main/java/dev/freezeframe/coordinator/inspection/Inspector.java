@@ -18,6 +18,7 @@ import dev.freezeframe.coordinator.state.RunView;
 import dev.freezeframe.coordinator.state.TaskGraph;
 import dev.freezeframe.protocol.AttemptId;
 import dev.freezeframe.protocol.ChannelEnds;
+import dev.freezeframe.protocol.Epoch;
 import dev.freezeframe.protocol.Identifiers;
 import dev.freezeframe.protocol.MissingAttempt;
 import dev.freezeframe.transport.rpc.RpcClient;
@@ -121,7 +122,7 @@ public final class Inspector implements MessageRangeFinder {
     List<UnavailablePart> unavailable = cut.listUnavailableParts(requiredTasks);
     boolean live = RunCut.isLive(cut.run());
     return new ChannelList(
-        cut.getEpoch(),
+        cut.getEpoch().value(),
         !live && unavailable.isEmpty(),
         live,
         channels.stream()
@@ -133,7 +134,7 @@ public final class Inspector implements MessageRangeFinder {
 
   MessagePage listMessages(String runId, MessageQuery query) throws InterruptedException {
     RunCut table = readTaskTable(runId);
-    query.expectedEpoch().ifPresent(epoch -> checkEpoch(table.run(), epoch));
+    query.expectedEpoch().ifPresent(epoch -> checkEpoch(table.run(), new Epoch(epoch)));
     TaskGraph graph = table.run().graph();
     int sender = graph.getTaskIndex(query.sender());
     int receiver = graph.getTaskIndex(query.receiver());
@@ -216,10 +217,10 @@ public final class Inspector implements MessageRangeFinder {
     }
   }
 
-  private static void checkEpoch(RunView run, long expectedEpoch) {
-    if (run.header().getEpoch() != expectedEpoch) {
+  private static void checkEpoch(RunView run, Epoch expectedEpoch) {
+    if (!run.getEpoch().equals(expectedEpoch)) {
       throw RefusalException.createStaleEpoch(
-          "the cut of epoch %d is no longer current".formatted(expectedEpoch),
+          "the cut of epoch %s is no longer current".formatted(expectedEpoch),
           run.history().getLast());
     }
   }

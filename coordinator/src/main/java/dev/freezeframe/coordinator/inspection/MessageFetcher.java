@@ -87,7 +87,12 @@ final class MessageFetcher {
       List<MessageInfo> messages, @Nullable Long nextAfter, List<UnavailablePart> unavailable) {
     boolean live = RunCut.isLive(cut.run());
     return new MessagePage(
-        cut.getEpoch(), !live && unavailable.isEmpty(), live, messages, nextAfter, unavailable);
+        cut.getEpoch().value(),
+        !live && unavailable.isEmpty(),
+        live,
+        messages,
+        nextAfter,
+        unavailable);
   }
 
   private MessagesRequest createRequest(

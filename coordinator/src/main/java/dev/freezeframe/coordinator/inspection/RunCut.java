@@ -7,6 +7,7 @@ import dev.freezeframe.coordinator.state.RunView;
 import dev.freezeframe.protocol.AttemptState;
 import dev.freezeframe.protocol.CutPart;
 import dev.freezeframe.protocol.EndpointState;
+import dev.freezeframe.protocol.Epoch;
 import dev.freezeframe.protocol.MissingAttempt;
 import dev.freezeframe.protocol.TaskState;
 import dev.freezeframe.protocol.WorkerAddress;
@@ -35,8 +36,8 @@ record RunCut(
     return !RunStates.isPaused(run.header()) && !RunStates.isFinished(run.header());
   }
 
-  long getEpoch() {
-    return run.header().getEpoch();
+  Epoch getEpoch() {
+    return run.getEpoch();
   }
 
   String getTaskName(int task) {

@@ -39,7 +39,7 @@ final class SnapshotWriter {
   void writeBody(Set<Integer> tasks) throws IOException {
     unavailable.addAll(cut.listUnavailableParts(tasks));
     json.writeStartObject();
-    json.writeNumberField("epoch", cut.getEpoch());
+    json.writeNumberField("epoch", cut.getEpoch().value());
     json.writeArrayFieldStart("tasks");
     TaskInspections inspections = new TaskInspections(cut);
     for (int task : tasks) {

@@ -62,7 +62,7 @@ final class TaskInspections {
                 cut.missingReasons().containsKey(task),
                 cut.lostTasks().contains(task))),
         attempt.hasWorker() ? attempt.getWorker().getWorker() : null,
-        cut.getEpoch(),
+        cut.getEpoch().value(),
         part.isPresent() && !values.hasEpoch(),
         cut.findEndpoint(task).isPresent(),
         findStage(state, part).map(Json::formatEnum).orElse(null),

@@ -3,6 +3,7 @@ package dev.freezeframe.coordinator.state;
 import dev.freezeframe.protocol.AttemptId;
 import dev.freezeframe.protocol.AttemptState;
 import dev.freezeframe.protocol.BatchId;
+import dev.freezeframe.protocol.Epoch;
 import dev.freezeframe.protocol.EpochEvent;
 import dev.freezeframe.protocol.Identifiers;
 import dev.freezeframe.protocol.RunHeader;
@@ -82,6 +83,10 @@ public final class Run {
     }
   }
 
+  public Epoch getEpoch() {
+    return new Epoch(header.getEpoch());
+  }
+
   public String getId() {
     return header.getId();
   }
@@ -118,14 +123,14 @@ public final class Run {
 
   /** Enters the state of {@code next} in a new epoch, which {@code event} explains. */
   public void beginEpoch(RunHeader.Builder next, EpochEvent.Builder event) {
-    long epoch = header.getEpoch() + 1;
+    Epoch epoch = getEpoch().getNext();
     history.add(
         event
-            .setEpoch(epoch)
+            .setEpoch(epoch.value())
             .setRunningTimeMs(RunStates.getRunningTimeMs(header, event.getTimeMs()))
             .build());
     applyTransition(
-        next.setEpoch(epoch).setDirectiveVersion(header.getDirectiveVersion() + 1),
+        next.setEpoch(epoch.value()).setDirectiveVersion(header.getDirectiveVersion() + 1),
         event.getTimeMs(),
         event.getKind() + " by " + event.getUser());
   }

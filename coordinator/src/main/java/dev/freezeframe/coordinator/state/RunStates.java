@@ -1,5 +1,6 @@
 package dev.freezeframe.coordinator.state;
 
+import dev.freezeframe.protocol.Epoch;
 import dev.freezeframe.protocol.RunHeader;
 import dev.freezeframe.protocol.TaskState;
 import java.util.Locale;
@@ -37,8 +38,8 @@ public final class RunStates {
   }
 
   /** Returns whether an attempt superseded in or before {@code epoch} may still have processes. */
-  public static boolean isUnreapedThrough(TaskState task, long epoch) {
-    return task.hasUnreaped() && task.getUnreaped().getEpoch() <= epoch;
+  public static boolean isUnreapedThrough(TaskState task, Epoch epoch) {
+    return task.hasUnreaped() && !new Epoch(task.getUnreaped().getEpoch()).isAfter(epoch);
   }
 
   public static String formatState(RunHeader header) {

@@ -1,6 +1,7 @@
 package dev.freezeframe.coordinator.state;
 
 import dev.freezeframe.protocol.AttemptId;
+import dev.freezeframe.protocol.Epoch;
 import dev.freezeframe.protocol.EpochEvent;
 import dev.freezeframe.protocol.Identifiers;
 import dev.freezeframe.protocol.RunHeader;
@@ -40,7 +41,11 @@ public record RunView(
         header.getId(), task, tasks.get(task).getCurrent().getNumber());
   }
 
-  public EpochEvent getEvent(long epoch) {
-    return history.get(Math.toIntExact(epoch - history.getFirst().getEpoch()));
+  public EpochEvent getEvent(Epoch epoch) {
+    return history.get(Math.toIntExact(epoch.value() - history.getFirst().getEpoch()));
+  }
+
+  public Epoch getEpoch() {
+    return new Epoch(header.getEpoch());
   }
 }

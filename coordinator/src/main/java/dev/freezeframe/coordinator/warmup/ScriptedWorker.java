@@ -9,6 +9,7 @@ import dev.freezeframe.protocol.AttemptResult;
 import dev.freezeframe.protocol.Bundle;
 import dev.freezeframe.protocol.CoordinatorFrame;
 import dev.freezeframe.protocol.DesiredState;
+import dev.freezeframe.protocol.Epoch;
 import dev.freezeframe.protocol.EpochReport;
 import dev.freezeframe.protocol.Identifiers;
 import dev.freezeframe.protocol.Incarnation;
@@ -86,13 +87,14 @@ final class ScriptedWorker {
       update
           .getAssignmentsList()
           .forEach(
-              assignment -> applyAssignment(assignment, update.getDirective().getEpoch(), report));
+              assignment ->
+                  applyAssignment(assignment, new Epoch(update.getDirective().getEpoch()), report));
       report.addEpochs(createEpochReport(update.getDirective()));
     }
     return report;
   }
 
-  private void applyAssignment(Assignment assignment, long epoch, WorkerReport.Builder report) {
+  private void applyAssignment(Assignment assignment, Epoch epoch, WorkerReport.Builder report) {
     AttemptId attempt = assignment.getAttempt();
     if (assignment.getDisposition() == Assignment.Disposition.REAP) {
       report.addReaped(attempt);
@@ -104,7 +106,7 @@ final class ScriptedWorker {
       report.addFinished(
           AttemptFinished.newBuilder()
               .setAttempt(attempt)
-              .setEpoch(epoch)
+              .setEpoch(epoch.value())
               .setResult(createResult(attempt)));
     } else {
       liveAttempts.add(attempt);

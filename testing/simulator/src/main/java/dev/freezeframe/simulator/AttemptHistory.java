@@ -3,6 +3,7 @@ package dev.freezeframe.simulator;
 import com.google.protobuf.ByteString;
 import dev.freezeframe.protocol.AttemptId;
 import dev.freezeframe.protocol.CutPart;
+import dev.freezeframe.protocol.Epoch;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -14,7 +15,7 @@ import java.util.Set;
 
 /** What one attempt has really done, as opposed to what the production classes report about it. */
 final class AttemptHistory {
-  record SentMessage(ByteString payload, long epoch) {}
+  record SentMessage(ByteString payload, Epoch epoch) {}
 
   /** The messages of the sends that returned, by receiver. */
   private final Map<Integer, List<SentMessage>> sentMessages = new HashMap<>();
@@ -37,10 +38,10 @@ final class AttemptHistory {
   final Map<String, Long> sourceVersions = new HashMap<>();
 
   /** By epoch. */
-  final Map<Long, CutPart> recordedCuts = new HashMap<>();
+  final Map<Epoch, CutPart> recordedCuts = new HashMap<>();
 
   /** The last epoch in which the attempt was allowed to execute. */
-  long executionEpoch;
+  Epoch executionEpoch = Epoch.ZERO;
 
   /** See {@link FileProgram}. An empty value is a file that was absent. */
   final Map<String, Optional<String>> readFiles = new HashMap<>();

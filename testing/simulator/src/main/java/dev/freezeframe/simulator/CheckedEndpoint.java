@@ -2,6 +2,7 @@ package dev.freezeframe.simulator;
 
 import dev.freezeframe.protocol.ChannelSource;
 import dev.freezeframe.protocol.CutPart;
+import dev.freezeframe.protocol.Epoch;
 import dev.freezeframe.worker.attempt.TaskEndpoint;
 import java.util.List;
 import java.util.Map;
@@ -13,7 +14,7 @@ import java.util.function.Consumer;
 final class CheckedEndpoint implements TaskEndpoint {
   private final CommittedState state;
   private final SimulatedAttempt attempt;
-  private long lastEpoch;
+  private Epoch lastEpoch = Epoch.ZERO;
 
   CheckedEndpoint(CommittedState state, SimulatedAttempt attempt) {
     this.state = state;
@@ -28,7 +29,7 @@ final class CheckedEndpoint implements TaskEndpoint {
   }
 
   @Override
-  public void recordCut(long epoch, Consumer<List<Integer>> onRecorded) {
+  public void recordCut(Epoch epoch, Consumer<List<Integer>> onRecorded) {
     enterEpoch(epoch);
     Property.P1_TRUTHFUL_FREEZE.check(
         !attempt.task.isExecuting(), () -> attempt + " executes at its cut of epoch " + epoch);
@@ -74,12 +75,12 @@ final class CheckedEndpoint implements TaskEndpoint {
     return attempt.endpoint.getReceiveWaitNanos();
   }
 
-  private void enterEpoch(long epoch) {
-    long committedEpoch = state.getRun(attempt.id.getRun()).getHeader().getEpoch();
+  private void enterEpoch(Epoch epoch) {
+    Epoch committedEpoch = new Epoch(state.getRun(attempt.id.getRun()).getHeader().getEpoch());
     Property.P3_MONOTONIC_EPOCHS.check(
-        lastEpoch <= epoch && epoch <= committedEpoch,
+        !lastEpoch.isAfter(epoch) && !epoch.isAfter(committedEpoch),
         () ->
-            "%s went from epoch %d to %d while epoch %d is committed"
+            "%s went from epoch %s to %s while epoch %s is committed"
                 .formatted(attempt, lastEpoch, epoch, committedEpoch));
     lastEpoch = epoch;
   }

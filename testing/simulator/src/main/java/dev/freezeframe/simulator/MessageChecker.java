@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.freezeframe.protocol.AttemptId;
 import dev.freezeframe.protocol.EndpointState;
+import dev.freezeframe.protocol.Epoch;
 import dev.freezeframe.protocol.Identifiers;
 import dev.freezeframe.protocol.InboundState;
 import dev.freezeframe.protocol.OutboundState;
@@ -23,7 +24,7 @@ final class MessageChecker {
   }
 
   void recordCall(SimulatedAttempt attempt, Request request, Reply reply) {
-    long epoch = simulation.state.getRun(attempt.id.getRun()).getHeader().getEpoch();
+    Epoch epoch = new Epoch(simulation.state.getRun(attempt.id.getRun()).getHeader().getEpoch());
     Property.P2_CONSISTENT_CUT.check(
         !attempt.history.recordedCuts.containsKey(epoch),
         () -> attempt + " completed " + request + " after its cut of epoch " + epoch);
@@ -71,7 +72,7 @@ final class MessageChecker {
             && sent.get(sequence - 1).payload().equals(message.payload()),
         () -> receiver + " got " + message + " as message " + sequence);
     Property.P2_CONSISTENT_CUT.check(
-        sent.get(sequence - 1).epoch() <= receiver.history.executionEpoch,
+        !sent.get(sequence - 1).epoch().isAfter(receiver.history.executionEpoch),
         () -> receiver + " got " + message + " before the epoch in which it was sent");
     Property.P4_EXACTLY_ONCE.check(
         sequence == 1 || receiver.history.consumedAttempts.contains(sender),
@@ -103,12 +104,12 @@ final class MessageChecker {
     AttemptId sender = simulation.state.getCurrentAttempt(header.getId(), senderTask);
     AttemptId receiver = simulation.state.getCurrentAttempt(header.getId(), receiverTask);
     long sentCount =
-        getCounters(sender, header.getEpoch()).getOutboundList().stream()
+        getCounters(sender, new Epoch(header.getEpoch())).getOutboundList().stream()
             .filter(channel -> channel.getReceiver() == receiverTask)
             .mapToLong(OutboundState::getSentCount)
             .sum();
     long receivedCount =
-        getCounters(receiver, header.getEpoch()).getInboundList().stream()
+        getCounters(receiver, new Epoch(header.getEpoch())).getInboundList().stream()
             .filter(
                 channel ->
                     channel.getSender() == senderTask
@@ -138,7 +139,7 @@ final class MessageChecker {
   }
 
   /** Returns the counters that an inspection of the cut reads for a current attempt. */
-  private EndpointState getCounters(AttemptId attempt, long epoch) {
+  private EndpointState getCounters(AttemptId attempt, Epoch epoch) {
     TaskState task = simulation.state.getTask(attempt);
     return task.getPhase() == TaskState.Phase.ASSIGNED
         ? requireNonNull(simulation.checker.getHistory(attempt).recordedCuts.get(epoch))

@@ -2,6 +2,7 @@ package dev.freezeframe.simulator;
 
 import dev.freezeframe.coordinator.state.TaskStates;
 import dev.freezeframe.protocol.AttemptId;
+import dev.freezeframe.protocol.Epoch;
 import dev.freezeframe.protocol.Explanation;
 import dev.freezeframe.protocol.Identifiers;
 import dev.freezeframe.protocol.LogRecord;
@@ -131,7 +132,7 @@ final class PromiseChecker {
             Identifiers.createAttemptId(
                 header.getId(), task, tasks.get(task).getCurrent().getNumber());
         Property.P1_TRUTHFUL_FREEZE.check(
-            getHistory(attempt).recordedCuts.containsKey(header.getEpoch()),
+            getHistory(attempt).recordedCuts.containsKey(new Epoch(header.getEpoch())),
             () ->
                 Identifiers.toBundleId(attempt)
                     + " counts as frozen without a cut of epoch "

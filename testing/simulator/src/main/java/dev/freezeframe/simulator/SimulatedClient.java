@@ -8,6 +8,7 @@ import dev.freezeframe.coordinator.state.RunStates;
 import dev.freezeframe.protocol.Breakpoint;
 import dev.freezeframe.protocol.BreakpointDeleted;
 import dev.freezeframe.protocol.BreakpointSet;
+import dev.freezeframe.protocol.Epoch;
 import dev.freezeframe.protocol.EpochCommand;
 import dev.freezeframe.protocol.LogRecord;
 import dev.freezeframe.protocol.RunCreated;
@@ -19,7 +20,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -40,7 +40,7 @@ final class SimulatedClient {
 
   private final Simulation simulation;
   private final Map<String, EpochCommand> commands = new HashMap<>();
-  private final Map<String, Long> commandEpochs = new HashMap<>();
+  private final Map<String, Epoch> commandEpochs = new HashMap<>();
   private int requestCount;
 
   SimulatedClient(Simulation simulation) {
@@ -91,7 +91,7 @@ final class SimulatedClient {
     }
     EpochCommand command = builder.build();
     commands.put(command.getCommandId(), command);
-    long minEpoch = simulation.state.getRun(run).getHeader().getEpoch();
+    Epoch minEpoch = new Epoch(simulation.state.getRun(run).getHeader().getEpoch());
     boolean isForAddedTask =
         findLastTask(command) >= simulation.state.getWorkload(run).tasks().size();
     return new Call<>(
@@ -104,7 +104,7 @@ final class SimulatedClient {
   }
 
   PendingReply<RunReport> getStatus(String run) {
-    long minEpoch = simulation.state.getRun(run).getHeader().getEpoch();
+    Epoch minEpoch = new Epoch(simulation.state.getRun(run).getHeader().getEpoch());
     return new Call<RunReport>(
             service -> service.confirmLeadership().thenCompose(_ -> service.getReport(run)),
             report -> checkReport(report, minEpoch))
@@ -116,11 +116,11 @@ final class SimulatedClient {
   }
 
   /** Returns the epoch that the sender of a committed command expected. */
-  OptionalLong getExpectedEpoch(EpochCommand committed) {
+  Optional<Epoch> getExpectedEpoch(EpochCommand committed) {
     EpochCommand sent = commands.getOrDefault(committed.getCommandId(), committed);
     return sent.hasExpectedEpoch()
-        ? OptionalLong.of(sent.getExpectedEpoch())
-        : OptionalLong.empty();
+        ? Optional.of(new Epoch(sent.getExpectedEpoch()))
+        : Optional.empty();
   }
 
   /** Returns whether the sender of a committed command asked for {@code --rerun-consumers}. */
@@ -131,23 +131,23 @@ final class SimulatedClient {
         .getRerunConsumers();
   }
 
-  private void checkResult(EpochCommand command, long minEpoch, CommandResult result) {
+  private void checkResult(EpochCommand command, Epoch minEpoch, CommandResult result) {
     checkReport(result.report(), minEpoch);
-    long firstEpoch =
+    Epoch firstEpoch =
         commandEpochs.computeIfAbsent(command.getCommandId(), _ -> result.commandEpoch());
     Property.P3_MONOTONIC_EPOCHS.check(
-        firstEpoch == result.commandEpoch(),
+        firstEpoch.equals(result.commandEpoch()),
         () -> command.getCommandId() + " was given two epochs");
-    long reportedEpoch = result.report().run().header().getEpoch();
+    Epoch reportedEpoch = result.report().run().getEpoch();
     Property.P1_TRUTHFUL_FREEZE.check(
-        !command.hasPause() || reportedEpoch == firstEpoch,
+        !command.hasPause() || reportedEpoch.equals(firstEpoch),
         () -> "the pause of epoch " + firstEpoch + " reported epoch " + reportedEpoch);
   }
 
-  private void checkReport(RunReport report, long minEpoch) {
+  private void checkReport(RunReport report, Epoch minEpoch) {
     RunHeader header = report.run().header();
     Property.P3_MONOTONIC_EPOCHS.check(
-        header.getEpoch() >= minEpoch,
+        !new Epoch(header.getEpoch()).isBefore(minEpoch),
         () ->
             "epoch "
                 + header.getEpoch()

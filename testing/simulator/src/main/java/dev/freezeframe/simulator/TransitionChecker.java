@@ -7,6 +7,7 @@ import dev.freezeframe.protocol.AttemptId;
 import dev.freezeframe.protocol.AttemptResult;
 import dev.freezeframe.protocol.AttemptState;
 import dev.freezeframe.protocol.Bundle;
+import dev.freezeframe.protocol.Epoch;
 import dev.freezeframe.protocol.EpochCommand;
 import dev.freezeframe.protocol.Explanation;
 import dev.freezeframe.protocol.Identifiers;
@@ -23,7 +24,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
 import java.util.Objects;
-import java.util.OptionalLong;
+import java.util.Optional;
 import java.util.Set;
 
 /** Checks that one committed record had the right to change a run in the way that it did. */
@@ -40,7 +41,8 @@ final class TransitionChecker {
   }
 
   void checkRecord(LogRecord record, RunSnapshot before, RunSnapshot after) {
-    checkEpoch(record, before.getHeader().getEpoch(), after.getHeader().getEpoch());
+    checkEpoch(
+        record, new Epoch(before.getHeader().getEpoch()), new Epoch(after.getHeader().getEpoch()));
     if (before.getHeader().getState() != after.getHeader().getState()) {
       simulation.countEvent("run states entered: " + after.getHeader().getState());
     }
@@ -152,20 +154,20 @@ final class TransitionChecker {
         () -> bundleId + " was restored with copies on " + machineCount + " machines");
   }
 
-  private void checkEpoch(LogRecord record, long before, long after) {
+  private void checkEpoch(LogRecord record, Epoch before, Epoch after) {
     Property.P3_MONOTONIC_EPOCHS.check(
-        after == before || after == before + 1,
+        after.equals(before) || after.equals(before.getNext()),
         () -> "epoch " + after + " followed epoch " + before);
     EpochCommand command = record.getEpochCommand();
-    if (after != before && record.hasEpochCommand()) {
+    if (!after.equals(before) && record.hasEpochCommand()) {
       if (command.getUser().equals(Scheduler.USER)) {
         simulation.countEvent(
             "receivers restarted to free "
                 + (command.getReason().contains("pool") ? "a pool slot" : "memory"));
       }
-      OptionalLong expectedEpoch = simulation.client.getExpectedEpoch(command);
+      Optional<Epoch> expectedEpoch = simulation.client.getExpectedEpoch(command);
       Property.P3_MONOTONIC_EPOCHS.check(
-          expectedEpoch.orElse(before) == before,
+          expectedEpoch.orElse(before).equals(before),
           () ->
               "a command for epoch "
                   + expectedEpoch.orElseThrow()

@@ -12,6 +12,7 @@ import static dev.freezeframe.simulator.Scenario.sendTo;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.freezeframe.protocol.Epoch;
 import dev.freezeframe.protocol.EpochCommand;
 import dev.freezeframe.protocol.FailurePolicy;
 import dev.freezeframe.protocol.PauseCommand;
@@ -59,7 +60,7 @@ final class CommandRaceTest {
     simulation.runFor(Duration.ofMillis(100));
     simulation.network.removeFaults();
     scenario.awaitState(State.FROZEN);
-    assertThat(scenario.getAttempt(0).history.recordedCuts).containsOnlyKeys(4L);
+    assertThat(scenario.getAttempt(0).history.recordedCuts).containsOnlyKeys(new Epoch(4));
   }
 
   @Test

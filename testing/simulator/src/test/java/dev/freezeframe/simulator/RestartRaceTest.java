@@ -10,6 +10,7 @@ import static dev.freezeframe.simulator.Scenario.sendTo;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.freezeframe.coordinator.control.CommandResult;
+import dev.freezeframe.protocol.Epoch;
 import dev.freezeframe.protocol.TaskState;
 import dev.freezeframe.worker.channel.endpoint.Request;
 import java.time.Duration;
@@ -88,10 +89,11 @@ final class RestartRaceTest {
     scenario.addTask(computeFor(60));
     scenario.startRun();
     scenario.isolateWorker(scenario.getWorkerOf(0));
-    assertThat(scenario.executeCommand(createRestart(0)).getUnreapedTasks(2)).containsExactly(0);
+    assertThat(scenario.executeCommand(createRestart(0)).getUnreapedTasks(new Epoch(2)))
+        .containsExactly(0);
     assertThat(scenario.getTask(0).getPhase()).isEqualTo(TaskState.Phase.PENDING);
     simulation.runFor(BEYOND_FENCE_TIMEOUT);
-    assertThat(scenario.getStatus().getUnreapedTasks(2)).isEmpty();
+    assertThat(scenario.getStatus().getUnreapedTasks(new Epoch(2))).isEmpty();
     assertThat(scenario.finishRun()).containsExactly(2);
   }
 }

@@ -7,6 +7,7 @@ import dev.freezeframe.protocol.AttemptId;
 import dev.freezeframe.protocol.AttemptResult;
 import dev.freezeframe.protocol.ChannelSource;
 import dev.freezeframe.protocol.ControlThread;
+import dev.freezeframe.protocol.Epoch;
 import dev.freezeframe.protocol.EpochReport;
 import dev.freezeframe.protocol.Identifiers;
 import dev.freezeframe.protocol.Location;
@@ -19,7 +20,6 @@ import java.util.Deque;
 import java.util.HashSet;
 import java.util.Optional;
 import java.util.OptionalInt;
-import java.util.OptionalLong;
 import java.util.Set;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -92,8 +92,8 @@ public final class Attempt {
   private boolean commandStarted;
   private boolean launchedByStep;
   private volatile boolean held;
-  private OptionalLong reportedResultEpoch = OptionalLong.empty();
-  private OptionalLong endedStepEpoch = OptionalLong.empty();
+  private Optional<Epoch> reportedResultEpoch = Optional.empty();
+  private Optional<Epoch> endedStepEpoch = Optional.empty();
 
   /** Creates the attempt and starts fetching its inputs. */
   public Attempt(
@@ -172,7 +172,7 @@ public final class Attempt {
       reportActivity();
       breakpoints.reportHit();
       reportStepEnd();
-      reportedResultEpoch = OptionalLong.empty();
+      reportedResultEpoch = Optional.empty();
     }
   }
 
@@ -234,8 +234,12 @@ public final class Attempt {
     return context.getDirective().getMode() == RunDirective.Mode.STEPPING;
   }
 
-  private boolean isCurrentEpoch(OptionalLong epoch) {
-    return epoch.isPresent() && epoch.getAsLong() == context.getDirective().getEpoch();
+  private Epoch getEpoch() {
+    return new Epoch(context.getDirective().getEpoch());
+  }
+
+  private boolean isCurrentEpoch(Optional<Epoch> epoch) {
+    return epoch.isPresent() && epoch.get().equals(getEpoch());
   }
 
   private FreezeControl.Goal chooseGoal() {
@@ -243,12 +247,11 @@ public final class Attempt {
     if (directive.getMode() == RunDirective.Mode.PAUSED) {
       return defersPause()
           ? new FreezeControl.Defer()
-          : new FreezeControl.Freeze(directive.getEpoch(), context.hasLease());
+          : new FreezeControl.Freeze(getEpoch(), context.hasLease());
     }
     if (mayAdvance()) {
       return new FreezeControl.Execute(
-          new TaskEndpoint.Gate(
-              directive.getEpoch(), breakpoints.getWatchedLabels(), isStepping()));
+          new TaskEndpoint.Gate(getEpoch(), breakpoints.getWatchedLabels(), isStepping()));
     }
     return new FreezeControl.Hold(isSelected() && context.hasLease());
   }
@@ -358,7 +361,7 @@ public final class Attempt {
   private void onSaved(AttemptResult saved) {
     enterStage(Stage.SAVED, "the result is stored");
     setTermination(saved.getTermination());
-    reportedResultEpoch = OptionalLong.empty();
+    reportedResultEpoch = Optional.empty();
     result =
         saved.toBuilder()
             .setElapsedMs(clock.getElapsed().toMillis())
@@ -372,15 +375,15 @@ public final class Attempt {
    */
   private void reportResult() {
     if (!isCurrentEpoch(reportedResultEpoch) && evaluateEndBreakpoints()) {
-      long epoch = context.getDirective().getEpoch();
-      reportedResultEpoch = OptionalLong.of(epoch);
+      Epoch epoch = getEpoch();
+      reportedResultEpoch = Optional.of(epoch);
       // A failure may end the run, and until it does, queued attempts start.
       boolean succeeded = result.getTermination().getCause() == Termination.Cause.SUCCESS;
       (succeeded ? context.getProgressReport() : context.getNextReport())
           .addFinished(
               AttemptFinished.newBuilder()
                   .setAttempt(id)
-                  .setEpoch(epoch)
+                  .setEpoch(epoch.value())
                   .setSaveRound(saveRound)
                   .setResult(result));
     }
@@ -393,7 +396,7 @@ public final class Attempt {
 
   private void endStep() {
     if (isStepping() && isSelected()) {
-      endedStepEpoch = OptionalLong.of(context.getDirective().getEpoch());
+      endedStepEpoch = Optional.of(getEpoch());
       reportStepEnd();
     }
   }
@@ -403,7 +406,9 @@ public final class Attempt {
       context
           .getNextReport()
           .addStepEnds(
-              StepEnd.newBuilder().setRun(id.getRun()).setEpoch(endedStepEpoch.orElseThrow()));
+              StepEnd.newBuilder()
+                  .setRun(id.getRun())
+                  .setEpoch(endedStepEpoch.orElseThrow().value()));
     }
   }
 
@@ -537,10 +542,10 @@ public final class Attempt {
     }
 
     @Override
-    public void onStepBlocked(long epoch) {
+    public void onStepBlocked(Epoch epoch) {
       postEvent(
           () -> {
-            if (epoch == context.getDirective().getEpoch()) {
+            if (epoch.equals(getEpoch())) {
               endStep();
             }
           });

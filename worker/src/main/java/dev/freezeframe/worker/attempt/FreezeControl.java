@@ -4,6 +4,7 @@ import dev.freezeframe.protocol.Acknowledgement;
 import dev.freezeframe.protocol.AttemptId;
 import dev.freezeframe.protocol.AttemptTiming;
 import dev.freezeframe.protocol.ControlThread;
+import dev.freezeframe.protocol.Epoch;
 import dev.freezeframe.protocol.EpochReport;
 import dev.freezeframe.protocol.MissingAttempt;
 import java.util.List;
@@ -31,7 +32,7 @@ final class FreezeControl {
   record Hold(boolean mayExecute) implements Goal {}
 
   /** Acknowledge the epoch. Only if {@code mayExecute} may the task run on to its safepoint. */
-  record Freeze(long epoch, boolean mayExecute) implements Goal {}
+  record Freeze(Epoch epoch, boolean mayExecute) implements Goal {}
 
   /** Keep executing in spite of a pause, and be reported as missing. */
   record Defer() implements Goal {}
@@ -89,7 +90,7 @@ final class FreezeControl {
     boolean sameFreeze =
         goal instanceof Freeze previous
             && nextGoal instanceof Freeze next
-            && previous.epoch() == next.epoch();
+            && previous.epoch().equals(next.epoch());
     goal = nextGoal;
     processes = nextProcesses;
     stopRequested |= processes == Processes.LAUNCHING;
@@ -163,7 +164,7 @@ final class FreezeControl {
     }
   }
 
-  private void stopAtSafepoint(long epoch) {
+  private void stopAtSafepoint(Epoch epoch) {
     atSafepoint = true;
     safepointNanos = thread.getNanoTime();
     changeStage(Stage.STOPPING);
@@ -172,7 +173,7 @@ final class FreezeControl {
     onProgress.run();
   }
 
-  private void recordCut(long epoch) {
+  private void recordCut(Epoch epoch) {
     stoppedNanos = thread.getNanoTime();
     changeStage(Stage.RECORDING);
     Executor callbacks = createGoalExecutor();

@@ -1,6 +1,7 @@
 package dev.freezeframe.worker.attempt;
 
 import dev.freezeframe.protocol.ChannelSource;
+import dev.freezeframe.protocol.Epoch;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -21,7 +22,7 @@ public interface TaskEndpoint {
    *     already waiting, unless those have been reported before
    * @param stepping also report every safepoint called from now on, and a receive that blocks
    */
-  record Gate(long epoch, Set<String> watchedLabels, boolean stepping) {}
+  record Gate(Epoch epoch, Set<String> watchedLabels, boolean stepping) {}
 
   /**
    * Sets where one channel is read. Nothing that was buffered from an earlier attempt of the sender
@@ -52,7 +53,7 @@ public interface TaskEndpoint {
    * @param onRecorded receives the senders from which the task has consumed a message or the end of
    *     the stream
    */
-  void recordCut(long epoch, Consumer<List<Integer>> onRecorded);
+  void recordCut(Epoch epoch, Consumer<List<Integer>> onRecorded);
 
   /** Returns the published variables as JSON texts. */
   Map<String, String> getVariables();
@@ -73,6 +74,6 @@ public interface TaskEndpoint {
     void onSafepointCalled(String label, Runnable release);
 
     /** Reports that a receive has nothing to deliver during the step of {@code epoch}. */
-    void onStepBlocked(long epoch);
+    void onStepBlocked(Epoch epoch);
   }
 }

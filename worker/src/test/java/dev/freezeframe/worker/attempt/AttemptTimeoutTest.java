@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.freezeframe.protocol.Assignment;
 import dev.freezeframe.protocol.AttemptResult;
 import dev.freezeframe.protocol.ChannelSource;
+import dev.freezeframe.protocol.Epoch;
 import dev.freezeframe.protocol.Identifiers;
 import dev.freezeframe.protocol.ManualControlThread;
 import dev.freezeframe.protocol.RunDirective;
@@ -132,7 +133,7 @@ class AttemptTimeoutTest {
     public void awaitSafepoint(Runnable onSafepoint) {}
 
     @Override
-    public void recordCut(long epoch, Consumer<List<Integer>> onRecorded) {}
+    public void recordCut(Epoch epoch, Consumer<List<Integer>> onRecorded) {}
 
     @Override
     public Map<String, String> getVariables() {

@@ -8,6 +8,7 @@ import static org.awaitility.Awaitility.await;
 import dev.freezeframe.protocol.ChannelSource;
 import dev.freezeframe.protocol.CutPart;
 import dev.freezeframe.protocol.CutPartsRequest;
+import dev.freezeframe.protocol.Epoch;
 import dev.freezeframe.protocol.MessagesRequest;
 import dev.freezeframe.protocol.OutboundState;
 import dev.freezeframe.protocol.SavedChannel;
@@ -109,7 +110,7 @@ class ChannelServiceTest {
 
       assertThat(endpoint.getVariables())
           .containsEntry("value", "{\"é\\u0022\":[1,2.5,true,null]}");
-      endpoint.openGate(new TaskEndpoint.Gate(3, Set.of(), false));
+      endpoint.openGate(new TaskEndpoint.Gate(new Epoch(3), Set.of(), false));
       assertThat(waitingThread.join(TIMEOUT)).isTrue();
     }
   }
@@ -142,12 +143,12 @@ class ChannelServiceTest {
   @Test
   void backupServesSameCutAsStoppedWorker() throws IOException {
     sendNumberedMessages();
-    workers.sender.freeze(2);
-    List<CutPart> parts = getParts(workers.sender, 2);
+    workers.sender.freeze(new Epoch(2));
+    List<CutPart> parts = getParts(workers.sender, new Epoch(2));
     assertThat(parts.getFirst().getEndpoint().getOutbound(0).getSentCount())
         .isEqualTo(QUEUE_LENGTH);
     assertThat(parts.getFirst().getProcessesList()).hasSize(1);
-    assertThat(getParts(workers.sender, 1)).isEmpty();
+    assertThat(getParts(workers.sender, new Epoch(1))).isEmpty();
     assertThat(readQueueFrom(workers.sender, 30_001))
         .isEqualTo(createPayloads(30_001, QUEUE_LENGTH));
 
@@ -157,20 +158,20 @@ class ChannelServiceTest {
         .until(() -> readQueueFrom(workers.receiver, QUEUE_LENGTH).size() == 1);
     workers.sender.stop();
 
-    assertThat(getParts(workers.receiver, 2)).isEqualTo(parts);
+    assertThat(getParts(workers.receiver, new Epoch(2))).isEqualTo(parts);
     assertThat(readQueueFrom(workers.receiver, 1)).isEqualTo(createPayloads(1, QUEUE_LENGTH));
   }
 
   @Test
   void deletesBackupOfDestroyedAttempt() {
-    workers.sender.freeze(2);
-    await().atMost(TIMEOUT).until(() -> getParts(workers.receiver, 2).size() == 1);
+    workers.sender.freeze(new Epoch(2));
+    await().atMost(TIMEOUT).until(() -> getParts(workers.receiver, new Epoch(2)).size() == 1);
 
     workers.sender.endpoint().destroy();
 
     await()
         .atMost(TIMEOUT)
-        .untilAsserted(() -> assertThat(getParts(workers.receiver, 2)).isEmpty());
+        .untilAsserted(() -> assertThat(getParts(workers.receiver, new Epoch(2))).isEmpty());
   }
 
   @Test
@@ -273,9 +274,12 @@ class ChannelServiceTest {
         .toList();
   }
 
-  private List<CutPart> getParts(WorkerPair.Node node, long epoch) throws RpcException {
+  private List<CutPart> getParts(WorkerPair.Node node, Epoch epoch) throws RpcException {
     var request =
-        CutPartsRequest.newBuilder().addAttempts(workers.sender.attempt()).setEpoch(epoch).build();
+        CutPartsRequest.newBuilder()
+            .addAttempts(workers.sender.attempt())
+            .setEpoch(epoch.value())
+            .build();
     return workers
         .coordinator
         .getRpcClient()

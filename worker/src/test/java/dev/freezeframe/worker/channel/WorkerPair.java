@@ -2,6 +2,7 @@ package dev.freezeframe.worker.channel;
 
 import dev.freezeframe.protocol.AttemptId;
 import dev.freezeframe.protocol.ChannelSource;
+import dev.freezeframe.protocol.Epoch;
 import dev.freezeframe.protocol.Identifiers;
 import dev.freezeframe.protocol.Topology;
 import dev.freezeframe.protocol.WorkerAddress;
@@ -37,7 +38,7 @@ final class WorkerPair implements AutoCloseable {
       return Task.connect(Safepoints.PREEMPTIVE, socketPath);
     }
 
-    void freeze(long epoch) {
+    void freeze(Epoch epoch) {
       endpoint.getTaskEndpoint().closeGate();
       endpoint.getTaskEndpoint().recordCut(epoch, _ -> {});
     }
@@ -105,7 +106,7 @@ final class WorkerPair implements AutoCloseable {
     endpoint.open(senders, receivers, socketDirectory);
     endpoint.markLaunched(
         () -> List.of(new SandboxProcess(7, 1, 'T', "listed at " + System.nanoTime())));
-    endpoint.getTaskEndpoint().openGate(new TaskEndpoint.Gate(1, Set.of(), false));
+    endpoint.getTaskEndpoint().openGate(new TaskEndpoint.Gate(new Epoch(1), Set.of(), false));
     return new Node(
         transport,
         address,
@@ -126,7 +127,7 @@ final class WorkerPair implements AutoCloseable {
     }
 
     @Override
-    public void onStepBlocked(long epoch) {
+    public void onStepBlocked(Epoch epoch) {
       throw new AssertionError("unexpected step in epoch " + epoch);
     }
   }

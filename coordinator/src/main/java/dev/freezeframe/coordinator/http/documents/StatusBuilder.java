@@ -56,11 +56,11 @@ public final class StatusBuilder {
   }
 
   public static RunStatus buildCommandReply(CommandResult result) {
-    return new StatusBuilder(result.report()).build(result.commandEpoch(), null, null);
+    return new StatusBuilder(result.report()).build(result.commandEpoch().value(), null, null);
   }
 
   public static RunStatus buildRestartReply(CommandResult result, RestartResult restart) {
-    return new StatusBuilder(result.report()).build(result.commandEpoch(), restart, null);
+    return new StatusBuilder(result.report()).build(result.commandEpoch().value(), restart, null);
   }
 
   private RunStatus build(

@@ -74,7 +74,7 @@ record CommandRoutes(CoordinatorService service) implements RouteGroup {
         Futures.await(
             service.execute(parsed.run(), command.build(), parsed.getTimeout(defaultTimeout)));
     RunReport report = RunReports.awaitFreezeCommit(service, result.report());
-    if (command.hasPause() && report.run().header().getEpoch() != result.commandEpoch()) {
+    if (command.hasPause() && !report.run().getEpoch().equals(result.commandEpoch())) {
       throw RefusalException.createStaleEpoch(
           "the pause of epoch " + result.commandEpoch() + " has been overtaken",
           report.run().history().getLast());

@@ -15,6 +15,7 @@ import dev.freezeframe.protocol.AttemptId;
 import dev.freezeframe.protocol.AttemptTiming;
 import dev.freezeframe.protocol.Breakpoint;
 import dev.freezeframe.protocol.BreakpointHit;
+import dev.freezeframe.protocol.Epoch;
 import dev.freezeframe.protocol.EpochCommand;
 import dev.freezeframe.protocol.EpochEvent;
 import dev.freezeframe.protocol.MissingAttempt;
@@ -61,7 +62,8 @@ public final class PauseWarmUp {
               .setPause(PauseCommand.newBuilder())
               .build();
       Json.toBytes(
-          StatusBuilder.buildCommandReply(new CommandResult(command.getExpectedEpoch(), report)));
+          StatusBuilder.buildCommandReply(
+              new CommandResult(new Epoch(command.getExpectedEpoch()), report)));
     }
   }
 

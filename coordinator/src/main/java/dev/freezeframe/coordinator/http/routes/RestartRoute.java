@@ -24,6 +24,7 @@ import dev.freezeframe.coordinator.state.RunView;
 import dev.freezeframe.coordinator.storage.SourceUploads;
 import dev.freezeframe.protocol.AddedInputs;
 import dev.freezeframe.protocol.AttemptId;
+import dev.freezeframe.protocol.Epoch;
 import dev.freezeframe.protocol.EpochCommand;
 import dev.freezeframe.protocol.EpochEvent;
 import dev.freezeframe.protocol.Identifiers;
@@ -91,7 +92,7 @@ record RestartRoute(
         new CommandResult(
             applied.commandEpoch(), RunReports.completeReport(service, applied.report()));
     // A repeated command has previewed a second restart, which did not happen.
-    boolean repeated = result.commandEpoch() <= before.header().getEpoch();
+    boolean repeated = !result.commandEpoch().isAfter(before.getEpoch());
     return StatusBuilder.buildRestartReply(
         result, describeRestart(result, repeated ? List.of() : ranges));
   }
@@ -174,7 +175,7 @@ record RestartRoute(
           "expected epoch " + command.getExpectedEpoch(), current);
     }
     return StatusBuilder.buildRestartReply(
-        new CommandResult(current.getEpoch(), report),
+        new CommandResult(new Epoch(current.getEpoch()), report),
         describeEvent(RestartResult.State.DRY_RUN, run, previewed, List.of(), ranges));
   }
 

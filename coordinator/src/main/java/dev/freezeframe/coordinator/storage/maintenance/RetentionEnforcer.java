@@ -5,6 +5,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import dev.freezeframe.coordinator.control.ClusterView;
 import dev.freezeframe.coordinator.state.RunStates;
 import dev.freezeframe.coordinator.state.RunView;
+import dev.freezeframe.protocol.Epoch;
 import dev.freezeframe.protocol.Incarnation;
 import dev.freezeframe.protocol.LogRecord;
 import dev.freezeframe.protocol.RunDeleted;
@@ -34,10 +35,10 @@ final class RetentionEnforcer {
   private static final double MAX_DISK_FRACTION = 0.8;
 
   /** A finished run grows only if a restart begins another epoch. */
-  private record Measurement(long epoch, long heapBytes, boolean holdsSandbox) {
+  private record Measurement(Epoch epoch, long heapBytes, boolean holdsSandbox) {
     Measurement(RunView run) {
       this(
-          run.header().getEpoch(),
+          run.getEpoch(),
           Math.max(MIN_RUN_BYTES, run.estimateHeapBytes()),
           run.tasks().stream().anyMatch(task -> task.getCurrent().getSandboxRetained()));
     }
@@ -74,7 +75,7 @@ final class RetentionEnforcer {
     List<RunHeader> unmeasured = new ArrayList<>();
     for (RunHeader run : runs.stream().filter(RunStates::isFinished).toList()) {
       Measurement measurement = previous.get(run.getId());
-      if (measurement != null && measurement.epoch() == run.getEpoch()) {
+      if (measurement != null && measurement.epoch().equals(new Epoch(run.getEpoch()))) {
         measurements.put(run.getId(), measurement);
       } else {
         unmeasured.add(run);

@@ -2,6 +2,7 @@ package dev.freezeframe.coordinator.storage.maintenance;
 
 import dev.freezeframe.coordinator.control.SubmissionRefusals;
 import dev.freezeframe.coordinator.state.RunStates;
+import dev.freezeframe.protocol.Epoch;
 import dev.freezeframe.protocol.Incarnation;
 import dev.freezeframe.protocol.RunHeader;
 import dev.freezeframe.protocol.WorkerState;
@@ -25,9 +26,9 @@ final class RetentionPlanner {
   private static final int DOWNLOAD_TIME_DIVISOR = 576;
 
   /** A restart makes a run finish again, in a later epoch. */
-  private record FinishedRun(String id, long epoch) {
+  private record FinishedRun(String id, Epoch epoch) {
     FinishedRun(RunHeader run) {
-      this(run.getId(), run.getEpoch());
+      this(run.getId(), new Epoch(run.getEpoch()));
     }
   }
 

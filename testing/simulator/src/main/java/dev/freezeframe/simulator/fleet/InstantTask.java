@@ -4,6 +4,7 @@ import dev.freezeframe.protocol.AttemptId;
 import dev.freezeframe.protocol.AttemptResult;
 import dev.freezeframe.protocol.AttemptSpecification;
 import dev.freezeframe.protocol.ChannelSource;
+import dev.freezeframe.protocol.Epoch;
 import dev.freezeframe.protocol.Termination;
 import dev.freezeframe.worker.attempt.TaskEndpoint;
 import dev.freezeframe.worker.attempt.TaskExecution;
@@ -107,7 +108,7 @@ final class InstantTask implements TaskExecution, TaskEndpoint {
   }
 
   @Override
-  public void recordCut(long epoch, Consumer<List<Integer>> onRecorded) {
+  public void recordCut(Epoch epoch, Consumer<List<Integer>> onRecorded) {
     onRecorded.accept(List.of());
   }
 

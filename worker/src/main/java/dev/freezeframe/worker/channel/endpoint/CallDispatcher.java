@@ -1,5 +1,6 @@
 package dev.freezeframe.worker.channel.endpoint;
 
+import dev.freezeframe.protocol.Epoch;
 import dev.freezeframe.worker.attempt.Stopwatch;
 import dev.freezeframe.worker.attempt.TaskEndpoint;
 import dev.freezeframe.worker.attempt.TaskEndpoint.Gate;
@@ -35,11 +36,11 @@ final class CallDispatcher {
   private static final class Call {
     final TaskConnection connection;
     final Request request;
-    final long startEpoch;
+    final Epoch startEpoch;
     final long startOpenNanos;
     Hold hold = Hold.UNREPORTED;
 
-    Call(TaskConnection connection, Request request, long startEpoch, long startOpenNanos) {
+    Call(TaskConnection connection, Request request, Epoch startEpoch, long startOpenNanos) {
       this.connection = connection;
       this.request = request;
       this.startEpoch = startEpoch;
@@ -57,7 +58,7 @@ final class CallDispatcher {
   private final Set<TaskConnection> connections = new HashSet<>();
   private final Set<TaskConnection> cooperativeConnections = new HashSet<>();
   private final Map<TaskConnection, Call> calls = new LinkedHashMap<>();
-  private Gate gate = new Gate(0, Set.of(), false);
+  private Gate gate = new Gate(Epoch.ZERO, Set.of(), false);
   private GateState gateState = GateState.CLOSED;
   private int receiveCount;
   private boolean stepBlockReported;
@@ -80,7 +81,7 @@ final class CallDispatcher {
   }
 
   void openGate(Gate newGate) {
-    stepBlockReported &= newGate.epoch() == gate.epoch();
+    stepBlockReported &= newGate.epoch().equals(gate.epoch());
     gate = newGate;
     gateState = GateState.OPEN;
     openTime.setRunning(true);
@@ -242,7 +243,7 @@ final class CallDispatcher {
   private @Nullable Reply executeSafepoint(Call call, String label) {
     boolean watched =
         gate.watchedLabels().contains(label)
-            || (gate.stepping() && call.startEpoch == gate.epoch());
+            || (gate.stepping() && call.startEpoch.equals(gate.epoch()));
     if (call.hold == Hold.UNREPORTED && watched) {
       call.hold = Hold.HELD;
       listener.onSafepointCalled(label, () -> context.runLocked(() -> releaseSafepoint(call)));

@@ -1,6 +1,7 @@
 package dev.freezeframe.worker.channel.endpoint;
 
 import com.google.protobuf.ByteString;
+import dev.freezeframe.protocol.Epoch;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
@@ -23,7 +24,7 @@ final class ChannelLog {
   }
 
   /** Appends a message and returns the size of its record. */
-  int appendMessage(long epoch, ByteString payload) {
+  int appendMessage(Epoch epoch, ByteString payload) {
     messageCount++;
     if (getSizeBytes() - lastIndexedOffset >= INDEX_INTERVAL_BYTES) {
       lastIndexedOffset = getSizeBytes();

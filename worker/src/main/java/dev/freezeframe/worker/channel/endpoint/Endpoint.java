@@ -4,6 +4,7 @@ import dev.freezeframe.protocol.AttemptId;
 import dev.freezeframe.protocol.ChannelSource;
 import dev.freezeframe.protocol.CutPart;
 import dev.freezeframe.protocol.EndpointState;
+import dev.freezeframe.protocol.Epoch;
 import dev.freezeframe.protocol.LogRange;
 import dev.freezeframe.worker.attempt.TaskEndpoint;
 import java.util.ArrayList;
@@ -50,18 +51,18 @@ public final class Endpoint implements TaskEndpoint {
    * copied at the first read. A receiver can have thousands, which would delay the freeze.
    */
   private final class Cut {
-    final long epoch;
+    final Epoch epoch;
     private final CutPart.Stage recordedStage = stage;
     private final List<String> waitingCalls = dispatcher.describeWaitingCalls();
     private @Nullable PartSnapshot part;
 
-    Cut(long epoch) {
+    Cut(Epoch epoch) {
       this.epoch = epoch;
     }
 
     PartSnapshot getPart() {
       if (part == null) {
-        part = takeSnapshot(createPart(recordedStage, waitingCalls).setEpoch(epoch));
+        part = takeSnapshot(createPart(recordedStage, waitingCalls).setEpoch(epoch.value()));
       }
       return part;
     }
@@ -175,11 +176,11 @@ public final class Endpoint implements TaskEndpoint {
   }
 
   @Override
-  public void recordCut(long epoch, Consumer<List<Integer>> onRecorded) {
+  public void recordCut(Epoch epoch, Consumer<List<Integer>> onRecorded) {
     List<Integer> consumedSenders;
     synchronized (context) {
       dispatcher.suspendCalls();
-      if (cut.isEmpty() || cut.get().epoch != epoch) {
+      if (cut.isEmpty() || !cut.get().epoch.equals(epoch)) {
         cut = Optional.of(new Cut(epoch));
         cutListener.run();
       }

@@ -7,6 +7,7 @@ import dev.freezeframe.protocol.AttemptId;
 import dev.freezeframe.protocol.ChannelData;
 import dev.freezeframe.protocol.ChannelSource;
 import dev.freezeframe.protocol.EndpointState;
+import dev.freezeframe.protocol.Epoch;
 import dev.freezeframe.protocol.InboundState;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -42,8 +43,8 @@ final class Inbox {
   private final Set<Integer> endedSenders = new HashSet<>();
   private Map<Integer, String> senderNames = Map.of();
   private @Nullable ReceiveWindow window;
-  private long epoch;
-  private long lastEndEpoch;
+  private Epoch epoch = Epoch.ZERO;
+  private Epoch lastEndEpoch = Epoch.ZERO;
   private boolean endConsumed;
   private boolean stopped;
 
@@ -59,7 +60,7 @@ final class Inbox {
     earlySources.clear();
   }
 
-  void setEpoch(long newEpoch) {
+  void setEpoch(Epoch newEpoch) {
     epoch = newEpoch;
     readyPullers.addAll(withheldPullers);
     withheldPullers.clear();
@@ -105,7 +106,7 @@ final class Inbox {
     int batchBytes = 0;
     while (messages.size() < maxCount && batchBytes < BATCH_BYTES && !readyPullers.isEmpty()) {
       LogPuller puller = readyPullers.getFirst();
-      if (puller.getBuffer().getNextEpoch() > epoch) {
+      if (puller.getBuffer().getNextEpoch().isAfter(epoch)) {
         withheldPullers.add(readyPullers.removeFirst());
       } else {
         Reply.Message message = takeMessage(puller);
@@ -121,7 +122,7 @@ final class Inbox {
   boolean takeEndOfStream() {
     boolean ended =
         endedSenders.size() == senderNames.size()
-            && lastEndEpoch <= epoch
+            && !lastEndEpoch.isAfter(epoch)
             && readyPullers.isEmpty()
             && withheldPullers.isEmpty();
     endConsumed |= ended;
@@ -174,7 +175,9 @@ final class Inbox {
         .ifPresent(
             endEpoch -> {
               endedSenders.add(puller.getSender().getTask());
-              lastEndEpoch = Math.max(lastEndEpoch, endEpoch);
+              if (endEpoch.isAfter(lastEndEpoch)) {
+                lastEndEpoch = endEpoch;
+              }
             });
     onDeliverable.run();
   }

@@ -1,6 +1,7 @@
 package dev.freezeframe.worker.channel.endpoint;
 
 import com.google.protobuf.ByteString;
+import dev.freezeframe.protocol.Epoch;
 import dev.freezeframe.protocol.SavedChannel;
 import java.nio.ByteBuffer;
 
@@ -32,12 +33,15 @@ public final class LogFormat {
     return saved.getState().getLog().getSizeBytes() - FILE_HEADER.size();
   }
 
-  static long getEpoch(ByteBuffer records, int index) {
-    return records.getLong(index + Integer.BYTES);
+  static Epoch getEpoch(ByteBuffer records, int index) {
+    return new Epoch(records.getLong(index + Integer.BYTES));
   }
 
-  static ByteBuffer encodeRecordHeader(long epoch, int payloadBytes) {
-    return ByteBuffer.allocate(RECORD_HEADER_BYTES).putInt(payloadBytes).putLong(epoch).flip();
+  static ByteBuffer encodeRecordHeader(Epoch epoch, int payloadBytes) {
+    return ByteBuffer.allocate(RECORD_HEADER_BYTES)
+        .putInt(payloadBytes)
+        .putLong(epoch.value())
+        .flip();
   }
 
   /** Counts the records, and refuses bytes that do not end at a record boundary. */

@@ -4,9 +4,10 @@ import dev.freezeframe.protocol.AttemptId;
 import dev.freezeframe.protocol.ChannelData;
 import dev.freezeframe.protocol.ChannelPull;
 import dev.freezeframe.protocol.ChannelSource;
+import dev.freezeframe.protocol.Epoch;
 import dev.freezeframe.protocol.SavedChannel;
 import java.time.Duration;
-import java.util.OptionalLong;
+import java.util.Optional;
 import java.util.function.Consumer;
 
 /**
@@ -43,7 +44,7 @@ final class LogPuller {
   private int nextRecordBytes;
   private int creditBytes;
   private int retryDelayMs = MIN_RETRY_DELAY_MS;
-  private OptionalLong closeEpoch = OptionalLong.empty();
+  private Optional<Epoch> closeEpoch = Optional.empty();
 
   /** Creates a puller that starts with {@link #setSource}. */
   LogPuller(WorkerContext context, ReceiveWindow window, Consumer<LogPuller> onProgress) {
@@ -63,14 +64,14 @@ final class LogPuller {
   }
 
   /** Returns the epoch from which the stream ends after the buffered messages, if it does. */
-  OptionalLong getEndEpoch() {
+  Optional<Epoch> getEndEpoch() {
     if (state == State.STOPPED || !isFetched()) {
-      return OptionalLong.empty();
+      return Optional.empty();
     }
     SavedChannel saved = source.getSaved();
     // A saved source is committed state, which never arrives ahead of its epoch.
     return saved.getSenderSucceeded() || saved.getState().getClosed()
-        ? OptionalLong.of(0)
+        ? Optional.of(Epoch.ZERO)
         : closeEpoch;
   }
 
@@ -148,7 +149,7 @@ final class LogPuller {
     nextRecordBytes = Math.min(data.getNextRecordBytes(), LogFormat.MAX_RECORD_BYTES);
     retryDelayMs = MIN_RETRY_DELAY_MS;
     if (data.hasCloseEpoch()) {
-      closeEpoch = OptionalLong.of(data.getCloseEpoch());
+      closeEpoch = Optional.of(new Epoch(data.getCloseEpoch()));
     }
     enterState(State.IDLE);
     onProgress.accept(this);
@@ -179,7 +180,7 @@ final class LogPuller {
         offset,
         PullAnswers.getReadLength(pull, logBytes),
         read -> {
-          ChannelData data = PullAnswers.createAnswer(pull, read, logBytes, OptionalLong.empty());
+          ChannelData data = PullAnswers.createAnswer(pull, read, logBytes, Optional.empty());
           int recordCount = LogFormat.countRecords(data.getRecords());
           context.runLocked(() -> handleData(data, recordCount));
         });

@@ -2,10 +2,10 @@ package dev.freezeframe.worker.channel.endpoint;
 
 import com.google.protobuf.ByteString;
 import dev.freezeframe.protocol.ChannelPull;
+import dev.freezeframe.protocol.Epoch;
 import dev.freezeframe.worker.channel.endpoint.PeerNetwork.PullOrigin;
 import java.util.Comparator;
 import java.util.Optional;
-import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 
 /** The sender's end of one channel: its log, and the newest pull of the receiver. */
@@ -18,7 +18,7 @@ final class OutboundChannel {
 
   private final WorkerContext context;
   private final ChannelLog log;
-  private OptionalLong closeEpoch = OptionalLong.empty();
+  private Optional<Epoch> closeEpoch = Optional.empty();
   private @Nullable Subscription subscription;
   private boolean pullPending;
 
@@ -35,9 +35,9 @@ final class OutboundChannel {
     return closeEpoch.isPresent();
   }
 
-  void close(long epoch) {
+  void close(Epoch epoch) {
     if (!isClosed()) {
-      closeEpoch = OptionalLong.of(epoch);
+      closeEpoch = Optional.of(epoch);
       servePull();
     }
   }

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import com.google.protobuf.ByteString;
 import dev.freezeframe.protocol.AttemptId;
 import dev.freezeframe.protocol.EndpointState;
+import dev.freezeframe.protocol.Epoch;
 import dev.freezeframe.protocol.LogRange;
 import dev.freezeframe.protocol.OutboundState;
 import dev.freezeframe.worker.channel.endpoint.LogStorage.Chunk;
@@ -51,7 +52,7 @@ final class Outbox {
     return channels.get(receiver);
   }
 
-  Reply sendMessages(Request.Send send, long epoch) {
+  Reply sendMessages(Request.Send send, Epoch epoch) {
     OutboundChannel channel = channelsByName.get(send.receiver());
     if (channel == null) {
       return refuseUnknownReceiver(send.receiver());
@@ -67,7 +68,7 @@ final class Outbox {
     return Reply.Status.OK;
   }
 
-  Reply closeChannel(String receiver, long epoch) {
+  Reply closeChannel(String receiver, Epoch epoch) {
     OutboundChannel channel = channelsByName.get(receiver);
     if (channel == null) {
       return refuseUnknownReceiver(receiver);

@@ -1,6 +1,7 @@
 package dev.freezeframe.worker.channel.endpoint;
 
 import com.google.protobuf.ByteString;
+import dev.freezeframe.protocol.Epoch;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.Queue;
@@ -42,7 +43,7 @@ final class PrefetchBuffer {
     return receivedCount;
   }
 
-  long getNextEpoch() {
+  Epoch getNextEpoch() {
     ByteBuffer cursor = chunks.element().cursor();
     return LogFormat.getEpoch(cursor, cursor.position());
   }

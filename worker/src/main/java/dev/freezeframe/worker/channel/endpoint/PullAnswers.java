@@ -3,9 +3,9 @@ package dev.freezeframe.worker.channel.endpoint;
 import com.google.protobuf.ByteString;
 import dev.freezeframe.protocol.ChannelData;
 import dev.freezeframe.protocol.ChannelPull;
+import dev.freezeframe.protocol.Epoch;
 import java.nio.ByteBuffer;
 import java.util.Optional;
-import java.util.OptionalLong;
 
 /** Builds the answer to a pull from the bytes of a log, wherever those are stored. */
 final class PullAnswers {
@@ -18,7 +18,7 @@ final class PullAnswers {
 
   /** Answers with the whole records in {@code read}, the bytes at the pull's offset. */
   static ChannelData createAnswer(
-      ChannelPull pull, Optional<ByteString> read, long logBytes, OptionalLong closeEpoch) {
+      ChannelPull pull, Optional<ByteString> read, long logBytes, Optional<Epoch> closeEpoch) {
     if (read.isEmpty()) {
       return createUnavailable(pull);
     }
@@ -37,7 +37,7 @@ final class PullAnswers {
     data.setRecords(read.get().substring(0, length))
         .setBacklogBytes(logBytes - pull.getOffset() - length);
     if (data.getBacklogBytes() == 0) {
-      closeEpoch.ifPresent(data::setCloseEpoch);
+      closeEpoch.ifPresent(epoch -> data.setCloseEpoch(epoch.value()));
     }
     return data.build();
   }

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
 import dev.freezeframe.protocol.ChannelData;
+import dev.freezeframe.protocol.Epoch;
 import java.time.Duration;
 import java.util.List;
 import java.util.OptionalLong;
@@ -28,31 +29,31 @@ class ChannelDeliveryTest {
   @Test
   void withholdsMessagesAndEndOfStreamFromLaterEpoch() {
     sender.send(RECEIVER, "epoch 1");
-    sender.resume(3);
+    sender.resume(new Epoch(3));
     sender.send(RECEIVER, "epoch 3");
-    sender.resume(5);
+    sender.resume(new Epoch(5));
     sender.call(new Request.CloseChannel(FakeTask.getName(RECEIVER)));
 
     assertThat(receiver.receiveAvailable()).containsExactly("epoch 1");
-    receiver.resume(3);
+    receiver.resume(new Epoch(3));
     assertThat(receiver.receiveAvailable()).containsExactly("epoch 3");
     assertThat(receiver.receiveNow()).isEqualTo(Reply.Status.TIMEOUT);
-    receiver.resume(5);
+    receiver.resume(new Epoch(5));
     assertThat(receiver.receiveNow()).isEqualTo(Reply.Status.END_OF_STREAM);
   }
 
   @Test
   void sendAfterCutIsNeitherCountedNorDeliveredUntilResume() {
     sender.send(RECEIVER, "before");
-    sender.freeze(2);
+    sender.freeze(new Epoch(2));
 
     assertThat(sender.call(FakeTask.createSend(RECEIVER, "after"))).isEmpty();
-    sender.freeze(3);
+    sender.freeze(new Epoch(3));
     assertThat(sender.getRecordedState().getOutbound(0).getSentCount()).isEqualTo(1);
     assertThat(receiver.receiveAvailable()).containsExactly("before");
 
-    sender.resume(4);
-    receiver.resume(4);
+    sender.resume(new Epoch(4));
+    receiver.resume(new Epoch(4));
     assertThat(sender.replies).containsExactly(Reply.Status.OK);
     assertThat(receiver.receiveAvailable()).containsExactly("after");
   }
@@ -63,7 +64,7 @@ class ChannelDeliveryTest {
     cluster.runPendingEvents();
 
     assertThat(cluster.transferredBytes).isPositive();
-    assertThat(receiver.freeze(2)).isEmpty();
+    assertThat(receiver.freeze(new Epoch(2))).isEmpty();
     assertThat(receiver.getRecordedState().getInboundList()).isEmpty();
   }
 
@@ -71,7 +72,7 @@ class ChannelDeliveryTest {
   void endOfStreamCountsAsConsumption() {
     receiver.setSavedSource(sender, true);
     assertThat(receiver.receiveNow()).isEqualTo(Reply.Status.END_OF_STREAM);
-    assertThat(receiver.freeze(2)).containsExactly(SENDER);
+    assertThat(receiver.freeze(new Epoch(2))).containsExactly(SENDER);
   }
 
   @Test

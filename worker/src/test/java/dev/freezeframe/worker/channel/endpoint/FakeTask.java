@@ -8,6 +8,7 @@ import dev.freezeframe.protocol.AttemptId;
 import dev.freezeframe.protocol.ChannelSource;
 import dev.freezeframe.protocol.Digest;
 import dev.freezeframe.protocol.EndpointState;
+import dev.freezeframe.protocol.Epoch;
 import dev.freezeframe.protocol.Identifiers;
 import dev.freezeframe.protocol.OutboundState;
 import dev.freezeframe.protocol.SavedChannel;
@@ -29,7 +30,7 @@ final class FakeTask implements TaskConnection, TaskEndpoint.Listener {
   final ChannelHub hub;
   final Queue<Reply> replies = new ArrayDeque<>();
   final Map<String, Runnable> reportedSafepoints = new LinkedHashMap<>();
-  final List<Long> blockedStepEpochs = new ArrayList<>();
+  final List<Epoch> blockedStepEpochs = new ArrayList<>();
 
   private final FakeCluster cluster;
   private final AttemptId attempt;
@@ -49,7 +50,7 @@ final class FakeTask implements TaskConnection, TaskEndpoint.Listener {
     endpoint = hub.createEndpoint(attempt, this);
     endpoint.openChannels(toNames(senders), toNames(receivers));
     endpoint.markLaunched();
-    resume(1);
+    resume(new Epoch(1));
     assertThat(call(new Request.Connect(true))).contains(Reply.Status.OK);
   }
 
@@ -78,7 +79,7 @@ final class FakeTask implements TaskConnection, TaskEndpoint.Listener {
   }
 
   @Override
-  public void onStepBlocked(long epoch) {
+  public void onStepBlocked(Epoch epoch) {
     blockedStepEpochs.add(epoch);
   }
 
@@ -106,12 +107,12 @@ final class FakeTask implements TaskConnection, TaskEndpoint.Listener {
     return payloads;
   }
 
-  void resume(long epoch) {
+  void resume(Epoch epoch) {
     endpoint.openGate(new TaskEndpoint.Gate(epoch, Set.of(), false));
   }
 
   /** Records a cut and returns the consumed senders. */
-  List<Integer> freeze(long epoch) {
+  List<Integer> freeze(Epoch epoch) {
     List<Integer> consumedSenders = new ArrayList<>();
     endpoint.closeGate();
     endpoint.recordCut(epoch, consumedSenders::addAll);

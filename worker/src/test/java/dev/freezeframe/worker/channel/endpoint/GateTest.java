@@ -3,6 +3,7 @@ package dev.freezeframe.worker.channel.endpoint;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.freezeframe.protocol.CutPart;
+import dev.freezeframe.protocol.Epoch;
 import dev.freezeframe.worker.attempt.TaskEndpoint.Gate;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -28,11 +29,11 @@ class GateTest {
     assertThat(task.call(new Request.Safepoint("loop"))).isEmpty();
     assertThat(atSafepoint).isTrue();
 
-    task.freeze(2);
+    task.freeze(new Epoch(2));
     assertThat(task.getRecordedState().getVariablesMap()).containsEntry("balance", "9");
     assertThat(task.endpoint.getRecordedPart().orElseThrow().getWaitingCallsList())
         .containsExactly("safepoint:loop");
-    task.resume(3);
+    task.resume(new Epoch(3));
     assertThat(task.replies).containsExactly(Reply.Status.OK);
     assertThat(task.endpoint.getRecordedPart()).isEmpty();
   }
@@ -42,7 +43,7 @@ class GateTest {
     task.send(1, "before");
     task.call(new Request.SetState("balance", "9"));
     CutPart expected = task.endpoint.getLivePart().toBuilder().setEpoch(2).build();
-    task.freeze(2);
+    task.freeze(new Epoch(2));
 
     task.call(FakeTask.createSend(1, "after"));
     task.endpoint.sealLogs();
@@ -74,9 +75,9 @@ class GateTest {
   void receiveTimeoutExcludesFrozenTime() {
     task.call(new Request.Receive(1, OptionalLong.of(Duration.ofSeconds(100).toNanos())));
     cluster.advanceTime(Duration.ofSeconds(30));
-    task.freeze(2);
+    task.freeze(new Epoch(2));
     cluster.advanceTime(Duration.ofHours(1));
-    task.resume(3);
+    task.resume(new Epoch(3));
     cluster.advanceTime(Duration.ofSeconds(69));
     assertThat(task.replies).isEmpty();
 
@@ -89,13 +90,13 @@ class GateTest {
   void watchedSafepointIsReportedOnceAndNeedsReleaseAndOpenGate() {
     task.endpoint.closeGate();
     task.call(new Request.Safepoint("link"));
-    task.endpoint.openGate(new Gate(3, Set.of("link"), false));
-    task.resume(3);
-    task.freeze(4);
+    task.endpoint.openGate(new Gate(new Epoch(3), Set.of("link"), false));
+    task.resume(new Epoch(3));
+    task.freeze(new Epoch(4));
     task.reportedSafepoints.get("link").run();
     assertThat(task.replies).isEmpty();
 
-    task.endpoint.openGate(new Gate(5, Set.of("link"), false));
+    task.endpoint.openGate(new Gate(new Epoch(5), Set.of("link"), false));
     assertThat(task.replies).containsExactly(Reply.Status.OK);
   }
 
@@ -103,9 +104,9 @@ class GateTest {
   void stepLeavesCurrentSafepointAndReportsNext() {
     task.endpoint.closeGate();
     task.call(new Request.Safepoint("first"));
-    task.freeze(2);
+    task.freeze(new Epoch(2));
 
-    task.endpoint.openGate(new Gate(3, Set.of(), true));
+    task.endpoint.openGate(new Gate(new Epoch(3), Set.of(), true));
 
     assertThat(task.replies.remove()).isEqualTo(Reply.Status.OK);
     assertThat(task.call(new Request.Safepoint("second"))).isEmpty();
@@ -115,12 +116,12 @@ class GateTest {
   @Test
   void eachStepReportsBlockedReceiveOnce() {
     task.call(new Request.Receive(1, OptionalLong.empty()));
-    task.endpoint.openGate(new Gate(3, Set.of(), true));
-    task.endpoint.openGate(new Gate(3, Set.of("link"), true));
-    task.freeze(4);
-    task.endpoint.openGate(new Gate(5, Set.of(), true));
+    task.endpoint.openGate(new Gate(new Epoch(3), Set.of(), true));
+    task.endpoint.openGate(new Gate(new Epoch(3), Set.of("link"), true));
+    task.freeze(new Epoch(4));
+    task.endpoint.openGate(new Gate(new Epoch(5), Set.of(), true));
 
-    assertThat(task.blockedStepEpochs).containsExactly(3L, 5L);
+    assertThat(task.blockedStepEpochs).containsExactly(new Epoch(3), new Epoch(5));
   }
 
   @Test
@@ -138,7 +139,7 @@ class GateTest {
     for (int sender = 0; sender < 300_000; sender++) {
       task.call(new Request.SetState("results_from/test-" + sender, "1"));
     }
-    task.freeze(2);
+    task.freeze(new Epoch(2));
 
     assertThat(task.getRecordedState().getVariablesCount()).isEqualTo(300_000);
   }

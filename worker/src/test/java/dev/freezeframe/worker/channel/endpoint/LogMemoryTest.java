@@ -3,6 +3,7 @@ package dev.freezeframe.worker.channel.endpoint;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import dev.freezeframe.protocol.Epoch;
 import dev.freezeframe.protocol.Identifiers;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -39,11 +40,11 @@ class LogMemoryTest {
     byte[] page = pool.acquirePage();
     pool.releasePage(page);
     ChannelLog log = new ChannelLog(pool);
-    int recordBytes = log.appendMessage(1, ByteString.copyFromUtf8("first"));
+    int recordBytes = log.appendMessage(new Epoch(1), ByteString.copyFromUtf8("first"));
     ByteString tail = log.copyTail();
 
     log.markSpilled(recordBytes);
-    log.appendMessage(1, ByteString.copyFromUtf8("second"));
+    log.appendMessage(new Epoch(1), ByteString.copyFromUtf8("second"));
     log.releaseResources();
 
     assertThat(tail.toStringUtf8()).endsWith("first");
@@ -66,7 +67,8 @@ class LogMemoryTest {
 
     for (int index = 0; index < messageCount; index++) {
       outboxes.forEach(
-          outbox -> outbox.sendMessages(new Request.Send("receiver", List.of(payload)), 1));
+          outbox ->
+              outbox.sendMessages(new Request.Send("receiver", List.of(payload)), new Epoch(1)));
       cluster.runPendingEvents();
     }
 
