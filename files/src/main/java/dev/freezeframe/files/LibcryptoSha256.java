@@ -11,6 +11,7 @@ import java.lang.foreign.MemoryLayout;
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.SymbolLookup;
 import java.lang.invoke.MethodHandle;
+import java.nio.ByteBuffer;
 import java.security.MessageDigest;
 import java.util.function.Supplier;
 
@@ -76,7 +77,21 @@ final class LibcryptoSha256 extends MessageDigest {
 
   @Override
   protected void engineUpdate(byte[] input, int offset, int length) {
-    MemorySegment bytes = MemorySegment.ofArray(input).asSlice(offset, length);
+    hashSegment(MemorySegment.ofArray(input).asSlice(offset, length));
+  }
+
+  @Override
+  protected void engineUpdate(ByteBuffer input) {
+    if (input.isDirect()) {
+      hashSegment(MemorySegment.ofBuffer(input));
+      input.position(input.limit());
+    } else {
+      super.engineUpdate(input);
+    }
+  }
+
+  private void hashSegment(MemorySegment bytes) {
+    long length = bytes.byteSize();
     for (long position = 0; position < length; position += MAX_CALL_BYTES) {
       MemorySegment chunk = bytes.asSlice(position, Math.min(MAX_CALL_BYTES, length - position));
       callChecked(() -> (int) functions.update().invokeExact(context, chunk, chunk.byteSize()));

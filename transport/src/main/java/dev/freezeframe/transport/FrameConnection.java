@@ -32,6 +32,14 @@ public interface FrameConnection extends AutoCloseable {
     return send(frame);
   }
 
+  /**
+   * Queues a {@linkplain FrameBuffer#acquireBulkFrame bulk frame} up to its limit, and takes
+   * ownership.
+   */
+  default boolean send(FrameBuffer frame) {
+    return send(frame.moveToArray());
+  }
+
   default boolean send(MessageLite message) {
     return send(message.toByteArray());
   }

@@ -23,6 +23,14 @@ public interface FrameHandler {
    */
   void onFrame(FrameConnection connection, byte[] frame) throws IOException;
 
+  /**
+   * Like {@link #onFrame}, for a frame of {@link FrameBuffer#BULK_FRAME_BYTES}, which the handler
+   * owns unless it throws.
+   */
+  default void onBulkFrame(FrameConnection connection, FrameBuffer frame) throws IOException {
+    onFrame(connection, frame.moveToArray());
+  }
+
   /** Called when an open connection that was not writable has become writable. */
   default void onWritable(FrameConnection connection) {}
 

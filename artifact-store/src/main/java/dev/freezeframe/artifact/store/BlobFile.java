@@ -1,15 +1,16 @@
 package dev.freezeframe.artifact.store;
 
+import dev.freezeframe.files.ChunkHandler;
+import dev.freezeframe.files.Chunks;
 import dev.freezeframe.files.CorruptBlobException;
-import dev.freezeframe.files.Digests;
 import dev.freezeframe.files.LocalFiles;
 import dev.freezeframe.protocol.Digest;
 import java.io.Closeable;
 import java.io.IOException;
-import java.io.InputStream;
 import java.io.OutputStream;
 import java.io.SyncFailedException;
 import java.nio.channels.AsynchronousFileChannel;
+import java.nio.channels.FileChannel;
 import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
@@ -17,6 +18,7 @@ import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.attribute.PosixFilePermission;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.util.OptionalLong;
 import java.util.Set;
 
 /** A large blob in a file of its own. */
@@ -27,6 +29,9 @@ final class BlobFile implements StoredBlob {
 
   /** Whether another descriptor may have received the report of a failed write-back. */
   private volatile boolean mayHaveLostWrites;
+
+  /** The {@link BlobChecksum} of the digest's content. After a start, the first read finds it. */
+  private volatile OptionalLong checksum = OptionalLong.empty();
 
   private BlobFile(BlobStore store, Digest digest, boolean mayHaveLostWrites) {
     this.store = store;
@@ -44,6 +49,15 @@ final class BlobFile implements StoredBlob {
   /** Returns a file that another store, or an earlier start of this one, has written. */
   static BlobFile createForeign(BlobStore store, Digest digest) {
     return new BlobFile(store, digest, /* mayHaveLostWrites= */ true);
+  }
+
+  OptionalLong findChecksum() {
+    return checksum;
+  }
+
+  BlobFile setChecksum(OptionalLong checksum) {
+    this.checksum = checksum;
+    return this;
   }
 
   BlobFile moveFrom(TemporaryFile file) throws IOException {
@@ -79,20 +93,19 @@ final class BlobFile implements StoredBlob {
     }
   }
 
-  static void copyAndVerifyFile(Path file, Digest digest, OutputStream output) throws IOException {
-    try (InputStream input = openFile(file, digest)) {
-      Digests.copyAndVerify(input, digest, output);
-    }
+  /** Reads {@code file}, which should have the blob's content, and throws if it does not. */
+  void verifyFile(Path file, ChunkHandler consumer) throws IOException {
+    checksum = OptionalLong.of(new BlobVerifier(digest, checksum).verifyFile(file, consumer));
+  }
+
+  @Override
+  public void verifyContent() throws IOException {
+    verifyFile(store.getBlobFile(digest), _ -> {});
   }
 
   @Override
   public void copyAndVerify(OutputStream output) throws IOException {
-    copyAndVerifyFile(store.getBlobFile(digest), digest, output);
-  }
-
-  @Override
-  public InputStream openContent() throws IOException {
-    return openFile(store.getBlobFile(digest), digest);
+    verifyFile(store.getBlobFile(digest), Chunks.createWriter(output));
   }
 
   @Override
@@ -127,12 +140,12 @@ final class BlobFile implements StoredBlob {
     }
   }
 
-  private static InputStream openFile(Path file, Digest digest) throws IOException {
+  static FileChannel openFile(Path file, Digest digest) throws IOException {
     try {
       if (Files.size(file) != digest.getSizeBytes()) {
         throw new CorruptBlobException(digest);
       }
-      return Files.newInputStream(file);
+      return FileChannel.open(file);
     } catch (NoSuchFileException _) {
       throw new CorruptBlobException(digest);
     }

@@ -11,12 +11,16 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
+import java.nio.ByteBuffer;
+import java.nio.channels.Channels;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
@@ -83,10 +87,12 @@ public final class BlobStore implements BlobSource {
     return sizeBytes <= MAX_SMALL_BLOB_BYTES;
   }
 
-  /** Returns whether {@code file}, which need not be in a store, has the content of a blob. */
-  public static boolean verifyFile(Path file, Digest digest) throws IOException {
+  /** Returns whether {@code file}, which need not be in the store, has the content of a blob. */
+  public boolean verifyFile(Path file, Digest digest) throws IOException {
     try {
-      BlobFile.copyAndVerifyFile(file, digest, OutputStream.nullOutputStream());
+      findFile(digest)
+          .orElseGet(() -> BlobFile.createForeign(this, digest))
+          .verifyFile(file, _ -> {});
       return true;
     } catch (CorruptBlobException _) {
       return false;
@@ -112,7 +118,7 @@ public final class BlobStore implements BlobSource {
   /** Prepares to receive a blob, in memory if it is small. */
   public PendingBlob createPendingBlob(long sizeBytes) throws IOException {
     return isSmall(sizeBytes)
-        ? new PendingBlob.InMemory(this, ByteString.newOutput((int) sizeBytes))
+        ? new PendingBlob.InMemory(this, ByteBuffer.allocate((int) sizeBytes))
         : createPendingFile(sizeBytes);
   }
 
@@ -120,7 +126,7 @@ public final class BlobStore implements BlobSource {
   public PendingBlob.InFile createPendingFile(long sizeBytes) throws IOException {
     TemporaryFile file = createTemporaryFile();
     try {
-      return new PendingBlob.InFile(this, file, space.allocateFile(file.path(), sizeBytes));
+      return new PendingBlob.InFile(this, file, space.allocateFile(file.path(), 0, sizeBytes));
     } catch (IOException | RuntimeException e) {
       file.close();
       throw e;
@@ -142,22 +148,23 @@ public final class BlobStore implements BlobSource {
     return layout.getBlobFile(digest);
   }
 
-  /** Returns the temporary path of a blob that is served by {@code token} before it is hashed. */
-  public Path getOfferedFile(Digest token) {
-    return layout.getTemporaryDirectory().resolve("offer-" + Digests.toHex(token));
+  /** Returns the {@link BlobChecksum} of a stored blob that is not small, if it is known. */
+  public OptionalLong findChecksum(Digest digest) {
+    return findFile(digest).map(BlobFile::findChecksum).orElse(OptionalLong.empty());
   }
 
   /**
    * Adds another store's file of a blob as a hard link. Returns false if that file is corrupt, gone
    * or on another file system.
    */
-  public boolean tryImportBlob(Path source, Digest digest) {
+  public boolean tryImportBlob(Path source, Digest digest, OptionalLong checksum) {
     try (TemporaryFile link = createTemporaryFile()) {
       if (!Files.isRegularFile(Files.createLink(link.path(), source), NOFOLLOW_LINKS)) {
         return false;
       }
-      BlobFile.copyAndVerifyFile(link.path(), digest, OutputStream.nullOutputStream());
-      installFile(link, digest, () -> BlobFile.createForeign(this, digest).moveFrom(link));
+      BlobFile imported = BlobFile.createForeign(this, digest).setChecksum(checksum);
+      imported.verifyFile(link.path(), _ -> {});
+      installFile(link, digest, () -> imported.moveFrom(link));
       return true;
     } catch (IOException e) {
       LOGGER.atDebug().setCause(e).log("cannot link to the blob of another store");
@@ -168,6 +175,14 @@ public final class BlobStore implements BlobSource {
   /** Moves {@code file}, whose content the caller has hashed, into the store. */
   public void installFile(TemporaryFile file, Digest digest) throws IOException {
     installFile(file, digest, () -> BlobFile.installFile(this, file, digest));
+  }
+
+  /** Also records the {@link BlobChecksum} of the bytes that have {@code digest}. */
+  public void installFile(TemporaryFile file, Digest digest, long checksum) throws IOException {
+    installFile(
+        file,
+        digest,
+        () -> BlobFile.installFile(this, file, digest).setChecksum(OptionalLong.of(checksum)));
   }
 
   private void installFile(TemporaryFile file, Digest digest, BlobWriter mover) throws IOException {
@@ -207,9 +222,21 @@ public final class BlobStore implements BlobSource {
 
   /** Like {@link #copyBlob}, for a reader that verifies the content by other means. */
   public InputStream openBlob(Digest digest) throws IOException {
+    if (!(getBlob(digest) instanceof FileRange range)) {
+      return Channels.newInputStream(openBlobFile(digest));
+    }
+    try {
+      return range.readAndVerify().newInput();
+    } catch (CorruptBlobException _) {
+      throw discardCorruptBlob(digest, range);
+    }
+  }
+
+  /** Like {@link #openBlob}, for a blob that is not small. */
+  public FileChannel openBlobFile(Digest digest) throws IOException {
     StoredBlob blob = getBlob(digest);
     try {
-      return blob.openContent();
+      return BlobFile.openFile(getBlobFile(digest), digest);
     } catch (CorruptBlobException _) {
       throw discardCorruptBlob(digest, blob);
     }
@@ -228,13 +255,15 @@ public final class BlobStore implements BlobSource {
 
   /** Reads the blob and returns whether it is stored and intact. */
   public boolean verifyBlob(Digest digest) throws IOException {
-    if (!containsBlob(digest)) {
+    Optional<StoredBlob> blob = index.findBlob(digest);
+    if (blob.isEmpty()) {
       return false;
     }
     try {
-      copyBlob(digest, OutputStream.nullOutputStream());
+      blob.get().verifyContent();
       return true;
-    } catch (MissingBlobException _) {
+    } catch (CorruptBlobException _) {
+      var _ = discardCorruptBlob(digest, blob.get());
       return false;
     }
   }
@@ -338,6 +367,10 @@ public final class BlobStore implements BlobSource {
 
   StoredBlob getBlob(Digest digest) throws MissingBlobException {
     return index.findBlob(digest).orElseThrow(() -> new MissingBlobException(digest));
+  }
+
+  private Optional<BlobFile> findFile(Digest digest) {
+    return index.findBlob(digest).filter(BlobFile.class::isInstance).map(BlobFile.class::cast);
   }
 
   private Object getBlobLock(Digest digest) {

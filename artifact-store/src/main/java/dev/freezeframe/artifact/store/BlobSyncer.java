@@ -5,7 +5,9 @@ import dev.freezeframe.protocol.Digest;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.io.OutputStream;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -47,14 +49,15 @@ final class BlobSyncer {
 
   private BlobFile copyBlob(Digest digest, BlobFile original) throws IOException {
     try (PendingBlob.InFile copy = store.createPendingFile(digest.getSizeBytes())) {
-      try (OutputStream output = copy.openOutput()) {
+      try (OutputStream output =
+          Files.newOutputStream(copy.getFile().path(), StandardOpenOption.WRITE)) {
         store.copyBlob(digest, output);
       }
       // An earlier pin may depend on the original.
-      LocalFiles.syncFile(copy.file().path());
+      LocalFiles.syncFile(copy.getFile().path());
       return (BlobFile)
           store.replaceBlob(
-              digest, original, () -> BlobFile.installFile(store, copy.file(), digest));
+              digest, original, () -> BlobFile.installFile(store, copy.getFile(), digest));
     }
   }
 }

@@ -7,7 +7,6 @@ import dev.freezeframe.files.Digests;
 import dev.freezeframe.protocol.Digest;
 import java.io.Closeable;
 import java.io.IOException;
-import java.io.InputStream;
 import java.io.OutputStream;
 import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
@@ -38,8 +37,8 @@ final class FileRange implements StoredBlob {
   }
 
   @Override
-  public InputStream openContent() throws IOException {
-    return readAndVerify().newInput();
+  public void verifyContent() throws IOException {
+    readAndVerify();
   }
 
   @Override
@@ -47,7 +46,7 @@ final class FileRange implements StoredBlob {
     return deallocation;
   }
 
-  private ByteString readAndVerify() throws IOException {
+  ByteString readAndVerify() throws IOException {
     ByteString content = readContent();
     if (!Digests.computeDigest(content).equals(digest)) {
       throw new CorruptBlobException(digest);

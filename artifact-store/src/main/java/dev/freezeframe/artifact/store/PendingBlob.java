@@ -1,30 +1,29 @@
 package dev.freezeframe.artifact.store;
 
-import com.google.protobuf.ByteString;
+import com.google.protobuf.UnsafeByteOperations;
+import dev.freezeframe.files.ChunkHandler;
+import dev.freezeframe.files.Chunks;
 import dev.freezeframe.protocol.Digest;
 import java.io.Closeable;
-import java.io.FilterOutputStream;
 import java.io.IOException;
-import java.io.OutputStream;
-import java.nio.file.Files;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.Optional;
 
-/** A blob that is being received. Closing it discards what has not been installed. */
-public sealed interface PendingBlob extends Closeable {
-  OutputStream openOutput() throws IOException;
-
+/** A blob that is being received in order. Closing it discards what has not been installed. */
+public sealed interface PendingBlob extends ChunkHandler, Closeable {
   Optional<Path> findFile();
 
-  /** Moves the content, which the caller has hashed, into the store. */
-  void installBlob(Digest digest) throws IOException;
+  /** Moves the content, which the caller has verified, into the store. See {@link BlobChecksum}. */
+  void installBlob(Digest digest, long checksum) throws IOException;
 
   /** A small blob. */
-  record InMemory(BlobStore store, ByteString.Output content) implements PendingBlob {
+  record InMemory(BlobStore store, ByteBuffer content) implements PendingBlob {
     @Override
-    public OutputStream openOutput() {
-      return content;
+    public void handleChunk(ByteBuffer chunk) {
+      content.put(chunk);
     }
 
     @Override
@@ -33,25 +32,44 @@ public sealed interface PendingBlob extends Closeable {
     }
 
     @Override
-    public void installBlob(Digest digest) throws IOException {
-      store.installContent(content.toByteString(), digest);
+    public void installBlob(Digest digest, long checksum) throws IOException {
+      store.installContent(UnsafeByteOperations.unsafeWrap(content.flip()), digest);
     }
 
     @Override
     public void close() {}
   }
 
-  /** A large blob. What is not written through {@link #openOutput} is recorded in {@code claim}. */
-  record InFile(BlobStore store, TemporaryFile file, SpaceClaim claim) implements PendingBlob {
+  /** A large blob. */
+  final class InFile implements PendingBlob {
+    private final BlobStore store;
+    private final TemporaryFile file;
+    private final SpaceClaim claim;
+    private Optional<FileChannel> channel = Optional.empty();
+
+    InFile(BlobStore store, TemporaryFile file, SpaceClaim claim) {
+      this.store = store;
+      this.file = file;
+      this.claim = claim;
+    }
+
+    public TemporaryFile getFile() {
+      return file;
+    }
+
+    /** Accounts for bytes that were not written through {@link #handleChunk}. */
+    public void recordWrite(long byteCount) {
+      claim.recordWrite(byteCount);
+    }
+
     @Override
-    public OutputStream openOutput() throws IOException {
-      return new FilterOutputStream(Files.newOutputStream(file.path(), StandardOpenOption.WRITE)) {
-        @Override
-        public void write(byte[] buffer, int offset, int length) throws IOException {
-          out.write(buffer, offset, length);
-          claim.recordWrite(length);
-        }
-      };
+    public void handleChunk(ByteBuffer chunk) throws IOException {
+      if (channel.isEmpty()) {
+        channel = Optional.of(FileChannel.open(file.path(), StandardOpenOption.WRITE));
+      }
+      int byteCount = chunk.remaining();
+      Chunks.createWriter(channel.get()).handleChunk(chunk);
+      recordWrite(byteCount);
     }
 
     @Override
@@ -60,14 +78,24 @@ public sealed interface PendingBlob extends Closeable {
     }
 
     @Override
-    public void installBlob(Digest digest) throws IOException {
-      store.installFile(file, digest);
+    public void installBlob(Digest digest, long checksum) throws IOException {
+      // A file that is open for writing gets no read lease.
+      closeChannel();
+      store.installFile(file, digest, checksum);
     }
 
     @Override
     public void close() throws IOException {
-      claim.close();
-      file.close();
+      try (file;
+          claim) {
+        closeChannel();
+      }
+    }
+
+    private void closeChannel() throws IOException {
+      if (channel.isPresent()) {
+        channel.get().close();
+      }
     }
   }
 }

@@ -14,9 +14,11 @@ public final class SpaceClaim implements AutoCloseable {
     recordWrite(-sizeBytes);
   }
 
+  /** Ignores the bytes beyond the claim, which overwrite others. */
   public synchronized void recordWrite(long byteCount) {
-    remainingBytes -= byteCount;
-    totals.forEach(total -> total.addAndGet(-byteCount));
+    long claimedBytes = Math.min(byteCount, remainingBytes);
+    remainingBytes -= claimedBytes;
+    totals.forEach(total -> total.addAndGet(-claimedBytes));
   }
 
   @Override

@@ -100,17 +100,21 @@ public final class StoreSpace {
   }
 
   /**
-   * Creates {@code file} for a transfer of {@code sizeBytes}. A large file is preallocated, so that
-   * other workers on the file system see its space as taken.
+   * Creates {@code file}, or extends it from {@code previousBytes}, for a transfer up to {@code
+   * sizeBytes}. A large file is preallocated, so that other workers on the file system see its
+   * space as taken.
    */
-  SpaceClaim allocateFile(Path file, long sizeBytes) throws IOException {
-    ensureSpace(sizeBytes);
-    Files.createFile(file);
+  public SpaceClaim allocateFile(Path file, long previousBytes, long sizeBytes) throws IOException {
+    ensureSpace(sizeBytes - previousBytes);
+    if (previousBytes == 0) {
+      Files.write(file, new byte[0]);
+    }
     boolean allocated =
         sizeBytes >= MIN_PREALLOCATED_BYTES
             && store.getFileAdvisor().tryPreallocate(file, sizeBytes);
     return new SpaceClaim(
-        sizeBytes, allocated ? List.of(incomingBytes) : List.of(incomingBytes, unallocatedBytes));
+        sizeBytes - previousBytes,
+        allocated ? List.of(incomingBytes) : List.of(incomingBytes, unallocatedBytes));
   }
 
   private boolean needsEviction(long sizeBytes) {

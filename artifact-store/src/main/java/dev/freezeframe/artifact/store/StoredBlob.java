@@ -3,7 +3,6 @@ package dev.freezeframe.artifact.store;
 import dev.freezeframe.files.CorruptBlobException;
 import java.io.Closeable;
 import java.io.IOException;
-import java.io.InputStream;
 import java.io.OutputStream;
 
 /**
@@ -13,8 +12,7 @@ import java.io.OutputStream;
 interface StoredBlob {
   void copyAndVerify(OutputStream output) throws IOException;
 
-  /** Checks the size, but not necessarily the content. */
-  InputStream openContent() throws IOException;
+  void verifyContent() throws IOException;
 
   /** Quickly makes way for a later copy. Closing the result frees the space, which may be slow. */
   Closeable beginDeletion() throws IOException;

@@ -1,20 +1,22 @@
 package dev.freezeframe.artifact.transfer;
 
 import dev.freezeframe.artifact.store.BlobStore;
+import dev.freezeframe.artifact.store.BlobVerifier;
 import dev.freezeframe.artifact.store.MissingBlobException;
 import dev.freezeframe.artifact.store.PendingBlob;
+import dev.freezeframe.files.CorruptBlobException;
 import dev.freezeframe.protocol.BlobReply;
 import dev.freezeframe.protocol.BlobRequest;
 import dev.freezeframe.protocol.Digest;
 import dev.freezeframe.protocol.WorkerAddress;
 import java.io.IOException;
-import java.io.OutputStream;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
 import org.slf4j.Logger;
@@ -121,17 +123,21 @@ final class BlobReceiver {
     for (Map.Entry<Digest, IncomingBlob> blob : claimed.entrySet()) {
       Digest digest = blob.getKey();
       try (PendingBlob.InFile pending = store.createPendingFile(digest.getSizeBytes())) {
-        blob.getValue().startWriting(pending.file().path());
-        new StripedDownload(
+        IncomingBlob incoming = blob.getValue();
+        var file = new StripedFile(pending.getFile().path());
+        file.extendTo(digest.getSizeBytes());
+        incoming.startWriting(file.getPath());
+        var download =
+            new StripedDownload(
                 client,
-                digest.getSizeBytes(),
-                pending.file().path(),
+                file,
                 byteCount -> {
-                  pending.claim().recordWrite(byteCount);
-                  blob.getValue().addBytes(byteCount);
-                })
-            .downloadAndVerify(digest, sources);
-        pending.installBlob(digest);
+                  pending.recordWrite(byteCount);
+                  incoming.addBytes(byteCount);
+                },
+                incoming::setChecksum);
+        download.downloadBlob(digest, sources);
+        pending.installBlob(digest, file.verifyContent(digest, incoming.findChecksum()));
       }
     }
   }
@@ -173,9 +179,12 @@ final class BlobReceiver {
     try (PeerStream stream = client.requestBlobs(source, request.build())) {
       for (Map.Entry<Digest, IncomingBlob> blob : claimed.entrySet()) {
         BlobReply reply = stream.readMessage(BlobReply.parser());
+        OptionalLong checksum =
+            reply.hasChecksum() ? OptionalLong.of(reply.getChecksum()) : OptionalLong.empty();
         switch (reply.getAnswerCase()) {
-          case CONTENT_FOLLOWS -> storeContent(source, stream, blob.getKey(), blob.getValue());
-          case PATH -> store.tryImportBlob(Path.of(reply.getPath()), blob.getKey());
+          case CONTENT_FOLLOWS ->
+              storeContent(source, stream, blob.getKey(), checksum, blob.getValue());
+          case PATH -> store.tryImportBlob(Path.of(reply.getPath()), blob.getKey(), checksum);
           case ANSWER_NOT_SET -> missing.add(blob.getKey());
           case REDIRECT -> {
             return Optional.of(reply.getRedirect());
@@ -190,16 +199,23 @@ final class BlobReceiver {
   }
 
   private void storeContent(
-      WorkerAddress source, PeerStream stream, Digest digest, IncomingBlob incoming)
+      WorkerAddress source,
+      PeerStream stream,
+      Digest digest,
+      OptionalLong checksum,
+      IncomingBlob incoming)
       throws IOException {
     try (PendingBlob pending = store.createPendingBlob(digest.getSizeBytes())) {
-      try (OutputStream output =
-          new ObservedOutputStream(
-              pending.openOutput(), (_, _, length) -> incoming.addBytes(length))) {
-        pending.findFile().ifPresent(incoming::startWriting);
-        client.receiveBlob(source, stream, digest, output);
-      }
-      pending.installBlob(digest);
+      checksum.ifPresent(incoming::setChecksum);
+      pending.findFile().ifPresent(incoming::startWriting);
+      var verifier = new BlobVerifier(digest, checksum);
+      stream.receiveChunks(
+          digest.getSizeBytes(),
+          verifier.andThen(pending).andThen(chunk -> incoming.addBytes(chunk.remaining())));
+      pending.installBlob(digest, verifier.verifyContent());
+    } catch (CorruptBlobException e) {
+      client.reportCorruptBlob(source, digest);
+      throw e;
     }
     // Those that wait for this blob need not wait for the rest of its batch.
     incoming.markEnded();

@@ -15,22 +15,20 @@ import dev.freezeframe.transport.rpc.RpcStream;
 import java.io.EOFException;
 import java.io.IOException;
 import java.io.InputStream;
-import java.nio.channels.Channels;
+import java.io.OutputStream;
 import java.nio.channels.FileChannel;
 import java.nio.file.NoSuchFileException;
-import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.concurrent.Semaphore;
 import java.util.function.BooleanSupplier;
 
 /**
  * Answers requests for blobs, from the store or from a transfer that is still arriving. It needs no
- * lease: the receiver verifies content against a digest that it got from the leader.
+ * lease: the receiver asks by a digest that it got from the leader, and content never changes.
  */
 final class BlobSender {
-  private static final BlobReply CONTENT_FOLLOWS =
-      BlobReply.newBuilder().setContentFollows(true).build();
 
   private static final int SMALL_BUFFER_BYTES = 4096;
 
@@ -38,10 +36,6 @@ final class BlobSender {
   private static final Duration FETCH_START_TIMEOUT = Duration.ofSeconds(3);
 
   private static final Duration FETCH_POLL_INTERVAL = Duration.ofMillis(10);
-
-  private interface ReplyWriter {
-    void writeReply(ChunkedOutputStream output) throws IOException, InterruptedException;
-  }
 
   private final BlobStore store;
   private final BlobFetcher fetcher;
@@ -60,16 +54,25 @@ final class BlobSender {
   }
 
   void sendBlobs(BlobRequest request, RpcStream stream) throws IOException, InterruptedException {
-    sendReply(
-        stream,
-        FetchBatch.sumSizes(request.getDigestsList()),
-        output -> {
-          if (request.getProxiedRangesCount() > 0) {
-            proxy.forwardBlobs(request, output);
-          } else {
-            sendOwnBlobs(request, output);
-          }
-        });
+    boolean usesLargeBuffer =
+        FetchBatch.sumSizes(request.getDigestsList()) > SMALL_BUFFER_BYTES
+            && largeBufferPermits.tryAcquire();
+    byte[] buffer =
+        usesLargeBuffer ? Digests.CHUNK_BUFFERS.acquireArray() : new byte[SMALL_BUFFER_BYTES];
+    try {
+      var output = new ChunkedOutputStream(stream, buffer);
+      if (request.getProxiedRangesCount() > 0) {
+        proxy.forwardBlobs(request, output);
+      } else {
+        sendOwnBlobs(request, output);
+      }
+      output.flush();
+    } finally {
+      if (usesLargeBuffer) {
+        Digests.CHUNK_BUFFERS.releaseArray(buffer);
+        largeBufferPermits.release();
+      }
+    }
   }
 
   /**
@@ -94,35 +97,18 @@ final class BlobSender {
       throw new RpcException(
           RpcErrorCode.RESOURCE_EXHAUSTED, "the blob has too many concurrent readers");
     }
-    Path file = request.getOffered() ? store.getOfferedFile(digest) : store.getBlobFile(digest);
-    try (RangeSender sender = RangeSender.open(file, digest, fetcher.findIncoming(digest))) {
-      sendReply(
-          stream,
-          digest.getSizeBytes(),
-          output -> sender.answerRequests(stream.getInputStream(), output));
+    try (RangeSender sender =
+        request.getOffered()
+            ? RangeSender.wrapCompleteSource(
+                fetcher.getClient().getOffers().openSource(digest), digest.getSizeBytes())
+            : RangeSender.openBlob(store, digest, fetcher.findIncoming(digest))) {
+      sender.answerRequests(stream);
     } catch (NoSuchFileException | EOFException e) {
       throw new RpcException(
           RpcErrorCode.FAILED_PRECONDITION, "the blob is missing or truncated", e);
     } finally {
       if (countsAsReader) {
         trees.endDirectTransfer(digest);
-      }
-    }
-  }
-
-  private void sendReply(RpcStream stream, long sizeBytes, ReplyWriter writer)
-      throws IOException, InterruptedException {
-    boolean usesLargeBuffer = sizeBytes > SMALL_BUFFER_BYTES && largeBufferPermits.tryAcquire();
-    byte[] buffer =
-        usesLargeBuffer ? Digests.CHUNK_BUFFERS.acquireArray() : new byte[SMALL_BUFFER_BYTES];
-    try {
-      var output = new ChunkedOutputStream(stream.getOutputStream(), buffer);
-      writer.writeReply(output);
-      output.flush();
-    } finally {
-      if (usesLargeBuffer) {
-        Digests.CHUNK_BUFFERS.releaseArray(buffer);
-        largeBufferPermits.release();
       }
     }
   }
@@ -137,7 +123,7 @@ final class BlobSender {
           awaitFetch(digest, fetchDeadlineNanos);
         }
         if (request.getAcceptsPath() && awaitStored(digest)) {
-          BlobReply.newBuilder()
+          createReply(store.findChecksum(digest))
               .setPath(store.getBlobFile(digest).toAbsolutePath().toString())
               .build()
               .writeDelimitedTo(output);
@@ -204,24 +190,40 @@ final class BlobSender {
     if (partialFile.isEmpty()) {
       return false;
     }
-    try (InputStream input = Channels.newInputStream(partialFile.get())) {
-      CONTENT_FOLLOWS.writeDelimitedTo(output);
-      incoming.orElseThrow().copyAsReceived(input, digest.getSizeBytes(), output);
+    try (FileChannel file = partialFile.get()) {
+      announceContent(incoming.orElseThrow().findChecksum(), output);
+      incoming.orElseThrow().copyAsReceived(file, digest.getSizeBytes(), output);
       return true;
     }
   }
 
   private boolean sendStored(Digest digest, ChunkedOutputStream output) throws IOException {
-    try (InputStream input = store.openBlob(digest)) {
-      CONTENT_FOLLOWS.writeDelimitedTo(output);
-      if (FetchBatch.isLarge(digest)) {
-        // Aligns the frames with the chunks that the receiver writes and forwards.
-        output.flush();
+    try {
+      if (BlobStore.isSmall(digest.getSizeBytes())) {
+        try (InputStream content = store.openBlob(digest)) {
+          announceContent(OptionalLong.empty(), output);
+          output.copyFrom(content, digest.getSizeBytes());
+        }
+      } else {
+        try (FileChannel file = store.openBlobFile(digest)) {
+          announceContent(store.findChecksum(digest), output);
+          output.copyFrom(file, 0, digest.getSizeBytes());
+        }
       }
-      output.copyFrom(input, digest.getSizeBytes());
       return true;
     } catch (MissingBlobException _) {
       return false;
     }
+  }
+
+  private static void announceContent(OptionalLong checksum, OutputStream output)
+      throws IOException {
+    createReply(checksum).setContentFollows(true).build().writeDelimitedTo(output);
+  }
+
+  private static BlobReply.Builder createReply(OptionalLong checksum) {
+    BlobReply.Builder reply = BlobReply.newBuilder();
+    checksum.ifPresent(reply::setChecksum);
+    return reply;
   }
 }

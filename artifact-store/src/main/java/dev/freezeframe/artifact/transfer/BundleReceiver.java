@@ -1,11 +1,18 @@
 package dev.freezeframe.artifact.transfer;
 
+import com.google.protobuf.ByteString;
+import com.google.protobuf.Parser;
+import dev.freezeframe.artifact.store.BlobChecksum;
 import dev.freezeframe.artifact.store.BlobStore;
 import dev.freezeframe.artifact.store.FileAdvisor;
 import dev.freezeframe.artifact.store.PendingBlob;
 import dev.freezeframe.artifact.store.PinnedBundles;
 import dev.freezeframe.artifact.store.Reservation;
+import dev.freezeframe.artifact.store.SpaceClaim;
+import dev.freezeframe.artifact.store.StoreSpace;
+import dev.freezeframe.artifact.store.TemporaryFile;
 import dev.freezeframe.files.BlobFrames;
+import dev.freezeframe.files.ChunkHandler;
 import dev.freezeframe.files.CorruptBlobException;
 import dev.freezeframe.files.Digests;
 import dev.freezeframe.protocol.BlobOffer;
@@ -14,22 +21,27 @@ import dev.freezeframe.protocol.Digest;
 import dev.freezeframe.protocol.Incarnation;
 import dev.freezeframe.protocol.PutFrame;
 import dev.freezeframe.protocol.PutRequest;
-import java.io.BufferedInputStream;
+import dev.freezeframe.transport.rpc.RpcException;
+import dev.freezeframe.transport.rpc.RpcStream;
 import java.io.IOException;
-import java.io.InputStream;
-import java.io.OutputStream;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.security.MessageDigest;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.OptionalLong;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.zip.CRC32;
-import java.util.zip.CheckedOutputStream;
 
 /** The receiving end of one {@link BundleUpload}. */
 final class BundleReceiver {
   private final BlobStore store;
   private final StorageClient client;
-  private final InputStream input;
+  private final RpcStream stream;
   private final PutRequest request;
   private final AtomicInteger largeUploadCount;
+
+  /** The temporary files of offers, by the random bytes of their tokens. */
+  private final Map<ByteString, StripedFile> offeredFiles = new HashMap<>();
 
   /**
    * {@code largeUploadCount} counts the large blobs that all uploads to this worker are sending.
@@ -38,28 +50,31 @@ final class BundleReceiver {
       BlobStore store,
       StorageClient client,
       PutRequest request,
-      InputStream input,
+      RpcStream stream,
       AtomicInteger largeUploadCount) {
     this.store = store;
     this.client = client;
     this.request = request;
-    this.input = new BufferedInputStream(input);
+    this.stream = stream;
     this.largeUploadCount = largeUploadCount;
   }
 
   /** Returns the receipt for the pinned bundle. */
-  Incarnation receiveBundle(PinnedBundles pins, OutputStream replies) throws IOException {
+  Incarnation receiveBundle(PinnedBundles pins) throws IOException {
     try (Reservation reservation = store.createReservation()) {
       while (true) {
-        PutFrame frame = BlobFrames.readMessage(input, PutFrame.parser());
+        PutFrame frame = readMessage(PutFrame.parser());
         if (frame.hasPin()) {
           if (request.getReportsStorage()) {
-            Incarnation.getDefaultInstance().writeDelimitedTo(replies);
-            replies.flush();
+            Incarnation.getDefaultInstance().writeDelimitedTo(stream.getOutputStream());
           }
           return pins.pinBundle(frame.getPin());
         }
         receiveBlob(frame, reservation);
+      }
+    } finally {
+      for (StripedFile file : offeredFiles.values()) {
+        Files.deleteIfExists(file.getPath());
       }
     }
   }
@@ -68,6 +83,7 @@ final class BundleReceiver {
     long sizeBytes =
         switch (header.getKindCase()) {
           case OFFER -> header.getOffer().getToken().getSizeBytes();
+          case EARLY_OFFER -> header.getEarlyOffer().getToken().getSizeBytes();
           case HASHED_BLOB_SIZE_BYTES -> header.getHashedBlobSizeBytes();
           case BLOB_SIZE_BYTES, PIN, KIND_NOT_SET -> header.getBlobSizeBytes();
         };
@@ -78,7 +94,9 @@ final class BundleReceiver {
     largeUploadCount.addAndGet(largeBlobCount);
     try {
       if (header.hasOffer()) {
-        fetchOffer(header.getOffer(), sizeBytes, reservation);
+        fetchOffer(header.getOffer(), reservation);
+      } else if (header.hasEarlyOffer()) {
+        fetchEarlyOffer(header.getEarlyOffer());
       } else {
         readContent(header, sizeBytes, reservation);
       }
@@ -90,54 +108,108 @@ final class BundleReceiver {
   private void readContent(PutFrame header, long sizeBytes, Reservation reservation)
       throws IOException {
     try (PendingBlob pending = store.createPendingBlob(sizeBytes)) {
+      var checksum = new BlobChecksum();
+      ChunkHandler writer = checksum.andThen(pending);
+      if (pending.findFile().isPresent()) {
+        writer = writer.andThen(createObserver(pending.findFile().get(), sizeBytes, sizeBytes));
+      }
       Digest digest;
-      try (OutputStream output = pending.openOutput()) {
-        OutputStream observed =
-            pending.findFile().map(file -> observeWrites(file, sizeBytes, output)).orElse(output);
-        if (header.hasHashedBlobSizeBytes()) {
-          var checksum = new CRC32();
-          Digests.copyBytes(input, sizeBytes, new CheckedOutputStream(observed, checksum));
-          digest = verifyTrailer(checksum, sizeBytes);
-        } else {
-          digest = BlobFrames.readBlob(header, input, observed);
-        }
+      boolean intact;
+      if (header.hasHashedBlobSizeBytes()) {
+        stream.receiveChunks(sizeBytes, writer);
+        BlobTrailer trailer = readTrailer(sizeBytes);
+        digest = trailer.getDigest();
+        intact = trailer.getStripeChecksumsList().equals(checksum.finishStripes());
+      } else {
+        MessageDigest hash = Digests.createHash();
+        stream.receiveChunks(sizeBytes, writer.andThen(hash::update));
+        digest = readMessage(Digest.parser());
+        intact = Digests.createDigest(hash.digest(), sizeBytes).equals(digest);
+      }
+      if (!intact) {
+        throw new CorruptBlobException(digest);
       }
       reservation.addBlob(digest);
-      pending.installBlob(digest);
+      pending.installBlob(digest, checksum.finishBlob());
     }
   }
 
-  private void fetchOffer(BlobOffer offer, long sizeBytes, Reservation reservation)
-      throws IOException {
-    try (PendingBlob.InFile pending = store.createPendingFile(sizeBytes)) {
-      Path file = pending.file().path();
-      var checksum = new CRC32();
-      new StripedDownload(client, sizeBytes, file, pending.claim()::recordWrite)
+  /** The stripes that do not arrive now are fetched for the final offer. */
+  private void fetchEarlyOffer(BlobOffer offer) throws RpcException {
+    StoreSpace space = store.getSpace();
+    if (space.getAvailableBytes() - offer.getToken().getSizeBytes()
+        < 2 * space.getHeadroomBytes()) {
+      return;
+    }
+    try {
+      downloadMissingStripes(offer);
+    } catch (RpcException e) {
+      // The link is too slow, so the producer should choose another peer.
+      throw e;
+    } catch (IOException _) {
+      // The command has truncated or removed the file.
+    }
+  }
+
+  private void fetchOffer(BlobOffer offer, Reservation reservation) throws IOException {
+    StripedFile file = downloadMissingStripes(offer);
+    BlobTrailer trailer = readTrailer(file.getSizeBytes());
+    // The command may have changed stripes after they were fetched for an early offer.
+    file.discardDifferingStripes(trailer.getStripeChecksumsList());
+    if (!file.isComplete()) {
+      downloadMissingStripes(offer);
+    }
+    Digest digest = trailer.getDigest();
+    long checksum =
+        file.verifyContent(
+            digest, OptionalLong.of(BlobChecksum.combineStripes(trailer.getStripeChecksumsList())));
+    reservation.addBlob(digest);
+    offeredFiles.remove(offer.getToken().getSha256());
+    try (var temporaryFile = new TemporaryFile(file.getPath())) {
+      store.installFile(temporaryFile, digest, checksum);
+    }
+  }
+
+  private StripedFile downloadMissingStripes(BlobOffer offer) throws IOException {
+    long sizeBytes = offer.getToken().getSizeBytes();
+    StripedFile file = getOfferedFile(offer.getToken());
+    try (SpaceClaim claim =
+        store.getSpace().allocateFile(file.getPath(), file.getSizeBytes(), sizeBytes)) {
+      file.extendTo(sizeBytes);
+      new StripedDownload(client, file, claim::recordWrite, _ -> {})
           .downloadOffer(
-              offer,
-              new CheckedOutputStream(
-                  observeWrites(file, sizeBytes, OutputStream.nullOutputStream()), checksum));
-      Digest digest = verifyTrailer(checksum, sizeBytes);
-      reservation.addBlob(digest);
-      pending.installBlob(digest);
+              offer, createObserver(file.getPath(), sizeBytes, file.estimateMissingBytes()));
     }
+    return file;
   }
 
-  /**
-   * Returns the sender's digest if the received bytes are those that it has hashed. The checksum
-   * only has to detect accidents, because every later read of the blob is verified against that
-   * digest.
-   */
-  private Digest verifyTrailer(CRC32 checksum, long sizeBytes) throws IOException {
-    BlobTrailer trailer = BlobFrames.readMessage(input, BlobTrailer.parser());
-    if (trailer.getCrc32() != (int) checksum.getValue()
-        || trailer.getDigest().getSizeBytes() != sizeBytes) {
+  /** Starts again with a file that has shrunk, whose preallocated blocks would otherwise remain. */
+  private StripedFile getOfferedFile(Digest token) throws IOException {
+    StripedFile previous = offeredFiles.get(token.getSha256());
+    if (previous != null && previous.getSizeBytes() > token.getSizeBytes()) {
+      Files.deleteIfExists(previous.getPath());
+      offeredFiles.remove(token.getSha256());
+    }
+    return offeredFiles.computeIfAbsent(
+        token.getSha256(), _ -> new StripedFile(store.createTemporaryFile().path()));
+  }
+
+  private BlobTrailer readTrailer(long sizeBytes) throws IOException {
+    BlobTrailer trailer = readMessage(BlobTrailer.parser());
+    if (trailer.getDigest().getSizeBytes() != sizeBytes
+        || trailer.getStripeChecksumsCount()
+            != Math.ceilDiv(sizeBytes, BlobChecksum.STRIPE_BYTES)) {
       throw new CorruptBlobException(trailer.getDigest());
     }
-    return trailer.getDigest();
+    return trailer;
   }
 
-  private OutputStream observeWrites(Path file, long sizeBytes, OutputStream output) {
+  private <T> T readMessage(Parser<T> parser) throws IOException {
+    return BlobFrames.readMessage(stream.getInputStream(), parser);
+  }
+
+  private ProgressObserver createObserver(Path file, long sizeBytes, long missingBytes)
+      throws IOException {
     // A replica that no task reads would displace more useful pages.
     FileAdvisor.Advice advice =
         request.getKeepsPages()
@@ -147,10 +219,14 @@ final class BundleReceiver {
     var rateMonitor =
         new UploadRateMonitor(
             sizeBytes,
+            missingBytes,
             () -> request.getMinBytesPerSecond() / Math.max(1, largeUploadCount.get()),
             System::nanoTime);
-    return new ObservedOutputStream(
-        new ObservedOutputStream(output, rateMonitor),
-        new WritebackObserver(store.getFileAdvisor(), file, advice));
+    var writeback = new WritebackObserver(store.getFileAdvisor(), file, advice);
+    writeback.onWritten(sizeBytes - missingBytes);
+    return byteCount -> {
+      rateMonitor.onWritten(byteCount);
+      writeback.onWritten(byteCount);
+    };
   }
 }

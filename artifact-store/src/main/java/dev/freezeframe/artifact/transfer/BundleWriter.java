@@ -3,6 +3,7 @@ package dev.freezeframe.artifact.transfer;
 import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
 
 import com.google.protobuf.ByteString;
+import dev.freezeframe.artifact.store.BlobChecksum;
 import dev.freezeframe.artifact.store.BlobStore;
 import dev.freezeframe.artifact.store.FileAdvisor;
 import dev.freezeframe.artifact.store.PinnedBundles;
@@ -10,26 +11,25 @@ import dev.freezeframe.artifact.store.Reservation;
 import dev.freezeframe.artifact.store.TemporaryFile;
 import dev.freezeframe.files.BlobFrames;
 import dev.freezeframe.files.BlobSink;
+import dev.freezeframe.files.ChunkHandler;
+import dev.freezeframe.files.Chunks;
 import dev.freezeframe.files.Digests;
 import dev.freezeframe.protocol.BlobTrailer;
 import dev.freezeframe.protocol.Bundle;
 import dev.freezeframe.protocol.Digest;
-import dev.freezeframe.protocol.PutFrame;
 import dev.freezeframe.protocol.SavedBundle;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
+import java.nio.channels.FileChannel;
 import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.ArrayList;
+import java.nio.file.StandardOpenOption;
+import java.security.MessageDigest;
 import java.util.HashSet;
-import java.util.List;
 import java.util.Optional;
 import java.util.Set;
-import java.util.concurrent.ThreadLocalRandom;
-import java.util.zip.CRC32;
-import java.util.zip.CheckedOutputStream;
 
 /**
  * Saves one bundle locally and on a peer. Each file is read once, which hashes it and streams it to
@@ -46,7 +46,6 @@ public final class BundleWriter implements BlobSink, AutoCloseable {
   private final Set<Path> linkedFiles;
   private final OutputStream replicaOutput;
   private final Reservation reservation;
-  private final List<TemporaryFile> offeredFiles = new ArrayList<>();
 
   /** Takes ownership of {@code replica}. Without one, the bundle is saved only locally. */
   public BundleWriter(BlobStore store, PinnedBundles pins, Optional<BundleUpload> replica) {
@@ -85,30 +84,32 @@ public final class BundleWriter implements BlobSink, AutoCloseable {
   }
 
   private Digest addLargeFile(Path file, long sizeBytes) throws IOException {
-    try (InputStream input = Files.newInputStream(file, NOFOLLOW_LINKS);
+    try (FileChannel input = FileChannel.open(file, NOFOLLOW_LINKS);
         TemporaryFile stored = store.createTemporaryFile()) {
-      boolean linked = tryLink(file, stored);
-      OutputStream replicaContent = startReplication(stored, linked, sizeBytes);
-      var checksum = new CRC32();
-      Digest digest;
-      try (OutputStream copy =
-          linked ? OutputStream.nullOutputStream() : Files.newOutputStream(stored.path())) {
-        OutputStream bothCopies =
-            new ObservedOutputStream(
-                new CheckedOutputStream(replicaContent, checksum), copy::write);
-        var writeback =
-            new WritebackObserver(
-                store.getFileAdvisor(), stored.path(), FileAdvisor.Advice.WRITE_BACK);
-        digest =
-            Digests.copyAndHash(input, sizeBytes, new ObservedOutputStream(bothCopies, writeback));
+      MessageDigest hash = Digests.createHash();
+      var checksum = new BlobChecksum();
+      ChunkHandler reader = Chunks.createReader(input, 0).andThen(hash::update).andThen(checksum);
+      var writeback =
+          new WritebackObserver(
+              store.getFileAdvisor(), stored.path(), FileAdvisor.Advice.WRITE_BACK);
+      if (tryLink(file, stored)) {
+        replicateFile(file, sizeBytes, reader.andThen(writeback));
+      } else {
+        try (FileChannel copy =
+            FileChannel.open(
+                stored.path(), StandardOpenOption.CREATE_NEW, StandardOpenOption.WRITE)) {
+          replicateFile(
+              file, sizeBytes, reader.andThen(Chunks.createWriter(copy)).andThen(writeback));
+        }
       }
+      Digest digest = Digests.createDigest(hash.digest(), sizeBytes);
       BlobTrailer.newBuilder()
           .setDigest(digest)
-          .setCrc32((int) checksum.getValue())
+          .addAllStripeChecksums(checksum.finishStripes())
           .build()
           .writeDelimitedTo(replicaOutput);
       reservation.addBlob(digest);
-      store.installFile(stored, digest);
+      store.installFile(stored, digest, checksum.finishBlob());
       return digest;
     }
   }
@@ -134,34 +135,21 @@ public final class BundleWriter implements BlobSink, AutoCloseable {
   }
 
   @Override
-  public void close() throws IOException {
+  public void close() {
     replica.ifPresent(BundleUpload::close);
     reservation.close();
-    for (TemporaryFile offered : offeredFiles) {
-      offered.close();
-    }
   }
 
-  /** Announces a blob to the peer, and returns the stream for its content. */
-  private OutputStream startReplication(TemporaryFile stored, boolean isComplete, long sizeBytes)
-      throws IOException {
-    if (!isComplete
-        || sizeBytes < MIN_OFFERED_BYTES
-        || replica.isEmpty()
-        || !replica.get().acceptsOffers()) {
-      PutFrame.newBuilder()
-          .setHashedBlobSizeBytes(sizeBytes)
-          .build()
-          .writeDelimitedTo(replicaOutput);
-      return replicaOutput;
+  /** Runs {@code reader} over the whole file, and brings the content to the peer. */
+  private void replicateFile(Path file, long sizeBytes, ChunkHandler reader) throws IOException {
+    if (replica.isEmpty()) {
+      Chunks.processChunks(sizeBytes, reader);
+    } else if (replica.get().shouldOffer(file, sizeBytes)) {
+      replica.get().offerFile(file, sizeBytes);
+      Chunks.processChunks(sizeBytes, reader);
+    } else {
+      replica.get().sendContent(sizeBytes, reader);
     }
-    byte[] randomBytes = new byte[16];
-    ThreadLocalRandom.current().nextBytes(randomBytes);
-    Digest token = Digests.createDigest(randomBytes, sizeBytes);
-    offeredFiles.add(
-        new TemporaryFile(Files.createLink(store.getOfferedFile(token), stored.path())));
-    replica.get().offerBlob(token);
-    return OutputStream.nullOutputStream();
   }
 
   /** A file that has another link is not shared, because it could be modified through that link. */

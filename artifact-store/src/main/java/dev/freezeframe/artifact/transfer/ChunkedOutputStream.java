@@ -1,22 +1,27 @@
 package dev.freezeframe.artifact.transfer;
 
+import dev.freezeframe.files.Chunks;
+import dev.freezeframe.files.Digests;
+import dev.freezeframe.transport.rpc.RpcStream;
 import java.io.ByteArrayInputStream;
 import java.io.EOFException;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
+import java.nio.channels.Channels;
+import java.nio.channels.FileChannel;
 
 /**
  * Buffers output and, unlike a {@link java.io.BufferedOutputStream}, fills each chunk completely.
  * Many small blobs thus travel in frames of the size that the receiver recycles.
  */
 final class ChunkedOutputStream extends OutputStream {
-  private final OutputStream output;
+  private final RpcStream stream;
   private final byte[] buffer;
   private int bufferedBytes;
 
-  ChunkedOutputStream(OutputStream output, byte[] buffer) {
-    this.output = output;
+  ChunkedOutputStream(RpcStream stream, byte[] buffer) {
+    this.stream = stream;
     this.buffer = buffer;
   }
 
@@ -46,9 +51,20 @@ final class ChunkedOutputStream extends OutputStream {
     }
   }
 
+  /** Writes a range of {@code file}. One that fills a chunk bypasses the buffer. */
+  void copyFrom(FileChannel file, long offsetBytes, long lengthBytes) throws IOException {
+    // A small buffer means that too many streams are open to give each its own chunks.
+    if (lengthBytes < Digests.CHUNK_BYTES || buffer.length < Digests.CHUNK_BYTES) {
+      copyFrom(Channels.newInputStream(file.position(offsetBytes)), lengthBytes);
+    } else {
+      flush();
+      stream.sendChunks(lengthBytes, Chunks.createReader(file, offsetBytes));
+    }
+  }
+
   @Override
   public void flush() throws IOException {
-    output.write(buffer, 0, bufferedBytes);
+    stream.getOutputStream().write(buffer, 0, bufferedBytes);
     bufferedBytes = 0;
   }
 

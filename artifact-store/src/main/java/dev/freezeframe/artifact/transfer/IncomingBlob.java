@@ -3,12 +3,12 @@ package dev.freezeframe.artifact.transfer;
 import dev.freezeframe.transport.rpc.RpcErrorCode;
 import dev.freezeframe.transport.rpc.RpcException;
 import java.io.IOException;
-import java.io.InputStream;
 import java.nio.channels.FileChannel;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 
@@ -23,6 +23,16 @@ final class IncomingBlob {
   private Optional<Path> partialFile = Optional.empty();
   private long receivedBytes;
   private boolean ended;
+  private OptionalLong checksum = OptionalLong.empty();
+
+  /** Records the checksum that a source has announced. */
+  synchronized void setChecksum(long announcedChecksum) {
+    checksum = OptionalLong.of(announcedChecksum);
+  }
+
+  synchronized OptionalLong findChecksum() {
+    return checksum;
+  }
 
   /** Readers can open {@code file} from now on. */
   synchronized void startWriting(Path file) {
@@ -68,12 +78,12 @@ final class IncomingBlob {
   }
 
   /** Copies {@code sizeBytes} from the result of {@link #openPartialFile} as they arrive. */
-  void copyAsReceived(InputStream file, long sizeBytes, ChunkedOutputStream output)
+  void copyAsReceived(FileChannel file, long sizeBytes, ChunkedOutputStream output)
       throws IOException, InterruptedException {
     for (long copiedBytes = 0; copiedBytes < sizeBytes; ) {
       output.flush();
       long availableBytes = awaitMoreThan(copiedBytes);
-      output.copyFrom(file, availableBytes - copiedBytes);
+      output.copyFrom(file, copiedBytes, availableBytes - copiedBytes);
       copiedBytes = availableBytes;
     }
   }

@@ -2,10 +2,10 @@ package dev.freezeframe.artifact.transfer;
 
 import com.google.protobuf.Parser;
 import dev.freezeframe.files.BlobFrames;
+import dev.freezeframe.files.ChunkHandler;
 import dev.freezeframe.protocol.WorkerAddress;
 import dev.freezeframe.transport.rpc.RpcException;
 import dev.freezeframe.transport.rpc.RpcStream;
-import java.io.BufferedInputStream;
 import java.io.BufferedOutputStream;
 import java.io.FilterInputStream;
 import java.io.IOException;
@@ -16,7 +16,10 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 
-/** A buffered stream to a worker, which is cancelled when it stalls and the worker fails a ping. */
+/**
+ * A stream to a worker with buffered output, which is cancelled when it stalls and the worker fails
+ * a ping.
+ */
 final class PeerStream implements AutoCloseable {
   private static final Executor STALL_CHECK_EXECUTOR =
       CompletableFuture.delayedExecutor(500, TimeUnit.MILLISECONDS, Thread::startVirtualThread);
@@ -34,15 +37,14 @@ final class PeerStream implements AutoCloseable {
     this.peer = peer;
     this.monitor = monitor;
     this.input =
-        new BufferedInputStream(
-            new FilterInputStream(stream.getInputStream()) {
-              @Override
-              public int read(byte[] buffer, int offset, int length) throws IOException {
-                int count = in.read(buffer, offset, length);
-                progressed.set(true);
-                return count;
-              }
-            });
+        new FilterInputStream(stream.getInputStream()) {
+          @Override
+          public int read(byte[] buffer, int offset, int length) throws IOException {
+            int count = in.read(buffer, offset, length);
+            progressed.set(true);
+            return count;
+          }
+        };
     this.output =
         new BufferedOutputStream(
             new ObservedOutputStream(stream.getOutputStream(), (_, _, _) -> progressed.set(true)));
@@ -64,6 +66,17 @@ final class PeerStream implements AutoCloseable {
 
   <T> T readMessage(Parser<T> parser) throws IOException {
     return BlobFrames.readMessage(input, parser);
+  }
+
+  /** See {@link RpcStream#receiveChunks}. */
+  void receiveChunks(long byteCount, ChunkHandler consumer) throws IOException {
+    stream.receiveChunks(byteCount, consumer.andThen(_ -> progressed.set(true)));
+  }
+
+  /** See {@link RpcStream#sendChunks}. */
+  void sendChunks(long byteCount, ChunkHandler producer) throws IOException {
+    output.flush();
+    stream.sendChunks(byteCount, producer.andThen(_ -> progressed.set(true)));
   }
 
   @Override

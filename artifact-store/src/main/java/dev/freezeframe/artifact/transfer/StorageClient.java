@@ -55,6 +55,7 @@ public final class StorageClient {
   private static final int MAX_CONCURRENT_HANDSHAKES = 48;
 
   private final PeerMonitor monitor;
+  private final OfferRegistry offers = new OfferRegistry();
 
   public StorageClient(RpcClient rpc) {
     this.monitor = new PeerMonitor(rpc);
@@ -67,6 +68,10 @@ public final class StorageClient {
     workers.forEach(worker -> (monitor.isSuspect(worker) ? suspects : sorted).add(worker));
     sorted.addAll(suspects);
     return sorted;
+  }
+
+  OfferRegistry getOffers() {
+    return offers;
   }
 
   PeerMonitor getMonitor() {
@@ -144,6 +149,7 @@ public final class StorageClient {
   public BundleUpload startUpload(WorkerAddress worker) throws RpcException {
     return new BundleUpload(
         openUploadStream(worker, PutRequest.newBuilder().setReportsStorage(true).build()),
+        offers,
         Optional.empty());
   }
 
@@ -161,7 +167,7 @@ public final class StorageClient {
             .toList();
     BlobOffer template =
         BlobOffer.newBuilder().setProducer(producer).addAllForwarders(forwarders).build();
-    return new BundleUpload(stream, Optional.of(template));
+    return new BundleUpload(stream, offers, Optional.of(template));
   }
 
   private PeerStream openUploadStream(WorkerAddress worker, PutRequest request)
@@ -230,13 +236,18 @@ public final class StorageClient {
         READ_TIMEOUT);
   }
 
-  void receiveBlob(WorkerAddress holder, PeerStream stream, Digest digest, OutputStream output)
+  /** Holders do not verify what they send. This makes one verify its copy, and discard it. */
+  void reportCorruptBlob(WorkerAddress holder, Digest digest) throws IOException {
+    findMissing(holder, List.of(digest));
+  }
+
+  private void receiveBlob(
+      WorkerAddress holder, PeerStream stream, Digest digest, OutputStream output)
       throws IOException {
     try {
       Digests.copyAndVerify(stream.getInput(), digest, output);
     } catch (CorruptBlobException e) {
-      // Holders do not hash what they send. This makes the holder verify and discard its copy.
-      findMissing(holder, List.of(digest));
+      reportCorruptBlob(holder, digest);
       throw e;
     }
   }

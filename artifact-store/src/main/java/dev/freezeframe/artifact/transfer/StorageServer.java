@@ -71,9 +71,8 @@ public final class StorageServer {
         server,
         StorageMethods.PUT_BLOBS,
         (request, stream) ->
-            new BundleReceiver(
-                    store, fetcher.getClient(), request, stream.getInputStream(), largeUploadCount)
-                .receiveBundle(pins, stream.getOutputStream()));
+            new BundleReceiver(store, fetcher.getClient(), request, stream, largeUploadCount)
+                .receiveBundle(pins));
     registerHandler(server, StorageMethods.PREFETCH, (request, _) -> prefetchInputs(request));
     registerHandler(
         server, StorageMethods.FIND_MISSING, (request, _) -> findMissing(request.getDigestsList()));

@@ -1,30 +1,38 @@
 package dev.freezeframe.artifact.transfer;
 
+import dev.freezeframe.artifact.store.BlobChecksum;
 import dev.freezeframe.protocol.ByteRange;
 import java.io.IOException;
 import java.io.InterruptedIOException;
+import java.time.Duration;
 import java.util.BitSet;
 import java.util.Collection;
 import java.util.Optional;
 import java.util.function.LongConsumer;
 
 /**
- * Assigns the stripes of one blob in order, and tracks the prefix that is complete. Thread-safe.
+ * Assigns the missing stripes of one blob in order, and tracks the prefix that is complete.
+ * Thread-safe.
  */
 final class StripeSchedule {
-  private static final long STRIPE_BYTES = 1 << 20;
+  private static final long STRIPE_BYTES = BlobChecksum.STRIPE_BYTES;
 
   private final long sizeBytes;
   private final LongConsumer prefixListener;
-  private final BitSet assignedStripes = new BitSet();
-  private final BitSet writtenStripes = new BitSet();
+  private final BitSet assignedStripes;
+  private final BitSet writtenStripes;
+  private long receivedBytes;
+  private long awaitedBytes;
   private long prefixBytes;
   private int sourceCount;
   private String lastFailure = "";
 
   /** {@code prefixListener} receives the number of bytes by which the prefix has grown. */
-  StripeSchedule(long sizeBytes, LongConsumer prefixListener) {
-    this.sizeBytes = sizeBytes;
+  StripeSchedule(StripedFile file, LongConsumer prefixListener) {
+    this.sizeBytes = file.getSizeBytes();
+    this.assignedStripes = file.getWrittenStripes();
+    this.writtenStripes = file.getWrittenStripes();
+    this.prefixBytes = computePrefixBytes();
 
     this.prefixListener = prefixListener;
   }
@@ -57,18 +65,29 @@ final class StripeSchedule {
 
   synchronized void awaitUnassignedStripe() throws InterruptedIOException {
     while (assignedStripes.nextClearBit(0) * STRIPE_BYTES >= sizeBytes) {
-      awaitChange();
+      awaitChange(Duration.ZERO);
     }
   }
 
   synchronized void markWritten(ByteRange stripe) {
     writtenStripes.set(getIndex(stripe));
     long previousBytes = prefixBytes;
-    prefixBytes = Math.min(sizeBytes, writtenStripes.nextClearBit(0) * STRIPE_BYTES);
+    prefixBytes = computePrefixBytes();
+    receivedBytes += stripe.getLengthBytes();
     if (prefixBytes > previousBytes) {
       prefixListener.accept(prefixBytes - previousBytes);
+    }
+    if (receivedBytes >= awaitedBytes || isComplete()) {
       notifyAll();
     }
+  }
+
+  synchronized boolean isComplete() {
+    return prefixBytes == sizeBytes;
+  }
+
+  private long computePrefixBytes() {
+    return Math.min(sizeBytes, writtenStripes.nextClearBit(0) * STRIPE_BYTES);
   }
 
   synchronized void addSource() {
@@ -85,27 +104,33 @@ final class StripeSchedule {
     notifyAll();
   }
 
-  /** Waits until the first {@code lengthBytes} are written, or throws once no source is left. */
-  synchronized void awaitPrefix(long lengthBytes) throws IOException {
-    while (prefixBytes < lengthBytes) {
+  /**
+   * Waits up to {@code timeout} for {@code minBytes} to be received in total, and returns the
+   * actual total. Throws once no source is left.
+   */
+  synchronized long awaitProgress(long minBytes, Duration timeout) throws IOException {
+    if (receivedBytes < minBytes && !isComplete()) {
       if (sourceCount == 0) {
         throw new IOException(lastFailure);
       }
-      awaitChange();
+      awaitedBytes = minBytes;
+      awaitChange(timeout);
     }
+    return receivedBytes;
   }
 
+  /** A {@code timeout} of zero means none. */
   @SuppressWarnings("WaitNotInLoop") // Each caller loops.
-  private synchronized void awaitChange() throws InterruptedIOException {
+  private synchronized void awaitChange(Duration timeout) throws InterruptedIOException {
     try {
-      wait();
+      wait(timeout.toMillis());
     } catch (InterruptedException _) {
       Thread.currentThread().interrupt();
       throw new InterruptedIOException("the download was interrupted");
     }
   }
 
-  private static int getIndex(ByteRange stripe) {
+  static int getIndex(ByteRange stripe) {
     return (int) (stripe.getOffsetBytes() / STRIPE_BYTES);
   }
 }

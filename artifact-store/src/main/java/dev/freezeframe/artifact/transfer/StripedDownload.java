@@ -1,18 +1,9 @@
 package dev.freezeframe.artifact.transfer;
 
-import dev.freezeframe.files.CorruptBlobException;
-import dev.freezeframe.files.Digests;
 import dev.freezeframe.protocol.BlobOffer;
 import dev.freezeframe.protocol.Digest;
 import dev.freezeframe.protocol.RangeRequest;
-import java.io.FilterInputStream;
 import java.io.IOException;
-import java.io.InputStream;
-import java.io.OutputStream;
-import java.nio.file.Files;
-import java.nio.file.Path;
-import java.security.DigestOutputStream;
-import java.security.MessageDigest;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -44,14 +35,18 @@ public final class StripedDownload {
 
   private static final int MAX_PARALLEL_ROUTES = 4;
 
+  // The calling thread wakes after this much progress or time.
+  private static final long PROGRESS_INTERVAL_BYTES = 16 << 20;
+  private static final Duration PROGRESS_TIMEOUT = Duration.ofMillis(250);
+
   /** Bounds the added routes of all downloads of the process, and so their receive windows. */
   private static final Semaphore ROUTE_PERMITS = new Semaphore(12);
 
   private final StorageClient client;
-  private final long sizeBytes;
-  private final Path file;
+  private final long missingBytes;
+  private final StripedFile file;
   private final StripeSchedule schedule;
-  private final StripeWriter writer;
+  private final LongConsumer checksumListener;
   private final ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor();
   private final List<RangeReceiver> firstReceivers = new ArrayList<>();
   private final List<RangeRoute> forwardedRoutes = new ArrayList<>();
@@ -60,43 +55,57 @@ public final class StripedDownload {
   private final long startNanos = System.nanoTime();
   private long rateCheckCount;
 
-  /** {@code file} must exist. See {@link StripeSchedule} for {@code prefixListener}. */
-  StripedDownload(StorageClient client, long sizeBytes, Path file, LongConsumer prefixListener) {
+  /**
+   * Prepares to download the missing stripes of {@code file}, which must exist.
+   *
+   * @param prefixListener see {@link StripeSchedule}
+   * @param checksumListener receives the blob's checksum before the stripes of a source that knows
+   *     it
+   */
+  StripedDownload(
+      StorageClient client,
+      StripedFile file,
+      LongConsumer prefixListener,
+      LongConsumer checksumListener) {
     this.client = client;
-    this.sizeBytes = sizeBytes;
+    this.missingBytes = file.estimateMissingBytes();
     this.file = file;
-    this.writer = new StripeWriter(file);
-    this.schedule = new StripeSchedule(sizeBytes, prefixListener);
+    this.checksumListener = checksumListener;
+    this.schedule = new StripeSchedule(file, prefixListener);
   }
 
-  /** Downloads an offered blob. See {@link #downloadBlob}. */
-  void downloadOffer(BlobOffer offer, OutputStream copy) throws IOException {
+  void downloadOffer(BlobOffer offer, ProgressObserver observer) throws IOException {
     var direct =
         new RangeRoute(
             offer.getProducer(),
             0,
             RangeRequest.newBuilder().setDigest(offer.getToken()).setOffered(true).build());
     offer.getForwardersList().stream().map(direct::forwardThrough).forEach(forwardedRoutes::add);
-    downloadBlob(List.of(direct), copy);
+    downloadStripes(List.of(direct), observer);
   }
 
-  void downloadAndVerify(Digest digest, FetchSource.Striped sources) throws IOException {
+  void downloadBlob(Digest digest, FetchSource.Striped sources) throws IOException {
     RangeRequest request =
         RangeRequest.newBuilder().setDigest(digest).setAwaitsFetch(!sources.areHolders()).build();
     List<RangeRoute> routes =
         sources.workers().stream().map(worker -> new RangeRoute(worker, 0, request)).toList();
-    MessageDigest hash = Digests.createHash();
-    downloadBlob(routes, new DigestOutputStream(OutputStream.nullOutputStream(), hash));
-    if (!Digests.createDigest(hash.digest(), sizeBytes).equals(digest)) {
-      throw new CorruptBlobException(digest);
-    }
+    downloadStripes(routes, _ -> {});
   }
 
-  /** Passes the file to {@code copy} as its prefix grows. Fails if every route does. */
-  private void downloadBlob(List<RangeRoute> routes, OutputStream copy) throws IOException {
-    try (InputStream input = new PrefixInputStream(Files.newInputStream(file))) {
-      routes.forEach(route -> firstReceivers.add(startReceiver(route)));
-      Digests.copyBytes(input, sizeBytes, copy);
+  /** Fails if every route does. */
+  private void downloadStripes(List<RangeRoute> routes, ProgressObserver observer)
+      throws IOException {
+    try {
+      if (!schedule.isComplete()) {
+        routes.forEach(route -> firstReceivers.add(startReceiver(route)));
+      }
+      for (long observedBytes = 0; !schedule.isComplete(); ) {
+        long receivedBytes =
+            schedule.awaitProgress(observedBytes + PROGRESS_INTERVAL_BYTES, PROGRESS_TIMEOUT);
+        observer.onWritten(receivedBytes - observedBytes);
+        observedBytes = receivedBytes;
+        addRoutesIfSlow(receivedBytes);
+      }
     } finally {
       executor.shutdownNow();
       executor.close();
@@ -108,7 +117,7 @@ public final class StripedDownload {
     var receiver = new RangeReceiver(route, schedule);
     executor.execute(
         () -> {
-          receiver.receiveStripes(client, writer);
+          receiver.receiveStripes(client, file, checksumListener);
           failedRoutes.add(route);
         });
     return receiver;
@@ -116,12 +125,12 @@ public final class StripedDownload {
 
   private void addRoutesIfSlow(long receivedBytes) {
     long elapsedNanos = System.nanoTime() - startNanos;
-    if (elapsedNanos < (rateCheckCount + 1) * RATE_INTERVAL.toNanos()) {
+    if (receivedBytes == 0 || elapsedNanos < (rateCheckCount + 1) * RATE_INTERVAL.toNanos()) {
       return;
     }
     rateCheckCount++;
     releaseFailedForwarders();
-    double remainingNanos = (double) elapsedNanos * (sizeBytes - receivedBytes) / receivedBytes;
+    double remainingNanos = (double) elapsedNanos * (missingBytes - receivedBytes) / receivedBytes;
     // The first checks would not yet show what the parallel routes achieve.
     if (rateCheckCount > 2 && remainingNanos > MIN_FORWARDING_DURATION.toNanos()) {
       forwardedRoutes.forEach(this::addRoute);
@@ -149,24 +158,6 @@ public final class StripedDownload {
     if (!addedRoutes.contains(route) && ROUTE_PERMITS.tryAcquire()) {
       addedRoutes.add(route);
       startReceiver(route);
-    }
-  }
-
-  /** Blocks each read until the bytes that it asks for have been written. */
-  private final class PrefixInputStream extends FilterInputStream {
-    private long positionBytes;
-
-    PrefixInputStream(InputStream input) {
-      super(input);
-    }
-
-    @Override
-    public int read(byte[] buffer, int offset, int length) throws IOException {
-      schedule.awaitPrefix(positionBytes + length);
-      int count = in.read(buffer, offset, length);
-      positionBytes += count;
-      addRoutesIfSlow(positionBytes);
-      return count;
     }
   }
 }

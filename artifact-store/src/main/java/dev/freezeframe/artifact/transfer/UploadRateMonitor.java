@@ -7,18 +7,25 @@ import java.util.function.DoubleSupplier;
 import java.util.function.LongSupplier;
 
 /** Fails an upload whose producer would finish much sooner by starting again with another peer. */
-final class UploadRateMonitor implements ObservedOutputStream.Observer {
+final class UploadRateMonitor implements ProgressObserver {
   /** Leaves a striped download time to add connections. */
   private static final Duration MIN_MEASUREMENT_DURATION = Duration.ofSeconds(4);
 
   private final long sizeBytes;
+  private final long missingBytes;
   private final DoubleSupplier minBytesPerSecond;
   private final LongSupplier clockNanos;
   private final long startNanos;
   private long receivedBytes;
 
-  UploadRateMonitor(long sizeBytes, DoubleSupplier minBytesPerSecond, LongSupplier clockNanos) {
+  /** {@code missingBytes} is the part of {@code sizeBytes} that has yet to arrive. */
+  UploadRateMonitor(
+      long sizeBytes,
+      long missingBytes,
+      DoubleSupplier minBytesPerSecond,
+      LongSupplier clockNanos) {
     this.sizeBytes = sizeBytes;
+    this.missingBytes = missingBytes;
     this.minBytesPerSecond = minBytesPerSecond;
     this.clockNanos = clockNanos;
     this.startNanos = clockNanos.getAsLong();
@@ -26,14 +33,14 @@ final class UploadRateMonitor implements ObservedOutputStream.Observer {
 
   /** Throws if the rest of the blob would take longer than all of it at the minimum rate. */
   @Override
-  public void onWritten(byte[] buffer, int offset, int length) throws RpcException {
-    receivedBytes += length;
+  public void onWritten(long byteCount) throws RpcException {
+    receivedBytes += byteCount;
     long elapsedNanos = clockNanos.getAsLong() - startNanos;
     if (elapsedNanos < MIN_MEASUREMENT_DURATION.toNanos()) {
       return;
     }
     double bytesPerSecond = receivedBytes * 1e9 / elapsedNanos;
-    if ((sizeBytes - receivedBytes) * minBytesPerSecond.getAsDouble()
+    if ((missingBytes - receivedBytes) * minBytesPerSecond.getAsDouble()
         > sizeBytes * bytesPerSecond) {
       throw new RpcException(
           RpcErrorCode.RESOURCE_EXHAUSTED,

@@ -5,7 +5,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 
 /** Overlaps the disk writes of a file with its transfer. */
-final class WritebackObserver implements ObservedOutputStream.Observer {
+final class WritebackObserver implements ProgressObserver {
   private static final long INTERVAL_BYTES = 16 << 20;
 
   private final FileAdvisor fileAdvisor;
@@ -21,8 +21,8 @@ final class WritebackObserver implements ObservedOutputStream.Observer {
   }
 
   @Override
-  public void onWritten(byte[] buffer, int offset, int length) throws IOException {
-    transferredBytes += length;
+  public void onWritten(long byteCount) throws IOException {
+    transferredBytes += byteCount;
     if (transferredBytes - advisedBytes >= INTERVAL_BYTES) {
       advisedBytes = transferredBytes;
       fileAdvisor.applyAdvice(file, advisedBytes, advice);

@@ -3,6 +3,7 @@ package dev.freezeframe.artifact.transfer;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.freezeframe.artifact.store.BlobChecksum;
 import dev.freezeframe.files.BlobFrames;
 import dev.freezeframe.files.Digests;
 import dev.freezeframe.protocol.BlobTrailer;
@@ -11,12 +12,12 @@ import dev.freezeframe.protocol.Digest;
 import dev.freezeframe.protocol.PutFrame;
 import dev.freezeframe.protocol.PutRequest;
 import java.io.OutputStream;
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.Future;
-import java.util.zip.CRC32;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -100,8 +101,8 @@ class BundleSaveTest extends TransferFixture {
   @CsvSource({"1, 0", "0, 1"})
   void refusesABlobThatDiffersFromItsTrailer(int checksumError, int sizeError) throws Exception {
     byte[] content = Files.readAllBytes(writeFile("file", LARGE_BYTES));
-    var checksum = new CRC32();
-    checksum.update(content);
+    var checksum = new BlobChecksum();
+    checksum.handleChunk(ByteBuffer.wrap(content));
     Digest digest =
         Digests.createDigest(Digests.createHash().digest(content), LARGE_BYTES + sizeError);
     try (BundleUpload upload = holder.client.startUpload(peer.address)) {
@@ -110,7 +111,8 @@ class BundleSaveTest extends TransferFixture {
       output.write(content);
       BlobTrailer.newBuilder()
           .setDigest(digest)
-          .setCrc32((int) checksum.getValue() ^ checksumError)
+          .addAllStripeChecksums(checksum.finishStripes())
+          .setStripeChecksums(1, checksum.finishStripes().get(1) ^ checksumError)
           .build()
           .writeDelimitedTo(output);
       output.flush();

@@ -4,6 +4,7 @@ import com.google.protobuf.MessageLite;
 import dev.freezeframe.artifact.store.BlobStore;
 import dev.freezeframe.artifact.store.PinnedBundles;
 import dev.freezeframe.artifact.store.Reservation;
+import dev.freezeframe.files.ChunkHandler;
 import dev.freezeframe.files.Digests;
 import dev.freezeframe.files.FileTrees;
 import dev.freezeframe.files.TreeScanner;
@@ -189,7 +190,7 @@ final class StorageNode implements RpcServer, Closeable {
                   request,
                   new ObservedStream(
                       stream,
-                      (_, _, length) -> {
+                      length -> {
                         sentBytes.addAndGet(length);
                         if (length == Digests.CHUNK_BYTES) {
                           transferGate.join();
@@ -207,8 +208,7 @@ final class StorageNode implements RpcServer, Closeable {
     pins.close();
   }
 
-  private record ObservedStream(RpcStream stream, ObservedOutputStream.Observer observer)
-      implements RpcStream {
+  private record ObservedStream(RpcStream stream, ProgressObserver observer) implements RpcStream {
     @Override
     public InputStream getInputStream() {
       return stream.getInputStream();
@@ -216,7 +216,24 @@ final class StorageNode implements RpcServer, Closeable {
 
     @Override
     public OutputStream getOutputStream() {
-      return new ObservedOutputStream(stream.getOutputStream(), observer);
+      return new ObservedOutputStream(
+          stream.getOutputStream(), (_, _, length) -> observer.onWritten(length));
+    }
+
+    @Override
+    public void receiveChunks(long byteCount, ChunkHandler consumer) throws IOException {
+      stream.receiveChunks(byteCount, consumer);
+    }
+
+    @Override
+    public void sendChunks(long byteCount, ChunkHandler producer) throws IOException {
+      for (long remainingBytes = byteCount;
+          remainingBytes > 0;
+          remainingBytes -= Digests.CHUNK_BYTES) {
+        long length = Math.min(remainingBytes, Digests.CHUNK_BYTES);
+        stream.sendChunks(length, producer);
+        observer.onWritten(length);
+      }
     }
 
     @Override

@@ -19,6 +19,7 @@ import java.io.SyncFailedException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.Random;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -94,7 +95,7 @@ class BlobStoreDiskFaultIT {
     Digest digest = Digests.computeDigest(content);
     try (Reservation reservation = store.createReservation()) {
       reservation.addBlob(digest);
-      assertThat(store.tryImportBlob(original, digest)).isTrue();
+      assertThat(store.tryImportBlob(original, digest, OptionalLong.empty())).isTrue();
 
       pins.pinBundle(Bundle.newBuilder().setId("linked").addBlobs(digest).build());
     }

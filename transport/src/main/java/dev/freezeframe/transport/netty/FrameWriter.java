@@ -3,7 +3,9 @@ package dev.freezeframe.transport.netty;
 import static dev.freezeframe.transport.FrameConnection.WRITABLE_LIMIT_BYTES;
 
 import com.google.protobuf.MessageLite;
+import dev.freezeframe.transport.FrameBuffer;
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import java.nio.ByteBuffer;
@@ -23,13 +25,15 @@ import java.util.function.Consumer;
 final class FrameWriter {
   static final int BATCH_BYTES = 32 << 10;
 
+  private static final Runnable NO_ACTION = () -> {};
+
   private sealed interface QueuedFrame {}
 
   @SuppressWarnings("ArrayRecordComponent") // Frames are never compared.
   private record HeapFrame(byte[] content) implements QueuedFrame {}
 
   /** A large frame with its length prefix, which its sender has copied to direct memory. */
-  private record DirectFrame(ByteBuf encoded) implements QueuedFrame {}
+  private record DirectFrame(ByteBuf encoded, Runnable onWriteEnded) implements QueuedFrame {}
 
   private final Channel channel;
   private final Runnable writableListener;
@@ -70,8 +74,16 @@ final class FrameWriter {
     int frameBytes = header.length + payload.remaining();
     ByteBuf encoded = channel.alloc().directBuffer(Integer.BYTES + frameBytes);
     addFrame(
-        new DirectFrame(encoded.writeInt(frameBytes).writeBytes(header).writeBytes(payload)),
+        new DirectFrame(
+            encoded.writeInt(frameBytes).writeBytes(header).writeBytes(payload), NO_ACTION),
         frameBytes);
+    scheduleFlush();
+  }
+
+  void enqueueFrame(FrameBuffer frame) {
+    addFrame(
+        new DirectFrame(Unpooled.wrappedBuffer(frame.addLengthPrefix()), frame::releaseMemory),
+        frame.getContent().limit());
     scheduleFlush();
   }
 
@@ -89,9 +101,9 @@ final class FrameWriter {
   private void flushQueue() {
     flushScheduled.set(false);
     while (!queue.isEmpty()) {
-      if (queue.peek() instanceof DirectFrame(ByteBuf encoded)) {
+      if (queue.peek() instanceof DirectFrame(ByteBuf encoded, Runnable onWriteEnded)) {
         queue.remove();
-        writeBuffer(encoded);
+        writeBuffer(encoded, onWriteEnded);
       } else {
         writeBatch();
       }
@@ -109,15 +121,16 @@ final class FrameWriter {
     }
     ByteBuf batch = channel.alloc().directBuffer(byteCount);
     frames.forEach(frame -> batch.writeInt(frame.length).writeBytes(frame));
-    writeBuffer(batch);
+    writeBuffer(batch, NO_ACTION);
   }
 
-  private void writeBuffer(ByteBuf buffer) {
+  private void writeBuffer(ByteBuf buffer, Runnable onWriteEnded) {
     int byteCount = buffer.readableBytes();
     channel
         .write(buffer)
         .addListener(
             result -> {
+              onWriteEnded.run();
               if (result.isSuccess()) {
                 recordSentBytes(byteCount);
               } else {

@@ -2,6 +2,7 @@ package dev.freezeframe.transport.netty;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.freezeframe.transport.FrameBuffer;
 import dev.freezeframe.transport.FrameConnection;
 import dev.freezeframe.transport.FrameHandler;
 import dev.freezeframe.transport.NodeIdentity;
@@ -12,6 +13,7 @@ import io.netty.channel.EventLoop;
 import io.netty.handler.codec.DecoderException;
 import java.io.EOFException;
 import java.io.IOException;
+import java.net.ProtocolException;
 import java.nio.ByteBuffer;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -71,6 +73,17 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Fram
   }
 
   @Override
+  public boolean send(FrameBuffer frame) {
+    FrameWriter currentWriter = findWriter(frame.getContent().limit());
+    if (currentWriter == null) {
+      frame.releaseMemory();
+    } else {
+      currentWriter.enqueueFrame(frame);
+    }
+    return currentWriter != null;
+  }
+
+  @Override
   public void sendAll(List<byte[]> frames) {
     int maxFrameBytes = 0;
     for (byte[] frame : frames) {
@@ -122,8 +135,25 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Fram
 
   @Override
   public void channelRead(ChannelHandlerContext context, Object frame) throws IOException {
-    if (!closing) {
+    if (frame instanceof FrameBuffer bulkFrame) {
+      deliverBulkFrame(bulkFrame);
+    } else if (!closing) {
       handler.onFrame(this, (byte[]) frame);
+    }
+  }
+
+  private void deliverBulkFrame(FrameBuffer frame) throws IOException {
+    try {
+      if (closing) {
+        frame.releaseMemory();
+      } else if (writer == null) {
+        throw new ProtocolException("a bulk frame arrived before the end of the handshake");
+      } else {
+        handler.onBulkFrame(this, frame);
+      }
+    } catch (IOException | RuntimeException e) {
+      frame.releaseMemory();
+      throw e;
     }
   }
 

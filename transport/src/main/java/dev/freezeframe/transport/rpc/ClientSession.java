@@ -3,6 +3,7 @@ package dev.freezeframe.transport.rpc;
 import static java.util.Objects.requireNonNull;
 
 import dev.freezeframe.protocol.RpcOpen;
+import dev.freezeframe.transport.FrameBuffer;
 import dev.freezeframe.transport.FrameConnection;
 import dev.freezeframe.transport.FrameHandler;
 import dev.freezeframe.transport.NodeAddress;
@@ -83,6 +84,11 @@ final class ClientSession implements FrameHandler {
 
   @Override
   public void onFrame(FrameConnection connection, byte[] frame) throws IOException {
+    onBulkFrame(connection, FrameBuffer.wrapArray(frame));
+  }
+
+  @Override
+  public void onBulkFrame(FrameConnection connection, FrameBuffer frame) throws IOException {
     requireNonNull(multiplexer).dispatchFrame(RpcFrame.decode(frame));
   }
 

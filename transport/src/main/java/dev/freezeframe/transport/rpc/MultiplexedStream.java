@@ -1,7 +1,9 @@
 package dev.freezeframe.transport.rpc;
 
+import dev.freezeframe.files.ChunkHandler;
 import dev.freezeframe.protocol.RpcClose;
-import dev.freezeframe.transport.BulkFrames;
+import dev.freezeframe.transport.FrameBuffer;
+import java.io.EOFException;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
@@ -22,7 +24,10 @@ final class MultiplexedStream implements RpcStream {
   static final int WINDOW_BYTES = 2 << 20;
   static final int CREDIT_BYTES = WINDOW_BYTES / 2;
 
-  private static final int MAX_CHUNK_BYTES = BulkFrames.FRAME_BYTES - RpcFrame.HEADER_BYTES;
+  private static final int MAX_CHUNK_BYTES = FrameBuffer.BULK_FRAME_BYTES - RpcFrame.HEADER_BYTES;
+
+  /** {@link #sendChunks} queues this many chunks together, so that the event loop wakes once. */
+  private static final int MAX_BATCH_CHUNK_COUNT = 4;
 
   /** {@link #finish} sends up to this many bytes even if the connection is not writable. */
   private static final int MAX_UNPACED_BYTES = 8 << 10;
@@ -47,8 +52,11 @@ final class MultiplexedStream implements RpcStream {
   private final OutputStream output = new Output();
 
   // Guarded by lock.
-  private final Deque<ByteBuffer> receivedChunks = new ArrayDeque<>();
-  private int unreadBytes;
+  private final ReceiveQueue receiveQueue = new ReceiveQueue();
+  private long totalConsumedBytes;
+  private int awaitedBytes;
+  private boolean readerHoldsChunk;
+  private boolean inputDiscarded;
   private long sendWindowBytes = WINDOW_BYTES;
   private int receiveWindowBytes = WINDOW_BYTES;
   private int uncreditedBytes;
@@ -76,12 +84,50 @@ final class MultiplexedStream implements RpcStream {
   }
 
   @Override
+  public void receiveChunks(long byteCount, ChunkHandler consumer) throws IOException {
+    for (long remainingBytes = byteCount; remainingBytes > 0; ) {
+      FrameBuffer chunk = takeChunk(remainingBytes);
+      ByteBuffer content = chunk.getContent();
+      int length = (int) Math.min(remainingBytes, content.remaining());
+      try {
+        consumer.handleChunk(content.slice(content.position(), length));
+      } finally {
+        content.position(content.position() + length);
+        returnChunk(chunk, length);
+      }
+      remainingBytes -= length;
+    }
+  }
+
+  @Override
+  public void sendChunks(long byteCount, ChunkHandler producer) throws IOException {
+    Deque<FrameBuffer> batch = new ArrayDeque<>();
+    try {
+      for (long remainingBytes = byteCount; remainingBytes > 0; ) {
+        int chunkCount = awaitSendWindow((int) Math.min(remainingBytes, MAX_CHUNK_BYTES));
+        while (batch.size() < chunkCount && remainingBytes > 0) {
+          int length = (int) Math.min(remainingBytes, MAX_CHUNK_BYTES);
+          batch.add(FrameBuffer.acquireBulkFrame());
+          ByteBuffer content = batch.getLast().getContent();
+          content.put(RpcFrame.DATA).putLong(id).limit(RpcFrame.HEADER_BYTES + length);
+          producer.handleChunk(content.slice());
+          remainingBytes -= length;
+        }
+        sendBatch(batch);
+      }
+    } finally {
+      batch.forEach(FrameBuffer::releaseMemory);
+    }
+  }
+
+  @Override
   public void close() {
     lock.lock();
     try {
       // Input that is discarded must not look like input that has ended.
-      inputEnded &= receivedChunks.isEmpty();
-      receivedChunks.clear();
+      inputEnded &= receiveQueue.getByteCount() == 0 && !readerHoldsChunk;
+      inputDiscarded = true;
+      receiveQueue.discardChunks();
       EXTRA_CREDITS.release(extraCreditCount);
       extraCreditCount = 0;
       abort(RpcErrorCode.CANCELLED, NORMAL_CLOSE.getMessage());
@@ -132,50 +178,39 @@ final class MultiplexedStream implements RpcStream {
     }
   }
 
+  /** Takes ownership of {@code frame} unless it throws. */
   void receiveFrame(RpcFrame frame) throws IOException {
     lock.lock();
     try {
       if (isClosed()) {
-        return;
+        frame.buffer().releaseMemory();
+      } else if (frame.type() == RpcFrame.DATA) {
+        receiveData(frame.buffer());
+      } else {
+        switch (frame.type()) {
+          case RpcFrame.END -> inputEnded = true;
+          case RpcFrame.CREDIT -> sendWindowBytes += CREDIT_BYTES;
+          case RpcFrame.CLOSE -> markClosed(RpcClose.parseFrom(frame.getPayload()));
+          default -> throw new ProtocolException("unexpected RPC frame type " + frame.type());
+        }
+        frame.buffer().releaseMemory();
+        stateChanged.signalAll();
       }
-      switch (frame.type()) {
-        case RpcFrame.DATA -> receiveChunk(frame.payload());
-        case RpcFrame.END -> inputEnded = true;
-        case RpcFrame.CREDIT -> sendWindowBytes += CREDIT_BYTES;
-        case RpcFrame.CLOSE -> markClosed(RpcClose.parseFrom(frame.payload()));
-        default -> throw new ProtocolException("unexpected RPC frame type " + frame.type());
-      }
-      stateChanged.signalAll();
     } finally {
       lock.unlock();
     }
   }
 
-  private void receiveChunk(ByteBuffer chunk) throws ProtocolException {
-    if (!chunk.hasRemaining() || chunk.remaining() > receiveWindowBytes) {
+  private void receiveData(FrameBuffer chunk) throws ProtocolException {
+    int length = chunk.getContent().remaining();
+    if (length == 0 || length > receiveWindowBytes) {
       throw new ProtocolException(
-          "chunk has %d bytes, expected 1 to %d".formatted(chunk.remaining(), receiveWindowBytes));
+          "chunk has %d bytes, expected 1 to %d".formatted(length, receiveWindowBytes));
     }
-    receiveWindowBytes -= chunk.remaining();
-    unreadBytes += chunk.remaining();
-    if (chunk.capacity() == BulkFrames.FRAME_BYTES || unreadBytes < MAX_CHUNK_BYTES) {
-      receivedChunks.add(chunk);
-    } else {
-      appendToRecycledFrames(chunk);
-    }
-  }
-
-  /** A backlog of arrays that cannot be recycled would be promoted to the old generation. */
-  private void appendToRecycledFrames(ByteBuffer chunk) {
-    while (chunk.hasRemaining()) {
-      ByteBuffer last = receivedChunks.peekLast();
-      if (last == null || last.limit() == last.capacity()) {
-        last = ByteBuffer.wrap(BulkFrames.allocateFrame(BulkFrames.FRAME_BYTES), 0, 0);
-        receivedChunks.add(last);
-      }
-      int byteCount = Math.min(chunk.remaining(), last.capacity() - last.limit());
-      chunk.get(last.array(), last.limit(), byteCount);
-      last.limit(last.limit() + byteCount);
+    receiveWindowBytes -= length;
+    receiveQueue.addChunk(chunk);
+    if (receiveQueue.getByteCount() >= awaitedBytes) {
+      stateChanged.signalAll();
     }
   }
 
@@ -196,38 +231,79 @@ final class MultiplexedStream implements RpcStream {
     }
   }
 
+  /**
+   * Returns false at the end of the input. If no byte is queued, it waits for {@code minBytes} or
+   * that end.
+   */
+  private boolean awaitInput(int minBytes) throws RpcException {
+    if (receiveQueue.getByteCount() == 0) {
+      awaitedBytes = minBytes;
+      timeout.waitUntil(
+          lock,
+          stateChanged,
+          () -> receiveQueue.getByteCount() >= minBytes || inputEnded || isClosed());
+    }
+    if (receiveQueue.getByteCount() == 0 && !inputEnded) {
+      checkNotClosed();
+    }
+    return receiveQueue.getByteCount() > 0;
+  }
+
   private int readChunk(byte[] destination, int offset, int length) throws RpcException {
     lock.lock();
     try {
-      timeout.waitUntil(
-          lock, stateChanged, () -> !receivedChunks.isEmpty() || inputEnded || isClosed());
-      ByteBuffer chunk = receivedChunks.peek();
-      if (chunk == null) {
-        if (!inputEnded) {
-          checkNotClosed();
-        }
+      if (!awaitInput(1)) {
         return -1;
       }
-      int byteCount = Math.min(length, chunk.remaining());
-      chunk.get(destination, offset, byteCount);
-      if (!chunk.hasRemaining()) {
-        BulkFrames.recycleFrame(receivedChunks.remove().array());
-      }
-      unreadBytes -= byteCount;
-      grantCredit(byteCount);
+      FrameBuffer chunk = receiveQueue.takeChunk();
+      int byteCount = Math.min(length, chunk.getContent().remaining());
+      chunk.getContent().get(destination, offset, byteCount);
+      returnChunk(chunk, byteCount);
       return byteCount;
     } finally {
       lock.unlock();
     }
   }
 
+  /** Lends the next chunk to the reader, which handles it without the lock. */
+  private FrameBuffer takeChunk(long expectedBytes) throws IOException {
+    lock.lock();
+    try {
+      // The reader wakes once per credit, but sooner at the start, which it may have to forward.
+      long batchBytes = Math.min(expectedBytes, totalConsumedBytes);
+      if (!awaitInput(Math.clamp(batchBytes, 1, CREDIT_BYTES - uncreditedBytes % CREDIT_BYTES))) {
+        throw new EOFException("the stream ended before its last " + expectedBytes + " bytes");
+      }
+      readerHoldsChunk = true;
+      return receiveQueue.takeChunk();
+    } finally {
+      lock.unlock();
+    }
+  }
+
+  private void returnChunk(FrameBuffer chunk, int consumedBytes) {
+    lock.lock();
+    try {
+      readerHoldsChunk = false;
+      if (inputDiscarded) {
+        chunk.releaseMemory();
+      } else {
+        receiveQueue.returnChunk(chunk);
+        grantCredit(consumedBytes);
+      }
+    } finally {
+      lock.unlock();
+    }
+  }
+
   private void grantCredit(int consumedBytes) {
+    totalConsumedBytes += consumedBytes;
     uncreditedBytes += consumedBytes;
     while (uncreditedBytes >= CREDIT_BYTES && !isClosed()) {
       uncreditedBytes -= CREDIT_BYTES;
       sendCredit();
       // A reader that has run out of bytes may be limited by the window and the round trip.
-      if (receivedChunks.isEmpty()
+      if (receiveQueue.getByteCount() < MAX_CHUNK_BYTES
           && extraCreditCount < MAX_EXTRA_CREDITS
           && EXTRA_CREDITS.tryAcquire()) {
         extraCreditCount++;
@@ -241,9 +317,8 @@ final class MultiplexedStream implements RpcStream {
     multiplexer.sendFrame(RpcFrame.encode(RpcFrame.CREDIT, id));
   }
 
-  private void writeChunk(byte[] source, int offset, int length) throws RpcException {
-
-    lock.lock();
+  /** Waits, with the lock held, until {@code length} bytes may be sent. */
+  private void awaitWritable(int length) throws RpcException {
     try {
       timeout.waitUntil(lock, stateChanged, () -> sendWindowBytes >= length || isClosed());
       multiplexer.waitUntilWritable(stateChanged, timeout, this::isClosed);
@@ -251,13 +326,45 @@ final class MultiplexedStream implements RpcStream {
       if (outputEnded) {
         throw new RpcException(RpcErrorCode.FAILED_PRECONDITION, "write after end of stream");
       }
-      sendWindowBytes -= length;
-      multiplexer.sendFrame(
-          RpcFrame.encode(RpcFrame.DATA, id), ByteBuffer.wrap(source, offset, length));
     } catch (RpcException e) {
       // Otherwise closing the output would present truncated data to the peer as complete.
       abort(e.getCode(), e.getMessage());
       throw e;
+    }
+  }
+
+  private void writeChunk(byte[] source, int offset, int length) throws RpcException {
+    lock.lock();
+    try {
+      awaitWritable(length);
+      sendWindowBytes -= length;
+      multiplexer.sendFrame(
+          RpcFrame.encode(RpcFrame.DATA, id), ByteBuffer.wrap(source, offset, length));
+    } finally {
+      lock.unlock();
+    }
+  }
+
+  /** Returns the chunk count of the next batch. A blocked stream thus holds no buffer. */
+  private int awaitSendWindow(int firstChunkBytes) throws RpcException {
+    lock.lock();
+    try {
+      awaitWritable(firstChunkBytes);
+      return Math.clamp(sendWindowBytes / MAX_CHUNK_BYTES, 1, MAX_BATCH_CHUNK_COUNT);
+    } finally {
+      lock.unlock();
+    }
+  }
+
+  private void sendBatch(Deque<FrameBuffer> batch) throws RpcException {
+    lock.lock();
+    try {
+      // Other streams may have filled the connection's queue since awaitSendWindow.
+      awaitWritable(0);
+      while (!batch.isEmpty()) {
+        sendWindowBytes -= batch.getFirst().getContent().remaining();
+        multiplexer.sendFrame(batch.removeFirst());
+      }
     } finally {
       lock.unlock();
     }

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.MessageLite;
 import dev.freezeframe.protocol.RpcOpen;
+import dev.freezeframe.transport.FrameBuffer;
 import dev.freezeframe.transport.FrameConnection;
 import dev.freezeframe.transport.FrameHandler;
 import dev.freezeframe.transport.FrameService;
@@ -116,14 +117,20 @@ public final class RpcDispatcher implements RpcServer {
     }
 
     @Override
-    public void onFrame(FrameConnection connection, byte[] bytes) throws IOException {
+    public void onFrame(FrameConnection connection, byte[] frame) throws IOException {
+      onBulkFrame(connection, FrameBuffer.wrapArray(frame));
+    }
+
+    @Override
+    public void onBulkFrame(FrameConnection connection, FrameBuffer buffer) throws IOException {
       StreamMultiplexer streams = requireNonNull(multiplexer);
-      RpcFrame frame = RpcFrame.decode(bytes);
+      RpcFrame frame = RpcFrame.decode(buffer);
       if (frame.type() != RpcFrame.OPEN) {
         streams.dispatchFrame(frame);
         return;
       }
-      RpcOpen open = RpcOpen.parseFrom(frame.payload());
+      RpcOpen open = RpcOpen.parseFrom(frame.getPayload());
+      buffer.releaseMemory();
       Duration idleTimeout = Duration.ofMillis(open.getIdleTimeoutMs());
       MultiplexedStream stream =
           streams.addStream(

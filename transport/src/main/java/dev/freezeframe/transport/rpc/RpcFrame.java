@@ -1,10 +1,11 @@
 package dev.freezeframe.transport.rpc;
 
+import dev.freezeframe.transport.FrameBuffer;
 import java.net.ProtocolException;
 import java.nio.ByteBuffer;
 
 /** One frame of the RPC service: a type byte, an eight-byte stream ID and a payload. */
-record RpcFrame(byte type, long streamId, ByteBuffer payload) {
+record RpcFrame(byte type, long streamId, FrameBuffer buffer) {
   /** Starts a stream; the payload is an {@code RpcOpen}. */
   static final byte OPEN = 1;
 
@@ -21,12 +22,16 @@ record RpcFrame(byte type, long streamId, ByteBuffer payload) {
 
   static final int HEADER_BYTES = 1 + Long.BYTES;
 
-  static RpcFrame decode(byte[] frame) throws ProtocolException {
-    if (frame.length < HEADER_BYTES) {
-      throw new ProtocolException("RPC frame of " + frame.length + " bytes has no header");
+  static RpcFrame decode(FrameBuffer frame) throws ProtocolException {
+    ByteBuffer content = frame.getContent();
+    if (content.remaining() < HEADER_BYTES) {
+      throw new ProtocolException("RPC frame of " + content.remaining() + " bytes has no header");
     }
-    ByteBuffer buffer = ByteBuffer.wrap(frame);
-    return new RpcFrame(buffer.get(), buffer.getLong(), buffer);
+    return new RpcFrame(content.get(), content.getLong(), frame);
+  }
+
+  ByteBuffer getPayload() {
+    return buffer.getContent();
   }
 
   static byte[] encode(byte type, long streamId, byte... payload) {

@@ -1,5 +1,7 @@
 package dev.freezeframe.transport.rpc;
 
+import dev.freezeframe.files.ChunkHandler;
+import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
 
@@ -13,6 +15,19 @@ public interface RpcStream extends AutoCloseable {
 
   /** Returns the unbuffered output. Closing it signals end of stream and leaves the input open. */
   OutputStream getOutputStream();
+
+  /**
+   * Passes the next {@code byteCount} bytes of the input to {@code consumer}, in the buffers in
+   * which they arrived.
+   *
+   * @throws java.io.EOFException if the input ends earlier
+   */
+  void receiveChunks(long byteCount, ChunkHandler consumer) throws IOException;
+
+  /**
+   * Appends {@code byteCount} bytes to the output, in direct buffers that {@code producer} fills.
+   */
+  void sendChunks(long byteCount, ChunkHandler producer) throws IOException;
 
   /** Releases the stream, from any thread. A direction that has not ended is cancelled. */
   @Override

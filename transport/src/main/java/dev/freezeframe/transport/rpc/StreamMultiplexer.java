@@ -1,5 +1,6 @@
 package dev.freezeframe.transport.rpc;
 
+import dev.freezeframe.transport.FrameBuffer;
 import dev.freezeframe.transport.FrameConnection;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -54,7 +55,9 @@ final class StreamMultiplexer {
   /** Frames of a stream that this end has closed are dropped. */
   void dispatchFrame(RpcFrame frame) throws IOException {
     MultiplexedStream stream = streams.get(frame.streamId());
-    if (stream != null) {
+    if (stream == null) {
+      frame.buffer().releaseMemory();
+    } else {
       stream.receiveFrame(frame);
     }
   }
@@ -70,6 +73,10 @@ final class StreamMultiplexer {
 
   void sendFrame(byte[] header, ByteBuffer payload) {
     connection.send(header, payload);
+  }
+
+  void sendFrame(FrameBuffer frame) {
+    connection.send(frame);
   }
 
   /** Waits, with the lock held, until the connection is writable and earlier writers are done. */

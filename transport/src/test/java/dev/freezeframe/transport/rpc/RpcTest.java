@@ -1,6 +1,7 @@
 package dev.freezeframe.transport.rpc;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowableOfType;
 import static org.awaitility.Awaitility.await;
 
@@ -10,8 +11,10 @@ import dev.freezeframe.transport.NodeAddress;
 import dev.freezeframe.transport.NodeIdentity;
 import dev.freezeframe.transport.NodeRole;
 import dev.freezeframe.transport.TestCluster;
+import java.io.EOFException;
 import java.io.IOException;
 import java.io.OutputStream;
+import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -131,6 +134,39 @@ class RpcTest {
 
     for (Future<byte[]> result : results) {
       assertThat(result.get()).isEqualTo(expected);
+    }
+  }
+
+  @Test
+  void transfersChunksWhoseBoundariesDifferAtBothEnds() throws Exception {
+    ByteBuffer expected = ByteBuffer.allocate(10 * MultiplexedStream.WINDOW_BYTES);
+    new Random(1).ints(expected.capacity() / Integer.BYTES).forEach(expected::putInt);
+    server.registerStream(
+        STREAM,
+        (_, _, stream) -> {
+          Random random = new Random(2);
+          for (ByteBuffer source = expected.duplicate().clear(); source.hasRemaining(); ) {
+            stream.getOutputStream().write(source.get());
+            stream.sendChunks(
+                Math.min(random.nextInt(3_000_000), source.remaining()),
+                chunk -> {
+                  while (chunk.hasRemaining()) {
+                    chunk.put(source.get());
+                  }
+                });
+          }
+        });
+    ByteBuffer actual = ByteBuffer.allocate(expected.capacity());
+    Random random = new Random(3);
+
+    try (RpcStream stream = client.openStream(address, STREAM, REQUEST, TIMEOUT)) {
+      while (actual.hasRemaining()) {
+        actual.put((byte) stream.getInputStream().read());
+        stream.receiveChunks(Math.min(random.nextInt(3_000_000), actual.remaining()), actual::put);
+      }
+
+      assertThat(actual.flip()).isEqualTo(expected.flip());
+      assertThatThrownBy(() -> stream.receiveChunks(1, _ -> {})).isInstanceOf(EOFException.class);
     }
   }
 

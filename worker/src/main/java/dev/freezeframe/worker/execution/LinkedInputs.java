@@ -100,7 +100,7 @@ final class LinkedInputs {
   }
 
   /**
-   * Hashes the leased files, largest first. The store may by now have other files of their blobs.
+   * Verifies the leased files, largest first. The store may by now have other files of their blobs.
    */
   void verifyFiles() throws IOException, InterruptedException {
     List<LeasedFile> largestFirst =
@@ -111,7 +111,7 @@ final class LinkedInputs {
         largestFirst,
         VERIFICATION_THREAD_COUNT,
         file -> {
-          if (!BlobStore.verifyFile(file.lease().getProcPath(), file.digest())) {
+          if (!store.verifyFile(file.lease().getProcPath(), file.digest())) {
             throw new MissingBlobException(file.digest());
           }
         });
