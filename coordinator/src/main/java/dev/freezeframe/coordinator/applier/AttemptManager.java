@@ -12,6 +12,7 @@ import dev.freezeframe.protocol.Incarnation;
 import dev.freezeframe.protocol.SavedBundle;
 import dev.freezeframe.protocol.TaskState;
 import dev.freezeframe.protocol.Termination;
+import dev.freezeframe.protocol.WorkerId;
 import java.util.List;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -47,7 +48,7 @@ public final class AttemptManager {
     }
     TaskState.Builder next = run.getTask(task).toBuilder().setPhase(TaskState.Phase.ASSIGNED);
     next.getCurrentBuilder()
-        .setWorker(cluster.getRegistration(assigned.getWorker().getWorker()).getIncarnation())
+        .setWorker(cluster.getRegistration(WorkerId.of(assigned.getWorker())).getIncarnation())
         .setAssignedAtRunningTimeMs(RunStates.getRunningTimeMs(run.getHeader(), timeMs));
     run.setTask(task, next);
   }
@@ -98,7 +99,8 @@ public final class AttemptManager {
         || saved.getHoldersList().stream()
                 .filter(cluster::isLive)
                 .map(
-                    holder -> cluster.getRegistration(holder.getWorker()).getAddress().getMachine())
+                    holder ->
+                        cluster.getRegistration(WorkerId.of(holder)).getAddress().getMachine())
                 .distinct()
                 .count()
             >= REQUIRED_MACHINE_COUNT;

@@ -8,6 +8,7 @@ import dev.freezeframe.protocol.Assignment;
 import dev.freezeframe.protocol.AttemptState;
 import dev.freezeframe.protocol.Incarnation;
 import dev.freezeframe.protocol.WorkerDescriptor;
+import dev.freezeframe.protocol.WorkerId;
 import dev.freezeframe.protocol.WorkerState;
 import java.util.List;
 import org.slf4j.Logger;
@@ -29,7 +30,7 @@ public final class MembershipManager {
     cluster.putWorker(WorkerState.newBuilder().setRegistration(registration).build());
     if (newIncarnation) {
       LOGGER.atInfo().addKeyValue("worker", incarnation.getWorker()).log("new incarnation joined");
-      releaseLostAttempts(incarnation.getWorker());
+      releaseLostAttempts(WorkerId.of(incarnation));
     }
   }
 
@@ -38,16 +39,16 @@ public final class MembershipManager {
       LOGGER.atWarn().addKeyValue("worker", incarnation.getWorker()).log("fenced: lease expired");
       cluster.putWorker(
           WorkerState.newBuilder()
-              .setRegistration(cluster.getRegistration(incarnation.getWorker()))
+              .setRegistration(cluster.getRegistration(WorkerId.of(incarnation)))
               .setFenced(true)
               .build());
-      releaseLostAttempts(incarnation.getWorker());
+      releaseLostAttempts(WorkerId.of(incarnation));
     }
   }
 
   /** Refuses if the worker has returned, or a run still has an attempt or a sandbox on it. */
   public void applyRemoved(Incarnation incarnation) {
-    String worker = incarnation.getWorker();
+    WorkerId worker = WorkerId.of(incarnation);
     if (!cluster.isCurrent(incarnation)
         || cluster.isLive(incarnation)
         || cluster.getActiveRuns().stream().anyMatch(run -> run.getWorkers().contains(worker))) {
@@ -58,7 +59,7 @@ public final class MembershipManager {
     cluster.removeWorker(worker);
   }
 
-  private void releaseLostAttempts(String worker) {
+  private void releaseLostAttempts(WorkerId worker) {
     for (Run run : cluster.getActiveRuns()) {
       run.getPlacements(worker)
           .forEach(

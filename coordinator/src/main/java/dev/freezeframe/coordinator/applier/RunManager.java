@@ -22,6 +22,7 @@ import dev.freezeframe.protocol.RunHeader;
 import dev.freezeframe.protocol.RunSnapshot;
 import dev.freezeframe.protocol.SavedBundle;
 import dev.freezeframe.protocol.TaskState;
+import dev.freezeframe.protocol.WorkerId;
 import dev.freezeframe.protocol.WorkerState;
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -187,7 +188,7 @@ public final class RunManager {
   }
 
   private boolean isFenced(Incarnation holder) {
-    return cluster.findWorker(holder.getWorker()).map(WorkerState::getFenced).orElse(true);
+    return cluster.findWorker(WorkerId.of(holder)).map(WorkerState::getFenced).orElse(true);
   }
 
   /** Fails a running run with a task that failed under a step and has not been restarted. */

@@ -10,6 +10,7 @@ import dev.freezeframe.protocol.Revalidation;
 import dev.freezeframe.protocol.RunHeader;
 import dev.freezeframe.protocol.TaskState;
 import dev.freezeframe.protocol.UnreapedAttempt;
+import dev.freezeframe.protocol.WorkerId;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
@@ -54,9 +55,9 @@ public final class Supersession {
 
   /** Supersedes the attempts of those {@code workers} that have been fenced or restarted since. */
   public static void supersedeLostAttempts(
-      Run run, Collection<String> workers, ClusterState cluster) {
+      Run run, Collection<WorkerId> workers, ClusterState cluster) {
     List<Integer> lostTasks = new ArrayList<>();
-    for (String worker : workers) {
+    for (WorkerId worker : workers) {
       run.getPlacements(worker)
           .forEach(
               (task, placement) -> {

@@ -6,6 +6,7 @@ import dev.freezeframe.coordinator.state.RunStates;
 import dev.freezeframe.protocol.AttemptState;
 import dev.freezeframe.protocol.RunHeader;
 import dev.freezeframe.protocol.TaskState;
+import dev.freezeframe.protocol.WorkerId;
 import dev.freezeframe.protocol.WorkerState;
 import java.time.Duration;
 import java.util.HashSet;
@@ -32,7 +33,7 @@ public final class RunReports {
     if (RunStates.isRunning(header) || RunStates.isFinished(header)) {
       return report;
     }
-    Map<String, WorkerState> workers = Futures.await(service.getWorkers());
+    Map<WorkerId, WorkerState> workers = Futures.await(service.getWorkers());
     List<TaskState> tasks = report.run().tasks();
     Set<Integer> lostTasks = new HashSet<>();
     for (int task = 0; task < tasks.size(); task++) {
@@ -67,8 +68,8 @@ public final class RunReports {
     return header.getState() == RunHeader.State.PARTIALLY_FROZEN;
   }
 
-  private static boolean isLost(AttemptState attempt, Map<String, WorkerState> workers) {
-    WorkerState worker = workers.get(attempt.getWorker().getWorker());
+  private static boolean isLost(AttemptState attempt, Map<WorkerId, WorkerState> workers) {
+    WorkerState worker = workers.get(WorkerId.of(attempt.getWorker()));
     return worker == null
         || worker.getFenced()
         || !worker.getRegistration().getIncarnation().equals(attempt.getWorker());

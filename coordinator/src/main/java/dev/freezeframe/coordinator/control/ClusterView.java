@@ -1,6 +1,8 @@
 package dev.freezeframe.coordinator.control;
 
+import dev.freezeframe.protocol.MachineId;
 import dev.freezeframe.protocol.RunHeader;
+import dev.freezeframe.protocol.WorkerId;
 import dev.freezeframe.protocol.WorkerState;
 import java.util.List;
 import java.util.Map;
@@ -13,7 +15,7 @@ import java.util.Set;
  * @param runs in order of submission
  */
 public record ClusterView(
-    Map<String, WorkerState> workers,
-    Set<String> reachableWorkers,
-    Set<String> drainedMachines,
+    Map<WorkerId, WorkerState> workers,
+    Set<WorkerId> reachableWorkers,
+    Set<MachineId> drainedMachines,
     List<RunHeader> runs) {}

@@ -15,6 +15,7 @@ import dev.freezeframe.protocol.RunCreated;
 import dev.freezeframe.protocol.RunHeader;
 import dev.freezeframe.protocol.User;
 import dev.freezeframe.protocol.WorkerAddress;
+import dev.freezeframe.protocol.WorkerId;
 import dev.freezeframe.protocol.WorkerState;
 import dev.freezeframe.protocol.WorkflowPlan;
 import java.time.Duration;
@@ -163,7 +164,7 @@ final class ControlThreadService implements CoordinatorService {
   }
 
   @Override
-  public CompletableFuture<Map<String, WorkerState>> getWorkers() {
+  public CompletableFuture<Map<WorkerId, WorkerState>> getWorkers() {
     return callLeader(_ -> cluster.getWorkers());
   }
 

@@ -8,6 +8,7 @@ import dev.freezeframe.protocol.ControlThread;
 import dev.freezeframe.protocol.LogRecord;
 import dev.freezeframe.protocol.RecordBatch;
 import dev.freezeframe.protocol.WorkerFrame;
+import dev.freezeframe.protocol.WorkerId;
 import java.util.Iterator;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -34,7 +35,7 @@ public final class Coordinator {
   private final ClockStepDetector clockSteps;
 
   /** Workers stay connected to followers too, so a new leader needs no TLS handshakes. */
-  private final Set<String> connectedWorkers = new LinkedHashSet<>();
+  private final Set<WorkerId> connectedWorkers = new LinkedHashSet<>();
 
   private Optional<Leader> leader = Optional.empty();
 
@@ -88,18 +89,18 @@ public final class Coordinator {
   }
 
   /** Reports a new control connection, which replaces any earlier one of that worker. */
-  public void onWorkerConnected(String worker) {
+  public void onWorkerConnected(WorkerId worker) {
     connectedWorkers.add(worker);
     leader.ifPresent(current -> current.sessions.offerSession(worker));
   }
 
   /** Reports that the worker's newest control connection has closed. */
-  public void onWorkerDisconnected(String worker) {
+  public void onWorkerDisconnected(WorkerId worker) {
     connectedWorkers.remove(worker);
     leader.ifPresent(current -> current.sessions.endSession(worker));
   }
 
-  public void onWorkerFrame(String worker, WorkerFrame frame) {
+  public void onWorkerFrame(WorkerId worker, WorkerFrame frame) {
     leader.ifPresent(current -> current.sessions.onFrame(worker, frame));
   }
 

@@ -3,6 +3,7 @@ package dev.freezeframe.coordinator.control;
 import dev.freezeframe.protocol.CoordinatorFrame;
 import dev.freezeframe.protocol.RecordBatch;
 import dev.freezeframe.protocol.Verdict;
+import dev.freezeframe.protocol.WorkerId;
 import java.util.List;
 import java.util.function.Consumer;
 
@@ -25,7 +26,7 @@ public interface CoordinatorPorts {
   void confirmLeadership(Consumer<Boolean> onResult);
 
   /** Sends over the worker's control connection, or drops the frame if there is none. */
-  void sendToWorker(String worker, CoordinatorFrame frame);
+  void sendToWorker(WorkerId worker, CoordinatorFrame frame);
 
   /** See {@link Revalidator#reachVerdicts}. */
   void reachVerdicts(Revalidator.Request request, Consumer<List<Verdict>> onReached);

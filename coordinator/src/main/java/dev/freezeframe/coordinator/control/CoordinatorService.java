@@ -10,6 +10,7 @@ import dev.freezeframe.protocol.RunCreated;
 import dev.freezeframe.protocol.RunHeader;
 import dev.freezeframe.protocol.User;
 import dev.freezeframe.protocol.WorkerAddress;
+import dev.freezeframe.protocol.WorkerId;
 import dev.freezeframe.protocol.WorkerState;
 import dev.freezeframe.protocol.WorkflowPlan;
 import java.time.Duration;
@@ -86,7 +87,7 @@ public interface CoordinatorService {
   CompletableFuture<ClusterView> getCluster();
 
   /** Returns the registered workers by ID, which is cheaper than a cluster view. */
-  CompletableFuture<Map<String, WorkerState>> getWorkers();
+  CompletableFuture<Map<WorkerId, WorkerState>> getWorkers();
 
   /**
    * Returns the worker on which a pending task is going to run, so that its inputs can be sent

@@ -16,6 +16,7 @@ import dev.freezeframe.protocol.DesiredState;
 import dev.freezeframe.protocol.LeaseRequest;
 import dev.freezeframe.protocol.TaskState;
 import dev.freezeframe.protocol.Topology;
+import dev.freezeframe.protocol.WorkerId;
 import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -126,11 +127,11 @@ final class DesiredStatePublisher implements StateListener, SessionListener {
   private void changeAssignedWorker(Run run, int task, Consumer<RunChanges> change) {
     TaskState state = run.getTask(task);
     if (state.getPhase() == TaskState.Phase.ASSIGNED) {
-      changeWorker(state.getCurrent().getWorker().getWorker(), run, change);
+      changeWorker(WorkerId.of(state.getCurrent().getWorker()), run, change);
     }
   }
 
-  private void changeWorker(String worker, Run run, Consumer<RunChanges> change) {
+  private void changeWorker(WorkerId worker, Run run, Consumer<RunChanges> change) {
     sessions.findEstablished(worker).ifPresent(session -> change.accept(getChanges(session, run)));
   }
 

@@ -11,6 +11,7 @@ import dev.freezeframe.protocol.ControlThread;
 import dev.freezeframe.protocol.RelayedDirective;
 import dev.freezeframe.protocol.RunDirective;
 import dev.freezeframe.protocol.RunHeader;
+import dev.freezeframe.protocol.WorkerId;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -40,7 +41,7 @@ final class DirectiveBroadcaster implements StateListener {
   private final TopologyPlanner topology;
   private final ControlThread thread;
   private final int minRelayedWorkerCount;
-  private final BiPredicate<Run, String> isAnswerMissing;
+  private final BiPredicate<Run, WorkerId> isAnswerMissing;
   private final CoalescedAction flush;
   private final Set<Run> changedRuns = new LinkedHashSet<>();
 
@@ -50,7 +51,7 @@ final class DirectiveBroadcaster implements StateListener {
       TopologyPlanner topology,
       ControlThread thread,
       int minRelayedWorkerCount,
-      BiPredicate<Run, String> isAnswerMissing) {
+      BiPredicate<Run, WorkerId> isAnswerMissing) {
     this.sessions = sessions;
     this.publisher = publisher;
     this.topology = topology;
@@ -77,14 +78,14 @@ final class DirectiveBroadcaster implements StateListener {
   private void broadcastDirective(Run run) {
     RunDirective directive = DirectiveTracker.createDirective(run.getHeader());
     boolean useRelays = run.getWorkers().size() >= minRelayedWorkerCount;
-    Map<String, RelayedDirective.Builder> framesByRelay = new LinkedHashMap<>();
+    Map<WorkerId, RelayedDirective.Builder> framesByRelay = new LinkedHashMap<>();
     Deque<WorkerSession> relayed = new ArrayDeque<>();
-    for (String worker : run.getWorkers()) {
+    for (WorkerId worker : run.getWorkers()) {
       sessions
           .findEstablished(worker)
           .ifPresent(
               session -> {
-                Optional<String> relay =
+                Optional<WorkerId> relay =
                     useRelays && !publisher.hasPendingChanges(session, run)
                         ? topology.findRelay(session)
                         : Optional.empty();

@@ -14,6 +14,7 @@ import dev.freezeframe.protocol.ControlThread;
 import dev.freezeframe.protocol.EpochReport;
 import dev.freezeframe.protocol.LeaderStarted;
 import dev.freezeframe.protocol.LogRecord;
+import dev.freezeframe.protocol.WorkerId;
 import java.util.List;
 
 /**
@@ -99,7 +100,7 @@ final class Leader {
     proposals.propose(LogRecord.newBuilder().setLeaderStarted(LeaderStarted.getDefaultInstance()));
   }
 
-  private boolean isAnswerMissing(Run run, String worker) {
+  private boolean isAnswerMissing(Run run, WorkerId worker) {
     return directives.getUnconfirmedWorkers(run).contains(worker)
         || freezes.isWaitingFor(run, worker);
   }

@@ -2,6 +2,7 @@ package dev.freezeframe.coordinator.control;
 
 import dev.freezeframe.coordinator.state.RunView;
 import dev.freezeframe.protocol.Verdict;
+import dev.freezeframe.protocol.WorkerId;
 import dev.freezeframe.protocol.WorkerState;
 import java.util.List;
 import java.util.Map;
@@ -11,7 +12,7 @@ import java.util.function.Consumer;
 @FunctionalInterface
 public interface Revalidator {
   /** Tasks of {@code run} whose verdicts are due, and the registered workers. */
-  record Request(RunView run, List<Integer> tasks, Map<String, WorkerState> workers) {}
+  record Request(RunView run, List<Integer> tasks, Map<WorkerId, WorkerState> workers) {}
 
   /**
    * Calls back once, on any thread, and must not block. A task without a verdict is requested again

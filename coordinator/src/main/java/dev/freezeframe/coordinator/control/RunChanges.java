@@ -18,6 +18,7 @@ import dev.freezeframe.protocol.SavedChannel;
 import dev.freezeframe.protocol.TaskPlan;
 import dev.freezeframe.protocol.TaskState;
 import dev.freezeframe.protocol.Termination;
+import dev.freezeframe.protocol.WorkerId;
 import java.util.LinkedHashSet;
 import java.util.Optional;
 import java.util.Set;
@@ -118,7 +119,7 @@ final class RunChanges {
             .setReceiver(run.getCurrentAttempt(channel.getReceiver()));
     if (sender.getPhase() == TaskState.Phase.ASSIGNED) {
       source.setLive(
-          cluster.getRegistration(sender.getCurrent().getWorker().getWorker()).getAddress());
+          cluster.getRegistration(WorkerId.of(sender.getCurrent().getWorker())).getAddress());
     } else if (sender.getPhase() != TaskState.Phase.PENDING) {
       AttemptResult result = sender.getCurrent().getResult();
       SavedChannel.Builder saved =
@@ -136,7 +137,7 @@ final class RunChanges {
           .forEach(
               holder ->
                   cluster
-                      .findWorker(holder.getWorker())
+                      .findWorker(WorkerId.of(holder))
                       .ifPresent(state -> saved.addHolders(state.getRegistration().getAddress())));
     }
     return source.build();

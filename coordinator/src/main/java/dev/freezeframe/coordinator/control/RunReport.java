@@ -7,6 +7,7 @@ import dev.freezeframe.coordinator.state.RunStates;
 import dev.freezeframe.coordinator.state.RunView;
 import dev.freezeframe.protocol.Epoch;
 import dev.freezeframe.protocol.TaskState;
+import dev.freezeframe.protocol.WorkerId;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -29,7 +30,7 @@ public record RunReport(
     Map<TaskState.Phase, Integer> taskCounts,
     List<Integer> tasksWithDiagnostics,
     List<MissingTask> missingTasks,
-    List<String> unconfirmedWorkers,
+    List<WorkerId> unconfirmedWorkers,
     Optional<FreezeTiming> freezeTiming,
     SchedulingView scheduling,
     Set<Integer> lostTasks) {
@@ -39,7 +40,7 @@ public record RunReport(
       Map<TaskState.Phase, Integer> taskCounts,
       List<Integer> tasksWithDiagnostics,
       List<MissingTask> missingTasks,
-      List<String> unconfirmedWorkers,
+      List<WorkerId> unconfirmedWorkers,
       Optional<FreezeTiming> freezeTiming,
       SchedulingView scheduling) {
     this(

@@ -9,6 +9,7 @@ import dev.freezeframe.protocol.EpochReport;
 import dev.freezeframe.protocol.RunDirective;
 import dev.freezeframe.protocol.RunHeader;
 import dev.freezeframe.protocol.TaskState;
+import dev.freezeframe.protocol.WorkerId;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.Map;
@@ -16,7 +17,7 @@ import java.util.Set;
 
 /** Tracks which workers have yet to confirm each run's current epoch and breakpoints. */
 public final class DirectiveTracker implements StateListener {
-  private final Map<Run, Set<String>> unconfirmedByRun = new HashMap<>();
+  private final Map<Run, Set<WorkerId>> unconfirmedByRun = new HashMap<>();
 
   /** Returns what the run's header asks of its workers. */
   public static RunDirective createDirective(RunHeader header) {
@@ -65,12 +66,12 @@ public final class DirectiveTracker implements StateListener {
 
   public void onReport(Run run, EpochReport report) {
     if (report.getDirectiveVersion() == run.getHeader().getDirectiveVersion()) {
-      getUnconfirmedWorkers(run).remove(report.getWorker().getWorker());
+      getUnconfirmedWorkers(run).remove(WorkerId.of(report.getWorker()));
     }
   }
 
   /** Returns a live view. */
-  public Set<String> getUnconfirmedWorkers(Run run) {
+  public Set<WorkerId> getUnconfirmedWorkers(Run run) {
     return requireNonNull(unconfirmedByRun.get(run));
   }
 }

@@ -10,6 +10,7 @@ import dev.freezeframe.protocol.EpochReport;
 import dev.freezeframe.protocol.Identifiers;
 import dev.freezeframe.protocol.MissingAttempt;
 import dev.freezeframe.protocol.TaskState;
+import dev.freezeframe.protocol.WorkerId;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -35,10 +36,10 @@ final class FreezeRound {
   private final Duration pauseCommit;
 
   /** Each worker's newest report, in order of arrival. */
-  private final SequencedMap<String, Received> reports;
+  private final SequencedMap<WorkerId, Received> reports;
 
   /** Every worker that has a missing attempt, and those not yet checked since a change. */
-  private final Set<String> incompleteWorkers;
+  private final Set<WorkerId> incompleteWorkers;
 
   FreezeRound(Run run, ClusterState cluster, long startNanos, Duration pauseCommit) {
     this.run = run;
@@ -55,7 +56,7 @@ final class FreezeRound {
     if (report.getEpoch() != epoch.value() || !cluster.isCurrent(report.getWorker())) {
       return false;
     }
-    String worker = report.getWorker().getWorker();
+    WorkerId worker = WorkerId.of(report.getWorker());
     Received previous = reports.get(worker);
     if (previous != null
         && previous.report().getWorker().equals(report.getWorker())
@@ -78,7 +79,7 @@ final class FreezeRound {
     return true;
   }
 
-  void checkWorker(String worker) {
+  void checkWorker(WorkerId worker) {
     if (findMissingTasks(worker).isEmpty()) {
       incompleteWorkers.remove(worker);
     } else {
@@ -90,7 +91,7 @@ final class FreezeRound {
     return incompleteWorkers.isEmpty();
   }
 
-  boolean isWaitingFor(String worker) {
+  boolean isWaitingFor(WorkerId worker) {
     return incompleteWorkers.contains(worker);
   }
 
@@ -98,7 +99,7 @@ final class FreezeRound {
     return incompleteWorkers.stream().flatMap(worker -> findMissingTasks(worker).stream()).toList();
   }
 
-  private List<MissingTask> findMissingTasks(String worker) {
+  private List<MissingTask> findMissingTasks(WorkerId worker) {
     Received received = reports.get(worker);
     List<MissingTask> missing = new ArrayList<>();
     run.getPlacements(worker)
@@ -145,7 +146,7 @@ final class FreezeRound {
    * Returns whether the receiver is live and has acknowledged consuming nothing from the sender.
    */
   boolean hasConsumedNothing(int sender, int receiver) {
-    Received received = reports.get(run.getTask(receiver).getCurrent().getWorker().getWorker());
+    Received received = reports.get(WorkerId.of(run.getTask(receiver).getCurrent().getWorker()));
     Acknowledgement acknowledgement =
         received == null ? null : received.acknowledgements().get(receiver);
     return acknowledgement != null

@@ -1,6 +1,7 @@
 package dev.freezeframe.coordinator.epoch;
 
 import dev.freezeframe.protocol.AttemptTiming;
+import dev.freezeframe.protocol.WorkerId;
 import java.time.Duration;
 import java.util.List;
 
@@ -21,5 +22,5 @@ public record FreezeTiming(
    * One worker's share of the collection. What its slowest attempt does not account for was spent
    * in the broadcast and the acknowledgement.
    */
-  public record WorkerTiming(String worker, Duration roundTrip, AttemptTiming slowestAttempt) {}
+  public record WorkerTiming(WorkerId worker, Duration roundTrip, AttemptTiming slowestAttempt) {}
 }

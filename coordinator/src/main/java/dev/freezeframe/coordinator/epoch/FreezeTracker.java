@@ -17,6 +17,7 @@ import dev.freezeframe.protocol.MissingAttempt;
 import dev.freezeframe.protocol.RestartCommand;
 import dev.freezeframe.protocol.RunHeader;
 import dev.freezeframe.protocol.TaskState;
+import dev.freezeframe.protocol.WorkerId;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -31,7 +32,7 @@ import java.util.Set;
 public final class FreezeTracker implements StateListener {
   private static final class Freeze {
     final FreezeRound round;
-    final Set<String> changedWorkers = new LinkedHashSet<>();
+    final Set<WorkerId> changedWorkers = new LinkedHashSet<>();
     boolean proposed;
     Optional<FreezeTiming> timing = Optional.empty();
 
@@ -90,7 +91,7 @@ public final class FreezeTracker implements StateListener {
   }
 
   @Override
-  public void onWorkerChanged(String worker) {
+  public void onWorkerChanged(WorkerId worker) {
     freezes.values().forEach(freeze -> freeze.changedWorkers.add(worker));
     check.request();
   }
@@ -123,7 +124,7 @@ public final class FreezeTracker implements StateListener {
   }
 
   /** Returns whether the run is paused and some attempt on the worker has not acknowledged that. */
-  public boolean isWaitingFor(Run run, String worker) {
+  public boolean isWaitingFor(Run run, WorkerId worker) {
     Freeze freeze = freezes.get(run);
     return freeze != null && freeze.round.isWaitingFor(worker);
   }

@@ -4,6 +4,7 @@ import dev.freezeframe.coordinator.control.ClusterView;
 import dev.freezeframe.coordinator.membership.PeerRing;
 import dev.freezeframe.protocol.Incarnation;
 import dev.freezeframe.protocol.WorkerAddress;
+import dev.freezeframe.protocol.WorkerId;
 import dev.freezeframe.protocol.WorkerState;
 import dev.freezeframe.transport.rpc.CutMethods;
 import java.util.List;
@@ -23,12 +24,12 @@ final class WorkerDirectory {
   }
 
   Optional<WorkerAddress> findAddress(Incarnation incarnation) {
-    return Optional.ofNullable(cluster.workers().get(incarnation.getWorker()))
+    return Optional.ofNullable(cluster.workers().get(WorkerId.of(incarnation)))
         .map(WorkerDirectory::getAddress);
   }
 
   boolean isReachable(WorkerAddress worker) {
-    return cluster.reachableWorkers().contains(worker.getWorker());
+    return cluster.reachableWorkers().contains(WorkerId.of(worker));
   }
 
   synchronized List<WorkerAddress> findBackupCandidates(WorkerAddress owner) {

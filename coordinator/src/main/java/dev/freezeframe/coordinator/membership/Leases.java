@@ -7,6 +7,7 @@ import dev.freezeframe.protocol.CoalescedAction;
 import dev.freezeframe.protocol.ControlThread;
 import dev.freezeframe.protocol.LeaseRequest;
 import dev.freezeframe.protocol.LogRecord;
+import dev.freezeframe.protocol.WorkerId;
 import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -39,10 +40,10 @@ public final class Leases implements SessionListener, StateListener {
   private final CoalescedAction confirmation;
 
   /** When each live worker's lease was last extended, oldest first. */
-  private final SequencedMap<String, Long> renewalNanos = new LinkedHashMap<>();
+  private final SequencedMap<WorkerId, Long> renewalNanos = new LinkedHashMap<>();
 
   /** When each worker that has a session last asked, oldest first. */
-  private final SequencedMap<String, Long> requestNanos = new LinkedHashMap<>();
+  private final SequencedMap<WorkerId, Long> requestNanos = new LinkedHashMap<>();
 
   private Map<WorkerSession, LeaseRequest> unconfirmedRequests = new LinkedHashMap<>();
 
@@ -74,7 +75,7 @@ public final class Leases implements SessionListener, StateListener {
   }
 
   @Override
-  public void onWorkerChanged(String worker) {
+  public void onWorkerChanged(WorkerId worker) {
     if (cluster.isLive(cluster.getRegistration(worker).getIncarnation())) {
       renewalNanos.putLast(worker, thread.getNanoTime());
     } else {
@@ -97,13 +98,13 @@ public final class Leases implements SessionListener, StateListener {
   }
 
   /** Returns whether the worker has a session and has asked for a renewal recently. */
-  public boolean isReachable(String worker) {
+  public boolean isReachable(WorkerId worker) {
     Long lastRequestNanos = requestNanos.get(worker);
     return lastRequestNanos != null
         && thread.getNanoTime() - lastRequestNanos < silenceTimeoutNanos;
   }
 
-  public Set<String> getReachableWorkers() {
+  public Set<WorkerId> getReachableWorkers() {
     return requestNanos.keySet().stream()
         .filter(this::isReachable)
         .collect(Collectors.toCollection(LinkedHashSet::new));
@@ -124,7 +125,7 @@ public final class Leases implements SessionListener, StateListener {
     restartCountdownsIfIsolated();
     while (!renewalNanos.isEmpty()
         && thread.getNanoTime() - renewalNanos.firstEntry().getValue() > fenceTimeoutNanos) {
-      String worker = renewalNanos.pollFirstEntry().getKey();
+      WorkerId worker = renewalNanos.pollFirstEntry().getKey();
       // Ending the session first withdraws any grant that is still being confirmed.
       sessions.offerSession(worker);
       proposals.propose(

@@ -1,6 +1,7 @@
 package dev.freezeframe.coordinator.membership;
 
 import dev.freezeframe.protocol.WorkerAddress;
+import dev.freezeframe.protocol.WorkerId;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
@@ -15,7 +16,7 @@ import java.util.List;
 public final class PeerRing {
   private record Member(long position, WorkerAddress address) {
     Member(WorkerAddress address) {
-      this(computePosition(address.getWorker()), address);
+      this(computePosition(WorkerId.of(address)), address);
     }
   }
 
@@ -45,7 +46,7 @@ public final class PeerRing {
   }
 
   /** Fibonacci hashing, which scatters the consecutive hash codes of numbered worker IDs. */
-  private static long computePosition(String worker) {
-    return worker.hashCode() * 0x9E3779B97F4A7C15L;
+  private static long computePosition(WorkerId worker) {
+    return worker.value().hashCode() * 0x9E3779B97F4A7C15L;
   }
 }

@@ -2,6 +2,8 @@ package dev.freezeframe.coordinator.membership;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.freezeframe.protocol.MachineId;
+import dev.freezeframe.protocol.WorkerId;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
@@ -21,24 +23,24 @@ final class RelayGroups {
   private static final int MIN_MACHINE_GROUP_SIZE = 4;
 
   private static final class Machine {
-    final Set<String> workers = new LinkedHashSet<>();
+    final Set<WorkerId> workers = new LinkedHashSet<>();
 
     /** Empty until the machine has had enough workers. */
-    final List<SequencedSet<String>> groups = new ArrayList<>();
+    final List<SequencedSet<WorkerId>> groups = new ArrayList<>();
   }
 
-  private record Member(String machine, SequencedSet<String> group) {}
+  private record Member(MachineId machine, SequencedSet<WorkerId> group) {}
 
   private final int maxGroupSize;
-  private final Map<String, Member> members = new HashMap<>();
-  private final Map<String, Machine> machines = new HashMap<>();
-  private final List<SequencedSet<String>> sharedGroups = new ArrayList<>();
+  private final Map<WorkerId, Member> members = new HashMap<>();
+  private final Map<MachineId, Machine> machines = new HashMap<>();
+  private final List<SequencedSet<WorkerId>> sharedGroups = new ArrayList<>();
 
   RelayGroups(int maxGroupSize) {
     this.maxGroupSize = maxGroupSize;
   }
 
-  void addWorker(String worker, String machineId) {
+  void addWorker(WorkerId worker, MachineId machineId) {
     if (members.containsKey(worker)) {
       return;
     }
@@ -53,23 +55,24 @@ final class RelayGroups {
     }
   }
 
-  void removeWorker(String worker) {
+  void removeWorker(WorkerId worker) {
     Member member = requireNonNull(members.remove(worker));
     member.group().remove(worker);
-    Set<String> machineWorkers = requireNonNull(machines.get(member.machine())).workers;
+    Set<WorkerId> machineWorkers = requireNonNull(machines.get(member.machine())).workers;
     machineWorkers.remove(worker);
     if (machineWorkers.isEmpty()) {
       machines.remove(member.machine());
     }
   }
 
-  String getRelay(String worker) {
+  WorkerId getRelay(WorkerId worker) {
     return requireNonNull(members.get(worker)).group().getFirst();
   }
 
   /** Moves the worker to the first of {@code groups} that is not full, or to a new one. */
-  private void assignGroup(String worker, String machineId, List<SequencedSet<String>> groups) {
-    SequencedSet<String> group =
+  private void assignGroup(
+      WorkerId worker, MachineId machineId, List<SequencedSet<WorkerId>> groups) {
+    SequencedSet<WorkerId> group =
         groups.stream()
             .filter(candidate -> candidate.size() < maxGroupSize)
             .findFirst()

@@ -13,6 +13,7 @@ import dev.freezeframe.protocol.SessionRequest;
 import dev.freezeframe.protocol.WorkerDescriptor;
 import dev.freezeframe.protocol.WorkerFrame;
 import dev.freezeframe.protocol.WorkerHello;
+import dev.freezeframe.protocol.WorkerId;
 import dev.freezeframe.protocol.WorkerReport;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -35,16 +36,16 @@ public final class Sessions {
   private final long term;
   private final ClusterState cluster;
   private final Proposals proposals;
-  private final BiConsumer<String, CoordinatorFrame> network;
+  private final BiConsumer<WorkerId, CoordinatorFrame> network;
   private final List<SessionListener> listeners = new ArrayList<>();
-  private final Map<String, WorkerSession> sessions = new HashMap<>();
+  private final Map<WorkerId, WorkerSession> sessions = new HashMap<>();
   private long lastSessionId;
 
   public Sessions(
       long term,
       ClusterState cluster,
       Proposals proposals,
-      BiConsumer<String, CoordinatorFrame> network) {
+      BiConsumer<WorkerId, CoordinatorFrame> network) {
     this.term = term;
     this.cluster = cluster;
     this.proposals = proposals;
@@ -55,19 +56,19 @@ public final class Sessions {
     listeners.add(listener);
   }
 
-  public Optional<WorkerSession> findEstablished(String worker) {
+  public Optional<WorkerSession> findEstablished(WorkerId worker) {
     return Optional.ofNullable(sessions.get(worker)).filter(WorkerSession::isEstablished);
   }
 
   /** Ends the worker's session, if any, and offers a new one. */
-  public void offerSession(String worker) {
+  public void offerSession(WorkerId worker) {
     endSession(worker);
     WorkerSession session = new WorkerSession(worker, ++lastSessionId);
     sessions.put(worker, session);
     sendOffer(session);
   }
 
-  public void endSession(String worker) {
+  public void endSession(WorkerId worker) {
     WorkerSession session = sessions.remove(worker);
     if (session != null) {
       boolean wasEstablished = session.isEstablished();
@@ -104,7 +105,7 @@ public final class Sessions {
         CoordinatorFrame.newBuilder().setTerm(term).setDesired(desired).build());
   }
 
-  public void sendToRelay(String relay, RelayedDirective.Builder relayed) {
+  public void sendToRelay(WorkerId relay, RelayedDirective.Builder relayed) {
     network.accept(relay, CoordinatorFrame.newBuilder().setTerm(term).setRelayed(relayed).build());
   }
 
@@ -117,7 +118,7 @@ public final class Sessions {
   }
 
   /** Handles a frame from the connection that {@code worker} has authenticated. */
-  public void onFrame(String worker, WorkerFrame frame) {
+  public void onFrame(WorkerId worker, WorkerFrame frame) {
     WorkerSession session = sessions.get(worker);
     if (session == null) {
       offerSession(worker);
@@ -168,9 +169,9 @@ public final class Sessions {
    * A new incarnation vouches that its predecessor's tasks are gone, which it can only do on the
    * same machine. From any other it waits until the predecessor is fenced.
    */
-  private boolean mayJoin(String worker, WorkerDescriptor registration) {
-    return registration.getIncarnation().getWorker().equals(worker)
-        && registration.getAddress().getWorker().equals(worker)
+  private boolean mayJoin(WorkerId worker, WorkerDescriptor registration) {
+    return WorkerId.of(registration.getIncarnation()).equals(worker)
+        && WorkerId.of(registration.getAddress()).equals(worker)
         && cluster
             .findWorker(worker)
             .map(

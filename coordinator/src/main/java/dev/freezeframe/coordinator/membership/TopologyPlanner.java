@@ -7,8 +7,10 @@ import dev.freezeframe.coordinator.state.StateListener;
 import dev.freezeframe.protocol.CoalescedAction;
 import dev.freezeframe.protocol.ControlThread;
 import dev.freezeframe.protocol.LeaseRequest;
+import dev.freezeframe.protocol.MachineId;
 import dev.freezeframe.protocol.Topology;
 import dev.freezeframe.protocol.WorkerAddress;
+import dev.freezeframe.protocol.WorkerId;
 import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -32,7 +34,7 @@ public final class TopologyPlanner implements SessionListener, StateListener {
   private static final class Member {
     final WorkerSession session;
     @Nullable Topology announced;
-    String connectedRelay = "";
+    @Nullable WorkerId connectedRelay;
 
     Member(WorkerSession session) {
       this.session = session;
@@ -44,8 +46,8 @@ public final class TopologyPlanner implements SessionListener, StateListener {
   private final RelayGroups relayGroups;
   private final BiConsumer<WorkerSession, Topology> announcements;
   private final CoalescedAction planning;
-  private final Map<String, Member> members = new LinkedHashMap<>();
-  private final Set<String> awaitedWorkers = new LinkedHashSet<>();
+  private final Map<WorkerId, Member> members = new LinkedHashMap<>();
+  private final Set<WorkerId> awaitedWorkers = new LinkedHashSet<>();
 
   public TopologyPlanner(
       ClusterState cluster,
@@ -66,7 +68,7 @@ public final class TopologyPlanner implements SessionListener, StateListener {
             (worker, state) -> {
               if (!state.getFenced()) {
                 awaitedWorkers.add(worker);
-                relayGroups.addWorker(worker, getAddress(worker).getMachine());
+                relayGroups.addWorker(worker, MachineId.of(getAddress(worker)));
               }
             });
     thread.schedule(RECONNECTION_TIMEOUT, this::removeAwaitedWorkers);
@@ -82,7 +84,7 @@ public final class TopologyPlanner implements SessionListener, StateListener {
   public void onSessionEstablished(WorkerSession session) {
     members.put(session.getWorker(), new Member(session));
     awaitedWorkers.remove(session.getWorker());
-    relayGroups.addWorker(session.getWorker(), getAddress(session.getWorker()).getMachine());
+    relayGroups.addWorker(session.getWorker(), MachineId.of(getAddress(session.getWorker())));
     planning.request();
   }
 
@@ -94,19 +96,20 @@ public final class TopologyPlanner implements SessionListener, StateListener {
   }
 
   @Override
-  public void onWorkerChanged(String worker) {
+  public void onWorkerChanged(WorkerId worker) {
     planning.request();
   }
 
   @Override
   public void onLeaseRequested(WorkerSession session, LeaseRequest request) {
-    requireNonNull(members.get(session.getWorker())).connectedRelay = request.getConnectedRelay();
+    requireNonNull(members.get(session.getWorker())).connectedRelay =
+        new WorkerId(request.getConnectedRelay());
   }
 
   /** Returns the relay that can reach the session's worker now, which may be that worker itself. */
-  public Optional<String> findRelay(WorkerSession session) {
-    String worker = session.getWorker();
-    String relay = relayGroups.getRelay(worker);
+  public Optional<WorkerId> findRelay(WorkerSession session) {
+    WorkerId worker = session.getWorker();
+    WorkerId relay = relayGroups.getRelay(worker);
     boolean connected =
         relay.equals(worker) || relay.equals(requireNonNull(members.get(worker)).connectedRelay);
     return connected && !awaitedWorkers.contains(relay) ? Optional.of(relay) : Optional.empty();
@@ -126,7 +129,7 @@ public final class TopologyPlanner implements SessionListener, StateListener {
         (worker, member) -> {
           Topology.Builder builder =
               Topology.newBuilder().addAllPeers(ring.findPeers(getAddress(worker), PEER_COUNT));
-          String relay = relayGroups.getRelay(worker);
+          WorkerId relay = relayGroups.getRelay(worker);
           if (members.size() >= minRelayedWorkerCount && !relay.equals(worker)) {
             builder.setRelay(getAddress(relay));
           }
@@ -138,7 +141,7 @@ public final class TopologyPlanner implements SessionListener, StateListener {
         });
   }
 
-  private WorkerAddress getAddress(String worker) {
+  private WorkerAddress getAddress(WorkerId worker) {
     return cluster.getRegistration(worker).getAddress();
   }
 }

@@ -3,6 +3,7 @@ package dev.freezeframe.coordinator.membership;
 import dev.freezeframe.protocol.BatchId;
 import dev.freezeframe.protocol.Incarnation;
 import dev.freezeframe.protocol.RelayTarget;
+import dev.freezeframe.protocol.WorkerId;
 
 /**
  * A gapless exchange of frames between one leader and one worker incarnation.
@@ -18,7 +19,7 @@ public final class WorkerSession {
     ENDED
   }
 
-  private final String worker;
+  private final WorkerId worker;
   private final long id;
   State state = State.OFFERED;
   Incarnation incarnation = Incarnation.getDefaultInstance();
@@ -26,12 +27,12 @@ public final class WorkerSession {
   long sentSequence;
   long receivedSequence;
 
-  WorkerSession(String worker, long id) {
+  WorkerSession(WorkerId worker, long id) {
     this.worker = worker;
     this.id = id;
   }
 
-  public String getWorker() {
+  public WorkerId getWorker() {
     return worker;
   }
 
@@ -55,7 +56,7 @@ public final class WorkerSession {
   /** Addresses a relayed directive, which must not overtake the frames sent so far. */
   public RelayTarget createRelayTarget() {
     return RelayTarget.newBuilder()
-        .setWorker(worker)
+        .setWorker(worker.value())
         .setSession(id)
         .setAfterSequence(sentSequence)
         .build();

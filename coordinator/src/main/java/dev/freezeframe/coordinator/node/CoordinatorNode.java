@@ -17,6 +17,7 @@ import dev.freezeframe.coordinator.inspection.Inspector;
 import dev.freezeframe.coordinator.raft.RaftReplica;
 import dev.freezeframe.coordinator.raft.ReplicaOptions;
 import dev.freezeframe.coordinator.storage.StorageService;
+import dev.freezeframe.protocol.MachineId;
 import dev.freezeframe.transport.config.ClusterTimeouts;
 import dev.freezeframe.transport.config.CoordinatorConfig;
 import dev.freezeframe.transport.config.NodeDirectory;
@@ -94,7 +95,9 @@ public final class CoordinatorNode implements AutoCloseable {
             authenticator);
     StorageService storage = StorageService.start(transport, service, config);
     services.push(storage);
-    services.push(LeadershipDrainer.start(config.getEndpoint().host(), service, api.replicas()));
+    services.push(
+        LeadershipDrainer.start(
+            new MachineId(config.getEndpoint().host()), service, api.replicas()));
 
     Inspector inspector = new Inspector(service, transport.getRpcClient());
 

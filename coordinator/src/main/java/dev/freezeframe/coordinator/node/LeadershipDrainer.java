@@ -6,6 +6,7 @@ import dev.freezeframe.coordinator.control.ClusterView;
 import dev.freezeframe.coordinator.control.CoordinatorService;
 import dev.freezeframe.coordinator.http.ReplicaDirectory;
 import dev.freezeframe.coordinator.state.RefusalException;
+import dev.freezeframe.protocol.MachineId;
 import dev.freezeframe.transport.BackgroundLoop;
 import java.io.IOException;
 import java.time.Duration;
@@ -24,19 +25,19 @@ final class LeadershipDrainer {
   /** The leader commits nothing during a transfer, which times out if the successor lags. */
   private static final Duration RETRY_DELAY = Duration.ofSeconds(3);
 
-  private final String machine;
+  private final MachineId machine;
   private final CoordinatorService coordinator;
   private final ReplicaDirectory replicas;
 
   private LeadershipDrainer(
-      String machine, CoordinatorService coordinator, ReplicaDirectory replicas) {
+      MachineId machine, CoordinatorService coordinator, ReplicaDirectory replicas) {
     this.machine = machine;
     this.coordinator = coordinator;
     this.replicas = replicas;
   }
 
   static BackgroundLoop start(
-      String machine, CoordinatorService coordinator, ReplicaDirectory replicas) {
+      MachineId machine, CoordinatorService coordinator, ReplicaDirectory replicas) {
     LeadershipDrainer drainer = new LeadershipDrainer(machine, coordinator, replicas);
     BackgroundLoop loop =
         new BackgroundLoop(Thread.ofVirtual().name("leadership-drainer"), drainer::checkLeadership);
@@ -76,7 +77,7 @@ final class LeadershipDrainer {
     }
     return replicas.listReplicas().stream()
         .filter(replica -> replica.state() == NodeInfo.State.READY)
-        .filter(replica -> !cluster.drainedMachines().contains(replica.machine()))
+        .filter(replica -> !cluster.drainedMachines().contains(new MachineId(replica.machine())))
         .findFirst();
   }
 }

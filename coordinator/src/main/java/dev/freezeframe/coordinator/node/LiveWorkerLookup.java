@@ -4,6 +4,7 @@ import com.google.protobuf.BoolValue;
 import com.google.protobuf.StringValue;
 import dev.freezeframe.coordinator.blocking.Futures;
 import dev.freezeframe.coordinator.state.RefusalException;
+import dev.freezeframe.protocol.WorkerId;
 import dev.freezeframe.protocol.WorkerState;
 import dev.freezeframe.transport.NodeAddress;
 import dev.freezeframe.transport.NodeRole;
@@ -33,7 +34,8 @@ final class LiveWorkerLookup implements JoinService.WorkerRegistry {
     transport
         .getRpcServer()
         .registerMethod(
-            IS_WORKER_LIVE, (_, workerId) -> BoolValue.of(readAsLeader(workerId.getValue())));
+            IS_WORKER_LIVE,
+            (_, workerId) -> BoolValue.of(readAsLeader(new WorkerId(workerId.getValue()))));
   }
 
   @Override
@@ -47,7 +49,7 @@ final class LiveWorkerLookup implements JoinService.WorkerRegistry {
             .getNodeAddress();
     try {
       return leader.identity().equals(transport.getIdentity())
-          ? readAsLeader(workerId)
+          ? readAsLeader(new WorkerId(workerId))
           : transport
               .getRpcClient()
               .call(leader, IS_WORKER_LIVE, StringValue.of(workerId), CALL_TIMEOUT)
@@ -58,7 +60,7 @@ final class LiveWorkerLookup implements JoinService.WorkerRegistry {
     }
   }
 
-  private boolean readAsLeader(String workerId) throws InterruptedException {
+  private boolean readAsLeader(WorkerId workerId) throws InterruptedException {
     Futures.await(coordinator.getService().confirmLeadership());
     WorkerState worker = Futures.await(coordinator.getService().getWorkers()).get(workerId);
     return worker != null && !worker.getFenced();

@@ -13,6 +13,7 @@ import dev.freezeframe.protocol.ControlThread;
 import dev.freezeframe.protocol.CoordinatorFrame;
 import dev.freezeframe.protocol.RecordBatch;
 import dev.freezeframe.protocol.Verdict;
+import dev.freezeframe.protocol.WorkerId;
 import dev.freezeframe.transport.ControlServices;
 import dev.freezeframe.transport.HaltingControlThread;
 import dev.freezeframe.transport.netty.EventLoops;
@@ -117,7 +118,7 @@ final class ReplicatedCoordinator implements Closeable {
     }
 
     @Override
-    public void sendToWorker(String worker, CoordinatorFrame frame) {
+    public void sendToWorker(WorkerId worker, CoordinatorFrame frame) {
       workers.sendFrame(worker, frame);
     }
 

@@ -5,6 +5,7 @@ import dev.freezeframe.protocol.ControlThread;
 import dev.freezeframe.protocol.CoordinatorFrame;
 import dev.freezeframe.protocol.CoordinatorList;
 import dev.freezeframe.protocol.WorkerFrame;
+import dev.freezeframe.protocol.WorkerId;
 import dev.freezeframe.transport.FrameConnection;
 import dev.freezeframe.transport.FrameHandler;
 import dev.freezeframe.transport.WorkerFrameAssembler;
@@ -32,7 +33,7 @@ final class WorkerConnections {
   private final IntConsumer workerCountListener;
 
   /** Confined to the control thread. */
-  private final Map<String, FrameConnection> connections = new HashMap<>();
+  private final Map<WorkerId, FrameConnection> connections = new HashMap<>();
 
   private Optional<CoordinatorFrame> announcement = Optional.empty();
 
@@ -47,7 +48,7 @@ final class WorkerConnections {
   }
 
   /** Must be called on the control thread. Drops the frame if the worker is not connected. */
-  void sendFrame(String worker, CoordinatorFrame frame) {
+  void sendFrame(WorkerId worker, CoordinatorFrame frame) {
     FrameConnection connection = connections.get(worker);
     if (connection != null) {
       connection.send(frame);
@@ -79,7 +80,7 @@ final class WorkerConnections {
 
     @Override
     public void onOpen(FrameConnection connection) {
-      String worker = connection.getPeer().nodeId();
+      WorkerId worker = new WorkerId(connection.getPeer().nodeId());
       thread.execute(
           () -> {
             FrameConnection replaced = connections.put(worker, connection);
@@ -98,7 +99,7 @@ final class WorkerConnections {
       if (frame.isEmpty()) {
         return;
       }
-      String worker = connection.getPeer().nodeId();
+      WorkerId worker = new WorkerId(connection.getPeer().nodeId());
       if (!queueCapacity.tryAcquire()) {
         throw new IOException(
             "worker %s has more than %d unprocessed frames"
@@ -115,7 +116,7 @@ final class WorkerConnections {
 
     @Override
     public void onClosed(FrameConnection connection, IOException cause) {
-      String worker = connection.getPeer().nodeId();
+      WorkerId worker = new WorkerId(connection.getPeer().nodeId());
       thread.execute(
           () -> {
             if (connections.remove(worker, connection)) {

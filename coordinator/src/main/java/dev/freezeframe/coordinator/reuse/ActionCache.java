@@ -7,6 +7,7 @@ import dev.freezeframe.protocol.Location;
 import dev.freezeframe.protocol.RunHeader;
 import dev.freezeframe.protocol.TaskGlob;
 import dev.freezeframe.protocol.Verdict;
+import dev.freezeframe.protocol.WorkerId;
 import dev.freezeframe.protocol.WorkerState;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -35,7 +36,7 @@ public final class ActionCache {
 
   /** Returns {@code verdicts} with the hits, and with the reasons for the misses. */
   public List<Verdict> reviseVerdicts(
-      RunFiles files, Map<String, WorkerState> workers, Collection<Verdict> verdicts)
+      RunFiles files, Map<WorkerId, WorkerState> workers, Collection<Verdict> verdicts)
       throws InterruptedException {
     RunView run = files.getRun();
     List<CacheLookup> lookups =

@@ -21,6 +21,7 @@ import dev.freezeframe.protocol.TaskPlan;
 import dev.freezeframe.protocol.Toolchain;
 import dev.freezeframe.protocol.WorkerAddress;
 import dev.freezeframe.protocol.WorkerDescriptor;
+import dev.freezeframe.protocol.WorkerId;
 import dev.freezeframe.protocol.WorkerState;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -60,14 +61,14 @@ final class CandidateBatch {
   private record HostAnswer(long searchPathHash, Map<Observation, Observation> differences) {}
 
   private final RunFiles files;
-  private final Map<String, WorkerState> workers;
+  private final Map<WorkerId, WorkerState> workers;
   private final CachePorts ports;
   private final List<Candidate> candidates;
   private final Map<Requirements, List<WorkerAddress>> hostsByRequirements = new HashMap<>();
 
   CandidateBatch(
       RunFiles files,
-      Map<String, WorkerState> workers,
+      Map<WorkerId, WorkerState> workers,
       CachePorts ports,
       List<Candidate> candidates) {
     this.files = files;
@@ -95,7 +96,7 @@ final class CandidateBatch {
       candidate.holders =
           selectMachines(
               candidate.result.getSaved().getHoldersList().stream()
-                  .map(holder -> workers.get(holder.getWorker()))
+                  .map(holder -> workers.get(WorkerId.of(holder)))
                   .filter(Objects::nonNull),
               HOLDER_COUNT);
       if (candidate.holders.size() < HOLDER_COUNT) {

@@ -4,6 +4,7 @@ import dev.freezeframe.artifact.store.ParallelTasks;
 import dev.freezeframe.coordinator.control.Revalidator;
 import dev.freezeframe.coordinator.state.RunView;
 import dev.freezeframe.protocol.Verdict;
+import dev.freezeframe.protocol.WorkerId;
 import dev.freezeframe.protocol.WorkerState;
 import java.io.IOException;
 import java.util.List;
@@ -30,12 +31,12 @@ public final class RevalidationService implements Revalidator {
 
   private record RunContext(RunFiles files, VerdictFinder finder) {}
 
-  private final Function<Map<String, WorkerState>, BundleReader> createReader;
+  private final Function<Map<WorkerId, WorkerState>, BundleReader> createReader;
   private final ActionCache cache;
   private final Map<String, RunContext> contextsByRun = new ConcurrentHashMap<>();
 
   public RevalidationService(
-      Function<Map<String, WorkerState>, BundleReader> createReader, ActionCache cache) {
+      Function<Map<WorkerId, WorkerState>, BundleReader> createReader, ActionCache cache) {
     this.createReader = createReader;
     this.cache = cache;
   }

@@ -12,6 +12,7 @@ import dev.freezeframe.protocol.LogRecord;
 import dev.freezeframe.protocol.Requirements;
 import dev.freezeframe.protocol.RestartCommand;
 import dev.freezeframe.protocol.WorkerDescriptor;
+import dev.freezeframe.protocol.WorkerId;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -46,7 +47,7 @@ final class DeadlockResolver {
   }
 
   /** An attempt that waits for a message. */
-  record Receiver(RunSchedule schedule, int task, String worker) {
+  record Receiver(RunSchedule schedule, int task, WorkerId worker) {
     Requirements getRequirements() {
       return schedule.getRequirements(task);
     }
@@ -74,7 +75,7 @@ final class DeadlockResolver {
 
   /** The memory and the pool slots of some receivers. */
   private static final class Holdings {
-    final Map<String, Long> bytesByWorker = new HashMap<>();
+    final Map<WorkerId, Long> bytesByWorker = new HashMap<>();
     private final Map<RunSchedule, PoolOccupancy> poolsByRun = new HashMap<>();
 
     Holdings(Stream<Receiver> receivers) {
@@ -284,9 +285,9 @@ final class DeadlockResolver {
       Holdings allHoldings,
       Holdings permanentHoldings) {
     Requirements overflow = allHoldings.findOverflow(demand, workers).orElseThrow();
-    Map<String, Long> spareBytes = new HashMap<>();
+    Map<WorkerId, Long> spareBytes = new HashMap<>();
     for (WorkerDescriptor worker : workers) {
-      String id = worker.getIncarnation().getWorker();
+      WorkerId id = WorkerId.of(worker.getIncarnation());
       if (MemoryPacking.matches(worker, overflow)
           && permanentHoldings.bytesByWorker.getOrDefault(id, 0L) + overflow.getMemoryBytes()
               <= worker.getMemoryBytes()) {

@@ -2,15 +2,17 @@ package dev.freezeframe.coordinator.scheduler;
 
 import dev.freezeframe.coordinator.state.Run;
 import dev.freezeframe.protocol.Incarnation;
+import dev.freezeframe.protocol.MachineId;
 import dev.freezeframe.protocol.SavedBundle;
 import dev.freezeframe.protocol.TaskPlan;
+import dev.freezeframe.protocol.WorkerId;
 import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 
 /** How much of a task's input a machine holds. Its workers link to each other's blobs. */
-record InputLocality(String machine, long localBytes) {
+record InputLocality(MachineId machine, long localBytes) {
   /**
    * Keeps placement independent of the input count. Thousands of inputs are spread evenly anyway.
    */
@@ -47,7 +49,7 @@ record InputLocality(String machine, long localBytes) {
       return List.of();
     }
     TaskPlan plan = run.getGraph().getTask(task);
-    Map<String, Long> localBytes = new LinkedHashMap<>();
+    Map<MachineId, Long> localBytes = new LinkedHashMap<>();
     for (int index = 0; index < examinedCount; index++) {
       int producer = plan.getDependencies(index);
       if (run.getGraph().getDependentCount(producer) >= MIN_HOT_DEPENDENT_COUNT) {
@@ -59,7 +61,7 @@ record InputLocality(String machine, long localBytes) {
               .mapToLong(entry -> entry.getFile().getSizeBytes())
               .sum();
       for (Incarnation holder : saved.getHoldersList()) {
-        localBytes.merge(workers.getMachine(holder.getWorker()), sizeBytes, Long::sum);
+        localBytes.merge(workers.getMachine(WorkerId.of(holder)), sizeBytes, Long::sum);
       }
     }
     localBytes
@@ -70,7 +72,7 @@ record InputLocality(String machine, long localBytes) {
     long minLocalBytes = Math.max(MIN_LOCAL_BYTES, maxLocalBytes / MAX_LOCAL_BYTES_RATIO);
     return localBytes.entrySet().stream()
         .filter(entry -> entry.getValue() >= minLocalBytes)
-        .sorted(Map.Entry.<String, Long>comparingByValue().reversed())
+        .sorted(Map.Entry.<MachineId, Long>comparingByValue().reversed())
         .map(entry -> new InputLocality(entry.getKey(), entry.getValue()))
         .toList();
   }

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.freezeframe.protocol.Requirements;
 import dev.freezeframe.protocol.WorkerDescriptor;
+import dev.freezeframe.protocol.WorkerId;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -38,8 +39,8 @@ public final class MemoryPacking {
   static Optional<Requirements> findOverflow(
       Map<Requirements, Long> taskCounts,
       List<WorkerDescriptor> workers,
-      Map<String, Long> reservedBytes) {
-    Map<String, Long> packedBytes = new HashMap<>();
+      Map<WorkerId, Long> reservedBytes) {
+    Map<WorkerId, Long> packedBytes = new HashMap<>();
     List<Requirements> largestFirst =
         taskCounts.keySet().stream()
             .filter(requirements -> requirements.getMemoryBytes() > 0)
@@ -54,7 +55,7 @@ public final class MemoryPacking {
       for (int index = 0; index < workers.size() && remainingCount > 0; index++) {
         WorkerDescriptor worker = workers.get(index);
         if (matches(worker, requirements)) {
-          String id = worker.getIncarnation().getWorker();
+          WorkerId id = WorkerId.of(worker.getIncarnation());
           long freeBytes =
               worker.getMemoryBytes()
                   - reservedBytes.getOrDefault(id, 0L)

@@ -2,6 +2,7 @@ package dev.freezeframe.coordinator.scheduler;
 
 import dev.freezeframe.coordinator.state.Run;
 import dev.freezeframe.protocol.TaskState;
+import dev.freezeframe.protocol.WorkerId;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -16,7 +17,7 @@ import java.util.Set;
 final class PlacementPlan {
   private final Run run;
   private final WorkerPool workers;
-  private final Map<Integer, String> plannedWorkers = new HashMap<>();
+  private final Map<Integer, WorkerId> plannedWorkers = new HashMap<>();
   private final Set<Integer> readyHighFanInTasks = new LinkedHashSet<>();
 
   PlacementPlan(Run run, WorkerPool workers) {
@@ -27,12 +28,12 @@ final class PlacementPlan {
   /**
    * Keeps the task's planned worker while it is suitable, and otherwise takes the next in rotation.
    */
-  Optional<String> planWorker(int task) {
+  Optional<WorkerId> planWorker(int task) {
     // It is too late to make a new plan for a task that is ready.
     if (run.getTask(task).getPhase() != TaskState.Phase.PENDING || run.isReady(task)) {
       return findPlannedWorker(task);
     }
-    Optional<String> worker =
+    Optional<WorkerId> worker =
         findPlannedWorker(task)
             .or(
                 () ->
@@ -42,7 +43,7 @@ final class PlacementPlan {
     return worker;
   }
 
-  Optional<String> findPlannedWorker(int task) {
+  Optional<WorkerId> findPlannedWorker(int task) {
     return Optional.ofNullable(plannedWorkers.get(task))
         .filter(worker -> workers.canOvercommit(worker, run.getGraph().getRequirements(task)));
   }

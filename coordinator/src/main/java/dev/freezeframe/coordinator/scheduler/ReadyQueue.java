@@ -1,5 +1,6 @@
 package dev.freezeframe.coordinator.scheduler;
 
+import dev.freezeframe.protocol.MachineId;
 import dev.freezeframe.protocol.Requirements;
 import java.util.Collections;
 import java.util.Comparator;
@@ -53,7 +54,7 @@ final class ReadyQueue {
   private final Map<Integer, List<InputLocality>> localitiesByTask = new HashMap<>();
 
   /** A task that has left the queue stays here until a search encounters it. */
-  private final Map<String, NavigableSet<LocalTask>> localTasksByMachine = new HashMap<>();
+  private final Map<MachineId, NavigableSet<LocalTask>> localTasksByMachine = new HashMap<>();
 
   ReadyQueue(Requirements requirements, IntToLongFunction priorities) {
     this.requirements = requirements;
@@ -134,7 +135,7 @@ final class ReadyQueue {
    * Returns the task for a free slot of {@code machine}: the one with the most input there, unless
    * its priority is far below that of the first unrestricted task, or else that one.
    */
-  OptionalInt chooseTask(String machine) {
+  OptionalInt chooseTask(MachineId machine) {
     OptionalInt firstTask = findFirstUnrestrictedTask();
     long firstPriority = firstTask.isPresent() ? priorities.applyAsLong(firstTask.getAsInt()) : 0;
     Iterator<LocalTask> localTasks =

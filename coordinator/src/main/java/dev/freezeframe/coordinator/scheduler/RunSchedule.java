@@ -6,6 +6,7 @@ import dev.freezeframe.coordinator.state.SnapshotList;
 import dev.freezeframe.protocol.ActivityReport;
 import dev.freezeframe.protocol.Requirements;
 import dev.freezeframe.protocol.TaskState;
+import dev.freezeframe.protocol.WorkerId;
 import java.time.Duration;
 import java.util.BitSet;
 import java.util.Collections;
@@ -30,7 +31,7 @@ final class RunSchedule {
     void schedule(Duration delay, Runnable action);
   }
 
-  private record Reservation(String worker, WorkerPool.Usage usage) {}
+  private record Reservation(WorkerId worker, WorkerPool.Usage usage) {}
 
   final PlacementPlan placementPlan;
   final WaitGraph waitGraph;
@@ -113,7 +114,7 @@ final class RunSchedule {
     }
     TaskState state = run.getTask(task);
     if (state.getPhase() == TaskState.Phase.ASSIGNED) {
-      reserveCapacity(task, state.getCurrent().getWorker().getWorker());
+      reserveCapacity(task, WorkerId.of(state.getCurrent().getWorker()));
     } else {
       releaseCapacity(task);
     }
@@ -160,7 +161,7 @@ final class RunSchedule {
   }
 
   /** Creates the task's reservation, or adjusts it to what the task needs now. */
-  void reserveCapacity(int task, String worker) {
+  void reserveCapacity(int task, WorkerId worker) {
     Reservation previous = reservations.get(task);
     if (previous == null || !previous.worker().equals(worker)) {
       releaseCapacity(task);
@@ -173,7 +174,7 @@ final class RunSchedule {
     changeUsage(previous, usage);
   }
 
-  WorkerPool.Usage getUsage(int task, String worker) {
+  WorkerPool.Usage getUsage(int task, WorkerId worker) {
     Reservation reservation = reservations.get(task);
     return reservation != null && reservation.worker().equals(worker)
         ? reservation.usage()
@@ -200,7 +201,7 @@ final class RunSchedule {
     workers.changeUsage(reservation.worker(), reservation.usage(), usage);
   }
 
-  private WorkerPool.Usage computeUsage(int task, String worker) {
+  private WorkerPool.Usage computeUsage(int task, WorkerId worker) {
     Requirements requirements = getRequirements(task);
     long milliCpus =
         run.getGraph().isNinjaBuild()
@@ -260,7 +261,7 @@ final class RunSchedule {
    * Returns a worker that can queue {@code task}. A workflow's task keeps its input locality
    * instead.
    */
-  Optional<String> findQueueingWorker(ReadyQueue queue, int task) {
+  Optional<WorkerId> findQueueingWorker(ReadyQueue queue, int task) {
     if (!shortTasks.isQueueable(task)) {
       return Optional.empty();
     }

@@ -21,6 +21,7 @@ import dev.freezeframe.protocol.RunHeader;
 import dev.freezeframe.protocol.TaskState;
 import dev.freezeframe.protocol.Termination;
 import dev.freezeframe.protocol.WorkerAddress;
+import dev.freezeframe.protocol.WorkerId;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Comparator;
@@ -220,7 +221,7 @@ public final class Scheduler implements StateListener, SessionListener {
   }
 
   @Override
-  public void onWorkerChanged(String worker) {
+  public void onWorkerChanged(WorkerId worker) {
     workers.updateWorker(
         cluster.getRegistration(worker),
         sessions.findEstablished(worker).isPresent() && !cluster.isDrained(worker));
@@ -318,7 +319,7 @@ public final class Scheduler implements StateListener, SessionListener {
   private boolean queueFirstTask(RunSchedule schedule) {
     for (ReadyQueue queue : schedule.getQueues()) {
       OptionalInt task = queue.findFirstUnrestrictedTask();
-      Optional<String> worker =
+      Optional<WorkerId> worker =
           task.isEmpty() || schedule.isPoolFull(queue.requirements)
               ? Optional.empty()
               : schedule.findQueueingWorker(queue, task.getAsInt());
@@ -331,7 +332,7 @@ public final class Scheduler implements StateListener, SessionListener {
   }
 
   /** The worker does not need the attempt yet, so its assignment may share a later commit. */
-  private void queueTask(RunSchedule schedule, int task, String worker) {
+  private void queueTask(RunSchedule schedule, int task, WorkerId worker) {
     schedule.reserveCapacity(task, worker);
     long milliCpus = schedule.getUsage(task, worker).milliCpus();
     workers.changeUncommittedQueue(worker, milliCpus);
@@ -381,7 +382,7 @@ public final class Scheduler implements StateListener, SessionListener {
 
   /** Workers that were free in the last pass and hold no new inputs have nothing to take. */
   private boolean placeRestrictedTask(RunSchedule schedule, ReadyQueue queue) {
-    Optional<String> worker =
+    Optional<WorkerId> worker =
         workers.findWorker(
             queue.requirements,
             WorkerPool.Scope.CAPACITY_INCREASED,
@@ -392,38 +393,38 @@ public final class Scheduler implements StateListener, SessionListener {
   private boolean placeUnrestrictedTask(
       RunSchedule schedule, ReadyQueue queue, int firstTask, WorkerPool.Scope scope) {
     for (InputLocality locality : queue.getLocalities(firstTask)) {
-      Optional<String> holder = workers.findWorkerOn(locality.machine(), queue.requirements);
+      Optional<WorkerId> holder = workers.findWorkerOn(locality.machine(), queue.requirements);
       if (holder.isPresent()) {
         return placeWithCyclePeers(schedule, firstTask, holder.get());
       }
     }
     // In a busy cluster a task's holders are rarely free, so the free worker chooses the task.
-    Optional<String> worker = workers.findWorker(queue.requirements, scope);
+    Optional<WorkerId> worker = workers.findWorker(queue.requirements, scope);
     queue.waitingForCapacity = worker.isEmpty();
     return worker.isPresent() && placeChosenTask(schedule, queue, worker.get());
   }
 
-  private boolean placeChosenTask(RunSchedule schedule, ReadyQueue queue, String worker) {
+  private boolean placeChosenTask(RunSchedule schedule, ReadyQueue queue, WorkerId worker) {
     OptionalInt task = queue.chooseTask(workers.getMachine(worker));
     return task.isPresent() && placeWithCyclePeers(schedule, task.getAsInt(), worker);
   }
 
-  private boolean placeWithCyclePeers(RunSchedule schedule, int task, String worker) {
+  private boolean placeWithCyclePeers(RunSchedule schedule, int task, WorkerId worker) {
     List<Integer> group = schedule.getStartGroup(task);
     return schedule.hasPoolSlotsFor(group) && placeGroup(schedule, group, worker);
   }
 
   private boolean placeBeyondPools(RunSchedule schedule, int task) {
-    Optional<String> worker = findAnyWorker(schedule.getRequirements(task));
+    Optional<WorkerId> worker = findAnyWorker(schedule.getRequirements(task));
     return worker.isPresent() && placeGroup(schedule, schedule.getStartGroup(task), worker.get());
   }
 
   /** Tasks on a cycle of channels wait for each other, so all of them are placed or none. */
-  private boolean placeGroup(RunSchedule schedule, List<Integer> group, String firstWorker) {
-    Map<Integer, String> placements = new LinkedHashMap<>(Map.of(group.getFirst(), firstWorker));
+  private boolean placeGroup(RunSchedule schedule, List<Integer> group, WorkerId firstWorker) {
+    Map<Integer, WorkerId> placements = new LinkedHashMap<>(Map.of(group.getFirst(), firstWorker));
     schedule.reserveCapacity(group.getFirst(), firstWorker);
     for (int peer : group.subList(1, group.size())) {
-      Optional<String> peerWorker = findAnyWorker(schedule.getRequirements(peer));
+      Optional<WorkerId> peerWorker = findAnyWorker(schedule.getRequirements(peer));
       if (peerWorker.isEmpty()) {
         placements.keySet().forEach(schedule::releaseCapacity);
         return false;
@@ -436,13 +437,13 @@ public final class Scheduler implements StateListener, SessionListener {
     return true;
   }
 
-  private Optional<String> findAnyWorker(Requirements requirements) {
+  private Optional<WorkerId> findAnyWorker(Requirements requirements) {
     return workers
         .findWorker(requirements, WorkerPool.Scope.AVAILABLE)
         .or(() -> workers.findWorker(requirements, WorkerPool.Scope.OVERCOMMITTED));
   }
 
-  private LogRecord.Builder beginAssignment(RunSchedule schedule, int task, String worker) {
+  private LogRecord.Builder beginAssignment(RunSchedule schedule, int task, WorkerId worker) {
     Run run = schedule.getRun();
     schedule.beginProposal(task);
     return LogRecord.newBuilder()
@@ -453,7 +454,7 @@ public final class Scheduler implements StateListener, SessionListener {
                 .setWorker(cluster.getRegistration(worker).getIncarnation()));
   }
 
-  private void proposeAssignment(RunSchedule schedule, int task, String worker) {
+  private void proposeAssignment(RunSchedule schedule, int task, WorkerId worker) {
     schedule.findQueue(task).ifPresent(queue -> claims.recordPlacement(queue, worker));
     LogRecord.Builder record = beginAssignment(schedule, task, worker);
     Runnable proposal = () -> proposals.propose(record, () -> endProposal(schedule.getRun(), task));

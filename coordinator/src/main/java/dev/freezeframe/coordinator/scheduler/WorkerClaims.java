@@ -2,6 +2,7 @@ package dev.freezeframe.coordinator.scheduler;
 
 import dev.freezeframe.protocol.CoalescedAction;
 import dev.freezeframe.protocol.ControlThread;
+import dev.freezeframe.protocol.WorkerId;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -31,11 +32,11 @@ final class WorkerClaims {
 
   /** Starts one of the queue's tasks on the worker, if its pool and its cycle allow that. */
   interface Placer {
-    void placeTask(RunSchedule schedule, ReadyQueue queue, String worker);
+    void placeTask(RunSchedule schedule, ReadyQueue queue, WorkerId worker);
   }
 
   /** An attempt that holds some of the resource which a claim lacks on that worker. */
-  private record Occupant(RunSchedule schedule, int task, String worker, boolean isForMemory) {
+  private record Occupant(RunSchedule schedule, int task, WorkerId worker, boolean isForMemory) {
     boolean holdsResource() {
       WorkerPool.Usage usage = schedule.getUsage(task, worker);
       return (isForMemory ? usage.memoryBytes() : usage.milliCpus()) > 0;
@@ -46,9 +47,9 @@ final class WorkerClaims {
   private final class Claimant {
     final RunSchedule schedule;
     final ReadyQueue queue;
-    final SequencedSet<String> claimedWorkers = new LinkedHashSet<>();
-    final List<String> usedWorkers = new ArrayList<>();
-    final Set<String> expiredWorkers = new HashSet<>();
+    final SequencedSet<WorkerId> claimedWorkers = new LinkedHashSet<>();
+    final List<WorkerId> usedWorkers = new ArrayList<>();
+    final Set<WorkerId> expiredWorkers = new HashSet<>();
 
     List<Occupant> occupants = List.of();
     List<Occupant> expiredOccupants = List.of();
@@ -68,7 +69,7 @@ final class WorkerClaims {
       }
     }
 
-    private void releaseClaim(String worker) {
+    private void releaseClaim(WorkerId worker) {
       if (claimedWorkers.remove(worker)) {
         workers.releaseClaim(worker);
         schedule.changeClaimCount(queue, -1);
@@ -94,9 +95,9 @@ final class WorkerClaims {
       }
     }
 
-    private List<Occupant> listOccupants(Set<String> occupiedWorkers) {
+    private List<Occupant> listOccupants(Set<WorkerId> occupiedWorkers) {
       List<Occupant> listed = new ArrayList<>();
-      for (String worker : occupiedWorkers) {
+      for (WorkerId worker : occupiedWorkers) {
         boolean isForMemory = !workers.hasMemoryFor(worker, queue.requirements);
         for (RunSchedule other : schedules) {
           other.getRun().getPlacements(worker).keySet().stream()
@@ -133,7 +134,7 @@ final class WorkerClaims {
     if (claimant.claimedWorkers.size() >= schedule.countStartableTasks(queue)) {
       return false;
     }
-    Optional<String> worker =
+    Optional<WorkerId> worker =
         workers.claimWorker(
             queue.requirements, scope, candidate -> !claimant.expiredWorkers.contains(candidate));
     if (worker.isPresent()) {
@@ -157,7 +158,7 @@ final class WorkerClaims {
   }
 
   /** The claim lasts until the next pass, so that every run has its turn at claiming the worker. */
-  void recordPlacement(ReadyQueue queue, String worker) {
+  void recordPlacement(ReadyQueue queue, WorkerId worker) {
     Claimant claimant = claimants.get(queue);
     if (claimant != null && claimant.claimedWorkers.contains(worker)) {
       claimant.usedWorkers.add(worker);

@@ -2,8 +2,10 @@ package dev.freezeframe.coordinator.scheduler;
 
 import dev.freezeframe.coordinator.state.TaskGraph;
 import dev.freezeframe.protocol.Incarnation;
+import dev.freezeframe.protocol.MachineId;
 import dev.freezeframe.protocol.Requirements;
 import dev.freezeframe.protocol.WorkerDescriptor;
+import dev.freezeframe.protocol.WorkerId;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -48,6 +50,7 @@ final class WorkerPool {
   }
 
   private final class Load {
+    final WorkerId worker;
     WorkerDescriptor registration = WorkerDescriptor.getDefaultInstance();
     long milliCpus;
     long excessMilliCpus;
@@ -58,6 +61,10 @@ final class WorkerPool {
 
     /** The requirements of the task for which capacity accumulates. See {@link WorkerClaims}. */
     Optional<Requirements> claim = Optional.empty();
+
+    Load(WorkerId worker) {
+      this.worker = worker;
+    }
 
     long getFreeMilliCpus() {
       return (long) registration.getSlots() * MILLI_CPUS_PER_SLOT - milliCpus;
@@ -102,8 +109,8 @@ final class WorkerPool {
 
   final ToolchainExclusions toolchains = new ToolchainExclusions();
 
-  private final Map<String, Load> loads = new HashMap<>();
-  private final Map<String, Set<String>> workersByMachine = new HashMap<>();
+  private final Map<WorkerId, Load> loads = new HashMap<>();
+  private final Map<MachineId, Set<WorkerId>> workersByMachine = new HashMap<>();
   private final SequencedSet<Load> accepting = new LinkedHashSet<>();
   private final SequencedSet<Load> available = new LinkedHashSet<>();
   private final SequencedSet<Load> queueing = new LinkedHashSet<>();
@@ -121,11 +128,11 @@ final class WorkerPool {
   private long totalExcessMilliCpus;
 
   void updateWorker(WorkerDescriptor registration, boolean acceptsWork) {
-    Load load = getLoad(registration.getIncarnation().getWorker());
+    Load load = getLoad(WorkerId.of(registration.getIncarnation()));
     load.registration = registration;
     workersByMachine
-        .computeIfAbsent(registration.getAddress().getMachine(), _ -> new LinkedHashSet<>())
-        .add(registration.getIncarnation().getWorker());
+        .computeIfAbsent(MachineId.of(registration.getAddress()), _ -> new LinkedHashSet<>())
+        .add(load.worker);
     if (registration.getSlots() > 0 && !registration.getLacksOverlays()) {
       withOverlays.add(load);
     } else if (withOverlays.remove(load)) {
@@ -141,7 +148,7 @@ final class WorkerPool {
   }
 
   /** Returns whether that is a change. */
-  boolean setLowDiskSpace(String worker, boolean isLow) {
+  boolean setLowDiskSpace(WorkerId worker, boolean isLow) {
     Load load = getLoad(worker);
     boolean changed = isLow ? lowOnDiskSpace.add(load) : lowOnDiskSpace.remove(load);
     if (changed) {
@@ -172,7 +179,7 @@ final class WorkerPool {
     return load.acceptsWork && load.matches(requirements) && !isAvoided(load, requirements);
   }
 
-  void changeUsage(String worker, Usage from, Usage to) {
+  void changeUsage(WorkerId worker, Usage from, Usage to) {
     if (from.equals(to)) {
       return;
     }
@@ -227,12 +234,12 @@ final class WorkerPool {
     }
   }
 
-  private Load getLoad(String worker) {
-    return loads.computeIfAbsent(worker, _ -> new Load());
+  private Load getLoad(WorkerId worker) {
+    return loads.computeIfAbsent(worker, Load::new);
   }
 
   /** Returns what a Ninja edge that requests {@code milliCpus} takes from {@code worker}. */
-  long scaleEdgeMilliCpus(String worker, long milliCpus) {
+  long scaleEdgeMilliCpus(WorkerId worker, long milliCpus) {
     WorkerDescriptor registration = getLoad(worker).registration;
     int jobCount = Math.min(registration.getNinjaJobs(), registration.getSlots());
     return jobCount > 0 ? milliCpus * registration.getSlots() / jobCount : milliCpus;
@@ -244,7 +251,7 @@ final class WorkerPool {
   }
 
   /** Adds {@code milliCpus} to the part of the worker's queue whose commit is outstanding. */
-  void changeUncommittedQueue(String worker, long milliCpus) {
+  void changeUncommittedQueue(WorkerId worker, long milliCpus) {
     Load load = getLoad(worker);
     load.uncommittedQueuedMilliCpus += milliCpus;
     updateAvailability(load, false);
@@ -271,30 +278,30 @@ final class WorkerPool {
     return accepting.stream().anyMatch(load -> load.matches(requirements));
   }
 
-  boolean hasEligibleWorkerOn(String machine, Requirements requirements) {
+  boolean hasEligibleWorkerOn(MachineId machine, Requirements requirements) {
     return workersByMachine.getOrDefault(machine, Set.of()).stream()
         .anyMatch(worker -> isEligible(getLoad(worker), requirements));
   }
 
-  boolean hasMemoryFor(String worker, Requirements requirements) {
+  boolean hasMemoryFor(WorkerId worker, Requirements requirements) {
     return getLoad(worker).hasMemoryFor(requirements);
   }
 
   /** Claims and returns a worker that has a free CPU, passes the filter and has no claim yet. */
-  Optional<String> claimWorker(
-      Requirements requirements, Scope scope, Predicate<String> workerFilter) {
-    Optional<String> worker =
+  Optional<WorkerId> claimWorker(
+      Requirements requirements, Scope scope, Predicate<WorkerId> workerFilter) {
+    Optional<WorkerId> worker =
         searchWorkers(
             scope,
             load ->
                 load.claim.isEmpty()
                     && isEligible(load, requirements)
-                    && workerFilter.test(load.registration.getIncarnation().getWorker()));
+                    && workerFilter.test(load.worker));
     worker.ifPresent(claimed -> getLoad(claimed).claim = Optional.of(requirements));
     return worker;
   }
 
-  void releaseClaim(String worker) {
+  void releaseClaim(WorkerId worker) {
     Load load = getLoad(worker);
     load.claim = Optional.empty();
     updateAvailability(load, true);
@@ -304,59 +311,57 @@ final class WorkerPool {
     return accepting.stream().map(load -> load.registration).toList();
   }
 
-  String getMachine(String worker) {
-    return getLoad(worker).registration.getAddress().getMachine();
+  MachineId getMachine(WorkerId worker) {
+    return MachineId.of(getLoad(worker).registration.getAddress());
   }
 
-  Optional<String> findWorkerOn(String machine, Requirements requirements) {
+  Optional<WorkerId> findWorkerOn(MachineId machine, Requirements requirements) {
     return workersByMachine.getOrDefault(machine, Set.of()).stream()
         .filter(worker -> canTake(worker, requirements))
         .findFirst();
   }
 
-  boolean canTake(String worker, Requirements requirements) {
+  boolean canTake(WorkerId worker, Requirements requirements) {
     Load load = getLoad(worker);
     return available.contains(load) && isSuitable(load, requirements, Scope.AVAILABLE);
   }
 
   /** Returns whether {@code worker} could take the task if its CPU slots were disregarded. */
-  boolean canOvercommit(String worker, Requirements requirements) {
+  boolean canOvercommit(WorkerId worker, Requirements requirements) {
     Load load = getLoad(worker);
     return load.acceptsWork && isSuitable(load, requirements, Scope.OVERCOMMITTED);
   }
 
   /** Has the next pass look at the machine's free workers as if they had just become free. */
-  void markCapacityIncreased(String machine) {
+  void markCapacityIncreased(MachineId machine) {
     workersByMachine.getOrDefault(machine, Set.of()).stream()
         .map(this::getLoad)
         .filter(available::contains)
         .forEach(increasedLoads::add);
   }
 
-  List<String> listWorkersWithIncreasedCapacity() {
-    return increasedLoads.stream()
-        .map(load -> load.registration.getIncarnation().getWorker())
-        .toList();
+  List<WorkerId> listWorkersWithIncreasedCapacity() {
+    return increasedLoads.stream().map(load -> load.worker).toList();
   }
 
   void markAllCapacitiesIncreased() {
     increasedLoads.addAll(available);
   }
 
-  Optional<String> findWorker(Requirements requirements, Scope scope) {
+  Optional<WorkerId> findWorker(Requirements requirements, Scope scope) {
     return findWorker(requirements, scope, _ -> true);
   }
 
-  Optional<String> findWorker(
-      Requirements requirements, Scope scope, Predicate<String> machineFilter) {
+  Optional<WorkerId> findWorker(
+      Requirements requirements, Scope scope, Predicate<MachineId> machineFilter) {
     return searchWorkers(
         scope,
         load ->
             isSuitable(load, requirements, scope)
-                && machineFilter.test(load.registration.getAddress().getMachine()));
+                && machineFilter.test(MachineId.of(load.registration.getAddress())));
   }
 
-  private Optional<String> searchWorkers(Scope scope, Predicate<Load> filter) {
+  private Optional<WorkerId> searchWorkers(Scope scope, Predicate<Load> filter) {
     if (hasNewWorkers) {
       hasNewWorkers = false;
       interleaveMachines(available);
@@ -374,7 +379,7 @@ final class WorkerPool {
       Load load = candidates.getFirst();
       candidates.addLast(load);
       if (filter.test(load)) {
-        return Optional.of(load.registration.getIncarnation().getWorker());
+        return Optional.of(load.worker);
       }
     }
     return Optional.empty();
@@ -385,11 +390,11 @@ final class WorkerPool {
    * tasks.
    */
   private static void interleaveMachines(SequencedSet<Load> candidates) {
-    Map<String, Integer> countsByMachine = new HashMap<>();
+    Map<MachineId, Integer> countsByMachine = new HashMap<>();
     Map<Integer, List<Load>> rounds = new TreeMap<>();
     for (Load load : candidates) {
       int round =
-          countsByMachine.merge(load.registration.getAddress().getMachine(), 1, Integer::sum);
+          countsByMachine.merge(MachineId.of(load.registration.getAddress()), 1, Integer::sum);
       rounds.computeIfAbsent(round, _ -> new ArrayList<>()).add(load);
     }
     rounds.values().forEach(round -> round.forEach(candidates::addLast));

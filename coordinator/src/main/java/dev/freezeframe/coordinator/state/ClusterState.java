@@ -4,6 +4,7 @@ import dev.freezeframe.protocol.BatchId;
 import dev.freezeframe.protocol.ClusterSnapshot;
 import dev.freezeframe.protocol.Incarnation;
 import dev.freezeframe.protocol.MachineDrained;
+import dev.freezeframe.protocol.MachineId;
 import dev.freezeframe.protocol.RecordBatch;
 import dev.freezeframe.protocol.RunHeader;
 import dev.freezeframe.protocol.RunSnapshot;
@@ -11,6 +12,7 @@ import dev.freezeframe.protocol.TaskState;
 import dev.freezeframe.protocol.TasksStaged;
 import dev.freezeframe.protocol.User;
 import dev.freezeframe.protocol.WorkerDescriptor;
+import dev.freezeframe.protocol.WorkerId;
 import dev.freezeframe.protocol.WorkerState;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -38,13 +40,13 @@ public final class ClusterState {
   private final List<StateListener> listeners = new ArrayList<>();
   private final SequencedMap<String, Run> runs = new LinkedHashMap<>();
   private final NavigableMap<Long, Run> activeRunsByNumber = new TreeMap<>();
-  private final Map<String, WorkerState> workers = new LinkedHashMap<>();
-  private final Set<String> drainedMachines = new TreeSet<>();
+  private final Map<WorkerId, WorkerState> workers = new LinkedHashMap<>();
+  private final Set<MachineId> drainedMachines = new TreeSet<>();
   private final Map<String, TaskGraph.Builder> stagedPlans = new TreeMap<>();
   private long lastRunNumber;
   private long recordTimeMs;
   private BatchId appliedBatch = BatchId.getDefaultInstance();
-  private @Nullable Map<String, WorkerState> cachedWorkersView;
+  private @Nullable Map<WorkerId, WorkerState> cachedWorkersView;
 
   /** Volatile because every HTTP request is authenticated on its own thread. */
   private volatile Map<String, User> users = Map.of();
@@ -58,7 +60,7 @@ public final class ClusterState {
     cachedWorkersView = null;
     cluster.getWorkersList().forEach(this::putWorker);
     drainedMachines.clear();
-    drainedMachines.addAll(cluster.getDrainedMachinesList());
+    cluster.getDrainedMachinesList().stream().map(MachineId::new).forEach(drainedMachines::add);
     users =
         cluster.getUsersList().stream()
             .collect(Collectors.toUnmodifiableMap(User::getName, user -> user));
@@ -81,7 +83,7 @@ public final class ClusterState {
             .setFormatVersion(StateSnapshot.FORMAT_VERSION)
             .setLastRunNumber(lastRunNumber)
             .addAllWorkers(workers.values())
-            .addAllDrainedMachines(drainedMachines)
+            .addAllDrainedMachines(drainedMachines.stream().map(MachineId::value).toList())
             .addAllUsers(new TreeMap<>(users).values());
     stagedPlans.forEach((id, plan) -> cluster.putStaged(id, plan.createPlan().build()));
     return new StateSnapshot(
@@ -212,36 +214,37 @@ public final class ClusterState {
   }
 
   /** Returns an immutable copy, which is shared until a worker changes. */
-  public Map<String, WorkerState> getWorkers() {
+  public Map<WorkerId, WorkerState> getWorkers() {
     if (cachedWorkersView == null) {
       cachedWorkersView = Collections.unmodifiableMap(new LinkedHashMap<>(workers));
     }
     return cachedWorkersView;
   }
 
-  public Optional<WorkerState> findWorker(String worker) {
+  public Optional<WorkerState> findWorker(WorkerId worker) {
     return Optional.ofNullable(workers.get(worker));
   }
 
   /** Returns the latest registration of a worker that has joined. */
-  public WorkerDescriptor getRegistration(String worker) {
+  public WorkerDescriptor getRegistration(WorkerId worker) {
     return findWorker(worker).orElseThrow().getRegistration();
   }
 
   /** Returns whether no later incarnation of the worker has joined. */
   public boolean isCurrent(Incarnation incarnation) {
-    WorkerState worker = workers.get(incarnation.getWorker());
+    WorkerState worker = workers.get(WorkerId.of(incarnation));
     return worker != null
         && worker.getRegistration().getIncarnation().getNonce() == incarnation.getNonce();
   }
 
   /** Returns whether the incarnation is current and not fenced. */
   public boolean isLive(Incarnation incarnation) {
-    return isCurrent(incarnation) && !findWorker(incarnation.getWorker()).orElseThrow().getFenced();
+    return isCurrent(incarnation)
+        && !findWorker(WorkerId.of(incarnation)).orElseThrow().getFenced();
   }
 
   public void putWorker(WorkerState worker) {
-    String id = worker.getRegistration().getIncarnation().getWorker();
+    WorkerId id = WorkerId.of(worker.getRegistration().getIncarnation());
     if (!worker.equals(workers.put(id, worker))) {
       cachedWorkersView = null;
       listeners.forEach(listener -> listener.onWorkerChanged(id));
@@ -249,24 +252,24 @@ public final class ClusterState {
   }
 
   /** The worker must be fenced, so listeners have already dropped it. */
-  public void removeWorker(String worker) {
+  public void removeWorker(WorkerId worker) {
     workers.remove(worker);
     cachedWorkersView = null;
   }
 
-  public Set<String> getDrainedMachines() {
+  public Set<MachineId> getDrainedMachines() {
     return Set.copyOf(drainedMachines);
   }
 
-  public boolean isDrained(String worker) {
-    return drainedMachines.contains(getRegistration(worker).getAddress().getMachine());
+  public boolean isDrained(WorkerId worker) {
+    return drainedMachines.contains(MachineId.of(getRegistration(worker).getAddress()));
   }
 
   public void setDrained(MachineDrained change) {
     if (change.getDrained()) {
-      drainedMachines.add(change.getMachine());
+      drainedMachines.add(new MachineId(change.getMachine()));
     } else {
-      drainedMachines.remove(change.getMachine());
+      drainedMachines.remove(new MachineId(change.getMachine()));
     }
     workers.forEach(
         (id, worker) -> {

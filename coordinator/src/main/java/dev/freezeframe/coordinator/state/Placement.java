@@ -5,6 +5,7 @@ import dev.freezeframe.protocol.AttemptState;
 import dev.freezeframe.protocol.Incarnation;
 import dev.freezeframe.protocol.TaskState;
 import dev.freezeframe.protocol.UnreapedAttempt;
+import dev.freezeframe.protocol.WorkerId;
 import java.util.Optional;
 
 /** The one attempt of a task that a worker has to hold or reap. */
@@ -28,7 +29,7 @@ public record Placement(
     return Optional.empty();
   }
 
-  public String worker() {
-    return incarnation.getWorker();
+  public WorkerId worker() {
+    return WorkerId.of(incarnation);
   }
 }

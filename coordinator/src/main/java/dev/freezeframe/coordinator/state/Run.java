@@ -9,6 +9,7 @@ import dev.freezeframe.protocol.Identifiers;
 import dev.freezeframe.protocol.RunHeader;
 import dev.freezeframe.protocol.RunSnapshot;
 import dev.freezeframe.protocol.TaskState;
+import dev.freezeframe.protocol.WorkerId;
 import java.util.BitSet;
 import java.util.Collections;
 import java.util.Comparator;
@@ -54,7 +55,7 @@ public final class Run {
   private RunHeader header;
 
   private RunProgress progress;
-  private final Map<String, WorkerPlacements> placementsByWorker = new LinkedHashMap<>();
+  private final Map<WorkerId, WorkerPlacements> placementsByWorker = new LinkedHashMap<>();
   private final BitSet tasksWithDiagnostics = new BitSet();
   private final BitSet revalidatingTasks = new BitSet();
   private final OutputWriters outputWriters = new OutputWriters();
@@ -283,12 +284,12 @@ public final class Run {
   }
 
   /** Returns the workers that have a {@link Placement} in this run, as a live view. */
-  public Set<String> getWorkers() {
+  public Set<WorkerId> getWorkers() {
     return Collections.unmodifiableSet(placementsByWorker.keySet());
   }
 
   /** Returns a snapshot of the worker's placements, by task. */
-  public Map<Integer, Placement> getPlacements(String worker) {
+  public Map<Integer, Placement> getPlacements(WorkerId worker) {
     WorkerPlacements placed = placementsByWorker.get(worker);
     return placed == null ? Map.of() : placed.takeSnapshot();
   }

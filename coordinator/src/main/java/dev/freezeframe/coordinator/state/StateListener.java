@@ -2,6 +2,7 @@ package dev.freezeframe.coordinator.state;
 
 import dev.freezeframe.protocol.RunHeader;
 import dev.freezeframe.protocol.TaskState;
+import dev.freezeframe.protocol.WorkerId;
 
 /**
  * Told of each change while a record is being applied. The record may have further changes to make,
@@ -24,5 +25,5 @@ public interface StateListener {
   default void onGraphChanged(Run run) {}
 
   /** The worker has joined or been fenced, or its machine's drain state has changed. */
-  default void onWorkerChanged(String worker) {}
+  default void onWorkerChanged(WorkerId worker) {}
 }

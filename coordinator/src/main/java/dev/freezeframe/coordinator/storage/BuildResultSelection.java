@@ -12,6 +12,7 @@ import dev.freezeframe.protocol.FileEntry;
 import dev.freezeframe.protocol.ObservationSet;
 import dev.freezeframe.protocol.TaskPlan;
 import dev.freezeframe.protocol.TaskState;
+import dev.freezeframe.protocol.WorkerId;
 import dev.freezeframe.protocol.WorkerState;
 import dev.freezeframe.protocol.WorkflowSettings;
 import java.util.ArrayList;
@@ -25,7 +26,8 @@ final class BuildResultSelection {
   private final List<OutputSelection> files = new ArrayList<>();
   private final List<AttemptId> attempts = new ArrayList<>();
 
-  BuildResultSelection(RunView run, BuildResultRequest request, Map<String, WorkerState> workers) {
+  BuildResultSelection(
+      RunView run, BuildResultRequest request, Map<WorkerId, WorkerState> workers) {
     this.run = run;
     WorkflowSettings settings = run.graph().getPlan().getSettings();
     if (!settings.hasWorkspace()) {
@@ -62,12 +64,12 @@ final class BuildResultSelection {
   }
 
   /** Only one worker may have the files of a failure, so they are left out if it is lost. */
-  private boolean hasResult(TaskState state, Map<String, WorkerState> workers) {
+  private boolean hasResult(TaskState state, Map<WorkerId, WorkerState> workers) {
     return state.getPhase() == TaskState.Phase.SUCCEEDED
         || (state.getPhase() == TaskState.Phase.FAILED
             && RunStates.isFinished(run.header())
             && state.getCurrent().getResult().getSaved().getHoldersList().stream()
-                .map(holder -> workers.get(holder.getWorker()))
+                .map(holder -> workers.get(WorkerId.of(holder)))
                 .anyMatch(worker -> worker != null && !worker.getFenced()));
   }
 

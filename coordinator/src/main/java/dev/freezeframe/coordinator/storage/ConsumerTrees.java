@@ -4,6 +4,7 @@ import dev.freezeframe.artifact.transfer.StripedDownload;
 import dev.freezeframe.protocol.AttemptSpecification;
 import dev.freezeframe.protocol.Digest;
 import dev.freezeframe.protocol.InputHandle;
+import dev.freezeframe.protocol.MachineId;
 import dev.freezeframe.protocol.WorkerAddress;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -30,7 +31,7 @@ final class ConsumerTrees {
 
   private static final class Tree {
     final List<WorkerAddress> members = new ArrayList<>();
-    final Map<String, Integer> indexByMachine = new HashMap<>();
+    final Map<MachineId, Integer> indexByMachine = new HashMap<>();
   }
 
   /** Trees are per run, because the consumers of earlier runs may have evicted the file. */
@@ -73,7 +74,7 @@ final class ConsumerTrees {
     }
     Tree tree = trees.computeIfAbsent(key, _ -> new Tree());
     int index =
-        tree.indexByMachine.computeIfAbsent(consumer.getMachine(), _ -> tree.members.size());
+        tree.indexByMachine.computeIfAbsent(MachineId.of(consumer), _ -> tree.members.size());
     if (index == tree.members.size()) {
       tree.members.add(consumer);
       memberCount++;

@@ -19,6 +19,7 @@ import dev.freezeframe.protocol.Digest;
 import dev.freezeframe.protocol.DownloadFrame;
 import dev.freezeframe.protocol.FileEntry;
 import dev.freezeframe.protocol.WorkerAddress;
+import dev.freezeframe.protocol.WorkerId;
 import dev.freezeframe.protocol.WorkerState;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -87,7 +88,7 @@ final class Download {
   void sendOutputs(List<AttemptId> attempts, DownloadFrame.Builder lastFrame)
       throws IOException, InterruptedException {
     try {
-      Map<String, WorkerState> workers = Futures.await(coordinator.getWorkers());
+      Map<WorkerId, WorkerState> workers = Futures.await(coordinator.getWorkers());
       List<PendingEntry> entries = new ArrayList<>();
       for (OutputSelection selection : selections) {
         entries.add(

@@ -9,6 +9,7 @@ import dev.freezeframe.files.BlobSource;
 import dev.freezeframe.protocol.Digest;
 import dev.freezeframe.protocol.Incarnation;
 import dev.freezeframe.protocol.WorkerAddress;
+import dev.freezeframe.protocol.WorkerId;
 import dev.freezeframe.protocol.WorkerState;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -26,11 +27,11 @@ final class Holders {
 
   /** Returns the holders that are not fenced or, if all are, those. */
   static List<WorkerAddress> resolveAddresses(
-      List<Incarnation> holders, Map<String, WorkerState> workers) {
+      List<Incarnation> holders, Map<WorkerId, WorkerState> workers) {
     List<WorkerAddress> live = new ArrayList<>();
     List<WorkerAddress> fenced = new ArrayList<>();
     for (Incarnation holder : holders) {
-      WorkerState worker = workers.get(holder.getWorker());
+      WorkerState worker = workers.get(WorkerId.of(holder));
       if (worker != null) {
         (worker.getFenced() ? fenced : live).add(worker.getRegistration().getAddress());
       }
@@ -66,7 +67,7 @@ final class Holders {
   }
 
   /** Returns a reader that fails with an {@link IOException} if no holder answers. */
-  static BundleReader createBundleReader(StorageClient client, Map<String, WorkerState> workers) {
+  static BundleReader createBundleReader(StorageClient client, Map<WorkerId, WorkerState> workers) {
     return saved ->
         (digest, output) -> {
           List<WorkerAddress> holders = resolveAddresses(saved.getHoldersList(), workers);

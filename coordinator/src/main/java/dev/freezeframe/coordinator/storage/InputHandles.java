@@ -5,6 +5,7 @@ import dev.freezeframe.protocol.FileEntry;
 import dev.freezeframe.protocol.InputHandle;
 import dev.freezeframe.protocol.SavedBundle;
 import dev.freezeframe.protocol.WorkerAddress;
+import dev.freezeframe.protocol.WorkerId;
 import dev.freezeframe.protocol.WorkerState;
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -12,10 +13,10 @@ import java.util.Set;
 
 /** Creates handles that refer to one list of workers. */
 final class InputHandles {
-  private final Map<String, WorkerState> workers;
+  private final Map<WorkerId, WorkerState> workers;
   private final Map<WorkerAddress, Integer> workerIndexes = new LinkedHashMap<>();
 
-  InputHandles(Map<String, WorkerState> workers) {
+  InputHandles(Map<WorkerId, WorkerState> workers) {
     this.workers = workers;
   }
 

@@ -8,6 +8,7 @@ import dev.freezeframe.protocol.FileEntry;
 import dev.freezeframe.protocol.LayerContent;
 import dev.freezeframe.protocol.LayerPrefetch;
 import dev.freezeframe.protocol.WorkerAddress;
+import dev.freezeframe.protocol.WorkerId;
 import dev.freezeframe.protocol.WorkerState;
 import java.io.IOException;
 import java.time.Duration;
@@ -34,7 +35,7 @@ final class LayerPrefetcher {
   }
 
   /** Returns the workers that run tasks, or none if they are more than {@code taskCount}. */
-  static List<WorkerAddress> selectTargets(Map<String, WorkerState> workers, long taskCount) {
+  static List<WorkerAddress> selectTargets(Map<WorkerId, WorkerState> workers, long taskCount) {
     List<WorkerAddress> targets =
         workers.values().stream()
             .filter(worker -> !worker.getFenced() && worker.getRegistration().getSlots() > 0)

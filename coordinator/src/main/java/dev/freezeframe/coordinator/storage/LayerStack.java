@@ -11,6 +11,7 @@ import dev.freezeframe.protocol.Directory;
 import dev.freezeframe.protocol.InputHandle;
 import dev.freezeframe.protocol.LayerContent;
 import dev.freezeframe.protocol.RunHeader;
+import dev.freezeframe.protocol.WorkerId;
 import dev.freezeframe.protocol.WorkerState;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -91,7 +92,7 @@ final class LayerStack {
     return Digests.toHex(Digests.computeDigest(roots.toByteString()));
   }
 
-  LayerContent describeLayer(int layerIndex, Map<String, WorkerState> workers) {
+  LayerContent describeLayer(int layerIndex, Map<WorkerId, WorkerState> workers) {
     InputHandles handles = new InputHandles(workers);
     LayerContent.Builder content = LayerContent.newBuilder();
     layers.get(layerIndex).listInputs().apply(handles).forEachOrdered(content::addInputs);

@@ -3,6 +3,7 @@ package dev.freezeframe.coordinator.storage;
 import dev.freezeframe.coordinator.blocking.Futures;
 import dev.freezeframe.coordinator.control.CoordinatorService;
 import dev.freezeframe.coordinator.state.RunView;
+import dev.freezeframe.protocol.WorkerId;
 import dev.freezeframe.protocol.WorkerState;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -20,7 +21,7 @@ final class RecentRunViews {
       CompletableFuture.delayedExecutor(100, TimeUnit.MILLISECONDS);
 
   /** A run and the registered workers. */
-  record Views(RunView run, Map<String, WorkerState> workers) {}
+  record Views(RunView run, Map<WorkerId, WorkerState> workers) {}
 
   private final CoordinatorService coordinator;
   private final Map<String, CompletableFuture<Views>> readsByRun = new ConcurrentHashMap<>();

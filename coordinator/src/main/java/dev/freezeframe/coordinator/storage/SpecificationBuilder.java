@@ -14,6 +14,7 @@ import dev.freezeframe.protocol.TaskOverride;
 import dev.freezeframe.protocol.TaskPlan;
 import dev.freezeframe.protocol.TaskState;
 import dev.freezeframe.protocol.Toolchain;
+import dev.freezeframe.protocol.WorkerId;
 import dev.freezeframe.protocol.WorkerState;
 import java.util.List;
 import java.util.Map;
@@ -25,14 +26,14 @@ final class SpecificationBuilder {
   private final InputHandles handles;
   private final AttemptSpecification.Builder specification = AttemptSpecification.newBuilder();
 
-  private SpecificationBuilder(RunView run, Map<String, WorkerState> workers) {
+  private SpecificationBuilder(RunView run, Map<WorkerId, WorkerState> workers) {
     this.run = run;
     this.handles = new InputHandles(workers);
   }
 
   /** All dependencies of {@code task} must have succeeded. */
   static AttemptSpecification buildSpecification(
-      RunView run, int task, Map<String, WorkerState> workers) {
+      RunView run, int task, Map<WorkerId, WorkerState> workers) {
     return new SpecificationBuilder(run, workers).describeTask(task);
   }
 

@@ -14,6 +14,7 @@ import dev.freezeframe.protocol.LayerRequest;
 import dev.freezeframe.protocol.SavedBundle;
 import dev.freezeframe.protocol.TaskState;
 import dev.freezeframe.protocol.WorkerAddressList;
+import dev.freezeframe.protocol.WorkerId;
 import dev.freezeframe.protocol.WorkerState;
 import dev.freezeframe.transport.rpc.RpcErrorCode;
 import dev.freezeframe.transport.rpc.RpcException;
@@ -60,20 +61,21 @@ final class SpecificationService {
     RecentRunViews.Views views = getViewsOfAssignedAttempt(attempt);
     RunView run = views.run();
     prefetcher.watchRun(run);
-    Map<String, WorkerState> workers = views.workers();
+    Map<WorkerId, WorkerState> workers = views.workers();
     AttemptSpecification specification =
         SpecificationBuilder.buildSpecification(run, attempt.getTask(), workers);
     WorkerState consumer =
-        workers.get(run.tasks().get(attempt.getTask()).getCurrent().getWorker().getWorker());
+        workers.get(WorkerId.of(run.tasks().get(attempt.getTask()).getCurrent().getWorker()));
     return consumer == null
         ? specification
         : consumerTrees.addEarlierConsumers(
             specification,
             attempt.getRun(),
             consumer.getRegistration().getAddress(),
-            parent ->
-                workers.containsKey(parent.getWorker())
-                    && !workers.get(parent.getWorker()).getFenced());
+            parent -> {
+              WorkerState state = workers.get(WorkerId.of(parent));
+              return state != null && !state.getFenced();
+            });
   }
 
   private WorkerAddressList locateConsumer(ConsumerRequest request) throws InterruptedException {

@@ -8,6 +8,7 @@ import dev.freezeframe.coordinator.reuse.ActionCache;
 import dev.freezeframe.coordinator.reuse.RevalidationService;
 import dev.freezeframe.coordinator.storage.maintenance.MaintenanceSettings;
 import dev.freezeframe.coordinator.storage.maintenance.StorageMaintenance;
+import dev.freezeframe.protocol.WorkerId;
 import dev.freezeframe.transport.HaltingControlThread;
 import dev.freezeframe.transport.config.CoordinatorConfig;
 import dev.freezeframe.transport.rpc.Transport;
@@ -57,7 +58,7 @@ public final class StorageService implements AutoCloseable {
         .registerMethod(
             StorageMethods.REPORT_DAMAGE,
             (worker, request) -> {
-              service.maintenance.requestAudit(worker.nodeId());
+              service.maintenance.requestAudit(new WorkerId(worker.nodeId()));
               return request;
             });
     service.maintenance.start();

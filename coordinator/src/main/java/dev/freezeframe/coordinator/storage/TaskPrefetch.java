@@ -7,6 +7,7 @@ import dev.freezeframe.protocol.InputHandle;
 import dev.freezeframe.protocol.PrefetchRequest;
 import dev.freezeframe.protocol.TaskState;
 import dev.freezeframe.protocol.WorkerAddress;
+import dev.freezeframe.protocol.WorkerId;
 import dev.freezeframe.protocol.WorkerState;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -53,7 +54,7 @@ final class TaskPrefetch {
   }
 
   /** Returns saved input files that were in no earlier batch. {@link #endBatch} must follow. */
-  synchronized Optional<Batch> beginBatch(RunView run, Map<String, WorkerState> workers) {
+  synchronized Optional<Batch> beginBatch(RunView run, Map<WorkerId, WorkerState> workers) {
     if (activeBatchCount == MAX_CONCURRENT_BATCHES) {
       return Optional.empty();
     }

@@ -22,11 +22,13 @@ import dev.freezeframe.protocol.Bundle;
 import dev.freezeframe.protocol.Digest;
 import dev.freezeframe.protocol.FileEntry;
 import dev.freezeframe.protocol.Incarnation;
+import dev.freezeframe.protocol.MachineId;
 import dev.freezeframe.protocol.PutFrame;
 import dev.freezeframe.protocol.SavedBundle;
 import dev.freezeframe.protocol.UploadPlan;
 import dev.freezeframe.protocol.UploadTicket;
 import dev.freezeframe.protocol.WorkerAddress;
+import dev.freezeframe.protocol.WorkerId;
 import dev.freezeframe.protocol.WorkerState;
 import dev.freezeframe.transport.rpc.RpcException;
 import java.io.IOException;
@@ -302,18 +304,18 @@ final class UploadService implements SourceUploads {
   private long countUndrainedMachines() throws InterruptedException {
     ClusterView cluster = Futures.await(coordinator.getCluster());
     return cluster.workers().values().stream()
-        .map(worker -> worker.getRegistration().getAddress().getMachine())
+        .map(worker -> MachineId.of(worker.getRegistration().getAddress()))
         .filter(machine -> !cluster.drainedMachines().contains(machine))
         .distinct()
         .count();
   }
 
   private boolean areHoldersLive(SavedBundle saved) throws InterruptedException {
-    Map<String, WorkerState> workers = Futures.await(coordinator.getWorkers());
+    Map<WorkerId, WorkerState> workers = Futures.await(coordinator.getWorkers());
     return saved.getHoldersList().stream()
         .allMatch(
             holder -> {
-              WorkerState worker = workers.get(holder.getWorker());
+              WorkerState worker = workers.get(WorkerId.of(holder));
               return worker != null
                   && !worker.getFenced()
                   && worker.getRegistration().getIncarnation().equals(holder);
@@ -322,6 +324,7 @@ final class UploadService implements SourceUploads {
 
   private List<WorkerAddress> resolveWorkers(List<String> workerIds) throws InterruptedException {
     return workerIds.stream()
+        .map(WorkerId::new)
         .map(Futures.await(coordinator.getWorkers())::get)
         .filter(Objects::nonNull)
         .map(worker -> worker.getRegistration().getAddress())

@@ -24,6 +24,7 @@ import dev.freezeframe.protocol.RunCreated;
 import dev.freezeframe.protocol.RunDeleted;
 import dev.freezeframe.protocol.Verdict;
 import dev.freezeframe.protocol.WorkerFrame;
+import dev.freezeframe.protocol.WorkerId;
 import dev.freezeframe.protocol.WorkflowPlan;
 import dev.freezeframe.workflow.WorkflowPlanner;
 import java.time.Duration;
@@ -53,7 +54,7 @@ public final class ProtocolWarmUp implements CoordinatorPorts {
   private static final Duration MAX_TIMER_DELAY = Duration.ofMillis(100);
 
   private final ManualControlThread thread = new ManualControlThread(MAX_TIMER_DELAY);
-  private final Map<String, ScriptedWorker> workers = new HashMap<>();
+  private final Map<WorkerId, ScriptedWorker> workers = new HashMap<>();
   private final Coordinator coordinator =
       new Coordinator(
           new CoordinatorSettings(TIMEOUT, RELAY_GROUP_SIZE, RELAY_GROUP_SIZE), thread, this);
@@ -61,11 +62,13 @@ public final class ProtocolWarmUp implements CoordinatorPorts {
 
   ProtocolWarmUp(int workerCount) {
     for (int index = 0; index < workerCount; index++) {
-      String worker = "worker-" + index;
+      WorkerId worker = new WorkerId("worker-" + index);
       workers.put(
           worker,
           new ScriptedWorker(
-              worker, "worker-" + (index + 1) % workerCount, frame -> deliverFrame(worker, frame)));
+              worker,
+              new WorkerId("worker-" + (index + 1) % workerCount),
+              frame -> deliverFrame(worker, frame)));
       coordinator.onWorkerConnected(worker);
     }
   }
@@ -121,7 +124,7 @@ public final class ProtocolWarmUp implements CoordinatorPorts {
     return future.resultNow();
   }
 
-  private void deliverFrame(String worker, WorkerFrame.Builder frame) {
+  private void deliverFrame(WorkerId worker, WorkerFrame.Builder frame) {
     WorkerFrame parsed = reparseMessage(frame.build(), WorkerFrame.parser());
     thread.execute(() -> coordinator.onWorkerFrame(worker, parsed));
   }
@@ -135,11 +138,11 @@ public final class ProtocolWarmUp implements CoordinatorPorts {
   }
 
   @Override
-  public void sendToWorker(String worker, CoordinatorFrame frame) {
+  public void sendToWorker(WorkerId worker, CoordinatorFrame frame) {
     // Serialization is part of the code to compile.
     var _ = frame.toByteArray();
     for (RelayTarget target : frame.getRelayed().getTargetsList()) {
-      requireNonNull(workers.get(target.getWorker()))
+      requireNonNull(workers.get(new WorkerId(target.getWorker())))
           .answerRelayed(frame.getRelayed().getDirective());
     }
     requireNonNull(workers.get(worker)).answerFrame(frame);

@@ -23,6 +23,7 @@ import dev.freezeframe.protocol.WorkerAddress;
 import dev.freezeframe.protocol.WorkerDescriptor;
 import dev.freezeframe.protocol.WorkerFrame;
 import dev.freezeframe.protocol.WorkerHello;
+import dev.freezeframe.protocol.WorkerId;
 import dev.freezeframe.protocol.WorkerReport;
 import java.util.LinkedHashSet;
 import java.util.Set;
@@ -37,14 +38,19 @@ final class ScriptedWorker {
   private final Set<AttemptId> liveAttempts = new LinkedHashSet<>();
   private long reportRevision;
 
-  ScriptedWorker(String id, String replicaHolderId, Consumer<WorkerFrame.Builder> leader) {
-    this.replicaHolder = Incarnation.newBuilder().setWorker(replicaHolderId).setNonce(1).build();
+  ScriptedWorker(WorkerId id, WorkerId replicaHolderId, Consumer<WorkerFrame.Builder> leader) {
+    this.replicaHolder =
+        Incarnation.newBuilder().setWorker(replicaHolderId.value()).setNonce(1).build();
     this.leader = leader;
     this.registration =
         WorkerDescriptor.newBuilder()
-            .setIncarnation(Incarnation.newBuilder().setWorker(id).setNonce(1))
+            .setIncarnation(Incarnation.newBuilder().setWorker(id.value()).setNonce(1))
             .setAddress(
-                WorkerAddress.newBuilder().setWorker(id).setMachine(id).setHost(id).setPort(1))
+                WorkerAddress.newBuilder()
+                    .setWorker(id.value())
+                    .setMachine(id.value())
+                    .setHost(id.value())
+                    .setPort(1))
             .setSlots(1)
             .build();
   }

@@ -6,6 +6,7 @@ import dev.freezeframe.protocol.CoordinatorFrame;
 import dev.freezeframe.protocol.ManualControlThread;
 import dev.freezeframe.protocol.RecordBatch;
 import dev.freezeframe.protocol.Verdict;
+import dev.freezeframe.protocol.WorkerId;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -43,7 +44,7 @@ final class SingleReplica implements CoordinatorPorts {
   }
 
   @Override
-  public void sendToWorker(String worker, CoordinatorFrame frame) {}
+  public void sendToWorker(WorkerId worker, CoordinatorFrame frame) {}
 
   @Override
   public void reachVerdicts(Revalidator.Request request, Consumer<List<Verdict>> onReached) {

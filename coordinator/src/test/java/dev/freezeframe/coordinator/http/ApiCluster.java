@@ -29,6 +29,7 @@ import dev.freezeframe.protocol.SavedBundle;
 import dev.freezeframe.protocol.TaskPlan;
 import dev.freezeframe.protocol.User;
 import dev.freezeframe.protocol.Verdict;
+import dev.freezeframe.protocol.WorkerId;
 import dev.freezeframe.protocol.WorkflowPlan;
 import dev.freezeframe.protocol.WorkflowSettings;
 import dev.freezeframe.transport.HaltingControlThread;
@@ -224,7 +225,7 @@ final class ApiCluster implements AutoCloseable {
       resources.push(server);
       proxy = new FaultyProxy(server.getPort());
       resources.push(proxy);
-      thread.execute(() -> coordinator.onWorkerConnected(ScriptedWorker.ID));
+      thread.execute(() -> coordinator.onWorkerConnected(new WorkerId(ScriptedWorker.ID)));
     }
 
     @Override
@@ -252,7 +253,7 @@ final class ApiCluster implements AutoCloseable {
     }
 
     @Override
-    public void sendToWorker(String workerId, CoordinatorFrame frame) {
+    public void sendToWorker(WorkerId workerId, CoordinatorFrame frame) {
       thread.execute(
           () ->
               worker

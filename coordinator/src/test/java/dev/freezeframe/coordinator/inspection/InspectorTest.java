@@ -30,6 +30,7 @@ import dev.freezeframe.protocol.Identifiers;
 import dev.freezeframe.protocol.MissingAttempt;
 import dev.freezeframe.protocol.RunHeader;
 import dev.freezeframe.protocol.TaskState;
+import dev.freezeframe.protocol.WorkerId;
 import dev.freezeframe.protocol.WorkerState;
 import dev.freezeframe.protocol.WorkflowPlan;
 import dev.freezeframe.transport.NodeAddress;
@@ -64,11 +65,11 @@ class InspectorTest {
   private static final String RUN = "r-1";
   private static final int TASK_COUNT = 2000;
 
-  private final Map<String, WorkerState> workers = new HashMap<>();
+  private final Map<WorkerId, WorkerState> workers = new HashMap<>();
   private final List<TaskState> tasks = new ArrayList<>();
   private final WorkflowPlan.Builder plan = WorkflowPlan.newBuilder();
   private final List<MissingTask> missingTasks = new ArrayList<>();
-  private final Set<String> failingWorkers = new HashSet<>();
+  private final Set<WorkerId> failingWorkers = new HashSet<>();
   private final Set<String> workersWithBrokenConnection = ConcurrentHashMap.newKeySet();
   private final AtomicLong epoch = new AtomicLong(2);
   private final Inspector inspector = new Inspector(createService(), new FakeWorkers());
@@ -77,13 +78,17 @@ class InspectorTest {
   @BeforeEach
   void createRing() {
     for (int task = 0; task < TASK_COUNT; task++) {
-      String worker = "worker-" + task;
+      WorkerId worker = new WorkerId("worker-" + task);
       WorkerState.Builder workerState = WorkerState.newBuilder();
-      workerState.getRegistrationBuilder().getAddressBuilder().setWorker(worker).setMachine(worker);
-      workerState.getRegistrationBuilder().getIncarnationBuilder().setWorker(worker);
+      workerState
+          .getRegistrationBuilder()
+          .getAddressBuilder()
+          .setWorker(worker.value())
+          .setMachine(worker.value());
+      workerState.getRegistrationBuilder().getIncarnationBuilder().setWorker(worker.value());
       workers.put(worker, workerState.build());
       TaskState.Builder taskState = TaskState.newBuilder().setPhase(TaskState.Phase.ASSIGNED);
-      taskState.getCurrentBuilder().setNumber(1).getWorkerBuilder().setWorker(worker);
+      taskState.getCurrentBuilder().setNumber(1).getWorkerBuilder().setWorker(worker.value());
       tasks.add(taskState.build());
       plan.addTasksBuilder().setName("task-" + task).addReceivers((task + 1) % TASK_COUNT);
     }
@@ -91,7 +96,7 @@ class InspectorTest {
 
   @Test
   void joinsPartsFromOwnersAndBackups() throws InterruptedException {
-    failingWorkers.add("worker-7");
+    failingWorkers.add(new WorkerId("worker-7"));
 
     ChannelList list = inspector.listChannels(RUN, Optional.empty());
 
@@ -105,7 +110,7 @@ class InspectorTest {
   @Test
   void reconnectsToReachableWorkerWhosePooledConnectionBroke() throws InterruptedException {
     failingWorkers.addAll(workers.keySet());
-    failingWorkers.remove("worker-1");
+    failingWorkers.remove(new WorkerId("worker-1"));
     workersWithBrokenConnection.add("worker-1");
 
     assertThat(inspector.inspectTask(RUN, "task-1").complete()).isTrue();
@@ -141,7 +146,7 @@ class InspectorTest {
     missingTasks.add(
         new MissingTask(
             Identifiers.createAttemptId(RUN, task, 1),
-            "worker-" + task,
+            new WorkerId("worker-" + task),
             MissingAttempt.Reason.NOT_AT_SAFEPOINT));
   }
 
@@ -250,7 +255,7 @@ class InspectorTest {
       if (workersWithBrokenConnection.remove(address.identity().nodeId())) {
         throw new RpcException(RpcErrorCode.UNAVAILABLE, "connection timed out");
       }
-      if (failingWorkers.contains(address.identity().nodeId())) {
+      if (failingWorkers.contains(new WorkerId(address.identity().nodeId()))) {
         throw new RpcException(RpcErrorCode.UNAVAILABLE, "connection refused");
       }
       @SuppressWarnings("unchecked") // GET_PARTS is the only method.

@@ -2,6 +2,8 @@ package dev.freezeframe.coordinator.membership;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.freezeframe.protocol.MachineId;
+import dev.freezeframe.protocol.WorkerId;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -34,8 +36,8 @@ class RelayGroupsTest {
   @Test
   void restartedRelayRejoinsItsMachineAsAChild() {
     addWorkers("b1", "a1", "a2", "a3", "a4");
-    groups.removeWorker("a1");
-    groups.removeWorker("a2");
+    groups.removeWorker(new WorkerId("a1"));
+    groups.removeWorker(new WorkerId("a2"));
     addWorkers("a1");
 
     assertThat(getRelays("a1", "a3", "a4")).containsOnly("a3");
@@ -43,10 +45,13 @@ class RelayGroupsTest {
 
   /** The first letter of each name is its machine. */
   private void addWorkers(String... workers) {
-    Stream.of(workers).forEach(worker -> groups.addWorker(worker, worker.substring(0, 1)));
+    Stream.of(workers)
+        .forEach(
+            worker ->
+                groups.addWorker(new WorkerId(worker), new MachineId(worker.substring(0, 1))));
   }
 
   private List<String> getRelays(String... workers) {
-    return Stream.of(workers).map(groups::getRelay).toList();
+    return Stream.of(workers).map(worker -> groups.getRelay(new WorkerId(worker)).value()).toList();
   }
 }

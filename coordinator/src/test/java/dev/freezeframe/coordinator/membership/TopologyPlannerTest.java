@@ -7,6 +7,7 @@ import dev.freezeframe.protocol.Incarnation;
 import dev.freezeframe.protocol.ManualControlThread;
 import dev.freezeframe.protocol.WorkerAddress;
 import dev.freezeframe.protocol.WorkerDescriptor;
+import dev.freezeframe.protocol.WorkerId;
 import dev.freezeframe.protocol.WorkerState;
 import java.time.Duration;
 import java.util.HashMap;
@@ -15,7 +16,8 @@ import java.util.Map;
 import org.junit.jupiter.api.Test;
 
 class TopologyPlannerTest {
-  private static final List<String> WORKERS = List.of("a", "b", "c", "d");
+  private static final List<WorkerId> WORKERS =
+      List.of(new WorkerId("a"), new WorkerId("b"), new WorkerId("c"), new WorkerId("d"));
 
   private final ClusterState cluster = new ClusterState();
   private final ManualControlThread thread = new ManualControlThread();
@@ -31,7 +33,7 @@ class TopologyPlannerTest {
 
   @Test
   void absentRelayIsReplacedOnlyAfterTheReconnectionTimeout() {
-    startLeader(List.of("b", "c", "d"));
+    startLeader(List.of(new WorkerId("b"), new WorkerId("c"), new WorkerId("d")));
     thread.advanceTime(Duration.ofSeconds(1));
     assertThat(relaysByWorker).isEmpty();
 
@@ -39,14 +41,17 @@ class TopologyPlannerTest {
     assertThat(relaysByWorker).isEqualTo(Map.of("b", "", "c", "", "d", "c"));
   }
 
-  private void startLeader(List<String> connectedWorkers) {
-    for (String worker : WORKERS) {
+  private void startLeader(List<WorkerId> connectedWorkers) {
+    for (WorkerId worker : WORKERS) {
       cluster.putWorker(
           WorkerState.newBuilder()
               .setRegistration(
                   WorkerDescriptor.newBuilder()
-                      .setIncarnation(Incarnation.newBuilder().setWorker(worker))
-                      .setAddress(WorkerAddress.newBuilder().setWorker(worker).setMachine(worker)))
+                      .setIncarnation(Incarnation.newBuilder().setWorker(worker.value()))
+                      .setAddress(
+                          WorkerAddress.newBuilder()
+                              .setWorker(worker.value())
+                              .setMachine(worker.value())))
               .build());
     }
     TopologyPlanner planner =
@@ -56,7 +61,7 @@ class TopologyPlannerTest {
             /* relayGroupSize= */ 2,
             /* minRelayedWorkerCount= */ 2,
             (session, topology) ->
-                relaysByWorker.put(session.getWorker(), topology.getRelay().getWorker()));
+                relaysByWorker.put(session.getWorker().value(), topology.getRelay().getWorker()));
     connectedWorkers.forEach(worker -> planner.onSessionEstablished(new WorkerSession(worker, 1)));
   }
 }

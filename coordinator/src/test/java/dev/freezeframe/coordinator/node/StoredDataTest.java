@@ -24,6 +24,7 @@ import dev.freezeframe.protocol.Incarnation;
 import dev.freezeframe.protocol.RunHeader;
 import dev.freezeframe.protocol.SavedBundle;
 import dev.freezeframe.protocol.TaskState;
+import dev.freezeframe.protocol.WorkerId;
 import dev.freezeframe.transport.config.ClusterConfig;
 import dev.freezeframe.transport.config.ClusterTimeouts;
 import dev.freezeframe.transport.config.CoordinatorEndpoint;
@@ -109,7 +110,8 @@ class StoredDataTest {
           .untilAsserted(() -> service.confirmLeadership().get());
       assertThat(service.getUsers()).containsKeys("before-snapshot", "after-snapshot");
       ClusterView cluster = service.getCluster().get();
-      assertThat(cluster.workers()).containsOnlyKeys("worker-1", "worker-2");
+      assertThat(cluster.workers())
+          .containsOnlyKeys(new WorkerId("worker-1"), new WorkerId("worker-2"));
       return cluster.runs().stream().map(header -> service.getRun(header.getId()).join()).toList();
     }
   }

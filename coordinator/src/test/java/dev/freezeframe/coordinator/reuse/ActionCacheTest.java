@@ -26,6 +26,7 @@ import dev.freezeframe.protocol.TaskPlan;
 import dev.freezeframe.protocol.TaskState;
 import dev.freezeframe.protocol.Verdict;
 import dev.freezeframe.protocol.WorkerAddress;
+import dev.freezeframe.protocol.WorkerId;
 import dev.freezeframe.protocol.WorkerState;
 import dev.freezeframe.protocol.WorkflowPlan;
 import java.io.IOException;
@@ -47,10 +48,10 @@ import org.junit.jupiter.api.Test;
 /** Looks up one compile, which has read /build/header and the host's /usr/bin/cc. */
 class ActionCacheTest {
   private final List<RunView> runs = new CopyOnWriteArrayList<>();
-  private final Map<String, WorkerState> workers = new TreeMap<>();
+  private final Map<WorkerId, WorkerState> workers = new TreeMap<>();
   private final Set<String> workersWithOtherCompiler = new HashSet<>();
   private final Set<String> workersWithCorruptCopy = new HashSet<>();
-  private final List<String> calledWorkers = new CopyOnWriteArrayList<>();
+  private final List<WorkerId> calledWorkers = new CopyOnWriteArrayList<>();
   private final ActionCache cache = new ActionCache(new FakePorts());
   private final TaskPlan.Builder task =
       TaskPlan.newBuilder().setName("out").setCommand("cc").addOutputs("out").setCacheable(true);
@@ -62,7 +63,8 @@ class ActionCacheTest {
 
   @BeforeEach
   void addWorkersAndResult() throws IOException {
-    Stream.of("a", "b", "c").forEach(name -> workers.put(name, createWorker(name).build()));
+    Stream.of(new WorkerId("a"), new WorkerId("b"), new WorkerId("c"))
+        .forEach(name -> workers.put(name, createWorker(name.value()).build()));
     task.getEdgeBuilder().setReplacesOutputs(true);
     addResult("1", _ -> {});
   }
@@ -77,7 +79,7 @@ class ActionCacheTest {
 
     assertThat(verdict.getDecided().getReason()).contains("run r1");
     assertThat(verdict.getCachedResult().getSaved().getHoldersList())
-        .containsExactly(createReceipt("a"), createReceipt("b"));
+        .containsExactly(createReceipt(new WorkerId("a")), createReceipt(new WorkerId("b")));
     Bundle bundle = verdict.getCachedResult().getSaved().getBundle();
     assertThat(bundle.getId()).isEqualTo("r2.0.1");
     assertThat(bundle.getEntries(0).getModifiedTimeNs()).isGreaterThan(headerTimeNanos);
@@ -124,7 +126,7 @@ class ActionCacheTest {
 
     WorkerState.Builder storageOnly = createWorker("c");
     storageOnly.getRegistrationBuilder().setSlots(0);
-    workers.put("c", storageOnly.build());
+    workers.put(new WorkerId("c"), storageOnly.build());
     assertThat(lookUp().hasCachedResult()).isTrue();
 
     searchPathHash = 2;
@@ -138,7 +140,7 @@ class ActionCacheTest {
 
     workersWithCorruptCopy.clear();
     calledWorkers.clear();
-    workers.put("b", createWorker("b").setFenced(true).build());
+    workers.put(new WorkerId("b"), createWorker("b").setFenced(true).build());
     assertThat(explainMiss()).contains("a copy is lost");
     assertThat(calledWorkers).isEmpty();
   }
@@ -270,8 +272,8 @@ class ActionCacheTest {
     return worker;
   }
 
-  private static Incarnation createReceipt(String worker) {
-    return Incarnation.newBuilder().setWorker(worker).setNonce(7).build();
+  private static Incarnation createReceipt(WorkerId worker) {
+    return Incarnation.newBuilder().setWorker(worker.value()).setNonce(7).build();
   }
 
   private final class FakePorts implements CachePorts {
@@ -292,13 +294,13 @@ class ActionCacheTest {
 
     @Override
     public Map<Digest, ByteString> readBlobs(WorkerAddress holder, Collection<Digest> digests) {
-      calledWorkers.add(holder.getWorker());
+      calledWorkers.add(WorkerId.of(holder));
       return Map.of();
     }
 
     @Override
     public HostComparison compareHostFiles(WorkerAddress worker, HostComparisonRequest request) {
-      calledWorkers.add(worker.getWorker());
+      calledWorkers.add(WorkerId.of(worker));
       assertThat(request.getObservationsList())
           .containsExactly(observeFile("/usr/bin/cc", "compiler"));
       HostComparison.Builder comparison =
@@ -311,9 +313,9 @@ class ActionCacheTest {
 
     @Override
     public SharedPinReceipt sharePins(WorkerAddress holder, SharedPinRequest request) {
-      calledWorkers.add(holder.getWorker());
+      calledWorkers.add(WorkerId.of(holder));
       SharedPinReceipt.Builder receipt =
-          SharedPinReceipt.newBuilder().setIncarnation(createReceipt(holder.getWorker()));
+          SharedPinReceipt.newBuilder().setIncarnation(createReceipt(WorkerId.of(holder)));
       if (!workersWithCorruptCopy.contains(holder.getWorker())) {
         request.getBundlesList().forEach(bundle -> receipt.addPinnedBundleIds(bundle.getId()));
       }

@@ -6,77 +6,81 @@ import dev.freezeframe.protocol.Incarnation;
 import dev.freezeframe.protocol.Requirements;
 import dev.freezeframe.protocol.WorkerAddress;
 import dev.freezeframe.protocol.WorkerDescriptor;
+import dev.freezeframe.protocol.WorkerId;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
 class WorkerPoolTest {
+  private static final WorkerId FULL = new WorkerId("full");
+  private static final WorkerId BUSY = new WorkerId("busy");
+  private static final WorkerId LOCAL = new WorkerId("local");
   private static final Requirements ONE_CPU = Requirements.newBuilder().setMilliCpus(1000).build();
 
   private final WorkerPool pool = new WorkerPool();
 
   @BeforeEach
   void addWorkers() {
-    pool.updateWorker(describeWorker("full"), true);
-    pool.updateWorker(describeWorker("busy"), true);
-    pool.setLowDiskSpace("full", true);
-    pool.changeUsage("busy", WorkerPool.Usage.NONE, new WorkerPool.Usage(1000, 0, 0));
+    pool.updateWorker(describeWorker(FULL), true);
+    pool.updateWorker(describeWorker(BUSY), true);
+    pool.setLowDiskSpace(FULL, true);
+    pool.changeUsage(BUSY, WorkerPool.Usage.NONE, new WorkerPool.Usage(1000, 0, 0));
     pool.clearCapacityChanges();
   }
 
   @Test
   void skipsAWorkerUntilItHasDiskSpaceAgain() {
-    assertThat(pool.canTake("full", ONE_CPU)).isFalse();
+    assertThat(pool.canTake(FULL, ONE_CPU)).isFalse();
     assertThat(pool.findWorker(ONE_CPU, WorkerPool.Scope.AVAILABLE)).isEmpty();
 
-    pool.setLowDiskSpace("full", false);
+    pool.setLowDiskSpace(FULL, false);
 
-    assertThat(pool.findWorker(ONE_CPU, WorkerPool.Scope.CAPACITY_INCREASED)).contains("full");
+    assertThat(pool.findWorker(ONE_CPU, WorkerPool.Scope.CAPACITY_INCREASED)).contains(FULL);
   }
 
   @Test
   void usesItOnceEveryWorkerIsLowOnDiskSpace() {
-    pool.setLowDiskSpace("busy", true);
+    pool.setLowDiskSpace(BUSY, true);
 
-    assertThat(pool.findWorker(ONE_CPU, WorkerPool.Scope.CAPACITY_INCREASED)).contains("full");
+    assertThat(pool.findWorker(ONE_CPU, WorkerPool.Scope.CAPACITY_INCREASED)).contains(FULL);
   }
 
   @Test
   void usesItForATaskThatNoOtherWorkerMatches() {
-    assertThat(pool.canTake("full", ONE_CPU.toBuilder().putLabels("name", "full").build()))
-        .isTrue();
+    assertThat(pool.canTake(FULL, ONE_CPU.toBuilder().putLabels("name", "full").build())).isTrue();
   }
 
   @Test
   void findsAFreeWorkerOnTheMachineOfABusyHolder() {
     pool.updateWorker(
-        describeWorker("remote").toBuilder()
+        describeWorker(new WorkerId("remote")).toBuilder()
             .setAddress(WorkerAddress.newBuilder().setMachine("other"))
             .build(),
         true);
-    assertThat(pool.findWorkerOn(pool.getMachine("busy"), ONE_CPU)).isEmpty();
+    assertThat(pool.findWorkerOn(pool.getMachine(BUSY), ONE_CPU)).isEmpty();
 
-    pool.updateWorker(describeWorker("local"), true);
+    pool.updateWorker(describeWorker(LOCAL), true);
 
-    assertThat(pool.findWorkerOn(pool.getMachine("busy"), ONE_CPU)).contains("local");
+    assertThat(pool.findWorkerOn(pool.getMachine(BUSY), ONE_CPU)).contains(LOCAL);
   }
 
   @Test
   void countsAQueuedAttemptAsASuccessorOnceItIsCommitted() {
-    pool.updateWorker(describeWorker("full"), false);
-    pool.changeUsage("busy", WorkerPool.Usage.NONE, new WorkerPool.Usage(1000, 0, 0));
-    pool.changeUncommittedQueue("busy", 1000);
+    pool.updateWorker(describeWorker(FULL), false);
+    pool.changeUsage(BUSY, WorkerPool.Usage.NONE, new WorkerPool.Usage(1000, 0, 0));
+    pool.changeUncommittedQueue(BUSY, 1000);
     assertThat(pool.hasSuccessorOnEveryWorker()).isFalse();
 
-    pool.changeUncommittedQueue("busy", -1000);
+    pool.changeUncommittedQueue(BUSY, -1000);
     assertThat(pool.hasSuccessorOnEveryWorker()).isTrue();
 
-    pool.changeUsage("busy", new WorkerPool.Usage(1000, 0, 0), new WorkerPool.Usage(0, 0, 1));
+    pool.changeUsage(BUSY, new WorkerPool.Usage(1000, 0, 0), new WorkerPool.Usage(0, 0, 1));
     assertThat(pool.hasSuccessorOnEveryWorker()).isFalse();
   }
 
   @Test
   void neverOvercommitsAWorkerWithoutSlots() {
-    pool.updateWorker(describeWorker("storage").toBuilder().setSlots(0).build(), true);
+    pool.updateWorker(
+        describeWorker(new WorkerId("storage")).toBuilder().setSlots(0).build(), true);
     Requirements requirements = ONE_CPU.toBuilder().putLabels("name", "storage").build();
 
     assertThat(pool.findWorker(requirements, WorkerPool.Scope.OVERCOMMITTED)).isEmpty();
@@ -85,25 +89,24 @@ class WorkerPoolTest {
 
   @Test
   void fillsTheSlotsWithAsManyEdgesAsTheWorkerHasNinjaJobs() {
-    pool.updateWorker(
-        describeWorker("local").toBuilder().setSlots(4).setNinjaJobs(3).build(), true);
-    var edge = new WorkerPool.Usage(pool.scaleEdgeMilliCpus("local", 1000), 0, 0);
+    pool.updateWorker(describeWorker(LOCAL).toBuilder().setSlots(4).setNinjaJobs(3).build(), true);
+    var edge = new WorkerPool.Usage(pool.scaleEdgeMilliCpus(LOCAL, 1000), 0, 0);
     for (int edgeCount = 0; edgeCount < 3; edgeCount++) {
-      assertThat(pool.canTake("local", ONE_CPU)).isTrue();
-      pool.changeUsage("local", WorkerPool.Usage.NONE, edge);
+      assertThat(pool.canTake(LOCAL, ONE_CPU)).isTrue();
+      pool.changeUsage(LOCAL, WorkerPool.Usage.NONE, edge);
     }
-    assertThat(pool.canTake("local", ONE_CPU)).isFalse();
+    assertThat(pool.canTake(LOCAL, ONE_CPU)).isFalse();
     assertThat(pool.getQueuedSlotCount()).isZero();
 
-    pool.changeUsage("local", WorkerPool.Usage.NONE, edge);
+    pool.changeUsage(LOCAL, WorkerPool.Usage.NONE, edge);
     assertThat(pool.getQueuedSlotCount()).isOne();
   }
 
-  private static WorkerDescriptor describeWorker(String worker) {
+  private static WorkerDescriptor describeWorker(WorkerId worker) {
     return WorkerDescriptor.newBuilder()
-        .setIncarnation(Incarnation.newBuilder().setWorker(worker))
+        .setIncarnation(Incarnation.newBuilder().setWorker(worker.value()))
         .setSlots(1)
-        .putLabels("name", worker)
+        .putLabels("name", worker.value())
         .build();
   }
 }

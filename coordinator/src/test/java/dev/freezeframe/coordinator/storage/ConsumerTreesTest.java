@@ -8,6 +8,7 @@ import dev.freezeframe.protocol.Digest;
 import dev.freezeframe.protocol.FileEntry;
 import dev.freezeframe.protocol.InputHandle;
 import dev.freezeframe.protocol.WorkerAddress;
+import dev.freezeframe.protocol.WorkerId;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -18,14 +19,14 @@ import org.junit.jupiter.api.Test;
 class ConsumerTreesTest {
   private final AttemptSpecification.Builder template =
       AttemptSpecification.newBuilder()
-          .addWorkers(createAddress("h1"))
+          .addWorkers(createAddress(new WorkerId("h1")))
           .addInputs(
               InputHandle.newBuilder()
                   .setEntry(FileEntry.newBuilder().setFile(Digest.newBuilder().setSizeBytes(1)))
                   .addHolders(0));
 
   private final ConsumerTrees trees = new ConsumerTrees();
-  private final Set<String> fencedWorkers = new HashSet<>();
+  private final Set<WorkerId> fencedWorkers = new HashSet<>();
 
   @Test
   void arrangesMachinesInABinaryTree() {
@@ -58,7 +59,7 @@ class ConsumerTreesTest {
 
   @Test
   void omitsAFencedParent() {
-    fencedWorkers.add("a1");
+    fencedWorkers.add(new WorkerId("a1"));
 
     assertThat(assignParents("a1", "b1", "c1")).containsOnly("");
   }
@@ -72,8 +73,8 @@ class ConsumerTreesTest {
         trees.addEarlierConsumers(
             template.build(),
             "r-1",
-            createAddress(consumer),
-            parent -> !fencedWorkers.contains(parent.getWorker()));
+            createAddress(new WorkerId(consumer)),
+            parent -> !fencedWorkers.contains(WorkerId.of(parent)));
     InputHandle input = specification.getInputs(0);
     return input.getEarlierConsumersList().stream()
         .map(index -> specification.getWorkers(index).getWorker())
@@ -81,7 +82,10 @@ class ConsumerTreesTest {
   }
 
   /** The first letter of {@code worker} names its machine. */
-  private static WorkerAddress createAddress(String worker) {
-    return WorkerAddress.newBuilder().setWorker(worker).setMachine(worker.substring(0, 1)).build();
+  private static WorkerAddress createAddress(WorkerId worker) {
+    return WorkerAddress.newBuilder()
+        .setWorker(worker.value())
+        .setMachine(worker.value().substring(0, 1))
+        .build();
   }
 }

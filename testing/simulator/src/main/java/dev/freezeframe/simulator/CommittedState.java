@@ -12,9 +12,11 @@ import dev.freezeframe.protocol.ClusterSnapshot;
 import dev.freezeframe.protocol.Identifiers;
 import dev.freezeframe.protocol.Incarnation;
 import dev.freezeframe.protocol.LogRecord;
+import dev.freezeframe.protocol.MachineId;
 import dev.freezeframe.protocol.RecordBatch;
 import dev.freezeframe.protocol.RunSnapshot;
 import dev.freezeframe.protocol.TaskState;
+import dev.freezeframe.protocol.WorkerId;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -112,9 +114,10 @@ final class CommittedState {
         cluster.getWorkersList().stream()
             .collect(
                 Collectors.toMap(
-                    worker -> worker.getRegistration().getAddress().getWorker(), worker -> worker)),
+                    worker -> WorkerId.of(worker.getRegistration().getAddress()),
+                    worker -> worker)),
         Set.of(),
-        Set.copyOf(cluster.getDrainedMachinesList()),
+        Set.copyOf(cluster.getDrainedMachinesList().stream().map(MachineId::new).toList()),
         List.of());
   }
 

@@ -5,6 +5,7 @@ import dev.freezeframe.coordinator.http.documents.DrainProgress;
 import dev.freezeframe.coordinator.state.RunView;
 import dev.freezeframe.protocol.LogRecord;
 import dev.freezeframe.protocol.MachineDrained;
+import dev.freezeframe.protocol.MachineId;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
@@ -55,17 +56,17 @@ final class DiskFaultInjector {
         });
   }
 
-  PendingReply<Long> setDrained(String machine, boolean drained) {
+  PendingReply<Long> setDrained(MachineId machine, boolean drained) {
     return simulation.client.commit(
         LogRecord.newBuilder()
             .setMachineDrained(
-                MachineDrained.newBuilder().setMachine(machine).setDrained(drained)));
+                MachineDrained.newBuilder().setMachine(machine.value()).setDrained(drained)));
   }
 
   private void injectFault(Fault fault) {
     simulation.countEvent("disk faults: " + fault);
     SimulatedWorker worker = events.drawElement(simulation.getWorkers());
-    SimulatedDisk disk = simulation.disks.getDisk(worker.getId());
+    SimulatedDisk disk = simulation.disks.getDisk(worker.getWorkerId());
     Duration duration =
         events.drawBoolean(0.5)
             ? events.drawDuration(MAX_FAULT_MS)
@@ -104,10 +105,10 @@ final class DiskFaultInjector {
   private void crashWorker(
       SimulatedWorker worker, Duration downtime, Consumer<SimulatedDisk> damage) {
     simulation.crashNode(worker, downtime);
-    damage.accept(simulation.disks.getDisk(worker.getId()));
+    damage.accept(simulation.disks.getDisk(worker.getWorkerId()));
   }
 
-  private void replaceOnceDrained(String machine, Duration downtime) {
+  private void replaceOnceDrained(MachineId machine, Duration downtime) {
     if (!active.getAsBoolean()) {
       return;
     }
@@ -127,13 +128,13 @@ final class DiskFaultInjector {
     setDrained(machine, false);
   }
 
-  private List<SimulatedWorker> listWorkers(String machine) {
+  private List<SimulatedWorker> listWorkers(MachineId machine) {
     return simulation.getWorkers().stream()
         .filter(worker -> getMachine(worker).equals(machine))
         .toList();
   }
 
-  private static String getMachine(SimulatedWorker worker) {
-    return worker.getRegistration().getAddress().getMachine();
+  private static MachineId getMachine(SimulatedWorker worker) {
+    return MachineId.of(worker.getRegistration().getAddress());
   }
 }

@@ -1,5 +1,6 @@
 package dev.freezeframe.simulator;
 
+import dev.freezeframe.protocol.WorkerId;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
@@ -89,7 +90,7 @@ final class FaultInjector {
       case WIPE_DISK -> {
         SimulatedWorker worker = events.drawElement(simulation.getWorkers());
         simulation.crashNode(worker, duration);
-        simulation.disks.wipeDisk(worker.getId());
+        simulation.disks.wipeDisk(worker.getWorkerId());
       }
       case STALL -> drawNode().getProcess().stall(duration);
       case ISOLATE ->
@@ -130,10 +131,10 @@ final class FaultInjector {
    * Pauses and resumes a run while one worker, which still exchanges messages, hears of neither.
    */
   private void delayEpochs(Duration duration) {
-    String worker = events.drawElement(simulation.getWorkers()).getId();
+    WorkerId worker = events.drawElement(simulation.getWorkers()).getWorkerId();
     simulation
         .getCoordinators()
-        .forEach(coordinator -> simulation.network.holdFrames(coordinator.getId(), worker));
+        .forEach(coordinator -> simulation.network.holdFrames(coordinator.getId(), worker.value()));
     events.schedule(duration, simulation.network::removeFaults);
     String run = events.drawElement(simulation.state.getRunIds());
     simulation.client.execute(run, Commands.createPause());

@@ -81,7 +81,7 @@ final class SimulatedCachePorts implements CachePorts {
                   origin ->
                       simulation
                           .disks
-                          .getDisk(worker.getId())
+                          .getDisk(worker.getWorkerId())
                           .hasIntactCopy(Identifiers.toBundleId(origin)))
           && simulation.disks.writeBundle(parseAttempt(bundle.getId()), Map.of(), worker)) {
         receipt.addPinnedBundleIds(bundle.getId());

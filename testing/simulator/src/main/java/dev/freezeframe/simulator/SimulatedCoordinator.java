@@ -8,6 +8,7 @@ import dev.freezeframe.protocol.CoordinatorFrame;
 import dev.freezeframe.protocol.LogRecord;
 import dev.freezeframe.protocol.RecordBatch;
 import dev.freezeframe.protocol.Verdict;
+import dev.freezeframe.protocol.WorkerId;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -19,7 +20,7 @@ final class SimulatedCoordinator implements SimulatedNode, CoordinatorPorts {
   private final SimulatedProcess process;
   private final Coordinator coordinator;
   private final StorageMaintenance maintenance;
-  private final Map<String, Consumer<CoordinatorFrame>> workerConnections = new HashMap<>();
+  private final Map<WorkerId, Consumer<CoordinatorFrame>> workerConnections = new HashMap<>();
   private int appliedCount;
   private boolean leading;
   private long term;
@@ -87,7 +88,7 @@ final class SimulatedCoordinator implements SimulatedNode, CoordinatorPorts {
   }
 
   void acceptWorker(
-      String worker, SimulatedConnection connection, Consumer<CoordinatorFrame> frameHandler) {
+      WorkerId worker, SimulatedConnection connection, Consumer<CoordinatorFrame> frameHandler) {
     Consumer<CoordinatorFrame> sender = frame -> connection.sendToClient(frame, frameHandler);
     process.execute(
         () -> {
@@ -116,7 +117,7 @@ final class SimulatedCoordinator implements SimulatedNode, CoordinatorPorts {
   }
 
   @Override
-  public void sendToWorker(String worker, CoordinatorFrame frame) {
+  public void sendToWorker(WorkerId worker, CoordinatorFrame frame) {
     workerConnections.getOrDefault(worker, _ -> {}).accept(frame);
   }
 

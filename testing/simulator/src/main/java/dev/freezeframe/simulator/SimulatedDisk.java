@@ -3,6 +3,7 @@ package dev.freezeframe.simulator;
 import dev.freezeframe.protocol.PinInventory;
 import dev.freezeframe.protocol.PinStatus;
 import dev.freezeframe.protocol.WorkerDescriptor;
+import dev.freezeframe.protocol.WorkerId;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -36,7 +37,7 @@ final class SimulatedDisk {
   }
 
   private final Simulation simulation;
-  private final String worker;
+  private final WorkerId worker;
   private final Set<String> faultedBundles = new HashSet<>();
   private Map<String, Pin> pins = new LinkedHashMap<>();
   private Map<String, Pin> backup = Map.of();
@@ -45,7 +46,7 @@ final class SimulatedDisk {
   private long capacityBytes = 1L << 40;
   private long lastRevision;
 
-  SimulatedDisk(Simulation simulation, String worker) {
+  SimulatedDisk(Simulation simulation, WorkerId worker) {
     this.simulation = simulation;
     this.worker = worker;
   }

@@ -3,9 +3,9 @@ package dev.freezeframe.simulator;
 import com.google.protobuf.ByteString;
 import dev.freezeframe.protocol.AttemptId;
 import dev.freezeframe.protocol.Identifiers;
-import dev.freezeframe.protocol.Incarnation;
 import dev.freezeframe.protocol.SavedBundle;
 import dev.freezeframe.protocol.WorkerDescriptor;
+import dev.freezeframe.protocol.WorkerId;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -19,7 +19,7 @@ import java.util.Set;
  */
 final class SimulatedDisks {
   private final Simulation simulation;
-  private final Map<String, SimulatedDisk> disks = new LinkedHashMap<>();
+  private final Map<WorkerId, SimulatedDisk> disks = new LinkedHashMap<>();
   private final Map<AttemptId, Map<Integer, ByteString>> logsByAttempt = new LinkedHashMap<>();
   private final Map<String, Set<WorkerDescriptor>> writersByBundle = new HashMap<>();
 
@@ -27,7 +27,7 @@ final class SimulatedDisks {
     this.simulation = simulation;
   }
 
-  SimulatedDisk getDisk(String worker) {
+  SimulatedDisk getDisk(WorkerId worker) {
     return disks.computeIfAbsent(worker, _ -> new SimulatedDisk(simulation, worker));
   }
 
@@ -38,18 +38,18 @@ final class SimulatedDisks {
   /** Returns whether {@code holder} gives a receipt. */
   boolean writeBundle(AttemptId attempt, Map<Integer, ByteString> logs, SimulatedWorker holder) {
     logsByAttempt.putIfAbsent(attempt, logs);
-    return getDisk(holder.getId()).pinBundle(Identifiers.toBundleId(attempt));
+    return getDisk(holder.getWorkerId()).pinBundle(Identifiers.toBundleId(attempt));
   }
 
   /** Returns the bundle's content if {@code reader} can read the copy of a recorded holder. */
   Optional<Map<Integer, ByteString>> fetchBundle(AttemptId attempt, SimulatedProcess reader) {
     SavedBundle saved = simulation.state.getTask(attempt).getCurrent().getResult().getSaved();
-    List<String> holders = saved.getHoldersList().stream().map(Incarnation::getWorker).toList();
+    List<WorkerId> holders = saved.getHoldersList().stream().map(WorkerId::of).toList();
     return Optional.ofNullable(logsByAttempt.get(attempt))
         .filter(_ -> readAnyCopy(Identifiers.toBundleId(attempt), holders, reader));
   }
 
-  boolean readAnyCopy(String bundleId, List<String> holders, SimulatedProcess reader) {
+  boolean readAnyCopy(String bundleId, List<WorkerId> holders, SimulatedProcess reader) {
     return holders.stream()
         .filter(
             holder ->
@@ -70,7 +70,7 @@ final class SimulatedDisks {
     return getWriters(Identifiers.toBundleId(attempt));
   }
 
-  void wipeDisk(String worker) {
+  void wipeDisk(WorkerId worker) {
     getDisk(worker).eraseContent();
   }
 

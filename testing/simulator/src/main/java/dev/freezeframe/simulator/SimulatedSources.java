@@ -8,10 +8,10 @@ import dev.freezeframe.protocol.AttemptId;
 import dev.freezeframe.protocol.Digest;
 import dev.freezeframe.protocol.FileEntry;
 import dev.freezeframe.protocol.Identifiers;
-import dev.freezeframe.protocol.Incarnation;
 import dev.freezeframe.protocol.LogRecord;
 import dev.freezeframe.protocol.RunSnapshot;
 import dev.freezeframe.protocol.SavedBundle;
+import dev.freezeframe.protocol.WorkerId;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
@@ -57,7 +57,7 @@ final class SimulatedSources {
             .limit(2)
             .filter(worker -> worker.getProcess().isResponsive())
             .filter(worker -> simulation.state.isLive(worker.getRegistration().getIncarnation()))
-            .filter(worker -> simulation.disks.getDisk(worker.getId()).pinBundle(bundleId))
+            .filter(worker -> simulation.disks.getDisk(worker.getWorkerId()).pinBundle(bundleId))
             .toList();
     if (holders.stream()
             .map(worker -> worker.getRegistration().getAddress().getMachine())
@@ -81,8 +81,7 @@ final class SimulatedSources {
     for (SavedEntry input : WorkflowInputs.listInputs(run, attempt.id.getTask())) {
       if (PATHS.contains(input.path())) {
         long version = input.entry().getFile().getSizeBytes();
-        List<String> holders =
-            input.saved().getHoldersList().stream().map(Incarnation::getWorker).toList();
+        List<WorkerId> holders = input.saved().getHoldersList().stream().map(WorkerId::of).toList();
         if (!simulation.disks.readAnyCopy(getBundleId(version), holders, reader)) {
           return false;
         }
@@ -136,7 +135,7 @@ final class SimulatedSources {
         () -> {
           if (!reply.isDone()) {
             saved.getHoldersList().stream()
-                .map(holder -> simulation.disks.getDisk(holder.getWorker()))
+                .map(holder -> simulation.disks.getDisk(WorkerId.of(holder)))
                 .forEach(disk -> disk.renewPin(saved.getBundle().getId()));
             renewPins(saved, reply);
           }

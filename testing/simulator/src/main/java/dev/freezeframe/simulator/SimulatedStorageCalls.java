@@ -5,6 +5,7 @@ import dev.freezeframe.protocol.Bundle;
 import dev.freezeframe.protocol.Incarnation;
 import dev.freezeframe.protocol.PinInventory;
 import dev.freezeframe.protocol.WorkerAddress;
+import dev.freezeframe.protocol.WorkerId;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
@@ -39,8 +40,8 @@ record SimulatedStorageCalls(Simulation simulation, SimulatedCoordinator caller)
   @Override
   public CompletableFuture<Incarnation> replicateBundle(
       WorkerAddress target, Bundle bundle, List<WorkerAddress> sources) {
-    List<String> holders =
-        Stream.concat(Stream.of(target), sources.stream()).map(WorkerAddress::getWorker).toList();
+    List<WorkerId> holders =
+        Stream.concat(Stream.of(target), sources.stream()).map(WorkerId::of).toList();
     return callWorker(
         target,
         (worker, disk) ->
@@ -78,7 +79,8 @@ record SimulatedStorageCalls(Simulation simulation, SimulatedCoordinator caller)
     SimulatedWorker worker = simulation.getWorker(address.getWorker());
     Runnable handleRequest =
         () -> {
-          Optional<T> result = handler.apply(worker, simulation.disks.getDisk(worker.getId()));
+          Optional<T> result =
+              handler.apply(worker, simulation.disks.getDisk(worker.getWorkerId()));
           simulation.network.sendFrame(
               worker.getProcess(),
               caller.getProcess(),

@@ -10,6 +10,7 @@ import dev.freezeframe.protocol.Topology;
 import dev.freezeframe.protocol.WorkerAddress;
 import dev.freezeframe.protocol.WorkerDescriptor;
 import dev.freezeframe.protocol.WorkerFrame;
+import dev.freezeframe.protocol.WorkerId;
 import dev.freezeframe.worker.attempt.AttemptPorts;
 import dev.freezeframe.worker.attempt.ConditionEvaluator;
 import dev.freezeframe.worker.attempt.TaskEndpoint;
@@ -40,7 +41,7 @@ final class SimulatedWorker implements SimulatedNode, WorkerPorts {
   private final ChannelHub hub;
   private final WorkerController controller;
   private final Map<String, Dialer<SimulatedCoordinator>> coordinatorDialers = new HashMap<>();
-  private final Map<String, Consumer<CoordinatorFrame>> childConnections = new HashMap<>();
+  private final Map<WorkerId, Consumer<CoordinatorFrame>> childConnections = new HashMap<>();
   private final List<SimulatedAttempt> attempts = new ArrayList<>();
   private Optional<Dialer<SimulatedWorker>> relayDialer = Optional.empty();
   private Topology topology = Topology.getDefaultInstance();
@@ -77,6 +78,10 @@ final class SimulatedWorker implements SimulatedNode, WorkerPorts {
   @Override
   public SimulatedProcess getProcess() {
     return process;
+  }
+
+  WorkerId getWorkerId() {
+    return WorkerId.of(registration.getAddress());
   }
 
   WorkerDescriptor getRegistration() {
@@ -119,11 +124,12 @@ final class SimulatedWorker implements SimulatedNode, WorkerPorts {
             link ->
                 link.connection()
                     .sendToServer(
-                        frame, _ -> link.server().getCoordinator().onWorkerFrame(getId(), frame)));
+                        frame,
+                        _ -> link.server().getCoordinator().onWorkerFrame(getWorkerId(), frame)));
   }
 
   @Override
-  public void sendToChild(String worker, CoordinatorFrame frame) {
+  public void sendToChild(WorkerId worker, CoordinatorFrame frame) {
     childConnections.getOrDefault(worker, _ -> {}).accept(frame);
   }
 
@@ -167,7 +173,9 @@ final class SimulatedWorker implements SimulatedNode, WorkerPorts {
           controller.onCoordinatorConnected(id);
           link.server()
               .acceptWorker(
-                  getId(), link.connection(), frame -> controller.onCoordinatorFrame(id, frame));
+                  getWorkerId(),
+                  link.connection(),
+                  frame -> controller.onCoordinatorFrame(id, frame));
         };
     coordinatorDialers.put(
         id,
@@ -186,7 +194,7 @@ final class SimulatedWorker implements SimulatedNode, WorkerPorts {
           link.server()
               .childConnections
               .put(
-                  getId(),
+                  getWorkerId(),
                   frame -> link.connection().sendToClient(frame, controller::onRelayFrame));
         };
     return new Dialer<>(

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.freezeframe.coordinator.storage.maintenance.MaintenanceSettings;
 import dev.freezeframe.protocol.WorkerAddress;
+import dev.freezeframe.protocol.WorkerId;
 import dev.freezeframe.transport.config.RetentionConfig;
 import java.time.Duration;
 import java.util.HashMap;
@@ -81,6 +82,10 @@ final class Simulation {
 
   List<SimulatedWorker> getWorkers() {
     return List.copyOf(workers.values());
+  }
+
+  SimulatedWorker getWorker(WorkerId id) {
+    return getWorker(id.value());
   }
 
   SimulatedWorker getWorker(String id) {
@@ -161,6 +166,6 @@ final class Simulation {
   private void startWorker(WorkerAddress address) {
     var worker = new SimulatedWorker(this, address);
     workers.put(worker.getId(), worker);
-    disks.getDisk(worker.getId()).open(worker.getRegistration());
+    disks.getDisk(worker.getWorkerId()).open(worker.getRegistration());
   }
 }

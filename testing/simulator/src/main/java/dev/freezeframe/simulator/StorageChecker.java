@@ -7,9 +7,11 @@ import dev.freezeframe.protocol.HoldersChanged;
 import dev.freezeframe.protocol.Identifiers;
 import dev.freezeframe.protocol.Incarnation;
 import dev.freezeframe.protocol.LogRecord;
+import dev.freezeframe.protocol.MachineId;
 import dev.freezeframe.protocol.RunHeader;
 import dev.freezeframe.protocol.RunSnapshot;
 import dev.freezeframe.protocol.SavedBundle;
+import dev.freezeframe.protocol.WorkerId;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
@@ -39,7 +41,7 @@ final class StorageChecker {
   }
 
   /** A copy of an upload may go if it is not recorded and the run has others. */
-  void checkUnpin(String worker, String bundleId, boolean intact) {
+  void checkUnpin(WorkerId worker, String bundleId, boolean intact) {
     Property.COLLECTION_IS_EXACT.check(
         !intact || !isReferenced(bundleId) || isSurplusUpload(worker, bundleId),
         () -> worker + " unpinned " + bundleId + ", which a run refers to");
@@ -70,14 +72,15 @@ final class StorageChecker {
   }
 
   /** Checks that a machine can be taken away once it is reported as drained. */
-  void checkDrained(String machine) {
+  void checkDrained(MachineId machine) {
     for (String bundleId : listSavedBundles().map(saved -> saved.getBundle().getId()).toList()) {
       Property.P5_DURABLE_ARTIFACTS.check(
           simulation.disks.listDisks().stream().anyMatch(disk -> disk.hasLostCopy(bundleId))
               || simulation.getWorkers().stream()
-                  .filter(worker -> !getMachine(worker.getId()).equals(machine))
+                  .filter(worker -> !getMachine(worker.getWorkerId()).equals(machine))
                   .anyMatch(
-                      worker -> simulation.disks.getDisk(worker.getId()).hasIntactCopy(bundleId)),
+                      worker ->
+                          simulation.disks.getDisk(worker.getWorkerId()).hasIntactCopy(bundleId)),
           () -> machine + " is drained but has the last copy of " + bundleId);
     }
   }
@@ -144,12 +147,12 @@ final class StorageChecker {
   }
 
   /** A new run may refer to an upload while the unpin of an older copy of it is in flight. */
-  private boolean isSurplusUpload(String worker, String bundleId) {
+  private boolean isSurplusUpload(WorkerId worker, String bundleId) {
     return bundleId.startsWith(GarbagePlanner.UPLOAD_ID_PREFIX)
         && listSavedBundles()
             .filter(saved -> saved.getBundle().getId().equals(bundleId))
             .flatMap(saved -> saved.getHoldersList().stream())
-            .noneMatch(holder -> holder.getWorker().equals(worker));
+            .noneMatch(holder -> WorkerId.of(holder).equals(worker));
   }
 
   private Stream<SavedBundle> listSavedBundles() {
@@ -162,15 +165,15 @@ final class StorageChecker {
   }
 
   private long countMachines(Stream<Incarnation> holders) {
-    return holders.map(holder -> getMachine(holder.getWorker())).distinct().count();
+    return holders.map(holder -> getMachine(WorkerId.of(holder))).distinct().count();
   }
 
-  private String getMachine(String worker) {
-    return simulation.getWorker(worker).getRegistration().getAddress().getMachine();
+  private MachineId getMachine(WorkerId worker) {
+    return MachineId.of(simulation.getWorker(worker).getRegistration().getAddress());
   }
 
   private SimulatedDisk getDisk(Incarnation holder) {
-    return simulation.disks.getDisk(holder.getWorker());
+    return simulation.disks.getDisk(WorkerId.of(holder));
   }
 
   private String getUser(String run) {

@@ -5,6 +5,7 @@ import dev.freezeframe.coordinator.state.RunView;
 import dev.freezeframe.protocol.EpochCommand;
 import dev.freezeframe.protocol.FileEntry;
 import dev.freezeframe.protocol.LogRecord;
+import dev.freezeframe.protocol.MachineId;
 import dev.freezeframe.protocol.RunCancelled;
 import dev.freezeframe.protocol.RunCreated;
 import dev.freezeframe.protocol.RunDeleted;
@@ -87,7 +88,8 @@ final class StorageScenario implements SeededScenario {
     faults.stopInjection();
     faulty = false;
     simulation.runFor(RECOVERY_PERIOD);
-    for (String machine : new TreeSet<>(simulation.state.createClusterView().drainedMachines())) {
+    for (MachineId machine :
+        new TreeSet<>(simulation.state.createClusterView().drainedMachines())) {
       awaitReply(diskFaults.setDrained(machine, false));
     }
   }

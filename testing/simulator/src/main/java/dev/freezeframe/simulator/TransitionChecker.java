@@ -11,7 +11,6 @@ import dev.freezeframe.protocol.Epoch;
 import dev.freezeframe.protocol.EpochCommand;
 import dev.freezeframe.protocol.Explanation;
 import dev.freezeframe.protocol.Identifiers;
-import dev.freezeframe.protocol.Incarnation;
 import dev.freezeframe.protocol.LogRecord;
 import dev.freezeframe.protocol.RunHeader;
 import dev.freezeframe.protocol.RunSnapshot;
@@ -19,6 +18,7 @@ import dev.freezeframe.protocol.SavedBundle;
 import dev.freezeframe.protocol.TaskPlan;
 import dev.freezeframe.protocol.TaskState;
 import dev.freezeframe.protocol.Verdict;
+import dev.freezeframe.protocol.WorkerId;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -143,7 +143,7 @@ final class TransitionChecker {
         () -> bundleId + " was restored with other files than it had saved");
     long machineCount =
         saved.getHoldersList().stream()
-            .map(Incarnation::getWorker)
+            .map(WorkerId::of)
             .filter(holder -> simulation.disks.getDisk(holder).hasIntactCopy(bundleId))
             .map(holder -> simulation.getWorker(holder).getRegistration().getAddress().getMachine())
             .distinct()

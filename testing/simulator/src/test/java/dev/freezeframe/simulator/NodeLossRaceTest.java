@@ -76,7 +76,7 @@ final class NodeLossRaceTest {
     scenario.addTask(computeFor(5));
     scenario.addTask(Scenario.CONNECT, Scenario.DRAIN).addDependencies(1);
     scenario.startRun();
-    simulation.getWorkers().forEach(worker -> simulation.disks.wipeDisk(worker.getId()));
+    simulation.getWorkers().forEach(worker -> simulation.disks.wipeDisk(worker.getWorkerId()));
     scenario.awaitState(RunHeader.State.FAILED);
     assertThat(scenario.getTask(2).getPhase()).isEqualTo(TaskState.Phase.SUCCEEDED);
   }

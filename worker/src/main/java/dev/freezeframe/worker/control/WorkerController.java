@@ -11,6 +11,7 @@ import dev.freezeframe.protocol.RelayTarget;
 import dev.freezeframe.protocol.RelayedDirective;
 import dev.freezeframe.protocol.RunUpdate;
 import dev.freezeframe.protocol.WorkerDescriptor;
+import dev.freezeframe.protocol.WorkerId;
 import dev.freezeframe.worker.attempt.Attempt;
 import dev.freezeframe.worker.attempt.AttemptPorts;
 import dev.freezeframe.worker.attempt.ConditionEvaluator;
@@ -69,7 +70,7 @@ public final class WorkerController {
             thread,
             ports,
             () -> runs.values().forEach(WorkerRun::reconcileAttempts));
-    this.relay = new Relay(incarnation.getWorker(), thread, this::sendToChild, session::sendFrame);
+    this.relay = new Relay(WorkerId.of(incarnation), thread, this::sendToChild, session::sendFrame);
   }
 
   /** Starts the heartbeat. */
@@ -154,8 +155,8 @@ public final class WorkerController {
     }
   }
 
-  private void sendToChild(String child, CoordinatorFrame frame) {
-    if (child.equals(incarnation.getWorker())) {
+  private void sendToChild(WorkerId child, CoordinatorFrame frame) {
+    if (child.equals(WorkerId.of(incarnation))) {
       // Queued behind the writes to the other children.
       thread.execute(() -> receiveRelayed(new RelayedFrame(frame, WorkerRun.Route.WITH_CHILDREN)));
     } else {

@@ -4,6 +4,7 @@ import dev.freezeframe.protocol.CoordinatorFrame;
 import dev.freezeframe.protocol.EpochReport;
 import dev.freezeframe.protocol.Topology;
 import dev.freezeframe.protocol.WorkerFrame;
+import dev.freezeframe.protocol.WorkerId;
 
 /**
  * The effects of a {@link WorkerController} that concern the whole worker. All methods are called
@@ -13,7 +14,7 @@ public interface WorkerPorts {
   void sendToCoordinator(String coordinator, WorkerFrame frame);
 
   /** Sends over the connection that {@code worker} keeps to this worker as its relay. */
-  void sendToChild(String worker, CoordinatorFrame frame);
+  void sendToChild(WorkerId worker, CoordinatorFrame frame);
 
   /** Sends over the connection to the relay of the current topology. */
   void sendToRelay(EpochReport report);

@@ -8,6 +8,7 @@ import dev.freezeframe.protocol.EpochReport;
 import dev.freezeframe.protocol.Topology;
 import dev.freezeframe.protocol.WorkerAddress;
 import dev.freezeframe.protocol.WorkerFrame;
+import dev.freezeframe.protocol.WorkerId;
 import dev.freezeframe.transport.ControlServices;
 import dev.freezeframe.transport.FrameConnection;
 import dev.freezeframe.transport.FrameHandler;
@@ -44,7 +45,7 @@ public final class ControlLinks {
   private final KnownCoordinators knownCoordinators;
   private final Map<String, FrameConnection> coordinators = new HashMap<>();
   private final Map<String, WorkerFrameSender> coordinatorSenders = new HashMap<>();
-  private final Map<String, FrameConnection> children = new HashMap<>();
+  private final Map<WorkerId, FrameConnection> children = new HashMap<>();
   private WorkerAddress relayAddress = WorkerAddress.getDefaultInstance();
   private Optional<String> lastLeader = Optional.empty();
   private @Nullable FrameConnection relay;
@@ -92,7 +93,7 @@ public final class ControlLinks {
       }
 
       @Override
-      public void sendToChild(String worker, CoordinatorFrame frame) {
+      public void sendToChild(WorkerId worker, CoordinatorFrame frame) {
         sendIfPresent(children.get(worker), frame);
       }
 
@@ -219,7 +220,8 @@ public final class ControlLinks {
   private final class ChildHandler implements FrameHandler {
     @Override
     public void onOpen(FrameConnection connection) {
-      FrameConnection replaced = children.put(connection.getPeer().nodeId(), connection);
+      FrameConnection replaced =
+          children.put(new WorkerId(connection.getPeer().nodeId()), connection);
       if (replaced != null) {
         replaced.close();
       }
@@ -237,7 +239,7 @@ public final class ControlLinks {
 
     @Override
     public void onClosed(FrameConnection connection, IOException cause) {
-      children.remove(connection.getPeer().nodeId(), connection);
+      children.remove(new WorkerId(connection.getPeer().nodeId()), connection);
     }
   }
 }

@@ -17,6 +17,7 @@ import dev.freezeframe.protocol.Termination;
 import dev.freezeframe.protocol.Topology;
 import dev.freezeframe.protocol.WorkerDescriptor;
 import dev.freezeframe.protocol.WorkerFrame;
+import dev.freezeframe.protocol.WorkerId;
 import dev.freezeframe.worker.attempt.AttemptPorts;
 import dev.freezeframe.worker.attempt.TaskExecution;
 import dev.freezeframe.worker.channel.AttemptEndpoint;
@@ -131,7 +132,7 @@ final class ControllerWarmUp {
     }
 
     @Override
-    public void sendToChild(String worker, CoordinatorFrame frame) {}
+    public void sendToChild(WorkerId worker, CoordinatorFrame frame) {}
 
     @Override
     public void sendToRelay(EpochReport report) {}

@@ -9,6 +9,7 @@ import dev.freezeframe.protocol.RelayedDirective;
 import dev.freezeframe.protocol.RelayedReports;
 import dev.freezeframe.protocol.RunDirective;
 import dev.freezeframe.protocol.WorkerFrame;
+import dev.freezeframe.protocol.WorkerId;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -29,23 +30,23 @@ public final class Relay {
    */
   private static final Duration MAX_GATHERING_DELAY = Duration.ofMillis(20);
 
-  private record Child(String run, String worker) {}
+  private record Child(String run, WorkerId worker) {}
 
   /** The other children are served before this worker stops its own tasks. */
   private final Comparator<RelayTarget> ownTargetLast;
 
-  private final BiConsumer<String, CoordinatorFrame> children;
+  private final BiConsumer<WorkerId, CoordinatorFrame> children;
   private final Consumer<WorkerFrame> leader;
   private final CoalescedAction delayedForwarding;
   private final Set<Child> awaitedChildren = new HashSet<>();
   private final List<EpochReport> reports = new ArrayList<>();
 
   public Relay(
-      String worker,
+      WorkerId worker,
       ControlThread thread,
-      BiConsumer<String, CoordinatorFrame> children,
+      BiConsumer<WorkerId, CoordinatorFrame> children,
       Consumer<WorkerFrame> leader) {
-    this.ownTargetLast = Comparator.comparing(target -> target.getWorker().equals(worker));
+    this.ownTargetLast = Comparator.comparing(target -> target.getWorker().equals(worker.value()));
     this.children = children;
     this.leader = leader;
     this.delayedForwarding = new CoalescedAction(thread, MAX_GATHERING_DELAY, this::forwardReports);
@@ -57,9 +58,10 @@ public final class Relay {
     awaitedChildren.clear();
     for (RelayTarget target :
         frame.getRelayed().getTargetsList().stream().sorted(ownTargetLast).toList()) {
-      awaitedChildren.add(new Child(directive.getRun(), target.getWorker()));
+      WorkerId child = new WorkerId(target.getWorker());
+      awaitedChildren.add(new Child(directive.getRun(), child));
       children.accept(
-          target.getWorker(),
+          child,
           frame.toBuilder()
               .setRelayed(RelayedDirective.newBuilder().setDirective(directive).addTargets(target))
               .build());
@@ -68,7 +70,7 @@ public final class Relay {
 
   public void onReport(EpochReport report) {
     reports.add(report);
-    awaitedChildren.remove(new Child(report.getRun(), report.getWorker().getWorker()));
+    awaitedChildren.remove(new Child(report.getRun(), WorkerId.of(report.getWorker())));
     if (awaitedChildren.isEmpty()) {
       forwardReports();
     } else {

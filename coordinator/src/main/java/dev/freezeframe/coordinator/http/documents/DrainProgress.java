@@ -6,15 +6,17 @@ import dev.freezeframe.coordinator.state.RunView;
 import dev.freezeframe.coordinator.storage.maintenance.BundleReference;
 import dev.freezeframe.protocol.AttemptState;
 import dev.freezeframe.protocol.Incarnation;
+import dev.freezeframe.protocol.MachineId;
 import dev.freezeframe.protocol.SavedBundle;
 import dev.freezeframe.protocol.TaskState;
+import dev.freezeframe.protocol.WorkerId;
 import dev.freezeframe.protocol.WorkerState;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** Finds the attempts and bundles that still depend on one machine. */
-public record DrainProgress(String machine, ClusterView cluster) {
+public record DrainProgress(MachineId machine, ClusterView cluster) {
   public DrainStatus describeDrain(List<RunView> runs, boolean hostsLeader) {
     List<DrainStatus.LiveTask> tasks = runs.stream().flatMap(this::listLiveTasks).toList();
     int bundleCount =
@@ -28,7 +30,7 @@ public record DrainProgress(String machine, ClusterView cluster) {
               ? DrainStatus.State.DRAINED
               : DrainStatus.State.DRAINING;
     }
-    return new DrainStatus(machine, state, tasks, bundleCount, hostsLeader);
+    return new DrainStatus(machine.value(), state, tasks, bundleCount, hostsLeader);
   }
 
   private Stream<DrainStatus.LiveTask> listLiveTasks(RunView run) {
@@ -54,7 +56,7 @@ public record DrainProgress(String machine, ClusterView cluster) {
   }
 
   private boolean isOnMachine(Incarnation incarnation) {
-    WorkerState worker = cluster.workers().get(incarnation.getWorker());
-    return worker != null && worker.getRegistration().getAddress().getMachine().equals(machine);
+    WorkerState worker = cluster.workers().get(WorkerId.of(incarnation));
+    return worker != null && MachineId.of(worker.getRegistration().getAddress()).equals(machine);
   }
 }

@@ -2,8 +2,10 @@ package dev.freezeframe.coordinator.http.documents;
 
 import dev.freezeframe.api.cluster.NodeInfo;
 import dev.freezeframe.coordinator.control.ClusterView;
+import dev.freezeframe.protocol.MachineId;
 import dev.freezeframe.protocol.WorkerAddress;
 import dev.freezeframe.protocol.WorkerDescriptor;
+import dev.freezeframe.protocol.WorkerId;
 import dev.freezeframe.protocol.WorkerState;
 import java.util.TreeMap;
 
@@ -33,10 +35,10 @@ public final class NodeDocuments {
     if (worker.getFenced()) {
       return NodeInfo.State.FENCED;
     }
-    if (!cluster.reachableWorkers().contains(address.getWorker())) {
+    if (!cluster.reachableWorkers().contains(WorkerId.of(address))) {
       return NodeInfo.State.UNREACHABLE;
     }
-    return cluster.drainedMachines().contains(address.getMachine())
+    return cluster.drainedMachines().contains(MachineId.of(address))
         ? NodeInfo.State.DRAINING
         : NodeInfo.State.READY;
   }

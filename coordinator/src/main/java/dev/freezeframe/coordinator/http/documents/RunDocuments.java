@@ -15,6 +15,7 @@ import dev.freezeframe.protocol.FileEntry;
 import dev.freezeframe.protocol.RunHeader;
 import dev.freezeframe.protocol.SavedBundle;
 import dev.freezeframe.protocol.TaskState;
+import dev.freezeframe.protocol.WorkerId;
 import dev.freezeframe.protocol.WorkerState;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -71,7 +72,7 @@ public final class RunDocuments {
   }
 
   /** Lists the outputs of the current attempts that have succeeded. */
-  public static ArtifactList listArtifacts(RunView run, Map<String, WorkerState> workers) {
+  public static ArtifactList listArtifacts(RunView run, Map<WorkerId, WorkerState> workers) {
     List<ArtifactInfo> artifacts = new ArrayList<>();
     for (int task = 0; task < run.tasks().size(); task++) {
       TaskState state = run.tasks().get(task);
@@ -79,7 +80,7 @@ public final class RunDocuments {
         SavedBundle saved = state.getCurrent().getResult().getSaved();
         List<String> machines =
             saved.getHoldersList().stream()
-                .map(holder -> workers.get(holder.getWorker()))
+                .map(holder -> workers.get(WorkerId.of(holder)))
                 .filter(Objects::nonNull)
                 .map(worker -> worker.getRegistration().getAddress().getMachine())
                 .distinct()

@@ -110,7 +110,7 @@ public final class StatusBuilder {
     return new RunStatus.MissingTask(
         getTaskName(missing.attempt().getTask()),
         missing.attempt().getNumber(),
-        missing.worker(),
+        missing.worker().value(),
         Json.formatEnum(missing.reason()));
   }
 
@@ -217,7 +217,7 @@ public final class StatusBuilder {
         Math.max(0, TimeUnit.MICROSECONDS.convert(timing.roundTrip()) - workerMicros);
     return new FreezeTimingInfo.SlowTask(
         getTaskName(attempt.getTask()),
-        timing.worker(),
+        timing.worker().value(),
         toMillis(timing.roundTrip()),
         networkMicros / 1e3,
         attempt.getSafepointMicros() / 1e3,

@@ -9,11 +9,12 @@ import dev.freezeframe.coordinator.state.RunView;
 import dev.freezeframe.coordinator.state.TaskStates;
 import dev.freezeframe.protocol.BreakpointHit;
 import dev.freezeframe.protocol.Incarnation;
+import dev.freezeframe.protocol.MachineId;
 import dev.freezeframe.protocol.Requirements;
 import dev.freezeframe.protocol.SavedBundle;
 import dev.freezeframe.protocol.TaskPlan;
 import dev.freezeframe.protocol.TaskState;
-import dev.freezeframe.protocol.WorkerAddress;
+import dev.freezeframe.protocol.WorkerId;
 import dev.freezeframe.protocol.WorkerState;
 import java.math.BigDecimal;
 import java.util.ArrayDeque;
@@ -44,8 +45,8 @@ final class WaitExplainer {
     this.availableMachineCount =
         cluster.workers().values().stream()
             .map(worker -> worker.getRegistration().getAddress())
-            .filter(address -> cluster.reachableWorkers().contains(address.getWorker()))
-            .map(WorkerAddress::getMachine)
+            .filter(address -> cluster.reachableWorkers().contains(WorkerId.of(address)))
+            .map(MachineId::of)
             .filter(machine -> !cluster.drainedMachines().contains(machine))
             .distinct()
             .count();
@@ -143,8 +144,8 @@ final class WaitExplainer {
 
   private Optional<Wait> explainAssignedTask(int task) {
     Incarnation incarnation = run.tasks().get(task).getCurrent().getWorker();
-    WorkerState worker = cluster.workers().get(incarnation.getWorker());
-    if (worker == null || !cluster.reachableWorkers().contains(incarnation.getWorker())) {
+    WorkerState worker = cluster.workers().get(WorkerId.of(incarnation));
+    if (worker == null || !cluster.reachableWorkers().contains(WorkerId.of(incarnation))) {
       return createWait(WaitReason.WORKER, "unreachable worker " + incarnation.getWorker());
     }
     if (!worker.getRegistration().getIncarnation().equals(incarnation)) {
@@ -180,7 +181,7 @@ final class WaitExplainer {
 
   private boolean isReachable(SavedBundle saved) {
     return saved.getHoldersList().stream()
-        .anyMatch(holder -> cluster.reachableWorkers().contains(holder.getWorker()));
+        .anyMatch(holder -> cluster.reachableWorkers().contains(WorkerId.of(holder)));
   }
 
   private static String formatRequirements(Requirements requirements) {

@@ -11,6 +11,7 @@ import dev.freezeframe.coordinator.http.documents.RunDocuments;
 import dev.freezeframe.coordinator.inspection.TaskStatuses;
 import dev.freezeframe.coordinator.state.RefusalException;
 import dev.freezeframe.coordinator.state.RunStates;
+import dev.freezeframe.protocol.MachineId;
 import dev.freezeframe.protocol.Release;
 import dev.freezeframe.protocol.WorkerState;
 import io.prometheus.metrics.model.registry.MultiCollector;
@@ -71,7 +72,7 @@ record ClusterCollector(CoordinatorService service) implements MultiCollector {
 
   /** A drained machine is expected to go down, perhaps for good, which must raise no alert. */
   private static NodeInfo.State getMonitoredState(WorkerState worker, ClusterView cluster) {
-    return cluster.drainedMachines().contains(worker.getRegistration().getAddress().getMachine())
+    return cluster.drainedMachines().contains(MachineId.of(worker.getRegistration().getAddress()))
         ? NodeInfo.State.DRAINING
         : NodeDocuments.getWorkerState(worker, cluster);
   }

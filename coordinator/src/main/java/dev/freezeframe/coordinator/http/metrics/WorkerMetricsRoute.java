@@ -9,6 +9,7 @@ import dev.freezeframe.coordinator.http.Router;
 import dev.freezeframe.protocol.User;
 import dev.freezeframe.protocol.WorkerAddress;
 import dev.freezeframe.protocol.WorkerDescriptor;
+import dev.freezeframe.protocol.WorkerId;
 import dev.freezeframe.protocol.WorkerMetrics;
 import dev.freezeframe.protocol.WorkerState;
 import dev.freezeframe.transport.NodeAddress;
@@ -58,7 +59,7 @@ public record WorkerMetricsRoute(CoordinatorService service, RpcClient rpcClient
     Map<WorkerAddress, WorkerMetrics> replies =
         callWorkers(
             workers.keySet().stream()
-                .filter(address -> cluster.get().reachableWorkers().contains(address.getWorker()))
+                .filter(address -> cluster.get().reachableWorkers().contains(WorkerId.of(address)))
                 .toList());
     return MetricSnapshots.of(
         createGauge(

@@ -20,6 +20,7 @@ import dev.freezeframe.protocol.BreakpointSet;
 import dev.freezeframe.protocol.LogRecord;
 import dev.freezeframe.protocol.TaskGlob;
 import dev.freezeframe.protocol.User;
+import dev.freezeframe.protocol.WorkerId;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
@@ -53,7 +54,9 @@ record BreakpointRoutes(CoordinatorService service) implements RouteGroup {
         Futures.await(
             service.commit(LogRecord.newBuilder().setRun(run).setBreakpointSet(record).build()));
     List<String> pendingWorkers =
-        Futures.await(service.awaitInstallation(run, timeout)).unconfirmedWorkers();
+        Futures.await(service.awaitInstallation(run, timeout)).unconfirmedWorkers().stream()
+            .map(WorkerId::value)
+            .toList();
     exchange.sendJson(
         new BreakpointResult(
             BreakpointDocuments.describeBreakpoint(breakpoint.setId(Math.toIntExact(id)).build()),

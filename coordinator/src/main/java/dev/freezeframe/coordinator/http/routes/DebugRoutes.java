@@ -15,6 +15,7 @@ import dev.freezeframe.protocol.ExecFrame;
 import dev.freezeframe.protocol.ExecRequest;
 import dev.freezeframe.protocol.ProcessStacks;
 import dev.freezeframe.protocol.User;
+import dev.freezeframe.protocol.WorkerId;
 import dev.freezeframe.protocol.WorkerState;
 import dev.freezeframe.transport.NodeAddress;
 import dev.freezeframe.transport.rpc.DebugMethods;
@@ -130,7 +131,7 @@ public final class DebugRoutes implements RouteGroup {
     String task = exchange.getQueryParameter("task");
     RunView run = Futures.await(coordinator.getRun(exchange.getPathParameter("run")));
     int taskIndex = run.graph().getTaskIndex(task);
-    String workerId = run.tasks().get(taskIndex).getCurrent().getWorker().getWorker();
+    WorkerId workerId = WorkerId.of(run.tasks().get(taskIndex).getCurrent().getWorker());
     WorkerState worker = Futures.await(coordinator.getWorkers()).get(workerId);
     if (worker == null) {
       throw new ApiException(

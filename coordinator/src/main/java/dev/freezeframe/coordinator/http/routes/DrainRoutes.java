@@ -13,6 +13,7 @@ import dev.freezeframe.coordinator.http.documents.DrainProgress;
 import dev.freezeframe.coordinator.state.RefusalException;
 import dev.freezeframe.protocol.LogRecord;
 import dev.freezeframe.protocol.MachineDrained;
+import dev.freezeframe.protocol.MachineId;
 import dev.freezeframe.protocol.User;
 import java.io.IOException;
 import java.util.List;
@@ -68,7 +69,7 @@ record DrainRoutes(ApiServices services) implements RouteGroup {
 
   private DrainStatus describeDrain(Machine machine) throws InterruptedException {
     ClusterView cluster = Futures.await(services.coordinator().getCluster());
-    return new DrainProgress(machine.id(), cluster)
+    return new DrainProgress(new MachineId(machine.id()), cluster)
         .describeDrain(
             RunViews.readRuns(services.coordinator(), cluster.runs()), machine.hostsLeader());
   }

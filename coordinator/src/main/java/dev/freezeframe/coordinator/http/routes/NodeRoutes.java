@@ -13,6 +13,7 @@ import dev.freezeframe.coordinator.http.Route;
 import dev.freezeframe.coordinator.http.RouteGroup;
 import dev.freezeframe.coordinator.http.Router;
 import dev.freezeframe.coordinator.http.documents.NodeDocuments;
+import dev.freezeframe.protocol.MachineId;
 import dev.freezeframe.protocol.User;
 import java.io.IOException;
 import java.time.Duration;
@@ -61,7 +62,7 @@ record NodeRoutes(ApiServices services) implements RouteGroup {
 
   /** Only the state of a reachable worker shows a drain. */
   private static NodeInfo markIfDrained(NodeInfo node, ClusterView cluster) {
-    return cluster.drainedMachines().contains(node.machine())
+    return cluster.drainedMachines().contains(new MachineId(node.machine()))
             && node.state() != NodeInfo.State.DRAINING
             && node.detail() == null
         ? node.withDetail("drained")

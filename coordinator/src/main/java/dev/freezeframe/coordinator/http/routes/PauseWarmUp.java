@@ -25,6 +25,7 @@ import dev.freezeframe.protocol.RunHeader;
 import dev.freezeframe.protocol.TaskPlan;
 import dev.freezeframe.protocol.TaskState;
 import dev.freezeframe.protocol.Termination;
+import dev.freezeframe.protocol.WorkerId;
 import dev.freezeframe.protocol.WorkflowPlan;
 import java.io.IOException;
 import java.time.Duration;
@@ -89,10 +90,12 @@ public final class PauseWarmUp {
             Duration.ZERO,
             List.of(
                 new FreezeTiming.WorkerTiming(
-                    NAME, Duration.ZERO, AttemptTiming.getDefaultInstance())));
+                    new WorkerId(NAME), Duration.ZERO, AttemptTiming.getDefaultInstance())));
     MissingTask missing =
         new MissingTask(
-            AttemptId.getDefaultInstance(), NAME, MissingAttempt.Reason.WORKER_UNREACHABLE);
+            AttemptId.getDefaultInstance(),
+            new WorkerId(NAME),
+            MissingAttempt.Reason.WORKER_UNREACHABLE);
     return new RunReport(
         run,
         Map.of(),

@@ -7,6 +7,7 @@ import dev.freezeframe.coordinator.control.CoordinatorService;
 import dev.freezeframe.coordinator.http.ApiExchange;
 import dev.freezeframe.coordinator.http.RouteGroup;
 import dev.freezeframe.coordinator.http.Router;
+import dev.freezeframe.protocol.MachineId;
 import dev.freezeframe.protocol.Toolchain;
 import dev.freezeframe.protocol.ToolchainQuery;
 import dev.freezeframe.protocol.ToolchainSurvey;
@@ -72,7 +73,7 @@ public record ToolchainRoute(CoordinatorService service, RpcClient rpcClient)
             worker ->
                 worker.getSlots() > 0
                     && !worker.getLacksOverlays()
-                    && !cluster.drainedMachines().contains(worker.getAddress().getMachine())
+                    && !cluster.drainedMachines().contains(MachineId.of(worker.getAddress()))
                     && worker
                         .getLabelsMap()
                         .entrySet()

@@ -11,6 +11,7 @@ import dev.freezeframe.protocol.Incarnation;
 import dev.freezeframe.protocol.LogRecord;
 import dev.freezeframe.protocol.RunHeader;
 import dev.freezeframe.protocol.WorkerAddress;
+import dev.freezeframe.protocol.WorkerId;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -170,7 +171,7 @@ final class BundleRepairer {
 
   private CompletableFuture<Boolean> recordReceipt(BundleReference bundle, Incarnation receipt) {
     // Its last audit may list the bundle as damaged.
-    auditor.requestAudit(receipt.getWorker());
+    auditor.requestAudit(WorkerId.of(receipt));
     return context.tryCommit(bundle.createHoldersRecord(List.of(receipt), List.of()));
   }
 }

@@ -3,6 +3,7 @@ package dev.freezeframe.coordinator.storage.maintenance;
 import dev.freezeframe.protocol.PinInventory;
 import dev.freezeframe.protocol.PinStatus;
 import dev.freezeframe.protocol.RunHeader;
+import dev.freezeframe.protocol.WorkerId;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -13,7 +14,7 @@ final class DiskUsage {
   /** The keys of {@code bytesByOwner} are those of {@link GarbagePlanner#getOwnerId}. */
   private record WorkerUsage(long capacityBytes, Map<String, Long> bytesByOwner) {}
 
-  private final Map<String, WorkerUsage> workers = new HashMap<>();
+  private final Map<WorkerId, WorkerUsage> workers = new HashMap<>();
 
   void recordInventory(PinInventory inventory) {
     Map<String, Long> bytesByOwner = new HashMap<>();
@@ -22,11 +23,11 @@ final class DiskUsage {
           GarbagePlanner.getOwnerId(pin.getBundleId()), pin.getSizeBytes(), Long::sum);
     }
     workers.put(
-        inventory.getIncarnation().getWorker(),
+        WorkerId.of(inventory.getIncarnation()),
         new WorkerUsage(inventory.getCapacityBytes(), bytesByOwner));
   }
 
-  void retainWorkers(Set<String> workerIds) {
+  void retainWorkers(Set<WorkerId> workerIds) {
     workers.keySet().retainAll(workerIds);
   }
 

@@ -8,6 +8,7 @@ import dev.freezeframe.protocol.Incarnation;
 import dev.freezeframe.protocol.PinInventory;
 import dev.freezeframe.protocol.WorkerAddress;
 import dev.freezeframe.protocol.WorkerDescriptor;
+import dev.freezeframe.protocol.WorkerId;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.Collections;
@@ -34,8 +35,8 @@ final class PinAuditor {
 
   private final MaintenanceContext context;
   private final MaintenanceSettings settings;
-  private final Set<String> requestedWorkers = new HashSet<>();
-  private final Map<String, PinAudit> audits = new LinkedHashMap<>();
+  private final Set<WorkerId> requestedWorkers = new HashSet<>();
+  private final Map<WorkerId, PinAudit> audits = new LinkedHashMap<>();
   private final DiskUsage diskUsage = new DiskUsage();
   private final Set<String> runsSinceSweep = new HashSet<>();
   private long lastSweepNanos;
@@ -47,7 +48,7 @@ final class PinAuditor {
     this.lastSweepNanos = context.thread().getNanoTime();
   }
 
-  Map<String, PinAudit> getAudits() {
+  Map<WorkerId, PinAudit> getAudits() {
     return Collections.unmodifiableMap(audits);
   }
 
@@ -55,7 +56,7 @@ final class PinAuditor {
     return diskUsage;
   }
 
-  void requestAudit(String worker) {
+  void requestAudit(WorkerId worker) {
     requestedWorkers.add(worker);
   }
 
@@ -83,14 +84,14 @@ final class PinAuditor {
             .filter(
                 worker ->
                     !isAudited(worker.getIncarnation())
-                        || requestedWorkers.contains(worker.getAddress().getWorker()))
+                        || requestedWorkers.contains(WorkerId.of(worker.getAddress())))
             .map(WorkerDescriptor::getAddress)
             .toList();
     return context.ports().sortByHealth(due).stream().limit(MAX_WORKERS_PER_PASS).toList();
   }
 
   private boolean isAudited(Incarnation incarnation) {
-    PinAudit audit = audits.get(incarnation.getWorker());
+    PinAudit audit = audits.get(WorkerId.of(incarnation));
     return audit != null && audit.incarnation().equals(incarnation);
   }
 
@@ -115,7 +116,7 @@ final class PinAuditor {
 
   private CompletableFuture<?> fetchInventory(
       WorkerAddress worker, Map<WorkerAddress, PinInventory> inventories) {
-    requestedWorkers.remove(worker.getWorker());
+    requestedWorkers.remove(WorkerId.of(worker));
     return callWorker(worker, "list pins", context.ports().listPins(worker))
         .thenAccept(reply -> reply.ifPresent(inventory -> inventories.put(worker, inventory)));
   }
@@ -125,7 +126,7 @@ final class PinAuditor {
     for (PinInventory inventory : inventories) {
       PinAudit audit = PinAudit.fromInventory(inventory);
       hasFindings |= !isAudited(audit.incarnation()) || !audit.damagedBundles().isEmpty();
-      audits.put(audit.incarnation().getWorker(), audit);
+      audits.put(WorkerId.of(audit.incarnation()), audit);
       diskUsage.recordInventory(inventory);
     }
     return hasFindings;
@@ -161,7 +162,7 @@ final class PinAuditor {
         .thenApply(
             reply -> {
               if (reply.isEmpty()) {
-                requestAudit(worker.getWorker());
+                requestAudit(WorkerId.of(worker));
               }
               return reply;
             });

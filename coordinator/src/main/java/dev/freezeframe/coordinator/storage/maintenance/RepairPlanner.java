@@ -3,9 +3,11 @@ package dev.freezeframe.coordinator.storage.maintenance;
 import dev.freezeframe.artifact.transfer.RendezvousOrder;
 import dev.freezeframe.coordinator.control.ClusterView;
 import dev.freezeframe.protocol.Incarnation;
+import dev.freezeframe.protocol.MachineId;
 import dev.freezeframe.protocol.SavedBundle;
 import dev.freezeframe.protocol.WorkerAddress;
 import dev.freezeframe.protocol.WorkerDescriptor;
+import dev.freezeframe.protocol.WorkerId;
 import dev.freezeframe.protocol.WorkerState;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -37,14 +39,14 @@ public final class RepairPlanner {
   }
 
   private final ClusterView cluster;
-  private final Map<String, PinAudit> audits;
+  private final Map<WorkerId, PinAudit> audits;
   private final List<WorkerAddress> targets;
   private final long round;
 
   /**
    * Each {@code round} chooses other targets, so a worker that cannot store a copy blocks nothing.
    */
-  RepairPlanner(ClusterView cluster, Map<String, PinAudit> audits, long round) {
+  RepairPlanner(ClusterView cluster, Map<WorkerId, PinAudit> audits, long round) {
     this.cluster = cluster;
     this.audits = audits;
     this.targets = listTargets(cluster);
@@ -55,7 +57,7 @@ public final class RepairPlanner {
   public static List<WorkerAddress> listTargets(ClusterView cluster) {
     return listReachableWorkers(cluster).stream()
         .map(WorkerDescriptor::getAddress)
-        .filter(address -> !cluster.drainedMachines().contains(address.getMachine()))
+        .filter(address -> !cluster.drainedMachines().contains(MachineId.of(address)))
         .toList();
   }
 
@@ -63,7 +65,7 @@ public final class RepairPlanner {
     return cluster.workers().values().stream()
         .filter(worker -> !worker.getFenced())
         .map(WorkerState::getRegistration)
-        .filter(worker -> cluster.reachableWorkers().contains(worker.getAddress().getWorker()))
+        .filter(worker -> cluster.reachableWorkers().contains(WorkerId.of(worker.getAddress())))
         .toList();
   }
 
@@ -84,14 +86,14 @@ public final class RepairPlanner {
   Optional<RepairAction> planRepair(SavedBundle saved) {
     List<Incarnation> survivors =
         selectHolders(saved, CopyState.SURVIVED_RESTART).stream()
-            .map(holder -> getWorker(holder.getWorker()).getRegistration().getIncarnation())
+            .map(holder -> getWorker(WorkerId.of(holder)).getRegistration().getIncarnation())
             .toList();
     List<Incarnation> absent = selectHolders(saved, CopyState.ABSENT);
     if (!survivors.isEmpty() || !absent.isEmpty()) {
       return Optional.of(new RepairAction.UpdateHolders(survivors, absent));
     }
     List<Incarnation> lasting = listLastingHolders(saved);
-    Set<String> machines = listMachines(lasting);
+    Set<MachineId> machines = listMachines(lasting);
     machines.addAll(listMachines(selectHolders(saved, CopyState.UNAUDITED)));
     if (machines.size() < REQUIRED_MACHINE_COUNT) {
       List<WorkerAddress> sources =
@@ -112,9 +114,9 @@ public final class RepairPlanner {
         : Optional.empty();
   }
 
-  private Optional<WorkerAddress> chooseTarget(SavedBundle saved, Set<String> excludedMachines) {
+  private Optional<WorkerAddress> chooseTarget(SavedBundle saved, Set<MachineId> excludedMachines) {
     return targets.stream()
-        .filter(target -> !excludedMachines.contains(target.getMachine()))
+        .filter(target -> !excludedMachines.contains(MachineId.of(target)))
         .min(createTargetOrder(saved));
   }
 
@@ -139,7 +141,8 @@ public final class RepairPlanner {
   /** Returns the holders of intact copies on machines that are not drained. */
   private List<Incarnation> listLastingHolders(SavedBundle saved) {
     List<Incarnation> holders = selectHolders(saved, CopyState.INTACT);
-    holders.removeIf(holder -> cluster.drainedMachines().contains(getAddress(holder).getMachine()));
+    holders.removeIf(
+        holder -> cluster.drainedMachines().contains(MachineId.of(getAddress(holder))));
     return holders;
   }
 
@@ -151,12 +154,12 @@ public final class RepairPlanner {
   }
 
   private CopyState classifyCopy(String bundleId, Incarnation holder) {
-    WorkerState worker = getWorker(holder.getWorker());
+    WorkerState worker = getWorker(WorkerId.of(holder));
     if (worker.getFenced() || !worker.hasRegistration()) {
       return CopyState.FENCED;
     }
     Incarnation current = worker.getRegistration().getIncarnation();
-    PinAudit audit = audits.get(holder.getWorker());
+    PinAudit audit = audits.get(WorkerId.of(holder));
     if (audit == null || !audit.incarnation().equals(current)) {
       return holder.equals(current) ? CopyState.INTACT : CopyState.UNAUDITED;
     }
@@ -170,21 +173,21 @@ public final class RepairPlanner {
     return audit.intactBundles().contains(bundleId) ? CopyState.SURVIVED_RESTART : CopyState.ABSENT;
   }
 
-  private Set<String> listMachines(List<Incarnation> holders) {
-    Set<String> machines = new HashSet<>();
-    holders.forEach(holder -> machines.add(getAddress(holder).getMachine()));
+  private Set<MachineId> listMachines(List<Incarnation> holders) {
+    Set<MachineId> machines = new HashSet<>();
+    holders.forEach(holder -> machines.add(MachineId.of(getAddress(holder))));
     return machines;
   }
 
   private boolean isReachable(Incarnation holder) {
-    return cluster.reachableWorkers().contains(holder.getWorker());
+    return cluster.reachableWorkers().contains(WorkerId.of(holder));
   }
 
   private WorkerAddress getAddress(Incarnation holder) {
-    return getWorker(holder.getWorker()).getRegistration().getAddress();
+    return getWorker(WorkerId.of(holder)).getRegistration().getAddress();
   }
 
-  private WorkerState getWorker(String worker) {
+  private WorkerState getWorker(WorkerId worker) {
     return cluster.workers().getOrDefault(worker, WorkerState.getDefaultInstance());
   }
 }

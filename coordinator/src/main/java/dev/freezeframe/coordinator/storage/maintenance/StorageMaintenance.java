@@ -4,6 +4,7 @@ import dev.freezeframe.coordinator.control.ClusterView;
 import dev.freezeframe.coordinator.control.CoordinatorService;
 import dev.freezeframe.coordinator.state.RefusalException;
 import dev.freezeframe.protocol.ControlThread;
+import dev.freezeframe.protocol.WorkerId;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
@@ -52,7 +53,7 @@ public final class StorageMaintenance {
   }
 
   /** Thread-safe. */
-  public void requestAudit(String worker) {
+  public void requestAudit(WorkerId worker) {
     context.thread().execute(() -> services.auditor().requestAudit(worker));
   }
 

@@ -9,9 +9,11 @@ import dev.freezeframe.coordinator.state.TaskGraph;
 import dev.freezeframe.protocol.AttemptState;
 import dev.freezeframe.protocol.Digest;
 import dev.freezeframe.protocol.Incarnation;
+import dev.freezeframe.protocol.MachineId;
 import dev.freezeframe.protocol.RunHeader;
 import dev.freezeframe.protocol.TaskPlan;
 import dev.freezeframe.protocol.TaskState;
+import dev.freezeframe.protocol.WorkerId;
 import dev.freezeframe.protocol.WorkerState;
 import dev.freezeframe.protocol.WorkflowPlan;
 import java.util.HashMap;
@@ -39,14 +41,17 @@ class DrainProgressTest {
 
   /** Each worker is on the machine of the same name. */
   private static ClusterView createCluster() {
-    Map<String, WorkerState> workers = new HashMap<>();
+    Map<WorkerId, WorkerState> workers = new HashMap<>();
     for (String name : List.of("drained", "first", "second", "unreachable")) {
       WorkerState.Builder worker = WorkerState.newBuilder();
       worker.getRegistrationBuilder().getAddressBuilder().setMachine(name);
-      workers.put(name, worker.build());
+      workers.put(new WorkerId(name), worker.build());
     }
     return new ClusterView(
-        workers, Set.of("drained", "first", "second"), Set.of("drained"), List.of());
+        workers,
+        Set.of(new WorkerId("drained"), new WorkerId("first"), new WorkerId("second")),
+        Set.of(new MachineId("drained")),
+        List.of());
   }
 
   /** The run has one failed and one superseded attempt, whose logs {@code holders} have. */
@@ -71,6 +76,7 @@ class DrainProgressTest {
         new TaskGraph(WorkflowPlan.newBuilder().addTasks(TaskPlan.getDefaultInstance()).build());
     RunView run = new RunView(RunHeader.getDefaultInstance(), graph, List.of(task), List.of());
 
-    return new DrainProgress("drained", createCluster()).describeDrain(List.of(run), false);
+    return new DrainProgress(new MachineId("drained"), createCluster())
+        .describeDrain(List.of(run), false);
   }
 }

@@ -5,9 +5,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.freezeframe.coordinator.control.ClusterView;
 import dev.freezeframe.protocol.Bundle;
 import dev.freezeframe.protocol.Incarnation;
+import dev.freezeframe.protocol.MachineId;
 import dev.freezeframe.protocol.SavedBundle;
 import dev.freezeframe.protocol.WorkerAddress;
 import dev.freezeframe.protocol.WorkerDescriptor;
+import dev.freezeframe.protocol.WorkerId;
 import dev.freezeframe.protocol.WorkerState;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -19,25 +21,26 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
 class RepairPlannerTest {
-  private static final Incarnation FIRST = createIncarnation("a", 1);
-  private static final Incarnation SECOND = createIncarnation("b", 1);
-  private static final Incarnation THIRD = createIncarnation("c", 1);
-  private static final Incarnation RESTARTED = createIncarnation("a", 2);
+  private static final Incarnation FIRST = createIncarnation(new WorkerId("a"), 1);
+  private static final Incarnation SECOND = createIncarnation(new WorkerId("b"), 1);
+  private static final Incarnation THIRD = createIncarnation(new WorkerId("c"), 1);
+  private static final Incarnation RESTARTED = createIncarnation(new WorkerId("a"), 2);
   private static final SavedBundle SAVED = createSavedBundle(FIRST, SECOND);
 
-  private final Map<String, WorkerState> workers = new HashMap<>();
-  private final Set<String> reachableWorkers = new HashSet<>();
-  private final Set<String> drainedMachines = new HashSet<>();
-  private final Map<String, PinAudit> audits = new HashMap<>();
+  private final Map<WorkerId, WorkerState> workers = new HashMap<>();
+  private final Set<WorkerId> reachableWorkers = new HashSet<>();
+  private final Set<MachineId> drainedMachines = new HashSet<>();
+  private final Map<WorkerId, PinAudit> audits = new HashMap<>();
 
   @BeforeEach
   void registerWorkers() {
-    Stream.of(FIRST, SECOND, THIRD, createIncarnation("b2", 1)).forEach(this::registerWorker);
+    Stream.of(FIRST, SECOND, THIRD, createIncarnation(new WorkerId("b2"), 1))
+        .forEach(this::registerWorker);
   }
 
   @Test
   void trustsAReceiptThatIsNewerThanTheAudit() {
-    audits.put("a", new PinAudit(FIRST, Set.of(), Set.of()));
+    audits.put(new WorkerId("a"), new PinAudit(FIRST, Set.of(), Set.of()));
 
     assertThat(createPlanner().isHealthy(SAVED)).isTrue();
     assertThat(createPlanner().planRepair(SAVED)).isEmpty();
@@ -54,10 +57,10 @@ class RepairPlannerTest {
 
   @Test
   void keepsADrainedHolderUntilTwoOtherCopiesAreReachable() {
-    drainedMachines.add("a");
+    drainedMachines.add(new MachineId("a"));
     assertThat(planTarget()).isEqualTo("c");
 
-    reachableWorkers.remove("b");
+    reachableWorkers.remove(new WorkerId("b"));
     assertThat(createPlanner().planRepair(createSavedBundle(FIRST, SECOND, THIRD))).isEmpty();
   }
 
@@ -67,7 +70,7 @@ class RepairPlannerTest {
     assertThat(createPlanner().isHealthy(SAVED)).isFalse();
     assertThat(createPlanner().planRepair(SAVED)).isEmpty();
 
-    audits.put("a", new PinAudit(RESTARTED, Set.of("bundle"), Set.of()));
+    audits.put(new WorkerId("a"), new PinAudit(RESTARTED, Set.of("bundle"), Set.of()));
     assertThat(createPlanner().planRepair(SAVED))
         .contains(new RepairAction.UpdateHolders(List.of(RESTARTED), List.of()));
   }
@@ -75,7 +78,7 @@ class RepairPlannerTest {
   @Test
   void removesAHolderThatReturnsWithAnEmptyDisk() {
     registerWorker(RESTARTED);
-    audits.put("a", new PinAudit(RESTARTED, Set.of(), Set.of()));
+    audits.put(new WorkerId("a"), new PinAudit(RESTARTED, Set.of(), Set.of()));
 
     assertThat(createPlanner().planRepair(SAVED))
         .contains(new RepairAction.UpdateHolders(List.of(), List.of(FIRST)));
@@ -83,7 +86,7 @@ class RepairPlannerTest {
 
   @Test
   void countsNeitherDamagedNorFencedCopiesAsAvailable() {
-    audits.put("a", new PinAudit(FIRST, Set.of(), Set.of("bundle")));
+    audits.put(new WorkerId("a"), new PinAudit(FIRST, Set.of(), Set.of("bundle")));
     assertThat(planTarget()).isIn("a", "c");
 
     fenceWorker("b");
@@ -95,7 +98,7 @@ class RepairPlannerTest {
   void adoptsAnUnrecordedCopyWhenNoHolderIsLeft() {
     fenceWorker("a");
     fenceWorker("b");
-    audits.put("c", new PinAudit(THIRD, Set.of("bundle"), Set.of()));
+    audits.put(new WorkerId("c"), new PinAudit(THIRD, Set.of("bundle"), Set.of()));
 
     assertThat(planTarget()).isEqualTo("c");
   }
@@ -115,7 +118,7 @@ class RepairPlannerTest {
   private void registerWorker(Incarnation incarnation) {
     String id = incarnation.getWorker();
     workers.put(
-        id,
+        new WorkerId(id),
         WorkerState.newBuilder()
             .setRegistration(
                 WorkerDescriptor.newBuilder()
@@ -123,12 +126,13 @@ class RepairPlannerTest {
                     .setAddress(
                         WorkerAddress.newBuilder().setWorker(id).setMachine(id.substring(0, 1))))
             .build());
-    reachableWorkers.add(id);
+    reachableWorkers.add(new WorkerId(id));
   }
 
   private void fenceWorker(String id) {
-    workers.put(id, workers.get(id).toBuilder().setFenced(true).build());
-    reachableWorkers.remove(id);
+    workers.put(
+        new WorkerId(id), workers.get(new WorkerId(id)).toBuilder().setFenced(true).build());
+    reachableWorkers.remove(new WorkerId(id));
   }
 
   private static SavedBundle createSavedBundle(Incarnation... holders) {
@@ -138,7 +142,7 @@ class RepairPlannerTest {
         .build();
   }
 
-  private static Incarnation createIncarnation(String worker, long nonce) {
-    return Incarnation.newBuilder().setWorker(worker).setNonce(nonce).build();
+  private static Incarnation createIncarnation(WorkerId worker, long nonce) {
+    return Incarnation.newBuilder().setWorker(worker.value()).setNonce(nonce).build();
   }
 }

@@ -3,6 +3,7 @@ package dev.freezeframe.simulator.fleet;
 import dev.freezeframe.protocol.Incarnation;
 import dev.freezeframe.protocol.WorkerAddress;
 import dev.freezeframe.protocol.WorkerDescriptor;
+import dev.freezeframe.protocol.WorkerId;
 import dev.freezeframe.transport.HaltingControlThread;
 import dev.freezeframe.transport.NodeIdentity;
 import dev.freezeframe.transport.config.ClusterConfig;
@@ -134,7 +135,7 @@ public final class FleetMain implements Callable<Integer> {
   private void startWorker(
       Transport transport, ClusterConfig cluster, Incarnation incarnation, Incarnation peer)
       throws IOException {
-    String worker = incarnation.getWorker();
+    WorkerId worker = WorkerId.of(incarnation);
     FleetStorage storage = new FleetStorage(transport, incarnation, peer);
     int port = transport.listen(new InetSocketAddress(host, 0));
     WorkerDescriptor registration =
@@ -143,8 +144,8 @@ public final class FleetMain implements Callable<Integer> {
             .setSlots(slotCount)
             .setAddress(
                 WorkerAddress.newBuilder()
-                    .setWorker(worker)
-                    .setMachine(worker)
+                    .setWorker(worker.value())
+                    .setMachine(worker.value())
                     .setHost(host)
                     .setPort(port))
             .build();
