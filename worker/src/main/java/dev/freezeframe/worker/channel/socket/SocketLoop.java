@@ -12,7 +12,10 @@ import java.time.Duration;
 import java.util.Comparator;
 import java.util.PriorityQueue;
 import java.util.Queue;
+import java.util.Set;
+import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Supplier;
@@ -45,6 +48,7 @@ public final class SocketLoop implements ControlThread, AutoCloseable {
 
   private final Selector selector = Selector.open();
   private final Queue<Runnable> actions = new ConcurrentLinkedQueue<>();
+  private final Set<Runnable> callCancellers = ConcurrentHashMap.newKeySet();
   private final AtomicBoolean needsWakeup = new AtomicBoolean();
   private final Queue<Timer> timers =
       new PriorityQueue<>(Comparator.comparingLong(Timer::dueNanos));
@@ -73,14 +77,31 @@ public final class SocketLoop implements ControlThread, AutoCloseable {
     }
   }
 
-  /** Runs {@code action} on the loop's thread, from any other thread, and waits for its end. */
+  /**
+   * Runs {@code action} on the loop's thread, from any other thread, and waits for its end.
+   *
+   * @throws CancellationException if the loop is closed before {@code action} ends
+   */
   public void runAndWait(Runnable action) {
-    CompletableFuture.runAsync(action, this).join();
+    awaitCall(CompletableFuture.runAsync(action, this));
   }
 
   /** Like {@link #runAndWait}, and returns the result of {@code action}. */
   public <T> T callAndWait(Supplier<T> action) {
-    return CompletableFuture.supplyAsync(action, this).join();
+    return awaitCall(CompletableFuture.supplyAsync(action, this));
+  }
+
+  private <T> T awaitCall(CompletableFuture<T> call) {
+    Runnable canceller = () -> call.cancel(false);
+    callCancellers.add(canceller);
+    try {
+      if (closed) {
+        canceller.run();
+      }
+      return call.join();
+    } finally {
+      callCancellers.remove(canceller);
+    }
   }
 
   @Override
@@ -94,6 +115,7 @@ public final class SocketLoop implements ControlThread, AutoCloseable {
   public void close() {
     closed = true;
     selector.wakeup();
+    callCancellers.forEach(Runnable::run);
   }
 
   /** Registers a socket. The caller attaches a {@link Runnable} that handles its readiness. */
