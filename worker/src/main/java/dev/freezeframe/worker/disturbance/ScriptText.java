@@ -5,6 +5,7 @@ import java.util.Set;
 import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Searches the text of a script for its use of clocks. A false match costs only a rerun. */
 final class ScriptText {
@@ -58,22 +59,26 @@ final class ScriptText {
               .split("\\s+", -1));
 
   private static final MemoizedFunction<ClockUse> SHELL_SEARCH =
-      new MemoizedFunction<>(text -> new ScriptText(text).searchShellScript());
+      new MemoizedFunction<>(source -> new ScriptText(source).searchShellScript());
   private static final MemoizedFunction<ClockUse> PYTHON_SEARCH =
-      new MemoizedFunction<>(text -> new ScriptText(text).searchPythonScript());
+      new MemoizedFunction<>(source -> new ScriptText(source).searchPythonScript());
 
-  private final String text;
+  /** The key of the cached searches. */
+  private final String source;
 
-  ScriptText(String text) {
-    this.text = COMMENT_LINE.matcher(text).replaceAll("");
+  /** The source without comment lines. A cache hit does not need it. */
+  private @Nullable String code;
+
+  ScriptText(String source) {
+    this.source = source;
   }
 
   ClockUse findShellClockUse() {
-    return SHELL_SEARCH.apply(text);
+    return SHELL_SEARCH.apply(source);
   }
 
   ClockUse findPythonClockUse() {
-    return PYTHON_SEARCH.apply(text);
+    return PYTHON_SEARCH.apply(source);
   }
 
   private ClockUse searchShellScript() {
@@ -93,7 +98,10 @@ final class ScriptText {
   }
 
   Stream<MatchResult> listMatches(Pattern pattern) {
-    return pattern.matcher(text).results();
+    if (code == null) {
+      code = COMMENT_LINE.matcher(source).replaceAll("");
+    }
+    return pattern.matcher(code).results();
   }
 
   /** Returns the top-level package of each import, which is empty for a relative one. */
