@@ -88,7 +88,7 @@ public final class RestartManager {
     }
     Supersession.applyPlan(run, plan, cluster);
     if (restart.hasAddedInputs()) {
-      WriteConflicts.revokeOpposingOrder(run, restart.getTask(), restart.getAddedInputs(), cluster);
+      WriteConflicts.revokeOpposingOrder(run, restart.getTask(), restart.getAddedInputs());
       run.replaceGraph(
           GraphChanges.addInputs(run.getGraph(), restart.getTask(), restart.getAddedInputs()));
     }

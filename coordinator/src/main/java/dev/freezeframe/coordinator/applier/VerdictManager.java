@@ -139,7 +139,7 @@ public final class VerdictManager {
       return;
     }
     Supersession.invalidateView(run, task, cluster);
-    WriteConflicts.revokeOpposingOrder(run, task, added, cluster);
+    WriteConflicts.revokeOpposingOrder(run, task, added);
     run.replaceGraph(GraphChanges.addInputs(run.getGraph(), task, added));
   }
 

@@ -48,14 +48,13 @@ public final class WriteConflicts {
 
   /**
    * Revokes the order of writers downstream of {@code task} if {@code added} would otherwise close
-   * a cycle. That order was arbitrary, and the writers get another one when they succeed again.
+   * a cycle. That order was arbitrary, and the writers get another one when they succeed again. The
+   * caller must have superseded {@code task} or invalidated its view.
    */
-  public static void revokeOpposingOrder(
-      Run run, int task, AddedInputs added, ClusterState cluster) {
+  public static void revokeOpposingOrder(Run run, int task, AddedInputs added) {
     TaskGraph graph = run.getGraph();
     BitSet downstream = graph.findDownstreamTasks(task);
     if (added.getDependenciesList().stream().anyMatch(downstream::get)) {
-      Supersession.invalidateView(run, task, cluster);
       run.replaceGraph(GraphChanges.removeEarlierWriters(graph, downstream));
     }
   }
