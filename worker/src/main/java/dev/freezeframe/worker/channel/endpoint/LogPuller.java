@@ -9,6 +9,8 @@ import dev.freezeframe.protocol.SavedChannel;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.function.Consumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * The receiver's end of one channel. It copies the log of one sender attempt into a buffer, with
@@ -16,6 +18,7 @@ import java.util.function.Consumer;
  * any two pulls.
  */
 final class LogPuller {
+  private static final Logger LOGGER = LoggerFactory.getLogger(LogPuller.class);
   private static final int MAX_PULL_BYTES = 256 << 10;
   private static final Duration CREDIT_TIMEOUT = Duration.ofMillis(500);
   private static final int MIN_RETRY_DELAY_MS = 10;
@@ -96,13 +99,13 @@ final class LogPuller {
       context.network.sendPull(source.getLive(), createPull().setCancelled(true).build());
       context.removePuller(source.getLive(), this);
     }
-    enterState(State.STOPPED);
+    endPull(State.STOPPED);
     buffer.clear();
   }
 
   /** Abandons the current pull and starts the next. */
   void restartPull() {
-    enterState(State.IDLE);
+    endPull(State.IDLE);
     pullIfIdle();
   }
 
@@ -115,7 +118,7 @@ final class LogPuller {
         sendPull(window.getShareBytes());
       }
     } else if (buffer.getMemoryBytes() < 2L * MAX_PULL_BYTES) {
-      state = State.AWAITING_CREDIT;
+      changeState(State.AWAITING_CREDIT);
       window.requestCredit(this);
     }
   }
@@ -129,7 +132,7 @@ final class LogPuller {
   }
 
   void handleData(ChannelData data, int recordCount) {
-    // A duplicate or overtaken answer has an earlier offset, or no records and an earlier serial.
+    // A duplicate or reordered answer has an earlier offset, or no records and an earlier serial.
     boolean answersCurrentPull = state == State.AWAITING_ANSWER && data.getSerial() == serial;
     if (state == State.STOPPED
         || data.getOffset() != offset
@@ -151,7 +154,7 @@ final class LogPuller {
     if (data.hasCloseEpoch()) {
       closeEpoch = Optional.of(new Epoch(data.getCloseEpoch()));
     }
-    enterState(State.IDLE);
+    endPull(State.IDLE);
     onProgress.accept(this);
     pullIfIdle();
   }
@@ -162,7 +165,7 @@ final class LogPuller {
   }
 
   private void sendPull(int maxBytes) {
-    state = State.AWAITING_ANSWER;
+    changeState(State.AWAITING_ANSWER);
     ChannelPull pull =
         createPull().setMaxBytes(maxBytes).setReceivedCount(buffer.getReceivedCount()).build();
     if (source.hasLive()) {
@@ -195,7 +198,7 @@ final class LogPuller {
   }
 
   private void scheduleRetry() {
-    enterState(State.AWAITING_RETRY);
+    endPull(State.AWAITING_RETRY);
     scheduleUnlessAdvanced(Duration.ofMillis(retryDelayMs), this::restartPull);
     retryDelayMs = Math.min(2 * retryDelayMs, MAX_RETRY_DELAY_MS);
   }
@@ -214,10 +217,23 @@ final class LogPuller {
   }
 
   /** Enters a state in which the puller neither holds nor awaits credit. */
-  private void enterState(State newState) {
-    state = newState;
+  private void endPull(State newState) {
+    changeState(newState);
     window.cancelRequest(this);
     releaseCredit();
+  }
+
+  private void changeState(State newState) {
+    if (LOGGER.isTraceEnabled() && newState != state) {
+      LOGGER.trace(
+          "pull from task {} to task {} in run {} changes from {} to {} at offset {}",
+          source.getSender().getTask(),
+          source.getReceiver().getTask(), source.getSender().getRun(),
+          state,
+          newState,
+          offset);
+    }
+    state = newState;
   }
 
   private void releaseCredit() {
