@@ -11,7 +11,7 @@ public final class ClientException extends RuntimeException {
   public enum Kind {
     /** The request was invalid or did not apply, and had no effect. */
     REFUSED,
-    /** The expected epoch was not the current one, or a later command has overtaken the pause. */
+    /** The expected epoch was not the current one, or a later command has ended the pause. */
     STALE_EPOCH,
     /** The token is unknown or revoked, or its role is insufficient. */
     UNAUTHORIZED,

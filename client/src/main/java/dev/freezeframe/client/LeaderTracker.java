@@ -50,7 +50,7 @@ final class LeaderTracker implements AutoCloseable {
     return requireNonNull(presumedLeader.get());
   }
 
-  /** Moves on to {@code next}, unless another request has already moved on from {@code failed}. */
+  /** Selects {@code next}, unless another request has already replaced {@code failed}. */
   void replaceEndpoint(URI failed, URI next) {
     presumedLeader.updateAndGet(current -> current.equals(failed) ? next : current);
   }

@@ -13,7 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 
-/** Remembers where the blobs of scanned trees are, without copying any file. Thread-safe. */
+/** Records where the blobs of scanned trees are, without copying any file. Thread-safe. */
 public final class ScannedBlobs implements BlobSink, BlobSource {
   private final Map<Digest, BlobSource> sources = new ConcurrentHashMap<>();
 

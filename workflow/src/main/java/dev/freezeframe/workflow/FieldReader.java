@@ -88,7 +88,7 @@ final class FieldReader {
 
   String readPath(Node.Scalar item) {
     try {
-      return WorkflowPaths.normalize(item.text());
+      return WorkflowPaths.normalizePath(item.text());
     } catch (IllegalArgumentException e) {
       throw createError(item.line(), requireNonNull(e.getMessage()));
     }

@@ -29,7 +29,7 @@ final class JsonDocumentParser {
     this.budget = new DocumentBudget(file);
   }
 
-  static Node parse(Path file, byte[] content) throws IOException {
+  static Node parseText(Path file, byte[] content) throws IOException {
     JsonParser parser = FACTORY.createParser(content);
     JsonDocumentParser document = new JsonDocumentParser(file, parser);
     try (parser) {

@@ -50,7 +50,7 @@ final class ParallelYamlParser {
     this.indentation = firstTask.group(1);
   }
 
-  /** Returns what {@link YamlDocumentParser#parse} would, or nothing. */
+  /** Returns what {@link YamlDocumentParser#parseText} would, or nothing. */
   static Optional<Node> tryParse(Path file, byte[] content) {
     int chunkCount = Math.min(content.length / MIN_CHUNK_BYTES, ParallelRanges.MAX_THREAD_COUNT);
     return chunkCount > 1 ? tryParse(file, content, chunkCount) : Optional.empty();

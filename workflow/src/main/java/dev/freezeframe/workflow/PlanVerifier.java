@@ -53,14 +53,15 @@ public final class PlanVerifier {
 
   /** Throws {@link IllegalArgumentException} if a task cannot have this command. */
   public static void checkCommand(String command) {
-    require(!command.isBlank(), "the command is empty");
+    checkCondition(!command.isBlank(), "the command is empty");
     WorkflowLimits.checkText("the command", command, WorkflowLimits.MAX_COMMAND_BYTES);
   }
 
   /** Throws {@link IllegalArgumentException} if a task cannot have this environment variable. */
   public static void checkVariable(String name, String value) {
     String subject = "environment variable " + Diagnostics.quoteValue(name);
-    require(!name.isEmpty() && !name.contains("="), subject + " has an empty name or \"=\" in it");
+    checkCondition(
+        !name.isEmpty() && !name.contains("="), subject + " has an empty name or \"=\" in it");
     WorkflowLimits.checkText(subject, name + "=" + value, WorkflowLimits.MAX_VARIABLE_BYTES);
   }
 
@@ -137,9 +138,9 @@ public final class PlanVerifier {
   }
 
   private static void checkName(String name, Set<String> earlierNames) {
-    require(!name.isEmpty(), "the task ID is empty");
+    checkCondition(!name.isEmpty(), "the task ID is empty");
     WorkflowLimits.checkText("the task ID", name, WorkflowLimits.MAX_NAME_BYTES);
-    require(earlierNames.add(name), "duplicate task");
+    checkCondition(earlierNames.add(name), "duplicate task");
   }
 
   private static void checkSerializedSize(String subject, MessageLite message) {
@@ -180,13 +181,13 @@ public final class PlanVerifier {
     Set<String> paths = new HashSet<>();
     for (FileEntry source : task.getSourcesList()) {
       checkPath(source.getPath());
-      require(paths.add(source.getPath()), "a source is listed twice");
-      require(
+      checkCondition(paths.add(source.getPath()), "a source is listed twice");
+      checkCondition(
           source.getContentCase() != FileEntry.ContentCase.CONTENT_NOT_SET,
           "a source has no content");
     }
     // A source below a symbolic link would be written outside the task's directory.
-    require(
+    checkCondition(
         WorkflowPaths.removeNested(paths).size() == paths.size(),
         "a source is inside another source");
   }
@@ -205,7 +206,7 @@ public final class PlanVerifier {
   }
 
   private static void checkPath(String path) {
-    if (path.equals(WorkflowPaths.ROOT) || !WorkflowPaths.normalize(path).equals(path)) {
+    if (path.equals(WorkflowPaths.ROOT) || !WorkflowPaths.normalizePath(path).equals(path)) {
       throw new IllegalArgumentException(
           "path "
               + Diagnostics.quoteValue(path)
@@ -220,7 +221,7 @@ public final class PlanVerifier {
     }
   }
 
-  static void require(boolean condition, String cause) {
+  static void checkCondition(boolean condition, String cause) {
     if (!condition) {
       throw new IllegalArgumentException(cause);
     }

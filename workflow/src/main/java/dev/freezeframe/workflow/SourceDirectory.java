@@ -37,7 +37,7 @@ final class SourceDirectory {
   }
 
   /** A symbolic link exists even if its target does not. */
-  boolean exists(String path) {
+  boolean containsPath(String path) {
     return existenceByPath.computeIfAbsent(
         path, _ -> Files.exists(directory.resolve(path), LinkOption.NOFOLLOW_LINKS));
   }
@@ -53,7 +53,7 @@ final class SourceDirectory {
     return outputs.isEmpty()
         ? outputs
         : existingOutputsByAncestor.computeIfAbsent(
-            path, _ -> outputs.stream().filter(this::exists).toList());
+            path, _ -> outputs.stream().filter(this::containsPath).toList());
   }
 
   synchronized List<String> listChildren() {

@@ -70,7 +70,7 @@ final class TaskLinker {
   }
 
   private void checkSource(int index, String path, Node.Scalar input, Set<String> artifactPaths) {
-    if (!sourceDirectory.exists(path)) {
+    if (!sourceDirectory.containsPath(path)) {
       throw createError(index, input, describeMissingInput(path));
     }
     // The task would read an old copy of the output instead of the one that this run produces.

@@ -83,7 +83,7 @@ public final class Workflow {
   }
 
   /** Applies the coordinator's checks here, where an error can be given a line. */
-  void verify() {
+  void verifyPlan() {
     WorkflowPlan.Builder plan = WorkflowPlan.newBuilder().setSettings(settings);
     tasks.forEach(task -> plan.addTasks(task.plan()));
     PlanVerifier.verifyExceptFileFlow(plan.build());

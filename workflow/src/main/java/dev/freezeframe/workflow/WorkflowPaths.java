@@ -19,7 +19,7 @@ public final class WorkflowPaths {
    *
    * @throws IllegalArgumentException if the path is empty, absolute or leaves the directory
    */
-  public static String normalize(String path) {
+  public static String normalizePath(String path) {
     WorkflowLimits.checkText("a path", path, WorkflowLimits.MAX_PATH_BYTES);
     if (path.isEmpty()) {
       throw new IllegalArgumentException("a path is empty");

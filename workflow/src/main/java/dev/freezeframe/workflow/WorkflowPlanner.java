@@ -15,7 +15,7 @@ public final class WorkflowPlanner {
    *
    * @throws InvalidWorkflowException if the plan is invalid
    */
-  public static WorkflowPlan plan(WorkflowPlan submitted) {
+  public static WorkflowPlan planWorkflow(WorkflowPlan submitted) {
     PlanGraph graph = PlanVerifier.verifyPlan(submitted);
     CriticalPaths paths = new CriticalPaths(graph);
     int[] channelComponents = graph.getChannels().findComponents();

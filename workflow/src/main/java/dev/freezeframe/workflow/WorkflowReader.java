@@ -95,9 +95,9 @@ public final class WorkflowReader {
     // The size of a pipe is known only after reading it.
     checkFileSize(file, content.length);
     return file.toString().toLowerCase(Locale.ROOT).endsWith(".json")
-        ? JsonDocumentParser.parse(file, content)
+        ? JsonDocumentParser.parseText(file, content)
         : ParallelYamlParser.tryParse(file, content)
-            .orElseGet(() -> YamlDocumentParser.parse(file, content));
+            .orElseGet(() -> YamlDocumentParser.parseText(file, content));
   }
 
   private static void checkFileSize(Path file, long sizeBytes) {
@@ -119,7 +119,7 @@ public final class WorkflowReader {
     TaskLinker linker = new TaskLinker(reader, directory, definitions);
     List<LinkedTask> tasks = ParallelRanges.mapTasks(definitions.size(), linker::linkTask);
     Workflow workflow = new Workflow(directory, settings, tasks);
-    workflow.verify();
+    workflow.verifyPlan();
     return workflow;
   }
 

@@ -1,6 +1,6 @@
 package dev.freezeframe.workflow;
 
-import static dev.freezeframe.workflow.PlanVerifier.require;
+import static dev.freezeframe.workflow.PlanVerifier.checkCondition;
 import static java.util.Objects.requireNonNull;
 
 import dev.freezeframe.files.FileTrees;
@@ -39,11 +39,11 @@ final class WorkspaceVerifier {
 
   private static void checkRoots(BuildWorkspace workspace) {
     List<String> paths = workspace.getRootsList().stream().map(FileEntry::getPath).toList();
-    require(
+    checkCondition(
         paths.size() <= MAX_ROOTS, "a build may have at most " + MAX_ROOTS + " source directories");
     for (FileEntry root : workspace.getRootsList()) {
       checkDirectory(root.getPath(), paths);
-      require(
+      checkCondition(
           root.hasDirectory(),
           "root " + Diagnostics.quoteValue(root.getPath()) + " is not a directory");
     }
@@ -52,20 +52,20 @@ final class WorkspaceVerifier {
 
   private static void checkDirectory(String path, List<String> roots) {
     String subject = "directory " + Diagnostics.quoteValue(path);
-    require(
+    checkCondition(
         path.length() > 1 && path.equals(Path.of("/").resolve(path).normalize().toString()),
         subject + " is not a normalized absolute path below /");
-    require(
+    checkCondition(
         roots.stream().filter(root -> FileTrees.isWithin(path, root)).count() == 1,
         subject + " is not inside exactly one root");
   }
 
   private static void checkTask(TaskPlan task, int index) {
     Set<Integer> dependencies = new HashSet<>(task.getDependenciesList());
-    require(
+    checkCondition(
         dependencies.stream().allMatch(dependency -> dependency < index),
         "the task precedes one of its dependencies");
-    require(
+    checkCondition(
         task.getArtifactInputsList().stream()
             .allMatch(input -> dependencies.contains(input.getProducer())),
         "the producer of an input is not a dependency");

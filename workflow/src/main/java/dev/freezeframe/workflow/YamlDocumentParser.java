@@ -71,7 +71,7 @@ final class YamlDocumentParser {
     this.toFileLine = toFileLine;
   }
 
-  static Node parse(Path file, byte[] content) {
+  static Node parseText(Path file, byte[] content) {
     YamlDocumentParser document =
         new YamlDocumentParser(file, content, new DocumentBudget(file), line -> line);
     try {

@@ -20,7 +20,7 @@ class ParallelRangesTest {
   void exceptionOfTheLowestIndexIsThrown() {
     IntFunction<Integer> function =
         index -> {
-          PlanVerifier.require(index < 55, "index " + index);
+          PlanVerifier.checkCondition(index < 55, "index " + index);
           return index;
         };
 

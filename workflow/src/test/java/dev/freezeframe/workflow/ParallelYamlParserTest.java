@@ -56,7 +56,7 @@ class ParallelYamlParserTest {
         parsedCount++;
         assertThat(parsed)
             .as("seed %d:%n%s", seed, text)
-            .contains(YamlDocumentParser.parse(FILE, content));
+            .contains(YamlDocumentParser.parseText(FILE, content));
       }
     }
     assertThat(parsedCount).isGreaterThan(SEED_COUNT / 4);

@@ -121,7 +121,7 @@ class WorkflowPlannerTest {
     assertRefused(
         createTask(1).addAllReceivers(Collections.nCopies(WorkflowLimits.MAX_RECEIVERS + 1, 0)),
         "the receiver count is 1000001");
-    assertThatThrownBy(() -> WorkflowPlanner.plan(plan.build()))
+    assertThatThrownBy(() -> WorkflowPlanner.planWorkflow(plan.build()))
         .isInstanceOf(InvalidWorkflowException.class)
         .hasMessageContaining("the serialized size of the settings exceeds");
   }
@@ -226,6 +226,6 @@ class WorkflowPlannerTest {
   private static WorkflowPlan planTasks(TaskPlan.Builder... tasks) {
     WorkflowPlan.Builder plan = WorkflowPlan.newBuilder();
     Arrays.stream(tasks).forEach(plan::addTasks);
-    return WorkflowPlanner.plan(plan.build());
+    return WorkflowPlanner.planWorkflow(plan.build());
   }
 }

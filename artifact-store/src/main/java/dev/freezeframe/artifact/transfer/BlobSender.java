@@ -81,7 +81,7 @@ final class BlobSender {
   void sendRanges(RangeRequest request, RpcStream stream) throws IOException, InterruptedException {
     Digest digest = request.getDigest();
     if (request.hasForwardTo()) {
-      // Forwarded bytes cost CPU time twice, which a busy cluster does not have to spare.
+      // Forwarded bytes cost CPU time twice, which a saturated cluster takes from its tasks.
       if (isBusy.getAsBoolean()) {
         throw new RpcException(
             RpcErrorCode.RESOURCE_EXHAUSTED, "the worker is too busy to forward");

@@ -22,12 +22,12 @@ import java.util.function.LongConsumer;
  * own part. A download that would take long adds routes.
  */
 public final class StripedDownload {
-  /** A smaller blob is not worth further connections. */
+  /** A smaller blob is downloaded over one connection. */
   public static final long MIN_BLOB_BYTES = 32 << 20;
 
   private static final Duration RATE_INTERVAL = Duration.ofSeconds(1);
 
-  /** The remaining time above which further connections are worth their handshakes. */
+  /** The remaining time above which further connections save more than their handshakes cost. */
   private static final Duration MIN_PARALLEL_DURATION = Duration.ofSeconds(1);
 
   /** Much higher, because forwarded bytes cross the network twice. */
@@ -145,7 +145,7 @@ public final class StripedDownload {
     }
   }
 
-  /** A forwarder refuses while it is busy, so it is worth asking again. */
+  /** A forwarder refuses while it is busy, so a refusal is retried. */
   private void releaseFailedForwarders() {
     for (RangeRoute route : forwardedRoutes) {
       if (failedRoutes.remove(route) && addedRoutes.remove(route)) {

@@ -12,7 +12,7 @@ import java.util.List;
 record PromptCommand(List<String> names, String parameters, String description, Action action) {
   /** The effect of a command. */
   interface Action {
-    void execute(PromptArguments arguments) throws IOException, InterruptedException;
+    void executeCommand(PromptArguments arguments) throws IOException, InterruptedException;
   }
 
   /** Creates a command from a comma-separated list of names. */
@@ -26,6 +26,6 @@ record PromptCommand(List<String> names, String parameters, String description, 
     if (parameters.isEmpty() && !argumentText.isEmpty()) {
       throw arguments.createUsageError();
     }
-    action.execute(arguments);
+    action.executeCommand(arguments);
   }
 }

@@ -63,7 +63,7 @@ record ClusterDirectory(Path root) {
             UUID.randomUUID().toString(), createEndpoints(nodeAddresses), ClusterTimeouts.DEFAULT);
     if (isInitialized()
         || cluster.coordinators().stream()
-            .anyMatch(replica -> NodeLock.exists(getNodeDirectory(replica.id())))) {
+            .anyMatch(replica -> NodeLock.hasLockFile(getNodeDirectory(replica.id())))) {
       throw CommandException.forInvalidInput(root + " already holds a cluster");
     }
     CertificateAuthority authority = CertificateAuthority.create(cluster.clusterId());

@@ -35,7 +35,7 @@ record LocalProvisioner(
     if (!directory.isInitialized()) {
       createCoordinators();
     }
-    boolean firstStart = !NodeLock.exists(getFirstReplica());
+    boolean firstStart = !NodeLock.hasLockFile(getFirstReplica());
     int workerCount =
         options.workerCount().orElse(firstStart ? LocalClusterOptions.DEFAULT_WORKER_COUNT : 0);
     Map<String, Integer> workerCountsByMachine = new LinkedHashMap<>();

@@ -61,7 +61,7 @@ final class NodeLock {
   }
 
   /** Returns whether a node has ever run in {@code directory}. */
-  static boolean exists(NodeDirectory directory) {
+  static boolean hasLockFile(NodeDirectory directory) {
     return Files.exists(getFile(directory));
   }
 

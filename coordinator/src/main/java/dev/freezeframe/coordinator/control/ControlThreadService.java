@@ -73,12 +73,12 @@ final class ControlThreadService implements CoordinatorService {
   }
 
   @Override
-  public CompletableFuture<Long> commit(LogRecord record) {
+  public CompletableFuture<Long> commitRecord(LogRecord record) {
     return awaitLeader(leader -> leader.proposals.commitRecord(record));
   }
 
   @Override
-  public CompletableFuture<String> submit(WorkflowPlan plan, RunCreated options) {
+  public CompletableFuture<String> submitRun(WorkflowPlan plan, RunCreated options) {
     Submissions.ChunkedPlan chunks = Submissions.splitPlan(plan);
     RunCreated created =
         options.toBuilder()
@@ -94,7 +94,7 @@ final class ControlThreadService implements CoordinatorService {
   }
 
   @Override
-  public CompletableFuture<CommandResult> execute(
+  public CompletableFuture<CommandResult> executeCommand(
       String run, EpochCommand command, Duration timeout) {
     return awaitLeader(
         leader -> new CommandExecution(leader, cluster.getRun(run), command, timeout).start());

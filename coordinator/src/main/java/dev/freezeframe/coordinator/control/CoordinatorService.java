@@ -37,15 +37,16 @@ public interface CoordinatorService {
 
   /**
    * Commits a record. The result is the breakpoint's ID for {@code breakpoint_set}, and 0 for
-   * records that create nothing. Use {@link #submit} and {@link #execute} for their records.
+   * records that create nothing. Use {@link #submitRun} and {@link #executeCommand} for their
+   * records.
    */
-  CompletableFuture<Long> commit(LogRecord record);
+  CompletableFuture<Long> commitRecord(LogRecord record);
 
   /**
    * Creates a run from a validated and prioritized plan, and returns its ID. The submission ID,
    * task count and settings of {@code options} are filled in here.
    */
-  CompletableFuture<String> submit(WorkflowPlan plan, RunCreated options);
+  CompletableFuture<String> submitRun(WorkflowPlan plan, RunCreated options);
 
   /**
    * Sets which submissions this leader refuses, and returns the previous value. A repeated
@@ -56,9 +57,10 @@ public interface CoordinatorService {
   /**
    * Commits a command and waits up to {@code timeout} for its effect: a pause or step until the run
    * is frozen, a resume until the reachable workers have confirmed it, a restart until it is
-   * acknowledged. A pause that a resume has overtaken is refused as stale.
+   * acknowledged. A pause whose epoch a resume has ended is refused as stale.
    */
-  CompletableFuture<CommandResult> execute(String run, EpochCommand command, Duration timeout);
+  CompletableFuture<CommandResult> executeCommand(
+      String run, EpochCommand command, Duration timeout);
 
   /** Returns an event that lists the attempts which the restart would undo now. */
   CompletableFuture<EpochEvent> previewRestart(String run, RestartCommand restart);

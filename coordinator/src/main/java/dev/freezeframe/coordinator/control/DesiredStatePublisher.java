@@ -103,7 +103,7 @@ final class DesiredStatePublisher implements StateListener, SessionListener {
   public void onTaskChanged(Run run, int task, TaskState previous) {
     TaskState state = run.getTask(task);
 
-    Placement.find(previous)
+    Placement.findPlacement(previous)
         .ifPresent(
             former ->
                 sessions
@@ -111,7 +111,7 @@ final class DesiredStatePublisher implements StateListener, SessionListener {
                     .ifPresent(
                         session ->
                             getPendingFrame(session).getChanges(run).addAttempt(task, former)));
-    Placement.find(state)
+    Placement.findPlacement(state)
         .ifPresent(
             current ->
                 changeWorker(current.worker(), run, changes -> changes.addAttempt(task, current)));

@@ -85,7 +85,7 @@ final class ReportHandler implements SessionListener {
         .filter(
             run ->
                 run.getGraph().hasTask(attempt.getTask())
-                    && Placement.find(run.getTask(attempt.getTask())).equals(expected));
+                    && Placement.findPlacement(run.getTask(attempt.getTask())).equals(expected));
   }
 
   private static LogRecord.Builder createRecord(Run run) {

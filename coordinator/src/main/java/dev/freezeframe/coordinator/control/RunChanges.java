@@ -78,7 +78,7 @@ final class RunChanges {
 
   /** A later incarnation is never told about its predecessor's attempts. */
   private Optional<Placement> findPlacement(int task, Incarnation worker) {
-    return Placement.find(run.getTask(task))
+    return Placement.findPlacement(run.getTask(task))
         .filter(placement -> placement.incarnation().equals(worker));
   }
 

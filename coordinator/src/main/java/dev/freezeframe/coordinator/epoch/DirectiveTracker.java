@@ -58,7 +58,7 @@ public final class DirectiveTracker implements StateListener {
 
   @Override
   public void onTaskChanged(Run run, int task, TaskState previous) {
-    Placement.find(previous)
+    Placement.findPlacement(previous)
         .map(Placement::worker)
         .filter(worker -> !run.getWorkers().contains(worker))
         .ifPresent(getUnconfirmedWorkers(run)::remove);

@@ -51,7 +51,10 @@ final class FreezeRound {
     this.reports = LinkedHashMap.newLinkedHashMap(incompleteWorkers.size());
   }
 
-  /** Returns false for a report of another epoch or incarnation, or one that has been overtaken. */
+  /**
+   * Returns false for a report of another epoch or incarnation, or one older than the stored
+   * report.
+   */
   boolean acceptReport(EpochReport report, long nowNanos) {
     if (report.getEpoch() != epoch.value() || !cluster.isCurrent(report.getWorker())) {
       return false;

@@ -84,7 +84,7 @@ public final class FreezeTracker implements StateListener {
   public void onTaskChanged(Run run, int task, TaskState previous) {
     Freeze freeze = freezes.get(run);
     if (freeze != null) {
-      Placement.find(previous)
+      Placement.findPlacement(previous)
           .ifPresent(placement -> freeze.changedWorkers.add(placement.worker()));
       check.request();
     }

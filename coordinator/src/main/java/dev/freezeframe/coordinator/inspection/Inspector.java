@@ -39,8 +39,8 @@ import java.util.stream.IntStream;
  * Answers questions about the tasks and channels of a run: from the cut while it is paused, and
  * from live values otherwise. Methods block, so the control thread does not call them.
  *
- * <p>Workers keep only their latest cut. A read that a new epoch overtakes is therefore refused as
- * stale, instead of reporting the parts that it was too late for as unavailable.
+ * <p>Workers keep only their latest cut. A read during which a new epoch begins is therefore
+ * refused as stale, instead of reporting the parts that it was too late for as unavailable.
  */
 public final class Inspector implements MessageRangeFinder {
   private static final Duration READ_TIMEOUT = Duration.ofSeconds(20);

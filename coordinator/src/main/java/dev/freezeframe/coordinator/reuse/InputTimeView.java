@@ -7,7 +7,7 @@ import java.io.IOException;
 import java.util.List;
 import java.util.Optional;
 
-/** Remembers the newest modification time that a view has returned. Not thread-safe. */
+/** Records the newest modification time that a view has returned. Not thread-safe. */
 final class InputTimeView implements FileView {
   private final FileView view;
   private long newestTimeNanos = FileMetadata.getCurrentTimeNanos();

@@ -65,7 +65,7 @@ public final class VerdictFinder {
         : Explanation.newBuilder();
   }
 
-  /** In doubt, the task executes. */
+  /** The task executes unless a result is known to be valid. */
   private Explanation.Builder compareResult(
       int task, AttemptResult result, Explanation.Decision decisionIfValid) {
     try {

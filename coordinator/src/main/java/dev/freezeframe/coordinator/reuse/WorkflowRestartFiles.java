@@ -110,7 +110,7 @@ record WorkflowRestartFiles(RunView run, BundleReader bundles) implements Restar
 
   private static String normalizePath(String path) {
     try {
-      return WorkflowPaths.normalize(path);
+      return WorkflowPaths.normalizePath(path);
     } catch (IllegalArgumentException e) {
       throw ApiException.createInvalidRequest(String.valueOf(e.getMessage()));
     }

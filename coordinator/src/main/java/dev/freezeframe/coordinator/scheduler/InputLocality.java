@@ -40,7 +40,7 @@ record InputLocality(MachineId machine, long localBytes) {
     return Duration.ofMillis(fetchMs < MIN_SLOT_WAIT_MS ? 0 : Math.min(fetchMs, MAX_SLOT_WAIT_MS));
   }
 
-  /** Returns the machines that could run the task and are worth preferring, best first. */
+  /** Returns the machines that could run the task and hold enough of its inputs, best first. */
   static List<InputLocality> rankMachines(Run run, int task, WorkerPool workers) {
     int examinedCount =
         Math.min(run.getGraph().getDependencyCount(task), MAX_EXAMINED_DEPENDENCIES);

@@ -74,7 +74,7 @@ final class RunSchedule {
     synchronizeGraph();
   }
 
-  /** Takes in the tasks and dependencies that the run has gained. */
+  /** Updates the schedule for the tasks and dependencies that were added to the graph. */
   void synchronizeGraph() {
     int taskCount = run.getGraph().getTaskCount();
     activities.addAll(

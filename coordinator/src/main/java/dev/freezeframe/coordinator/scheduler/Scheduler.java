@@ -206,7 +206,7 @@ public final class Scheduler implements StateListener, SessionListener {
     if (run.getGraph().hasQueueableTasks()
         && finished.getResult().getTermination().getCause() == Termination.Cause.SUCCESS
         && workers.hasSuccessorOnEveryWorker()) {
-      proposals.defer(record, () -> {});
+      proposals.deferRecord(record, () -> {});
     } else {
       proposals.propose(record);
     }
@@ -337,7 +337,7 @@ public final class Scheduler implements StateListener, SessionListener {
     long milliCpus = schedule.getUsage(task, worker).milliCpus();
     workers.changeUncommittedQueue(worker, milliCpus);
     uncommittedCount++;
-    proposals.defer(
+    proposals.deferRecord(
         beginAssignment(schedule, task, worker),
         () -> {
           workers.changeUncommittedQueue(worker, -milliCpus);

@@ -71,7 +71,7 @@ final class WorkerPool {
     }
 
     /** If no worker has overlays, a task that needs them is assigned, and fails with that cause. */
-    boolean matches(Requirements requirements) {
+    boolean meetsRequirements(Requirements requirements) {
       return MemoryPacking.matches(registration, requirements)
           && !toolchains.isExcluded(registration.getIncarnation(), requirements)
           && (!requirements.getOverlays()
@@ -79,12 +79,12 @@ final class WorkerPool {
               || withOverlays.isEmpty());
     }
 
-    boolean fits(Requirements requirements, Scope scope) {
+    boolean hasCapacityFor(Requirements requirements, Scope scope) {
       boolean ignoresSlots =
           scope == Scope.OVERCOMMITTED || scope == Scope.QUEUEING || scope == Scope.BATCHING;
       return (ignoresSlots || (hasCpusFor(requirements) && !delaysClaim(requirements)))
           && hasMemoryFor(requirements)
-          && matches(requirements);
+          && meetsRequirements(requirements);
     }
 
     /** A task that asks for more CPUs than the worker has gets the whole worker. */
@@ -164,19 +164,22 @@ final class WorkerPool {
   }
 
   private boolean isSuitable(Load load, Requirements requirements, Scope scope) {
-    return load.fits(requirements, scope) && !isAvoided(load, requirements);
+    return load.hasCapacityFor(requirements, scope) && !isAvoided(load, requirements);
   }
 
   /** A worker that is low on disk space takes only tasks that no other worker could ever run. */
   private boolean isAvoided(Load load, Requirements requirements) {
     return lowOnDiskSpace.contains(load)
         && accepting.stream()
-            .anyMatch(other -> !lowOnDiskSpace.contains(other) && other.matches(requirements));
+            .anyMatch(
+                other -> !lowOnDiskSpace.contains(other) && other.meetsRequirements(requirements));
   }
 
   /** Returns whether the worker would take the task if it were idle. */
   private boolean isEligible(Load load, Requirements requirements) {
-    return load.acceptsWork && load.matches(requirements) && !isAvoided(load, requirements);
+    return load.acceptsWork
+        && load.meetsRequirements(requirements)
+        && !isAvoided(load, requirements);
   }
 
   void changeUsage(WorkerId worker, Usage from, Usage to) {
@@ -275,7 +278,7 @@ final class WorkerPool {
   }
 
   boolean hasMatchingWorker(Requirements requirements) {
-    return accepting.stream().anyMatch(load -> load.matches(requirements));
+    return accepting.stream().anyMatch(load -> load.meetsRequirements(requirements));
   }
 
   boolean hasEligibleWorkerOn(MachineId machine, Requirements requirements) {

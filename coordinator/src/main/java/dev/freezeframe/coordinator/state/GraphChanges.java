@@ -46,11 +46,14 @@ public final class GraphChanges {
 
   private static TaskPlan.Builder extendTask(TaskPlan plan, AddedInputs added) {
     return plan.toBuilder()
-        .addAllDependencies(subtract(added.getDependenciesList(), plan.getDependenciesList()))
+        .addAllDependencies(
+            findNewElements(added.getDependenciesList(), plan.getDependenciesList()))
         .clearEarlierWriters()
-        .addAllEarlierWriters(subtract(plan.getEarlierWritersList(), added.getDependenciesList()))
-        .addAllArtifactInputs(subtract(added.getArtifactInputsList(), plan.getArtifactInputsList()))
-        .addAllSources(subtract(added.getSourcesList(), plan.getSourcesList()));
+        .addAllEarlierWriters(
+            findNewElements(plan.getEarlierWritersList(), added.getDependenciesList()))
+        .addAllArtifactInputs(
+            findNewElements(added.getArtifactInputsList(), plan.getArtifactInputsList()))
+        .addAllSources(findNewElements(added.getSourcesList(), plan.getSourcesList()));
   }
 
   /**
@@ -75,9 +78,9 @@ public final class GraphChanges {
             task,
             previous.toBuilder()
                 .clearDependencies()
-                .addAllDependencies(subtract(previous.getDependenciesList(), removed))
+                .addAllDependencies(findNewElements(previous.getDependenciesList(), removed))
                 .clearEarlierWriters()
-                .addAllEarlierWriters(subtract(previous.getEarlierWritersList(), removed)));
+                .addAllEarlierWriters(findNewElements(previous.getEarlierWritersList(), removed)));
       }
     }
     return new TaskGraph(plan.build());
@@ -90,7 +93,7 @@ public final class GraphChanges {
     return new TaskGraph(graph.getPlan().toBuilder().addAllTasks(newTasks).build());
   }
 
-  private static <T> Set<T> subtract(List<T> added, List<T> existing) {
+  private static <T> Set<T> findNewElements(List<T> added, List<T> existing) {
     Set<T> difference = new LinkedHashSet<>(added);
     existing.forEach(difference::remove);
     return difference;

@@ -11,7 +11,7 @@ import java.util.Optional;
 /** The one attempt of a task that a worker has to hold or reap. */
 public record Placement(
     Incarnation incarnation, int attemptNumber, Assignment.Disposition disposition) {
-  public static Optional<Placement> find(TaskState task) {
+  public static Optional<Placement> findPlacement(TaskState task) {
     AttemptState current = task.getCurrent();
     if (task.hasUnreaped()) {
       UnreapedAttempt unreaped = task.getUnreaped();

@@ -57,7 +57,7 @@ public final class Proposals {
    * that is not deferred, for {@link #flushDeferred} or for {@link #MAX_DEFERRAL}. It keeps its
    * position in the log.
    */
-  public void defer(LogRecord.Builder record, Runnable onApplied) {
+  public void deferRecord(LogRecord.Builder record, Runnable onApplied) {
     addRecord(record.build(), createResult(onApplied), deferredFlush);
   }
 

@@ -189,7 +189,7 @@ public final class Run {
 
   private void indexTask(int task, TaskState previous, IntConsumer onReadinessChanged) {
     TaskState state = tasks.get(task);
-    Placement.find(previous)
+    Placement.findPlacement(previous)
         .ifPresent(
             placement ->
                 placementsByWorker.computeIfPresent(
@@ -198,7 +198,7 @@ public final class Run {
                       placed.removePlacement(task);
                       return placed.isEmpty() ? null : placed;
                     }));
-    Placement.find(state)
+    Placement.findPlacement(state)
         .ifPresent(
             placement ->
                 placementsByWorker

@@ -22,9 +22,9 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Makes the planned worker of a wide task cache its inputs while other producers are still running.
- * It polls views of the run, so the control thread does nothing per input. Nothing depends on its
- * success. Thread-safe.
+ * Makes the planned worker of a task with a high fan-in cache its inputs while other producers are
+ * still running. It polls views of the run, so the control thread does nothing per input. Nothing
+ * depends on its success. Thread-safe.
  */
 final class InputPrefetcher implements AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(InputPrefetcher.class);
@@ -46,7 +46,7 @@ final class InputPrefetcher implements AutoCloseable {
 
   /**
    * Prefetches in the background for as long as this replica leads and {@code run} has a pending
-   * wide task.
+   * task with a high fan-in.
    */
   void watchRun(RunView run) {
     String runId = run.header().getId();
@@ -75,7 +75,7 @@ final class InputPrefetcher implements AutoCloseable {
     }
   }
 
-  /** Returns whether a wide task is still pending. */
+  /** Returns whether a task with a high fan-in is still pending. */
   private boolean runPass(RecentRunViews.Views views, Map<Integer, TaskPrefetch> prefetches)
       throws InterruptedException {
     RunView run = views.run();

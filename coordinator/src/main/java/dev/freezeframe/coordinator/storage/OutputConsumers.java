@@ -21,8 +21,8 @@ final class OutputConsumers {
 
   /**
    * Returns the only dependent of {@code producer}, if it reads the outputs of that and of other
-   * producers. The inputs of a wide task are prefetched instead, because one disk should not hold
-   * all of their replicas.
+   * producers. The inputs of a task with a high fan-in are prefetched instead, because one disk
+   * should not hold all of their replicas.
    */
   static OptionalInt findJoiningTask(TaskGraph graph, int producer) {
     int[] dependents = graph.getDependents(producer);

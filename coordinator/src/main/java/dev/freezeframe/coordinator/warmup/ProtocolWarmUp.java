@@ -41,7 +41,7 @@ import org.slf4j.LoggerFactory;
  * never executes the leader's code, so it would otherwise handle a failover in the interpreter.
  */
 public final class ProtocolWarmUp implements CoordinatorPorts {
-  /** The log events of this thread describe made-up runs and workers. */
+  /** The log events of this thread describe synthetic runs and workers. */
   public static final String THREAD_NAME = "protocol-warm-up";
 
   private static final Logger LOGGER = LoggerFactory.getLogger(ProtocolWarmUp.class);
@@ -87,7 +87,7 @@ public final class ProtocolWarmUp implements CoordinatorPorts {
     CoordinatorService service = coordinator.getService();
     startNextTerm();
     for (int round = 0; round < roundCount; round++) {
-      String run = getResult(service.submit(createPlan(), RunCreated.getDefaultInstance()));
+      String run = getResult(service.submitRun(createPlan(), RunCreated.getDefaultInstance()));
       for (int pause = 0; pause < PAUSES_PER_ROUND; pause++) {
         executeCommand(run, EpochCommand.newBuilder().setPause(PauseCommand.getDefaultInstance()));
         if (pause == 0) {
@@ -99,13 +99,15 @@ public final class ProtocolWarmUp implements CoordinatorPorts {
             run, EpochCommand.newBuilder().setResume(ResumeCommand.getDefaultInstance()));
       }
       LogRecord.Builder record = LogRecord.newBuilder().setRun(run);
-      getResult(service.commit(record.setRunCancelled(RunCancelled.getDefaultInstance()).build()));
-      getResult(service.commit(record.setRunDeleted(RunDeleted.getDefaultInstance()).build()));
+      getResult(
+          service.commitRecord(record.setRunCancelled(RunCancelled.getDefaultInstance()).build()));
+      getResult(
+          service.commitRecord(record.setRunDeleted(RunDeleted.getDefaultInstance()).build()));
     }
   }
 
   private WorkflowPlan createPlan() {
-    return WorkflowPlanner.plan(
+    return WorkflowPlanner.planWorkflow(
         reparseMessage(
             ScriptedPlan.createPlan(workers.size() * TASKS_PER_WORKER), WorkflowPlan.parser()));
   }
@@ -116,7 +118,7 @@ public final class ProtocolWarmUp implements CoordinatorPorts {
   }
 
   private void executeCommand(String run, EpochCommand.Builder command) {
-    getResult(coordinator.getService().execute(run, command.build(), TIMEOUT));
+    getResult(coordinator.getService().executeCommand(run, command.build(), TIMEOUT));
   }
 
   private <T> T getResult(CompletableFuture<T> future) {

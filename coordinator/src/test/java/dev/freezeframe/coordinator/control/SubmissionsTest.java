@@ -55,7 +55,7 @@ class SubmissionsTest {
     replica.getResult(
         coordinator
             .getService()
-            .commit(
+            .commitRecord(
                 LogRecord.newBuilder()
                     .setRun(run)
                     .setRunCancelled(RunCancelled.getDefaultInstance())
@@ -85,7 +85,7 @@ class SubmissionsTest {
   private CompletableFuture<String> submitPlan(String idempotencyKey) {
     return coordinator
         .getService()
-        .submit(PLAN, RunCreated.newBuilder().setIdempotencyKey(idempotencyKey).build());
+        .submitRun(PLAN, RunCreated.newBuilder().setIdempotencyKey(idempotencyKey).build());
   }
 
   private void assertRefused(CompletableFuture<String> submission) {

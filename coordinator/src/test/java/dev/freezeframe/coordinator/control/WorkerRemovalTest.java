@@ -43,7 +43,7 @@ class WorkerRemovalTest {
   void keepsAFencedWorkerWhileAPausedRunHasAnAttemptOnIt() {
     WorkflowPlan plan =
         WorkflowPlan.newBuilder().addTasks(TaskPlan.newBuilder().setName("task")).build();
-    String run = replica.getResult(service.submit(plan, RunCreated.getDefaultInstance()));
+    String run = replica.getResult(service.submitRun(plan, RunCreated.getDefaultInstance()));
     LogRecord.Builder record = LogRecord.newBuilder().setRun(run);
     commitRecord(
         record.setAttemptAssigned(
@@ -67,6 +67,6 @@ class WorkerRemovalTest {
   }
 
   private void commitRecord(LogRecord.Builder record) {
-    replica.getResult(service.commit(record.build()));
+    replica.getResult(service.commitRecord(record.build()));
   }
 }

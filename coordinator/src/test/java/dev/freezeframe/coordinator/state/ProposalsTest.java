@@ -21,7 +21,7 @@ class ProposalsTest {
 
   @BeforeEach
   void deferRecord() {
-    proposals.defer(LogRecord.newBuilder().setRun("deferred"), () -> {});
+    proposals.deferRecord(LogRecord.newBuilder().setRun("deferred"), () -> {});
     thread.advanceTime(Proposals.MAX_DEFERRAL.minusMillis(1));
     assertThat(runsByBatch).isEmpty();
   }
@@ -44,7 +44,7 @@ class ProposalsTest {
 
   @Test
   void laterDeferredRecordDoesNotExtendTheDeferral() {
-    proposals.defer(LogRecord.newBuilder().setRun("later"), () -> {});
+    proposals.deferRecord(LogRecord.newBuilder().setRun("later"), () -> {});
     thread.advanceTime(Proposals.MAX_DEFERRAL.dividedBy(2));
 
     assertThat(runsByBatch).containsExactly(List.of("deferred", "later"));

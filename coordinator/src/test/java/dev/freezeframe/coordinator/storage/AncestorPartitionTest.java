@@ -82,7 +82,7 @@ class AncestorPartitionTest {
   }
 
   @Test
-  void dependentsOfAWideTaskReuseItsPart() {
+  void dependentsOfAHighFanInTaskReuseItsPart() {
     int library = 200;
     AncestorPartition partition =
         createPartition(

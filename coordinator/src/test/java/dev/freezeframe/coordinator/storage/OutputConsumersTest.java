@@ -41,7 +41,7 @@ class OutputConsumersTest {
   }
 
   @Test
-  void ignoresAWideTask() {
+  void ignoresAHighFanInTask() {
     addTask(IntStream.generate(this::addTask).limit(256).toArray());
 
     assertThat(OutputConsumers.findJoiningTask(new TaskGraph(plan.build()), 0)).isEmpty();

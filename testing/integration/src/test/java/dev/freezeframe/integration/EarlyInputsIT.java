@@ -29,7 +29,7 @@ class EarlyInputsIT {
       new TestCluster("--coordinators", 1, "--workers", 6, "--machines", 3, "--slots", 1);
 
   @Test
-  void prefetchesTheInputsOfAWideTaskAndReplacesThoseThatAreThenDamaged() throws IOException {
+  void prefetchesTheInputsOfAHighFanInTaskAndReplacesThoseThatAreThenDamaged() throws IOException {
     StoredBlobs blobs = new StoredBlobs(cluster);
     TaskProbe probe = cluster.createProbe();
     TestRun run = submitJoin(probe, FILES_PER_PRODUCER, 70_000);

@@ -50,7 +50,7 @@ class GoogletestIT {
 
   @Test
   void pausesAndRestartsDoNotChangeAnyArtifact() throws Exception {
-    TestWorkflow workflow = GoogletestWorkflow.generate(cluster);
+    TestWorkflow workflow = GoogletestWorkflow.generateWorkflow(cluster);
     TestRun undisturbed = workflow.submit();
     long buildTimeMs = waitForBuild(undisturbed).elapsedMs();
 

@@ -33,7 +33,7 @@ final class GoogletestWorkflow {
 
   private GoogletestWorkflow() {}
 
-  static TestWorkflow generate(TestCluster cluster) throws IOException {
+  static TestWorkflow generateWorkflow(TestCluster cluster) throws IOException {
     TestWorkflow workflow = cluster.createWorkflow();
     CommandRunner.forProgram("cp", "-RT")
         .run(SOURCE_DIRECTORY, workflow.getDirectory())

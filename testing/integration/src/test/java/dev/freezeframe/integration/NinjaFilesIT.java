@@ -257,7 +257,7 @@ class NinjaFilesIT {
 
   /** Large enough for a parallel upload, prefetched inputs and a layer that dependents share. */
   @Test
-  void dependentsOfAWideEdgeSeeARestartedInput() throws IOException {
+  void dependentsOfAHighFanInEdgeSeeARestartedInput() throws IOException {
     StringBuilder manifest = new StringBuilder("build unwritten: sh\n  c = true\n");
     StringBuilder inputs = new StringBuilder("unwritten");
     for (int index = 0; index < 260; index++) {

@@ -57,7 +57,7 @@ final class DiskFaultInjector {
   }
 
   PendingReply<Long> setDrained(MachineId machine, boolean drained) {
-    return simulation.client.commit(
+    return simulation.client.commitRecord(
         LogRecord.newBuilder()
             .setMachineDrained(
                 MachineDrained.newBuilder().setMachine(machine.value()).setDrained(drained)));

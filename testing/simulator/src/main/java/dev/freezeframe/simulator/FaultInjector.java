@@ -128,7 +128,8 @@ final class FaultInjector {
   }
 
   /**
-   * Pauses and resumes a run while one worker, which still exchanges messages, hears of neither.
+   * Pauses and resumes a run while one worker, which still exchanges messages, receives neither
+   * directive.
    */
   private void delayEpochs(Duration duration) {
     WorkerId worker = events.drawElement(simulation.getWorkers()).getWorkerId();
@@ -137,8 +138,8 @@ final class FaultInjector {
         .forEach(coordinator -> simulation.network.holdFrames(coordinator.getId(), worker.value()));
     events.schedule(duration, simulation.network::removeFaults);
     String run = events.drawElement(simulation.state.getRunIds());
-    simulation.client.execute(run, Commands.createPause());
-    simulation.client.execute(run, Commands.createResume());
+    simulation.client.executeCommand(run, Commands.createPause());
+    simulation.client.executeCommand(run, Commands.createResume());
   }
 
   private SimulatedNode drawNode() {

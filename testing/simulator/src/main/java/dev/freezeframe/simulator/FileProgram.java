@@ -16,7 +16,7 @@ import java.util.TreeMap;
 record FileProgram(List<String> reads, List<String> writes, List<String> choices) {
   private static final String SEPARATOR = ",";
 
-  static Optional<FileProgram> find(TaskPlan task) {
+  static Optional<FileProgram> findProgram(TaskPlan task) {
     return task.containsEnvironment("reads")
         ? Optional.of(
             new FileProgram(

@@ -17,11 +17,11 @@ final class PendingReply<T> {
     return result.orElseThrow(refusal::orElseThrow);
   }
 
-  void complete(T value) {
+  void sendValue(T value) {
     result = Optional.of(value);
   }
 
-  void refuse(RefusalException cause) {
+  void sendRefusal(RefusalException cause) {
     refusal = Optional.of(cause);
   }
 }

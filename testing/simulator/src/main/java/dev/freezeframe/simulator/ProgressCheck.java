@@ -48,7 +48,7 @@ final class ProgressCheck {
       waitUntil(
           run,
           "a resume",
-          simulation.client.execute(
+          simulation.client.executeCommand(
                   run, Commands.createResume().setExpectedEpoch(getHeader(run).getEpoch()))
               ::isDone);
     }
@@ -76,7 +76,8 @@ final class ProgressCheck {
       chooseCommand(header)
           .ifPresent(
               command ->
-                  simulation.client.execute(run, command.setExpectedEpoch(header.getEpoch())));
+                  simulation.client.executeCommand(
+                      run, command.setExpectedEpoch(header.getEpoch())));
       waitUntil(
           run,
           "a change of state",

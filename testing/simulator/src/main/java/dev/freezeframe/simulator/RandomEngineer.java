@@ -52,7 +52,7 @@ final class RandomEngineer {
       default -> sendCommand(header, Commands.createResume());
     }
     if (events.drawBoolean(0.001)) {
-      simulation.client.commit(
+      simulation.client.commitRecord(
           LogRecord.newBuilder()
               .setRun(header.getId())
               .setRunCancelled(RunCancelled.newBuilder().setUser(user)));
@@ -72,7 +72,7 @@ final class RandomEngineer {
     if (events.drawBoolean(0.7)) {
       command.setExpectedEpoch(header.getEpoch());
     }
-    Runnable request = () -> simulation.client.execute(header.getId(), command);
+    Runnable request = () -> simulation.client.executeCommand(header.getId(), command);
     events.schedule(events.drawDuration(MAX_REQUEST_DELAY_MS), request);
     if (events.drawBoolean(0.1)) {
       // The reply is lost, so the command is sent again with the same ID.

@@ -65,6 +65,6 @@ final class RandomScenario implements SeededScenario {
   }
 
   private void submitRun() {
-    simulation.client.submit(RandomWorkload.generateWorkload(events, () -> faulty, contention));
+    simulation.client.submitRun(RandomWorkload.generateWorkload(events, () -> faulty, contention));
   }
 }

@@ -131,7 +131,7 @@ final class ReusePlanGenerator {
     Map<Integer, Map<String, Optional<String>>> readsByTask = new TreeMap<>();
     double builtProbability = events.drawElement(List.of(0.0, 0.9, 1.0));
     for (int task = 0; task < plan.getTasksCount(); task++) {
-      FileProgram program = FileProgram.find(plan.getTasks(task)).orElseThrow();
+      FileProgram program = FileProgram.findProgram(plan.getTasks(task)).orElseThrow();
       if (!program.writes().contains(SHARED_FILE) && events.drawBoolean(builtProbability)) {
         Map<String, Optional<String>> readFiles =
             SimulatedFiles.selectFiles(files, program.reads());

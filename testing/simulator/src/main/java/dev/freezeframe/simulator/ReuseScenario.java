@@ -95,7 +95,7 @@ final class ReuseScenario implements SeededScenario, Interceptor {
             .setFailurePolicyValue(events.drawInt(0, FailurePolicy.FAILURE_POLICY_FREEZE_VALUE))
             .setOrdersConflictingWrites(true)
             .build();
-    simulation.client.submit(
+    simulation.client.submitRun(
         new Workload(plan.getTasksList(), Map.of(), options, _ -> createProgram()), plan);
   }
 
@@ -117,7 +117,9 @@ final class ReuseScenario implements SeededScenario, Interceptor {
             // Meanwhile tasks finish and other restarts commit, which the command has not seen.
             events.schedule(
                 simulation.drawIoDelay().plus(events.drawDuration(MAX_COMPUTE_MS)),
-                () -> simulation.client.execute(run.header().getId(), command.setUser("engineer")));
+                () ->
+                    simulation.client.executeCommand(
+                        run.header().getId(), command.setUser("engineer")));
             scheduleRestart();
           }
         });

@@ -52,7 +52,7 @@ final class SimulatedAttempt implements TaskExecution {
   }
 
   @Override
-  public void prepare(Runnable onPrepared) {
+  public void prepareLaunch(Runnable onPrepared) {
     retryUntilDone(
         () -> {
           if (!simulation.state.isCurrent(id) || simulation.log.getLeader().isEmpty()) {
@@ -93,17 +93,17 @@ final class SimulatedAttempt implements TaskExecution {
   }
 
   @Override
-  public void launch(Runnable onLaunched) {
+  public void launchCommand(Runnable onLaunched) {
     scheduleIo(
         () -> {
           endpoint.markLaunched();
-          task.load(simulation.state.getWorkload(id.getRun()).scripts().apply(id));
+          task.loadProgram(simulation.state.getWorkload(id.getRun()).scripts().apply(id));
           onLaunched.run();
         });
   }
 
   @Override
-  public void stop(Runnable onStopped) {
+  public void stopProcesses(Runnable onStopped) {
     long expectedThawCount = thawCount;
     scheduleIo(
         () -> {
@@ -114,7 +114,7 @@ final class SimulatedAttempt implements TaskExecution {
   }
 
   @Override
-  public void thaw() {
+  public void thawProcesses() {
     if (!commandStarted) {
       commandStarted = true;
       listener.onCommandStarted();
@@ -133,7 +133,7 @@ final class SimulatedAttempt implements TaskExecution {
   }
 
   @Override
-  public void kill() {
+  public void killProcesses() {
     scheduleIo(() -> terminate(Termination.Cause.SIGNAL));
   }
 
@@ -150,7 +150,7 @@ final class SimulatedAttempt implements TaskExecution {
   }
 
   @Override
-  public void save(Termination termination, Consumer<AttemptResult> onSaved) {
+  public void saveResult(Termination termination, Consumer<AttemptResult> onSaved) {
     retryUntilDone(
         () -> {
           Optional<SimulatedWorker> peer = worker.findReachablePeer();
@@ -182,7 +182,7 @@ final class SimulatedAttempt implements TaskExecution {
   }
 
   @Override
-  public void destroy(Runnable onReaped) {
+  public void destroySandbox(Runnable onReaped) {
     destroyed = true;
     worker
         .getProcess()
@@ -203,7 +203,7 @@ final class SimulatedAttempt implements TaskExecution {
 
   /** In a workflow with {@link FileProgram}s, a dependency without an input only orders tasks. */
   private boolean readsOutputs(TaskGraph graph, int producer) {
-    return FileProgram.find(graph.getTask(id.getTask())).isEmpty()
+    return FileProgram.findProgram(graph.getTask(id.getTask())).isEmpty()
         || graph.isNinjaBuild()
         || graph.getInputPaths(id.getTask(), producer).findAny().isPresent();
   }

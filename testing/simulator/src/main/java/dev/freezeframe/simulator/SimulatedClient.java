@@ -51,23 +51,23 @@ final class SimulatedClient {
     return "request-" + ++requestCount;
   }
 
-  PendingReply<String> submit(Workload workload) {
-    return submit(workload, workload.createPlan());
+  PendingReply<String> submitRun(Workload workload) {
+    return submitRun(workload, workload.createPlan());
   }
 
-  PendingReply<String> submit(Workload workload, WorkflowPlan plan) {
+  PendingReply<String> submitRun(Workload workload, WorkflowPlan plan) {
     String key = createRequestId();
     simulation.state.addWorkload(key, workload);
     RunCreated options = workload.options().toBuilder().setIdempotencyKey(key).build();
-    return new Call<>(service -> service.submit(plan, options), _ -> {}).start();
+    return new Call<>(service -> service.submitRun(plan, options), _ -> {}).start();
   }
 
-  PendingReply<Long> commit(LogRecord.Builder record) {
-    return new Call<>(service -> service.commit(record.build()), _ -> {}).start();
+  PendingReply<Long> commitRecord(LogRecord.Builder record) {
+    return new Call<>(service -> service.commitRecord(record.build()), _ -> {}).start();
   }
 
   PendingReply<Long> setBreakpoint(String run, Breakpoint.Builder breakpoint) {
-    return commit(
+    return commitRecord(
         LogRecord.newBuilder()
             .setRun(run)
             .setBreakpointSet(
@@ -77,7 +77,7 @@ final class SimulatedClient {
   }
 
   PendingReply<Long> deleteBreakpoint(String run, int id) {
-    return commit(
+    return commitRecord(
         LogRecord.newBuilder()
             .setRun(run)
             .setBreakpointDeleted(
@@ -85,7 +85,7 @@ final class SimulatedClient {
   }
 
   /** Executes a command, after giving the builder a command ID if it has none. */
-  PendingReply<CommandResult> execute(String run, EpochCommand.Builder builder) {
+  PendingReply<CommandResult> executeCommand(String run, EpochCommand.Builder builder) {
     if (builder.getCommandId().isEmpty()) {
       builder.setCommandId(createRequestId());
     }
@@ -98,7 +98,7 @@ final class SimulatedClient {
             service ->
                 isForAddedTask
                     ? resolveAndExecute(service, run, command)
-                    : service.execute(run, command, COMMAND_TIMEOUT),
+                    : service.executeCommand(run, command, COMMAND_TIMEOUT),
             result -> checkResult(command, minEpoch, result))
         .start();
   }
@@ -171,7 +171,7 @@ final class SimulatedClient {
         .thenCompose(
             report ->
                 findLastTask(command) < report.run().tasks().size()
-                    ? service.execute(run, command, COMMAND_TIMEOUT)
+                    ? service.executeCommand(run, command, COMMAND_TIMEOUT)
                     : CompletableFuture.failedFuture(
                         new RefusalException(
                             RefusalException.Code.NOT_FOUND,
@@ -221,13 +221,13 @@ final class SimulatedClient {
       switch (cause) {
         case null -> {
           resultCheck.accept(result);
-          reply.complete(result);
+          reply.sendValue(result);
         }
         case RefusalException refusal when refusal.getCode() == RefusalException.Code.NOT_LEADER ->
             scheduleRetry(RETRY_DELAY);
         case RefusalException refusal -> {
           simulation.countEvent("requests refused as " + refusal.getCode());
-          reply.refuse(refusal);
+          reply.sendRefusal(refusal);
         }
         default -> throw new IllegalStateException("a request failed: " + cause, cause);
       }

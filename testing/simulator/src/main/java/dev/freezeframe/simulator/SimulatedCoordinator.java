@@ -107,7 +107,7 @@ final class SimulatedCoordinator implements SimulatedNode, CoordinatorPorts {
   public void proposeBatch(RecordBatch batch) {
     List<LogRecord> records =
         batch.getRecordsList().stream().map(simulation.interceptor::interceptProposal).toList();
-    simulation.log.propose(batch.toBuilder().clearRecords().addAllRecords(records).build());
+    simulation.log.proposeRecord(batch.toBuilder().clearRecords().addAllRecords(records).build());
   }
 
   @Override

@@ -77,7 +77,7 @@ final class SimulatedFiles {
   void readFiles(SimulatedAttempt attempt) {
     RunSnapshot run = simulation.state.getRun(attempt.id.getRun());
     TaskPlan plan = run.getPlan().getTasks(attempt.id.getTask());
-    FileProgram.find(plan)
+    FileProgram.findProgram(plan)
         .ifPresent(
             program -> {
               List<String> paths = new ArrayList<>(program.reads());
@@ -96,14 +96,14 @@ final class SimulatedFiles {
    */
   void describeSuccess(SimulatedAttempt attempt, AttemptResult.Builder result) {
     TaskGraph graph = simulation.state.getGraph(attempt.id.getRun());
-    if (FileProgram.find(graph.getTask(attempt.id.getTask())).isEmpty()) {
+    if (FileProgram.findProgram(graph.getTask(attempt.id.getTask())).isEmpty()) {
       return;
     }
     Bundle.Builder bundle = result.getSavedBuilder().getBundleBuilder().clearEntries();
     attempt.history.writtenFiles.forEach(
         (path, content) -> bundle.addEntries(createEntry(path, content)));
     if (attempt.id.getTask() % 2 == 0) {
-      // A log makes the bundle of a task without outputs worth saving.
+      // With a log, a task without outputs also has a bundle to save.
       bundle.addBlobs(Digests.computeDigest(ByteString.copyFromUtf8("log")));
     }
     if (simulation.events.drawBoolean(0.95)) {
@@ -130,7 +130,7 @@ final class SimulatedFiles {
     for (int task : sortAncestors(run, IntStream.range(0, run.getTasksCount()).boxed().toList())) {
       TaskState.Phase phase = run.getTasks(task).getPhase();
       TaskPlan plan = run.getPlan().getTasks(task);
-      if (FileProgram.find(plan).isEmpty()
+      if (FileProgram.findProgram(plan).isEmpty()
           || phase == TaskState.Phase.PENDING
           || phase == TaskState.Phase.FAILED) {
         continue;

@@ -41,7 +41,7 @@ final class SimulatedLog {
     maxLatencyMs = millis;
   }
 
-  void propose(RecordBatch batch) {
+  void proposeRecord(RecordBatch batch) {
     if (batch.getTerm() == term) {
       proposed.add(batch);
       simulation.events.schedule(

@@ -58,7 +58,7 @@ final class SimulatedTask implements TaskConnection {
   }
 
   /** Creates the process, which executes nothing until it is resumed. */
-  void load(List<Instruction> instructions) {
+  void loadProgram(List<Instruction> instructions) {
     program.addAll(instructions);
     runnable = true;
     enterState(State.STOPPED);

@@ -113,7 +113,7 @@ final class StorageScenario implements SeededScenario {
   private void submitRun() {
     Workload workload = RandomWorkload.generateWorkload(events, () -> faulty, Contention.NONE);
     simulation.sources.uploadSource(
-        "manifest", sources -> simulation.client.submit(addSources(workload, sources)));
+        "manifest", sources -> simulation.client.submitRun(addSources(workload, sources)));
   }
 
   private Workload addSources(Workload workload, SavedBundle sources) {
@@ -156,7 +156,7 @@ final class StorageScenario implements SeededScenario {
             throw new IllegalStateException(
                 "the sources of a workflow are resolved without I/O", e);
           }
-          return simulation.client.execute(id, command);
+          return simulation.client.executeCommand(id, command);
         });
   }
 
@@ -165,17 +165,17 @@ final class StorageScenario implements SeededScenario {
         .anyMatch(saved -> simulation.disks.isLost(saved.getBundle().getId()));
   }
 
-  /** Nothing can rebuild a source, so its readers wait until the user gives up. */
+  /** Nothing can rebuild a source, so its readers wait until the user cancels the run. */
   private void abandonRun(String run) {
     simulation.countEvent("runs that lost every copy of a source");
     awaitReply(
-        simulation.client.commit(
+        simulation.client.commitRecord(
             LogRecord.newBuilder().setRun(run).setRunCancelled(RunCancelled.getDefaultInstance())));
     awaitReply(deleteRun(run));
   }
 
   private PendingReply<Long> deleteRun(String run) {
-    return simulation.client.commit(
+    return simulation.client.commitRecord(
         LogRecord.newBuilder().setRun(run).setRunDeleted(RunDeleted.getDefaultInstance()));
   }
 

@@ -14,37 +14,37 @@ class ForwardingExecution implements TaskExecution {
   }
 
   @Override
-  public void prepare(Runnable onPrepared) {
-    delegate.prepare(onPrepared);
+  public void prepareLaunch(Runnable onPrepared) {
+    delegate.prepareLaunch(onPrepared);
   }
 
   @Override
-  public void launch(Runnable onLaunched) {
-    delegate.launch(onLaunched);
+  public void launchCommand(Runnable onLaunched) {
+    delegate.launchCommand(onLaunched);
   }
 
   @Override
-  public void stop(Runnable onStopped) {
-    delegate.stop(onStopped);
+  public void stopProcesses(Runnable onStopped) {
+    delegate.stopProcesses(onStopped);
   }
 
   @Override
-  public void thaw() {
-    delegate.thaw();
+  public void thawProcesses() {
+    delegate.thawProcesses();
   }
 
   @Override
-  public void kill() {
-    delegate.kill();
+  public void killProcesses() {
+    delegate.killProcesses();
   }
 
   @Override
-  public void save(Termination termination, Consumer<AttemptResult> onSaved) {
-    delegate.save(termination, onSaved);
+  public void saveResult(Termination termination, Consumer<AttemptResult> onSaved) {
+    delegate.saveResult(termination, onSaved);
   }
 
   @Override
-  public void destroy(Runnable onReaped) {
-    delegate.destroy(onReaped);
+  public void destroySandbox(Runnable onReaped) {
+    delegate.destroySandbox(onReaped);
   }
 }

@@ -51,8 +51,8 @@ final class FreezeRaceTest {
               public TaskExecution decorateExecution(TaskExecution execution) {
                 return new ForwardingExecution(execution) {
                   @Override
-                  public void launch(Runnable onLaunched) {
-                    launches.add(() -> super.launch(onLaunched));
+                  public void launchCommand(Runnable onLaunched) {
+                    launches.add(() -> super.launchCommand(onLaunched));
                   }
                 };
               }

@@ -29,8 +29,8 @@ final class InjectedDefectTest {
       public TaskExecution decorateExecution(TaskExecution execution) {
         return new ForwardingExecution(execution) {
           @Override
-          public void stop(Runnable onStopped) {
-            super.stop(() -> {});
+          public void stopProcesses(Runnable onStopped) {
+            super.stopProcesses(() -> {});
             onStopped.run();
           }
         };
@@ -94,8 +94,8 @@ final class InjectedDefectTest {
       public TaskExecution decorateExecution(TaskExecution execution) {
         return new ForwardingExecution(execution) {
           @Override
-          public void destroy(Runnable onReaped) {
-            super.destroy(() -> {});
+          public void destroySandbox(Runnable onReaped) {
+            super.destroySandbox(() -> {});
             onReaped.run();
           }
         };
@@ -120,8 +120,9 @@ final class InjectedDefectTest {
       public TaskExecution decorateExecution(TaskExecution execution) {
         return new ForwardingExecution(execution) {
           @Override
-          public void save(Termination termination, Consumer<AttemptResult> onSaved) {
-            super.save(termination.toBuilder().setCause(Termination.Cause.LOST).build(), onSaved);
+          public void saveResult(Termination termination, Consumer<AttemptResult> onSaved) {
+            super.saveResult(
+                termination.toBuilder().setCause(Termination.Cause.LOST).build(), onSaved);
           }
         };
       }
@@ -131,7 +132,7 @@ final class InjectedDefectTest {
       public TaskExecution decorateExecution(TaskExecution execution) {
         return new ForwardingExecution(execution) {
           @Override
-          public void thaw() {}
+          public void thawProcesses() {}
         };
       }
     };

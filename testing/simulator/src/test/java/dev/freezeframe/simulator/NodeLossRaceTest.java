@@ -91,8 +91,8 @@ final class NodeLossRaceTest {
               public TaskExecution decorateExecution(TaskExecution execution) {
                 return new ForwardingExecution(execution) {
                   @Override
-                  public void save(Termination termination, Consumer<AttemptResult> onSaved) {
-                    super.save(
+                  public void saveResult(Termination termination, Consumer<AttemptResult> onSaved) {
+                    super.saveResult(
                         termination.toBuilder()
                             .setCause(Termination.Cause.LOST)
                             .setDiskFull(true)

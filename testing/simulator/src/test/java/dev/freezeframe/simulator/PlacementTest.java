@@ -14,7 +14,7 @@ import org.junit.jupiter.api.Test;
 
 /** Four machines with one slot each. */
 final class PlacementTest {
-  private static final int WIDE_INPUT_COUNT = 1000;
+  private static final int HIGH_FAN_IN_INPUT_COUNT = 1000;
 
   private final Scenario scenario = new Scenario();
 
@@ -63,25 +63,25 @@ final class PlacementTest {
   }
 
   @Test
-  void wideTaskStartsOnItsPlannedWorkerWithoutAFreeSlot() {
-    int wideTask = startWideTaskBesideLongTasks();
-    String plannedWorker = scenario.planWorker(wideTask);
-    assertThat(plannedWorker).isNotEqualTo(getWorker(wideTask - 1));
+  void highFanInTaskStartsOnItsPlannedWorkerWithoutAFreeSlot() {
+    int highFanInTask = startHighFanInTaskBesideLongTasks();
+    String plannedWorker = scenario.planWorker(highFanInTask);
+    assertThat(plannedWorker).isNotEqualTo(getWorker(highFanInTask - 1));
 
     assertThat(listPendingTasksAfter(30)).isEmpty();
-    assertThat(getWorker(wideTask)).isEqualTo(plannedWorker);
+    assertThat(getWorker(highFanInTask)).isEqualTo(plannedWorker);
   }
 
   @Test
   void planChangesOnlyWhenItsWorkerIsLost() {
-    int wideTask = startWideTaskBesideLongTasks();
-    String plannedWorker = scenario.planWorker(wideTask);
-    assertThat(scenario.planWorker(wideTask)).isEqualTo(plannedWorker);
+    int highFanInTask = startHighFanInTaskBesideLongTasks();
+    String plannedWorker = scenario.planWorker(highFanInTask);
+    assertThat(scenario.planWorker(highFanInTask)).isEqualTo(plannedWorker);
 
     scenario.isolateWorker(scenario.simulation.getWorker(plannedWorker));
     scenario.simulation.runFor(Scenario.BEYOND_FENCE_TIMEOUT);
 
-    assertThat(scenario.planWorker(wideTask)).isNotEqualTo(plannedWorker);
+    assertThat(scenario.planWorker(highFanInTask)).isNotEqualTo(plannedWorker);
   }
 
   private void startProducerWithThreeConsumers(Instruction consumerProgram) {
@@ -93,7 +93,7 @@ final class PlacementTest {
   }
 
   /** Returns the wide task. The task before it is its producer, which takes 30 seconds. */
-  private int startWideTaskBesideLongTasks() {
+  private int startHighFanInTaskBesideLongTasks() {
     int producer = 3;
     for (int task = 0; task < producer; task++) {
       scenario.addTask(computeFor(100));
@@ -104,7 +104,7 @@ final class PlacementTest {
         .addDependencies(producer)
         .addAllArtifactInputs(
             Collections.nCopies(
-                WIDE_INPUT_COUNT, ArtifactInput.newBuilder().setProducer(producer).build()));
+                HIGH_FAN_IN_INPUT_COUNT, ArtifactInput.newBuilder().setProducer(producer).build()));
     scenario.startRun();
     return producer + 1;
   }

@@ -85,7 +85,7 @@ final class Scenario {
     List<TaskPlan> plans = tasks.stream().map(TaskPlan.Builder::build).toList();
     run =
         awaitReply(
-            simulation.client.submit(
+            simulation.client.submitRun(
                 new Workload(
                     plans,
                     poolDepths,
@@ -95,7 +95,7 @@ final class Scenario {
   }
 
   PendingReply<CommandResult> sendCommand(EpochCommand.Builder command) {
-    return simulation.client.execute(run, command);
+    return simulation.client.executeCommand(run, command);
   }
 
   RunReport executeCommand(EpochCommand.Builder command) {

@@ -31,7 +31,7 @@ record Dialer(EventLoop eventLoop, TlsContexts tls, NodeAddress address, FrameSe
           if (socket.isSuccess()) {
             startHandshake(socket.getNow(), connection);
           } else {
-            connection.fail(socket.cause());
+            connection.closeWithFailure(socket.cause());
           }
         });
     return connection;
@@ -63,7 +63,7 @@ record Dialer(EventLoop eventLoop, TlsContexts tls, NodeAddress address, FrameSe
 
   void startHandshake(Channel channel, NettyConnection connection) {
     if (!channel.isActive()) {
-      connection.fail(new EOFException("connection closed before its handshake"));
+      connection.closeWithFailure(new EOFException("connection closed before its handshake"));
       return;
     }
     try {
@@ -78,7 +78,7 @@ record Dialer(EventLoop eventLoop, TlsContexts tls, NodeAddress address, FrameSe
           .addBefore("connection", "decoder", new FrameDecoder())
           .addBefore("connection", "handshake", new OutboundHandshake(service, connection));
     } catch (RuntimeException e) {
-      connection.fail(e);
+      connection.closeWithFailure(e);
     }
   }
 

@@ -159,12 +159,13 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Fram
 
   @Override
   public void channelInactive(ChannelHandlerContext context) {
-    fail(new EOFException("connection closed by " + peer.nodeId()));
+    closeWithFailure(new EOFException("connection closed by " + peer.nodeId()));
   }
 
   @Override
   public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
-    fail(cause instanceof DecoderException && cause.getCause() != null ? cause.getCause() : cause);
+    closeWithFailure(
+        cause instanceof DecoderException && cause.getCause() != null ? cause.getCause() : cause);
   }
 
   /** Calls {@code listener} on the sender's thread before each frame is queued. */
@@ -184,13 +185,13 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Fram
           new FrameWriter(
               requireNonNull(channel),
               () -> runCallback(() -> handler.onWritable(this)),
-              this::fail);
+              this::closeWithFailure);
       runCallback(() -> handler.onOpen(this));
     }
   }
 
   /** Closes the channel and reports the first cause to the handler. Runs on the event loop. */
-  void fail(Throwable cause) {
+  void closeWithFailure(Throwable cause) {
     if (closeReported) {
       return;
     }
@@ -213,13 +214,13 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Fram
         callback.run();
       }
     } catch (RuntimeException e) {
-      fail(e);
+      closeWithFailure(e);
     }
   }
 
   /** Always defers, so that {@code onClosed} never runs inside a call from the handler. */
   private void scheduleClose(String reason) {
     closing = true;
-    EventLoops.executeUnlessShutDown(eventLoop, () -> fail(new IOException(reason)));
+    EventLoops.executeUnlessShutDown(eventLoop, () -> closeWithFailure(new IOException(reason)));
   }
 }

@@ -32,7 +32,7 @@ final class OutboundHandshake extends SimpleChannelInboundHandler<byte[]> {
         .addListener(
             result -> {
               if (!result.isSuccess()) {
-                connection.fail(result.cause());
+                connection.closeWithFailure(result.cause());
               }
             });
   }

@@ -188,7 +188,7 @@ final class PersistentConnection implements FrameConnection, FrameHandler {
   private void adoptSocket(Channel socket) {
     NettyConnection replaced = current;
     if (replaced != null) {
-      replaced.fail(new IOException("connection replaced after packet loss"));
+      replaced.closeWithFailure(new IOException("connection replaced after packet loss"));
     }
     NettyConnection connection = dialer.createConnection(this);
     connection.setSendListener(this::checkSilence);

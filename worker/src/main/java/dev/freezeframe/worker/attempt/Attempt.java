@@ -114,7 +114,7 @@ public final class Attempt {
             assignment, context, conditions, this::getConditionValues, this::postEvent);
     this.clock = new ExecutionClock(thread);
     this.phases = new PhaseClock(thread);
-    ports.execution().prepare(() -> postTransition(Stage.PREPARING, Stage.PREPARED));
+    ports.execution().prepareLaunch(() -> postTransition(Stage.PREPARING, Stage.PREPARED));
   }
 
   /** Takes the assignment's changes. They have their effect at the next {@link #reconcile}. */
@@ -142,7 +142,7 @@ public final class Attempt {
       ports.endpoint().closeGate();
       ports
           .execution()
-          .destroy(
+          .destroySandbox(
               () ->
                   thread.execute(
                       () -> {
@@ -314,7 +314,7 @@ public final class Attempt {
     } else if (evaluateBreakpoints(Location.Kind.BEFORE)) {
       enterStage(Stage.LAUNCHING, "nothing holds the attempt");
       launchedByStep = isStepping();
-      ports.execution().launch(() -> postTransition(Stage.LAUNCHING, Stage.EXECUTING));
+      ports.execution().launchCommand(() -> postTransition(Stage.LAUNCHING, Stage.EXECUTING));
       setActivity(ActivityReport.Activity.EXECUTING);
     }
   }
@@ -339,7 +339,7 @@ public final class Attempt {
     }
     if (evaluateBreakpoints(Location.Kind.TIMEOUT)) {
       enterStage(Stage.TIMING_OUT, "the timeout has expired");
-      ports.execution().kill();
+      ports.execution().killProcesses();
     }
   }
 
@@ -354,7 +354,9 @@ public final class Attempt {
       enterStage(Stage.SAVING, "nothing holds the attempt");
       saveRound = assignment.getSaveRound();
       setActivity(ActivityReport.Activity.SAVING_OUTPUTS);
-      ports.execution().save(termination.orElseThrow(), saved -> postEvent(() -> onSaved(saved)));
+      ports
+          .execution()
+          .saveResult(termination.orElseThrow(), saved -> postEvent(() -> onSaved(saved)));
     }
   }
 

@@ -199,13 +199,13 @@ final class FreezeControl {
   private void stopProcesses(Runnable onStopped) {
     stopRequested = true;
     everStopped = true;
-    ports.execution().stop(onStopped);
+    ports.execution().stopProcesses(onStopped);
   }
 
   private void thawProcesses() {
     if (stopRequested && processes == Processes.PRESENT) {
       stopRequested = false;
-      ports.execution().thaw();
+      ports.execution().thawProcesses();
     }
   }
 

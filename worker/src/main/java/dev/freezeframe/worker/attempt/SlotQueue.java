@@ -40,7 +40,7 @@ public final class SlotQueue {
     return true;
   }
 
-  /** Gives up the attempt's slot, or its position in the queue. */
+  /** Releases the attempt's slot, or its position in the queue. */
   void releaseSlot(AttemptId attempt) {
     retriesByWaiter.remove(attempt);
     if (holders.remove(attempt) && !retriesByWaiter.isEmpty()) {

@@ -10,27 +10,27 @@ public interface TaskExecution {
    * Fetches the specification and the inputs, retrying for as long as their holders are
    * unreachable. A permanent failure is reported through {@link Listener#onTerminated}.
    */
-  void prepare(Runnable onPrepared);
+  void prepareLaunch(Runnable onPrepared);
 
   /**
    * Creates the sandbox and calls back once it accepts stops, which can be during its setup. The
-   * command starts after the setup and the first {@link #thaw}, and {@link
+   * command starts after the setup and the first {@link #thawProcesses}, and {@link
    * Listener#onCommandStarted} follows. A failure is reported through {@link
    * Listener#onTerminated}.
    */
-  void launch(Runnable onLaunched);
+  void launchCommand(Runnable onLaunched);
 
   /**
    * Stops every process and calls back once the kernel confirms it. On stopped processes it
    * confirms again. A thaw or the command's end may cancel the callback.
    */
-  void stop(Runnable onStopped);
+  void stopProcesses(Runnable onStopped);
 
   /** Continues every process and cancels a pending stop. */
-  void thaw();
+  void thawProcesses();
 
   /** Kills every process, stopped or not, and keeps the files. */
-  void kill();
+  void killProcesses();
 
   /**
    * Stores the logs, and the outputs if {@code termination} is a success, on two machines. For a
@@ -38,13 +38,13 @@ public interface TaskExecution {
    * the coordinator refuses the receipts. The result's termination is {@code termination}, unless
    * saving failed permanently.
    */
-  void save(Termination termination, Consumer<AttemptResult> onSaved);
+  void saveResult(Termination termination, Consumer<AttemptResult> onSaved);
 
   /**
    * Abandons whatever is in progress, kills every process, destroys the endpoint and deletes the
    * sandbox. It calls back once no process exists and none can be started.
    */
-  void destroy(Runnable onReaped);
+  void destroySandbox(Runnable onReaped);
 
   /** Receives the events that no call asked for. */
   interface Listener {

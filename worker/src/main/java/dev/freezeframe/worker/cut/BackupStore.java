@@ -123,7 +123,7 @@ final class BackupStore {
     AttemptId attempt = backup.part().getAttempt();
     Backup previous = backups.get(attempt);
     if (previous != null && previous.part().getEpoch() > backup.part().getEpoch()) {
-      // An upload that its sender had abandoned was overtaken by a later one.
+      // An upload that its sender had abandoned has arrived after a later one.
       ScratchDirectory.deleteFile(backup.file());
       return;
     }

@@ -20,7 +20,7 @@ record ThreadWait(
     IN_TASK_CALL,
     /** It waits only for time to pass. */
     SLEEPING,
-    /** It waits for an event, and gives up after a timeout. */
+    /** The thread waits for an event, with a timeout. */
     TIMED,
     /** The worker may not read its system call. */
     UNKNOWN

@@ -51,7 +51,7 @@ final class AttemptExecution implements TaskExecution {
   }
 
   @Override
-  public void prepare(Runnable onPrepared) {
+  public void prepareLaunch(Runnable onPrepared) {
     pendingSteps.add(
         () -> {
           try {
@@ -65,7 +65,7 @@ final class AttemptExecution implements TaskExecution {
   }
 
   @Override
-  public void launch(Runnable onLaunched) {
+  public void launchCommand(Runnable onLaunched) {
     pendingSteps.add(
         () -> {
           if (!beginLaunch()) {
@@ -86,7 +86,7 @@ final class AttemptExecution implements TaskExecution {
   }
 
   @Override
-  public void stop(Runnable onStopped) {
+  public void stopProcesses(Runnable onStopped) {
     Runnable recordStop = steps.getDiskUser().beginStop();
     sandbox
         .orElseThrow()
@@ -114,18 +114,18 @@ final class AttemptExecution implements TaskExecution {
   }
 
   @Override
-  public void thaw() {
+  public void thawProcesses() {
     steps.getDiskUser().recordThaw();
     sandbox.ifPresent(Sandbox::thaw);
   }
 
   @Override
-  public void kill() {
+  public void killProcesses() {
     sandbox.ifPresent(Sandbox::kill);
   }
 
   @Override
-  public void save(Termination termination, Consumer<AttemptResult> onSaved) {
+  public void saveResult(Termination termination, Consumer<AttemptResult> onSaved) {
     pendingSteps.add(() -> onSaved.accept(steps.saveResult(termination)));
   }
 
@@ -133,7 +133,7 @@ final class AttemptExecution implements TaskExecution {
    * Reaping waits for the processes only, and not for a transfer to end or for files to be deleted.
    */
   @Override
-  public synchronized void destroy(Runnable onReaped) {
+  public synchronized void destroySandbox(Runnable onReaped) {
     destroyed = true;
     if (!launching) {
       abandonAttempt();
@@ -160,7 +160,7 @@ final class AttemptExecution implements TaskExecution {
   }
 
   private void abandonAttempt() {
-    kill();
+    killProcesses();
     thread.interrupt();
   }
 
@@ -205,7 +205,7 @@ final class AttemptExecution implements TaskExecution {
       return;
     }
     if (sandbox.isPresent() && !processesGone.isDone()) {
-      kill();
+      killProcesses();
     } else {
       steps.removeLeasedInputs();
     }

@@ -150,31 +150,31 @@ final class ControllerWarmUp {
   /** Completes each step at once and never terminates. */
   private record EmptyExecution(AttemptEndpoint endpoint) implements TaskExecution {
     @Override
-    public void prepare(Runnable onPrepared) {
+    public void prepareLaunch(Runnable onPrepared) {
       onPrepared.run();
     }
 
     @Override
-    public void launch(Runnable onLaunched) {
+    public void launchCommand(Runnable onLaunched) {
       onLaunched.run();
     }
 
     @Override
-    public void stop(Runnable onStopped) {
+    public void stopProcesses(Runnable onStopped) {
       onStopped.run();
     }
 
     @Override
-    public void thaw() {}
+    public void thawProcesses() {}
 
     @Override
-    public void kill() {}
+    public void killProcesses() {}
 
     @Override
-    public void save(Termination termination, Consumer<AttemptResult> onSaved) {}
+    public void saveResult(Termination termination, Consumer<AttemptResult> onSaved) {}
 
     @Override
-    public void destroy(Runnable onReaped) {
+    public void destroySandbox(Runnable onReaped) {
       endpoint.destroy();
       onReaped.run();
     }

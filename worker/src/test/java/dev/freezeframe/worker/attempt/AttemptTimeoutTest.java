@@ -94,31 +94,31 @@ class AttemptTimeoutTest {
     private boolean killed;
 
     @Override
-    public void prepare(Runnable onPrepared) {
+    public void prepareLaunch(Runnable onPrepared) {
       onPrepared.run();
     }
 
     @Override
-    public void launch(Runnable onLaunched) {
+    public void launchCommand(Runnable onLaunched) {
       onLaunched.run();
     }
 
     @Override
-    public void kill() {
+    public void killProcesses() {
       killed = true;
     }
 
     @Override
-    public void stop(Runnable onStopped) {}
+    public void stopProcesses(Runnable onStopped) {}
 
     @Override
-    public void thaw() {}
+    public void thawProcesses() {}
 
     @Override
-    public void save(Termination termination, Consumer<AttemptResult> onSaved) {}
+    public void saveResult(Termination termination, Consumer<AttemptResult> onSaved) {}
 
     @Override
-    public void destroy(Runnable onReaped) {}
+    public void destroySandbox(Runnable onReaped) {}
 
     @Override
     public void updateSource(ChannelSource source) {}

@@ -48,22 +48,24 @@ public final class StatusBuilder {
   }
 
   public static RunStatus buildStatus(RunReport report) {
-    return new StatusBuilder(report).build(null, null, null);
+    return new StatusBuilder(report).buildDocument(null, null, null);
   }
 
   public static RunStatus buildSubmissionReply(RunReport report, boolean repeated) {
-    return new StatusBuilder(report).build(null, null, repeated);
+    return new StatusBuilder(report).buildDocument(null, null, repeated);
   }
 
   public static RunStatus buildCommandReply(CommandResult result) {
-    return new StatusBuilder(result.report()).build(result.commandEpoch().value(), null, null);
+    return new StatusBuilder(result.report())
+        .buildDocument(result.commandEpoch().value(), null, null);
   }
 
   public static RunStatus buildRestartReply(CommandResult result, RestartResult restart) {
-    return new StatusBuilder(result.report()).build(result.commandEpoch().value(), restart, null);
+    return new StatusBuilder(result.report())
+        .buildDocument(result.commandEpoch().value(), restart, null);
   }
 
-  private RunStatus build(
+  private RunStatus buildDocument(
       @Nullable Long commandEpoch, @Nullable RestartResult restart, @Nullable Boolean repeated) {
     RunSummary summary =
         RunDocuments.summarizeRun(

@@ -70,7 +70,7 @@ record ClusterCollector(CoordinatorService service) implements MultiCollector {
     return metrics.build();
   }
 
-  /** A drained machine is expected to go down, perhaps for good, which must raise no alert. */
+  /** A drained machine is expected to go down, perhaps permanently, which must raise no alert. */
   private static NodeInfo.State getMonitoredState(WorkerState worker, ClusterView cluster) {
     return cluster.drainedMachines().contains(MachineId.of(worker.getRegistration().getAddress()))
         ? NodeInfo.State.DRAINING

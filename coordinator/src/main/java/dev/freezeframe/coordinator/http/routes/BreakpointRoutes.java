@@ -52,7 +52,8 @@ record BreakpointRoutes(CoordinatorService service) implements RouteGroup {
     record.setFingerprint(RequestFingerprints.computeCommandFingerprint(record.build()));
     long id =
         Futures.await(
-            service.commit(LogRecord.newBuilder().setRun(run).setBreakpointSet(record).build()));
+            service.commitRecord(
+                LogRecord.newBuilder().setRun(run).setBreakpointSet(record).build()));
     List<String> pendingWorkers =
         Futures.await(service.awaitInstallation(run, timeout)).unconfirmedWorkers().stream()
             .map(WorkerId::value)
@@ -113,7 +114,7 @@ record BreakpointRoutes(CoordinatorService service) implements RouteGroup {
                     exchange.findQueryParameter("command_id").orElse("")));
     record.setFingerprint(RequestFingerprints.computeCommandFingerprint(record.build()));
     Futures.await(
-        service.commit(
+        service.commitRecord(
             LogRecord.newBuilder()
                 .setRun(exchange.getPathParameter("run"))
                 .setBreakpointDeleted(record)

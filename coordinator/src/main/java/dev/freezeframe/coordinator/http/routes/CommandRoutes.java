@@ -72,7 +72,8 @@ record CommandRoutes(CoordinatorService service) implements RouteGroup {
     command.setFingerprint(RequestFingerprints.computeCommandFingerprint(command.build()));
     CommandResult result =
         Futures.await(
-            service.execute(parsed.run(), command.build(), parsed.getTimeout(defaultTimeout)));
+            service.executeCommand(
+                parsed.run(), command.build(), parsed.getTimeout(defaultTimeout)));
     RunReport report = RunReports.awaitFreezeCommit(service, result.report());
     if (command.hasPause() && !report.run().getEpoch().equals(result.commandEpoch())) {
       throw RefusalException.createStaleEpoch(

@@ -59,7 +59,7 @@ record DrainRoutes(ApiServices services) implements RouteGroup {
     Futures.await(
         services
             .coordinator()
-            .commit(
+            .commitRecord(
                 LogRecord.newBuilder()
                     .setMachineDrained(
                         MachineDrained.newBuilder().setMachine(machine.id()).setDrained(drained))

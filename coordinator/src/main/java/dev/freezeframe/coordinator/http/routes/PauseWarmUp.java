@@ -34,7 +34,7 @@ import java.util.Map;
 import java.util.Optional;
 
 /**
- * Parses a pause and builds its reply on made-up values. Otherwise the first pause on a replica,
+ * Parses a pause and builds its reply on synthetic values. Otherwise the first pause on a replica,
  * which is the one an engineer sees, pays for class loading, linking and Jackson's introspection.
  */
 public final class PauseWarmUp {

@@ -86,7 +86,7 @@ record RestartRoute(
     }
     CommandResult applied =
         Futures.await(
-            service.execute(
+            service.executeCommand(
                 parsed.run(), command, parsed.getTimeout(CommandRequest.DEFAULT_RESTART_TIMEOUT)));
     CommandResult result =
         new CommandResult(

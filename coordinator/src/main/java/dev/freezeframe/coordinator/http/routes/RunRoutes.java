@@ -67,7 +67,7 @@ record RunRoutes(CoordinatorService service) implements RouteGroup {
 
   private void cancelRun(ApiExchange exchange) throws IOException, InterruptedException {
     Futures.await(
-        service.commit(
+        service.commitRecord(
             LogRecord.newBuilder()
                 .setRun(exchange.getPathParameter("run"))
                 .setRunCancelled(RunCancelled.newBuilder().setUser(exchange.getUser().getName()))
@@ -78,7 +78,7 @@ record RunRoutes(CoordinatorService service) implements RouteGroup {
   private void deleteRun(ApiExchange exchange) throws IOException, InterruptedException {
     String run = exchange.getPathParameter("run");
     Futures.await(
-        service.commit(
+        service.commitRecord(
             LogRecord.newBuilder()
                 .setRun(run)
                 .setRunDeleted(RunDeleted.getDefaultInstance())

@@ -51,8 +51,8 @@ final class SubmitRoute implements RouteGroup {
         plans.receivePlan(
             exchange,
             plan ->
-                service.submit(
-                    WorkflowPlanner.plan(addEstimates(noCache ? disableCache(plan) : plan)),
+                service.submitRun(
+                    WorkflowPlanner.planWorkflow(addEstimates(noCache ? disableCache(plan) : plan)),
                     options.toBuilder()
                         .setSubmission(
                             SubmissionIdentity.newBuilder()

@@ -127,7 +127,8 @@ final class TokenRoutes implements RouteGroup {
           ErrorCode.INVALID_STATE,
           "user " + user.getName() + " has the last admin token; create another one first");
     }
-    Futures.await(services.coordinator().commit(LogRecord.newBuilder().setUserSaved(user).build()));
+    Futures.await(
+        services.coordinator().commitRecord(LogRecord.newBuilder().setUserSaved(user).build()));
     return describeToken(user);
   }
 

@@ -52,7 +52,7 @@ record MaintenanceContext(
 
   /** Returns false after a refusal, which means that state has changed since the plan was made. */
   CompletableFuture<Boolean> tryCommit(LogRecord.Builder record) {
-    return tryRequest(coordinator.commit(record.build())).thenApply(Optional::isPresent);
+    return tryRequest(coordinator.commitRecord(record.build())).thenApply(Optional::isPresent);
   }
 
   CompletableFuture<?> restrictSubmissions(SubmissionRefusals refusals) {

@@ -20,7 +20,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 
-/** Asks workers what they have pinned, remembers the answers, and has them unpin garbage. */
+/** Asks workers what they have pinned, stores the answers, and has them unpin garbage. */
 final class PinAuditor {
   private static final int MAX_CONCURRENT_CALLS = 8;
 

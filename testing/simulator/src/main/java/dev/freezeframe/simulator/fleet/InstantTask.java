@@ -38,7 +38,7 @@ final class InstantTask implements TaskExecution, TaskEndpoint {
   }
 
   @Override
-  public void prepare(Runnable onPrepared) {
+  public void prepareLaunch(Runnable onPrepared) {
     if (controlOnly) {
       onPrepared.run();
       return;
@@ -57,7 +57,7 @@ final class InstantTask implements TaskExecution, TaskEndpoint {
   }
 
   @Override
-  public void launch(Runnable onLaunched) {
+  public void launchCommand(Runnable onLaunched) {
     onLaunched.run();
     listener.onCommandStarted();
     if (!controlOnly && !endlessCommand.matcher(specification.getCommand()).find()) {
@@ -66,20 +66,20 @@ final class InstantTask implements TaskExecution, TaskEndpoint {
   }
 
   @Override
-  public void stop(Runnable onStopped) {
+  public void stopProcesses(Runnable onStopped) {
     onStopped.run();
   }
 
   @Override
-  public void thaw() {}
+  public void thawProcesses() {}
 
   @Override
-  public void kill() {
+  public void killProcesses() {
     listener.onTerminated(Termination.newBuilder().setCause(Termination.Cause.SIGNAL).build());
   }
 
   @Override
-  public void save(Termination termination, Consumer<AttemptResult> onSaved) {
+  public void saveResult(Termination termination, Consumer<AttemptResult> onSaved) {
     onSaved.accept(
         AttemptResult.newBuilder()
             .setTermination(termination)
@@ -88,7 +88,7 @@ final class InstantTask implements TaskExecution, TaskEndpoint {
   }
 
   @Override
-  public void destroy(Runnable onReaped) {
+  public void destroySandbox(Runnable onReaped) {
     preparation.ifPresent(Thread::interrupt);
     onReaped.run();
   }

@@ -102,7 +102,7 @@ public final class Endpoint implements TaskEndpoint {
   public void openChannels(Map<Integer, String> senderNames, Map<Integer, String> receiverNames) {
     synchronized (context) {
       receiverNames.forEach(outbox::addChannel);
-      inbox.open(senderNames);
+      inbox.openChannels(senderNames);
     }
   }
 

@@ -53,7 +53,7 @@ final class Inbox {
     this.onDeliverable = onDeliverable;
   }
 
-  void open(Map<Integer, String> names) {
+  void openChannels(Map<Integer, String> names) {
     senderNames = new TreeMap<>(names);
     window = new ReceiveWindow(names.size());
     earlySources.values().forEach(this::updateSource);

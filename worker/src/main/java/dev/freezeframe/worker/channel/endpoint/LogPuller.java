@@ -228,7 +228,8 @@ final class LogPuller {
       LOGGER.trace(
           "pull from task {} to task {} in run {} changes from {} to {} at offset {}",
           source.getSender().getTask(),
-          source.getReceiver().getTask(), source.getSender().getRun(),
+          source.getReceiver().getTask(),
+          source.getSender().getRun(),
           state,
           newState,
           offset);
