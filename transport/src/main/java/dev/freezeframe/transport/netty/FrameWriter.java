@@ -25,8 +25,6 @@ import java.util.function.Consumer;
 final class FrameWriter {
   static final int BATCH_BYTES = 32 << 10;
 
-  private static final Runnable NO_ACTION = () -> {};
-
   private sealed interface QueuedFrame {}
 
   @SuppressWarnings("ArrayRecordComponent") // Frames are never compared.
@@ -75,7 +73,7 @@ final class FrameWriter {
     ByteBuf encoded = channel.alloc().directBuffer(Integer.BYTES + frameBytes);
     addFrame(
         new DirectFrame(
-            encoded.writeInt(frameBytes).writeBytes(header).writeBytes(payload), NO_ACTION),
+            encoded.writeInt(frameBytes).writeBytes(header).writeBytes(payload), () -> {}),
         frameBytes);
     scheduleFlush();
   }
@@ -121,7 +119,7 @@ final class FrameWriter {
     }
     ByteBuf batch = channel.alloc().directBuffer(byteCount);
     frames.forEach(frame -> batch.writeInt(frame.length).writeBytes(frame));
-    writeBuffer(batch, NO_ACTION);
+    writeBuffer(batch, () -> {});
   }
 
   private void writeBuffer(ByteBuf buffer, Runnable onWriteEnded) {
