@@ -66,6 +66,12 @@ A comparison of blocks found little of this. In each review about 98% of its pai
 declarations and constructors. Searching for the library call at the centre of a helper worked better. Two of the defects, the drain
 and the final outputs, were one rule written twice in different words, which only reading finds.
 
+## The `ninja` module
+
+The manifest parser has left `workflow`, and the planner has left `client`. The aim was a module that only clients use. That failed
+for dyndep files, which tasks write during the run and the leader parses with the manifest's lexer. The coordinator therefore depends on
+the module, and `ImportRulesTest` confines it to the package `ninja.manifest`, which may not use the client.
+
 ## Left as it is
 
 | Candidate | Reason |
@@ -79,10 +85,12 @@ and the final outputs, were one rule written twice in different words, which onl
 | `WorkflowPaths.normalize` and `FileTrees.canonicalizePath` | One refuses a path that leaves its directory, and the other must keep it, as Ninja does. |
 | `ParallelTasks`, `ParallelRanges` and the benchmarks' `ParallelCalls` | They use virtual threads for I/O, a few ranges for computation, and a fixed pool. |
 | SHA-256 in `Tokens` and the history checker | `api` depends on no module, and the checker should not trust the product's digests. |
+| The record `run_stopped_epoch` | Nothing writes it, but a log of 81491b7 can contain it. |
+| The gate of `CallDispatcher` has no logged transition | It follows the stage of `FreezeControl`, which is logged. |
 
 Still open:
 
 - A run's history and command results grow with every command until the run is deleted.
 - `download` removes the leading `/` of a Ninja output outside the build directory, so `/src/x` can collide with `src/x`.
 - `TaskInspection.state` is a string where an enum would do.
-- Many methods are a bare verb whose noun is their class, such as `Watchdog.feed`.
+- Some methods are a bare verb whose noun is their class, such as `Attempt.reconcile`.
