@@ -373,7 +373,7 @@ final class AttemptSteps implements FailedSandboxes.AttemptFiles {
   /** Without namespaces, the worker's own files could not be told from the host's. */
   private Optional<AccessRecorder> findRecorder() {
     return launcher.getCapabilities().namespaces() && !specification.getUnobserved()
-        ? workspace.findRecorder(specification)
+        ? workspace.findRecorder()
         : Optional.empty();
   }
 

@@ -6,7 +6,9 @@ import dev.freezeframe.protocol.AttemptId;
 import dev.freezeframe.protocol.AttemptSpecification;
 import dev.freezeframe.protocol.Observation;
 import dev.freezeframe.protocol.OverlaySpecification;
+import dev.freezeframe.worker.observation.AccessRecorder;
 import dev.freezeframe.worker.observation.BuildScopes;
+import dev.freezeframe.worker.observation.RootPaths;
 import dev.freezeframe.worker.overlay.BuildOverlay;
 import dev.freezeframe.worker.overlay.Layer;
 import dev.freezeframe.worker.overlay.LayerLayout;
@@ -39,6 +41,7 @@ final class OverlayWorkspace extends Workspace {
   private final List<Layer> layers = new ArrayList<>();
 
   private Optional<BuildOverlay> files = Optional.empty();
+  private Optional<AccessRecorder> recorder = Optional.empty();
 
   OverlayWorkspace(AttemptId attempt, OverlaySpecification overlay, WorkerStorage storage) {
     super(storage.getScratchDirectories());
@@ -64,6 +67,16 @@ final class OverlayWorkspace extends Workspace {
     acquireDirectories(directories);
     files = Optional.of(new BuildOverlay(overlay, layers, resolveScratch(UPPER_DIRECTORY)));
     files.orElseThrow().prepareUpperLayer(outputs, outputDirectories);
+    var rootPaths =
+        new RootPaths(
+            layout.getRoots().stream().map(Path::toString).toList(),
+            layers.stream().map(Layer::linkNames).toList());
+    recorder = Optional.of(new AccessRecorder(rootPaths));
+  }
+
+  @Override
+  Optional<AccessRecorder> findRecorder() {
+    return recorder;
   }
 
   @Override
@@ -103,7 +116,9 @@ final class OverlayWorkspace extends Workspace {
   Optional<List<Observation>> collectObservations(
       AttemptSpecification specification, DigestCache digests) {
     var roots = new LayerView(layout, layers, digests);
-    return recorder.collectObservations(BuildScopes.createScope(specification, roots), digests);
+    return recorder
+        .orElseThrow()
+        .collectObservations(BuildScopes.createScope(specification, roots), digests);
   }
 
   @Override

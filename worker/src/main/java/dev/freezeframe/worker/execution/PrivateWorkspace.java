@@ -20,6 +20,7 @@ import dev.freezeframe.protocol.FileEntry;
 import dev.freezeframe.protocol.InputHandle;
 import dev.freezeframe.protocol.Observation;
 import dev.freezeframe.protocol.WorkerAddress;
+import dev.freezeframe.worker.observation.AccessRecorder;
 import dev.freezeframe.worker.observation.WorkflowObserver;
 import dev.freezeframe.worker.sandbox.OverlayMount;
 import java.io.IOException;
@@ -48,6 +49,7 @@ final class PrivateWorkspace extends Workspace {
   private final boolean supportsOverlays;
   private Optional<LinkedInputs> linkedInputs = Optional.empty();
   private List<FileEntry> inputEntries = List.of();
+  private Optional<AccessRecorder> recorder = Optional.empty();
 
   PrivateWorkspace(WorkerStorage storage, InputSpace.Share inputSpace, boolean supportsOverlays) {
     super(storage.getScratchDirectories());
@@ -73,6 +75,14 @@ final class PrivateWorkspace extends Workspace {
     for (String output : specification.getOutputsList()) {
       writer.createParents(output);
     }
+    if (specification.getObservesHostFiles()) {
+      recorder = Optional.of(new AccessRecorder());
+    }
+  }
+
+  @Override
+  Optional<AccessRecorder> findRecorder() {
+    return recorder;
   }
 
   /** Successive tasks mostly write to the same few directories, which are worth reusing. */
@@ -148,8 +158,8 @@ final class PrivateWorkspace extends Workspace {
   Optional<List<Observation>> collectObservations(
       AttemptSpecification specification, DigestCache digests) throws IOException {
     var observer = new WorkflowObserver(inputEntries, store);
-    return specification.getObservesHostFiles()
-        ? observer.observeInputsAndHost(recorder, specification.getOutputsList(), digests)
+    return recorder.isPresent()
+        ? observer.observeInputsAndHost(recorder.get(), specification.getOutputsList(), digests)
         : Optional.of(observer.observeInputs());
   }
 

@@ -27,7 +27,6 @@ abstract sealed class Workspace permits OverlayWorkspace, PrivateWorkspace {
   static final Path PRIVATE_DIRECTORY = Path.of("work");
   private static final Path SOCKET_DIRECTORY = Path.of("socket");
 
-  final AccessRecorder recorder = new AccessRecorder();
   private final ScratchDirectories scratchDirectories;
   private volatile Optional<ScratchDirectories.Tree> scratch = Optional.empty();
 
@@ -102,11 +101,7 @@ abstract sealed class Workspace permits OverlayWorkspace, PrivateWorkspace {
   }
 
   /** Returns what must see the command's system calls for {@link #collectObservations}. */
-  final Optional<AccessRecorder> findRecorder(AttemptSpecification specification) {
-    return specification.hasOverlay() || specification.getObservesHostFiles()
-        ? Optional.of(recorder)
-        : Optional.empty();
-  }
+  abstract Optional<AccessRecorder> findRecorder();
 
   /** Returns what the command has read, if all of that is known. */
   abstract Optional<List<Observation>> collectObservations(

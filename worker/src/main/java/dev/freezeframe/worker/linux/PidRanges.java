@@ -1,7 +1,6 @@
 package dev.freezeframe.worker.linux;
 
 import java.io.IOException;
-import java.lang.module.ModuleDescriptor.Version;
 import java.math.BigInteger;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -19,7 +18,7 @@ public final class PidRanges {
   private static final int PID_MAX_LIMIT = 1 << 22;
 
   /** From this version on, a new namespace may use every PID below {@link #PID_MAX_LIMIT}. */
-  private static final Version NAMESPACED_PID_MAX_VERSION = Version.parse("6.14");
+  private static final String NAMESPACED_PID_MAX_VERSION = "6.14";
 
   private static final int MAX_DISTANCE = 1 << 17;
   private static final int TRIES_PER_DISTANCE = 4;
@@ -46,9 +45,7 @@ public final class PidRanges {
   public static PidRanges create() throws IOException {
     int hostLimit =
         Integer.parseInt(Files.readAllLines(Path.of("/proc/sys/kernel/pid_max")).getFirst());
-    String kernelVersion = System.getProperty("os.version").replaceFirst("[^0-9.].*", "");
-    return Version.parse(kernelVersion).compareTo(NAMESPACED_PID_MAX_VERSION) >= 0
-            && hostLimit <= PID_MAX_LIMIT / 2
+    return KernelVersion.isAtLeast(NAMESPACED_PID_MAX_VERSION) && hostLimit <= PID_MAX_LIMIT / 2
         ? new PidRanges(hostLimit, PID_MAX_LIMIT)
         // The programs that start at boot have low PIDs.
         : new PidRanges(hostLimit / 8, hostLimit);

@@ -2,6 +2,7 @@ package dev.freezeframe.worker.linux;
 
 import static java.lang.foreign.ValueLayout.JAVA_BYTE;
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
+import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
@@ -19,7 +20,8 @@ public final class ProcessMemory {
   private static final int FIRST_READ_BYTES = 256;
 
   private final Arena arena = Arena.ofAuto();
-  private final MemorySegment buffer = arena.allocate(PATH_MAX + 1, Long.BYTES);
+  private final MemorySegment buffer = arena.allocate(PATH_MAX, Long.BYTES);
+  private final byte[] text = new byte[PATH_MAX];
 
   /** The local and the remote {@code struct iovec}. */
   private final MemorySegment vectors = arena.allocate(JAVA_LONG, 4);
@@ -27,13 +29,18 @@ public final class ProcessMemory {
   /** Returns at most {@link #PATH_MAX} bytes of a string. Invalid UTF-8 becomes U+FFFD. */
   public String readString(int threadId, long address) throws ErrnoException {
     int length = 0;
-    do {
+    while (length < PATH_MAX) {
       int blockBytes = BLOCK_BYTES - (int) ((address + length) & (BLOCK_BYTES - 1));
       int byteCount = Math.min(blockBytes, length == 0 ? FIRST_READ_BYTES : PATH_MAX - length);
       transferBytes(SystemCall.PROCESS_VM_READV, threadId, address, length, byteCount);
-      length += byteCount;
-    } while (length < PATH_MAX && !containsNul(length));
-    return buffer.getString(0);
+      MemorySegment.copy(buffer, JAVA_BYTE, length, text, length, byteCount);
+      for (int end = length + byteCount; length < end; length++) {
+        if (text[length] == 0) {
+          return length == 0 ? "" : new String(text, 0, length, UTF_8);
+        }
+      }
+    }
+    return new String(text, UTF_8);
   }
 
   /** Returns {@code byteCount} bytes, which must not exceed {@link #PATH_MAX}. */
@@ -48,15 +55,6 @@ public final class ProcessMemory {
     transferBytes(SystemCall.PROCESS_VM_WRITEV, threadId, address, 0, Long.BYTES);
   }
 
-  private boolean containsNul(int byteCount) {
-    for (int offset = 0; offset < byteCount; offset++) {
-      if (buffer.get(JAVA_BYTE, offset) == 0) {
-        return true;
-      }
-    }
-    return false;
-  }
-
   /** {@code offset} applies to both {@code address} and the buffer. */
   private void transferBytes(SystemCall call, int threadId, long address, int offset, int byteCount)
       throws ErrnoException {
@@ -65,7 +63,8 @@ public final class ProcessMemory {
     vectors.setAtIndex(JAVA_LONG, 2, address + offset);
     vectors.setAtIndex(JAVA_LONG, 3, byteCount);
     long local = vectors.address();
-    if (call.invoke(threadId, local, 1, local + 2 * Long.BYTES, 1, 0) < byteCount) {
+    if (call.checkResult(call.tryInvokeFast(threadId, local, 1, local + 2 * Long.BYTES, 1))
+        < byteCount) {
       throw new ErrnoException(call.name(), ErrnoException.EIO);
     }
   }

@@ -47,7 +47,8 @@ public final class RootDirectory implements AutoCloseable {
    * namespace, since {@code statx} has no alternative.
    */
   public Optional<FileVersion> findVersion(String path, boolean followsLink) {
-    pathBuffer.setString(0, "." + path);
+    pathBuffer.set(JAVA_BYTE, 0, (byte) '.');
+    pathBuffer.setString(1, path);
     int flags = AT_NO_AUTOMOUNT | (followsLink ? 0 : AT_SYMLINK_NOFOLLOW);
     long result =
         SystemCall.STATX.tryInvoke(

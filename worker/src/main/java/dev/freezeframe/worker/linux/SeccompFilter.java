@@ -13,7 +13,7 @@ import java.util.List;
  */
 public final class SeccompFilter {
   /** {@code file_setattr}, of Linux 6.17. */
-  private static final int MAX_KNOWN_NUMBER = 469;
+  public static final int MAX_KNOWN_NUMBER = 469;
 
   /** {@code AUDIT_ARCH_X86_64} or {@code AUDIT_ARCH_AARCH64}. */
   static final int NATIVE_ARCHITECTURE = SystemCall.isX86() ? 0xC000003E : 0xC00000B7;

@@ -18,15 +18,24 @@ public final class SeccompListener {
   private static final int FLAG_SYNC_WAKE_UP = 1;
   private static final long RESPONSE_CONTINUE = 1L << 32;
 
+  /** In earlier kernels, {@link #IOCTL_RECEIVE} does not return when the last process exits. */
+  private static final boolean RECEIVE_DETECTS_EXIT = KernelVersion.isAtLeast("6.11");
+
   // The layout of struct seccomp_notif, which starts with its ID.
-  private static final long NOTIFICATION_BYTES = 80;
-  private static final long THREAD_ID_OFFSET = 8;
-  private static final long DATA_OFFSET = 16;
+  private static final int NOTIFICATION_BYTES = 80;
+  private static final int THREAD_ID_OFFSET = 8;
+  private static final int DATA_OFFSET = 16;
 
   private final Descriptor descriptor;
   private final Arena arena = Arena.ofAuto();
   private final MemorySegment notification = arena.allocate(NOTIFICATION_BYTES, Long.BYTES);
+
+  /** A copy of {@link #notification}, which is cheaper to read. */
+  private final long[] words = new long[NOTIFICATION_BYTES / Long.BYTES];
+
+  /** A {@code struct seccomp_notif_resp}, which also starts with the ID. */
   private final MemorySegment response = arena.allocateFrom(JAVA_LONG, 0, 0, RESPONSE_CONTINUE);
+
   private final MemorySegment pollRequest;
 
   public SeccompListener(Descriptor descriptor) {
@@ -38,15 +47,16 @@ public final class SeccompListener {
 
   /** Blocks until a call arrives. Returns false once no process has the filter. */
   public boolean receiveCall() {
+    if (RECEIVE_DETECTS_EXIT && tryReceiveCall()) {
+      return true;
+    }
     while (true) {
-      // Before Linux 6.11, the ioctl would not return when the last process exits.
       if (SystemCall.PPOLL.tryInvoke(pollRequest.address(), 1) > 0) {
         int events = pollRequest.get(JAVA_INT, Integer.BYTES) >>> Short.SIZE;
         if ((events & Descriptor.POLLHUP) != 0) {
           return false;
         }
-        notification.fill((byte) 0);
-        if ((events & Descriptor.POLLIN) != 0 && invokeIoctl(IOCTL_RECEIVE, notification)) {
+        if ((events & Descriptor.POLLIN) != 0 && tryReceiveCall()) {
           return true;
         }
       }
@@ -58,39 +68,64 @@ public final class SeccompListener {
    * whatever was read from the caller since {@link #receiveCall} may be wrong.
    */
   public boolean continueCall() {
-    response.set(JAVA_LONG, 0, getId());
+
     return invokeIoctl(IOCTL_SEND, response);
   }
 
   /** Returns whether the caller still waits for {@link #continueCall}. */
   public boolean isCallPending() {
-    return invokeIoctl(IOCTL_ID_VALID, notification);
+    return invokeIoctl(IOCTL_ID_VALID, response);
   }
 
   /** The calls of one filter have consecutive IDs, including those that were never received. */
   public long getId() {
-    return notification.get(JAVA_LONG, 0);
+    return words[0];
   }
 
   public int getThreadId() {
-    return notification.get(JAVA_INT, THREAD_ID_OFFSET);
+    return getInteger(THREAD_ID_OFFSET);
   }
 
   public boolean hasNativeArchitecture() {
-    return notification.get(JAVA_INT, DATA_OFFSET + SeccompFilter.ARCHITECTURE_OFFSET)
+    return getInteger(DATA_OFFSET + SeccompFilter.ARCHITECTURE_OFFSET)
         == SeccompFilter.NATIVE_ARCHITECTURE;
   }
 
   public int getNumber() {
-    return notification.get(JAVA_INT, DATA_OFFSET + SeccompFilter.NUMBER_OFFSET);
+    return getInteger(DATA_OFFSET + SeccompFilter.NUMBER_OFFSET);
   }
 
   public long getArgument(int index) {
-    return notification.get(
-        JAVA_LONG, DATA_OFFSET + SeccompFilter.ARGUMENTS_OFFSET + (long) index * Long.BYTES);
+    return words[(DATA_OFFSET + SeccompFilter.ARGUMENTS_OFFSET) / Long.BYTES + index];
+  }
+
+  private int getInteger(int offset) {
+    return (int) (words[offset / Long.BYTES] >>> (offset % Long.BYTES * Byte.SIZE));
+  }
+
+  private boolean tryReceiveCall() {
+    // A repetition after a failure could block forever unless RECEIVE_DETECTS_EXIT.
+    if (Libc.invokeSystemCall(
+            SystemCall.IOCTL.getNumber(),
+            descriptor.getNumber(),
+            IOCTL_RECEIVE,
+            notification.address(),
+            0,
+            0)
+        != 0) {
+      return false;
+    }
+    for (int index = 0; index < words.length; index++) {
+      words[index] = notification.getAtIndex(JAVA_LONG, index);
+      // The kernel requires a zeroed buffer.
+      notification.setAtIndex(JAVA_LONG, index, 0);
+    }
+    response.set(JAVA_LONG, 0, getId());
+    return true;
   }
 
   private boolean invokeIoctl(long request, MemorySegment argument) {
-    return SystemCall.IOCTL.tryInvoke(descriptor.getNumber(), request, argument.address()) == 0;
+    return SystemCall.IOCTL.tryInvokeFast(descriptor.getNumber(), request, argument.address(), 0, 0)
+        == 0;
   }
 }

@@ -117,6 +117,15 @@ enum SystemCall {
     }
   }
 
+  /**
+   * Like {@link #tryInvoke}, but faster if the call succeeds. A call that fails is made twice, so
+   * its failure must have no effect.
+   */
+  long tryInvokeFast(long first, long second, long third, long fourth, long fifth) {
+    long result = Libc.invokeSystemCall(number, first, second, third, fourth, fifth);
+    return result != -1 ? result : tryInvoke(first, second, third, fourth, fifth);
+  }
+
   long invoke(long... arguments) throws ErrnoException {
     return checkResult(tryInvoke(arguments));
   }

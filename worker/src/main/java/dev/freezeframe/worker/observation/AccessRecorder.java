@@ -6,12 +6,12 @@ import dev.freezeframe.worker.linux.ProcessMemory;
 import dev.freezeframe.worker.linux.RootDirectory;
 import dev.freezeframe.worker.linux.SeccompFilter;
 import dev.freezeframe.worker.linux.SeccompListener;
+import dev.freezeframe.worker.observation.FileAccess.Operation;
 import dev.freezeframe.worker.sandbox.SystemCallHandler;
 import java.io.IOException;
 import java.time.Instant;
 import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.SequencedMap;
 import java.util.concurrent.locks.Lock;
@@ -39,12 +39,26 @@ public final class AccessRecorder implements SystemCallHandler {
 
   private final SequencedMap<FileAccess, FileAccess.Lookup> accesses = new LinkedHashMap<>();
   private final SignalInterruptions interruptions = new SignalInterruptions();
+  private final RootPaths rootPaths;
+  private final WorkingDirectoryCache workingDirectory = new WorkingDirectoryCache();
   private final PurityMonitor purity = new PurityMonitor();
   private Optional<String> incompletenessReason = Optional.of("it ran without the seccomp filter");
   private @Nullable CallArguments arguments;
 
   /** The kernel permits only one seccomp listener for a process. */
   private boolean hasRequestedListener;
+
+  /** Once the task has created or moved a link, any path can lead to the host. */
+  private boolean mayHaveCreatedLink;
+
+  public AccessRecorder(RootPaths rootPaths) {
+    this.rootPaths = rootPaths;
+  }
+
+  /** Creates the recorder of a task without roots. */
+  public AccessRecorder() {
+    this(new RootPaths(List.of(), List.of()));
+  }
 
   @Override
   public SeccompFilter getFilter() {
@@ -117,41 +131,44 @@ public final class AccessRecorder implements SystemCallHandler {
   }
 
   private void handleCall(SeccompListener listener) {
+    int accessCount = accesses.size();
+    Optional<String> failure = Optional.empty();
     try {
-      Map<FileAccess, FileAccess.Lookup> added = inspectCall(listener);
-      // An interrupted call has not executed. If it is restarted, it arrives again.
-      if (continueCall(listener)) {
-        accesses.putAll(added);
-      }
+      inspectCall(listener);
     } catch (IOException | RuntimeException e) {
-      if (continueCall(listener) && incompletenessReason.isEmpty()) {
-        incompletenessReason = Optional.of(String.valueOf(e.getMessage()));
-        accesses.clear();
+      failure = Optional.of(String.valueOf(e.getMessage()));
+    }
+    if (!listener.continueCall()) {
+      // An interrupted call has not executed. If it is restarted, it arrives again.
+      workingDirectory.invalidateDirectory();
+      while (accesses.size() > accessCount) {
+        accesses.pollLastEntry();
       }
+      return;
+    }
+    interruptions.recordContinuedCall(listener.getId());
+    if (failure.isPresent() && incompletenessReason.isEmpty()) {
+      incompletenessReason = failure;
+      accesses.clear();
     }
   }
 
-  private boolean continueCall(SeccompListener listener) {
-    boolean continued = listener.continueCall();
-    if (continued) {
-      interruptions.recordContinuedCall(listener.getId());
-    }
-    return continued;
-  }
-
-  /** Returns the accesses that the task makes for the first time. */
-  private Map<FileAccess, FileAccess.Lookup> inspectCall(SeccompListener listener)
-      throws IOException {
+  /** Appends the accesses that the task makes for the first time. */
+  private void inspectCall(SeccompListener listener) throws IOException {
     if (arguments == null) {
       arguments =
           new CallArguments(
-              listener, new ProcessMemory(), new RootDirectory(listener.getThreadId()));
+              listener,
+              new ProcessMemory(),
+              new RootDirectory(listener.getThreadId()),
+              workingDirectory);
     }
-    ObservedCall call =
-        ObservedCall.findCall(listener.getNumber())
-            .filter(_ -> listener.hasNativeArchitecture())
-            .orElseThrow(
-                () -> new UnobservableException("it makes a 32-bit or an unknown system call"));
+    Optional<ObservedCall> knownCall = ObservedCall.findCall(listener.getNumber());
+    if (knownCall.isEmpty() || !listener.hasNativeArchitecture()) {
+      throw new UnobservableException("it makes a 32-bit or an unknown system call");
+    }
+    ObservedCall call = knownCall.get();
+    workingDirectory.beginCall(call, listener.getThreadId());
     switch (call) {
       case RT_SIGACTION -> interruptions.handleSignalAction(arguments);
       case KILL, PIDFD_SEND_SIGNAL, RT_SIGQUEUEINFO, TKILL ->
@@ -165,21 +182,31 @@ public final class AccessRecorder implements SystemCallHandler {
       default -> {}
     }
     if (incompletenessReason.isPresent()) {
-      return Map.of();
+      return;
     }
     if (accesses.size() >= MAX_ACCESS_COUNT) {
       throw new UnobservableException("it makes over " + MAX_ACCESS_COUNT + " distinct accesses");
     }
-    Map<FileAccess, FileAccess.Lookup> added = new LinkedHashMap<>();
     for (FileAccess access : CallDecoder.decodeCall(call, arguments)) {
-      if (!accesses.containsKey(access)) {
+      if (accesses.putIfAbsent(access, FileAccess.Lookup.SKIPPED) == null) {
         purity.inspectAccess(access, arguments.root());
-        added.put(
-            access,
-            new FileAccess.Lookup(
-                arguments.root().findVersion(access.path(), access.followsLink()), Instant.now()));
+        mayHaveCreatedLink |=
+            access.operation() == Operation.CREATE_LINK || access.operation() == Operation.MOVE;
+        if (needsLookup(access)) {
+          accesses.put(
+              access,
+              new FileAccess.Lookup(
+                  arguments.root().findVersion(access.path(), access.followsLink()),
+                  Instant.now()));
+        }
       }
     }
-    return added;
+  }
+
+  /** Only a host file can change between a read and the end of the task. */
+  private boolean needsLookup(FileAccess access) {
+    return mayHaveCreatedLink
+        || (access.operation() != Operation.READ && access.operation() != Operation.INSPECT)
+        || !rootPaths.containsPath(access.path());
   }
 }

@@ -10,7 +10,11 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
 /** Reads the arguments of the call that {@code listener} has received, while its thread waits. */
-record CallArguments(SeccompListener listener, ProcessMemory memory, RootDirectory root) {
+record CallArguments(
+    SeccompListener listener,
+    ProcessMemory memory,
+    RootDirectory root,
+    WorkingDirectoryCache workingDirectory) {
   static final int AT_FDCWD = -100;
 
   /** A link of procfs to a process's file or directory, and the rest of the path. */
@@ -54,17 +58,25 @@ record CallArguments(SeccompListener listener, ProcessMemory memory, RootDirecto
     if (path.isEmpty()) {
       return Optional.empty();
     }
-    Optional<String> absolute =
-        path.startsWith("/")
-            ? Optional.of(path)
-            : findDescriptorPath(directoryNumber).map(directory -> joinPath(directory, path));
-    return absolute.isEmpty()
-        ? absolute
-        : replaceProcessLink(absolute.get(), /* includesLastName= */ false);
+    if (path.charAt(0) == '/') {
+      return replaceProcessLink(path, /* includesLastName= */ false);
+    }
+    Optional<String> directory = findDescriptorPath(directoryNumber);
+    return directory.isEmpty()
+        ? directory
+        : replaceProcessLink(joinPath(directory.get(), path), /* includesLastName= */ false);
   }
 
   Optional<String> findDescriptorPath(int number) throws IOException {
-    return readProcessLink(number == AT_FDCWD ? "cwd" : "fd/" + number);
+    if (number != AT_FDCWD) {
+      return readProcessLink("fd/" + number);
+    }
+    Optional<String> directory = workingDirectory.findDirectory();
+    if (directory.isEmpty()) {
+      directory = readProcessLink("cwd");
+      workingDirectory.storeDirectory(directory);
+    }
+    return directory;
   }
 
   /** Replaces a prefix such as {@code /proc/self/cwd}, which means nothing after the call. */

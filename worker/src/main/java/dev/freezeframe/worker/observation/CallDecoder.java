@@ -32,7 +32,7 @@ final class CallDecoder {
   private static final int MAX_INTERPRETER_COUNT = 7;
 
   private final CallArguments arguments;
-  private final List<FileAccess> accesses = new ArrayList<>();
+  private final List<FileAccess> accesses = new ArrayList<>(2);
 
   private CallDecoder(CallArguments arguments) {
     this.arguments = arguments;
@@ -102,6 +102,7 @@ final class CallDecoder {
           addHardLink(arguments.readPathAt(0), arguments.readPathAt(2), arguments.getInteger(4));
       case CONNECT -> LocalServers.checkConnection(arguments);
       case EXIT_GROUP,
+          FCHDIR,
           KILL,
           PIDFD_SEND_SIGNAL,
           RT_SIGACTION,

@@ -33,9 +33,31 @@ record FileAccess(Operation operation, String path, boolean followsLink, String 
   }
 
   /** What was at the path just before the task first made an access. */
-  record Lookup(Optional<FileVersion> version, Instant time) {}
+  record Lookup(Optional<FileVersion> version, Instant time) {
+    /** Stands for no lookup, because the path was expected to stay in the immutable roots. */
+    static final Lookup SKIPPED = new Lookup(Optional.empty(), Instant.EPOCH);
+
+    boolean isSkipped() {
+      return time.equals(Instant.EPOCH);
+    }
+  }
 
   FileAccess(Operation operation, String path, boolean followsLink) {
     this(operation, path, followsLink, "");
+  }
+
+  // The generated methods are several times slower without the optimizing compiler.
+  @Override
+  public int hashCode() {
+    return 31 * path.hashCode() + operation.hashCode();
+  }
+
+  @Override
+  public boolean equals(Object other) {
+    return other instanceof FileAccess access
+        && operation == access.operation
+        && followsLink == access.followsLink
+        && path.equals(access.path)
+        && operand.equals(access.operand);
   }
 }

@@ -73,10 +73,10 @@ final class ObservationCollector {
 
   private void addAccess(FileAccess access, Lookup lookup, Resolution resolution)
       throws IOException {
+    boolean foundFile = lookup.version().isPresent() || lookup.isSkipped();
     if (resolution.getPaths().isEmpty() && lookup.version().isPresent()) {
       throw new UnobservableException("a directory of " + access.path() + " has disappeared");
     }
-    boolean foundFile = lookup.version().isPresent();
     for (String path : resolution.getPaths()) {
       switch (access.operation()) {
         case INSPECT -> addRead(path, ENTRY, lookup, resolution, /* readsContent= */ false);
@@ -116,7 +116,7 @@ final class ObservationCollector {
     boolean isUnchanged =
         resolution.dependsOnChanges()
             ? hostChanges.isUnchangedSinceStart(path, kind)
-            : hostChanges.matchesLookup(path, kind, lookup);
+            : !lookup.isSkipped() && hostChanges.matchesLookup(path, kind, lookup);
     addQuestion(path, kind, new Evidence(!isUnchanged, readsContent));
   }
 

@@ -1,11 +1,11 @@
 package dev.freezeframe.worker.observation;
 
 import dev.freezeframe.worker.linux.SeccompFilter;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
-import java.util.stream.Collectors;
 
 /**
  * The system calls that take a path or give access to files in another way, with their numbers on
@@ -31,6 +31,7 @@ enum ObservedCall {
   EXECVEAT(322, 281),
   FACCESSAT(269, 48),
   FACCESSAT2(439, 439),
+  FCHDIR(81, 50),
   FCHMODAT(268, 53),
   FCHMODAT2(452, 452),
   FCHOWNAT(260, 54),
@@ -98,8 +99,7 @@ enum ObservedCall {
 
   private static final List<ObservedCall> EXISTING_CALLS =
       Arrays.stream(values()).filter(call -> call.number >= 0).toList();
-  private static final Map<Integer, ObservedCall> CALLS_BY_NUMBER =
-      EXISTING_CALLS.stream().collect(Collectors.toMap(call -> call.number, call -> call));
+  private static final List<Optional<ObservedCall>> CALLS_BY_NUMBER = indexCalls();
 
   static final SeccompFilter FILTER =
       new SeccompFilter(EXISTING_CALLS.stream().map(ObservedCall::createRule).toList());
@@ -111,7 +111,16 @@ enum ObservedCall {
   }
 
   static Optional<ObservedCall> findCall(int number) {
-    return Optional.ofNullable(CALLS_BY_NUMBER.get(number));
+    return number >= 0 && number < CALLS_BY_NUMBER.size()
+        ? CALLS_BY_NUMBER.get(number)
+        : Optional.empty();
+  }
+
+  private static List<Optional<ObservedCall>> indexCalls() {
+    List<Optional<ObservedCall>> calls =
+        new ArrayList<>(Collections.nCopies(SeccompFilter.MAX_KNOWN_NUMBER + 1, Optional.empty()));
+    EXISTING_CALLS.forEach(call -> calls.set(call.number, Optional.of(call)));
+    return calls;
   }
 
   private SeccompFilter.Rule createRule() {

@@ -7,6 +7,7 @@ import dev.freezeframe.worker.linux.Descriptor;
 import dev.freezeframe.worker.linux.RootDirectory;
 import java.io.IOException;
 import java.util.Optional;
+import java.util.Set;
 import java.util.regex.Pattern;
 
 /** Finds the first access that a pure compile, archive or link would not make. Not thread-safe. */
@@ -20,9 +21,16 @@ final class PurityMonitor {
               + "|/proc/|/sys/|/dev/u?random|(?m)^\\s*(\\.|source)\\s");
 
   /** Files that yield no observation, and that {@code .incbin} or {@code #embed} can name. */
-  private static final Pattern VOLATILE_FILE =
-      Pattern.compile(
-          "/dev/u?random|/etc/(hostname|machine-id|timezone)|/proc/(version|uptime|sys/kernel/(random/.*|hostname))");
+  private static final Set<String> VOLATILE_FILES =
+      Set.of(
+          "/dev/random",
+          "/dev/urandom",
+          "/etc/hostname",
+          "/etc/machine-id",
+          "/etc/timezone",
+          "/proc/sys/kernel/hostname",
+          "/proc/uptime",
+          "/proc/version");
 
   private Optional<String> objection = Optional.empty();
 
@@ -37,8 +45,7 @@ final class PurityMonitor {
     }
     if (isTimeZoneFile(access.path())) {
       objection = Optional.of("it formatted a date or time");
-    } else if (access.operation() == FileAccess.Operation.READ
-        && VOLATILE_FILE.matcher(access.path()).matches()) {
+    } else if (access.operation() == FileAccess.Operation.READ && isVolatileFile(access.path())) {
       objection = Optional.of("it read " + access.path());
     } else if (access.operation() == FileAccess.Operation.EXECUTE
         && root.findVersion(access.path(), /* followsLink= */ true).isPresent()
@@ -53,6 +60,10 @@ final class PurityMonitor {
    */
   private static boolean isTimeZoneFile(String path) {
     return path.endsWith("/localtime") || path.contains("/zoneinfo/");
+  }
+
+  private static boolean isVolatileFile(String path) {
+    return VOLATILE_FILES.contains(path) || path.startsWith("/proc/sys/kernel/random/");
   }
 
   private static boolean isPureProgram(String path, RootDirectory root) throws IOException {

@@ -5,6 +5,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.SequencedMap;
+import java.util.Set;
 
 /**
  * A read-only layer on disk.
@@ -13,12 +14,14 @@ import java.util.SequencedMap;
  * @param hardLinks for each file with several names in the layer, all of them, relative to it
  * @param newestTimeNanos the latest modification time that some machine's clock can have assigned
  * @param largeFileDigests by absolute path. Smaller files are hashed if a task reads them.
+ * @param linkNames the last name in the path of each symbolic link
  */
 public record Layer(
     List<Path> directories,
     SequencedMap<Path, List<Path>> hardLinks,
     long newestTimeNanos,
-    Map<Path, Digest> largeFileDigests) {
+    Map<Path, Digest> largeFileDigests,
+    Set<String> linkNames) {
   public static List<Path> listDirectories(List<Layer> layers) {
     return layers.stream().flatMap(layer -> layer.directories().stream()).toList();
   }

@@ -12,6 +12,8 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SequencedMap;
+import java.util.Set;
+import java.util.stream.Collectors;
 
 /** Every entry of a layer's trees with its full path, sorted by how it is created. */
 final class LayerEntries {
@@ -55,6 +57,14 @@ final class LayerEntries {
       }
     }
     return hardLinks;
+  }
+
+  /** See {@link Layer#linkNames}. */
+  Set<String> listLinkNames() {
+    return directoriesAndSymbolicLinks.stream()
+        .filter(FileEntry::hasSymlinkTarget)
+        .map(link -> Path.of(link.getPath()).getFileName().toString())
+        .collect(Collectors.toSet());
   }
 
   void addTree(FileEntry entry, BlobSource blobs) throws IOException {

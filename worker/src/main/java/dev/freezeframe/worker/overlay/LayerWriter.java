@@ -83,7 +83,8 @@ final class LayerWriter {
         directories,
         entries.listHardLinks(),
         entries.getNewestTimeNanos(),
-        listLargeFileDigests(directory, entries));
+        listLargeFileDigests(directory, entries),
+        entries.listLinkNames());
   }
 
   private static Map<Path, Digest> listLargeFileDigests(Path layer, LayerEntries entries) {

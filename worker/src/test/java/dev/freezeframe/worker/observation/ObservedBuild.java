@@ -21,7 +21,10 @@ import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** Runs observed commands in a real sandbox, whose one root is also the build directory. */
 final class ObservedBuild implements AutoCloseable {
@@ -77,7 +80,8 @@ final class ObservedBuild implements AutoCloseable {
             fixture.createDirectory(),
             layout.resolveRoot(Path.of(""), root),
             root);
-    var recorder = new AccessRecorder();
+    var recorder =
+        new AccessRecorder(new RootPaths(List.of(root.toString()), List.of(listLinkNames())));
     return new Execution(
         fixture.launchTask(
             command, List.of(), List.of(mount), Optional.of(root), Optional.of(recorder)),
@@ -87,7 +91,7 @@ final class ObservedBuild implements AutoCloseable {
   /** Requires the command to succeed. */
   Optional<List<Observation>> waitForObservations(Execution execution) throws Exception {
     execution.task().waitForOutput();
-    var layer = new Layer(List.of(lowerLayer), new TreeMap<>(), 0, Map.of());
+    var layer = new Layer(List.of(lowerLayer), new TreeMap<>(), 0, Map.of(), Set.of());
     var roots = new LayerView(layout, List.of(layer), digests);
     return execution
         .recorder()
@@ -115,6 +119,15 @@ final class ObservedBuild implements AutoCloseable {
                     + " "
                     + root.relativize(Path.of(observation.getPath())))
         .toList();
+  }
+
+  private Set<String> listLinkNames() throws IOException {
+    try (Stream<Path> files = Files.walk(lowerLayer)) {
+      return files
+          .filter(Files::isSymbolicLink)
+          .map(link -> link.getFileName().toString())
+          .collect(Collectors.toSet());
+    }
   }
 
   private Path createLayer() throws IOException {
