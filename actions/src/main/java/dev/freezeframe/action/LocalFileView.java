@@ -22,11 +22,25 @@ import java.util.concurrent.ConcurrentHashMap;
  * once, so a later change needs a new instance. Thread-safe.
  */
 public final class LocalFileView implements FileView {
+  /** Calls {@code lstat}. */
+  @FunctionalInterface
+  public interface StatusSource {
+    /** Returns nothing if {@code path} is absent, or in a directory that may not be searched. */
+    Optional<FileStatus> findStatus(String path) throws IOException;
+  }
+
   private final DigestSource digests;
+  private final StatusSource statusSource;
   private final Map<String, Optional<FileStatus>> statuses = new ConcurrentHashMap<>();
 
   public LocalFileView(DigestSource digests) {
+    this(digests, LocalFileView::readPortableStatus);
+  }
+
+  /** The view is thread-safe only if {@code statusSource} is. */
+  public LocalFileView(DigestSource digests, StatusSource statusSource) {
     this.digests = digests;
+    this.statusSource = statusSource;
   }
 
   @Override
@@ -77,6 +91,10 @@ public final class LocalFileView implements FileView {
         return parent.filter(FileStatus::isSymbolicLink);
       }
     }
+    return statusSource.findStatus(path);
+  }
+
+  private static Optional<FileStatus> readPortableStatus(String path) throws IOException {
     try {
       return Optional.of(FileStatus.readStatus(Path.of(path)));
     } catch (NoSuchFileException | AccessDeniedException _) {

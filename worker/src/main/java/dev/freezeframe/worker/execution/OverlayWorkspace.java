@@ -114,8 +114,8 @@ final class OverlayWorkspace extends Workspace {
 
   @Override
   Optional<List<Observation>> collectObservations(
-      AttemptSpecification specification, DigestCache digests) {
-    var roots = new LayerView(layout, layers, digests);
+      AttemptSpecification specification, DigestCache digests) throws IOException {
+    var roots = new LayerView(layout, layers, storage.getLayerIndex(), digests);
     return recorder
         .orElseThrow()
         .collectObservations(BuildScopes.createScope(specification, roots), digests);

@@ -21,6 +21,7 @@ import dev.freezeframe.transport.rpc.Transport;
 import dev.freezeframe.worker.cache.HostFiles;
 import dev.freezeframe.worker.channel.log.SavedLogFetcher;
 import dev.freezeframe.worker.overlay.LayerCache;
+import dev.freezeframe.worker.overlay.LayerIndex;
 import dev.freezeframe.worker.overlay.ScratchDirectories;
 import java.io.Closeable;
 import java.io.IOException;
@@ -42,6 +43,7 @@ public final class WorkerStorage implements SavedLogFetcher, Closeable {
   private final DiskMonitor diskMonitor;
   private final LayerCache layers;
   private final ScratchDirectories scratchDirectories;
+  private final LayerIndex layerIndex = new LayerIndex();
   private final DigestCache digests = new DigestCache();
 
   /** Opens the store below {@code dataDirectory}. */
@@ -141,6 +143,10 @@ public final class WorkerStorage implements SavedLogFetcher, Closeable {
 
   LayerCache getLayers() {
     return layers;
+  }
+
+  LayerIndex getLayerIndex() {
+    return layerIndex;
   }
 
   ScratchDirectories getScratchDirectories() {

@@ -14,7 +14,7 @@ public final class ErrnoException extends IOException {
   static final int EAGAIN = 11;
   static final int ENOTDIR = 20;
   private static final int EPERM = 1;
-  private static final int EACCES = 13;
+  static final int EACCES = 13;
   private static final int ENODEV = 19;
   private static final int EINVAL = 22;
   private static final int ENOSPC = 28;

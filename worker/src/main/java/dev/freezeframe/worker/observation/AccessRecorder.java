@@ -92,7 +92,7 @@ public final class AccessRecorder implements SystemCallHandler {
       if (incompletenessReason.isPresent()) {
         throw new UnobservableException(incompletenessReason.get());
       }
-      var files = new InitialFiles(scope, hostDigests);
+      var files = new InitialFiles(scope, hostDigests, accesses.size());
       return Optional.of(new ObservationCollector(files, startTime).collectObservations(accesses));
     } catch (IOException e) {
       LOGGER.info("The reads of a task are unknown: {}", e.getMessage());

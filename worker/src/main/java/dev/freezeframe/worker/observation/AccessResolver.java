@@ -22,7 +22,7 @@ final class AccessResolver {
 
   /** The possible results of one lookup. */
   static final class Resolution {
-    private final Set<String> paths = HashSet.newHashSet(1);
+    private Set<String> paths = Set.of();
     private boolean dependsOnChanges;
 
     /** Normalized, and empty if the lookup fails at ".." or in a cycle of links. */
@@ -35,8 +35,22 @@ final class AccessResolver {
       return dependsOnChanges;
     }
 
+    /**
+     * Nearly every lookup has one result, for which a hash table would cost more than the lookup.
+     */
+    private void addPath(String path) {
+      if (paths.isEmpty()) {
+        paths = Set.of(path);
+        return;
+      }
+      if (paths.size() == 1) {
+        paths = new HashSet<>(paths);
+      }
+      paths.add(path);
+    }
+
     private void addResults(Resolution other) {
-      paths.addAll(other.paths);
+      other.paths.forEach(this::addPath);
       dependsOnChanges |= other.dependsOnChanges;
     }
   }
@@ -77,7 +91,7 @@ final class AccessResolver {
 
   private Resolution resolveNames(String directory, String relativePath) throws IOException {
     var result = new Resolution();
-    result.paths.add(directory);
+    result.addPath(directory);
     for (String name : relativePath.split("/", -1)) {
       result = resolveName(result, name, /* followsLink= */ true);
     }
@@ -101,7 +115,7 @@ final class AccessResolver {
       } else if (followsLink) {
         followLinks(CallArguments.joinPath(directory, name), result);
       } else {
-        result.paths.add(CallArguments.joinPath(directory, name));
+        result.addPath(CallArguments.joinPath(directory, name));
       }
     }
     return result;
@@ -110,20 +124,25 @@ final class AccessResolver {
   private void leaveDirectory(String directory, Resolution result) throws IOException {
     traversedPaths.add(directory);
     if (files.isDirectory(directory) || files.isPreparedDirectory(directory)) {
-      result.paths.add(getParent(directory));
+      result.addPath(getParent(directory));
     } else if (created.mayBeDirectory(directory)) {
-      result.paths.add(getParent(directory));
+      result.addPath(getParent(directory));
       result.dependsOnChanges = true;
     }
   }
 
   private void followLinks(String path, Resolution result) throws IOException {
     Optional<String> initialTarget = files.findLinkTarget(path);
-    List<String> targets = new ArrayList<>(created.getLinkTargets(path));
+    Set<String> createdTargets = created.getLinkTargets(path);
+    if (initialTarget.isEmpty() && createdTargets.isEmpty()) {
+      result.addPath(path);
+      return;
+    }
+    List<String> targets = new ArrayList<>(createdTargets);
     boolean mayBeReplaced = initialTarget.isPresent() && created.mayBeDirectory(path);
     result.dependsOnChanges |= mayBeReplaced || !targets.isEmpty();
     if (initialTarget.isEmpty() || mayBeReplaced) {
-      result.paths.add(path);
+      result.addPath(path);
     }
     initialTarget.ifPresent(targets::add);
     if (targets.isEmpty() || !linksInProgress.add(path)) {

@@ -32,7 +32,8 @@ public final class BuildScopes {
         listPreparedDirectories(specification, roots),
         path ->
             scratchPaths.containsPath(path)
-                || omittedTrees.stream().anyMatch(tree -> FileTrees.isWithin(path, tree)),
+                || (!omittedTrees.isEmpty()
+                    && omittedTrees.stream().anyMatch(tree -> FileTrees.isWithin(path, tree))),
         overlay.getDeclaredInputsList().stream()
             .map(input -> buildDirectory.resolve(input).toString())
             .toList(),

@@ -74,6 +74,12 @@ final class HostPaths {
         return true;
       }
     }
-    return CACHE_DIRECTORIES.stream().anyMatch((path + "/")::contains);
+    String directory = path + "/";
+    for (String cache : CACHE_DIRECTORIES) {
+      if (directory.contains(cache)) {
+        return true;
+      }
+    }
+    return false;
   }
 }

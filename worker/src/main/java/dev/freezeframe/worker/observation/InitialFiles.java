@@ -6,6 +6,7 @@ import dev.freezeframe.action.FileView;
 import dev.freezeframe.action.LocalFileView;
 import dev.freezeframe.files.FileTrees;
 import dev.freezeframe.protocol.FileEntry;
+import dev.freezeframe.worker.linux.FileStatusReader;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -18,13 +19,27 @@ import java.util.Optional;
  * read after the task has ended, so {@link HostChanges} has to confirm them.
  */
 final class InitialFiles {
+  /** What is asked several times about each path. */
+  private static final class PathState {
+    final boolean isHostPath;
+    final boolean isOmitted;
+    boolean isLinkKnown;
+    Optional<FileEntry> link = Optional.empty();
+
+    PathState(boolean isHostPath, boolean isOmitted) {
+      this.isHostPath = isHostPath;
+      this.isOmitted = isOmitted;
+    }
+  }
+
   private final ObservationScope scope;
   private final LocalFileView host;
-  private final Map<String, Boolean> omissions = new HashMap<>();
+  private final Map<String, PathState> states;
 
-  InitialFiles(ObservationScope scope, DigestSource hostDigests) {
+  InitialFiles(ObservationScope scope, DigestSource hostDigests, int expectedPathCount) {
+    this.states = HashMap.newHashMap(expectedPathCount);
     this.scope = scope;
-    this.host = new LocalFileView(hostDigests);
+    this.host = new LocalFileView(hostDigests, new FileStatusReader()::findStatus);
   }
 
   ObservationScope getScope() {
@@ -36,7 +51,7 @@ final class InitialFiles {
   }
 
   boolean isHostPath(String path) {
-    return !scope.roots().covers(path);
+    return getState(path).isHostPath;
   }
 
   FileView selectView(String path) {
@@ -44,8 +59,7 @@ final class InitialFiles {
   }
 
   boolean isOmitted(String path) {
-    return omissions.computeIfAbsent(
-        path, _ -> scope.isOmitted().test(path) || (isHostPath(path) && HostPaths.isOmitted(path)));
+    return getState(path).isOmitted;
   }
 
   /** Returns whether {@code path} is a directory whatever files the task is given. */
@@ -61,14 +75,16 @@ final class InitialFiles {
   }
 
   Optional<String> findLinkTarget(String path) throws IOException {
-    return findLink(path)
-        .filter(link -> link.getPath().equals(path))
-        .map(FileEntry::getSymlinkTarget);
+    Optional<FileEntry> link = findLink(path);
+    return link.isPresent() && link.get().getPath().equals(path)
+        ? Optional.of(link.get().getSymlinkTarget())
+        : Optional.empty();
   }
 
   /** A task can reach such a path only after it has replaced the link with a directory. */
   boolean isBelowLink(String path) throws IOException {
-    return findLink(path).filter(link -> !link.getPath().equals(path)).isPresent();
+    Optional<FileEntry> link = findLink(path);
+    return link.isPresent() && !link.get().getPath().equals(path);
   }
 
   /** Returns {@code path} and everything below it that is not omitted. No link is followed. */
@@ -85,8 +101,30 @@ final class InitialFiles {
     return paths;
   }
 
+  private PathState getState(String path) {
+    PathState state = states.get(path);
+    if (state == null) {
+      boolean isHostPath = !scope.roots().covers(path);
+      state =
+          new PathState(
+              isHostPath,
+              scope.isOmitted().test(path) || (isHostPath && HostPaths.isOmitted(path)));
+      states.put(path, state);
+    }
+    return state;
+  }
+
   /** Returns the link at {@code path} or at one of its ancestors, without hashing a host file. */
   private Optional<FileEntry> findLink(String path) throws IOException {
+    PathState state = getState(path);
+    if (!state.isLinkKnown) {
+      state.link = readLink(path);
+      state.isLinkKnown = true;
+    }
+    return state.link;
+  }
+
+  private Optional<FileEntry> readLink(String path) throws IOException {
     if (isHostPath(path)
         && (isInProcfs(path)
             || scope.preparedDirectories().contains(path)

@@ -11,7 +11,7 @@ import dev.freezeframe.worker.observation.FileAccess.Lookup;
 import java.io.IOException;
 import java.time.Instant;
 import java.util.ArrayList;
-import java.util.Comparator;
+import java.util.EnumMap;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -19,7 +19,6 @@ import java.util.SequencedMap;
 
 /** Turns the accesses of a task that has ended into observations of the files it started with. */
 final class ObservationCollector {
-  private record Question(String path, Observation.Kind kind) {}
 
   /**
    * What the accesses say about a question.
@@ -38,7 +37,8 @@ final class ObservationCollector {
 
   private final InitialFiles files;
   private final HostChanges hostChanges;
-  private final Map<Question, Evidence> questions = new HashMap<>();
+  private final Map<Observation.Kind, Map<String, Evidence>> questions =
+      new EnumMap<>(Observation.Kind.class);
 
   ObservationCollector(InitialFiles files, Instant startTime) {
     this.files = files;
@@ -63,12 +63,18 @@ final class ObservationCollector {
       addTraversal(path);
     }
     List<Observation> observations = new ArrayList<>();
-    for (Map.Entry<Question, Evidence> entry : questions.entrySet()) {
-      answerQuestion(entry.getKey(), entry.getValue(), observations);
+    for (Map.Entry<Observation.Kind, Map<String, Evidence>> group : questions.entrySet()) {
+      for (Map.Entry<String, Evidence> entry : group.getValue().entrySet()) {
+        answerQuestion(entry.getKey(), group.getKey(), entry.getValue(), observations);
+      }
     }
-    observations.sort(
-        Comparator.comparing(Observation::getPath).thenComparing(Observation::getKind));
+    observations.sort(ObservationCollector::compareQuestions);
     return observations;
+  }
+
+  private static int compareQuestions(Observation first, Observation second) {
+    int order = first.getPath().compareTo(second.getPath());
+    return order != 0 ? order : first.getKind().compareTo(second.getKind());
   }
 
   private void addAccess(FileAccess access, Lookup lookup, Resolution resolution)
@@ -162,21 +168,24 @@ final class ObservationCollector {
   private void addQuestion(String path, Observation.Kind kind, Evidence evidence)
       throws IOException {
     if (kind != ENTRY || !files.isPreparedDirectory(path)) {
-      questions.merge(new Question(path, kind), evidence, Evidence::mergeWith);
+      questions
+          .computeIfAbsent(kind, _ -> new HashMap<>())
+          .merge(path, evidence, Evidence::mergeWith);
     }
   }
 
-  private void answerQuestion(Question question, Evidence evidence, List<Observation> answers)
+  private void answerQuestion(
+      String path, Observation.Kind kind, Evidence evidence, List<Observation> answers)
       throws IOException {
-    String path = question.path();
-    if (!evidence.dependsOnAnswer() && hostChanges.isWritten(path, question.kind())) {
+
+    if (!evidence.dependsOnAnswer() && hostChanges.isWritten(path, kind)) {
       return;
     }
     if (evidence.hasChanged()) {
-      answers.add(Observation.newBuilder().setPath(path).setKind(question.kind()).build());
+      answers.add(Observation.newBuilder().setPath(path).setKind(kind).build());
       return;
     }
-    Observation answer = Observations.observePath(files.selectView(path), path, question.kind());
+    Observation answer = Observations.observePath(files.selectView(path), path, kind);
     answers.add(answer);
     boolean isFile =
         answer.getType() == Observation.Type.FILE

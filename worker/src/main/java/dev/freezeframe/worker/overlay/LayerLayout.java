@@ -32,10 +32,6 @@ public final class LayerLayout {
     return layer.resolve(Integer.toString(roots.indexOf(root)));
   }
 
-  public List<Path> resolveRoots(List<Path> layers, Path root) {
-    return layers.stream().map(layer -> resolveRoot(layer, root)).toList();
-  }
-
   public void createRoots(Path layer) throws IOException {
     for (Path root : roots) {
       Files.createDirectories(resolveRoot(layer, root));

@@ -1,13 +1,13 @@
 package dev.freezeframe.worker.overlay;
 
 import dev.freezeframe.action.DigestCache;
-import dev.freezeframe.action.DigestSource;
 import dev.freezeframe.action.FileStatus;
 import dev.freezeframe.action.FileView;
 import dev.freezeframe.action.LocalFileView;
 import dev.freezeframe.files.FileTrees;
 import dev.freezeframe.protocol.Digest;
 import dev.freezeframe.protocol.FileEntry;
+import dev.freezeframe.worker.overlay.LayerIndex.Node;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -15,6 +15,8 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
 
 /** The roots of a build as an attempt's read-only layers show them. Not thread-safe. */
 public final class LayerView implements FileView {
@@ -23,18 +25,24 @@ public final class LayerView implements FileView {
   private final DigestCache digestCache;
   private final Map<String, Optional<FileEntry>> entries = new HashMap<>();
 
-  /** Has an element for each directory among {@link #entries}. */
-  private final Map<String, MergedDirectory> directories = new HashMap<>();
+  /** The merged parts of each directory among {@link #entries}, topmost first. */
+  private final Map<String, List<Node>> directories = new HashMap<>();
 
   /** {@code layers} are topmost first. */
-  public LayerView(LayerLayout layout, List<Layer> layers, DigestCache digestCache) {
+  public LayerView(
+      LayerLayout layout, List<Layer> layers, LayerIndex index, DigestCache digestCache)
+      throws IOException {
     this.layers = layers;
     this.digestCache = digestCache;
-    List<Path> lowerLayers = Layer.listDirectories(layers);
+    List<Node> lowerLayers = new ArrayList<>();
+    for (Path directory : Layer.listDirectories(layers)) {
+      lowerLayers.add(index.getRoot(directory));
+    }
     for (Path root : layout.getRoots()) {
       String path = root.toString();
       roots.add(path);
-      directories.put(path, new MergedDirectory(layout.resolveRoots(lowerLayers, root)));
+      directories.put(
+          path, mergeSubdirectories(lowerLayers, layout.resolveRoot(Path.of(""), root).toString()));
       entries.put(
           path,
           Optional.of(
@@ -68,14 +76,20 @@ public final class LayerView implements FileView {
   @Override
   public List<FileEntry> listEntries(String directory) throws IOException {
     List<FileEntry> children = new ArrayList<>();
-    MergedDirectory merged = findEntry(directory).isPresent() ? directories.get(directory) : null;
-    if (merged != null) {
-      for (Path name : merged.listNames()) {
-        Optional<Path> child = merged.findChild(name);
-        if (child.isPresent()) {
-          children.add(
-              describeFile(child.get(), name.toString(), _ -> Digest.getDefaultInstance()));
-        }
+    findEntry(directory);
+    List<Node> parts = directories.getOrDefault(directory, List.of());
+    Set<String> names = new TreeSet<>();
+    for (Node part : parts) {
+      names.addAll(part.listNames());
+    }
+    for (String name : names) {
+      Optional<Node> child = findChild(parts, name);
+      if (child.isPresent()) {
+        children.add(
+            LocalFileView.describeFile(child.get().getStatus(), _ -> Digest.getDefaultInstance())
+                .toBuilder()
+                .setPath(name)
+                .build());
       }
     }
     return children;
@@ -83,21 +97,50 @@ public final class LayerView implements FileView {
 
   private Optional<FileEntry> readEntry(String path) throws IOException {
     int separator = path.lastIndexOf('/');
-    Optional<FileEntry> parentEntry = findEntry(path.substring(0, separator));
-    MergedDirectory parent = directories.get(path.substring(0, separator));
+    String parentPath = path.substring(0, separator);
+    List<Node> parent = directories.get(parentPath);
     if (parent == null) {
-      return parentEntry.filter(FileEntry::hasSymlinkTarget);
+      Optional<FileEntry> parentEntry = findEntry(parentPath);
+      parent = directories.get(parentPath);
+      if (parent == null) {
+        return parentEntry.filter(FileEntry::hasSymlinkTarget);
+      }
     }
-    Path name = Path.of(path.substring(separator + 1));
-    Optional<Path> file = parent.findChild(name);
+    String name = path.substring(separator + 1);
+    Optional<Node> file = findChild(parent, name);
     if (file.isEmpty()) {
       return Optional.empty();
     }
-    FileEntry entry = describeFile(file.get(), path, this::getDigest);
+    FileEntry entry = file.get().describeFile(path, this::getDigest);
     if (entry.hasDirectory()) {
-      directories.put(path, parent.getSubdirectory(name));
+      directories.put(path, mergeSubdirectories(parent, name));
     }
     return Optional.of(entry);
+  }
+
+  /** Returns the topmost file of that name, unless it has been deleted. */
+  private static Optional<Node> findChild(List<Node> parts, String name) throws IOException {
+    for (Node part : parts) {
+      Optional<Node> child = part.findChild(name);
+      if (child.isPresent()) {
+        return child.get().isWhiteout() ? Optional.empty() : child;
+      }
+    }
+    return Optional.empty();
+  }
+
+  private static List<Node> mergeSubdirectories(List<Node> parts, String name) throws IOException {
+    List<Node> subdirectories = new ArrayList<>();
+    for (Node part : parts) {
+      Optional<Node> child = part.findChild(name);
+      if (child.isPresent()) {
+        if (!child.get().getStatus().isDirectory()) {
+          break;
+        }
+        subdirectories.add(child.get());
+      }
+    }
+    return subdirectories;
   }
 
   private Digest getDigest(FileStatus file) throws IOException {
@@ -108,12 +151,5 @@ public final class LayerView implements FileView {
       }
     }
     return digestCache.getImmutableDigest(file);
-  }
-
-  private static FileEntry describeFile(Path file, String path, DigestSource digests)
-      throws IOException {
-    return LocalFileView.describeFile(FileStatus.readStatus(file), digests).toBuilder()
-        .setPath(path)
-        .build();
   }
 }

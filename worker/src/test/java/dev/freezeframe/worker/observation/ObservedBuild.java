@@ -8,6 +8,7 @@ import dev.freezeframe.action.FileStatus;
 import dev.freezeframe.protocol.AttemptSpecification;
 import dev.freezeframe.protocol.Observation;
 import dev.freezeframe.worker.overlay.Layer;
+import dev.freezeframe.worker.overlay.LayerIndex;
 import dev.freezeframe.worker.overlay.LayerLayout;
 import dev.freezeframe.worker.overlay.LayerView;
 import dev.freezeframe.worker.sandbox.LauncherFixture;
@@ -92,7 +93,7 @@ final class ObservedBuild implements AutoCloseable {
   Optional<List<Observation>> waitForObservations(Execution execution) throws Exception {
     execution.task().waitForOutput();
     var layer = new Layer(List.of(lowerLayer), new TreeMap<>(), 0, Map.of(), Set.of());
-    var roots = new LayerView(layout, List.of(layer), digests);
+    var roots = new LayerView(layout, List.of(layer), new LayerIndex(), digests);
     return execution
         .recorder()
         .collectObservations(BuildScopes.createScope(specification.build(), roots), digests);
