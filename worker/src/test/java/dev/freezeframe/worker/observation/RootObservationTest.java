@@ -46,6 +46,11 @@ class RootObservationTest {
         arguments("cat a ./d//f ü*", "FILE a, FILE d/f, FILE ü x, LISTING "),
         arguments("test -e a; test -e x/y/z; test -e b/c; :", "FILE a, ABSENT x/y/z, ABSENT b/c"),
         arguments("cd d && cat f", "DIRECTORY d, FILE d/f"),
+        arguments(
+            "read _ <a; cd d; read _ <f; cd e; read _ <g",
+            "FILE a, DIRECTORY d, FILE d/f, DIRECTORY d/e, FILE d/e/g"),
+        arguments(
+            "read _ <a; (cd d; read _ <f); read _ <b", "FILE a, DIRECTORY d, FILE d/f, FILE b"),
         arguments("echo d/*", "DIRECTORY d, LISTING d"),
         arguments("cat chain/g", "SYMLINK chain, SYMLINK link, FILE d/e/g"),
         arguments("cat link/../f", "SYMLINK link, DIRECTORY d/e, FILE d/f"),
@@ -94,6 +99,25 @@ class RootObservationTest {
   @MethodSource("listIndirectReads")
   void observesAnIndirectRead(String command, String expected) throws Exception {
     assertThat(build.describeCommand(command)).contains(expected);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"os.fchdir(directory)", "thread.start(); thread.join()"})
+  void resolvesAPathInTheNewWorkingDirectory(String change) throws Exception {
+    String program =
+        """
+        import os, threading
+        directory = os.open("d", os.O_RDONLY)
+        thread = threading.Thread(target=os.fchdir, args=[directory])
+        os.stat("a")
+        %s
+        open("f")
+        """
+            .formatted(change);
+
+    assertThat(build.describeCommand("python3 -c '" + program + "'"))
+        .contains("FILE d/f")
+        .doesNotContain("ABSENT f");
   }
 
   @Test
