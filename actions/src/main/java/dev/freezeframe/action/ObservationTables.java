@@ -5,7 +5,6 @@ import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.ExtensionRegistryLite;
 import com.google.protobuf.WireFormat;
 import dev.freezeframe.files.BlobSink;
-import dev.freezeframe.files.BlobSource;
 import dev.freezeframe.protocol.Observation;
 import dev.freezeframe.protocol.ObservationSet;
 import dev.freezeframe.protocol.ObservationTable;
@@ -13,6 +12,7 @@ import dev.freezeframe.protocol.ObservationTableOrBuilder;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
@@ -37,9 +37,13 @@ public final class ObservationTables {
     for (Collection<Observation> result : results) {
       ObservationTable.Selection.Builder selection = table.addSelectionsBuilder();
       for (Observation observation : result) {
-        selection.addIndexes(
-            indexes.computeIfAbsent(
-                observation, added -> table.addObservations(added).getObservationsCount() - 1));
+        Integer index = indexes.get(observation);
+        if (index == null) {
+          index = indexes.size();
+          indexes.put(observation, index);
+          table.addObservations(observation);
+        }
+        selection.addIndexes(index);
       }
     }
     return table.build();
@@ -55,10 +59,14 @@ public final class ObservationTables {
   }
 
   public static ObservationTable decodeTable(ByteString encoded) throws IOException {
+    ObservationTable table = ObservationTable.parseFrom(inflateTable(encoded));
+    checkVersion(table);
+    return table;
+  }
+
+  static byte[] inflateTable(ByteString encoded) throws IOException {
     try (InputStream input = new InflaterInputStream(encoded.newInput())) {
-      ObservationTable table = ObservationTable.parseFrom(input);
-      checkVersion(table);
-      return table;
+      return input.readAllBytes();
     }
   }
 
@@ -84,7 +92,7 @@ public final class ObservationTables {
     }
   }
 
-  private static void checkVersion(ObservationTableOrBuilder table) throws IOException {
+  static void checkVersion(ObservationTableOrBuilder table) throws IOException {
     if (table.getFormatVersion() != FORMAT_VERSION) {
       throw new IOException(
           "an observation table has format version %d instead of %d"
@@ -104,24 +112,15 @@ public final class ObservationTables {
         : ObservationSet.newBuilder().setBlob(sink.addContent(encoded)).build();
   }
 
-  public static List<Observation> loadObservations(ObservationSet set, BlobSource blobs)
-      throws IOException {
-    return switch (set.getTableCase()) {
-      case TABLE_NOT_SET -> List.of();
-      case INLINE_CONTENT ->
-          selectObservations(decodeTable(set.getInlineContent()), set.getSelectionIndex());
-      case BLOB ->
-          selectObservations(
-              decodeTable(blobs.readContent(set.getBlob())), set.getSelectionIndex());
-    };
-  }
-
   public static List<Observation> selectObservations(ObservationTable table, int selectionIndex)
       throws IOException {
     try {
-      return table.getSelections(selectionIndex).getIndexesList().stream()
-          .map(table::getObservations)
-          .toList();
+      ObservationTable.Selection selection = table.getSelections(selectionIndex);
+      List<Observation> selected = new ArrayList<>(selection.getIndexesCount());
+      for (int position = 0; position < selection.getIndexesCount(); position++) {
+        selected.add(table.getObservations(selection.getIndexes(position)));
+      }
+      return selected;
     } catch (IndexOutOfBoundsException e) {
       throw new IOException("selection " + selectionIndex + " is not in its observation table", e);
     }

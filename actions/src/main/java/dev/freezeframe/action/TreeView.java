@@ -10,6 +10,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Collectors;
 
 /**
@@ -24,6 +25,7 @@ public final class TreeView implements FileView {
 
   private final BlobSource blobs;
   private final LoadingMap<Digest, Map<String, FileEntry>> directories = new LoadingMap<>();
+  private final Map<String, Optional<FileEntry>> entriesByPath = new ConcurrentHashMap<>();
 
   /** Of {@code roots} with the same path, the last one counts. */
   public TreeView(List<FileEntry> roots, BlobSource blobs) {
@@ -39,6 +41,15 @@ public final class TreeView implements FileView {
 
   @Override
   public Optional<FileEntry> findEntry(String path) throws IOException {
+    Optional<FileEntry> entry = entriesByPath.get(path);
+    if (entry == null) {
+      entry = resolvePath(path);
+      entriesByPath.put(path, entry);
+    }
+    return entry;
+  }
+
+  private Optional<FileEntry> resolvePath(String path) throws IOException {
     Optional<FileEntry> root = findRoot(path);
     if (root.isEmpty()) {
       return root;
@@ -64,8 +75,11 @@ public final class TreeView implements FileView {
   }
 
   private Optional<FileEntry> findRoot(String path) {
-    for (int end = path.length(); end > 0; end = path.lastIndexOf('/', end - 1)) {
-      FileEntry root = rootPathLengths.get(end) ? roots.get(path.substring(0, end)) : null;
+    for (int end = rootPathLengths.previousSetBit(path.length());
+        end > 0;
+        end = rootPathLengths.previousSetBit(end - 1)) {
+      boolean endsName = end == path.length() || path.charAt(end) == '/';
+      FileEntry root = endsName ? roots.get(path.substring(0, end)) : null;
       if (root != null) {
         return Optional.of(root);
       }

@@ -7,6 +7,7 @@ import dev.freezeframe.client.ApiCall;
 import dev.freezeframe.client.ClientException;
 import dev.freezeframe.client.ClusterConnection;
 import dev.freezeframe.files.CorruptBlobException;
+import dev.freezeframe.files.TreeWriter;
 import dev.freezeframe.protocol.BuildResultRequest;
 import dev.freezeframe.protocol.BuildResults;
 import java.io.IOException;
@@ -27,17 +28,17 @@ public final class DownloadClient {
   }
 
   /**
-   * Returns the results of a Ninja build that {@code request} lacks, and writes their files to
-   * {@code stagingDirectory}.
+   * Returns the results of a Ninja build that {@code request} lacks, and passes their files to
+   * {@code receiver}.
    */
   public BuildResults downloadBuildResults(
-      String run, BuildResultRequest request, Path stagingDirectory) throws IOException {
+      String run, BuildResultRequest request, EntryReceiver receiver) throws IOException {
     ApiCall call =
         ApiCall.post("/v1/runs/{run}/build-results", run)
             .withBody(MediaTypes.PROTOBUF, request.toByteArray())
             .withServerWait(SERVER_WAIT);
     try (InputStream input = connection.openStream(call)) {
-      return new DownloadReader(input).writeFiles(stagingDirectory).getBuildResults();
+      return new DownloadReader(input).readEntries(receiver).getBuildResults();
     }
   }
 
@@ -68,7 +69,7 @@ public final class DownloadClient {
       try (InputStream input = connection.openStream(call);
           StagingDirectory staging = new StagingDirectory(outputDirectory)) {
         DownloadReader reader = new DownloadReader(input);
-        reader.writeFiles(staging.getPath());
+        reader.readEntries(new TreeWriter(staging.getPath())::writeEntry);
         return reader.createResult(
             new OutputDirectory(outputDirectory, locateRecordDirectory())
                 .publishOutputs(run, staging.getPath(), reader.listOutputPaths(), paths.isEmpty()));

@@ -9,7 +9,6 @@ import dev.freezeframe.client.ClientException;
 import dev.freezeframe.files.BlobFrames;
 import dev.freezeframe.files.CorruptBlobException;
 import dev.freezeframe.files.Digests;
-import dev.freezeframe.files.TreeWriter;
 import dev.freezeframe.protocol.Digest;
 import dev.freezeframe.protocol.DownloadFrame;
 import java.io.BufferedInputStream;
@@ -39,11 +38,10 @@ final class DownloadReader {
   }
 
   /** Returns the server's confirmation, with which a valid stream ends. */
-  DownloadFrame writeFiles(Path directory) throws IOException {
-    TreeWriter writer = new TreeWriter(directory);
+  DownloadFrame readEntries(EntryReceiver receiver) throws IOException {
     DownloadFrame frame = readFrame();
     for (; frame.hasEntry(); frame = readFrame()) {
-      writer.writeEntry(frame.getEntry(), this::receiveFile);
+      receiver.receiveEntry(frame.getEntry(), this::receiveFile);
       entryPaths.add(frame.getEntry().getPath());
       if (frame.getEntry().hasSymlinkTarget()) {
         fileCount++;

@@ -2,7 +2,6 @@ package dev.freezeframe.coordinator.reuse;
 
 import com.google.protobuf.ByteString;
 import dev.freezeframe.action.Difference;
-import dev.freezeframe.action.ObservationTables;
 import dev.freezeframe.action.Observations;
 import dev.freezeframe.artifact.store.MissingBlobException;
 import dev.freezeframe.artifact.store.ParallelTasks;
@@ -141,7 +140,7 @@ final class CandidateBatch {
 
   private void compareView(Candidate candidate, BlobSource blobs) throws IOException {
     List<Observation> observations =
-        ObservationTables.loadObservations(candidate.result.getObservations(), blobs);
+        files.getObservationReader().loadObservations(candidate.result.getObservations(), blobs);
     var view = new InputTimeView(files.createView(candidate.lookup.getTask()));
     var outputs =
         new CachedOutputs(

@@ -2,6 +2,7 @@ package dev.freezeframe.coordinator.reuse;
 
 import dev.freezeframe.action.Difference;
 import dev.freezeframe.action.FileView;
+import dev.freezeframe.action.ObservationReader;
 import dev.freezeframe.action.ObservationTables;
 import dev.freezeframe.action.Observations;
 import dev.freezeframe.action.TreeView;
@@ -33,6 +34,7 @@ public final class RunFiles {
   private final BuildWorkspace workspace;
   private final TreeView submitted;
   private final OutputIndex outputs;
+  private final ObservationReader observationReader = new ObservationReader();
   private final List<AttemptResult> indexedResults = new ArrayList<>();
 
   /** The tables of an earlier build, each of which has the observations of many tasks. */
@@ -84,6 +86,10 @@ public final class RunFiles {
     return bundles;
   }
 
+  ObservationReader getObservationReader() {
+    return observationReader;
+  }
+
   String getBuildDirectory() {
     return workspace.getBuildDirectory();
   }
@@ -114,7 +120,7 @@ public final class RunFiles {
     return result.getSkipped() && set.hasBlob()
         ? ObservationTables.selectObservations(
             loadSharedTable(set.getBlob()), set.getSelectionIndex())
-        : ObservationTables.loadObservations(set, bundles.openBundle(result.getSaved()));
+        : observationReader.loadObservations(set, bundles.openBundle(result.getSaved()));
   }
 
   private synchronized ObservationTable loadSharedTable(Digest blob) throws IOException {

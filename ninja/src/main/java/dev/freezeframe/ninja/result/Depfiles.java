@@ -17,11 +17,15 @@ public final class Depfiles {
   /** Returns nothing if {@code depfile} is missing or malformed. */
   public static List<String> readInputs(Path depfile, BuildEdge edge, BuildGraph graph)
       throws IOException {
-    if (!Files.isRegularFile(depfile)) {
-      return List.of();
-    }
+    return Files.isRegularFile(depfile)
+        ? parseInputs(new String(Files.readAllBytes(depfile), UTF_8), edge, graph)
+        : List.of();
+  }
+
+  /** Returns nothing if {@code text} is malformed. */
+  static List<String> parseInputs(String text, BuildEdge edge, BuildGraph graph) {
     try {
-      return DepfileParser.parseInputs(new String(Files.readAllBytes(depfile), UTF_8)).stream()
+      return DepfileParser.parseInputs(text).stream()
           .map(graph::unifyPath)
           .filter(
               input ->

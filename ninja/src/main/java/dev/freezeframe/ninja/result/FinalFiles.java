@@ -61,7 +61,7 @@ public final class FinalFiles {
   List<FileEntry> listOutputs(StagedResult staged) {
     EdgePlan edge = staged.result().getEdge();
     return staged.result().getOutputsList().stream()
-        .filter(output -> !edge.getDiscardsDepfile() || !output.getPath().equals(edge.getDepfile()))
+        .filter(output -> !StagedResult.isDiscardedDepfile(output, edge))
         .map(this::makeAbsolute)
         .toList();
   }

@@ -6,7 +6,6 @@ import dev.freezeframe.files.FileMetadata;
 import dev.freezeframe.ninja.state.FileDigests;
 import dev.freezeframe.protocol.BuildWorkspace;
 import dev.freezeframe.protocol.Digest;
-import dev.freezeframe.protocol.EdgePlan;
 import dev.freezeframe.protocol.EdgeResult;
 import dev.freezeframe.protocol.FileEntry;
 import java.io.IOException;
@@ -60,7 +59,7 @@ public final class OutputPublisher {
       for (int index = 0; index < outputs.size(); index++) {
         FileEntry output = outputs.get(index);
         Path file = buildDirectory.resolve(output.getPath()).normalize();
-        if (isDiscardedDepfile(output, result.getEdge())) {
+        if (StagedResult.isDiscardedDepfile(output, result.getEdge())) {
           continue;
         }
         if (dependsOnExec && !admitExecDependentChange(output, file)) {
@@ -112,10 +111,6 @@ public final class OutputPublisher {
           "the build changed files that were also changed on this machine meanwhile, and the local versions were kept: "
               + conflicts.stream().limit(MAX_REPORTED_PATH_COUNT).toList());
     }
-  }
-
-  private static boolean isDiscardedDepfile(FileEntry output, EdgePlan edge) {
-    return edge.getDiscardsDepfile() && output.getPath().equals(edge.getDepfile());
   }
 
   /**

@@ -1,16 +1,17 @@
 package dev.freezeframe.ninja.result;
 
-import dev.freezeframe.action.ObservationTables;
+import dev.freezeframe.action.ObservationReader;
+import dev.freezeframe.files.BlobSource;
 import dev.freezeframe.ninja.manifest.BuildEdge;
 import dev.freezeframe.ninja.manifest.BuildGraph;
+import dev.freezeframe.protocol.EdgePlan;
 import dev.freezeframe.protocol.EdgeResult;
+import dev.freezeframe.protocol.FileEntry;
 import dev.freezeframe.protocol.Observation;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
-import java.util.function.UnaryOperator;
 
 /**
  * The result of one task, whose files have been downloaded to a staging directory.
@@ -23,20 +24,40 @@ public record StagedResult(
     Path stagingDirectory,
     List<String> generatedInputs,
     Optional<List<Observation>> observations) {
-  /** {@code intern} returns one instance for equal observations, which most tasks share. */
-  public static StagedResult readResult(
-      EdgeResult result, Path stagingDirectory, BuildGraph graph, UnaryOperator<Observation> intern)
+  /** Parses the depfile and the observations of {@code result}, and stages its other files. */
+  public static StagedResult stageResult(
+      EdgeResult result, ReceivedFiles files, BuildGraph graph, ObservationReader reader)
       throws IOException {
-    StagedResult files = new StagedResult(result, stagingDirectory, List.of(), Optional.empty());
-    Optional<BuildEdge> edge = graph.findProducer(result.getTaskName());
-    if (edge.isEmpty() || result.getSkipped()) {
-      return files;
+    Optional<BuildEdge> edge =
+        graph.findProducer(result.getTaskName()).filter(_ -> !result.getSkipped());
+    List<String> generatedInputs = List.of();
+    for (int index = 0; index < result.getOutputsCount(); index++) {
+      FileEntry output = result.getOutputs(index);
+      String name = getFileName(result, Integer.toString(index));
+      if (edge.isPresent()
+          && output.hasFile()
+          && output.getPath().equals(result.getEdge().getDepfile())) {
+        generatedInputs =
+            Depfiles.parseInputs(files.readFile(name).toStringUtf8(), edge.get(), graph).stream()
+                .filter(input -> graph.findProducer(input).isPresent())
+                .toList();
+      }
+      if (!isDiscardedDepfile(output, result.getEdge())) {
+        files.stageFile(name);
+      }
     }
-    return new StagedResult(
-        result,
-        stagingDirectory,
-        files.readGeneratedInputs(edge.get(), graph),
-        files.readObservations().map(list -> list.stream().map(intern).toList()));
+    files.stageFile(getFileName(result, "log"));
+    Optional<List<Observation>> observations = Optional.empty();
+    if (edge.isPresent() && result.hasObservations()) {
+      BlobSource table =
+          (_, output) -> files.readFile(getFileName(result, "observations")).writeTo(output);
+      observations = Optional.of(reader.loadObservations(result.getObservations(), table));
+    }
+    return new StagedResult(result, files.getStagingDirectory(), generatedInputs, observations);
+  }
+
+  static boolean isDiscardedDepfile(FileEntry output, EdgePlan edge) {
+    return edge.getDiscardsDepfile() && output.getPath().equals(edge.getDepfile());
   }
 
   /** Returns why the outputs need not be those that the manifest describes. */
@@ -61,26 +82,10 @@ public record StagedResult(
   }
 
   private Path resolveFile(String suffix) {
-    return stagingDirectory.resolve(result.getTask() + "." + suffix);
+    return stagingDirectory.resolve(getFileName(result, suffix));
   }
 
-  private List<String> readGeneratedInputs(BuildEdge edge, BuildGraph graph) throws IOException {
-    for (int index = 0; index < result.getOutputsCount(); index++) {
-      if (result.getOutputs(index).getPath().equals(result.getEdge().getDepfile())) {
-        return Depfiles.readInputs(getOutputFile(index), edge, graph).stream()
-            .filter(input -> graph.findProducer(input).isPresent())
-            .toList();
-      }
-    }
-    return List.of();
-  }
-
-  private Optional<List<Observation>> readObservations() throws IOException {
-    return result.hasObservations()
-        ? Optional.of(
-            ObservationTables.loadObservations(
-                result.getObservations(),
-                (_, output) -> Files.copy(resolveFile("observations"), output)))
-        : Optional.empty();
+  private static String getFileName(EdgeResult result, String suffix) {
+    return result.getTask() + "." + suffix;
   }
 }

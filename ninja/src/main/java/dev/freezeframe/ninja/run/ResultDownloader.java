@@ -1,5 +1,6 @@
 package dev.freezeframe.ninja.run;
 
+import dev.freezeframe.action.ObservationReader;
 import dev.freezeframe.api.ErrorCode;
 import dev.freezeframe.api.run.RunStatus;
 import dev.freezeframe.api.task.TaskStatus;
@@ -9,6 +10,7 @@ import dev.freezeframe.client.storage.DownloadClient;
 import dev.freezeframe.client.text.TaskOutputText;
 import dev.freezeframe.ninja.manifest.BuildGraph;
 import dev.freezeframe.ninja.plan.EdgeRecipe;
+import dev.freezeframe.ninja.result.ReceivedFiles;
 import dev.freezeframe.ninja.result.StagedResult;
 import dev.freezeframe.protocol.BuildResultRequest;
 import dev.freezeframe.protocol.BuildResults;
@@ -29,7 +31,6 @@ import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.Callable;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
 import java.util.function.Consumer;
@@ -49,15 +50,17 @@ final class ResultDownloader {
 
   private record KnownResult(int attemptNumber, StagedResult staged) {}
 
+  private record Download(BuildResults results, List<StagedResult> stagedResults) {}
+
   private final DownloadClient client;
   private final String run;
   private final BuildGraph graph;
   private final Path stagingDirectory;
   private final boolean printsCommands;
-  private final Consumer<Observation> onNewObservation;
+  private final ObservationReader observationReader;
   private final Consumer<String> printLine;
   private final SortedMap<Integer, KnownResult> resultsByTask = new TreeMap<>();
-  private final Map<Observation, Observation> knownObservations = new ConcurrentHashMap<>();
+
   private BuildResults latest = BuildResults.getDefaultInstance();
 
   ResultDownloader(
@@ -68,7 +71,7 @@ final class ResultDownloader {
       boolean printsCommands,
       Consumer<Observation> onNewObservation,
       Consumer<String> printLine) {
-    this.onNewObservation = onNewObservation;
+    this.observationReader = new ObservationReader(onNewObservation);
     this.client = client;
     this.run = run;
     this.graph = graph;
@@ -163,13 +166,13 @@ final class ResultDownloader {
   }
 
   private void prefetchShards() throws InterruptedException {
-    List<Callable<BuildResults>> downloads = new ArrayList<>();
+    List<Callable<Download>> downloads = new ArrayList<>();
     for (int index = 0; index < SHARD_COUNT; index++) {
       BuildResultRequest request =
           createRequest().setShardIndex(index).setShardCount(SHARD_COUNT).build();
-      downloads.add(() -> client.downloadBuildResults(run, request, stagingDirectory));
+      downloads.add(() -> downloadResults(request));
     }
-    for (Future<BuildResults> shard : ParallelCalls.runAll(downloads)) {
+    for (Future<Download> shard : ParallelCalls.runAll(downloads)) {
       try {
         addResults(shard.get());
       } catch (ExecutionException | IOException _) {
@@ -187,40 +190,36 @@ final class ResultDownloader {
   }
 
   private void downloadNewResults() throws IOException {
-    BuildResults results =
-        client.downloadBuildResults(run, createRequest().build(), stagingDirectory);
-    resultsByTask.keySet().removeIf(task -> results.getSucceededAttempts(task) == 0);
-    addResults(results);
-    latest = results;
+    Download download = downloadResults(createRequest().build());
+    resultsByTask.keySet().removeIf(task -> download.results().getSucceededAttempts(task) == 0);
+    addResults(download);
+    latest = download.results();
   }
 
-  private StagedResult readResult(EdgeResult result) {
+  private Download downloadResults(BuildResultRequest request) throws IOException {
+    ReceivedFiles files = new ReceivedFiles(stagingDirectory);
+    BuildResults results = client.downloadBuildResults(run, request, files);
+    return new Download(
+        results,
+        results.getResultsList().parallelStream()
+            .map(result -> stageResult(result, files))
+            .toList());
+  }
+
+  private StagedResult stageResult(EdgeResult result, ReceivedFiles files) {
     try {
-      return StagedResult.readResult(result, stagingDirectory, graph, this::internObservation);
+      return StagedResult.stageResult(result, files, graph, observationReader);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
   }
 
-  private Observation internObservation(Observation observation) {
-    Observation known = knownObservations.get(observation);
-    if (known == null) {
-      known = knownObservations.putIfAbsent(observation, observation);
-    }
-    if (known != null) {
-      return known;
-    }
-    onNewObservation.accept(observation);
-    return observation;
-  }
-
-  private void addResults(BuildResults results) throws IOException {
-    for (StagedResult staged :
-        results.getResultsList().parallelStream().map(this::readResult).toList()) {
+  private void addResults(Download download) throws IOException {
+    for (StagedResult staged : download.stagedResults()) {
       EdgeResult result = staged.result();
       resultsByTask.put(
           result.getTask(),
-          new KnownResult(results.getSucceededAttempts(result.getTask()), staged));
+          new KnownResult(download.results().getSucceededAttempts(result.getTask()), staged));
       if (printsCommands && !result.getSkipped() && graph.isGenerated(result.getTaskName())) {
         printCommand(result);
       }

@@ -90,7 +90,7 @@ record NinjaProject(TestCluster cluster, Path directory) {
               .downloadBuildResults(
                   status.path("run").asText(),
                   BuildResultRequest.getDefaultInstance(),
-                  cluster.createDirectory("results"))
+                  (entry, content) -> content.readContent(entry.getFile()))
               .getResultsList()
               .stream()
               .filter(result -> !result.getSkipped() && !result.getEdge().getPhony())
