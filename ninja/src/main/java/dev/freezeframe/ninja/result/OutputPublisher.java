@@ -53,6 +53,9 @@ public final class OutputPublisher {
         result.getTouchedByExec()
             || result.getDependenciesList().stream().anyMatch(execDependentTasks::get);
     execDependentTasks.set(result.getTask(), dependsOnExec);
+    if (result.getOutputsCount() == 0) {
+      return;
+    }
     List<FileEntry> outputs = clampTimes(result.getOutputsList());
 
     try (ChangeWriter writer = new ChangeWriter(roots)) {

@@ -36,9 +36,9 @@ import java.util.concurrent.ConcurrentHashMap;
  */
 public final class ResultRecorder {
   /** The observations of one record. */
-  private record Selection(Set<Observation> following, Set<Observation> fixed) {
+  private record Selection(Set<Observation> following, List<Observation> fixed) {
     Selection() {
-      this(new LinkedHashSet<>(), new LinkedHashSet<>());
+      this(new LinkedHashSet<>(), new ArrayList<>());
     }
   }
 

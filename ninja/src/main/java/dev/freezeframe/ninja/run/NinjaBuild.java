@@ -9,16 +9,17 @@ import dev.freezeframe.client.ClientException;
 import dev.freezeframe.client.FreezeframeClient;
 import dev.freezeframe.client.storage.DownloadClient;
 import dev.freezeframe.files.FileMetadata;
-import dev.freezeframe.files.FileTrees;
 import dev.freezeframe.ninja.BuildOptions;
 import dev.freezeframe.ninja.manifest.BuildGraph;
 import dev.freezeframe.ninja.result.FinalFiles;
+import dev.freezeframe.ninja.result.HostDigestPrefetcher;
 import dev.freezeframe.ninja.result.OutputPublisher;
 import dev.freezeframe.ninja.result.ResultRecorder;
 import dev.freezeframe.ninja.result.StagedResult;
 import dev.freezeframe.ninja.scan.BuildView;
 import dev.freezeframe.ninja.state.BuildHistory;
 import dev.freezeframe.ninja.state.FileDigests;
+import dev.freezeframe.ninja.state.HistoryCheck;
 import dev.freezeframe.ninja.state.StateDirectory;
 import dev.freezeframe.protocol.BuildState;
 import dev.freezeframe.protocol.Digest;
@@ -246,7 +247,7 @@ public final class NinjaBuild implements Closeable {
   public void collectInterruptedRun(FreezeframeClient client, RunStatus interrupted)
       throws IOException, InterruptedException {
     String run = interrupted.run();
-    ResultDownloader downloader = createDownloader(client, run);
+    ResultDownloader downloader = createDownloader(client, run, _ -> {});
     try {
       if (downloader.downloadWhileWaiting(_ -> interrupted).epoch()
           != client.getStatus(run).epoch()) {
@@ -259,14 +260,17 @@ public final class NinjaBuild implements Closeable {
     NinjaBuild earlier = restoreBuild(stateDirectory, getEarlierState(), graph, printLine);
     if (!earlier.createPublisher().wouldReplaceLocalChange(downloader.listResults())) {
       printLine.accept("Writing the outputs of run " + run + ", whose command was interrupted");
-      earlier.publishResults(downloader.listResults(), downloader.getSourceOverrides());
+      earlier.publishResults(downloader, earlier.createSubmittedView(), () -> {});
     }
   }
 
   /** Waits for the run, and then writes the outputs of the tasks that have ended. */
   public Outcome collectOutputs(FreezeframeClient client, String run, RunFollower follower)
       throws IOException, InterruptedException {
-    ResultDownloader downloader = createDownloader(client, run);
+    TreeView submittedFiles = createSubmittedView();
+    var _ = CompletableFuture.runAsync(() -> preloadHistory(submittedFiles));
+    HostDigestPrefetcher hostDigests = new HostDigestPrefetcher(submittedFiles, digests);
+    ResultDownloader downloader = createDownloader(client, run, hostDigests::startPrefetch);
     ManifestRestartWatcher watcher = new ManifestRestartWatcher(client, submission.getWorkspace());
     RunStatus status;
     // A restart can reopen the run between its end and the last download.
@@ -280,7 +284,7 @@ public final class NinjaBuild implements Closeable {
           "run %s was not built from the files of the last submission in %s, so its outputs were not written"
               .formatted(run, graph.getBuildDirectory()));
     }
-    publishResults(downloader.listResults(), downloader.getSourceOverrides());
+    publishResults(downloader, submittedFiles, hostDigests::awaitPrefetches);
     return new Outcome(status, watcher.needsNewManifest(status));
   }
 
@@ -319,7 +323,8 @@ public final class NinjaBuild implements Closeable {
     }
   }
 
-  private ResultDownloader createDownloader(FreezeframeClient client, String run)
+  private ResultDownloader createDownloader(
+      FreezeframeClient client, String run, Consumer<Observation> onNewObservation)
       throws IOException {
     boolean printsCommands =
         planner.isPresent()
@@ -330,33 +335,57 @@ public final class NinjaBuild implements Closeable {
         graph,
         stateDirectory.createEmptyStagingDirectory(),
         printsCommands,
-        this::prefetchHostDigest,
+        onNewObservation,
         printLine);
   }
 
-  /** Hashes the compilers and system headers while the run continues, and each only once. */
-  private void prefetchHostDigest(Observation observation) {
-    String path = observation.getPath();
-    if ((observation.getType() == Observation.Type.FILE
-            || observation.getType() == Observation.Type.EXECUTABLE)
-        && submission.getWorkspace().getRootsCount() > 0
-        && submission.getWorkspace().getRootsList().stream()
-            .noneMatch(root -> FileTrees.isWithin(path, root.getPath()))) {
-      try {
-        var _ = new LocalFileView(digests).findEntry(path);
-      } catch (IOException _) {
-        // The recording of the results reads the file again.
-      }
-    }
+  private TreeView createSubmittedView() {
+    return new TreeView(submission.getWorkspace().getRootsList(), stateDirectory);
+  }
+
+  /**
+   * Resolves the history's paths while the run continues, since {@link ResultRecorder} needs them.
+   */
+  private void preloadHistory(TreeView submittedFiles) {
+    var _ = new HistoryCheck(history, submittedFiles);
+    history.decodeSelections();
   }
 
   private OutputPublisher createPublisher() {
     return new OutputPublisher(submission.getWorkspace(), digests, graph::isGenerated);
   }
 
-  private void publishResults(List<StagedResult> results, List<FileEntry> sourceOverrides)
+  private void publishResults(
+      ResultDownloader downloader, TreeView submittedFiles, Runnable awaitHostDigests)
       throws IOException {
+    List<StagedResult> results = downloader.listResults();
+    List<FileEntry> sourceOverrides = downloader.getSourceOverrides();
     OutputPublisher publisher = createPublisher();
+    // The recording reads no file of the source and build directories.
+    try (BackgroundTask<ByteString> historyState =
+        new BackgroundTask<>(
+            "result-recorder",
+            () -> {
+              awaitHostDigests.run();
+              recordResults(results, sourceOverrides, submittedFiles);
+              return history.serializeState();
+            })) {
+      publishFiles(publisher, results, sourceOverrides);
+      long publicationTimeNanos = FileMetadata.getCurrentTimeNanos();
+      // The next call serializes only the digests that the recording has added.
+      var _ = digests.serializeState();
+      ByteString serializedHistory = historyState.awaitValue();
+      submission =
+          submission.toBuilder().clearPending().setPublicationTimeNs(publicationTimeNanos).build();
+      saveState(serializedHistory);
+    }
+    publisher.reportWithheldFiles(printLine);
+    publisher.checkConflicts();
+  }
+
+  private void publishFiles(
+      OutputPublisher publisher, List<StagedResult> results, List<FileEntry> sourceOverrides)
+      throws IOException {
     for (StagedResult staged : results) {
       publisher.publishOutputs(staged);
     }
@@ -366,29 +395,21 @@ public final class NinjaBuild implements Closeable {
         .flatMap(staged -> staged.result().getOutputsList().stream())
         .filter(FileEntry::hasFile)
         .forEach(output -> digests.confirmOutput(resolvePath(output), output));
-    submission =
-        submission.toBuilder()
-            .clearPending()
-            .setPublicationTimeNs(FileMetadata.getCurrentTimeNanos())
-            .build();
-    recordResults(results, sourceOverrides);
-    saveState();
-    publisher.reportWithheldFiles(printLine);
-    publisher.checkConflicts();
   }
 
-  private void recordResults(List<StagedResult> results, List<FileEntry> sourceOverrides)
+  private void recordResults(
+      List<StagedResult> results, List<FileEntry> sourceOverrides, TreeView submittedFiles)
       throws IOException {
     // The state of version 1 lacks the listings, and its runs have no observations.
     if (submission.getDirectoryBlobsCount() == 0) {
       return;
     }
-    BuildView submittedFiles =
-        new BuildView(
-            new TreeView(submission.getWorkspace().getRootsList(), stateDirectory),
-            new LocalFileView(digests));
     FinalFiles files =
-        new FinalFiles(graph.getBuildDirectory(), submittedFiles, sourceOverrides, results);
+        new FinalFiles(
+            graph.getBuildDirectory(),
+            new BuildView(submittedFiles, new LocalFileView(digests)),
+            sourceOverrides,
+            results);
     ResultRecorder recorder =
         new ResultRecorder(
             graph, history, files, Instant.ofEpochMilli(submission.getSubmissionTimeMs()));
@@ -400,10 +421,13 @@ public final class NinjaBuild implements Closeable {
   }
 
   private void saveState() throws IOException {
-    CompletableFuture<ByteString> digestState =
-        CompletableFuture.supplyAsync(digests::serializeState);
+    var _ = CompletableFuture.supplyAsync(digests::serializeState);
+    saveState(history.serializeState());
+  }
+
+  private void saveState(ByteString serializedHistory) throws IOException {
     stateDirectory.writeState(
-        List.of(submission.toByteString(), history.serializeState(), digestState.join()));
+        List.of(submission.toByteString(), serializedHistory, digests.serializeState()));
     Set<Digest> blobs = new HashSet<>(history.getTableDigests());
     blobs.addAll(submission.getDirectoryBlobsList());
     stateDirectory.retainBlobs(blobs);

@@ -17,6 +17,7 @@ import dev.freezeframe.protocol.ObservationSet;
 import dev.freezeframe.protocol.TableUsage;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -68,6 +69,11 @@ public final class BuildHistory {
     return requireNonNull(tables.get(digest));
   }
 
+  /** Does in advance what the first use of a record's observations would do. */
+  public void decodeSelections() {
+    tables.values().forEach(StoredTable::getContent);
+  }
+
   /** Leaves out the observations that only replaced records have selected. */
   BitSet getUsedIndexes(Digest table) {
     return BitSet.valueOf(getUsage(table).getUsedIndexes().asReadOnlyByteBuffer());
@@ -75,7 +81,7 @@ public final class BuildHistory {
 
   public List<Observation> listObservations(EdgeRecord record) {
     StoredTable table = getTable(getTableDigest(record));
-    return table.listIndexes(record).mapToObj(table::getObservation).toList();
+    return Arrays.stream(table.listIndexes(record)).mapToObj(table::getObservation).toList();
   }
 
   /**
@@ -191,10 +197,7 @@ public final class BuildHistory {
   private void updateUsage(Digest table, List<String> edgeNames) {
     // Records only ever leave a table.
     if (getUsage(table).getRecordCount() != edgeNames.size()) {
-      BitSet used = new BitSet();
-      edgeNames.forEach(
-          name ->
-              getTable(table).listIndexes(requireNonNull(records.get(name))).forEach(used::set));
+      BitSet used = collectIndexes(table, edgeNames);
       usages.put(
           table,
           getUsage(table).toBuilder()
@@ -202,6 +205,16 @@ public final class BuildHistory {
               .setUsedIndexes(ByteString.copyFrom(used.toByteArray()))
               .build());
     }
+  }
+
+  private BitSet collectIndexes(Digest table, List<String> edgeNames) {
+    BitSet indexes = new BitSet();
+    for (String name : edgeNames) {
+      for (int index : getTable(table).listIndexes(requireNonNull(records.get(name)))) {
+        indexes.set(index);
+      }
+    }
+    return indexes;
   }
 
   private TableUsage getUsage(Digest table) {

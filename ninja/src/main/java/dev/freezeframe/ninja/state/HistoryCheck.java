@@ -7,6 +7,7 @@ import dev.freezeframe.protocol.Digest;
 import dev.freezeframe.protocol.EdgeRecord;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.HashMap;
@@ -48,14 +49,16 @@ public final class HistoryCheck {
   public List<Difference> listDifferences(EdgeRecord record) {
     Digest table = BuildHistory.getTableDigest(record);
     TableDifferences differences = differencesByTable.get(table);
-    return differences == null
-        ? List.of()
-        : history
-            .getTable(table)
-            .listIndexes(record)
-            .filter(differences.indexes()::get)
-            .mapToObj(differences.byIndex()::get)
-            .toList();
+    if (differences == null) {
+      return List.of();
+    }
+    List<Difference> selected = new ArrayList<>();
+    for (int index : history.getTable(table).listIndexes(record)) {
+      if (differences.indexes().get(index)) {
+        selected.add(differences.byIndex().get(index));
+      }
+    }
+    return selected;
   }
 
   private static Map<Integer, Difference> findDifferences(

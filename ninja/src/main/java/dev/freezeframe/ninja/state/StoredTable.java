@@ -9,7 +9,6 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.Optional;
-import java.util.stream.IntStream;
 
 /**
  * An observation table of a history. Its selections are by far its larger part, and are decoded
@@ -40,13 +39,17 @@ final class StoredTable {
   }
 
   /** Returns the indexes of the observations of {@code record}, which must refer to this table. */
-  IntStream listIndexes(EdgeRecord record) {
+  int[] listIndexes(EdgeRecord record) {
     ObservationTable.Selection selection =
         getContent().getSelections(record.getObservations().getSelectionIndex());
-    return IntStream.range(0, selection.getIndexesCount()).map(selection::getIndexes);
+    int[] indexes = new int[selection.getIndexesCount()];
+    for (int position = 0; position < indexes.length; position++) {
+      indexes[position] = selection.getIndexes(position);
+    }
+    return indexes;
   }
 
-  private synchronized ObservationTable getContent() {
+  synchronized ObservationTable getContent() {
     if (content.isEmpty()) {
       try {
         content = Optional.of(ObservationTables.decodeTable(encoded));
