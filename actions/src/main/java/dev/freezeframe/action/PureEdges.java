@@ -19,6 +19,8 @@ public final class PureEdges {
               + "|-ftime-.*|-time.*|-f(pass-)?plugin.*|-load|-wrapper|-W.*build-id=uuid.*"
               + "|--build-id=uuid|-fmodules");
 
+  private static final Pattern RESPONSE_SEPARATOR = Pattern.compile("[\\s'\"]+");
+
   /** With these, a compiler need not open a file to find the local time. */
   private static final Set<String> TIME_ZONE_VARIABLES = Set.of("TZ", "TZDIR");
 
@@ -58,14 +60,21 @@ public final class PureEdges {
   private static Stream<String> listArguments(List<List<String>> commands, EdgePlan edge) {
     return Stream.concat(
         commands.stream().flatMap(List::stream),
-        Stream.of(edge.getResponseFileContent().split("[\\s'\"]+", -1)));
+        Stream.of(RESPONSE_SEPARATOR.split(edge.getResponseFileContent(), -1)));
   }
 
   /** A response file can have any option, unless it is the edge's own or a C++ module map. */
   private static boolean isImpure(String word, EdgePlan edge) {
     return word.startsWith("@")
         ? !word.equals("@" + edge.getResponseFile()) && !word.endsWith(".modmap")
-        : word.startsWith("-") && IMPURE_OPTION.matcher(word).matches();
+        : word.startsWith("-")
+            && !isPreprocessorOption(word)
+            && IMPURE_OPTION.matcher(word).matches();
+  }
+
+  /** These are most of a command's options. */
+  private static boolean isPreprocessorOption(String word) {
+    return word.startsWith("-D") || word.startsWith("-I");
   }
 
   /** An archiver adds to its output, so that must have been deleted before. */

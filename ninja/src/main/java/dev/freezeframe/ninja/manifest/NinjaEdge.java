@@ -7,6 +7,7 @@ import java.util.Map;
 import java.util.SequencedSet;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One build statement. Its rule's variables are expanded on request, with the file's final values.
@@ -17,6 +18,7 @@ public final class NinjaEdge {
   private final Map<String, String> variables;
   private final FileScope scope;
   private final ManifestLocation location;
+  private volatile @Nullable String command;
 
   NinjaEdge(
       NinjaRule rule,
@@ -49,6 +51,16 @@ public final class NinjaEdge {
     return location.createError(
         "\"%s\" is already an output at %s:%d"
             .formatted(output, earlier.location.file(), earlier.location.line()));
+  }
+
+  /** Returns the expanded {@code command}, which a build needs several times. */
+  public String getCommand() {
+    String expanded = command;
+    if (expanded == null) {
+      expanded = expandVariable("command");
+      command = expanded;
+    }
+    return expanded;
   }
 
   /**

@@ -20,7 +20,7 @@ public record EdgeRecipe(String command, String responseFile, String responseFil
           .createError(
               "\"" + edge.getName() + "\" uses deps = " + deps + ", but only gcc is supported");
     }
-    String command = statement.expandVariable("command");
+    String command = statement.getCommand();
     return new EdgeRecipe(
         command.isBlank() ? "true" : command,
         statement.expandPathVariable("rspfile"),

@@ -31,7 +31,7 @@ public final class RecipeHashes {
     String text =
         String.join(
             "\0\0",
-            isGenerator ? "" : statement.expandVariable("command"),
+            isGenerator ? "" : statement.getCommand(),
             isGenerator ? "" : statement.expandVariable("rspfile_content"),
             optionText,
             String.join("\0", edge.inputs()),

@@ -28,7 +28,7 @@ public final class ScratchGlobs {
     if (edge.isPhony()) {
       return false;
     }
-    String command = edge.statement().expandVariable("command");
+    String command = edge.statement().getCommand();
     return Stream.of("compileall", "py_compile").anyMatch(command::contains)
         || edge.outputs().stream().anyMatch(output -> output.contains(PYTHON_CACHE));
   }

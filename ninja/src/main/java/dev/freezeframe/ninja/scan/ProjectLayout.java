@@ -10,12 +10,14 @@ import dev.freezeframe.ninja.manifest.EdgePaths;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
@@ -109,10 +111,21 @@ record ProjectLayout(Path buildDirectory, Path directory, boolean isWorkTree) {
   private static Stream<String> listOtherPaths(BuildEdge edge) {
     return Stream.concat(
         edge.statement().getPaths().listOutputs().stream().filter(path -> path.startsWith("../")),
-        INCLUDE_OPTION
-            .matcher(edge.statement().expandVariable("command"))
-            .results()
-            .map(match -> match.group(match.group(1) == null ? 2 : 1)));
+        listIncludePaths(edge.statement().getCommand()).stream());
+  }
+
+  /** Skips from hyphen to hyphen, since a pattern's search is slow until it has been optimized. */
+  private static List<String> listIncludePaths(String command) {
+    List<String> paths = new ArrayList<>();
+    Matcher option = INCLUDE_OPTION.matcher(command);
+    for (int index = command.indexOf('-', 1); index > 0; index = command.indexOf('-', index + 1)) {
+      if ((command.startsWith("I", index + 1) || command.startsWith("i", index + 1))
+          && option.region(index - 1, command.length()).lookingAt()) {
+        paths.add(option.group(option.group(1) == null ? 2 : 1));
+        index = option.end();
+      }
+    }
+    return paths;
   }
 
   private boolean isNearProject(Path path) {
