@@ -3,6 +3,7 @@ package dev.freezeframe.action;
 import dev.freezeframe.protocol.Digest;
 import dev.freezeframe.protocol.FileEntry;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -30,6 +31,15 @@ public final class ChangedView implements FileView {
 
   public ChangedView(FileView base) {
     this.base = base;
+  }
+
+  /** Returns {@code base} without the absolute {@code paths} and everything below them. */
+  public static FileView hidePaths(FileView base, List<Path> paths) {
+    ChangedView view = new ChangedView(base);
+    for (Path path : paths) {
+      view.applyChange(FileEntry.newBuilder().setPath(path.toString()).setDeleted(true).build());
+    }
+    return view;
   }
 
   /**
@@ -65,10 +75,9 @@ public final class ChangedView implements FileView {
   public Optional<FileEntry> findEntry(String path) throws IOException {
     Node node = root;
     int end = 0;
-    for (String name : splitPath(path)) {
-      if (node.entry.hasSymlinkTarget()) {
-        break;
-      }
+    while (end < path.length() && !node.entry.hasSymlinkTarget()) {
+      int separator = path.indexOf('/', end + 1);
+      String name = path.substring(end + 1, separator < 0 ? path.length() : separator);
       Node child = node.children.get(name);
       if (child == null) {
         // A link that the base has in place of a changed directory has been replaced.

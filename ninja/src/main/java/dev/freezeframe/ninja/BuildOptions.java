@@ -46,6 +46,24 @@ public record BuildOptions(
     DETACHED
   }
 
+  /**
+   * Returns a text that two commands share if they find the same edges outdated in the same files.
+   */
+  public String createSummaryKey(Path buildDirectory, String manifestName) {
+    return String.join(
+        "\0\0",
+        buildDirectory.toString(),
+        manifestName,
+        targets.size() + String.join("\0", targets),
+        new TreeMap<>(environment).toString(),
+        new TreeMap<>(labels).toString());
+  }
+
+  /** Returns whether there is a run even if every edge is up to date. */
+  public boolean alwaysNeedsRun() {
+    return rebuild || testPattern.isPresent();
+  }
+
   /** Returns a digest that two commands share if they submit the same run from the same files. */
   public Digest computeCommandDigest(String manifestPath, SubmitOptions submitOptions) {
     List<Object> parts =

@@ -19,6 +19,7 @@ import dev.freezeframe.client.FreezeframeClient;
 import dev.freezeframe.client.text.StatusText;
 import dev.freezeframe.ninja.BuildOptions;
 import dev.freezeframe.ninja.manifest.NinjaPaths;
+import dev.freezeframe.ninja.run.BuildLoader;
 import dev.freezeframe.ninja.run.NinjaBuild;
 import dev.freezeframe.ninja.run.PlannedRun;
 import java.io.IOException;
@@ -147,10 +148,11 @@ public final class NinjaCommand extends CliCommand {
         throw CommandException.forInvalidInput(
             "--attach takes neither targets nor --detach nor -n");
       }
-      try (NinjaBuild build =
-              NinjaBuild.openForSubmittedRun(buildDirectory, manifestName, output::printProgress);
+      try (BuildLoader loader =
+              new BuildLoader(buildDirectory, manifestName, output::printProgress);
           FreezeframeClient client = context.connectClient()) {
-        NinjaBuild.Outcome outcome = followBuild(build, client, attachedRun, output);
+        NinjaBuild.Outcome outcome =
+            followBuild(loader.loadForSubmittedRun(), client, attachedRun, output);
         if (outcome.needsNewManifest()) {
           throw new IOException(
               "a restart has replaced an input of the manifest, so run %s is incomplete. Repeat the build's own command, which reuses the results"
@@ -170,9 +172,13 @@ public final class NinjaCommand extends CliCommand {
     List<BreakpointInfo> breakpoints = List.of();
     while (true) {
       try (PendingAccess access = PendingAccess.startConnecting(context);
-          NinjaBuild build =
-              NinjaBuild.openForNewRun(
-                  buildDirectory, manifestName, createBuildOptions(), output::printProgress)) {
+          BuildLoader loader =
+              new BuildLoader(buildDirectory, manifestName, output::printProgress)) {
+        Optional<NinjaBuild> loaded = loader.loadForNewRun(createBuildOptions());
+        if (loaded.isEmpty()) {
+          return reportUpToDate(output);
+        }
+        NinjaBuild build = loaded.get();
         Optional<RunStatus> interrupted =
             mayReuseRun && build.hasInterruptedCommand()
                 ? build.findInterruptedRun(access.getConfigured().getClient())
@@ -184,11 +190,7 @@ public final class NinjaCommand extends CliCommand {
         }
         Optional<PlannedRun> run = build.planRun();
         if (run.isEmpty()) {
-          output.printResult(
-              new TreeMap<>(
-                  Map.of("state", "succeeded", "up_to_date", true, "task_counts", Map.of())),
-              () -> List.of("No work to do."));
-          return ExitCode.SUCCESS;
+          return reportUpToDate(output);
         }
         if (dryRun) {
           return reportDryRun(run.get(), output);
@@ -214,6 +216,13 @@ public final class NinjaCommand extends CliCommand {
         output.printProgress("A dyndep file names further edges, so the build continues");
       }
     }
+  }
+
+  private static ExitCode reportUpToDate(Output output) {
+    output.printResult(
+        new TreeMap<>(Map.of("state", "succeeded", "up_to_date", true, "task_counts", Map.of())),
+        () -> List.of("No work to do."));
+    return ExitCode.SUCCESS;
   }
 
   private ExitCode reportDryRun(PlannedRun run, Output output) {

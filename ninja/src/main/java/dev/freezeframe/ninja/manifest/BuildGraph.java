@@ -52,6 +52,10 @@ public final class BuildGraph {
     return edges;
   }
 
+  public List<String> listDyndepFiles() {
+    return edges.stream().flatMap(edge -> edge.dyndep().stream()).distinct().toList();
+  }
+
   public String getManifestPath() {
     return manifestPath;
   }

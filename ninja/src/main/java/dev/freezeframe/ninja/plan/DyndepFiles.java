@@ -21,10 +21,7 @@ final class DyndepFiles {
 
   DyndepFiles(BuildGraph graph) {
     this.graph = graph;
-    graph.getEdges().stream()
-        .flatMap(edge -> edge.dyndep().stream())
-        .distinct()
-        .forEach(file -> readFile(file).forEach(this::addStatement));
+    graph.listDyndepFiles().forEach(file -> readFile(file).forEach(this::addStatement));
   }
 
   /** Returns the names of the edges that produce the implicit inputs of {@code edge}. */

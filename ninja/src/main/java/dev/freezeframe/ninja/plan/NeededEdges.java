@@ -42,7 +42,7 @@ public final class NeededEdges {
   private final DyndepFiles dyndepFiles;
   private final List<BuildEdge> edges = new ArrayList<>();
   private final Map<Integer, Verdict> verdictsByEdge = new HashMap<>();
-  private final Set<String> checkedSources = new HashSet<>();
+  private final Map<String, Boolean> existenceByPath = new HashMap<>();
 
   /** Paths whose consumers execute in every build, as they do with Ninja. */
   private final Set<String> alwaysDirtyPaths = new HashSet<>();
@@ -78,8 +78,13 @@ public final class NeededEdges {
   }
 
   /** The edge that regenerates the manifest has already run on this machine. */
-  boolean hasCommand(BuildEdge edge) {
+  public boolean hasCommand(BuildEdge edge) {
     return !edge.isPhony() && !graph.isManifestProducer(edge);
+  }
+
+  /** Returns the paths whose existence has been tested for the verdicts, with the answers. */
+  public Map<String, Boolean> getExistenceByPath() {
+    return existenceByPath;
   }
 
   /** Returns the edges that may have to execute. */
@@ -204,10 +209,8 @@ public final class NeededEdges {
 
   private void checkSourcesExist(BuildEdge edge, List<String> paths) {
     for (String path : paths) {
-      if (graph.findProducer(path).isEmpty()
-          && !graph.isDirectoryInput(path)
-          && checkedSources.add(path)
-          && isMissing(path)) {
+      if (graph.findProducer(path).isEmpty() && !graph.isDirectoryInput(path) && isMissing(path)) {
+
         throw edge.statement()
             .getLocation()
             .createError(
@@ -218,7 +221,8 @@ public final class NeededEdges {
   }
 
   private boolean isMissing(String path) {
-    return !Files.exists(graph.getBuildDirectory().resolve(path));
+    return !existenceByPath.computeIfAbsent(
+        path, _ -> Files.exists(graph.getBuildDirectory().resolve(path)));
   }
 
   private boolean isValid(BuildEdge edge) {

@@ -37,6 +37,7 @@ final class ManifestRegenerator {
   private final BuildGraph graph;
   private final Consumer<String> printLine;
   private final boolean dryRun;
+  private boolean hasOutdatedEdge;
   private boolean hasRunCommand;
   private boolean hasRunProducer;
 
@@ -49,16 +50,19 @@ final class ManifestRegenerator {
     this.printLine = printLine;
   }
 
+  /** {@code firstGraph} is the manifest as the command has found it. */
   static Result loadCurrentGraph(
       StateDirectory stateDirectory,
       String manifestName,
+      BuildGraph firstGraph,
       boolean dryRun,
       Consumer<String> printLine)
       throws IOException, InterruptedException {
     Path buildDirectory = stateDirectory.getPath().resolveSibling("");
     ManifestStamp stamp = stateDirectory.readManifestStamp();
     for (int count = 0; count < MAX_REGENERATION_COUNT; count++) {
-      BuildGraph graph = BuildGraph.loadGraph(buildDirectory, manifestName);
+      BuildGraph graph =
+          count == 0 ? firstGraph : BuildGraph.loadGraph(buildDirectory, manifestName);
       ManifestRegenerator regenerator = new ManifestRegenerator(graph, dryRun, printLine);
       List<Optional<Long>> loadedTimes = regenerator.listManifestTimes();
       regenerator.updateManifest(count == 0 && ManifestStamps.hasChangedInput(stamp, graph));
@@ -73,6 +77,27 @@ final class ManifestRegenerator {
     throw new InvalidWorkflowException(
         "%s is still out of date after %d regenerations; check for inputs with modification times in the future"
             .formatted(manifestName, MAX_REGENERATION_COUNT));
+  }
+
+  /** Returns whether the next build would load {@code graph} without running a command. */
+  static boolean isManifestCurrent(StateDirectory stateDirectory, BuildGraph graph)
+      throws IOException, InterruptedException {
+    ManifestRegenerator regenerator = new ManifestRegenerator(graph, /* dryRun= */ true, _ -> {});
+    regenerator.updateManifest(
+        ManifestStamps.hasChangedInput(stateDirectory.readManifestStamp(), graph));
+    return !regenerator.hasOutdatedEdge;
+  }
+
+  /** Returns the paths that {@link #isManifestCurrent} examines, as the manifest names them. */
+  static Set<String> listExaminedPaths(BuildGraph graph) throws IOException {
+    Set<String> paths = new HashSet<>();
+    for (BuildEdge edge : EdgeSorter.sortEdges(graph, List.of(graph.getManifestPath()))) {
+      paths.addAll(listInputs(graph, edge));
+      paths.addAll(edge.outputs());
+      paths.add(edge.statement().expandPathVariable("depfile"));
+    }
+    paths.remove("");
+    return paths;
   }
 
   /** Returns the real paths of the manifest's files and of those from which it is generated. */
@@ -174,6 +199,7 @@ final class ManifestRegenerator {
   }
 
   private void runEdge(BuildEdge edge) throws IOException, InterruptedException {
+    hasOutdatedEdge = true;
     if (dryRun) {
       printLine.accept("A build would first update " + edge.getName() + " on this machine");
       return;

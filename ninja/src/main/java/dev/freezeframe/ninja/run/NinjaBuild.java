@@ -22,12 +22,12 @@ import dev.freezeframe.ninja.state.FileDigests;
 import dev.freezeframe.ninja.state.HistoryCheck;
 import dev.freezeframe.ninja.state.StateDirectory;
 import dev.freezeframe.protocol.BuildState;
+import dev.freezeframe.protocol.BuildSummary;
 import dev.freezeframe.protocol.Digest;
 import dev.freezeframe.protocol.FileEntry;
 import dev.freezeframe.protocol.Observation;
 import dev.freezeframe.protocol.PendingSubmission;
 import dev.freezeframe.workflow.InvalidWorkflowException;
-import java.io.Closeable;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
@@ -38,14 +38,12 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ExecutionException;
-import java.util.concurrent.FutureTask;
 import java.util.function.Consumer;
 
 /**
  * One use of a build directory: plans a run, submits it and collects its outputs. Not thread-safe.
  */
-public final class NinjaBuild implements Closeable {
+public final class NinjaBuild {
   /** Waits for the end of a run. */
   public interface RunFollower {
     /** Returns the final status, and passes the earlier ones to {@code progressListener}. */
@@ -70,7 +68,7 @@ public final class NinjaBuild implements Closeable {
   /** The fields of the state that describe the last submission. */
   private BuildState submission = BuildState.getDefaultInstance();
 
-  private NinjaBuild(
+  NinjaBuild(
       StateDirectory stateDirectory,
       BuildGraph graph,
       BuildHistory history,
@@ -85,53 +83,7 @@ public final class NinjaBuild implements Closeable {
     this.printLine = printLine;
   }
 
-  /**
-   * Regenerates the manifest if it is out of date, and loads it while the files are examined.
-   *
-   * @param printLine receives what commands print
-   */
-  public static NinjaBuild openForNewRun(
-      Path buildDirectory, String manifestName, BuildOptions options, Consumer<String> printLine)
-      throws IOException, InterruptedException {
-    Path directory = buildDirectory.toRealPath();
-    // Fails before it leaves a state in what is not a build directory.
-    var _ = directory.resolve(manifestName).toRealPath();
-    StateDirectory stateDirectory = new StateDirectory(directory);
-    try {
-      FutureTask<RunPlanner> early =
-          new FutureTask<>(() -> new RunPlanner(stateDirectory, options));
-      Thread.ofPlatform().daemon().name("history-check").start(early);
-      ManifestRegenerator.Result loaded =
-          ManifestRegenerator.loadCurrentGraph(
-              stateDirectory,
-              manifestName,
-              options.modes().contains(BuildOptions.Mode.DRY_RUN),
-              printLine);
-      Optional<RunPlanner> ready = loaded.hasRunCommands() ? Optional.empty() : awaitPlanner(early);
-      RunPlanner planner =
-          ready.isPresent() ? ready.get() : new RunPlanner(stateDirectory, options);
-      return new NinjaBuild(
-          stateDirectory,
-          loaded.graph(),
-          planner.getHistory(),
-          planner.getDigests(),
-          Optional.of(planner),
-          printLine);
-    } catch (IOException | InterruptedException | RuntimeException e) {
-      stateDirectory.close();
-      throw e;
-    }
-  }
-
-  /** Opens a build directory to collect the outputs of the last run that was submitted from it. */
-  public static NinjaBuild openForSubmittedRun(
-      Path buildDirectory, String manifestName, Consumer<String> printLine) throws IOException {
-    BuildGraph graph = BuildGraph.loadGraph(buildDirectory.toRealPath(), manifestName);
-    StateDirectory stateDirectory = new StateDirectory(graph.getBuildDirectory());
-    return restoreBuild(stateDirectory, stateDirectory.readState(), graph, printLine);
-  }
-
-  private static NinjaBuild restoreBuild(
+  static NinjaBuild restoreBuild(
       StateDirectory stateDirectory,
       BuildState state,
       BuildGraph graph,
@@ -164,7 +116,7 @@ public final class NinjaBuild implements Closeable {
 
   /**
    * Returns nothing if the targets are up to date and no tests are requested. It must follow {@link
-   * #openForNewRun}.
+   * BuildLoader#loadForNewRun}.
    */
   public Optional<PlannedRun> planRun() throws IOException, InterruptedException {
     return planner.orElseThrow().planRun(graph, printLine);
@@ -288,11 +240,6 @@ public final class NinjaBuild implements Closeable {
     return new Outcome(status, watcher.needsNewManifest(status));
   }
 
-  @Override
-  public void close() throws IOException {
-    stateDirectory.close();
-  }
-
   private BuildState getEarlierState() {
     return planner.orElseThrow().getState();
   }
@@ -310,16 +257,6 @@ public final class NinjaBuild implements Closeable {
       saveState();
     } catch (IOException e) {
       throw new UncheckedIOException(e);
-    }
-  }
-
-  private static Optional<RunPlanner> awaitPlanner(FutureTask<RunPlanner> planner)
-      throws InterruptedException {
-    try {
-      return Optional.of(planner.get());
-    } catch (ExecutionException _) {
-      // The second planner reports a failure that persists.
-      return Optional.empty();
     }
   }
 
@@ -377,7 +314,14 @@ public final class NinjaBuild implements Closeable {
       ByteString serializedHistory = historyState.awaitValue();
       submission =
           submission.toBuilder().clearPending().setPublicationTimeNs(publicationTimeNanos).build();
-      saveState(serializedHistory);
+      try (BackgroundTask<Optional<BuildSummary>> summary =
+          new BackgroundTask<>(
+              "summary-builder", () -> planner.flatMap(present -> present.createSummary(graph)))) {
+        saveState(serializedHistory, digests.serializeState());
+        if (summary.awaitValue().isPresent()) {
+          stateDirectory.writeSummary(summary.awaitValue().orElseThrow());
+        }
+      }
     }
     publisher.reportWithheldFiles(printLine);
     publisher.checkConflicts();
@@ -421,13 +365,15 @@ public final class NinjaBuild implements Closeable {
   }
 
   private void saveState() throws IOException {
-    var _ = CompletableFuture.supplyAsync(digests::serializeState);
-    saveState(history.serializeState());
+    CompletableFuture<ByteString> digestState =
+        CompletableFuture.supplyAsync(digests::serializeState);
+    saveState(history.serializeState(), digestState.join());
   }
 
-  private void saveState(ByteString serializedHistory) throws IOException {
+  private void saveState(ByteString serializedHistory, ByteString serializedDigests)
+      throws IOException {
     stateDirectory.writeState(
-        List.of(submission.toByteString(), serializedHistory, digests.serializeState()));
+        List.of(submission.toByteString(), serializedHistory, serializedDigests));
     Set<Digest> blobs = new HashSet<>(history.getTableDigests());
     blobs.addAll(submission.getDirectoryBlobsList());
     stateDirectory.retainBlobs(blobs);

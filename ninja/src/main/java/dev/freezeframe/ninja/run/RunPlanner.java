@@ -21,9 +21,11 @@ import dev.freezeframe.ninja.suite.CTestSuite;
 import dev.freezeframe.ninja.suite.MesonSuite;
 import dev.freezeframe.ninja.suite.TestSuite;
 import dev.freezeframe.protocol.BuildState;
+import dev.freezeframe.protocol.BuildSummary;
 import dev.freezeframe.protocol.BuildWorkspace;
 import dev.freezeframe.protocol.HashedFile;
 import dev.freezeframe.protocol.WorkflowPlan;
+import dev.freezeframe.workflow.InvalidWorkflowException;
 import java.io.IOException;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -39,6 +41,8 @@ final class RunPlanner {
   private final Instant startTime = Instant.now();
   private final StateDirectory stateDirectory;
   private final BuildOptions options;
+  private final String summaryKey;
+  private final Instant manifestLoadTime;
   private final BuildState state;
   private final BuildHistory history;
   private final FileDigests digests;
@@ -49,24 +53,43 @@ final class RunPlanner {
   /** Reads only the observed paths, which is enough to find that there is nothing to do. */
   private final Optional<HistoryCheck> localCheck;
 
-  /** Needs no manifest, so it can run while that is parsed. A local command invalidates it. */
-  RunPlanner(StateDirectory stateDirectory, BuildOptions options) throws IOException {
+  /**
+   * Needs no manifest, so it can run while that is parsed. A local command invalidates it.
+   *
+   * @param manifestLoadTime precedes the first read of the manifest
+   * @param expectsRun whether to scan the directories without first checking the observed paths
+   */
+  RunPlanner(
+      StateDirectory stateDirectory,
+      BuildOptions options,
+      String summaryKey,
+      Instant manifestLoadTime,
+      boolean expectsRun)
+      throws IOException {
     this.stateDirectory = stateDirectory;
     this.options = options;
+    this.summaryKey = summaryKey;
+    this.manifestLoadTime = manifestLoadTime;
     this.state = stateDirectory.readState();
-    this.history = new BuildHistory(state, stateDirectory);
     this.digests = FileDigests.forNewRun(state);
     this.localFiles = new LocalFileView(digests);
     this.scanner = new WorkspaceScanner(stateDirectory, options, digests);
     this.recipes = new RecipeHashes(options);
-    this.localCheck =
-        options.rebuild() || options.testPattern().isPresent() || state.getEdgesCount() == 0
-            ? Optional.empty()
-            : Optional.of(new HistoryCheck(history, scanner.hideExcludedPaths(localFiles)));
+    boolean checksLocalFiles = !expectsRun && state.getEdgesCount() > 0;
     // Listing the tests writes into the build directory.
-    if (options.testPattern().isEmpty()
-        && localCheck.map(HistoryCheck::hasDifferences).orElse(true)) {
+    if (!checksLocalFiles && options.testPattern().isEmpty()) {
       scanner.startEarlyScan();
+    }
+    this.history = new BuildHistory(state, stateDirectory);
+    this.localCheck =
+        checksLocalFiles
+            ? Optional.of(new HistoryCheck(history, scanner.hideExcludedPaths(localFiles)))
+            : Optional.empty();
+    if (localCheck.filter(HistoryCheck::hasDifferences).isPresent()) {
+      scanner.startEarlyScan();
+    }
+    if (expectsRun) {
+      var _ = CompletableFuture.runAsync(history::decodeSelections);
     }
   }
 
@@ -104,15 +127,18 @@ final class RunPlanner {
     if (localCheck.isPresent()
         && selectEdges(graph, targets, localCheck.get(), _ -> true).listOutdatedEdges().isEmpty()) {
       saveNewDigests();
+      saveSummary(graph);
       return Optional.empty();
     }
     SourceRoots roots = SourceRoots.selectRoots(graph, options.sourceDirectories());
+    hashRecipes(graph);
     WorkspaceScanner.Scan scan = scanner.scanRoots(roots);
     BuildView view = new BuildView(new TreeView(scan.roots(), scan.blobs()), localFiles);
     NeededEdges edges =
         selectEdges(graph, targets, new HistoryCheck(history, view), view::isHostPath);
     List<BuildEdge> outdatedEdges = edges.listOutdatedEdges();
     if (tests.isEmpty() && outdatedEdges.isEmpty()) {
+      saveSummary(graph);
       return Optional.empty();
     }
     if (options.modes().contains(BuildOptions.Mode.EXPLAIN)) {
@@ -148,11 +174,38 @@ final class RunPlanner {
                     .addToolchains(client.getConnection(), printLine)));
   }
 
-  private NeededEdges selectEdges(
-      BuildGraph graph, List<String> targets, HistoryCheck check, Predicate<String> isHostPath) {
+  /** Returns nothing if the same command could have work to do even if no file changes. */
+  Optional<BuildSummary> createSummary(BuildGraph graph) {
+    SummaryBuilder builder = new SummaryBuilder(graph, history, digests);
+    try {
+      if (builder.observeManifest(stateDirectory, manifestLoadTime)
+          && builder.observeTargets(options.targets(), recipes)) {
+        return Optional.of(builder.buildSummary(summaryKey));
+      }
+    } catch (IOException | InvalidWorkflowException _) {
+      // The next build reports a failure that persists.
+    } catch (InterruptedException _) {
+      Thread.currentThread().interrupt();
+    }
+    return Optional.empty();
+  }
+
+  /** The next command must still look for the run of an interrupted one. */
+  private void saveSummary(BuildGraph graph) throws IOException {
+    if (!state.hasPending() && !options.modes().contains(BuildOptions.Mode.DRY_RUN)) {
+      stateDirectory.writeSummary(createSummary(graph).orElse(BuildSummary.getDefaultInstance()));
+    }
+  }
+
+  private void hashRecipes(BuildGraph graph) {
     graph.getEdges().parallelStream()
         .filter(edge -> history.findRecord(edge.getName()).isPresent())
         .forEach(recipes::getHash);
+  }
+
+  private NeededEdges selectEdges(
+      BuildGraph graph, List<String> targets, HistoryCheck check, Predicate<String> isHostPath) {
+    hashRecipes(graph);
     return new NeededEdges(graph, history, check, isHostPath, recipes, options.rebuild(), targets);
   }
 

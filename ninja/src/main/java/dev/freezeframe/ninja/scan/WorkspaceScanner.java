@@ -69,11 +69,7 @@ public final class WorkspaceScanner {
 
   /** Approximates a scan, which also omits credentials and files that are not part of the build. */
   public FileView hideExcludedPaths(FileView localFiles) throws IOException {
-    ChangedView view = new ChangedView(localFiles);
-    for (Path path : listExcludedPaths()) {
-      view.applyChange(FileEntry.newBuilder().setPath(path.toString()).setDeleted(true).build());
-    }
-    return view;
+    return ChangedView.hidePaths(localFiles, listExcludedPaths(stateDirectory, options));
   }
 
   /** The caller must not use this scanner or its digests after running a local command. */
@@ -111,7 +107,9 @@ public final class WorkspaceScanner {
     return scanNow(roots);
   }
 
-  private List<Path> listExcludedPaths() throws IOException {
+  /** Returns real paths. */
+  public static List<Path> listExcludedPaths(StateDirectory stateDirectory, BuildOptions options)
+      throws IOException {
     List<Path> paths = new ArrayList<>(List.of(stateDirectory.getPath()));
     for (Path path : options.excludedPaths()) {
       paths.add(path.toRealPath());
@@ -125,7 +123,7 @@ public final class WorkspaceScanner {
 
   private Scan scanNow(SourceRoots roots) throws IOException {
     Set<Path> excludedPaths = roots.listUnrelatedPaths();
-    excludedPaths.addAll(listExcludedPaths());
+    excludedPaths.addAll(listExcludedPaths(stateDirectory, options));
     ScannedBlobs blobs = new ScannedBlobs();
     CredentialFilter filter = new CredentialFilter(getBuildDirectory());
     RootScanner scanner = new RootScanner(digests, excludedPaths, filter, blobs);

@@ -28,6 +28,7 @@ import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Collectors;
 
 /**
  * The last result of each edge. Observations are kept in immutable tables, so that a build uploads
@@ -82,6 +83,25 @@ public final class BuildHistory {
   public List<Observation> listObservations(EdgeRecord record) {
     StoredTable table = getTable(getTableDigest(record));
     return Arrays.stream(table.listIndexes(record)).mapToObj(table::getObservation).toList();
+  }
+
+  /**
+   * Returns the observations of {@code edgeNames}, which are distinct and have records with
+   * observations.
+   */
+  public List<Observation> collectObservations(List<String> edgeNames) {
+    List<Observation> observations = new ArrayList<>();
+    edgeNames.stream()
+        .collect(Collectors.groupingBy(name -> getTableDigest(requireNonNull(records.get(name)))))
+        .forEach(
+            (table, names) -> {
+              BitSet indexes =
+                  names.size() == getUsage(table).getRecordCount()
+                      ? getUsedIndexes(table)
+                      : collectIndexes(table, names);
+              indexes.stream().mapToObj(getTable(table)::getObservation).forEach(observations::add);
+            });
+    return observations;
   }
 
   /**

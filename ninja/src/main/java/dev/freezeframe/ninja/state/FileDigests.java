@@ -65,6 +65,11 @@ public final class FileDigests implements DigestSource {
     return Optional.ofNullable(files.get(file.toString())).map(HashedFile::getDigest);
   }
 
+  /** Returns an empty message if the run has not seen the file. */
+  HashedFile getHashedFile(String path) {
+    return files.getOrDefault(path, HashedFile.getDefaultInstance());
+  }
+
   /** Like {@link #findDigest}, but adopts the previous run's digest of an unchanged file. */
   public Optional<Digest> findCachedDigest(FileStatus file) {
     String path = file.path().toString();
@@ -92,6 +97,11 @@ public final class FileDigests implements DigestSource {
     FileStatus status = FileStatus.readStatus(file);
     HashedFile hashed = files.getOrDefault(file.toString(), HashedFile.getDefaultInstance());
     return isUnchanged(status, hashed) ? hashed.getDigest() : hashFile(status);
+  }
+
+  /** Like {@link #getDigest}, but never returns the digest of an earlier version of the file. */
+  public Digest getCurrentDigest(FileStatus file) throws IOException {
+    return findDigest(file.path()).isPresent() ? readCurrentDigest(file.path()) : getDigest(file);
   }
 
   /** Records that a task or a restart has replaced the file within the run. */
@@ -204,14 +214,14 @@ public final class FileDigests implements DigestSource {
     return HexFormat.of().formatHex(hash.digest());
   }
 
-  private static boolean isUnchanged(FileStatus file, HashedFile hashed) {
+  static boolean isUnchanged(FileStatus file, HashedFile hashed) {
     return hashed.getChangeTimeNs() != 0
         && hashed.getChangeTimeNs() == file.changeTimeNanos()
         && hashed.getModifiedTimeNs() == file.modifiedTimeNanos()
         && hashed.getInode() == file.inode();
   }
 
-  private static Digest hashFile(FileStatus file) throws IOException {
+  static Digest hashFile(FileStatus file) throws IOException {
     return new ScannedBlobs().addFile(file.path(), file.sizeBytes());
   }
 }

@@ -28,8 +28,12 @@ public final class HistoryCheck {
   /** Has only the tables with a difference. */
   private final Map<Digest, TableDifferences> differencesByTable = new HashMap<>();
 
-  public HistoryCheck(BuildHistory history, FileView view) {
+  private HistoryCheck(BuildHistory history) {
     this.history = history;
+  }
+
+  public HistoryCheck(BuildHistory history, FileView view) {
+    this(history);
     for (Digest table : history.getTableDigests()) {
       Map<Integer, Difference> differences =
           findDifferences(history.getTable(table), history.getUsedIndexes(table), view);
@@ -39,6 +43,11 @@ public final class HistoryCheck {
         differencesByTable.put(table, new TableDifferences(indexes, differences));
       }
     }
+  }
+
+  /** Returns the check with a view in which every observation holds. */
+  public static HistoryCheck assumeNoDifferences(BuildHistory history) {
+    return new HistoryCheck(history);
   }
 
   public boolean hasDifferences() {

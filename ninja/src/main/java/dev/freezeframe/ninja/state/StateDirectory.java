@@ -7,6 +7,7 @@ import dev.freezeframe.files.CorruptBlobException;
 import dev.freezeframe.files.Digests;
 import dev.freezeframe.files.LocalFiles;
 import dev.freezeframe.protocol.BuildState;
+import dev.freezeframe.protocol.BuildSummary;
 import dev.freezeframe.protocol.Digest;
 import dev.freezeframe.protocol.ManifestStamp;
 import java.io.BufferedOutputStream;
@@ -68,8 +69,12 @@ public final class StateDirectory implements BlobSource, Closeable {
     }
   }
 
-  /** Writes the union of {@code parts}, each of which is a serialized {@link BuildState}. */
+  /**
+   * Writes the union of {@code parts}, each of which is a serialized {@link BuildState}, and
+   * deletes the summary of the earlier state.
+   */
   public void writeState(List<ByteString> parts) throws IOException {
+    Files.deleteIfExists(path.resolve("summary"));
     Path temporaryFile = path.resolve("state.tmp");
     try (OutputStream output =
         new BufferedOutputStream(Files.newOutputStream(temporaryFile), Digests.CHUNK_BYTES)) {
@@ -78,6 +83,19 @@ public final class StateDirectory implements BlobSource, Closeable {
       BuildState.newBuilder().setFormatVersion(FORMAT_VERSION).build().writeTo(output);
     }
     Files.move(temporaryFile, path.resolve("state"), StandardCopyOption.ATOMIC_MOVE);
+  }
+
+  /** Returns an empty summary if it is missing or damaged. */
+  public BuildSummary readSummary() throws IOException {
+    try {
+      return BuildSummary.parseFrom(Files.readAllBytes(path.resolve("summary")));
+    } catch (NoSuchFileException | InvalidProtocolBufferException _) {
+      return BuildSummary.getDefaultInstance();
+    }
+  }
+
+  public void writeSummary(BuildSummary summary) throws IOException {
+    Files.write(path.resolve("summary"), summary.toByteArray());
   }
 
   /** Returns an empty stamp if it is missing or damaged. */

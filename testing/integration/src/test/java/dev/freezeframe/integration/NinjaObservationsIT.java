@@ -181,6 +181,7 @@ class NinjaObservationsIT {
     for (Path blob : LocalFiles.listChildren(project.resolveOutput(".freezeframe-ninja/blobs"))) {
       Files.writeString(blob, "damaged");
     }
+    Files.writeString(project.resolveOutput(".freezeframe-ninja/summary"), "damaged");
 
     assertThat(project.buildTargets()).containsExactly("out");
     assertThat(project.buildTargets()).isEmpty();

@@ -7,6 +7,7 @@ import dev.freezeframe.fixture.CommandResult;
 import dev.freezeframe.fixture.TestCluster;
 import dev.freezeframe.fixture.TestRun;
 import dev.freezeframe.ninja.BuildOptions;
+import dev.freezeframe.ninja.run.BuildLoader;
 import dev.freezeframe.ninja.run.NinjaBuild;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -251,8 +252,9 @@ class NinjaOptionsIT {
             Optional.empty(),
             0,
             Set.of());
-    try (NinjaBuild build =
-        NinjaBuild.openForNewRun(project.getBuildDirectory(), "build.ninja", options, _ -> {})) {
+    try (BuildLoader loader =
+        new BuildLoader(project.getBuildDirectory(), "build.ninja", _ -> {})) {
+      NinjaBuild build = loader.loadForNewRun(options).orElseThrow();
       String runId =
           build
               .submitRun(cluster.getClient(), build.planRun().orElseThrow(), SubmitOptions.DEFAULT)

@@ -1,0 +1,105 @@
+package dev.freezeframe.ninja.run;
+
+import dev.freezeframe.ninja.BuildOptions;
+import dev.freezeframe.ninja.manifest.BuildGraph;
+import dev.freezeframe.ninja.scan.WorkspaceScanner;
+import dev.freezeframe.ninja.state.BuildSummaries;
+import dev.freezeframe.ninja.state.StateDirectory;
+import dev.freezeframe.protocol.BuildState;
+import java.io.Closeable;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.Optional;
+import java.util.function.Consumer;
+
+/**
+ * Locks a build directory until it is closed, and reads its manifest and its state concurrently.
+ * Not thread-safe.
+ */
+public final class BuildLoader implements Closeable {
+  private final Instant startTime = Instant.now();
+  private final Path buildDirectory;
+  private final String manifestName;
+  private final StateDirectory stateDirectory;
+  private final BackgroundTask<BuildGraph> firstGraph;
+  private final Consumer<String> printLine;
+
+  /** {@code printLine} receives what commands print. */
+  public BuildLoader(Path buildDirectory, String manifestName, Consumer<String> printLine)
+      throws IOException {
+    Path directory = buildDirectory.toRealPath();
+    // Fails before it leaves a state in what is not a build directory.
+    var _ = directory.resolve(manifestName).toRealPath();
+    this.buildDirectory = directory;
+    this.manifestName = manifestName;
+    this.stateDirectory = new StateDirectory(directory);
+    this.firstGraph =
+        new BackgroundTask<>(
+            "manifest-parser", () -> BuildGraph.loadGraph(directory, manifestName));
+    this.printLine = printLine;
+  }
+
+  /**
+   * Returns nothing if the summary of the last build shows that there is no work. Otherwise it
+   * regenerates the manifest if that is out of date, while the files are examined.
+   */
+  public Optional<NinjaBuild> loadForNewRun(BuildOptions options)
+      throws IOException, InterruptedException {
+    String summaryKey = options.createSummaryKey(buildDirectory, manifestName);
+    BuildSummaries.Verdict verdict =
+        options.alwaysNeedsRun()
+            ? BuildSummaries.Verdict.UNKNOWN
+            : BuildSummaries.checkSummary(
+                stateDirectory.readSummary(),
+                summaryKey,
+                WorkspaceScanner.listExcludedPaths(stateDirectory, options));
+    if (verdict == BuildSummaries.Verdict.UP_TO_DATE) {
+      return Optional.empty();
+    }
+    boolean expectsRun = options.alwaysNeedsRun() || verdict == BuildSummaries.Verdict.CHANGED;
+    BackgroundTask.Computation<RunPlanner> createPlanner =
+        () -> new RunPlanner(stateDirectory, options, summaryKey, startTime, expectsRun);
+    BackgroundTask<RunPlanner> early = new BackgroundTask<>("history-check", createPlanner);
+    ManifestRegenerator.Result loaded =
+        ManifestRegenerator.loadCurrentGraph(
+            stateDirectory,
+            manifestName,
+            firstGraph.awaitValue(),
+            options.modes().contains(BuildOptions.Mode.DRY_RUN),
+            printLine);
+    Optional<RunPlanner> ready = loaded.hasRunCommands() ? Optional.empty() : awaitPlanner(early);
+    RunPlanner planner = ready.isPresent() ? ready.get() : createPlanner.computeValue();
+    return Optional.of(
+        new NinjaBuild(
+            stateDirectory,
+            loaded.graph(),
+            planner.getHistory(),
+            planner.getDigests(),
+            Optional.of(planner),
+            printLine));
+  }
+
+  /**
+   * Loads what is needed to collect the outputs of the last run that was submitted from the
+   * directory.
+   */
+  public NinjaBuild loadForSubmittedRun() throws IOException {
+    BuildState state = stateDirectory.readState();
+    return NinjaBuild.restoreBuild(stateDirectory, state, firstGraph.awaitValue(), printLine);
+  }
+
+  @Override
+  public void close() throws IOException {
+    stateDirectory.close();
+  }
+
+  private static Optional<RunPlanner> awaitPlanner(BackgroundTask<RunPlanner> planner) {
+    try {
+      return Optional.of(planner.awaitValue());
+    } catch (IOException | RuntimeException _) {
+      // The second planner reports a failure that persists.
+      return Optional.empty();
+    }
+  }
+}
