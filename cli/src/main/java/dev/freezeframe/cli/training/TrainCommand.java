@@ -246,8 +246,16 @@ public final class TrainCommand extends CliCommand {
     TrainingProject.writeManifest(project);
     TrainingProject.writeSources(project);
     try {
-      String build = "ninja -C project/build --source-directory project";
+      String build = "ninja -C project/build";
       runScript(context, build);
+      runScript(context, build);
+      Path source = TrainingProject.getFirstSource(project);
+      Files.writeString(source, "edited");
+      runScript(context, build);
+      Files.writeString(source, "fixed");
+      runScript(
+          context, "restart r-6 library --source " + project.relativize(source) + "=" + source);
+      runScript(context, build + " --attach r-6");
       runScript(context, build);
     } catch (IOException _) {
       // This machine may not permit overlay mounts, and the rest of the training is still useful.

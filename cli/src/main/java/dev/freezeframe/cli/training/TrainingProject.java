@@ -28,6 +28,14 @@ final class TrainingProject {
         command = cat $in >$out && echo archived
       rule link
         command = cat $in >$out
+      rule copy
+        command = : $flags && cp $in $out
+      build build.ninja: copy ../build.ninja
+      build modules.dd: copy ../modules.dd
+        flags = -I../module-0
+      build module: copy ../modules.dd | library || modules.dd
+        dyndep = modules.dd
+      build modules: phony module
       """;
 
   private TrainingProject() {}
@@ -55,9 +63,20 @@ final class TrainingProject {
       }
       archiveEdge.append(' ').append(stem).append(".o");
     }
+    manifest.append(archiveEdge).append('\n');
+    Path buildDirectory = Files.createDirectories(root.resolve("build"));
     Files.writeString(
-        Files.createDirectories(root.resolve("build")).resolve("build.ninja"),
-        manifest.append(archiveEdge).append('\n'));
+        root.resolve("modules.dd"), "ninja_dyndep_version = 1\nbuild module: dyndep\n");
+    Files.writeString(root.resolve("build.ninja"), manifest);
+    Files.writeString(buildDirectory.resolve("build.ninja"), manifest);
+    Files.writeString(
+        buildDirectory.resolve("CMakeCache.txt"),
+        "CMAKE_HOME_DIRECTORY:INTERNAL=" + root.toRealPath());
+  }
+
+  /** Returns a source that the archive and all programs depend on. */
+  static Path getFirstSource(Path root) {
+    return root.resolve(getStem(0) + ".c");
   }
 
   private static String getStem(int index) {
