@@ -29,6 +29,10 @@ final class DownloadPacer {
     notifyAll();
   }
 
+  synchronized int getSucceededCount() {
+    return succeededCount;
+  }
+
   synchronized void markFinished() {
     finished = true;
     notifyAll();
