@@ -64,7 +64,7 @@ public final class SupersessionPlan {
     SupersessionPlan plan = new SupersessionPlan(run, exemption, restart.getRerunConsumers());
     plan.addTask(restart.getTask(), false);
     // A workflow task does not observe which files replace parts of its sources.
-    boolean mayKeepResult = run.getGraph().isNinjaBuild();
+    boolean mayKeepResult = run.getGraph().hasSharedWorkspace();
     restart.getSources().getReadersList().forEach(reader -> plan.addTask(reader, mayKeepResult));
     return plan;
   }

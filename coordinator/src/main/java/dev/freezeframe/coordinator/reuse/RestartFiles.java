@@ -31,7 +31,7 @@ public sealed interface RestartFiles permits BuildRestartFiles, WorkflowRestartF
       return;
     }
     RestartFiles files =
-        run.graph().isNinjaBuild()
+        run.graph().hasSharedWorkspace()
             ? new BuildRestartFiles(run, bundles)
             : new WorkflowRestartFiles(run, bundles);
     SavedBundle.Builder saved = replacements.orElse(SavedBundle.getDefaultInstance()).toBuilder();

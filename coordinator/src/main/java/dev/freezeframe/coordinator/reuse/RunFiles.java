@@ -61,7 +61,7 @@ public final class RunFiles {
     if (!ancestors.isFor(run.graph())) {
       ancestors = new AncestorFinder(run.graph());
     }
-    if (run.graph().isNinjaBuild()) {
+    if (run.graph().hasSharedWorkspace()) {
       outputs.setChanges(OutputIndex.RESTART, SavedEntry.listOverrides(run.header()));
       for (int task = 0; task < run.tasks().size(); task++) {
         indexResult(task);
@@ -96,7 +96,7 @@ public final class RunFiles {
 
   /** All dependencies of {@code task} must have succeeded. */
   FileView createView(int task) {
-    return run.graph().isNinjaBuild()
+    return run.graph().hasSharedWorkspace()
         ? createBuildView(task)
         : new WorkflowInputs(run, task, bundles);
   }

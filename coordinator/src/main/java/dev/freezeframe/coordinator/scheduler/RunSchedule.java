@@ -65,7 +65,7 @@ final class RunSchedule {
     this.waitGraph = new WaitGraph(run);
     this.deferral = new ReceiverDeferral(run, waitGraph, timers, this::synchronizeTask);
     this.shortTasks =
-        run.getGraph().isNinjaBuild()
+        run.getGraph().hasSharedWorkspace()
             ? ShortTasks.createForNinjaBuild()
             : ShortTasks.createForWorkflow(task -> run.getGraph().getTaskName(task));
     this.poolOccupancy = countPoolTasks(Stream.empty());
@@ -204,7 +204,7 @@ final class RunSchedule {
   private WorkerPool.Usage computeUsage(int task, WorkerId worker) {
     Requirements requirements = getRequirements(task);
     long milliCpus =
-        run.getGraph().isNinjaBuild()
+        run.getGraph().hasSharedWorkspace()
             ? workers.scaleEdgeMilliCpus(worker, requirements.getMilliCpus())
             : requirements.getMilliCpus();
     ActivityReport.Activity activity = activities.get(task);
@@ -265,7 +265,7 @@ final class RunSchedule {
     if (!shortTasks.isQueueable(task)) {
       return Optional.empty();
     }
-    if (run.getGraph().isNinjaBuild()) {
+    if (run.getGraph().hasSharedWorkspace()) {
       return workers.findWorker(queue.requirements, WorkerPool.Scope.QUEUEING);
     }
     return queue.getLocalities(task).isEmpty()

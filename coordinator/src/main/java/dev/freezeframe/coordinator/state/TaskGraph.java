@@ -157,13 +157,17 @@ public final class TaskGraph {
     return getTask(task).getName();
   }
 
-  public boolean isNinjaBuild() {
+  /**
+   * Returns whether every task sees one tree of files with the changes of its ancestors, as in a
+   * Ninja build. Otherwise a task sees only the inputs that it declares.
+   */
+  public boolean hasSharedWorkspace() {
     return plan.getSettings().hasWorkspace();
   }
 
   /** Workers can queue tasks that take one slot each and have no channels, as in a Ninja build. */
   public boolean hasQueueableTasks() {
-    return isNinjaBuild() || (!hasChannels() && takesOneSlotPerTask.get());
+    return hasSharedWorkspace() || (!hasChannels() && takesOneSlotPerTask.get());
   }
 
   private boolean checkOneSlotPerTask() {
@@ -234,10 +238,10 @@ public final class TaskGraph {
 
   /**
    * Returns the dependents that follow {@code task} through {@code needs}, whatever they read. A
-   * task of a Ninja build sees the files of all its dependencies, so there are none.
+   * task in a shared workspace sees the files of all its dependencies, so there are none.
    */
   public int[] getOrderedDependents(int task) {
-    return isNinjaBuild() ? new int[0] : orderedDependents.getOrigins(task);
+    return hasSharedWorkspace() ? new int[0] : orderedDependents.getOrigins(task);
   }
 
   /** Returns the tasks that one of {@code tasks} depends on, directly or not. */
@@ -322,9 +326,9 @@ public final class TaskGraph {
 
   /** Returns whether one of the producer's {@code outputs} is a result of the whole run. */
   public boolean hasFinalOutput(int producer, List<FileEntry> outputs) {
-    // Every output of a Ninja build belongs in the build directory.
+    // Every output in a shared workspace belongs in the build directory.
     Set<String> consumedPaths =
-        isNinjaBuild()
+        hasSharedWorkspace()
             ? Set.of()
             : Arrays.stream(getDependents(producer))
                 .boxed()

@@ -33,7 +33,7 @@ record OutputSelection(
     NavigableMap<String, OutputSelection> outputs = new TreeMap<>();
     // The directory entries of a Ninja build are empty, and the files in them are outputs of their
     // own.
-    boolean isNinjaBuild = run.graph().isNinjaBuild();
+    boolean hasSharedWorkspace = run.graph().hasSharedWorkspace();
     for (int task :
         run.graph().sortTopologically(IntStream.range(0, run.tasks().size())).toArray()) {
       TaskState state = run.tasks().get(task);
@@ -42,8 +42,8 @@ record OutputSelection(
         for (FileEntry entry : saved.getBundle().getEntriesList()) {
           // A Ninja build has absolute paths outside its build directory, and deletes files.
           FileEntry output =
-              entry.toBuilder().setPath(normalizePath(entry.getPath(), isNinjaBuild)).build();
-          if (output.getDeleted() || (isNinjaBuild && output.hasDirectory())) {
+              entry.toBuilder().setPath(normalizePath(entry.getPath(), hasSharedWorkspace)).build();
+          if (output.getDeleted() || (hasSharedWorkspace && output.hasDirectory())) {
             outputs.remove(output.getPath());
           } else {
             outputs.put(
@@ -58,7 +58,7 @@ record OutputSelection(
       return List.copyOf(outputs.values());
     }
     return paths.stream()
-        .flatMap(path -> selectPath(outputs, normalizePath(path, isNinjaBuild)).stream())
+        .flatMap(path -> selectPath(outputs, normalizePath(path, hasSharedWorkspace)).stream())
         .distinct()
         .toList();
   }
@@ -86,8 +86,8 @@ record OutputSelection(
     return below;
   }
 
-  private static String normalizePath(String path, boolean isNinjaBuild) {
-    String prefix = isNinjaBuild && path.startsWith("/") ? ABSOLUTE_PATH_DIRECTORY : "";
+  private static String normalizePath(String path, boolean hasSharedWorkspace) {
+    String prefix = hasSharedWorkspace && path.startsWith("/") ? ABSOLUTE_PATH_DIRECTORY : "";
     return Arrays.stream((prefix + path).split("/"))
         .filter(name -> !name.isEmpty() && !name.equals("."))
         .collect(Collectors.joining("/"));

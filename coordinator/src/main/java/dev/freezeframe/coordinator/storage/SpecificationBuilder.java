@@ -60,7 +60,7 @@ final class SpecificationBuilder {
     for (int receiver : plan.getReceiversList()) {
       specification.putReceiverNames(receiver, graph.getTaskName(receiver));
     }
-    if (graph.isNinjaBuild()) {
+    if (graph.hasSharedWorkspace()) {
       describeEdge(task);
     } else {
       WorkflowInputs.listInputs(run, task)

@@ -130,7 +130,7 @@ final class ReuseScenario implements SeededScenario, Interceptor {
         Commands.createRestart(events.drawInt(0, run.tasks().size() - 1));
     command.getRestartBuilder().setRerunConsumers(events.drawBoolean(0.1));
     Optional<SavedBundle> replacements = Optional.empty();
-    if (run.graph().isNinjaBuild() && events.drawBoolean(0.4)) {
+    if (run.graph().hasSharedWorkspace() && events.drawBoolean(0.4)) {
       FileEntry source =
           SimulatedFiles.createEntry(
               events.drawElement(ReusePlanGenerator.SOURCES),

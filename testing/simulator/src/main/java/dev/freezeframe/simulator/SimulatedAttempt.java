@@ -204,7 +204,7 @@ final class SimulatedAttempt implements TaskExecution {
   /** In a workflow with {@link FileProgram}s, a dependency without an input only orders tasks. */
   private boolean readsOutputs(TaskGraph graph, int producer) {
     return FileProgram.findProgram(graph.getTask(id.getTask())).isEmpty()
-        || graph.isNinjaBuild()
+        || graph.hasSharedWorkspace()
         || graph.getInputPaths(id.getTask(), producer).findAny().isPresent();
   }
 

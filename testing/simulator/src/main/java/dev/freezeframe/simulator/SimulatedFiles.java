@@ -107,7 +107,8 @@ final class SimulatedFiles {
       bundle.addBlobs(Digests.computeDigest(ByteString.copyFromUtf8("log")));
     }
     if (simulation.events.drawBoolean(0.95)) {
-      result.setObservations(storeObservations(attempt.history.readFiles, graph.isNinjaBuild()));
+      result.setObservations(
+          storeObservations(attempt.history.readFiles, graph.hasSharedWorkspace()));
       if (graph.getTask(attempt.id.getTask()).getCacheable()) {
         result.getPurityBuilder();
         resultsByOutputs
