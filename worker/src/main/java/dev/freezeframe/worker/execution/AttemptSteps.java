@@ -122,6 +122,10 @@ final class AttemptSteps implements FailedSandboxes.AttemptFiles {
     }
     new ToolchainGuard(storage).checkToolchain(specification, log);
     storage.getSaver().prepareConnection(attempt, specification.getOutputUse());
+    storage
+        .getSaver()
+        .watchOutputs(
+            attempt, specification, workspace.resolveScratch(Workspace.PRIVATE_DIRECTORY));
     endpoint.open(
         specification.getSenderNamesMap(),
         specification.getReceiverNamesMap(),
@@ -289,6 +293,7 @@ final class AttemptSteps implements FailedSandboxes.AttemptFiles {
 
   /** Blocks for as long as the files of a failed attempt are kept. */
   void releaseFiles() {
+    storage.getSaver().stopWatching(attempt);
     storage.getLogs().archiveLog(log);
     failedSandboxes.releaseFiles(attempt, this);
   }

@@ -8,6 +8,7 @@ import dev.freezeframe.artifact.transfer.ReplicaSelector;
 import dev.freezeframe.artifact.transfer.StorageClient;
 import dev.freezeframe.files.BlobSink;
 import dev.freezeframe.protocol.AttemptId;
+import dev.freezeframe.protocol.AttemptSpecification;
 import dev.freezeframe.protocol.Bundle;
 import dev.freezeframe.protocol.OutputUse;
 import dev.freezeframe.protocol.PutRequest;
@@ -18,6 +19,8 @@ import dev.freezeframe.transport.rpc.RpcException;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
@@ -39,6 +42,9 @@ final class BundleSaver {
   /** What decides where the replica of an attempt's bundle goes. */
   record ReplicaHints(AttemptId attempt, OutputUse outputUse, long estimatedBytes) {}
 
+  /** An upload to {@code peer}, which abandons it below {@code minBytesPerSecond}. */
+  record Replica(WorkerAddress peer, BundleUpload upload, double minBytesPerSecond) {}
+
   private static final Logger LOGGER = LoggerFactory.getLogger(BundleSaver.class);
 
   /** For this long after a large output, further ones are likely enough to connect in advance. */
@@ -50,6 +56,7 @@ final class BundleSaver {
   private final LeaderClient leader;
   private final WorkerAddress self;
   private final ReplicaSelector selector;
+  private final OutputPoller poller = new OutputPoller();
   private volatile List<WorkerAddress> peers = List.of();
   private volatile long earlyConnectionExpiryNanos = System.nanoTime();
 
@@ -87,39 +94,97 @@ final class BundleSaver {
         });
   }
 
+  /**
+   * Replicates large outputs in {@code directory} as they appear, until the save or {@link
+   * #stopWatching}.
+   */
+  void watchOutputs(AttemptId attempt, AttemptSpecification specification, Path directory) {
+    if (!specification.hasOverlay() && specification.getOutputsCount() > 0) {
+      OutputUse outputUse = specification.getOutputUse();
+      poller.addWatch(
+          attempt,
+          new OutputWatch(
+              directory,
+              specification.getOutputsList(),
+              sizeBytes -> startEarlyUpload(new ReplicaHints(attempt, outputUse, sizeBytes))));
+    }
+  }
+
+  /** Makes the peer discard what it has received of the attempt's outputs. */
+  void stopWatching(AttemptId attempt) {
+    poller.removeWatch(attempt).ifPresent(OutputWatch::closeUpload);
+  }
+
   /** Tries each peer once, and throws {@link RpcException} if none stores the bundle. */
   SavedBundle saveReplicated(BundleContent content, ReplicaHints hints)
       throws IOException, InterruptedException {
     RpcException failure =
         new RpcException(RpcErrorCode.UNAVAILABLE, "no worker on a second machine is available");
-    List<WorkerAddress> candidates = rankCandidates(hints);
     Set<Path> linkedFiles = new HashSet<>();
+    Optional<OutputWatch> watch = poller.removeWatch(hints.attempt());
+    Optional<Replica> earlyReplica =
+        watch.isPresent() ? watch.get().takeUpload() : Optional.empty();
+    if (earlyReplica.isPresent()) {
+      try {
+        long unsentBytes = hints.estimatedBytes() - watch.orElseThrow().getSentBytes();
+        return saveOnPeer(content, earlyReplica.get(), unsentBytes, linkedFiles);
+      } catch (RpcException e) {
+        failure = logFailure(earlyReplica.get().peer(), e);
+      }
+    }
+    List<WorkerAddress> candidates = new ArrayList<>(rankCandidates(hints));
+    earlyReplica.ifPresent(failed -> candidates.sort(Comparator.comparing(failed.peer()::equals)));
     for (WorkerAddress peer : candidates) {
       // Only one upload may be abandoned, because this worker may be the slow end.
-      boolean mayAbandon =
-          peer.equals(candidates.getFirst())
-              && candidates.size() > 1
-              && !client.isSuspect(candidates.get(1));
-      double minBytesPerSecond = mayAbandon ? selector.getMinBytesPerSecond(peer) : 0;
+      boolean isFirstTry = earlyReplica.isEmpty() && peer.equals(candidates.getFirst());
       try {
-        BundleUpload upload = startUpload(peer, hints.outputUse(), minBytesPerSecond);
-        long startNanos = System.nanoTime();
-        SavedBundle saved = saveBundle(content, Optional.of(upload), linkedFiles);
-        selector.recordUpload(
-            peer, hints.estimatedBytes(), Duration.ofNanos(System.nanoTime() - startNanos));
-        return saved;
+        Replica replica =
+            startUpload(peer, hints.outputUse(), isFirstTry && hasAlternative(candidates));
+        return saveOnPeer(content, replica, hints.estimatedBytes(), linkedFiles);
       } catch (RpcException e) {
-        if (e.getCode() == RpcErrorCode.RESOURCE_EXHAUSTED && minBytesPerSecond > 0) {
-          selector.recordAbandonedUpload(peer, minBytesPerSecond);
-        }
-        LOGGER
-            .atInfo()
-            .addKeyValue("peer", peer.getWorker())
-            .log("cannot store a replica: {}", e.getMessage());
-        failure = e;
+        failure = logFailure(peer, e);
       }
     }
     throw failure;
+  }
+
+  private SavedBundle saveOnPeer(
+      BundleContent content, Replica replica, long unsentBytes, Set<Path> linkedFiles)
+      throws IOException {
+    long startNanos = System.nanoTime();
+    try {
+      SavedBundle saved = saveBundle(content, Optional.of(replica.upload()), linkedFiles);
+      selector.recordUpload(
+          replica.peer(), unsentBytes, Duration.ofNanos(System.nanoTime() - startNanos));
+      return saved;
+    } catch (RpcException e) {
+      if (e.getCode() == RpcErrorCode.RESOURCE_EXHAUSTED && replica.minBytesPerSecond() > 0) {
+        selector.recordAbandonedUpload(replica.peer(), replica.minBytesPerSecond());
+      }
+      throw e;
+    }
+  }
+
+  private Optional<Replica> startEarlyUpload(ReplicaHints hints)
+      throws RpcException, InterruptedException {
+    List<WorkerAddress> candidates = rankCandidates(hints);
+    return !candidates.isEmpty()
+            && selector.canStoreReplica(candidates.getFirst(), hints.estimatedBytes())
+        ? Optional.of(
+            startUpload(candidates.getFirst(), hints.outputUse(), hasAlternative(candidates)))
+        : Optional.empty();
+  }
+
+  private boolean hasAlternative(List<WorkerAddress> candidates) {
+    return candidates.size() > 1 && !client.isSuspect(candidates.get(1));
+  }
+
+  private static RpcException logFailure(WorkerAddress peer, RpcException failure) {
+    LOGGER
+        .atInfo()
+        .addKeyValue("peer", peer.getWorker())
+        .log("cannot store a replica: {}", failure.getMessage());
+    return failure;
   }
 
   private List<WorkerAddress> rankCandidates(ReplicaHints hints) throws InterruptedException {
@@ -149,14 +214,15 @@ final class BundleSaver {
     }
   }
 
-  private BundleUpload startUpload(
-      WorkerAddress peer, OutputUse outputUse, double minBytesPerSecond) throws RpcException {
+  private Replica startUpload(WorkerAddress peer, OutputUse outputUse, boolean mayAbandon)
+      throws RpcException {
+    double minBytesPerSecond = mayAbandon ? selector.getMinBytesPerSecond(peer) : 0;
     PutRequest request =
         PutRequest.newBuilder()
             .setKeepsPages(outputUse != OutputUse.OUTPUT_USE_FINAL)
             .setMinBytesPerSecond(minBytesPerSecond)
             .build();
-    return client.startUpload(peer, self, peers, request);
+    return new Replica(peer, client.startUpload(peer, self, peers, request), minBytesPerSecond);
   }
 
   SavedBundle saveLocally(BundleContent content) throws IOException {

@@ -65,6 +65,10 @@ final class ResultSaver {
   /** Retries until a success is on two machines, or a failure on at least one. */
   AttemptResult saveResult(Termination termination, BundleSaver.ReplicaHints hints)
       throws IOException, InterruptedException {
+    if (outputs.isEmpty()) {
+      // The report of a failure must not wait for their transfer.
+      saver.stopWatching(attempt);
+    }
     if (outputs.isEmpty()
         && log.getSizeBytes() == 0
         && endpoint.logFiles().isEmpty()

@@ -1,0 +1,120 @@
+package dev.freezeframe.integration;
+
+import static dev.freezeframe.fixture.Polling.waitForValue;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
+
+import dev.freezeframe.fixture.ClusterNode;
+import dev.freezeframe.fixture.TaskProbe;
+import dev.freezeframe.fixture.TestCluster;
+import dev.freezeframe.fixture.TestRun;
+import dev.freezeframe.fixture.TestWorkflow;
+import java.io.File;
+import java.io.IOException;
+import java.util.Optional;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
+
+/** Large outputs reach a second machine while their command runs. */
+class EarlyReplicationIT {
+  private static final int OUTPUT_BYTES = 20_000_000;
+
+  @RegisterExtension
+  final TestCluster cluster =
+      new TestCluster("--coordinators", 1, "--workers", 3, "--machines", 3);
+
+  private TaskProbe probe;
+  private StoredBlobs blobs;
+
+  @BeforeEach
+  void createProbe() {
+    assumeTrue(
+        cluster.getDirectory().toFile().getUsableSpace() > 17L << 30,
+        "replicas avoid a disk that has less than twice its headroom free");
+    probe = cluster.createProbe();
+    blobs = new StoredBlobs(cluster);
+  }
+
+  @Test
+  void savesWhatTheCommandWroteAfterItsOutputWasReplicated() throws IOException {
+    TestRun run = submitProducer();
+    waitForEarlyCopy();
+
+    probe.openGate("finish");
+
+    assertIntactCopies(run);
+  }
+
+  @Test
+  void savesOnAnotherPeerIfTheFirstIsKilled() throws IOException {
+    TestRun run = submitProducer();
+    cluster.killNode(waitForEarlyCopy());
+
+    probe.openGate("finish");
+
+    assertIntactCopies(run);
+  }
+
+  @Test
+  void deletesTheEarlyCopyOfACancelledTask() {
+    TestRun run = submitProducer();
+    waitForEarlyCopy();
+
+    run.runJson("cancel");
+
+    waitForValue("no worker has an early copy", this::findEarlyCopy, Optional::isEmpty);
+  }
+
+  /** The command fails if it finds the metadata of its output changed. */
+  private TestRun submitProducer() {
+    TestWorkflow workflow = cluster.createWorkflow();
+    workflow
+        .addTask(
+            "producer",
+            probe.createCommand(
+                """
+            set -e
+            head -c $BYTES /dev/urandom > output
+            metadata=$(stat --format '%h %x %y %z' output)
+            wait_for_gate finish
+            test "$(stat --format '%h %x %y %z' output)" = "$metadata"
+            printf header | dd of=output conv=notrunc
+            printf trailer >> output
+            sha256sum < output | cut -c 1-64 > "$PROBE/sha256"
+            """))
+        .env("BYTES", OUTPUT_BYTES)
+        .outputs("output");
+    return workflow.submit();
+  }
+
+  private void assertIntactCopies(TestRun run) throws IOException {
+    run.waitUntilSucceeded();
+    String expectedSha256 = probe.readLines("sha256").getFirst();
+    assertThat(blobs.listFiles(expectedSha256))
+        .hasSize(2)
+        .allSatisfy(copy -> assertThat(copy).hasDigest("SHA-256", expectedSha256));
+    assertThat(probe.listStartedAttempts("producer")).containsExactly(1);
+  }
+
+  private String waitForEarlyCopy() {
+    return waitForValue("a worker has an early copy", this::findEarlyCopy, Optional::isPresent)
+        .orElseThrow();
+  }
+
+  private Optional<String> findEarlyCopy() {
+    return blobs.workers().stream()
+        .map(ClusterNode::id)
+        .filter(
+            worker -> containsCopy(blobs.getDataDirectory(worker).resolve("blobs/tmp").toFile()))
+        .findFirst();
+  }
+
+  private static boolean containsCopy(File file) {
+    File[] children = file.listFiles();
+    return children == null
+        ? file.length() == OUTPUT_BYTES
+        : Stream.of(children).anyMatch(EarlyReplicationIT::containsCopy);
+  }
+}
