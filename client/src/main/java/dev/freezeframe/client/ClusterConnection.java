@@ -28,12 +28,18 @@ public final class ClusterConnection implements AutoCloseable {
 
   private final ConnectionPool pool;
   private final LeaderTracker tracker;
+  private final FollowerConnection followers;
   private final Duration failoverTimeout;
 
   ClusterConnection(ClientConfig config, Duration failoverTimeout) throws IOException {
     this.pool = new ConnectionPool(config);
     this.tracker = new LeaderTracker(config.endpoints(), pool);
+    this.followers = new FollowerConnection(pool, tracker);
     this.failoverTimeout = failoverTimeout;
+  }
+
+  public FollowerConnection getFollowers() {
+    return followers;
   }
 
   /** Sends {@code call} and parses its JSON reply. */

@@ -10,6 +10,7 @@ import dev.freezeframe.files.CorruptBlobException;
 import dev.freezeframe.files.TreeWriter;
 import dev.freezeframe.protocol.BuildResultRequest;
 import dev.freezeframe.protocol.BuildResults;
+import dev.freezeframe.protocol.DownloadFrame;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Path;
@@ -60,21 +61,29 @@ public final class DownloadClient {
   private DownloadResult downloadOutputs(
       String run, List<String> paths, Path outputDirectory, boolean clientVerifies)
       throws IOException {
-    ApiCall call =
-        ApiCall.post("/v1/runs/{run}/download", run)
-            .withQuery("client_verifies", clientVerifies)
-            .withJson(new DownloadRequest(paths))
-            .withServerWait(SERVER_WAIT);
+    boolean defersLargeFiles = clientVerifies && connection.getFollowers().hasFollowers();
     for (int retryCount = 0; ; retryCount++) {
+      ApiCall call =
+          ApiCall.post("/v1/runs/{run}/download", run)
+              .withQuery("client_verifies", clientVerifies)
+              .withQuery("defers_large_files", defersLargeFiles)
+              .withJson(new DownloadRequest(paths))
+              .withServerWait(SERVER_WAIT);
       try (InputStream input = connection.openStream(call);
           StagingDirectory staging = new StagingDirectory(outputDirectory)) {
         DownloadReader reader = new DownloadReader(input);
-        reader.readEntries(new TreeWriter(staging.getPath())::writeEntry);
+        DownloadFrame lastFrame = reader.readEntries(new TreeWriter(staging.getPath())::writeEntry);
+        if (lastFrame.hasDeferred()
+            && !reader.tryWriteDeferredFiles(
+                lastFrame.getDeferred(), connection.getFollowers(), staging.getPath())) {
+          defersLargeFiles = false;
+          continue;
+        }
         return reader.createResult(
             new OutputDirectory(outputDirectory, locateRecordDirectory())
                 .publishOutputs(run, staging.getPath(), reader.listOutputPaths(), paths.isEmpty()));
       } catch (ClientException e) {
-        if (retryCount == MAX_RETRIES || !e.getError().hasCode(ErrorCode.NO_LEADER)) {
+        if (retryCount >= MAX_RETRIES || !e.getError().hasCode(ErrorCode.NO_LEADER)) {
           throw e;
         }
       }

@@ -5,27 +5,37 @@ import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.UnsafeByteOperations;
 import dev.freezeframe.api.ApiError;
 import dev.freezeframe.api.ErrorCode;
+import dev.freezeframe.api.MediaTypes;
+import dev.freezeframe.client.ApiCall;
 import dev.freezeframe.client.ClientException;
+import dev.freezeframe.client.FollowerConnection;
 import dev.freezeframe.files.BlobFrames;
 import dev.freezeframe.files.CorruptBlobException;
 import dev.freezeframe.files.Digests;
+import dev.freezeframe.files.TreeWriter;
+import dev.freezeframe.protocol.BulkDownloadRequest;
 import dev.freezeframe.protocol.Digest;
 import dev.freezeframe.protocol.DownloadFrame;
+import dev.freezeframe.protocol.FileEntry;
 import java.io.BufferedInputStream;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.InterruptedIOException;
 import java.io.OutputStream;
 import java.nio.file.Path;
 import java.security.MessageDigest;
-import java.util.HashSet;
+import java.util.HashMap;
 import java.util.Locale;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
 
 /** Writes the files of one stream of {@link DownloadFrame}s. */
 final class DownloadReader {
   private final InputStream input;
-  private final Set<String> entryPaths = new HashSet<>();
+  private final Map<String, FileEntry> entriesByPath = new HashMap<>();
 
   /** {@link ByteString#writeTo} would allocate a copy of each frame. */
   private byte[] dataBuffer = new byte[0];
@@ -42,13 +52,54 @@ final class DownloadReader {
     DownloadFrame frame = readFrame();
     for (; frame.hasEntry(); frame = readFrame()) {
       receiver.receiveEntry(frame.getEntry(), this::receiveFile);
-      entryPaths.add(frame.getEntry().getPath());
+      entriesByPath.put(frame.getEntry().getPath(), frame.getEntry());
       if (frame.getEntry().hasSymlinkTarget()) {
         fileCount++;
       }
     }
     drainInput();
     return frame;
+  }
+
+  /**
+   * Gets the files that the leader has deferred from followers, and returns whether all arrived.
+   */
+  boolean tryWriteDeferredFiles(
+      BulkDownloadRequest deferred, FollowerConnection followers, Path directory)
+      throws IOException {
+
+    try {
+      TransferParts.transferInParts(
+              deferred.getFilesList(),
+              files ->
+                  tryWritePart(
+                      deferred.toBuilder().clearFiles().addAllFiles(files).build(),
+                      followers,
+                      directory))
+          .forEach(part -> part.ifPresent(this::addPart));
+    } catch (InterruptedException _) {
+      Thread.currentThread().interrupt();
+      throw new InterruptedIOException("the download was interrupted");
+    }
+    return deferred.getFilesList().stream()
+        .allMatch(file -> Objects.equals(file, entriesByPath.get(file.getPath())));
+  }
+
+  private static Optional<DownloadReader> tryWritePart(
+      BulkDownloadRequest request, FollowerConnection followers, Path directory) {
+    return followers.tryCall(
+        ApiCall.post("/v1/bulk/download").withBody(MediaTypes.PROTOBUF, request.toByteArray()),
+        reply -> {
+          DownloadReader reader = new DownloadReader(reply);
+          reader.readEntries(new TreeWriter(directory)::writeEntry);
+          return reader;
+        });
+  }
+
+  private void addPart(DownloadReader part) {
+    entriesByPath.putAll(part.entriesByPath);
+    fileCount += part.fileCount;
+    sizeBytes += part.sizeBytes;
   }
 
   /** Lets the connection be reused, which saves the next download a TLS handshake. */
@@ -62,6 +113,7 @@ final class DownloadReader {
 
   /** Returns the paths of the entries that are inside no other. */
   Set<String> listOutputPaths() {
+    Set<String> entryPaths = entriesByPath.keySet();
     return entryPaths.stream()
         .filter(
             path -> OutputDirectory.listPrefixes(path).filter(entryPaths::contains).count() == 1)

@@ -8,7 +8,6 @@ import dev.freezeframe.api.storage.UploadResult;
 import dev.freezeframe.client.ApiCall;
 import dev.freezeframe.client.ClientException;
 import dev.freezeframe.client.ClusterConnection;
-import dev.freezeframe.client.ParallelCalls;
 import dev.freezeframe.files.BlobSource;
 import dev.freezeframe.files.FileTrees;
 import dev.freezeframe.protocol.Bundle;
@@ -20,11 +19,9 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
-import java.util.concurrent.Callable;
-import java.util.concurrent.Future;
+import java.util.stream.IntStream;
 
 /** Saves source files on two machines, sending only the blobs that those lack. */
 public final class UploadClient {
@@ -32,8 +29,8 @@ public final class UploadClient {
   private static final Duration RETRY_DELAY = Duration.ofMillis(250);
   private static final int MAX_RETRIES = 8;
 
-  /** Every node handles a stream on one thread, and a worker creates a file for each blob. */
-  private static final int STREAM_COUNT = 4;
+  /** From this size on, the blobs pass through followers. */
+  private static final long MIN_BULK_BYTES = 32 << 20;
 
   /** Fewer blobs take less time than the handshakes and the second sync. */
   private static final int MIN_PARALLEL_BLOB_COUNT = 1024;
@@ -98,50 +95,67 @@ public final class UploadClient {
                     .withQuery("key", placementKey)
                     .withBody(MediaTypes.PROTOBUF, digests.toByteArray())
                     .withServerWait(SERVER_WAIT)));
-    if (plan.getMissingCount() >= MIN_PARALLEL_BLOB_COUNT) {
-      sendParts(sources, plan);
+    boolean isBulk =
+        plan.getMissingList().stream().mapToLong(Digest::getSizeBytes).sum() >= MIN_BULK_BYTES;
+    if (isBulk || plan.getMissingCount() >= MIN_PARALLEL_BLOB_COUNT) {
+      sendParts(sources, plan, isBulk);
       plan = plan.toBuilder().clearMissing().build();
     }
     return sendBundle(sources, plan, edgeCount);
   }
 
   /** Sends the missing blobs as uploads of their own, which no run refers to and which expire. */
-  private void sendParts(SourceBundle sources, UploadPlan plan) throws InterruptedException {
-    List<Callable<String>> uploads = new ArrayList<>();
-    for (int partIndex = 0; partIndex < STREAM_COUNT; partIndex++) {
-      List<FileEntry> entries = new ArrayList<>();
-      for (int index = partIndex; index < plan.getMissingCount(); index += STREAM_COUNT) {
-        entries.add(
-            FileEntry.newBuilder()
-                .setPath(Integer.toString(index))
-                .setFile(plan.getMissing(index))
-                .build());
-      }
-      SourceBundle part = SourceBundle.create(entries, sources);
-      UploadPlan.Builder partPlan =
-          plan.toBuilder().clearMissing().addMissing(part.manifestDigest());
-      entries.forEach(entry -> partPlan.addMissing(entry.getFile()));
-      uploads.add(() -> sendBundle(part, partPlan.build(), /* edgeCount= */ 0));
-    }
-    for (Future<String> upload : ParallelCalls.runAll(uploads)) {
-      if (upload.state() == Future.State.FAILED) {
-        throw upload.exceptionNow() instanceof RuntimeException cause
-            ? cause
-            : new IllegalStateException("a part of the upload failed", upload.exceptionNow());
-      }
-    }
+  private void sendParts(SourceBundle sources, UploadPlan plan, boolean isBulk)
+      throws InterruptedException {
+    List<FileEntry> files =
+        IntStream.range(0, plan.getMissingCount())
+            .mapToObj(
+                index ->
+                    FileEntry.newBuilder()
+                        .setPath(Integer.toString(index))
+                        .setFile(plan.getMissing(index))
+                        .build())
+            .toList();
+    TransferParts.transferInParts(
+        files,
+        entries -> {
+          SourceBundle part = SourceBundle.create(entries, sources);
+          UploadPlan partPlan =
+              plan.toBuilder()
+                  .clearMissing()
+                  .addMissing(part.manifestDigest())
+                  .addAllMissing(entries.stream().map(FileEntry::getFile).toList())
+                  .build();
+          if (!isBulk || !trySendToFollower(part, partPlan)) {
+            sendBundle(part, partPlan, /* edgeCount= */ 0);
+          }
+          return part;
+        });
+  }
+
+  private boolean trySendToFollower(SourceBundle part, UploadPlan plan) {
+    return connection
+        .getFollowers()
+        .tryUpload(
+            createCall("/v1/bulk/uploads", plan),
+            output -> part.writeFrames(plan.getMissingList(), output));
   }
 
   private String sendBundle(SourceBundle sources, UploadPlan plan, int edgeCount) {
     ApiCall upload =
-        ApiCall.post("/v1/uploads")
+        createCall("/v1/uploads", plan)
             .withQuery("edge_count", edgeCount)
             .withServerWait(SERVER_WAIT)
             .withBody(
                 MediaTypes.PROTOBUF, output -> sources.writeFrames(plan.getMissingList(), output));
-    for (String worker : plan.getWorkersList()) {
-      upload = upload.withQuery("worker", worker);
-    }
     return connection.send(upload, UploadResult.class).uploadId();
+  }
+
+  private static ApiCall createCall(String path, UploadPlan plan) {
+    ApiCall call = ApiCall.post(path);
+    for (String worker : plan.getWorkersList()) {
+      call = call.withQuery("worker", worker);
+    }
+    return call;
   }
 }

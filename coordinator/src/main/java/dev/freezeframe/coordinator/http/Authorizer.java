@@ -20,7 +20,7 @@ record Authorizer(Authenticator authenticator, ReplicaDirectory replicas) {
     Optional<User> localUser =
         authenticator.findUser(tokenHash).filter(user -> hasRole(user, requiredRole));
     boolean verifiesAcceptance =
-        consistency == Route.Consistency.LOCAL || consistency == Route.Consistency.RECOVERY;
+        consistency != Route.Consistency.DISCOVERY && !consistency.requiresLeader();
     if (localUser.isPresent() && !verifiesAcceptance) {
       return localUser.get();
     }
@@ -33,6 +33,7 @@ record Authorizer(Authenticator authenticator, ReplicaDirectory replicas) {
       // Monitoring and recovery must work without a quorum. Before its log is replayed, a replica
       // knows only the tokens of its snapshot, which may have been revoked long ago.
       return localUser
+          .filter(_ -> consistency != Route.Consistency.DELEGATED)
           .filter(_ -> consistency == Route.Consistency.RECOVERY || replicas.hasAppliedLog())
           .orElseThrow(
               () ->

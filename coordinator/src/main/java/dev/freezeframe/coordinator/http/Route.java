@@ -25,6 +25,8 @@ public record Route(
     LOCAL,
     /** Like {@link #LOCAL}, but also on a replica that cannot replay its log. */
     RECOVERY,
+    /** Any replica serves the route, but only after a confirmed leader has accepted the token. */
+    DELEGATED,
     /** This replica believes that it leads. The handler's commit confirms that. */
     LEADER,
     /** A quorum has confirmed this leader, so the handler's reads are linearizable. */

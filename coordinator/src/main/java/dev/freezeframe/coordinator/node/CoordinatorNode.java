@@ -93,7 +93,8 @@ public final class CoordinatorNode implements AutoCloseable {
             service,
             new RaftReplicaDirectory(coordinator, authenticator, transport),
             authenticator);
-    StorageService storage = StorageService.start(transport, service, config);
+    StorageService storage =
+        StorageService.start(transport, service, config, coordinator.getReplica()::getLeader);
     services.push(storage);
     services.push(
         LeadershipDrainer.start(

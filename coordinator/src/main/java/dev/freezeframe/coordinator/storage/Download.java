@@ -8,19 +8,19 @@ import dev.freezeframe.api.Json;
 import dev.freezeframe.artifact.transfer.ObservedOutputStream;
 import dev.freezeframe.artifact.transfer.StorageClient;
 import dev.freezeframe.coordinator.blocking.ApiException;
-import dev.freezeframe.coordinator.blocking.Futures;
-import dev.freezeframe.coordinator.control.CoordinatorService;
 import dev.freezeframe.coordinator.state.RefusalException;
-import dev.freezeframe.coordinator.state.RunView;
 import dev.freezeframe.files.BlobSource;
+import dev.freezeframe.files.Digests;
 import dev.freezeframe.files.FileTrees;
 import dev.freezeframe.protocol.AttemptId;
+import dev.freezeframe.protocol.BulkDownloadRequest;
 import dev.freezeframe.protocol.Digest;
+import dev.freezeframe.protocol.Directory;
 import dev.freezeframe.protocol.DownloadFrame;
 import dev.freezeframe.protocol.FileEntry;
+import dev.freezeframe.protocol.OutputLocation;
 import dev.freezeframe.protocol.WorkerAddress;
-import dev.freezeframe.protocol.WorkerId;
-import dev.freezeframe.protocol.WorkerState;
+import java.io.BufferedOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
@@ -28,10 +28,12 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Iterator;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Supplier;
 import java.util.stream.Gatherers;
 
 /** Streams selected outputs from their holders to one client, as {@link DownloadFrame}s. */
@@ -49,78 +51,122 @@ final class Download {
   /** Two varints and a tag. */
   private static final int DATA_HEADER_BYTES = 11;
 
+  // Less takes the leader no longer to send than a client needs to connect to a follower.
+  private static final long MIN_DEFERRED_FILE_BYTES = 1 << 20;
+  private static final long MAX_UNDEFERRED_BYTES = 16 << 20;
+
+  /** What the client has asked for. */
+  enum Option {
+    /** The client hashes the large files. */
+    CLIENT_VERIFIES,
+    /** The client gets the large files from followers. */
+    DEFERS_LARGE_FILES
+  }
+
+  /** Reads a directory once, however many of its files are selected. */
+  private record DirectoryCache(BlobSource source, Map<Digest, Directory> directories)
+      implements BlobSource {
+    @Override
+    public void copyBlob(Digest digest, OutputStream output) throws IOException {
+      source.copyBlob(digest, output);
+    }
+
+    @Override
+    public Directory readDirectory(Digest digest) throws IOException {
+      Directory directory = directories.get(digest);
+      if (directory == null) {
+        directory = source.readDirectory(digest);
+        directories.put(digest, directory);
+      }
+      return directory;
+    }
+  }
+
   /** An entry to send, with its content if that has been read ahead. */
   private record PendingEntry(
       FileEntry entry, List<WorkerAddress> holders, Optional<ByteString> content) {}
 
-  private final CoordinatorService coordinator;
   private final StorageClient client;
-  private final String run;
-  private final List<OutputSelection> selections;
-  private final boolean clientVerifies;
+  private final OutputCatalog catalog;
+  private final Set<Option> options;
   private final OutputStream output;
 
-  Download(
-      CoordinatorService coordinator,
-      StorageClient client,
-      String run,
-      List<OutputSelection> selections,
-      boolean clientVerifies,
-      OutputStream output) {
-    this.coordinator = coordinator;
+  /** By path, because selected paths may overlap. */
+  private final Map<String, FileEntry> deferredFiles = new LinkedHashMap<>();
+
+  private long largeFileBytes;
+
+  Download(StorageClient client, OutputCatalog catalog, Set<Option> options, OutputStream output) {
     this.client = client;
-    this.run = run;
-    this.selections = selections;
-    this.clientVerifies = clientVerifies;
-    this.output = output;
+    this.catalog = catalog;
+    this.options = options;
+    this.output = new BufferedOutputStream(output, Digests.CHUNK_BYTES);
   }
 
-  void sendOutputs() throws IOException, InterruptedException {
+  /** Describes an {@link ApiException} or a {@link RefusalException}. */
+  static DownloadFrame.Failure describeFailure(RuntimeException cause) {
+    ErrorCode code =
+        switch (cause) {
+          case ApiException error -> error.getCode();
+          case RefusalException refusal
+              when refusal.getCode() == RefusalException.Code.NOT_LEADER ->
+              ErrorCode.NO_LEADER;
+          default -> ErrorCode.CONFLICT;
+        };
+    return DownloadFrame.Failure.newBuilder()
+        .setError(Json.formatEnum(code))
+        .setMessage(String.valueOf(cause.getMessage()))
+        .build();
+  }
+
+  /** Sends the outputs of {@code attempts}, and names those that are left to the followers. */
+  void sendOutputs(List<AttemptId> attempts) throws IOException, InterruptedException {
     sendOutputs(
-        selections.stream().map(OutputSelection::attempt).toList(),
-        DownloadFrame.newBuilder().setComplete(true));
+        () ->
+            deferredFiles.isEmpty()
+                ? DownloadFrame.newBuilder().setComplete(true)
+                : DownloadFrame.newBuilder()
+                    .setDeferred(
+                        BulkDownloadRequest.newBuilder()
+                            .addAllFiles(deferredFiles.values())
+                            .addAllAttempts(attempts)));
   }
 
   /**
-   * Ends with {@code lastFrame} if {@code attempts} are still current. The reply has already begun,
-   * so a failure is sent as a frame too.
+   * Ends with {@code lastFrame} if the attempts are still current. The reply has already begun, so
+   * a failure is sent as a frame too.
    */
-  void sendOutputs(List<AttemptId> attempts, DownloadFrame.Builder lastFrame)
+  void sendOutputs(Supplier<DownloadFrame.Builder> lastFrame)
       throws IOException, InterruptedException {
     try {
-      Map<WorkerId, WorkerState> workers = Futures.await(coordinator.getWorkers());
-      List<PendingEntry> entries = new ArrayList<>();
-      for (OutputSelection selection : selections) {
-        entries.add(
-            resolveSelection(selection, Holders.resolveAddresses(selection.holders(), workers)));
-      }
-      sendEntries(entries);
-      checkAttemptsCurrent(attempts);
-      sendFrame(lastFrame);
-    } catch (ApiException e) {
-      sendFailure(e.getCode(), e);
-    } catch (RefusalException e) {
-      sendFailure(
-          e.getCode() == RefusalException.Code.NOT_LEADER
-              ? ErrorCode.NO_LEADER
-              : ErrorCode.CONFLICT,
-          e);
+      sendEntries(resolveLocations(catalog.locateOutputs()));
+      catalog.checkAttemptsCurrent();
+      sendFrame(lastFrame.get());
+    } catch (ApiException | RefusalException e) {
+      DownloadFrame.newBuilder().setFailure(describeFailure(e)).build().writeDelimitedTo(output);
     } catch (UncheckedIOException e) {
       throw new IOException("the client closed the download", e);
     }
+    output.flush();
   }
 
-  private PendingEntry resolveSelection(OutputSelection selection, List<WorkerAddress> holders)
-      throws IOException {
-    BlobSource directories =
-        Holders.createBlobSource(client, holders, describeOutput(selection.output()));
-    FileEntry entry = selection.output();
-    while (!entry.getPath().equals(selection.path())) {
-      entry =
-          FileTrees.findChildToward(entry, selection.path(), directories)
-              .orElseThrow(() -> OutputSelection.createNotFound(selection.path()));
+  private List<PendingEntry> resolveLocations(List<OutputLocation> locations) throws IOException {
+    Map<Digest, Directory> readDirectories = new HashMap<>();
+    List<PendingEntry> entries = new ArrayList<>();
+    for (OutputLocation location : locations) {
+      FileEntry entry = location.getOutput();
+      BlobSource directories =
+          new DirectoryCache(
+              Holders.createBlobSource(client, location.getHoldersList(), describeOutput(entry)),
+              readDirectories);
+      while (!entry.getPath().equals(location.getPath())) {
+        entry =
+            FileTrees.findChildToward(entry, location.getPath(), directories)
+                .orElseThrow(() -> OutputSelection.createNotFound(location.getPath()));
+      }
+      entries.add(new PendingEntry(entry, location.getHoldersList(), Optional.empty()));
     }
-    return new PendingEntry(entry, holders, Optional.empty());
+    return entries;
   }
 
   private void sendEntries(List<PendingEntry> entries) throws IOException {
@@ -178,10 +224,13 @@ final class Download {
   private void sendTree(PendingEntry pending) throws IOException {
     FileEntry entry = pending.entry();
     List<WorkerAddress> holders = pending.holders();
+    deferredFiles.remove(entry.getPath());
     if (pending.content().isPresent()) {
       sendFrame(DownloadFrame.newBuilder().setEntry(entry));
       sendFrame(DownloadFrame.newBuilder().setData(pending.content().get()));
       sendFrame(DownloadFrame.newBuilder().setFileValid(true));
+    } else if (shouldDefer(entry.getFile().getSizeBytes())) {
+      deferredFiles.put(entry.getPath(), entry);
     } else if (entry.hasFile()) {
       Holders.callAnyHolder(
           client, holders, describeOutput(entry), holder -> sendFile(entry, holder));
@@ -196,11 +245,19 @@ final class Download {
     }
   }
 
+  private boolean shouldDefer(long sizeBytes) {
+    if (!options.contains(Option.DEFERS_LARGE_FILES) || sizeBytes < MIN_DEFERRED_FILE_BYTES) {
+      return false;
+    }
+    largeFileBytes += sizeBytes;
+    return largeFileBytes > MAX_UNDEFERRED_BYTES;
+  }
+
   private FileEntry sendFile(FileEntry entry, WorkerAddress holder) throws IOException {
     sendFrame(DownloadFrame.newBuilder().setEntry(entry));
     try {
       OutputStream data = new ObservedOutputStream(OutputStream.nullOutputStream(), this::sendData);
-      if (clientVerifies) {
+      if (options.contains(Option.CLIENT_VERIFIES)) {
         client.copyUnverifiedBlob(holder, entry.getFile(), data);
       } else {
         client.copyBlob(holder, entry.getFile(), data);
@@ -228,30 +285,6 @@ final class Download {
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
-  }
-
-  /** A linearizable read, so it sees every restart that has been acknowledged. */
-  private void checkAttemptsCurrent(List<AttemptId> attempts) throws InterruptedException {
-    Futures.await(coordinator.confirmLeadership());
-    RunView view = Futures.await(coordinator.getRun(run));
-    for (AttemptId attempt : attempts) {
-      if (!view.getCurrentAttempt(attempt.getTask()).equals(attempt)) {
-        throw new ApiException(
-            ErrorCode.CONFLICT,
-            "attempt %d of task \"%s\" was superseded during the download"
-                .formatted(attempt.getNumber(), view.graph().getTaskName(attempt.getTask())));
-      }
-    }
-  }
-
-  private void sendFailure(ErrorCode code, RuntimeException cause) throws IOException {
-    DownloadFrame.newBuilder()
-        .setFailure(
-            DownloadFrame.Failure.newBuilder()
-                .setError(Json.formatEnum(code))
-                .setMessage(String.valueOf(cause.getMessage())))
-        .build()
-        .writeDelimitedTo(output);
   }
 
   /**

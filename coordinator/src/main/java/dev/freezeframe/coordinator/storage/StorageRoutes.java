@@ -1,6 +1,7 @@
 package dev.freezeframe.coordinator.storage;
 
 import com.google.protobuf.InvalidProtocolBufferException;
+import dev.freezeframe.api.Json;
 import dev.freezeframe.api.MediaTypes;
 import dev.freezeframe.api.storage.DownloadRequest;
 import dev.freezeframe.api.storage.UploadResult;
@@ -9,22 +10,26 @@ import dev.freezeframe.coordinator.blocking.ApiException;
 import dev.freezeframe.coordinator.blocking.Futures;
 import dev.freezeframe.coordinator.control.CoordinatorService;
 import dev.freezeframe.coordinator.http.ApiExchange;
+import dev.freezeframe.coordinator.http.Route;
 import dev.freezeframe.coordinator.http.RouteGroup;
 import dev.freezeframe.coordinator.http.Router;
 import dev.freezeframe.coordinator.state.RunView;
 import dev.freezeframe.files.CorruptBlobException;
-import dev.freezeframe.files.Digests;
+import dev.freezeframe.protocol.AttemptId;
 import dev.freezeframe.protocol.BuildResultRequest;
+import dev.freezeframe.protocol.BulkDownloadRequest;
 import dev.freezeframe.protocol.DigestList;
 import dev.freezeframe.protocol.DownloadFrame;
 import dev.freezeframe.protocol.User;
+import dev.freezeframe.protocol.WorkerAddress;
 import java.io.BufferedInputStream;
-import java.io.BufferedOutputStream;
 import java.io.EOFException;
 import java.io.IOException;
-import java.io.OutputStream;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** The HTTP routes of uploads, downloads and logs. */
 public final class StorageRoutes implements RouteGroup {
@@ -38,9 +43,15 @@ public final class StorageRoutes implements RouteGroup {
   private final CoordinatorService coordinator;
   private final StorageClient client;
   private final UploadService uploads;
+  private final BulkTransferLookup bulkLookup;
   private final LogService logs;
 
-  StorageRoutes(CoordinatorService coordinator, StorageClient client, UploadService uploads) {
+  StorageRoutes(
+      CoordinatorService coordinator,
+      StorageClient client,
+      UploadService uploads,
+      BulkTransferLookup bulkLookup) {
+    this.bulkLookup = bulkLookup;
     this.coordinator = coordinator;
     this.client = client;
     this.uploads = uploads;
@@ -54,6 +65,18 @@ public final class StorageRoutes implements RouteGroup {
     router.addConfirmedPost("/v1/runs/{run}/download", User.Role.VIEWER, this::sendOutputs);
     router.addConfirmedPost(
         "/v1/runs/{run}/build-results", User.Role.VIEWER, this::sendBuildResults);
+    router.addRoute(
+        "POST",
+        "/v1/bulk/uploads",
+        User.Role.ENGINEER,
+        Route.Consistency.DELEGATED,
+        this::receiveBulkUpload);
+    router.addRoute(
+        "POST",
+        "/v1/bulk/download",
+        User.Role.VIEWER,
+        Route.Consistency.DELEGATED,
+        this::sendBulkFiles);
     router.get("/v1/runs/{run}/logs", User.Role.VIEWER, this::sendLogPage);
   }
 
@@ -71,12 +94,29 @@ public final class StorageRoutes implements RouteGroup {
   }
 
   private void receiveUpload(ApiExchange exchange) throws IOException, InterruptedException {
+    forwardUpload(
+        exchange,
+        uploads.resolveWorkers(exchange.getQueryParameters("worker")),
+        /* verifiesBlobs= */ true);
+  }
+
+  /** After a failure the client sends the same to the leader, which names a corrupt blob. */
+  private void receiveBulkUpload(ApiExchange exchange) throws IOException, InterruptedException {
+    forwardUpload(
+        exchange,
+        bulkLookup.resolveWorkers(exchange.getQueryParameters("worker")),
+        /* verifiesBlobs= */ false);
+  }
+
+  private void forwardUpload(
+      ApiExchange exchange, List<WorkerAddress> workers, boolean verifiesBlobs) throws IOException {
     String uploadId;
     try {
       uploadId =
           uploads.receiveUpload(
-              exchange.getQueryParameters("worker"),
+              workers,
               exchange.findLongParameter("edge_count", 0, Long.MAX_VALUE).orElse(0),
+              verifiesBlobs,
               new BufferedInputStream(exchange.getRequestStream()));
     } catch (InvalidProtocolBufferException | CorruptBlobException | EOFException e) {
       throw ApiException.createInvalidRequest("the body is not a valid upload: " + e.getMessage());
@@ -84,17 +124,33 @@ public final class StorageRoutes implements RouteGroup {
     exchange.sendJson(new UploadResult(uploadId));
   }
 
+  private void sendBulkFiles(ApiExchange exchange) throws IOException, InterruptedException {
+    BulkDownloadRequest request =
+        exchange.readMessage(
+            BulkDownloadRequest.parser(), "BulkDownloadRequest", MAX_PLAN_REQUEST_BYTES);
+    new Download(
+            client,
+            bulkLookup.createCatalog(request),
+            Set.of(Download.Option.CLIENT_VERIFIES),
+            exchange.startResponse(MediaTypes.PROTOBUF))
+        .sendOutputs(request.getAttemptsList());
+  }
+
   private void sendOutputs(ApiExchange exchange) throws IOException, InterruptedException {
     List<String> paths =
         Objects.requireNonNullElse(exchange.readJson(DownloadRequest.class).paths(), List.of());
     String run = exchange.getPathParameter("run");
-    boolean clientVerifies = exchange.getBooleanParameter("client_verifies");
+    Set<Download.Option> options =
+        Stream.of(Download.Option.values())
+            .filter(option -> exchange.getBooleanParameter(Json.formatEnum(option)))
+            .collect(Collectors.toSet());
     List<OutputSelection> selections =
         OutputSelection.selectOutputs(Futures.await(coordinator.getRun(run)), paths);
-    OutputStream output =
-        new BufferedOutputStream(exchange.startResponse(MediaTypes.PROTOBUF), Digests.CHUNK_BYTES);
-    new Download(coordinator, client, run, selections, clientVerifies, output).sendOutputs();
-    output.flush();
+    List<AttemptId> attempts =
+        selections.stream().map(OutputSelection::attempt).distinct().toList();
+    var catalog = new LeaderOutputCatalog(coordinator, run, selections, attempts);
+    new Download(client, catalog, options, exchange.startResponse(MediaTypes.PROTOBUF))
+        .sendOutputs(attempts);
   }
 
   private void sendBuildResults(ApiExchange exchange) throws IOException, InterruptedException {
@@ -111,14 +167,10 @@ public final class StorageRoutes implements RouteGroup {
             Futures.await(coordinator.getRun(run)),
             request,
             Futures.await(coordinator.getWorkers()));
-    OutputStream output =
-        new BufferedOutputStream(exchange.startResponse(MediaTypes.PROTOBUF), Digests.CHUNK_BYTES);
-    new Download(
-            coordinator, client, run, selection.getFiles(), /* clientVerifies= */ false, output)
-        .sendOutputs(
-            selection.getAttempts(),
-            DownloadFrame.newBuilder().setBuildResults(selection.getResults()));
-    output.flush();
+    var catalog =
+        new LeaderOutputCatalog(coordinator, run, selection.getFiles(), selection.getAttempts());
+    new Download(client, catalog, Set.of(), exchange.startResponse(MediaTypes.PROTOBUF))
+        .sendOutputs(() -> DownloadFrame.newBuilder().setBuildResults(selection.getResults()));
   }
 
   private void sendLogPage(ApiExchange exchange) throws IOException, InterruptedException {

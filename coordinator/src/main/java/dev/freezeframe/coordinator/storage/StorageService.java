@@ -11,11 +11,17 @@ import dev.freezeframe.coordinator.storage.maintenance.StorageMaintenance;
 import dev.freezeframe.protocol.WorkerId;
 import dev.freezeframe.transport.HaltingControlThread;
 import dev.freezeframe.transport.config.CoordinatorConfig;
+import dev.freezeframe.transport.config.CoordinatorEndpoint;
 import dev.freezeframe.transport.rpc.Transport;
+import java.util.Optional;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
+import java.util.function.Supplier;
 
-/** Assembles the storage services of one coordinator replica. They act only while it leads. */
+/**
+ * Assembles the storage services of one coordinator replica. Apart from bulk transfers, they act
+ * only while it leads.
+ */
 public final class StorageService implements AutoCloseable {
   private final UploadService uploads;
   private final StorageRoutes routes;
@@ -30,10 +36,13 @@ public final class StorageService implements AutoCloseable {
   private final SpecificationService specifications;
 
   private StorageService(
-      StorageClient client, CoordinatorService coordinator, CoordinatorConfig config) {
+      StorageClient client,
+      CoordinatorService coordinator,
+      CoordinatorConfig config,
+      BulkTransferLookup bulkLookup) {
     LayerPrefetcher layerPrefetcher = new LayerPrefetcher(client);
     this.uploads = new UploadService(coordinator, client, layerPrefetcher);
-    this.routes = new StorageRoutes(coordinator, client, uploads);
+    this.routes = new StorageRoutes(coordinator, client, uploads, bulkLookup);
     RecentRunViews recentViews = new RecentRunViews(coordinator);
     this.prefetcher = new InputPrefetcher(coordinator, client, recentViews);
     this.specifications =
@@ -47,11 +56,17 @@ public final class StorageService implements AutoCloseable {
             new RpcMaintenancePorts(client));
   }
 
-  /** Registers the methods that workers call, and starts maintenance. */
+  /** Registers the methods that other nodes call, and starts maintenance. */
   public static StorageService start(
-      Transport transport, CoordinatorService coordinator, CoordinatorConfig config) {
+      Transport transport,
+      CoordinatorService coordinator,
+      CoordinatorConfig config,
+      Supplier<Optional<CoordinatorEndpoint>> leaderLookup) {
+    var bulkLookup = new BulkTransferLookup(coordinator, transport.getRpcClient(), leaderLookup);
     StorageService service =
-        new StorageService(new StorageClient(transport.getRpcClient()), coordinator, config);
+        new StorageService(
+            new StorageClient(transport.getRpcClient()), coordinator, config, bulkLookup);
+    bulkLookup.registerMethods(transport.getRpcServer(), service.uploads);
     service.specifications.registerMethods(transport.getRpcServer());
     transport
         .getRpcServer()

@@ -94,21 +94,25 @@ final class UploadService implements SourceUploads {
    * Forwards a stream of {@link PutFrame}s to the workers of a plan, and returns the upload ID.
    *
    * @param edgeCount how many Ninja edges are going to mount the uploaded directories
+   * @param verifiesBlobs whether to hash the blobs here, as the workers always do
    */
-  String receiveUpload(List<String> workerIds, long edgeCount, InputStream input)
-      throws IOException, InterruptedException {
-    List<WorkerAddress> workers = resolveWorkers(workerIds);
+  String receiveUpload(
+      List<WorkerAddress> workers, long edgeCount, boolean verifiesBlobs, InputStream input)
+      throws IOException {
+    List<String> workerIds = workers.stream().map(WorkerAddress::getWorker).toList();
     if (workers.size() != 2
         || workers.getFirst().getMachine().equals(workers.getLast().getMachine())) {
       throw new ApiException(
           ErrorCode.INVALID_REQUEST,
-          "an upload needs two workers on different machines, but got " + workerIds);
+          "an upload needs two registered workers on different machines, but got " + workerIds);
     }
     try (BundleUpload first = client.startUpload(workers.getFirst());
         BundleUpload second = client.startUpload(workers.getLast())) {
       Digest manifest =
           forwardBlobs(
-              input, new ObservedOutputStream(first.getOutput(), second.getOutput()::write));
+              input,
+              new ObservedOutputStream(first.getOutput(), second.getOutput()::write),
+              verifiesBlobs);
       Bundle bundle = createBundle(manifest);
       long pinnedNanos = System.nanoTime();
       first.requestPin(bundle);
@@ -208,7 +212,8 @@ final class UploadService implements SourceUploads {
   }
 
   /** Returns the digest of the manifest, which the last frame names. */
-  private static Digest forwardBlobs(InputStream input, OutputStream output) throws IOException {
+  private static Digest forwardBlobs(InputStream input, OutputStream output, boolean verifiesBlobs)
+      throws IOException {
     PutFrame frame = BlobFrames.readMessage(input, PutFrame.parser());
     for (; !frame.hasPin(); frame = BlobFrames.readMessage(input, PutFrame.parser())) {
       if (!frame.hasBlobSizeBytes()) {
@@ -218,7 +223,12 @@ final class UploadService implements SourceUploads {
                 + ", expected BLOB_SIZE_BYTES or PIN");
       }
       frame.writeDelimitedTo(output);
-      BlobFrames.readBlob(frame, input, output).writeDelimitedTo(output);
+      if (verifiesBlobs) {
+        BlobFrames.readBlob(frame, input, output).writeDelimitedTo(output);
+      } else {
+        Digests.copyBytes(input, frame.getBlobSizeBytes(), output);
+        BlobFrames.readMessage(input, Digest.parser()).writeDelimitedTo(output);
+      }
     }
     if (frame.getPin().getEntriesCount() != 1 || !frame.getPin().getEntries(0).hasDirectory()) {
       throw new ApiException(
@@ -322,7 +332,8 @@ final class UploadService implements SourceUploads {
             });
   }
 
-  private List<WorkerAddress> resolveWorkers(List<String> workerIds) throws InterruptedException {
+  /** Omits the workers that are not registered. */
+  List<WorkerAddress> resolveWorkers(List<String> workerIds) throws InterruptedException {
     return workerIds.stream()
         .map(WorkerId::new)
         .map(Futures.await(coordinator.getWorkers())::get)

@@ -9,6 +9,7 @@ import dev.freezeframe.api.Json;
 import dev.freezeframe.api.cluster.UserRole;
 import dev.freezeframe.client.TokenClient;
 import dev.freezeframe.coordinator.http.routes.DebugRoutes;
+import dev.freezeframe.protocol.User;
 import dev.freezeframe.transport.tls.PemFiles;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -83,6 +84,33 @@ class WireFormatTest {
       assertThat(fetchStatusCode(client, follower.resolve("/v1/runs"), created)).isEqualTo(503);
       assertThat(fetchStatusCode(client, follower.resolve("/metrics"), created)).isEqualTo(503);
       assertThat(fetchStatusCode(client, follower.resolve("/metrics"), revoked)).isEqualTo(503);
+    }
+  }
+
+  @Test
+  void followerServesADelegatedRouteOnlyIfTheLeaderAcceptsTheToken() throws Exception {
+    RouteGroup routes =
+        router ->
+            router.addRoute(
+                "GET",
+                "/delegated",
+                User.Role.ENGINEER,
+                Route.Consistency.DELEGATED,
+                exchange -> exchange.sendJson(true));
+    try (ApiCluster lagging = new ApiCluster(routes)) {
+      TokenClient tokens = new TokenClient(lagging.connect(ADMIN_TOKEN).getConnection());
+      String viewer = tokens.createToken("viewer", UserRole.VIEWER, false);
+      String revoked = tokens.createToken("former", UserRole.ENGINEER, false);
+      lagging.stopApplying(1);
+      tokens.revokeToken("former");
+      HttpClient client = createHttpClient(lagging);
+      URI route = lagging.getProxy(1).getUri().resolve("/delegated");
+
+      assertThat(fetchStatusCode(client, route, ADMIN_TOKEN)).isEqualTo(200);
+      assertThat(fetchStatusCode(client, route, revoked)).isEqualTo(401);
+      assertThat(fetchStatusCode(client, route, viewer)).isEqualTo(403);
+      lagging.electLeader(ApiCluster.NO_LEADER);
+      assertThat(fetchStatusCode(client, route, ADMIN_TOKEN)).isEqualTo(503);
     }
   }
 

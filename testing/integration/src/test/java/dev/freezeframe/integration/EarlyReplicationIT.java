@@ -22,8 +22,7 @@ class EarlyReplicationIT {
   private static final int OUTPUT_BYTES = 20_000_000;
 
   @RegisterExtension
-  final TestCluster cluster =
-      new TestCluster("--coordinators", 1, "--workers", 3, "--machines", 3);
+  final TestCluster cluster = new TestCluster("--coordinators", 1, "--workers", 3, "--machines", 3);
 
   private TaskProbe probe;
   private StoredBlobs blobs;

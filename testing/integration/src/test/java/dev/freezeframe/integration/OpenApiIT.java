@@ -63,6 +63,8 @@ class OpenApiIT {
         .extracting(Map.Entry::getKey)
         .filteredOn(route -> !route.startsWith("get "))
         .containsExactlyInAnyOrder(
-            "post /v1/runs/{run}/download", "post /v1/runs/{run}/build-results");
+            "post /v1/runs/{run}/download",
+            "post /v1/bulk/download",
+            "post /v1/runs/{run}/build-results");
   }
 }

@@ -251,8 +251,24 @@ operations:
         type: boolean
         default: false
         description: The client compares each file with its digest, and after a mismatch repeats the request without this parameter.
+      defers_large_files:
+        type: boolean
+        default: false
+        description: The last frame may list large files, which the client then requests from followers with POST /v1/bulk/download.
     request: storage.DownloadRequest
     reply: {application/x-protobuf: {schema: {description: Length-delimited DownloadFrame messages.}}}
+  POST /v1/bulk/download:
+    id: downloadDeferredFiles
+    summary: Streams files that a download has deferred. Any replica serves it.
+    request: {application/x-protobuf: {schema: {description: A BulkDownloadRequest.}}}
+    reply: {application/x-protobuf: {schema: {description: Length-delimited DownloadFrame messages. The client must compare each file with its digest.}}}
+  POST /v1/bulk/uploads:
+    id: uploadPart
+    summary: Sends a part of the source files to the workers of an upload plan. Any replica serves it.
+    query:
+      worker: {required: true, type: array, items: {type: string}}
+    request: {application/x-protobuf: {schema: {description: Length-delimited PutFrame messages.}}}
+    reply: storage.UploadResult
 
   POST /v1/toolchains:
     id: surveyToolchains
