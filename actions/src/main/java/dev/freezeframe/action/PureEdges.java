@@ -12,7 +12,7 @@ import java.util.stream.Stream;
  * executes one checks what its command does not show.
  */
 public final class PureEdges {
-  /** Options that depend on the clock, the CPU or chance, or that run arbitrary code. */
+  /** Options that depend on the clock, the CPU or randomness, or that run arbitrary code. */
   private static final Pattern IMPURE_OPTION =
       Pattern.compile(
           "-m(arch|cpu|tune)=native.*|--?coverage|-f(profile-arcs|profile-generate.*|test-coverage)"

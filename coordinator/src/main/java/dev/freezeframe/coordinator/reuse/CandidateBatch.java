@@ -197,7 +197,7 @@ final class CandidateBatch {
             .getPlan()
             .getSettings()
             .getToolchainsOrDefault(requirements.getToolchainId(), Toolchain.getDefaultInstance());
-    return MemoryPacking.matches(worker, requirements)
+    return MemoryPacking.meetsRequirements(worker, requirements)
         && !toolchain.getExcludedWorkersList().contains(worker.getIncarnation())
         && !(requirements.getOverlays() && worker.getLacksOverlays());
   }

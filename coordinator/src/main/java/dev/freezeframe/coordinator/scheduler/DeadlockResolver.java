@@ -288,7 +288,7 @@ final class DeadlockResolver {
     Map<WorkerId, Long> spareBytes = new HashMap<>();
     for (WorkerDescriptor worker : workers) {
       WorkerId id = WorkerId.of(worker.getIncarnation());
-      if (MemoryPacking.matches(worker, overflow)
+      if (MemoryPacking.meetsRequirements(worker, overflow)
           && permanentHoldings.bytesByWorker.getOrDefault(id, 0L) + overflow.getMemoryBytes()
               <= worker.getMemoryBytes()) {
         spareBytes.put(

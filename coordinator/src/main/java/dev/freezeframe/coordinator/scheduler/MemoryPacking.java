@@ -20,7 +20,7 @@ public final class MemoryPacking {
   private MemoryPacking() {}
 
   /** Returns whether the worker could run the task if it had no other. */
-  public static boolean matches(WorkerDescriptor worker, Requirements requirements) {
+  public static boolean meetsRequirements(WorkerDescriptor worker, Requirements requirements) {
     return worker.getSlots() > 0
         && requirements.getMemoryBytes() <= worker.getMemoryBytes()
         && (requirements.getLabelsCount() == 0
@@ -54,7 +54,7 @@ public final class MemoryPacking {
       boolean hasMatch = false;
       for (int index = 0; index < workers.size() && remainingCount > 0; index++) {
         WorkerDescriptor worker = workers.get(index);
-        if (matches(worker, requirements)) {
+        if (meetsRequirements(worker, requirements)) {
           WorkerId id = WorkerId.of(worker.getIncarnation());
           long freeBytes =
               worker.getMemoryBytes()

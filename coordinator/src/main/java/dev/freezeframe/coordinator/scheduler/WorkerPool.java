@@ -72,7 +72,7 @@ final class WorkerPool {
 
     /** If no worker has overlays, a task that needs them is assigned, and fails with that cause. */
     boolean meetsRequirements(Requirements requirements) {
-      return MemoryPacking.matches(registration, requirements)
+      return MemoryPacking.meetsRequirements(registration, requirements)
           && !toolchains.isExcluded(registration.getIncarnation(), requirements)
           && (!requirements.getOverlays()
               || !registration.getLacksOverlays()

@@ -15,7 +15,7 @@ public final class PythonSdk {
   private PythonSdk() {}
 
   /** Writes the package into {@code directory}, which the caller puts on {@code PYTHONPATH}. */
-  public static void install(Path directory) throws IOException {
+  public static void installPackage(Path directory) throws IOException {
     Path packageDirectory = Files.createDirectories(directory.resolve(PACKAGE_NAME));
     for (String fileName : FILE_NAMES) {
       String resourceName = "/python/" + PACKAGE_NAME + "/" + fileName;

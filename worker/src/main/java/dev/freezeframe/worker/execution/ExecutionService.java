@@ -56,7 +56,7 @@ public final class ExecutionService implements AttemptPorts.Factory {
       Path dataDirectory)
       throws IOException {
     ExecutionService service = new ExecutionService(storage, launcher, endpoints, dataDirectory);
-    PythonSdk.install(service.pythonDirectory.hostDirectory());
+    PythonSdk.installPackage(service.pythonDirectory.hostDirectory());
     return service;
   }
 

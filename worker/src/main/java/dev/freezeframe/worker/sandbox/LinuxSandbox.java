@@ -250,7 +250,7 @@ final class LinuxSandbox implements Sandbox {
       return false;
     }
     stopConfirmedByFreezer = isControlledByFreezer();
-    supervisor.getWatchdog().disarm(tag);
+    supervisor.getWatchdog().disarmSandbox(tag);
     return true;
   }
 
@@ -272,7 +272,7 @@ final class LinuxSandbox implements Sandbox {
         }
       }
     }
-    supervisor.getWatchdog().disarm(tag);
+    supervisor.getWatchdog().disarmSandbox(tag);
   }
 
   boolean isWaitingForCpu() {
@@ -511,7 +511,7 @@ final class LinuxSandbox implements Sandbox {
     try (setup;
         scope;
         freezer) {
-      supervisor.getWatchdog().disarm(tag);
+      supervisor.getWatchdog().disarmSandbox(tag);
     } catch (IOException e) {
       LOGGER.warn("Cannot release the resources of a sandbox", e);
     }

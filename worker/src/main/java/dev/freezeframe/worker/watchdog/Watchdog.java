@@ -116,7 +116,7 @@ public final class Watchdog implements AutoCloseable {
     usedRows.set(row);
     rowByTag.put(tag, row);
     if (isExpired()) {
-      disarm(tag);
+      disarmSandbox(tag);
       return false;
     }
     return true;
@@ -128,7 +128,7 @@ public final class Watchdog implements AutoCloseable {
   }
 
   /** Exempts a sandbox that cannot execute before its thaw, or has exited. */
-  public void disarm(long tag) throws IOException {
+  public void disarmSandbox(long tag) throws IOException {
     Integer row = rowByTag.remove(tag);
     if (row != null) {
       usedRows.clear(row);

@@ -232,7 +232,7 @@ class ChannelServiceTest {
 
   @Test
   void bundledPythonLibraryPassesItsTests() throws Exception {
-    PythonSdk.install(directory.resolve("python"));
+    PythonSdk.installPackage(directory.resolve("python"));
     ProcessBuilder builder =
         new ProcessBuilder("python3", "../sdk/python/tests/test_task.py").redirectErrorStream(true);
     builder.environment().put("PYTHONPATH", directory.resolve("python").toString());
