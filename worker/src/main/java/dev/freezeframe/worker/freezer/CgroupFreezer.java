@@ -8,6 +8,9 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Set;
 
 /** Stops a sandbox with {@code cgroup.freeze}, which its processes cannot observe or undo. */
 public final class CgroupFreezer implements Freezer {
@@ -18,6 +21,7 @@ public final class CgroupFreezer implements Freezer {
   private final ReadBuffer buffer;
   private final Descriptor freezeFile;
   private final Descriptor eventsFile;
+  private final Map<Integer, PriorityBoost> boostByThreadId = new HashMap<>();
 
   CgroupFreezer(Path directory, Path thawedDirectory, ReadBuffer buffer) throws IOException {
     this.directory = directory;
@@ -43,7 +47,18 @@ public final class CgroupFreezer implements Freezer {
       return true;
     }
     beginStop();
+    raisePriorities();
     return false;
+  }
+
+  /** Leaves exactly the cgroup's current threads in {@link #boostByThreadId}. */
+  private void raisePriorities() throws IOException {
+    try (var file =
+        Descriptor.openFile(directory.resolve("cgroup.threads"), Descriptor.Access.READ)) {
+      Set<Integer> threadIds = Set.copyOf(buffer.readPids(file));
+      boostByThreadId.keySet().retainAll(threadIds);
+      threadIds.forEach(id -> boostByThreadId.computeIfAbsent(id, PriorityBoost::raisePriority));
+    }
   }
 
   /** The write marks every thread before it returns, and a fork inherits the mark. */
@@ -60,6 +75,12 @@ public final class CgroupFreezer implements Freezer {
 
   @Override
   public void thaw() throws IOException {
+    if (!boostByThreadId.isEmpty()) {
+      // Finds the children that have inherited a boost since the last poll.
+      raisePriorities();
+      boostByThreadId.values().forEach(PriorityBoost::restorePriority);
+      boostByThreadId.clear();
+    }
     freezeFile.writeAt(0, new byte[] {'0'});
   }
 

@@ -9,6 +9,7 @@ import dev.freezeframe.worker.linux.ProcessTable;
 import dev.freezeframe.worker.linux.ReadBuffer;
 import dev.freezeframe.worker.linux.Signal;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -24,6 +25,26 @@ final class TrackedProcess implements AutoCloseable {
    */
   record Observation(boolean stopped, List<Integer> stoppableChildren) {}
 
+  /** The stages of a thread's stop, in order. A process is at the earliest of its threads. */
+  private enum Progress {
+    /** It may execute user code, or get a child's stop as the result of a wait. */
+    RUNNING,
+    /**
+     * It sleeps uninterruptibly, which a wait for a child never does, and stops when its system
+     * call returns. It may need a lock that a child or another thread holds at idle priority.
+     */
+    BLOCKED,
+    STOPPED;
+
+    Progress selectEarlier(Progress other) {
+      return compareTo(other) <= 0 ? this : other;
+    }
+  }
+
+  /** An older process is unlikely to be inside exec, so its state is read in the faster way. */
+  private static final Duration START_UP_PERIOD = Duration.ofSeconds(10);
+
+  private final long discoveryNanos = System.nanoTime();
   private final int pid;
   private final ReadBuffer buffer;
   private final Descriptor directory;
@@ -64,12 +85,14 @@ final class TrackedProcess implements AutoCloseable {
   /** Observes every thread and sends SIGSTOP if one can still run. */
   Observation advanceStop() throws ErrnoException {
     ProcessStatus status =
-        signaled ? mainThread.readStatus() : mainThread.readStatusWithoutBlocking();
-    boolean mainThreadStopped = isThreadStopped(mainThread, status);
+        signaled || System.nanoTime() - discoveryNanos > START_UP_PERIOD.toNanos()
+            ? mainThread.readStatus()
+            : mainThread.readStatusWithoutBlocking();
+    Progress progress = readProgress(mainThread, status);
     // Children are read after the state, because only a stopped thread's list is final.
     List<Integer> children = mainThread.readChildren();
     boolean singleThreaded = status.threadCount() <= 1;
-    if (!mainThreadStopped) {
+    if (progress != Progress.STOPPED) {
       if (!signaled) {
         // Reading the system call also waits for an exec, in which no process sleeps interruptibly.
         childWait =
@@ -80,38 +103,42 @@ final class TrackedProcess implements AutoCloseable {
       signaled = true;
       Signal.STOP.sendToProcess(directory);
       mainThread.raisePriority();
-      return new Observation(false, childWait == ChildWait.EXITS_ONLY ? children : List.of());
     }
-    boolean stopped = singleThreaded || advanceOtherThreads(status.threadCount(), children);
-    return new Observation(stopped, stopped ? children : List.of());
+    if (progress != Progress.RUNNING && !singleThreaded) {
+      progress = progress.selectEarlier(advanceOtherThreads(status.threadCount(), children));
+    }
+    boolean mayStopChildren = progress != Progress.RUNNING || childWait == ChildWait.EXITS_ONLY;
+    return new Observation(progress == Progress.STOPPED, mayStopChildren ? children : List.of());
   }
 
-  private boolean advanceOtherThreads(int threadCount, List<Integer> children)
+  private Progress advanceOtherThreads(int threadCount, List<Integer> children)
       throws ErrnoException {
     if (otherThreads.size() != threadCount - 1) {
       reloadOtherThreads();
     }
     try {
-      boolean allStopped = true;
-      for (Map.Entry<Integer, TrackedThread> entry : otherThreads.entrySet()) {
-        TrackedThread thread = entry.getValue();
-        if (!isThreadStopped(thread, thread.readStatus())) {
+      Progress result =
+          otherThreads.size() == threadCount - 1 ? Progress.STOPPED : Progress.RUNNING;
+      for (TrackedThread thread : otherThreads.values()) {
+        Progress progress = readProgress(thread, thread.readStatus());
+        if (progress != Progress.STOPPED) {
           // The kernel may have left the process's signal to a thread that waits in vfork.
           signaled = true;
-          Signal.STOP.sendToThread(pid, entry.getKey());
+          Signal.STOP.sendToThread(pid, thread.getThreadId());
           thread.raisePriority();
-          allStopped = false;
-        } else if (allStopped) {
+        }
+        result = result.selectEarlier(progress);
+        if (result != Progress.RUNNING) {
           children.addAll(thread.readChildren());
         }
       }
-      return allStopped && otherThreads.size() == threadCount - 1;
+      return result;
     } catch (ErrnoException e) {
       if (!e.isProcessGone()) {
         throw e;
       }
       reloadOtherThreads();
-      return false;
+      return Progress.RUNNING;
     }
   }
 
@@ -126,10 +153,21 @@ final class TrackedProcess implements AutoCloseable {
   }
 
   /** A vfork parent needs a pending SIGSTOP, in case its child calls exec before it stops. */
-  private boolean isThreadStopped(TrackedThread thread, ProcessStatus status)
-      throws ErrnoException {
-    return status.isStoppedOrDead()
-        || (signaled && status.isUninterruptible() && thread.isWaitingForVforkChild());
+  private Progress readProgress(TrackedThread thread, ProcessStatus status) throws ErrnoException {
+    if (status.isStoppedOrDead()) {
+      return Progress.STOPPED;
+    }
+    if (!signaled || !status.isUninterruptible()) {
+      return Progress.RUNNING;
+    }
+    if (thread.isWaitingForVforkChild()) {
+      return Progress.STOPPED;
+    }
+    // The state counts only if it was read after a signal to this very thread.
+    return Signal.STOP.sendToThread(pid, thread.getThreadId())
+            && thread.readStatusWithoutBlocking().isUninterruptible()
+        ? Progress.BLOCKED
+        : Progress.RUNNING;
   }
 
   /** Describes the process as the last walk has found it, which must have been stopped. */

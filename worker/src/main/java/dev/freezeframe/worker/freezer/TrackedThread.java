@@ -37,6 +37,10 @@ final class TrackedThread implements AutoCloseable {
     waitChannelFile = new CachedFile(processDirectory, directory + "/wchan");
   }
 
+  int getThreadId() {
+    return threadId;
+  }
+
   ProcessStatus readStatus() throws ErrnoException {
     lastStatus = statusFile.readContent(buffer::readStatus);
     return lastStatus;

@@ -30,7 +30,7 @@ public final class ReadBuffer {
     return new String(content, 0, length, UTF_8);
   }
 
-  /** Reads a {@code children} file. */
+  /** Reads a {@code children} or {@code cgroup.threads} file. */
   public List<Integer> readPids(Descriptor file) throws ErrnoException {
     loadContent(file, 0);
     List<Integer> pids = new ArrayList<>();
@@ -100,7 +100,7 @@ public final class ReadBuffer {
 
   private int parseField() {
     int value = 0;
-    while (position < length && content[position] != ' ') {
+    while (position < length && content[position] != ' ' && content[position] != '\n') {
       value = value * 10 + content[position++] - '0';
     }
     position++;

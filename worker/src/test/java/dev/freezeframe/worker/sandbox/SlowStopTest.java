@@ -69,10 +69,7 @@ class SlowStopTest {
     fixture.policy = SchedulingPolicy.BATCH;
     String cpu = findAllowedCpu();
     TestTask task = fixture.launchTask("taskset -c " + cpu + " nice -n 19 " + THREADED_WRITERS);
-    waitUntil(
-        () ->
-            task.directory().toFile().list((_, name) -> name.startsWith("ready-")).length
-                == WRITER_COUNT / 2);
+    waitForWriters(task);
     startBurners(cpu);
 
     RecordingListener listener = stopWithoutLease(task);
@@ -94,6 +91,31 @@ class SlowStopTest {
 
     fixture.feedWatchdog(Duration.ZERO);
     assertThat(task.waitForExit()).isEqualTo(new SandboxExit.KilledByWatchdog());
+  }
+
+  @Test
+  void stopsIdlePriorityThreadsOnASaturatedCpu() throws Exception {
+    assumeTrue(isRoot(), "raising a priority needs root");
+    String cpu = findAllowedCpu();
+    TestTask task = fixture.launchTask("taskset -c " + cpu + " " + THREADED_WRITERS);
+    waitForWriters(task);
+    startBurners(cpu);
+
+    long startNanos = System.nanoTime();
+    task.stopSandbox();
+
+    assertThat(Duration.ofNanos(System.nanoTime() - startNanos)).isLessThan(Duration.ofSeconds(5));
+  }
+
+  private static void waitForWriters(TestTask task) {
+    waitUntil(
+        () ->
+            task.directory().toFile().list((_, name) -> name.startsWith("ready-")).length
+                == WRITER_COUNT / 2);
+  }
+
+  private static boolean isRoot() throws IOException {
+    return Files.getAttribute(Path.of("/proc/self"), "unix:uid").equals(0);
   }
 
   @Test
@@ -204,9 +226,7 @@ class SlowStopTest {
 
   private TestTask launchTaskThatWaitsForFileServer() throws IOException {
     assumeTrue(
-        kind.namespaces
-            && Files.getAttribute(Path.of("/proc/self"), "unix:uid").equals(0)
-            && Files.isWritable(Path.of("/dev/fuse")),
+        kind.namespaces && isRoot() && Files.isWritable(Path.of("/dev/fuse")),
         "a private FUSE mount needs namespaces and root");
     try (var script = SlowStopTest.class.getResourceAsStream("wait_for_file_server.py")) {
       Path file = Files.createTempFile("wait_for_file_server", ".py");
