@@ -62,7 +62,7 @@ one that had not answered after 50. Three clusters of 15 machines ran one varian
 | The channel lock, held by a preempted network or virtual thread | 1,582 | Those threads hand their calls to the socket thread, which is favored | No longer among the frequent stalls |
 | An attempt's launch, on a virtual thread | 1,278 | A sandbox starts its command only at its first thaw, so a launching attempt acknowledges at once | Gone by construction |
 | `stat` of an idle task inside `exec`, which holds `exec_update_lock` | 2,255 | The first read is of `status`, which takes no such lock | The burst's slowest pause fell from 3,513 to 714, in runs that also differed in the probe |
-| A stopping task at nice 0, among 35 runnable threads | 1,890 | Nice -15 for it (now -11), with a favored socket thread | 27 stops over 400 ms instead of 428 |
+| A stopping task at nice 0, among 35 runnable threads | 1,890 | Nice -15 for it (now -18), with a favored socket thread | 27 stops over 400 ms instead of 428 |
 | `Thread.start` on the control or supervisor thread | 939 | The two executors start their thread in advance | Not timed alone |
 | Young collections | 1,044 | Rare collections (above), and promotion after one | 21 over 150 ms instead of 186; promotion showed no clear gain |
 
@@ -100,6 +100,44 @@ Two rules that need no scheduling were built and then removed.
    change. A runnable thread in user mode cannot be told from one in a `write` without root.
 2. The children of a parent are signaled with it if its `schedstat` shows that it has stayed blocked in a call that is no wait. That saves a
    poll round per level of a tree, and was within the noise.
+
+## A lock that a child holds
+
+A new test stops four processes that append to one file, on a core with 32 busy processes. The signal freezer needed 28 to over 60 s in three
+of four trials, and the cgroup freezer over 60. A parent waited for the inode's lock, which a child held at idle priority, and the child got
+neither its signal nor its priority before the parent had stopped. The same held for a main thread and the other threads of its process.
+
+A thread in uninterruptible sleep with its own stop pending is in no wait for a child and cannot enter one. Its children and sibling threads
+are therefore signaled, although it does not count as stopped. The cgroup freezer had raised no priorities at all. The whole test now takes under 2 s.
+
+## Switches drawn per pause
+
+Comparing clusters had resolved only large differences. In four further experiments on 26 machines, each machine drew every switch at random
+for each pause, and logged the time from its first directive to its last acknowledgement. A regression on the logarithm, with terms for the machine
+and the pause, gives each switch's effect alone. There are about 3,000 samples of native tasks, 2,000 of Python tasks and 1,000 of their start.
+Twice the standard error is about 2%, 3% and 5 to 8%.
+
+| Switch; change in percent | Native | Python | Start burst | Kept |
+| --- | --- | --- | --- | --- |
+| Nice -18 for stopping threads instead of -11 | -3 | -7 | -7 | Yes. The thaw takes 3 to 8% longer. |
+| `stat` instead of `status` for a process known for 10 s | -6 | -4 | -3 | Yes |
+| `stat` for every process | -7 | -7 | -16 | No: it waits for an `exec` |
+| Poll delay of 1/32 of the stop's age instead of 1/4 | -1 | -5 | -3 | Yes |
+| First inspection after 150 ms instead of 60 | +1 | -3 | -4 | Yes |
+| Timers are sampled early in a stop that will probably need it | -1 | +1 | +5 | Yes. The thaw takes 37%, 32% and 0% less time. |
+| Signaling the children of an uninterruptible parent | +1 | 0 | -5 | Yes |
+| Rule 2 above, with `schedstat` | +2 | +2 | -8 | No: a parent that reads a signalfd would consume the evidence of the stop |
+| The second walk reads only the main thread of a leaf | -2 | -6 | 0 | No: it would miss a thread that a tracer restarts |
+| Every thread gets its signal and priority at once | +2 | -2 | -1 | No. The thaw takes up to 19% longer. |
+| Nice -20 for the worker's threads; -10 | +6; -1 | +3; +3 | +2; +8 | No |
+| `SCHED_BATCH` for them | -2 | -4 | -7 | No: the figure omits the slower wake-up of the control thread |
+| First poll after 0.5 ms instead of 3; after 6 | +8; +3 | 0; -1 | -1; 0 | No |
+| `sched_setattr`; not reading stopped parents again; polling every stop in each round; no inspection while a stop is pending | Within the noise | | | No |
+
+A typical machine stops its 150 native tasks in 16 ms, yet the client's median on that cluster was 82 to 133. Sampling both CPUs every
+millisecond showed why. In the slow pauses, the slowest machine's vCPUs did not run for a quarter to two thirds of the time, except in
+one that coincided with the first inspections. Stolen time was 5 to 45% of the workers' busy time, and 80% or more on two replicas and the client.
+The first inspection of an unknown program also loaded about 15 classes from the jar, so the training run of the caches now has one.
 
 ## What remains
 

@@ -61,7 +61,7 @@ the spawning process had been killed at the thaw. A watcher now needs a handler,
 
 ## Cost
 
-Nothing is read between the request and the acknowledgement. Watchers are inspected 60 ms after each confirmed stop, and clocks and timers
+Nothing is read between the request and the acknowledgement. Watchers are inspected shortly after each confirmed stop, and clocks and timers
 once per 0.5 s of stopped time, on two threads of their own. A thaw that comes earlier waits for the inspection, since a tracer reacts
 within milliseconds and leaves no evidence.
 

@@ -2,6 +2,8 @@ package dev.freezeframe.worker.disturbance;
 
 import dev.freezeframe.worker.disturbance.StopObservers.Observer;
 import java.time.Duration;
+import java.util.Collections;
+import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
 
@@ -22,6 +24,9 @@ public final class DisturbanceDetector {
 
   /** Clocks and timers are inspected each time that this much stopped time has added up. */
   public static final Duration SAMPLING_INTERVAL = Duration.ofMillis(500);
+
+  /** A sample that would fall due within this time is taken early, so that no thaw waits for it. */
+  private static final Duration MIN_EXPECTED_STOP_LENGTH = Duration.ofMillis(250);
 
   /** A stop that has not ended. Its processes do not change, so its findings stay valid. */
   private static final class Stop {
@@ -78,8 +83,9 @@ public final class DisturbanceDetector {
 
   private Optional<Inspection> planInspection(Stop stop) {
     Duration length = stop.getLength();
+    Duration expectedLength = Collections.max(List.of(length, MIN_EXPECTED_STOP_LENGTH));
     boolean includesTimers =
-        message.isEmpty() && unsampledTime.plus(length).compareTo(SAMPLING_INTERVAL) >= 0;
+        message.isEmpty() && unsampledTime.plus(expectedLength).compareTo(SAMPLING_INTERVAL) >= 0;
     boolean includesClocks =
         includesTimers && (firstClockReader.isEmpty() || length.compareTo(TOLERANCE) > 0);
     Optional<Inspection> inspection =
@@ -151,6 +157,7 @@ public final class DisturbanceDetector {
         .or(
             () ->
                 firstClockReader
+                    .filter(_ -> stoppedTime.compareTo(SAMPLING_INTERVAL) >= 0)
                     .map(reader -> "failed after it was " + describeAllStops(reader))
                     .map(text -> new Disturbance(text, /* affectsSuccess= */ false)));
   }

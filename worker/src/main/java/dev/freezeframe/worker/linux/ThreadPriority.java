@@ -3,14 +3,16 @@ package dev.freezeframe.worker.linux;
 import java.util.concurrent.ThreadFactory;
 
 /**
- * The nice values of the threads that a freeze or a thaw waits for. Each has about three times the
- * CPU share of the next. They apply as far as CAP_SYS_NICE or RLIMIT_NICE permits.
+ * The nice values of the threads that a freeze or a thaw waits for. They apply as far as
+ * CAP_SYS_NICE or RLIMIT_NICE permits.
  */
 public enum ThreadPriority {
+  /** A task's thread, which has to run to act on its stop. A poll before that is wasted. */
+  STOPPING(-18),
+
   /** The worker's threads through which every freeze passes, and those that they wait for. */
   FREEZE_PATH(-15),
-  /** A task's thread, which has to run to act on its stop. */
-  STOPPING(-11),
+
   /** The inspection that precedes a thaw. */
   THAW_PATH(-5);
 

@@ -12,7 +12,6 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Executor;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
@@ -26,7 +25,7 @@ final class StopInspector {
   /** From the confirmation. After the last of them, no stop needs another inspection. */
   private static final List<Duration> INSPECTION_DELAYS =
       List.of(
-          Duration.ofMillis(60),
+          Duration.ofMillis(150),
           DisturbanceDetector.SAMPLING_INTERVAL,
           DisturbanceDetector.TOLERANCE);
 
@@ -37,7 +36,7 @@ final class StopInspector {
   private static final int THREAD_COUNT = 2;
 
   /** A blocked native read on a virtual thread would hold one of the worker's few carriers. */
-  private static final Executor EXECUTOR =
+  private static final ThreadPoolExecutor EXECUTOR =
       new ThreadPoolExecutor(
           THREAD_COUNT,
           THREAD_COUNT,
@@ -45,6 +44,11 @@ final class StopInspector {
           TimeUnit.SECONDS,
           new LinkedBlockingQueue<>(),
           ThreadPriority.THAW_PATH.createThreadFactory("stop-inspector"));
+
+  static {
+    // Starting a thread would block the event loop until that thread has had a CPU.
+    EXECUTOR.prestartAllCoreThreads();
+  }
 
   private final LinuxSandbox sandbox;
   private final EventLoop loop;

@@ -21,7 +21,7 @@ final class StopPoller {
   private static final long MAX_POLL_DELAY_NANOS = 20_000_000;
 
   /** The delay as a fraction of the newest stop's age, which bounds the latency that it adds. */
-  private static final int AGE_TO_DELAY_RATIO = 4;
+  private static final int AGE_TO_DELAY_RATIO = 32;
 
   private static final Duration VERIFICATION_INTERVAL = Duration.ofSeconds(1);
 
