@@ -41,6 +41,12 @@ public interface AttemptEndpoint {
   void markLaunched(Supplier<List<SandboxProcess>> processLister);
 
   /**
+   * Promises that no process that can reach the socket is left at {@link #seal}, not even one of
+   * {@code exec}. A later attempt may then get the socket.
+   */
+  void permitSocketReuse();
+
+  /**
    * Closes the socket and completes the channel logs, once every process is gone and before the
    * termination is reported. It may be repeated, and called without {@link #open}. Blocks on file
    * I/O.

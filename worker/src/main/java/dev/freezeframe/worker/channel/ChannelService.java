@@ -1,5 +1,6 @@
 package dev.freezeframe.worker.channel;
 
+import dev.freezeframe.files.LocalFiles;
 import dev.freezeframe.protocol.AttemptId;
 import dev.freezeframe.protocol.OutboundState;
 import dev.freezeframe.protocol.Topology;
@@ -9,6 +10,7 @@ import dev.freezeframe.worker.channel.endpoint.Endpoint;
 import dev.freezeframe.worker.channel.log.LogFiles;
 import dev.freezeframe.worker.channel.log.SavedLogFetcher;
 import dev.freezeframe.worker.channel.socket.SocketLoop;
+import dev.freezeframe.worker.channel.socket.SocketPool;
 import dev.freezeframe.worker.channel.socket.TaskSocket;
 import dev.freezeframe.worker.cut.CutService;
 import dev.freezeframe.worker.cut.LocalAttempt;
@@ -25,12 +27,16 @@ import java.util.function.Supplier;
 /** The channels, task sockets and cuts of one worker. */
 public final class ChannelService implements AttemptEndpoint.Factory, AutoCloseable {
   private final SocketLoop loop;
+  private final SocketPool sockets;
   private final LogFiles logs;
   private final PeerConnections peers;
   private final CutService cuts;
 
-  private ChannelService(Transport transport, LogFiles logs, CutService cuts) throws IOException {
+  private ChannelService(
+      Transport transport, LogFiles logs, CutService cuts, Path idleSocketDirectory)
+      throws IOException {
     this.loop = new SocketLoop();
+    this.sockets = new SocketPool(loop, idleSocketDirectory);
     this.logs = logs;
     this.peers = new PeerConnections(transport, loop, logs);
     this.cuts = cuts;
@@ -39,13 +45,16 @@ public final class ChannelService implements AttemptEndpoint.Factory, AutoClosea
   /**
    * Registers the channel service and the cut methods with {@code transport}.
    *
-   * @param directory holds live logs and cut backups, which are deleted at each start
+   * @param directory holds live logs, cut backups and idle sockets, which are deleted at each start
    */
   public static ChannelService start(Transport transport, Path directory, SavedLogFetcher fetcher)
       throws IOException {
     LogFiles logs = new LogFiles(directory.resolve("logs"), fetcher);
     return new ChannelService(
-        transport, logs, CutService.start(transport, logs, directory.resolve("backups")));
+        transport,
+        logs,
+        CutService.start(transport, logs, directory.resolve("backups")),
+        LocalFiles.recreateDirectory(directory.resolve("sockets")));
   }
 
   @Override
@@ -78,6 +87,7 @@ public final class ChannelService implements AttemptEndpoint.Factory, AutoClosea
     private volatile Optional<TaskSocket> socket = Optional.empty();
     private volatile Set<Integer> receivers = Set.of();
     private volatile boolean destroyed;
+    private volatile boolean reusesSocket;
     private volatile Runnable logFailureListener = () -> {};
     private volatile Optional<IOException> logFailure = Optional.empty();
 
@@ -95,7 +105,8 @@ public final class ChannelService implements AttemptEndpoint.Factory, AutoClosea
     public void open(
         Map<Integer, String> senderNames, Map<Integer, String> receiverNames, Path socketDirectory)
         throws IOException {
-      socket = Optional.of(TaskSocket.listen(loop, endpoint, socketDirectory, SOCKET_NAME));
+      socket =
+          Optional.of(TaskSocket.listen(sockets, endpoint, socketDirectory.resolve(SOCKET_NAME)));
       receivers = Set.copyOf(receiverNames.keySet());
       if (!receivers.isEmpty()) {
         logs.setFailureListener(endpoint.getAttempt(), this::onLogFailure);
@@ -111,9 +122,19 @@ public final class ChannelService implements AttemptEndpoint.Factory, AutoClosea
     }
 
     @Override
+    public void permitSocketReuse() {
+      reusesSocket = true;
+    }
+
+    @Override
     public Sealed seal() throws IOException {
-      socket.ifPresent(TaskSocket::close);
-      Endpoint.FinalState finalState = loop.callAndWait(endpoint::sealLogs);
+      Endpoint.FinalState finalState =
+          loop.callAndWait(
+              () -> {
+                socket.ifPresent(TaskSocket::stopServing);
+                return endpoint.sealLogs();
+              });
+      socket.ifPresent(reusesSocket ? TaskSocket::returnToPool : TaskSocket::close);
       if (logFailure.isPresent()) {
         throw logFailure.get();
       }

@@ -130,6 +130,9 @@ final class AttemptSteps implements FailedSandboxes.AttemptFiles {
         specification.getSenderNamesMap(),
         specification.getReceiverNamesMap(),
         workspace.getSocketDirectory().hostDirectory());
+    if (launcher.getCapabilities().namespaces()) {
+      endpoint.permitSocketReuse();
+    }
   }
 
   Sandbox launchCommand(Consumer<SandboxExit> exitListener) throws IOException {

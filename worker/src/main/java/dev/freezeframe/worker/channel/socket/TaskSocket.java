@@ -2,10 +2,7 @@ package dev.freezeframe.worker.channel.socket;
 
 import dev.freezeframe.worker.channel.endpoint.Endpoint;
 import dev.freezeframe.worker.channel.endpoint.TaskLimits;
-import dev.freezeframe.worker.linux.Descriptor;
 import java.io.IOException;
-import java.net.StandardProtocolFamily;
-import java.net.UnixDomainSocketAddress;
 import java.nio.channels.SelectionKey;
 import java.nio.channels.ServerSocketChannel;
 import java.nio.channels.SocketChannel;
@@ -14,6 +11,7 @@ import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -22,6 +20,9 @@ public final class TaskSocket implements AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(TaskSocket.class);
   private static final Duration ACCEPT_RETRY_DELAY = Duration.ofMillis(500);
 
+  private final SocketPool pool;
+  private final SocketPool.Listener listener;
+  private final Path file;
   private final SocketLoop loop;
   private final Endpoint endpoint;
   private final ServerSocketChannel server;
@@ -31,45 +32,60 @@ public final class TaskSocket implements AutoCloseable {
   /** Confined to the loop's thread. */
   private final Set<SocketConnection> connections = new HashSet<>();
 
-  private TaskSocket(SocketLoop loop, Endpoint endpoint, ServerSocketChannel server)
-      throws IOException {
-    this.loop = loop;
+  /** Confined to the loop's thread. Once it is false, the key may belong to another attempt. */
+  private boolean isServing = true;
+
+  /** Set by whichever of {@link #close} and {@link #returnToPool} comes first. */
+  private final AtomicBoolean released = new AtomicBoolean();
+
+  private TaskSocket(SocketPool pool, Endpoint endpoint, Path file) throws IOException {
+    this.pool = pool;
+    this.file = file;
     this.endpoint = endpoint;
-    this.server = server;
-    this.key = loop.registerSocket(server);
+    loop = pool.getLoop();
+    listener = pool.acquireListener(file);
+    server = listener.server();
+    key = listener.key();
   }
 
-  /** Creates the socket file {@code name} in {@code directory} and starts accepting. */
-  public static TaskSocket listen(SocketLoop loop, Endpoint endpoint, Path directory, String name)
+  /** Puts a socket at {@code file} and starts accepting. */
+  public static TaskSocket listen(SocketPool pool, Endpoint endpoint, Path file)
       throws IOException {
-    ServerSocketChannel server = ServerSocketChannel.open(StandardProtocolFamily.UNIX);
-    // A socket address holds 108 bytes, so the directory is named through a descriptor.
-    try (Descriptor descriptor = Descriptor.openFile(directory, Descriptor.Access.READ)) {
-      server.bind(
-          UnixDomainSocketAddress.of(descriptor.getProcPath().resolve(name)),
-          TaskLimits.MAX_CONNECTION_COUNT);
-      TaskSocket socket = new TaskSocket(loop, endpoint, server);
-      loop.execute(socket::startAccepting);
-      return socket;
-    } catch (IOException e) {
-      server.close();
-      throw new IOException(
-          "cannot listen on " + directory.resolve(name) + ": " + e.getMessage(), e);
+    TaskSocket socket = new TaskSocket(pool, endpoint, file);
+    pool.getLoop().execute(socket::startAccepting);
+    return socket;
+  }
+
+  /** Closes the connections and accepts no further one. Must be called on the loop's thread. */
+  public void stopServing() {
+    if (isServing && key.isValid()) {
+      key.interestOps(0).attach(null);
+    }
+    isServing = false;
+    List.copyOf(connections).forEach(SocketConnection::close);
+  }
+
+  /** Must follow {@link #stopServing}, once no process can be connecting. Blocks on file I/O. */
+  public void returnToPool() {
+    if (!released.getAndSet(true)) {
+      pool.releaseListener(listener, file);
     }
   }
 
   /** Closes the socket and its connections in the background. */
   @Override
   public void close() {
-    loop.execute(
-        () -> {
-          SocketLoop.closeSocket(server);
-          List.copyOf(connections).forEach(SocketConnection::close);
-        });
+    if (!released.getAndSet(true)) {
+      loop.execute(
+          () -> {
+            stopServing();
+            SocketLoop.closeSocket(server);
+          });
+    }
   }
 
   private void startAccepting() {
-    if (key.isValid()) {
+    if (isServing && key.isValid()) {
       key.interestOps(SelectionKey.OP_ACCEPT).attach((Runnable) this::acceptConnection);
     }
   }
