@@ -19,6 +19,8 @@ import dev.freezeframe.protocol.PutRequest;
 import dev.freezeframe.protocol.RangeRequest;
 import dev.freezeframe.protocol.ReplicationRequest;
 import dev.freezeframe.protocol.SharedPinRequest;
+import dev.freezeframe.protocol.SpecificationBatch;
+import dev.freezeframe.protocol.SpecificationBatchRequest;
 import dev.freezeframe.protocol.StorageStatus;
 import dev.freezeframe.protocol.TaskLogRequest;
 import dev.freezeframe.protocol.WorkerAddressList;
@@ -81,6 +83,14 @@ public final class StorageMethods {
   public static final RpcMethod<AttemptId, AttemptSpecification> GET_SPECIFICATION =
       RpcMethod.of(
           "storage.getSpecification", AttemptId.parser(), AttemptSpecification.parser(), WORKER);
+
+  /** Like {@link #GET_SPECIFICATION}, for attempts that were assigned together. */
+  public static final RpcMethod<SpecificationBatchRequest, SpecificationBatch> GET_SPECIFICATIONS =
+      RpcMethod.of(
+          "storage.getSpecifications",
+          SpecificationBatchRequest.parser(),
+          SpecificationBatch.parser(),
+          WORKER);
 
   /** Asks the leader for the files of one overlay layer of an assigned attempt. */
   public static final RpcMethod<LayerRequest, LayerContent> GET_LAYER =

@@ -12,6 +12,8 @@ import dev.freezeframe.protocol.Identifiers;
 import dev.freezeframe.protocol.LayerContent;
 import dev.freezeframe.protocol.LayerRequest;
 import dev.freezeframe.protocol.SavedBundle;
+import dev.freezeframe.protocol.SpecificationBatch;
+import dev.freezeframe.protocol.SpecificationBatchRequest;
 import dev.freezeframe.protocol.TaskState;
 import dev.freezeframe.protocol.WorkerAddressList;
 import dev.freezeframe.protocol.WorkerId;
@@ -28,6 +30,8 @@ import java.util.function.Predicate;
  * holders, which are hints, an assigned attempt's specification never changes.
  */
 final class SpecificationService {
+  private static final int MAX_BATCH_BYTES = 256 << 10;
+
   private final CoordinatorService coordinator;
   private final RecentRunViews recentViews;
   private final InputPrefetcher prefetcher;
@@ -50,11 +54,32 @@ final class SpecificationService {
         StorageMethods.GET_SPECIFICATION,
         translateRefusals((_, attempt) -> getSpecification(attempt)));
     server.registerMethod(
+        StorageMethods.GET_SPECIFICATIONS,
+        translateRefusals((_, request) -> getSpecifications(request)));
+    server.registerMethod(
         StorageMethods.GET_LAYER, translateRefusals((_, request) -> getLayer(request)));
     server.registerMethod(
         StorageMethods.LOCATE_BUNDLE, translateRefusals((_, attempt) -> locateBundle(attempt)));
     server.registerMethod(
         StorageMethods.LOCATE_CONSUMER, translateRefusals((_, request) -> locateConsumer(request)));
+  }
+
+  private SpecificationBatch getSpecifications(SpecificationBatchRequest request)
+      throws InterruptedException {
+    SpecificationBatch.Builder batch = SpecificationBatch.newBuilder();
+    int sizeBytes = 0;
+    for (int index = 0;
+        index < request.getAttemptsCount() && sizeBytes < MAX_BATCH_BYTES;
+        index++) {
+      try {
+        AttemptSpecification specification = getSpecification(request.getAttempts(index));
+        sizeBytes += specification.getSerializedSize();
+        batch.putSpecifications(index, specification);
+      } catch (RefusalException _) {
+        // The worker asks for this one alone, and then gets the reason.
+      }
+    }
+    return batch.build();
   }
 
   private AttemptSpecification getSpecification(AttemptId attempt) throws InterruptedException {

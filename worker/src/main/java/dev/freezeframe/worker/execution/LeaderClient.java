@@ -33,6 +33,8 @@ final class LeaderClient implements AutoCloseable {
   private final ExecutorService reportExecutor = Executors.newVirtualThreadPerTaskExecutor();
 
   private final AtomicBoolean damageUnreported = new AtomicBoolean();
+  private final SpecificationBatcher specifications =
+      new SpecificationBatcher(request -> callLeader(StorageMethods.GET_SPECIFICATIONS, request));
   private Optional<NodeAddress> leader = Optional.empty();
 
   /** Runs the calls to the current leader. */
@@ -55,7 +57,11 @@ final class LeaderClient implements AutoCloseable {
 
   AttemptSpecification getSpecification(AttemptId attempt)
       throws RpcException, InterruptedException {
-    return callLeader(StorageMethods.GET_SPECIFICATION, attempt);
+    Optional<AttemptSpecification> batched =
+        awaitReply(StorageMethods.GET_SPECIFICATIONS, specifications.requestSpecification(attempt));
+    return batched.isPresent()
+        ? batched.get()
+        : callLeader(StorageMethods.GET_SPECIFICATION, attempt);
   }
 
   LayerContent getLayer(AttemptId attempt, int layerIndex)
@@ -111,6 +117,11 @@ final class LeaderClient implements AutoCloseable {
 
       call = callExecutor.submit(() -> rpc.call(address, method, request, CALL_TIMEOUT));
     }
+    return awaitReply(method, call);
+  }
+
+  private static <T> T awaitReply(RpcMethod<?, ?> method, Future<T> call)
+      throws RpcException, InterruptedException {
     try {
       return call.get();
 
