@@ -21,6 +21,7 @@ final class TaskLog {
   private ByteString tail = ByteString.EMPTY;
   private long removedBytes;
   private boolean complete;
+  private volatile boolean completeAndEmpty;
   private volatile Runnable flusher = () -> {};
 
   TaskLog(Path file) {
@@ -43,7 +44,7 @@ final class TaskLog {
 
   /** Returns 0 if the file does not exist. */
   long getSizeBytes() {
-    return file.toFile().length();
+    return completeAndEmpty ? 0 : file.toFile().length();
   }
 
   /** Truncates the file to its head. The sandbox writes in append mode, so it continues there. */
@@ -76,6 +77,7 @@ final class TaskLog {
 
   /** Appends the tail, once every process is gone. */
   synchronized void appendTail() throws IOException {
+    completeAndEmpty = getSizeBytes() == 0;
     enforceLimit();
     complete = true;
     if (removedBytes > tail.size()) {

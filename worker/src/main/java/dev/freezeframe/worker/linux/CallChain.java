@@ -159,14 +159,23 @@ final class CallChain {
     SignalMask threadMask = SignalMask.ASYNCHRONOUS.applyToCurrentThread();
     try {
       for (int index = 0; index < calls.size(); index++) {
+        long offset = index * CONTEXT_BYTES;
         if (index == blockedCallCount) {
           SignalMask.EMPTY.applyToCurrentThread();
         }
+        // A context gets the signal mask that this thread has in getcontext.
+        if (index != 0 && index != blockedCallCount) {
+          MemorySegment.copy(contexts, offset - CONTEXT_BYTES, contexts, offset, CONTEXT_BYTES);
+        } else if ((int) Libc.callFunction(GETCONTEXT, contexts.address() + offset) != 0) {
+          throw new ErrnoException("getcontext", Libc.getErrno());
+        }
+        contexts.set(
+            JAVA_LONG, offset + SUCCESSOR_OFFSET, contexts.address() + offset + CONTEXT_BYTES);
+        contexts.set(JAVA_LONG, offset + STACK_ADDRESS_OFFSET, stack.address());
         // Each call starts higher in the stack, so it overwrites only the frames of earlier calls.
-        initializeContext(
-            contexts.asSlice(index * CONTEXT_BYTES, CONTEXT_BYTES),
-            stack.asSlice(0, STACK_BYTES + FRAME_BYTES * (index + 1)),
-            calls.get(index));
+        contexts.set(
+            JAVA_LONG, offset + STACK_SIZE_OFFSET, STACK_BYTES + FRAME_BYTES * (index + 1));
+        setFunction(contexts.address() + offset, calls.get(index));
       }
     } finally {
       threadMask.applyToCurrentThread();
@@ -195,17 +204,9 @@ final class CallChain {
     }
   }
 
-  /** The context gets the calling thread's signal mask. */
-  private static void initializeContext(MemorySegment context, MemorySegment stack, Call call)
-      throws ErrnoException {
-    if ((int) Libc.callFunction(GETCONTEXT, context.address()) != 0) {
-      throw new ErrnoException("getcontext", Libc.getErrno());
-    }
-    context.set(JAVA_LONG, SUCCESSOR_OFFSET, context.address() + CONTEXT_BYTES);
-    context.set(JAVA_LONG, STACK_ADDRESS_OFFSET, stack.address());
-    context.set(JAVA_LONG, STACK_SIZE_OFFSET, stack.byteSize());
+  private static void setFunction(long contextAddress, Call call) {
     long[] arguments = new long[3 + call.arguments().length];
-    arguments[0] = context.address();
+    arguments[0] = contextAddress;
     arguments[1] = call.function().address();
     arguments[2] = call.arguments().length;
     System.arraycopy(call.arguments(), 0, arguments, 3, call.arguments().length);

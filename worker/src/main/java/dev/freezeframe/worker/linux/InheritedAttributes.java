@@ -21,7 +21,7 @@ final class InheritedAttributes {
     try (Arena arena = Arena.ofConfined()) {
       MemorySegment action = arena.allocate(JAVA_LONG, 4);
       for (int signal = 1; signal <= Long.SIZE; signal++) {
-        SystemCall.RT_SIGACTION.tryInvoke(signal, 0, action.address(), Long.BYTES);
+        SystemCall.RT_SIGACTION.tryInvokeFast(signal, 0, action.address(), Long.BYTES, 0);
         if (action.get(JAVA_LONG, 0) != SIG_DFL) {
           actions.setSignalIgnored(signal, /* ignored= */ false);
         }

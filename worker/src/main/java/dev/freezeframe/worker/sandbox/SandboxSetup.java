@@ -2,6 +2,7 @@ package dev.freezeframe.worker.sandbox;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.freezeframe.transport.Timeouts;
 import dev.freezeframe.worker.linux.ChildProcess;
 import dev.freezeframe.worker.linux.Descriptor;
 import dev.freezeframe.worker.linux.ParentThread;
@@ -17,8 +18,8 @@ import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Semaphore;
-import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 
@@ -63,6 +64,7 @@ final class SandboxSetup implements AutoCloseable {
   private final Descriptor.Pipe gate;
   private final Duration timeout;
   private final CompletableFuture<Result> result = new CompletableFuture<>();
+  private final AtomicBoolean permitReleased = new AtomicBoolean();
 
   /**
    * Starts the setup in the background, and takes ownership of its first two parameters. {@code
@@ -129,20 +131,27 @@ final class SandboxSetup implements AutoCloseable {
   }
 
   private void startTimeouts() {
-    var _ =
-        result
-            .copy()
-            .orTimeout(PERMIT_TIMEOUT.toNanos(), TimeUnit.NANOSECONDS)
-            .whenComplete((_, _) -> SETUP_PERMITS.release());
-    var _ =
-        result
-            .orTimeout(timeout.toNanos(), TimeUnit.NANOSECONDS)
-            .whenComplete(
-                (_, failure) -> {
-                  if (failure instanceof TimeoutException) {
-                    abortSetup();
-                  }
-                });
+    Timeouts.Timeout permitTimeout = Timeouts.schedule(PERMIT_TIMEOUT, this::releasePermit);
+    Timeouts.Timeout setupTimeout =
+        Timeouts.schedule(
+            timeout,
+            () -> {
+              if (result.completeExceptionally(new TimeoutException())) {
+                abortSetup();
+              }
+            });
+    addCompletionListener(
+        () -> {
+          releasePermit();
+          permitTimeout.cancel();
+          setupTimeout.cancel();
+        });
+  }
+
+  private void releasePermit() {
+    if (!permitReleased.getAndSet(true)) {
+      SETUP_PERMITS.release();
+    }
   }
 
   private Result startProcesses(Actions actions, Optional<Path> cgroupProcessList)
