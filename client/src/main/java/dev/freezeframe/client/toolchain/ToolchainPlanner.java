@@ -2,6 +2,8 @@ package dev.freezeframe.client.toolchain;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
+import dev.freezeframe.action.DigestSource;
+import dev.freezeframe.action.LocalTools;
 import dev.freezeframe.api.MediaTypes;
 import dev.freezeframe.client.ApiCall;
 import dev.freezeframe.client.ClusterConnection;
@@ -13,18 +15,22 @@ import dev.freezeframe.protocol.ToolchainQuery;
 import dev.freezeframe.protocol.ToolchainSurvey;
 import dev.freezeframe.protocol.WorkflowPlan;
 import java.io.UncheckedIOException;
+import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** Requires one version of each program for all tasks of a Ninja build. */
 public final class ToolchainPlanner {
@@ -32,15 +38,28 @@ public final class ToolchainPlanner {
   private static final int MAX_REPORTED_NAME_COUNT = 10;
 
   private final WorkflowPlan.Builder plan;
+  private final Optional<String> searchPath;
   private final Map<String, String> labels;
-  private final LocalPrograms localPrograms;
+  private final LocalTools localTools;
+  private final List<Path> roots;
 
-  /** Every task of {@code plan} has {@code labels}. */
+  /** For each program outside the uploaded directories, its name and those of its parts. */
+  private final Map<String, List<String>> namesByProgram = new HashMap<>();
+
+  /** Every task of {@code plan} has {@code environment} and {@code labels}. */
   public ToolchainPlanner(
-      WorkflowPlan.Builder plan, Map<String, String> labels, LocalPrograms localPrograms) {
+      WorkflowPlan.Builder plan,
+      Map<String, String> environment,
+      Map<String, String> labels,
+      DigestSource digests) {
     this.plan = plan;
+    this.searchPath = Optional.ofNullable(environment.get("PATH"));
     this.labels = labels;
-    this.localPrograms = localPrograms;
+    this.localTools = new LocalTools(searchPath, digests);
+    this.roots =
+        plan.getSettings().getWorkspace().getRootsList().stream()
+            .map(root -> Path.of(root.getPath()))
+            .toList();
   }
 
   /** Asks the workers for their versions, and tells the user of those that differ. */
@@ -55,7 +74,7 @@ public final class ToolchainPlanner {
       return;
     }
     CompletableFuture<Toolchain> client =
-        CompletableFuture.supplyAsync(() -> localPrograms.describeFiles(names));
+        CompletableFuture.supplyAsync(() -> localTools.describeFiles(names));
     List<ToolchainSurvey.Group> groups = surveyWorkers(connection, names).getGroupsList();
     if (groups.isEmpty()) {
       return;
@@ -75,23 +94,41 @@ public final class ToolchainPlanner {
     reportDifferences(client.join(), groups, printLine);
   }
 
-  /** Returns the distinct programs, those of the most tasks first. */
+  /** Fills {@link #namesByProgram}, and returns its keys, those of the most tasks first. */
   private List<String> findPrograms(List<List<String>> programsByTask) {
     Map<String, Long> taskCounts =
         programsByTask.stream()
             .flatMap(List::stream)
             .collect(
                 Collectors.groupingBy(program -> program, TreeMap::new, Collectors.counting()));
-
+    namesByProgram.putAll(
+        taskCounts.keySet().parallelStream()
+            .filter(program -> !isUploaded(program))
+            .collect(Collectors.toMap(program -> program, this::listNamesWithParts)));
     return taskCounts.entrySet().stream()
         .sorted(Map.Entry.comparingByValue(Comparator.reverseOrder()))
         .map(Map.Entry::getKey)
         .toList();
   }
 
+  private List<String> listNamesWithParts(String program) {
+    List<String> names = new ArrayList<>(List.of(program));
+    localTools
+        .findFile(program)
+        .ifPresent(file -> names.addAll(CompilerParts.listParts(program, file, searchPath)));
+    names.removeIf(this::isUploaded);
+    return names;
+  }
+
+  /** Such a file is the same for every worker, whatever it has at that path itself. */
+  private boolean isUploaded(String name) {
+    return Stream.concat(Stream.of(Path.of(name)), localTools.findFile(name).stream())
+        .anyMatch(file -> roots.stream().anyMatch(file::startsWith));
+  }
+
   private List<String> listNames(List<String> programs) {
-    return programs.parallelStream()
-        .flatMap(program -> localPrograms.listNames(program).stream())
+    return programs.stream()
+        .flatMap(program -> namesByProgram.getOrDefault(program, List.of()).stream())
         .distinct()
         .toList();
   }
@@ -99,7 +136,7 @@ public final class ToolchainPlanner {
   private ToolchainSurvey surveyWorkers(ClusterConnection connection, List<String> names) {
     ToolchainQuery.Builder query =
         ToolchainQuery.newBuilder().addAllNames(names).putAllLabels(labels);
-    localPrograms.getSearchPath().ifPresent(query::setSearchPath);
+    searchPath.ifPresent(query::setSearchPath);
     ApiCall call =
         ApiCall.post("/v1/toolchains")
             .withBody(MediaTypes.PROTOBUF, query.build().toByteArray())
@@ -118,7 +155,7 @@ public final class ToolchainPlanner {
     if (toolchain.getDigestsCount() == 0) {
       return 0;
     }
-    localPrograms.getSearchPath().ifPresent(toolchain::setSearchPath);
+    searchPath.ifPresent(toolchain::setSearchPath);
     ByteString identity =
         toolchain
             .clone()

@@ -4,7 +4,6 @@ import dev.freezeframe.coordinator.state.ClusterState;
 import dev.freezeframe.coordinator.state.Proposals;
 import dev.freezeframe.coordinator.state.Run;
 import dev.freezeframe.coordinator.state.RunStates;
-import dev.freezeframe.coordinator.state.RunView;
 import dev.freezeframe.coordinator.state.StateListener;
 import dev.freezeframe.protocol.CoalescedAction;
 import dev.freezeframe.protocol.ControlThread;
@@ -16,20 +15,15 @@ import dev.freezeframe.protocol.Verdict;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
-import java.util.stream.Gatherers;
 
 /** Has the {@link Revalidator} reach the verdicts that are due, and proposes them. */
 final class RevalidationTracker implements StateListener {
   /** The first tasks can execute while the verdicts on the others are being reached. */
   private static final int MAX_TASKS_PER_REQUEST = 256;
-
-  /** A request mostly waits, for workers and for its commit. */
-  private static final int MAX_CONCURRENT_REQUESTS = 4;
 
   private static final Duration RETRY_DELAY = Duration.ofMillis(500);
 
@@ -39,7 +33,7 @@ final class RevalidationTracker implements StateListener {
   private final Revalidator revalidator;
   private final CoalescedAction pass;
   private final Set<Run> changedRuns = new LinkedHashSet<>();
-  private final Map<Run, Integer> requestCountsByRun = new HashMap<>();
+  private final Set<Run> runsWithRequest = new HashSet<>();
 
   RevalidationTracker(
       ClusterState cluster, Proposals proposals, ControlThread thread, Revalidator revalidator) {
@@ -91,7 +85,7 @@ final class RevalidationTracker implements StateListener {
   }
 
   private void requestVerdicts(Run run) {
-    if (requestCountsByRun.containsKey(run)) {
+    if (runsWithRequest.contains(run)) {
       return;
     }
     List<Integer> tasks =
@@ -99,24 +93,20 @@ final class RevalidationTracker implements StateListener {
             .filter(task -> RunStates.mayAdvance(run.getHeader(), task))
             .boxed()
             .sorted(Comparator.comparingLong(run.getGraph()::getPriority).reversed())
-            .limit(MAX_CONCURRENT_REQUESTS * MAX_TASKS_PER_REQUEST)
+            .limit(MAX_TASKS_PER_REQUEST)
             .toList();
     if (!tasks.isEmpty()) {
-      RunView view = run.createView();
-      requestCountsByRun.put(run, Math.ceilDiv(tasks.size(), MAX_TASKS_PER_REQUEST));
-      for (List<Integer> batch :
-          tasks.stream().gather(Gatherers.windowFixed(MAX_TASKS_PER_REQUEST)).toList()) {
-        revalidator.reachVerdicts(
-            new Revalidator.Request(view, batch, cluster.getWorkers()),
-            verdicts -> thread.execute(() -> proposeVerdicts(run, verdicts)));
-      }
+      runsWithRequest.add(run);
+      revalidator.reachVerdicts(
+          new Revalidator.Request(run.createView(), tasks, cluster.getWorkers()),
+          verdicts -> thread.execute(() -> proposeVerdicts(run, verdicts)));
     }
   }
 
   private void proposeVerdicts(Run run, List<Verdict> verdicts) {
     Runnable endRequest =
         () -> {
-          requestCountsByRun.computeIfPresent(run, (_, count) -> count == 1 ? null : count - 1);
+          runsWithRequest.remove(run);
           markChanged(run);
         };
     if (verdicts.isEmpty()) {

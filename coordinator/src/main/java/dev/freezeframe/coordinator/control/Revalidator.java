@@ -16,7 +16,7 @@ public interface Revalidator {
 
   /**
    * Calls back once, on any thread, and must not block. A task without a verdict is requested again
-   * later. The concurrent requests of a run have one view and disjoint tasks.
+   * later. There is one request at a time for each run.
    */
   void reachVerdicts(Request request, Consumer<List<Verdict>> onReached);
 }

@@ -2,7 +2,6 @@ package dev.freezeframe.coordinator.reuse;
 
 import com.google.protobuf.ByteString;
 import dev.freezeframe.action.Difference;
-import dev.freezeframe.action.LoadingMap;
 import dev.freezeframe.action.Observations;
 import dev.freezeframe.artifact.store.MissingBlobException;
 import dev.freezeframe.artifact.store.ParallelTasks;
@@ -29,7 +28,6 @@ import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -66,8 +64,6 @@ final class CandidateBatch {
   private final CachePorts ports;
   private final List<Candidate> candidates;
   private final Map<Requirements, List<WorkerAddress>> hostsByRequirements = new HashMap<>();
-  private final LoadingMap<List<Candidate>, List<Observation>> hostObservationsByCandidates =
-      new LoadingMap<>();
 
   CandidateBatch(
       RunFiles files,
@@ -204,7 +200,10 @@ final class CandidateBatch {
 
   private HostAnswer askHost(WorkerAddress host, List<Candidate> asked) throws IOException {
     List<Observation> observations =
-        hostObservationsByCandidates.getOrLoad(asked, () -> collectHostObservations(asked));
+        asked.stream()
+            .flatMap(candidate -> candidate.hostObservations.stream())
+            .distinct()
+            .toList();
     HostComparison comparison =
         ports.compareHostFiles(
             host, HostComparisonRequest.newBuilder().addAllObservations(observations).build());
@@ -213,12 +212,6 @@ final class CandidateBatch {
         .getDifferencesMap()
         .forEach((index, actual) -> differences.put(observations.get(index), actual));
     return new HostAnswer(comparison.getSearchPathHash(), differences);
-  }
-
-  private static List<Observation> collectHostObservations(List<Candidate> asked) {
-    Set<Observation> observations = new LinkedHashSet<>();
-    asked.forEach(candidate -> observations.addAll(candidate.hostObservations));
-    return List.copyOf(observations);
   }
 
   private void compareHost(Candidate candidate, WorkerAddress host, HostAnswer answer) {

@@ -15,9 +15,6 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.locks.Lock;
-import java.util.concurrent.locks.ReadWriteLock;
-import java.util.concurrent.locks.ReentrantReadWriteLock;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.slf4j.Logger;
@@ -32,7 +29,7 @@ public final class RevalidationService implements Revalidator {
 
   private static final Executor EXPIRY = CompletableFuture.delayedExecutor(1, TimeUnit.MINUTES);
 
-  private record RunContext(RunFiles files, VerdictFinder finder, ReadWriteLock lock) {}
+  private record RunContext(RunFiles files, VerdictFinder finder) {}
 
   private final Function<Map<WorkerId, WorkerState>, BundleReader> createReader;
   private final ActionCache cache;
@@ -65,8 +62,9 @@ public final class RevalidationService implements Revalidator {
     RunContext context =
         contextsByRun.computeIfAbsent(
             request.run().header().getId(), _ -> createContext(request.run(), bundles));
-    Lock readLock = lockFiles(context, request.run(), bundles);
-    try {
+    // A request of an earlier term can still be in progress.
+    synchronized (context) {
+      context.files().update(request.run(), bundles);
       ParallelTasks.runAll(
           request.tasks(),
           MAX_CONCURRENT_TASKS,
@@ -82,28 +80,6 @@ public final class RevalidationService implements Revalidator {
             }
           });
       return cache.reviseVerdicts(context.files(), request.workers(), verdicts);
-    } finally {
-      readLock.unlock();
-    }
-  }
-
-  /**
-   * Updates the files to {@code run}, and keeps them so until the returned lock is released. An
-   * update waits for the requests of an earlier term.
-   */
-  @SuppressWarnings("ReferenceEquality")
-  private static Lock lockFiles(RunContext context, RunView run, BundleReader bundles) {
-    synchronized (context) {
-      if (context.files().getRun() != run) {
-        context.lock().writeLock().lock();
-        try {
-          context.files().update(run, bundles);
-        } finally {
-          context.lock().writeLock().unlock();
-        }
-      }
-      context.lock().readLock().lock();
-      return context.lock().readLock();
     }
   }
 
@@ -111,6 +87,6 @@ public final class RevalidationService implements Revalidator {
     String runId = run.header().getId();
     EXPIRY.execute(() -> contextsByRun.remove(runId));
     RunFiles files = new RunFiles(run, bundles);
-    return new RunContext(files, new VerdictFinder(files), new ReentrantReadWriteLock());
+    return new RunContext(files, new VerdictFinder(files));
   }
 }

@@ -29,10 +29,6 @@ final class DownloadPacer {
     notifyAll();
   }
 
-  synchronized int getSucceededCount() {
-    return succeededCount;
-  }
-
   synchronized void markFinished() {
     finished = true;
     notifyAll();

@@ -48,9 +48,6 @@ final class ResultDownloader {
   /** One thread decrypts, hashes and writes about 200 MB/s, and a build often ends with links. */
   private static final int SHARD_COUNT = 4;
 
-  /** Only cache hits and restored results arrive this fast. */
-  private static final int MIN_SHARDED_PREFETCH_COUNT = 512;
-
   private record KnownResult(int attemptNumber, StagedResult staged) {}
 
   private record Download(BuildResults results, List<StagedResult> stagedResults) {}
@@ -158,11 +155,7 @@ final class ResultDownloader {
     try {
       while (pacer.awaitDownload()) {
         try {
-          if (pacer.getSucceededCount() - resultsByTask.size() >= MIN_SHARDED_PREFETCH_COUNT) {
-            prefetchShards();
-          } else {
-            downloadNewResults();
-          }
+          downloadNewResults();
         } catch (IOException | UncheckedIOException | ClientException _) {
           // The last download repeats this one, and reports a failure that persists.
         }

@@ -2,7 +2,6 @@ package dev.freezeframe.ninja.run;
 
 import dev.freezeframe.action.LocalFileView;
 import dev.freezeframe.action.TreeView;
-import dev.freezeframe.client.toolchain.LocalPrograms;
 import dev.freezeframe.client.toolchain.ToolchainPlanner;
 import dev.freezeframe.ninja.BuildOptions;
 import dev.freezeframe.ninja.manifest.BuildEdge;
@@ -39,8 +38,6 @@ import java.util.function.Predicate;
 
 /** Decides whether a build directory needs a run, and describes that run. Not thread-safe. */
 final class RunPlanner {
-  private static final int SAMPLED_COMMAND_COUNT = 16;
-
   private final Instant startTime = Instant.now();
   private final StateDirectory stateDirectory;
   private final BuildOptions options;
@@ -164,9 +161,6 @@ final class RunPlanner {
             .setHasWaitingClient(!options.modes().contains(BuildOptions.Mode.DETACHED))
             .addAllScratchGlobs(ScratchGlobs.listGlobs(edges.getEdges(), tests.isPresent()))
             .build();
-    LocalPrograms programs = new LocalPrograms(workspace, options.environment(), digests);
-    CompletableFuture<Void> prefetch =
-        CompletableFuture.runAsync(() -> prefetchPrograms(programs, edges));
     PlanBuilder builder = new PlanBuilder(graph, edges, history, recipes, digests, options);
     return Optional.of(
         new PlannedRun(
@@ -175,24 +169,9 @@ final class RunPlanner {
             edges,
             startTime,
             startPlan(builder, tests, workspace),
-            (plan, client) -> {
-              prefetch.join();
-              new ToolchainPlanner(plan, options.labels(), programs)
-                  .addToolchains(client.getConnection(), printLine);
-            }));
-  }
-
-  /** A sample of the commands finds the compilers, which take longest. */
-  private void prefetchPrograms(LocalPrograms programs, NeededEdges edges) {
-    if (options.modes().contains(BuildOptions.Mode.DRY_RUN)) {
-      return;
-    }
-    List<BuildEdge> commands = edges.getEdges().stream().filter(edges::hasCommand).toList();
-    for (int index = 0;
-        index < commands.size();
-        index += Math.ceilDiv(commands.size(), SAMPLED_COMMAND_COUNT)) {
-      programs.prefetchPrograms(commands.get(index).statement().getCommand());
-    }
+            (plan, client) ->
+                new ToolchainPlanner(plan, options.environment(), options.labels(), digests)
+                    .addToolchains(client.getConnection(), printLine)));
   }
 
   /** Returns nothing if the same command could have work to do even if no file changes. */
