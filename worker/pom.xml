@@ -60,5 +60,23 @@
         </includes>
       </resource>
     </resources>
+    <plugins>
+      <!-- The process tests inspect their own JVM and have timeouts, so each gets a JVM and four cores. -->
+      <plugin>
+        <artifactId>maven-surefire-plugin</artifactId>
+        <configuration>
+          <forkCount>0.125C</forkCount>
+          <properties>
+            <!-- This affects only tests with @Execution(CONCURRENT). -->
+            <configurationParameters>
+              junit.jupiter.execution.parallel.enabled = true
+              junit.jupiter.execution.parallel.config.executor-service = worker_thread_pool
+              junit.jupiter.execution.parallel.config.dynamic.factor = 0.125
+              junit.jupiter.execution.parallel.config.dynamic.max-pool-size-factor = 1
+            </configurationParameters>
+          </properties>
+        </configuration>
+      </plugin>
+    </plugins>
   </build>
 </project>

@@ -16,8 +16,11 @@ import java.util.concurrent.TimeUnit;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junit.platform.engine.discovery.DiscoverySelectors;
 import org.junit.platform.launcher.core.LauncherDiscoveryRequestBuilder;
 import org.junit.platform.launcher.core.LauncherFactory;
@@ -33,11 +36,14 @@ class UnprivilegedUserTest {
 
   private Optional<Path> cgroup = Optional.empty();
 
-  /** Runs the test classes that its arguments name. */
+  /** Runs the test classes that its argument names, separated by commas. */
   static final class TestRunnerMain {
-    public static void main(String[] classNames) {
+    public static void main(String[] arguments) {
       var listener = new SummaryGeneratingListener();
-      var selectors = Stream.of(classNames).map(DiscoverySelectors::selectClass).toList();
+      var selectors =
+          Stream.of(arguments[0].split(",", -1))
+              .map(name -> DiscoverySelectors.selectClass("dev.freezeframe.worker." + name))
+              .toList();
       LauncherFactory.create()
           .execute(
               LauncherDiscoveryRequestBuilder.request().selectors(selectors).build(), listener);
@@ -50,8 +56,20 @@ class UnprivilegedUserTest {
     }
   }
 
-  @Test
-  void passesProcessTests(@TempDir Path directory) throws Exception {
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "sandbox.FreezerTest",
+        "sandbox.DisturbanceTest",
+        "sandbox.WatchdogTest",
+        "sandbox.SandboxTest",
+        "sandbox.BackgroundProcessTest",
+        // Some test must pass, and without namespaces all of SystemCallHandlerTest is skipped.
+        "sandbox.SystemCallHandlerTest,sandbox.OrphanedGroupTest",
+        "debug.DebugTest"
+      })
+  @Execution(ExecutionMode.CONCURRENT)
+  void passesProcessTests(String classNames, @TempDir Path directory) throws Exception {
     assumeTrue(
         Files.getAttribute(directory, "unix:uid").equals(0), "the tests already run unprivileged");
     Files.setPosixFilePermissions(directory, PosixFilePermissions.fromString("rwxrwxrwx"));
@@ -75,14 +93,7 @@ class UnprivilegedUserTest {
             "-cp",
             copyClassPath(directory),
             TestRunnerMain.class.getName(),
-            SandboxTest.class.getName(),
-            BackgroundProcessTest.class.getName(),
-            FreezerTest.class.getName(),
-            DisturbanceTest.class.getName(),
-            SystemCallHandlerTest.class.getName(),
-            WatchdogTest.class.getName(),
-            OrphanedGroupTest.class.getName(),
-            "dev.freezeframe.worker.debug.DebugTest");
+            classNames);
 
     String output = Files.readString(directory.resolve("output"));
     System.out.println(output);
