@@ -216,3 +216,53 @@ Not built: direct buffers from the file to the socket, which would save at most 
 A consumer of 30,000 files started 13 s after its producer's command, because the leader scanned all of the producer's outputs for each
 input. `ArtifactIndex` halved that. The worker then resolved the real path of each output four times. Checking each parent directory once
 took 8.8, 5.9 and 8.1 s to 5.9, 4.6 and 6.5 s, and 3,000 files from 1.1, 0.9 and 1.0 s to 0.9, 0.6 and 0.7 s.
+
+## Direct buffers, and a checksum after the first hash
+
+A `perf` profile of saves on a loaded machine had 30,000 samples in the workers' data threads: SHA-256 3,200, copies in user space 4,800, Java code
+5,600, and switching between threads about 4,000. A consumer then hashed each byte again when it fetched or imported it, and once more before its launch.
+
+| Per byte of a large blob | Before | Now |
+| --- | --- | --- |
+| Copies in Java, from the sender's file to the receiver's | 5, and 6 with stripes | 1, in the frame decoder |
+| Wake-ups of the reader per MiB, at most | 4 | 1 |
+| Reads of a striped file by its receiver | 1 | 0 |
+| SHA-256 passes until a consumer on a third worker starts | 3 | 1 |
+
+The checksum had been [rejected as a weaker check](early-inputs.md#what-a-byte-costs). It is weaker against forgery, but whoever can write to a store also has
+that worker's key. Every read is still verified. A CRC-32 alone would not do, because a record that ends with its own CRC-32, as in PNG,
+can change without changing that of the file. CRC-32 and CRC-32C take 0.03 s per GB each, also under C1, against 0.74 for SHA-256.
+
+Workers' CPU seconds per GB, on eight cores of a VM that ran nothing else, alternated. The two changes are one commit. A save was already hashed only
+once, so its row shows the buffers alone.
+
+| Load | Before | After |
+| --- | --- | --- |
+| `overhead transfers 20 100`, save | 4.7, 5.2, 4.4 | 4.5, 3.8, 4.2 |
+| The same, download | 1.5, 1.6, 1.3 | 1.2, 1.1, 1.3 |
+| The same, upload, which both workers hash | 4.6, 4.5, 4.6 | 5.0, 4.5, 4.7 |
+| `nightly --scale 0.002 --time-scale 0.05`, 6 GB | 8.9, 6.4, 6.2 | 4.8, 4.3, 4.4 |
+
+The profile had promised 40% for a save, and the quiet machine shows about 10%: presumably copies and wake-ups cost more where other work evicts the caches.
+**A save still costs 5.3 to 6.4 hash passes, and 4 are required.** The largest remainder that is not in the roofline is Netty's Java code for each TLS record
+under C1, which takes up to as long as the hash. Avoiding it needs the private fields of Netty's engine, so that was not tried.
+
+Not merged or deleted, although the design review asks for it:
+
+- The two distribution trees cover different inputs. The leader's has only a task's first 16 files. Directories and Ninja layers depend on the holder's.
+- Small-blob proxies showed no gain on 12 machines. On 500, a prefetch without them would reach 2,000 holders through a pool of 64 connections. That needs a run at that size.
+- Whole blobs and stripes remain two requests, on the same buffers and verification. The two prefetchers are unchanged.
+
+## Followers forward large transfers
+
+`overhead transfers 20 100` on eight cores of a shared VM at a load average of 16 to 41, alternated, in seconds per GB. The later build also has other changes, and no start-up caches.
+
+| | Through the leader | Through two followers, on four streams |
+| --- | --- | --- |
+| Download, the leader's CPU time | 4.5, 4.4, 3.9 | 0.3, 0.8, 0.3 |
+| Download, wall time | 7.4, 9.6, 5.8 | 2.6, 5.0, 2.7 |
+| Upload, the leader's CPU time | 7.3, 8.3, 8.4 | 0.6, 0.9, 0.6 |
+| Upload, wall time | 7.3, 13.9, 8.5 | 4.4, 8.3, 5.2 |
+
+All coordinators together spend about as much as before. Two other designs were rejected without being built. A follower that serves the whole download would add a handshake
+to every small one. A follower that serves any blob by its digest would need nothing from the leader, but would hand out superseded and deleted outputs.
