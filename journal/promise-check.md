@@ -331,3 +331,19 @@ replicas and all workers. The history has 113 runs, 16,384 attempts, 984 frozen 
 
 Two of 10,000 `--reuse` seeds (3272, 5744) then showed a wrong check in the simulator. A result that was restored after the order of two
 writers had been revoked still counted as a consumer of the other writer. Only such writers are now forgotten, as a second reader required.
+
+## Early replication, transfers through followers and the build summary
+
+The history's outputs are too small for early replication, and it has no incremental build. Scripts outside the repository checked those on
+8ecdb557, once, on one loaded host with three replicas and four workers. They found no fault.
+
+| Check | Result |
+| --- | --- |
+| Twelve outputs of 40 MiB, of which eleven change after 4 s: in place with the old time, through a mapping, by truncation, appending, renaming or linking, or into a directory. Four runs with a pause, two with a killed worker. | Identical to a local execution, with two intact copies on disk |
+| An upload of 150 MiB and a download of those outputs, with a follower, a worker or the leader killed | Identical |
+| That download with a stopped follower, a stopped worker, or every large copy of one worker corrupt | Identical. The stopped follower cost 30 s. |
+| A restart of a producer during that download | The download failed and wrote no output. |
+| 61 builds of 19 edges with undeclared reads, after seeded edits to contents, modes, links, directories, host files and outputs. 14 had a killed client or node, and 16 had no work. | Identical to a local execution |
+
+On 1c64661b, `random` (seed 10901, with dyndep, reuse and long pauses), F1, F2 and F3 had no violation at small sizes on eleven network
+namespaces. Power loss, clock jumps and the cgroup freezer were not checked.
