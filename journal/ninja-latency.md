@@ -141,8 +141,8 @@ average above 100, the four workers used as much CPU time as the tasks, in these
 | Resolving the accesses after the exit, including 6% for the scratch globs | 20% |
 | JIT compilation; garbage collection | 7%; 5% |
 
-No other part is large. Sharing a `LayerView` between attempts would save about 5%, and caching the working directory 3%. Neither was built,
-since closing a ratio of 3 needs fewer round trips, as from an observer inside the task.
+No other part is large. Sharing a `LayerView` between attempts would save about 5%, and caching the working directory 3%. Both were
+[built later](read-observation.md#the-cost-of-a-call).
 
 These changes were made together. Their shares are of CPU samples before the change, and **their gains were not measured one by one**.
 

@@ -35,3 +35,61 @@ It adds about 10 ms to a small compile, which is a third of its time.
 - Adding `SA_RESTART` to every program's SIGCHLD handler would hang one that needs the signal to end a `read`. Only shells and
   `ninja` get it now.
 - Omitting all of `/dev` and `/run` also omitted an SDK in `/dev/shm` or on a disk at `/run/media`.
+
+## The cost of a call
+
+A picolibc compile makes about 850 observed calls, over half of them for absent headers. To find the roofline, a C program ran 700 of
+those compiles on eight threads and cores of a shared VM, each thread with a handler of its own. One run each:
+
+| Handler | System CPU time, s | All CPU time, s |
+| --- | --- | --- |
+| No filter | 12.1 | 37.6 |
+| Receives and replies | 33.7 | 62.9 |
+| The same with `SECCOMP_USER_NOTIF_FD_SYNC_WAKE_UP`, which workers already used | 19.5 | 44.9 |
+| Also reads the path, with the worker's scheduling policies | 19.3 | 43.5 |
+| Also polls, reads `cwd` and calls `stat` | 22.8 | 47.2 |
+
+A round trip thus costs about 10 µs, and **a handler that does nothing already takes such a build to about 1.2 times its CPU time**, which is
+all that the target allows. The worker's handler took about 30 µs by itself, and resolving the paths after the exit another 12.
+
+Clean picolibc builds on eight cores of a VM whose other cores ran further builds. Their load changed between the variants, so the figures are
+the workers' CPU time over that of the tasks. Each row adds one change:
+
+| Variant | Three runs | Kept |
+| --- | --- | --- |
+| Before | 1.11, 1.11, 1.16 | |
+| No `ppoll` from Linux 6.11 on, `WorkingDirectoryCache`, `RootPaths`, a downcall without `errno`, fewer lambdas and regular expressions | 0.91, 0.93, 0.87 | Yes |
+| `LayerIndex`, `lstat` without exceptions, and one table entry for each path | 0.75, 0.82, 0.75 | Yes |
+| The changes for [trivial tasks](task-overhead.md#sockets-and-specifications) | 0.77, 0.75, 0.76 | For those |
+| Eight queued edges per slot instead of two; the coordinators gained nothing either | 0.74, 0.78, 0.84 | No |
+
+Half of the handler's time is now in the kernel. Its Java code costs several times what a microbenchmark predicts, presumably because each call
+follows a context switch.
+
+With all changes, that VM took 27.5, 26.5 and 27.2 s, against 10.6, 10.0 and 9.0 s for `ninja`. **No quiet machine was available for
+`benchmarks/ninja`.** At load averages of 37 to 68, with up to 30% of the time stolen by the host, its ratios were 3.29, 2.93 and 3.12 before and
+4.57, 2.46 and 2.80 after, with identical files. LAPACK had 2.40 in one run, during which the load average rose from 25 to 93.
+
+Pauses during picolibc's build on that machine, with only the observer changed. The last two pairs ran at the same time, on four cores each:
+
+| Freeze, ms | Medians of 10 or 11 | Their maxima | Medians of 20 | Their maxima |
+| --- | --- | --- | --- | --- |
+| Before | 50, 58, 42 | 112, 326, 89 | 26, 31 | 57, 53 |
+| After | 57, 64, 75 | 241, 113, 97 | 28, 35 | 58, 51 |
+
+The maxima show no trend, but the median is higher in all five pairs. The cause was not found.
+
+JVM options gained nothing worth a change:
+
+- C2 in the workers raised their CPU time from 117 to 228 s, in one run of the old code.
+- The coordinators took 0.23 to 0.24 of the tasks' time, about half of it for compilation. They took 0.30 to 0.31 without the replay of their
+  training, 0.21 to 0.22 with ten times the thresholds of C2, and 0.21 with C1 only, which left the cores idle for longer.
+
+Not built:
+
+- Letting `newfstatat` with `AT_EMPTY_PATH` pass the filter. That is how glibc 2.36 implements `fstat`, but the flag also permits a path,
+  which the filter cannot read.
+- Sharing resolved paths and host statuses between tasks. The profile promises 2% of the build, and a mistake would be a wrong reuse.
+- An eBPF observer, which needs no round trip but needs root. It would save at most a seventh of picolibc's build.
+
+What remains is spread out: the nodes' JIT compilation, the sandbox, copies of the source tree, saves, Raft and the client each take 4 to 13%.

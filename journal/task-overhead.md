@@ -44,11 +44,32 @@ dropped one included, took the sum from 7.5 to 5.2 in the one run that reached t
 Queued attempts take part in a freeze. Eleven pauses during 30,000 trivial tasks had medians of 30, 19 and 14 ms before, and 13 ms in that
 one run with the longer queues.
 
+## Sockets and specifications
+
+The second 5,000 trivial tasks of a cluster, on eight cores of a VM whose other cores ran builds. Each row adds one change. The other load
+fell toward the last row, so the ratio to the tasks' own CPU time is the fairer figure.
+
+| Variant | Workers, ms per task | Over the tasks' time | Coordinators, ms per task |
+| --- | --- | --- | --- |
+| Before | 6.2, 6.8, 6.0 | 1.74, 1.70, 1.62 | 2.8, 2.5, 2.6 |
+| `SocketPool` | 5.9, 5.6, 5.7 | 1.68, 1.62, 1.59 | 2.7, 2.8, 2.5 |
+| `SpecificationBatcher` | 5.8, 5.3, 5.4 | 1.62, 1.49, 1.41 | 2.3, 2.0, 2.1 |
+| One `getcontext` per signal mask, `Timeouts` for the setup, no repeated `stat` of an empty log | 5.3, 5.2, 5.0 | 1.61, 1.57, 1.55 | 2.2, 2.4, 2.1 |
+
+The last row's gain is therefore not established. More than half of the coordinators' time was still JIT compilation.
+
+A socket cannot be created on demand, since nothing tells the worker that a task is about to connect. `SocketPool` renames the file of an
+earlier attempt's socket instead, and discards one with a connection in its backlog. The gain is largest on ext4 without a journal, which searches
+past recently deleted inodes to allocate one.
+
+Specifications inside assignments were rejected: the leader's control thread would build them, and a pause would wait behind them on the
+control connection. One call for the attempts that are assigned together saves round trips without that.
+
 ## What remains
 
-The workers' profile is flat. About a quarter is the sandbox, and a tenth each the control thread and the data connections. Binding the
-task's socket and the two fsyncs take 4% each. Sleeping and waking threads, which overlaps all of these, takes about a sixth. Not built:
+The workers' profile is flat. About a third is the sandbox, including a new parent thread for each task, and under a tenth each the control
+thread and the data connections. Not built:
 
-- Specifications inside assignments, which would save one call to the leader per task.
-- A listening socket that stays with its tree. A connection of the previous attempt could still be in its backlog.
-- Sandboxes that are reused.
+- Parent threads that are reused. Their private descriptor table is what kills a dead worker's tasks.
+- Saves that share a stream. Concurrent ones already share their fsyncs.
+- Fetching the inputs of a task that is not queued before a slot is free. Queued attempts already prepare their files while they wait.
