@@ -180,7 +180,8 @@ class FreezerTest {
   @Test
   void reportsAndStopsProcessThatWasContinuedExternally() throws Exception {
     assumeTrue(!kind.cgroup, "SIGCONT does not affect a frozen cgroup");
-    TestTask task = fixture.launchTask(HEARTBEAT_LOOP);
+    // It starts no child, because SIGCONT would not make a shell run that waits in vfork.
+    TestTask task = fixture.launchTask("while :; do echo >>heartbeat; done");
     task.waitForHeartbeat();
     var listener = new RecordingListener();
     task.stopSandbox(listener);
