@@ -139,6 +139,17 @@ millisecond showed why. In the slow pauses, the slowest machine's vCPUs did not 
 one that coincided with the first inspections. Stolen time was 5 to 45% of the workers' busy time, and 80% or more on two replicas and the client.
 The first inspection of an unknown program also loaded about 15 classes from the jar, so the training run of the caches now has one.
 
+## Faults during a build
+
+The [manual](../docs/reference/performance.md#separate-machines) has the figures. Those runs still drew five of the switches above at random. In the
+slowest pauses of the run without faults, a task spent up to 214 ms inside one `write`, clearing pages that the host first had to provide.
+
+The first script killed all three replicas by mistake, three times, and started them 2 s later. Those freezes took 6.2 to 8.3 s, so 490 tasks ran again,
+nearly all because they read a clock. For the next 50 s most pauses were partial, presumably because pauses spare a task that was disturbed three times in a row.
+
+Two of eleven start bursts with switches reran a task, because a stop had lasted 2.4 s. On the slowest machine a thaw can wait over a second for its
+inspection, and the next pause then continues the stop.
+
 ## What remains
 
 With ten workers on two cores, a burst is bound by CPU time: TLS handshakes, ten compilers and 150 process trees. Its slowest pauses wait

@@ -1,7 +1,6 @@
 # Scheduling the nightly build
 
-The required wall time is 1.5 times the lower bound. The one run at full size reached 2.0. After the changes that it led to, a fifth of
-the size reached 1.52.
+The required wall time is 1.5 times the lower bound. The first run at full size reached 2.0, and [the second](#the-second-full-run) 1.51.
 
 ## Rehearsals
 
@@ -124,3 +123,31 @@ Tasks are now ranked by the length that their path would have if they alone took
 
 All four of those compiles are now critical. **The effect on wall time has not been measured.** The model shows no gain beyond its noise
 (112 to 115 s against 115 at a fifth of the size), and the factor of four was chosen from the slowdowns in the timelines.
+
+## The second full run
+
+[Direct buffers, one hash per byte, and replication during the command](data-path.md) alternated with the code before them (7650bd32) on 12 machines.
+The new code ran first in each pair, and only the first run followed directly on touching the memory. These runs show no reliable gain.
+
+| `--scale 0.024`, seconds | Seed 2 | Seed 3 | Seed 4 |
+| --- | --- | --- | --- |
+| Before | 90.2 | 108.0 | 107.4 |
+| After | 79.5 | 103.2 | 112.0 |
+
+A last run of seed 2 without estimates took 102.7 s, which confounds the estimates with that drift. In it a machine's workers used 74 s of CPU time and
+its tasks 171. One GB through the tunnel cost a plain sender 3.6 s and its receiver 6.3, a write 0.5 and SHA-256 0.7. Together with the tasks' 86,000 s,
+one copy of 3 TB therefore keeps 1,984 cores busy for 60 s.
+
+100 machines then took 95.0 s (1.41), and 496 took 118.3 s against a critical path of 78.6 (1.51). The full run was in the state `running` for 103 s.
+The rest went to the submission and to 32 freezes, three of which waited a second for the destroyed machine. Losing that machine reran four tasks. No run
+without the loss was made, so its cost in wall time is not known.
+
+| Until | What happened |
+| --- | --- |
+| 81 s | 95% of the commands ended, and 99% by 90 s. They used 86,000 s of CPU time in 148,000 s of execution, pauses included. |
+| 85 s | A compile of 60 s ended, which had started at 2 s. |
+| 103 s | The wide link ended, which had started at 93 s. Its tests ended by 111 s. |
+| 115 s | A test with 27 s of CPU time ended. Its link's last compile had not started before 55 s. |
+| 118 s | The last outputs were saved. |
+
+Links now started a median of 2.2 s after their last producer, and tests 3.3 s, against 11.8 and 6.8 in the first run.
