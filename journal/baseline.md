@@ -56,6 +56,40 @@ The median freeze is a quarter shorter, and the first pause takes a third as lon
 
 The baseline's 30,000-task submission and `status` were not measured again.
 
+## One machine, at commit 35a6653c
+
+The same kind of machine and the same load, with 150 pauses per run for lack of time. The baseline, release 81491b7 and this commit
+ran in turn, three times, each with its own benchmark client. Each cluster then ran
+`nightly --scale 0.03 --size-scale 0.01 --time-scale 0.05 --cores 32`, which has 900 tasks. The vCPUs waited for the host 2 to 3% as
+long as they ran in the first round, and under 0.3% in the others. No pause missed, and every check passed.
+
+| Figure | Baseline, 0ceedc130b8b | 81491b7 | 35a6653c |
+| --- | --- | --- | --- |
+| Freeze, p50 of 150 | 48, 43, 44 | 33, 29, 30 | 37, 32, 33 |
+| Of that, confirming the stops | 27, 24, 24 | 19, 16, 17 | 21, 18, 19 |
+| Freeze, p99, which is the second slowest | 146, 93, 109 | 151, 114, 37 | 214, 66, 170 |
+| Freeze, maximum | 512, 182, 206 | 230, 172, 58 | 253, 140, 204 |
+| First pause of a new cluster | 512, 182, 206 | 66, 60, 58 | 69, 66, 66 |
+| Submit until all 3,000 execute | 5,265, 4,252, 3,321 | 3,996, 3,418, 3,761 | 6,501, 5,323, 5,599 |
+| Inspect one task, p50 of 20 | 11, 10, 10 | 7, 6, 6 | 7, 7, 8 |
+| Whole cycle, p50 of 10 | 145, 131, 130 | 114, 112, 97 | 136, 130, 142 |
+| The same, maximum | 173, 165, 179 | 151, 127, 107 | 186, 164, 164 |
+| Messages per second of unpaused time | 15,700, 17,000, 17,400 | 19,700, 20,300, 20,300 | 16,900, 17,500, 17,600 |
+| Small nightly, wall time in seconds | 8.5, 8.0, 7.6 | 6.8, 7.0, 6.8 | 6.6, 6.6, 6.8 |
+| Largest coordinator, peak MiB | 608, 693, 571 | 465, 485, 436 | 462, 471, 468 |
+| Largest worker, peak MiB | 165, 164, 164 | 154, 157, 158 | 248, 247, 250 |
+
+On this load the commit is **slower than 81491b7**, and the small nightly is about equal. No cause was isolated.
+
+- **The median freeze is 3 to 4 ms longer**, of which 2 are in confirming the stops.
+- **The cycle is a fifth longer**, and back at the baseline's time.
+- **Starting 3,000 tasks takes half as long again**, and longer than at the baseline. The limit on concurrent setups in
+  [freeze-under-load.md](freeze-under-load.md) is the untested guess.
+- **Two of three p99 values are above all of the older commits'.** No confirmation of a slowest task exceeded 75 ms, so most of that
+  time is elsewhere. The slow commits of the previous section would fit, but the commit times were not kept.
+- **A worker has 90 MiB more resident**, as expected of its pre-touched heap.
+- The message rate is 14% lower. The tasks send on a timer, so it is no measure of capacity.
+
 ## Separate machines
 
 Three coordinators, and 200 workers on 20 one-core virtual machines, without ahead-of-time caches. The example's debug cycle ran

@@ -38,6 +38,28 @@ They were not timed one by one. The shares are of the control thread's samples b
 | A follower has never executed the leader's code. | An in-memory warm-up: 1 s at start, and 2.5 s more once 64 workers connect. The run that would have isolated its gain timed out. |
 | A restart read the counters of all 2,000 superseded receivers, although a discarded range needs only the sender's. | It reads one end of each channel |
 
+## The warm-up by itself
+
+Commit f8edab2d alternated three times with a copy that never starts `ProtocolWarmUp`, each on a new cluster with
+[2,000 simulated workers](../docs/reference/performance.md#simulated-workers). Times are in milliseconds.
+
+| Figure | With the warm-up | Without |
+| --- | --- | --- |
+| First freeze of the 30,000 tasks | 150, 153, 122 | 151, 190, 151 |
+| Freeze, p50 of 100 | 43, 32, 33 | 34, 34, 31 |
+| Freeze, p99 | 69, 61, 56 | 72, 68, 61 |
+| Freeze with the leader killed, first failover | 517, 482, 461 | 747, 763, 684 |
+| The same, second failover | 338, 364, 328 | 622, 562, 584 |
+| Other run's slowest command during the submission | 219, 167, 204 | 346, 332, 309 |
+| The same during the cancellation | 197, 129, 159 | 364, 386, 440 |
+| The same during builds | 169, 140, 142 | 114, 119, 114 |
+| Completions per second, first build | 16,400, 17,200, 19,000 | 17,800, 16,800, 15,700 |
+
+The first freeze gains nothing certain, though the small run's pauses precede it on both sides. The warm-up stays, because it takes
+250 ms off a failover and 130 to 230 ms off the stalls of the first submission and cancellation. The slowest command during builds is
+worse with it. Two earlier runs on another machine had 19,500 and 20,300 completions per second in the first build, and stalls of 105
+to 136 ms. They were not alternated with these, so a regression is neither shown nor excluded.
+
 ## JVM options
 
 The profile was flat, with its samples on the first access to an object, which suggested cache and TLB misses. The options are
@@ -56,6 +78,10 @@ In the second attempt, on a machine with a load average above 100, one lost lead
 20 s. Raft's connections shared four event loops with the workers, so a new leader's 10,000 session offers could queue ahead of its
 heartbeats. Raft now has its own event loop. The next run had no freeze above 1.2 s, but it ran on a quieter machine and without a
 failover, so it does not prove that cause.
+
+That run, with version 0.1.0, had a p50 of 161 ms, a p99 of 481 ms and a peak of 2,817 MiB. One run at commit 06b1de75 had 122 ms,
+225 ms and 1,796 MiB. The cancellation still delays another run by over 2 s. With specification calls, 7,500 workers took 19,240
+descriptors, so 10,000 would need about 24,200 and were not tried.
 
 ## Flat against relayed broadcast
 

@@ -39,6 +39,25 @@ to the watchdog's table. The profile is flat, led by the kernel's `do_task_stat`
 - One benchmark run, at a load average of 120, printed nothing within its 100 s limit. It did not recur in about 1,000
   further rounds with a hang detector, nor in 6,000 launches with random stops, thaws and kills. The cause is unknown.
 
+## Signals against cgroups in a cluster
+
+At commit 06b1de75, in which the cgroup freezer also raises priorities, the freezers alternated three times with 100 pauses of the
+[one-machine commands](../docs/reference/performance.md#one-machine). Times are in milliseconds. In the first round the vCPUs waited
+for the host 18% (signals) and 32% (cgroups) as long as they ran, and at most about 3% later.
+
+| Load | Freezer | Freeze, p50 | Freeze, p99 | Slowest confirmation, p50 | Cycle, p50 |
+| --- | --- | --- | --- | --- | --- |
+| 2 workers with 15 tasks each | signal | 19, 17, 16 | 33, 35, 29 | 3.9, 3.9, 3.8 | |
+| | cgroup | 17, 15, 15 | 29, 41, 34 | 3.5, 3.5, 3.5 | |
+| 2 workers with 100 tasks each | signal | 25, 23, 21 | 53, 41, 34 | 10.0, 9.1, 8.0 | |
+| | cgroup | 20, 16, 16 | 50, 40, 24 | 4.4, 4.2, 4.2 | |
+| 32 workers with 3,000 tasks in all | signal | 48, 37, 34 | 85, 68, 190 | 24, 21, 19 | 209, 131, 136 |
+| | cgroup | 133, 61, 66 | 325, 174, 173 | 109, 47, 51 | 359, 206, 206 |
+
+With up to 200 tasks on a kernel, cgroups have the lower median. With 3,000 they take nearly twice as long as signals. Their
+confirmation seems to grow with the kernel's task count, not the worker's, which suggests the kernel's global cgroup mutex. That guess
+was not profiled.
+
 ## Backtraces
 
 gdb runs inside the sandbox, so it finds binaries at the task's paths. For an unprivileged worker it first failed with
