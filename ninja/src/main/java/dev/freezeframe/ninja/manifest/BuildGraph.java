@@ -1,5 +1,6 @@
 package dev.freezeframe.ninja.manifest;
 
+import dev.freezeframe.action.FileStatus;
 import dev.freezeframe.workflow.InvalidWorkflowException;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -20,7 +21,7 @@ public final class BuildGraph {
   private final String manifestPath;
   private final Map<String, Integer> poolDepths;
   private final List<String> defaultTargets;
-  private final Set<Path> manifestFiles;
+  private final Map<Path, FileStatus> manifestFiles;
   private final Set<String> directoryInputs;
   private final List<BuildEdge> edges = new ArrayList<>();
   private final Map<String, BuildEdge> producers = new HashMap<>();
@@ -62,7 +63,17 @@ public final class BuildGraph {
 
   /** Returns the manifest and the files that it includes. */
   public Set<Path> getManifestFiles() {
-    return manifestFiles;
+    return manifestFiles.keySet();
+  }
+
+  /** Returns whether each of {@link #getManifestFiles} has the status with which it was parsed. */
+  public boolean areManifestFilesUnchanged() throws IOException {
+    for (Map.Entry<Path, FileStatus> file : manifestFiles.entrySet()) {
+      if (!FileStatus.readStatus(file.getKey().toRealPath()).equals(file.getValue())) {
+        return false;
+      }
+    }
+    return true;
   }
 
   /** Returns whether the manifest writes {@code path} with a trailing "/", so it may be missing. */

@@ -2,6 +2,7 @@ package dev.freezeframe.ninja.manifest;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.freezeframe.action.FileStatus;
 import dev.freezeframe.files.FileTrees;
 import dev.freezeframe.files.InvalidTreeException;
 import java.io.IOException;
@@ -40,7 +41,7 @@ final class ManifestParser {
   private final Map<String, NinjaEdge> producers = new HashMap<>();
   private final List<String> defaultTargets = new ArrayList<>();
   private final Map<String, Integer> poolDepths = new HashMap<>(Map.of("console", 1));
-  private final Set<Path> files = new HashSet<>();
+  private final Map<Path, FileStatus> files = new HashMap<>();
   private final Set<String> directoryInputs = new HashSet<>();
 
   /** Most paths and compiler flags appear in many edges, and are stored once. */
@@ -76,7 +77,9 @@ final class ManifestParser {
       throw new InvalidTreeException(
           file + " is not a regular file of at most " + MAX_FILE_BYTES + " bytes");
     }
-    files.add(file);
+    if (!files.containsKey(file)) {
+      files.put(file, FileStatus.readStatus(file.toRealPath()));
+    }
     expansionBudget += MAX_EXPANSION_FACTOR * sizeBytes;
     ManifestLexer lexer = new ManifestLexer(file, new String(Files.readAllBytes(file), UTF_8));
     while (!lexer.isAtEnd()) {

@@ -1,5 +1,6 @@
 package dev.freezeframe.ninja.manifest;
 
+import dev.freezeframe.action.FileStatus;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
@@ -9,12 +10,13 @@ import java.util.Set;
  * A parsed manifest with everything that it includes.
  *
  * @param poolDepths 0 means unlimited
- * @param files the manifest and its includes
+ * @param files the manifest and its includes, each with the status of its real path before it was
+ *     read
  * @param directoryInputs the paths that are written with a trailing "/"
  */
 record NinjaManifest(
     List<NinjaEdge> edges,
     List<String> defaultTargets,
     Map<String, Integer> poolDepths,
-    Set<Path> files,
+    Map<Path, FileStatus> files,
     Set<String> directoryInputs) {}

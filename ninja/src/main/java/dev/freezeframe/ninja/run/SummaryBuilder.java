@@ -64,7 +64,9 @@ final class SummaryBuilder {
         return false;
       }
     }
-    return ManifestRegenerator.isManifestCurrent(stateDirectory, graph);
+    // Renaming a directory replaces its files without changing their ctimes.
+    return graph.areManifestFilesUnchanged()
+        && ManifestRegenerator.isManifestCurrent(stateDirectory, graph);
   }
 
   /** Returns whether the targets are up to date wherever the history is valid. */

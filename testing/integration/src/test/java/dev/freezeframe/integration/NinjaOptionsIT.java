@@ -12,9 +12,6 @@ import dev.freezeframe.ninja.run.NinjaBuild;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.util.List;
-import java.util.Map;
-import java.util.Optional;
-import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledIf;
 import org.junit.jupiter.api.extension.RegisterExtension;
@@ -241,17 +238,7 @@ class NinjaOptionsIT {
     project.writeFile("input", "1");
     project.writeManifest(
         "build copy: sh ../input\n  c = " + firstCommand + " && cp ../input copy\n");
-    BuildOptions options =
-        new BuildOptions(
-            List.of(),
-            List.of(),
-            List.of(),
-            Map.of(),
-            Map.of(),
-            false,
-            Optional.empty(),
-            0,
-            Set.of());
+    BuildOptions options = NinjaProject.createBuildOptions(List.of());
     try (BuildLoader loader =
         new BuildLoader(project.getBuildDirectory(), "build.ninja", _ -> {})) {
       NinjaBuild build = loader.loadForNewRun(options).orElseThrow();

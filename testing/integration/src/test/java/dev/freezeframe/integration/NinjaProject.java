@@ -8,12 +8,16 @@ import dev.freezeframe.fixture.CommandResult;
 import dev.freezeframe.fixture.CommandRunner;
 import dev.freezeframe.fixture.TestCluster;
 import dev.freezeframe.fixture.TestRun;
+import dev.freezeframe.ninja.BuildOptions;
 import dev.freezeframe.protocol.BuildResultRequest;
 import dev.freezeframe.protocol.EdgeResult;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -48,6 +52,12 @@ record NinjaProject(TestCluster cluster, Path directory) {
           CommandRunner.forProgram("sh").run("-c", "command -v " + program).exitCode() == 0,
           program + " is not installed");
     }
+  }
+
+  /** Returns the options of a command that has only {@code targets}. */
+  static BuildOptions createBuildOptions(List<String> targets) {
+    return new BuildOptions(
+        targets, List.of(), List.of(), Map.of(), Map.of(), false, Optional.empty(), 0, Set.of());
   }
 
   Path getBuildDirectory() {

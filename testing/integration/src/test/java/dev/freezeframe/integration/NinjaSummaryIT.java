@@ -3,10 +3,14 @@ package dev.freezeframe.integration;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.freezeframe.fixture.TestCluster;
+import dev.freezeframe.ninja.BuildOptions;
+import dev.freezeframe.ninja.run.BuildLoader;
+import dev.freezeframe.ninja.run.NinjaBuild;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
+import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledIf;
@@ -48,6 +52,23 @@ class NinjaSummaryIT {
 
     assertThat(project.buildTargets()).containsExactly("out");
     assertThat(project.resolveOutput("out")).hasContent("second");
+  }
+
+  @Test
+  void directoryOfAnIncludedManifestIsReplacedDuringTheBuild() throws Exception {
+    project.writeFile("current/edges.ninja", "build out: sh\n  c = echo 1 > out\n");
+    project.writeFile("next/edges.ninja", "build out: sh\n  c = echo 2 > out\n");
+    project.writeManifest("include ../current/edges.ninja\n");
+    buildWithSummary();
+    BuildOptions options = NinjaProject.createBuildOptions(List.of("out"));
+    try (var loader = new BuildLoader(project.getBuildDirectory(), "build.ninja", _ -> {})) {
+      NinjaBuild build = loader.loadForNewRun(options).orElseThrow();
+      project.runScript("mv current previous && mv next current");
+      assertThat(build.planRun()).isEmpty();
+    }
+
+    assertThat(project.buildTargets("out")).containsExactly("out");
+    assertThat(project.resolveOutput("out")).hasContent("2");
   }
 
   @Test
