@@ -56,14 +56,14 @@ The median freeze is a quarter shorter, and the first pause takes a third as lon
 
 The baseline's 30,000-task submission and `status` were not measured again.
 
-## One machine, at commit 35a6653c
+## One machine, at commit 2a9d51d7
 
 The same kind of machine and the same load, with 150 pauses per run for lack of time. The baseline, release 81491b7 and this commit
 ran in turn, three times, each with its own benchmark client. Each cluster then ran
 `nightly --scale 0.03 --size-scale 0.01 --time-scale 0.05 --cores 32`, which has 900 tasks. The vCPUs waited for the host 2 to 3% as
 long as they ran in the first round, and under 0.3% in the others. No pause missed, and every check passed.
 
-| Figure | Baseline, 0ceedc130b8b | 81491b7 | 35a6653c |
+| Figure | Baseline, 0ceedc130b8b | 81491b7 | 2a9d51d7 |
 | --- | --- | --- | --- |
 | Freeze, p50 of 150 | 48, 43, 44 | 33, 29, 30 | 37, 32, 33 |
 | Of that, confirming the stops | 27, 24, 24 | 19, 16, 17 | 21, 18, 19 |

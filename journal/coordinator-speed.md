@@ -79,7 +79,7 @@ In the second attempt, on a machine with a load average above 100, one lost lead
 heartbeats. Raft now has its own event loop. The next run had no freeze above 1.2 s, but it ran on a quieter machine and without a
 failover, so it does not prove that cause.
 
-That run, with version 0.1.0, had a p50 of 161 ms, a p99 of 481 ms and a peak of 2,817 MiB. One run at commit 06b1de75 had 122 ms,
+That run, with version 0.1.0, had a p50 of 161 ms, a p99 of 481 ms and a peak of 2,817 MiB. One run at commit 420675c3 had 122 ms,
 225 ms and 1,796 MiB. The cancellation still delays another run by over 2 s. With specification calls, 7,500 workers took 19,240
 descriptors, so 10,000 would need about 24,200 and were not tried.
 

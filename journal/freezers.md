@@ -41,7 +41,7 @@ to the watchdog's table. The profile is flat, led by the kernel's `do_task_stat`
 
 ## Signals against cgroups in a cluster
 
-At commit 06b1de75, in which the cgroup freezer also raises priorities, the freezers alternated three times with 100 pauses of the
+At commit 420675c3, in which the cgroup freezer also raises priorities, the freezers alternated three times with 100 pauses of the
 [one-machine commands](../docs/reference/performance.md#one-machine). Times are in milliseconds. In the first round the vCPUs waited
 for the host 18% (signals) and 32% (cgroups) as long as they ran, and at most about 3% later.
 

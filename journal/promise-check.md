@@ -335,7 +335,7 @@ writers had been revoked still counted as a consumer of the other writer. Only s
 ## Early replication, transfers through followers and the build summary
 
 The history's outputs are too small for early replication, and it has no incremental build. Scripts outside the repository checked those on
-8ecdb557, once, on one loaded host with three replicas and four workers. They found no fault.
+ec57addb, once, on one loaded host with three replicas and four workers. They found no fault.
 
 | Check | Result |
 | --- | --- |
@@ -345,5 +345,12 @@ The history's outputs are too small for early replication, and it has no increme
 | A restart of a producer during that download | The download failed and wrote no output. |
 | 61 builds of 19 edges with undeclared reads, after seeded edits to contents, modes, links, directories, host files and outputs. 14 had a killed client or node, and 16 had no work. | Identical to a local execution |
 
-On 1c64661b, `random` (seed 10901, with dyndep, reuse and long pauses), F1, F2 and F3 had no violation at small sizes on eleven network
+On 687e6d64, `random` (seed 10901, with dyndep, reuse and long pauses), F1, F2 and F3 had no violation at small sizes on eleven network
 namespaces. Power loss, clock jumps and the cgroup freezer were not checked.
+
+On 24 virtual machines, 2a9d51d7 ran `random` with seed 10901 for six minutes, without a violation. It had 209 faults on single machines and 16 from
+outside, among them two power losses of all nodes. The history has 108 runs, 16,381 attempts, 969 frozen epochs, 51 pauses of over 10 s and 342 restarts.
+
+`RandomFaultsIT` failed once on 687e6d64, at a load average of 200, with disturbances by stops of 43 s that no recorded outage covered. All five replicas
+had been killed, and their logs show about 35 s without a leader, 12 of them after the replicas had rejoined Raft. Whether the harness ended that outage
+too early was not established.
