@@ -9,6 +9,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 
@@ -21,6 +22,10 @@ public final class CgroupFreezer implements Freezer {
   private final ReadBuffer buffer;
   private final Descriptor freezeFile;
   private final Descriptor eventsFile;
+
+  /** Stays open, so that a thaw needs no free descriptor. */
+  private final Descriptor threadsFile;
+
   private final Map<Integer, PriorityBoost> boostByThreadId = new HashMap<>();
 
   CgroupFreezer(Path directory, Path thawedDirectory, ReadBuffer buffer) throws IOException {
@@ -28,7 +33,18 @@ public final class CgroupFreezer implements Freezer {
     this.thawedDirectory = thawedDirectory;
     this.buffer = buffer;
     freezeFile = Descriptor.openFile(directory.resolve("cgroup.freeze"), Descriptor.Access.WRITE);
-    eventsFile = Descriptor.openFile(directory.resolve("cgroup.events"), Descriptor.Access.READ);
+    eventsFile = openForReading("cgroup.events", List.of(freezeFile));
+    threadsFile = openForReading("cgroup.threads", List.of(freezeFile, eventsFile));
+  }
+
+  /** Closes {@code openFiles} if it fails. */
+  private Descriptor openForReading(String name, List<Descriptor> openFiles) throws IOException {
+    try {
+      return Descriptor.openFile(directory.resolve(name), Descriptor.Access.READ);
+    } catch (IOException e) {
+      openFiles.forEach(Descriptor::close);
+      throw e;
+    }
   }
 
   /** Returns the file to which a PID is written to move that process into the cgroup. */
@@ -53,12 +69,9 @@ public final class CgroupFreezer implements Freezer {
 
   /** Leaves exactly the cgroup's current threads in {@link #boostByThreadId}. */
   private void raisePriorities() throws IOException {
-    try (var file =
-        Descriptor.openFile(directory.resolve("cgroup.threads"), Descriptor.Access.READ)) {
-      Set<Integer> threadIds = Set.copyOf(buffer.readPids(file));
-      boostByThreadId.keySet().retainAll(threadIds);
-      threadIds.forEach(id -> boostByThreadId.computeIfAbsent(id, PriorityBoost::raisePriority));
-    }
+    Set<Integer> threadIds = Set.copyOf(buffer.readPids(threadsFile));
+    boostByThreadId.keySet().retainAll(threadIds);
+    threadIds.forEach(id -> boostByThreadId.computeIfAbsent(id, PriorityBoost::raisePriority));
   }
 
   /** The write marks every thread before it returns, and a fork inherits the mark. */
@@ -115,6 +128,7 @@ public final class CgroupFreezer implements Freezer {
   public void close() throws IOException {
     freezeFile.close();
     eventsFile.close();
+    threadsFile.close();
     CgroupTree.deleteCgroup(directory);
   }
 }
