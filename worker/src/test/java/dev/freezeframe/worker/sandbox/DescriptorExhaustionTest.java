@@ -18,6 +18,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -36,7 +37,7 @@ class DescriptorExhaustionTest {
             .exit()
             .get();
         fixture.launchTask("true").exit().get();
-        Class.forName(ErrnoException.class.getName());
+        loadWorkerClasses();
 
         List<ProcessHandle> initialChildren = ProcessHandle.current().children().toList();
         int setupFailureCount = 0;
@@ -50,6 +51,18 @@ class DescriptorExhaustionTest {
 
         assertThat(fixture.launchTask("true").exit().get()).isEqualTo(new SandboxExit.Exited(0));
         assertThat(ProcessHandle.current().children()).isSubsetOf(initialChildren);
+      }
+    }
+
+    /** Includes the classes of rare paths, such as a slow stop during the warm-up. */
+    private static void loadWorkerClasses() throws Exception {
+      Path root =
+          Path.of(Sandbox.class.getProtectionDomain().getCodeSource().getLocation().toURI());
+      try (Stream<Path> files = Files.walk(root)) {
+        for (Path file : files.filter(path -> path.toString().endsWith(".class")).toList()) {
+          String name = root.relativize(file).toString().replace(".class", "").replace('/', '.');
+          Sandbox.class.getClassLoader().loadClass(name);
+        }
       }
     }
 
