@@ -1,6 +1,7 @@
 package dev.freezeframe.action;
 
 import dev.freezeframe.files.Digests;
+import dev.freezeframe.files.FileStatus;
 import dev.freezeframe.protocol.Digest;
 import java.io.EOFException;
 import java.io.IOException;

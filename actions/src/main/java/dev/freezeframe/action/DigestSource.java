@@ -1,5 +1,6 @@
 package dev.freezeframe.action;
 
+import dev.freezeframe.files.FileStatus;
 import dev.freezeframe.protocol.Digest;
 import java.io.IOException;
 

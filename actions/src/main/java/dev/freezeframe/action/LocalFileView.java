@@ -1,5 +1,6 @@
 package dev.freezeframe.action;
 
+import dev.freezeframe.files.FileStatus;
 import dev.freezeframe.files.InvalidTreeException;
 import dev.freezeframe.files.LocalFiles;
 import dev.freezeframe.files.TreeScanner;

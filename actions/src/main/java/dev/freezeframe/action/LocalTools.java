@@ -1,6 +1,7 @@
 package dev.freezeframe.action;
 
 import com.google.protobuf.ByteString;
+import dev.freezeframe.files.FileStatus;
 import dev.freezeframe.protocol.Toolchain;
 import java.io.IOException;
 import java.nio.file.Files;

@@ -2,6 +2,7 @@ package dev.freezeframe.action;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.freezeframe.files.FileStatus;
 import dev.freezeframe.files.LocalFiles;
 import dev.freezeframe.files.ScannedBlobs;
 import dev.freezeframe.files.TreeScanner;

@@ -3,6 +3,7 @@ package dev.freezeframe.action;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.freezeframe.files.FileStatus;
 import dev.freezeframe.files.ScannedBlobs;
 import dev.freezeframe.files.TreeScanner;
 import dev.freezeframe.protocol.Observation;

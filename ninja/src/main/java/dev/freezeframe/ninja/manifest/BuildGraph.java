@@ -1,6 +1,6 @@
 package dev.freezeframe.ninja.manifest;
 
-import dev.freezeframe.action.FileStatus;
+import dev.freezeframe.files.FileStatus;
 import dev.freezeframe.workflow.InvalidWorkflowException;
 import java.io.IOException;
 import java.nio.file.Path;

@@ -2,7 +2,7 @@ package dev.freezeframe.ninja.manifest;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import dev.freezeframe.action.FileStatus;
+import dev.freezeframe.files.FileStatus;
 import dev.freezeframe.files.FileTrees;
 import dev.freezeframe.files.InvalidTreeException;
 import java.io.IOException;

@@ -1,6 +1,6 @@
 package dev.freezeframe.ninja.manifest;
 
-import dev.freezeframe.action.FileStatus;
+import dev.freezeframe.files.FileStatus;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;

@@ -3,8 +3,8 @@ package dev.freezeframe.ninja.result;
 import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
 import static java.util.Objects.requireNonNull;
 
-import dev.freezeframe.action.FileStatus;
 import dev.freezeframe.files.FileMetadata;
+import dev.freezeframe.files.FileStatus;
 import dev.freezeframe.files.InvalidTreeException;
 import dev.freezeframe.files.LocalFiles;
 import dev.freezeframe.files.ScannedBlobs;

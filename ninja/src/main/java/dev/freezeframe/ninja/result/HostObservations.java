@@ -1,6 +1,6 @@
 package dev.freezeframe.ninja.result;
 
-import dev.freezeframe.action.FileStatus;
+import dev.freezeframe.files.FileStatus;
 import dev.freezeframe.ninja.scan.BuildView;
 import dev.freezeframe.protocol.Observation;
 import java.io.IOException;

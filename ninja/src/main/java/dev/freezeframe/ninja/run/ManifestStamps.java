@@ -1,6 +1,6 @@
 package dev.freezeframe.ninja.run;
 
-import dev.freezeframe.action.FileStatus;
+import dev.freezeframe.files.FileStatus;
 import dev.freezeframe.files.ScannedBlobs;
 import dev.freezeframe.ninja.manifest.BuildGraph;
 import dev.freezeframe.protocol.Digest;

@@ -2,9 +2,9 @@ package dev.freezeframe.ninja.scan;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
-import dev.freezeframe.action.FileStatus;
 import dev.freezeframe.client.storage.CredentialFilter;
 import dev.freezeframe.files.Digests;
+import dev.freezeframe.files.FileStatus;
 import dev.freezeframe.files.ScannedBlobs;
 import dev.freezeframe.ninja.state.FileDigests;
 import dev.freezeframe.protocol.Digest;

@@ -1,10 +1,10 @@
 package dev.freezeframe.ninja.scan;
 
 import com.google.protobuf.ByteString;
-import dev.freezeframe.action.FileStatus;
 import dev.freezeframe.client.storage.CredentialFilter;
 import dev.freezeframe.files.Digests;
 import dev.freezeframe.files.FileMetadata;
+import dev.freezeframe.files.FileStatus;
 import dev.freezeframe.files.FileTrees;
 import dev.freezeframe.files.LocalFiles;
 import dev.freezeframe.files.ScannedBlobs;

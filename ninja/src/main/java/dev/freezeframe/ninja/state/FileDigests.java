@@ -4,8 +4,8 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
 import dev.freezeframe.action.DigestSource;
-import dev.freezeframe.action.FileStatus;
 import dev.freezeframe.files.Digests;
+import dev.freezeframe.files.FileStatus;
 import dev.freezeframe.files.ScannedBlobs;
 import dev.freezeframe.protocol.BuildState;
 import dev.freezeframe.protocol.Digest;

@@ -3,8 +3,8 @@ package dev.freezeframe.worker.linux;
 import static java.lang.foreign.ValueLayout.JAVA_INT;
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
 
-import dev.freezeframe.action.FileStatus;
 import dev.freezeframe.action.UnknownAnswerException;
+import dev.freezeframe.files.FileStatus;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.nio.file.Path;

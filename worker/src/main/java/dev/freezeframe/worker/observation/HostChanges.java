@@ -1,7 +1,7 @@
 package dev.freezeframe.worker.observation;
 
-import dev.freezeframe.action.FileStatus;
 import dev.freezeframe.action.LocalFileView;
+import dev.freezeframe.files.FileStatus;
 import dev.freezeframe.protocol.Observation;
 import dev.freezeframe.worker.linux.RootDirectory.FileVersion;
 import java.io.IOException;

@@ -1,8 +1,8 @@
 package dev.freezeframe.worker.overlay;
 
-import dev.freezeframe.action.FileStatus;
 import dev.freezeframe.files.BlobSink;
 import dev.freezeframe.files.FileMetadata;
+import dev.freezeframe.files.FileStatus;
 import dev.freezeframe.files.TreeScanner;
 import dev.freezeframe.protocol.Directory;
 import dev.freezeframe.protocol.FileEntry;

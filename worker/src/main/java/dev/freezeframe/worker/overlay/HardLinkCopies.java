@@ -3,7 +3,7 @@ package dev.freezeframe.worker.overlay;
 import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
 import static java.nio.file.StandardCopyOption.COPY_ATTRIBUTES;
 
-import dev.freezeframe.action.FileStatus;
+import dev.freezeframe.files.FileStatus;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -1,8 +1,8 @@
 package dev.freezeframe.worker.overlay;
 
 import dev.freezeframe.action.DigestSource;
-import dev.freezeframe.action.FileStatus;
 import dev.freezeframe.action.LocalFileView;
+import dev.freezeframe.files.FileStatus;
 import dev.freezeframe.files.LocalFiles;
 import dev.freezeframe.protocol.FileEntry;
 import dev.freezeframe.worker.linux.OverlayMarkers;

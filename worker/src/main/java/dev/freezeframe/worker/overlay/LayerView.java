@@ -1,9 +1,9 @@
 package dev.freezeframe.worker.overlay;
 
 import dev.freezeframe.action.DigestCache;
-import dev.freezeframe.action.FileStatus;
 import dev.freezeframe.action.FileView;
 import dev.freezeframe.action.LocalFileView;
+import dev.freezeframe.files.FileStatus;
 import dev.freezeframe.files.FileTrees;
 import dev.freezeframe.protocol.Digest;
 import dev.freezeframe.protocol.FileEntry;

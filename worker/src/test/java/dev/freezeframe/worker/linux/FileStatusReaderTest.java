@@ -2,7 +2,7 @@ package dev.freezeframe.worker.linux;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.freezeframe.action.FileStatus;
+import dev.freezeframe.files.FileStatus;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;

@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import dev.freezeframe.action.DigestCache;
-import dev.freezeframe.action.FileStatus;
+import dev.freezeframe.files.FileStatus;
 import dev.freezeframe.protocol.AttemptSpecification;
 import dev.freezeframe.protocol.Observation;
 import dev.freezeframe.worker.overlay.Layer;

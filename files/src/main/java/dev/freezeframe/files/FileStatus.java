@@ -1,4 +1,4 @@
-package dev.freezeframe.action;
+package dev.freezeframe.files;
 
 import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
 import static java.util.Objects.requireNonNull;
