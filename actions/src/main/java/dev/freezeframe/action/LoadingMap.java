@@ -31,4 +31,10 @@ public final class LoadingMap<K, V> {
       return value;
     }
   }
+
+  /** Concurrent callers of {@link #getOrLoad} may then load one value twice. */
+  void clear() {
+    values.clear();
+    locks.clear();
+  }
 }

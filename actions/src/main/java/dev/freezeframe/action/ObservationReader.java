@@ -18,9 +18,11 @@ import java.util.zip.CRC32C;
 /**
  * Decodes observation tables. The results of a build repeat the same system headers and tools, so
  * each distinct observation is parsed once and has one instance, which is fast to hash and compare.
- * Thread-safe.
+ * It discards its instances when it has {@link #MAX_INSTANCE_COUNT}. Thread-safe.
  */
 public final class ObservationReader {
+  static final int MAX_INSTANCE_COUNT = 200_000;
+
   /** A serialized observation. Unlike a {@link ByteString}, it is hashed by a CPU instruction. */
   private static final class Encoding {
     private final byte[] bytes;
@@ -51,7 +53,7 @@ public final class ObservationReader {
     this(_ -> {});
   }
 
-  /** {@code onNewObservation} is called once for each distinct observation. */
+  /** {@code onNewObservation} is called at least once for each distinct observation. */
   public ObservationReader(Consumer<Observation> onNewObservation) {
     this.onNewObservation = onNewObservation;
   }
@@ -93,6 +95,9 @@ public final class ObservationReader {
       return known;
     }
     Observation parsed = Observation.parseFrom(encoding.bytes);
+    if (instances.size() >= MAX_INSTANCE_COUNT) {
+      instances.clear();
+    }
     known = instances.putIfAbsent(encoding, parsed);
     if (known != null) {
       return known;

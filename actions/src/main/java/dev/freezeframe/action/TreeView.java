@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Collectors;
 
 /**
@@ -18,6 +19,11 @@ import java.util.stream.Collectors;
  * nested, the innermost one answers. Thread-safe.
  */
 public final class TreeView implements FileView {
+  /** The cache of paths and the cache of directories are each cleared at this many entries. */
+  static final int MAX_CACHED_ENTRY_COUNT = 200_000;
+
+  static final int MIN_CACHED_DIRECTORY_COUNT = 8;
+
   private final Map<String, FileEntry> roots = new HashMap<>();
 
   /** Spares {@link #findRoot} from copying and hashing most prefixes of a path. */
@@ -25,6 +31,7 @@ public final class TreeView implements FileView {
 
   private final BlobSource blobs;
   private final LoadingMap<Digest, Map<String, FileEntry>> directories = new LoadingMap<>();
+  private final AtomicInteger cachedChildCount = new AtomicInteger();
   private final Map<String, Optional<FileEntry>> entriesByPath = new ConcurrentHashMap<>();
 
   /** Of {@code roots} with the same path, the last one counts. */
@@ -44,6 +51,9 @@ public final class TreeView implements FileView {
     Optional<FileEntry> entry = entriesByPath.get(path);
     if (entry == null) {
       entry = resolvePath(path);
+      if (entriesByPath.size() >= MAX_CACHED_ENTRY_COUNT) {
+        entriesByPath.clear();
+      }
       entriesByPath.put(path, entry);
     }
     return entry;
@@ -88,11 +98,18 @@ public final class TreeView implements FileView {
   }
 
   private Map<String, FileEntry> readChildren(FileEntry directory) throws IOException {
-    return directories.getOrLoad(
-        directory.getDirectory(),
-        () ->
-            FileTrees.readEntries(directory, blobs).stream()
-                .collect(
-                    Collectors.toMap(FileEntry::getPath, entry -> entry, (_, later) -> later)));
+    return directories.getOrLoad(directory.getDirectory(), () -> loadChildren(directory));
+  }
+
+  private Map<String, FileEntry> loadChildren(FileEntry directory) throws IOException {
+    List<FileEntry> children = FileTrees.readEntries(directory, blobs);
+    // At their full weight, two very large directories would evict each other at every lookup.
+    int weight = Math.min(children.size(), MAX_CACHED_ENTRY_COUNT / MIN_CACHED_DIRECTORY_COUNT);
+    if (cachedChildCount.addAndGet(weight) > MAX_CACHED_ENTRY_COUNT) {
+      cachedChildCount.set(weight);
+      directories.clear();
+    }
+    return children.stream()
+        .collect(Collectors.toMap(FileEntry::getPath, entry -> entry, (_, later) -> later));
   }
 }

@@ -11,6 +11,7 @@ import dev.freezeframe.protocol.ObservationTable;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class ObservationReaderTest {
@@ -31,6 +32,20 @@ class ObservationReaderTest {
     assertThat(secondRead).isEqualTo(second);
     assertThat(secondRead.getLast()).isSameAs(firstRead.getFirst());
     assertThat(reported).hasSize(3);
+  }
+
+  @Test
+  void discardsInstancesAtTheLimit() throws IOException {
+    List<Observation> header = List.of(createObservation("/header", "1"));
+    List<Observation> sources =
+        IntStream.range(0, ObservationReader.MAX_INSTANCE_COUNT)
+            .mapToObj(index -> createObservation("/" + index, "1"))
+            .toList();
+    Observation firstInstance = storeAndLoad(header).getFirst();
+
+    assertThat(storeAndLoad(sources)).isEqualTo(sources);
+
+    assertThat(storeAndLoad(header).getFirst()).isEqualTo(firstInstance).isNotSameAs(firstInstance);
   }
 
   @Test
