@@ -64,6 +64,7 @@
               junit.jupiter.execution.parallel.config.dynamic.factor = 0.25
               junit.jupiter.execution.parallel.config.dynamic.max-pool-size-factor = 1
               junit.jupiter.execution.timeout.default = 15m
+              junit.jupiter.testclass.order.default = dev.freezeframe.integration.LongClassesFirstOrderer
             </configurationParameters>
           </properties>
         </configuration>

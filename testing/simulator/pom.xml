@@ -47,6 +47,12 @@
           </execution>
         </executions>
       </plugin>
+      <plugin>
+        <artifactId>maven-surefire-plugin</artifactId>
+        <configuration>
+          <forkCount>0.125C</forkCount>
+        </configuration>
+      </plugin>
     </plugins>
   </build>
 </project>
