@@ -219,7 +219,7 @@ final class BackgroundMonitor {
     return pids.stream()
         .map(
             pid ->
-                "\"%.200s\"".formatted(SetupSpawner.removeGatePrefix(table.readCommandLine(pid))))
+                "\"%.200s\"".formatted(SetupSpawner.removeWaitPrefix(table.readCommandLine(pid))))
         .collect(Collectors.joining(", "));
   }
 }

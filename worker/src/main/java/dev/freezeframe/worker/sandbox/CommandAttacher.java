@@ -19,7 +19,7 @@ record CommandAttacher(
             : setupSpawner.createSandbox(
                 attached, streams, tag, Optional.empty(), Optional.empty())) {
       var attachedCommand = new AttachedCommand(setup.waitForResult(), tags, tag);
-      setup.openGate();
+      setup.startCommand();
       return attachedCommand;
     } catch (IOException e) {
       tags.releaseTag(tag);

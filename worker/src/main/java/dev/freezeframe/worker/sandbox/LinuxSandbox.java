@@ -36,8 +36,8 @@ final class LinuxSandbox implements Sandbox {
   private enum Phase {
     /** The processes are being started. */
     SETTING_UP,
-    /** The main process waits at the gate. */
-    GATED,
+    /** The main process waits on the start pipe. */
+    READY,
     /** The command has started, and its shell or a background process has yet to end. */
     STARTED,
     /** The processes have been killed. */
@@ -171,7 +171,7 @@ final class LinuxSandbox implements Sandbox {
                                 pid,
                                 status.parentPid(),
                                 status.state(),
-                                SetupSpawner.removeGatePrefix(table.readCommandLine(pid))))
+                                SetupSpawner.removeWaitPrefix(table.readCommandLine(pid))))
                     .stream())
         .toList();
   }
@@ -198,7 +198,7 @@ final class LinuxSandbox implements Sandbox {
    */
   void executeIfPermitted() throws IOException {
     boolean waiting =
-        (phase == Phase.GATED && startRequested) || (phase == Phase.STARTED && needsThaw);
+        (phase == Phase.READY && startRequested) || (phase == Phase.STARTED && needsThaw);
     if (!waiting
         || stopRequest.isPresent()
         || tracingHold.isHeld()
@@ -215,9 +215,9 @@ final class LinuxSandbox implements Sandbox {
     }
     needsThaw = false;
     stopConfirmedByFreezer = false;
-    if (phase == Phase.GATED) {
+    if (phase == Phase.READY) {
       changePhase(Phase.STARTED);
-      setup.openGate();
+      setup.startCommand();
       commandStarted.complete(true);
       supervisor.getLoop().scheduleAction(STOP_PREPARATION_DELAY.toNanos(), this::prepareStop);
     } else if (inspector.endStop()) {
@@ -350,7 +350,7 @@ final class LinuxSandbox implements Sandbox {
     }
   }
 
-  /** A closed gate or a debugger holds the command by itself, whatever procfs shows. */
+  /** The start pipe or a debugger holds the command by itself, whatever procfs shows. */
   private boolean isControlledByFreezer() {
     return phase == Phase.STARTED && !tracingHold.isHeld();
   }
@@ -383,7 +383,7 @@ final class LinuxSandbox implements Sandbox {
     ChildProcess main = result.main();
     processes =
         Optional.of(new Processes(Optional.of(main), result.init(), result.parent(), scope));
-    changePhase(Phase.GATED);
+    changePhase(Phase.READY);
     supervisor.getLoop().watchExit(main, () -> handleMainExit(main));
     if (killRequested) {
       killProcesses();

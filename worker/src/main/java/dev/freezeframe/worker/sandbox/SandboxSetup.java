@@ -23,7 +23,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 
-/** The start of a sandbox's processes, and the gate at which it leaves the command waiting. */
+/** The start of a sandbox's processes, and the start pipe, on which the command then waits. */
 final class SandboxSetup implements AutoCloseable {
   /** A setup suspends its thread, so a hung one must not share that thread with others. */
   private static final Executor SETUP_THREADS =
@@ -61,7 +61,7 @@ final class SandboxSetup implements AutoCloseable {
       SpawnActions.Source setup, Optional<SpawnActions.Source> init, SpawnActions.Source main) {}
 
   private final SpawnOperation operation;
-  private final Descriptor.Pipe gate;
+  private final Descriptor.Pipe startPipe;
   private final Duration timeout;
   private final CompletableFuture<Result> result = new CompletableFuture<>();
   private final AtomicBoolean permitReleased = new AtomicBoolean();
@@ -72,13 +72,13 @@ final class SandboxSetup implements AutoCloseable {
    */
   SandboxSetup(
       SpawnOperation operation,
-      Descriptor.Pipe gate,
+      Descriptor.Pipe startPipe,
       Actions actions,
       Optional<Path> cgroupProcessList,
       Duration timeout,
       Consumer<Exception> failureListener) {
     this.operation = operation;
-    this.gate = gate;
+    this.startPipe = startPipe;
     this.timeout = timeout;
     SETUP_THREADS.execute(() -> completeSetup(actions, cgroupProcessList, failureListener));
   }
@@ -110,8 +110,8 @@ final class SandboxSetup implements AutoCloseable {
   }
 
   /** Lets the command start. */
-  void openGate() throws IOException {
-    gate.writeEnd().writeFully(new byte[] {'\n'});
+  void startCommand() throws IOException {
+    startPipe.writeEnd().writeFully(new byte[] {'\n'});
     close();
   }
 
@@ -181,6 +181,6 @@ final class SandboxSetup implements AutoCloseable {
 
   @Override
   public void close() {
-    gate.close();
+    startPipe.close();
   }
 }

@@ -29,7 +29,7 @@ final class SetupSpawner implements AutoCloseable {
   private static final int MAX_ARGUMENT_BYTES = 128 * 1024 - 1;
 
   // The setup process's descriptors, after the command's standard input, output and error.
-  private static final int GATE_NUMBER = 3;
+  private static final int START_PIPE_NUMBER = 3;
   private static final int COMMAND_FILE_NUMBER = 4;
   private static final int NULL_DEVICE_NUMBER = 5;
   private static final int INIT_LINK_NUMBER = 6;
@@ -38,11 +38,11 @@ final class SetupSpawner implements AutoCloseable {
   private static final int DESCRIPTOR_COUNT = 9;
 
   /**
-   * Precedes the command and waits at the gate. A shell of its own would cost another exec, and a
-   * line of its own would change the line numbers in error messages.
+   * Precedes the command and waits on the start pipe. A shell of its own would cost another exec,
+   * and a line of its own would change the line numbers in error messages.
    */
-  private static final String GATE_PREFIX =
-      "read -r _ <&%d || exit; exec %d<&-; ".formatted(GATE_NUMBER, GATE_NUMBER);
+  private static final String WAIT_PREFIX =
+      "read -r _ <&%d || exit; exec %d<&-; ".formatted(START_PIPE_NUMBER, START_PIPE_NUMBER);
 
   /**
    * How a command gets into its namespaces.
@@ -79,9 +79,9 @@ final class SetupSpawner implements AutoCloseable {
     nullDevice = Descriptor.openNullDevice();
   }
 
-  /** Returns a process's command line as it would be without the gate. */
-  static String removeGatePrefix(String commandLine) {
-    return commandLine.replace(SHELL + " -c " + GATE_PREFIX, SHELL + " -c ");
+  /** Returns a process's command line as it would be without {@link #WAIT_PREFIX}. */
+  static String removeWaitPrefix(String commandLine) {
+    return commandLine.replace(SHELL + " -c " + WAIT_PREFIX, SHELL + " -c ");
   }
 
   boolean usesNamespaces() {
@@ -179,7 +179,7 @@ final class SetupSpawner implements AutoCloseable {
       throw new IOException("a command or an environment variable contains a NUL character");
     }
     boolean commandInFile =
-        GATE_PREFIX.length() + command.getBytes(UTF_8).length > MAX_ARGUMENT_BYTES;
+        WAIT_PREFIX.length() + command.getBytes(UTF_8).length > MAX_ARGUMENT_BYTES;
     var actions =
         new SandboxSetup.Actions(
             setup -> {
@@ -192,12 +192,13 @@ final class SetupSpawner implements AutoCloseable {
                 main.tryInstallFilter(
                     handler.get().filter(), LISTENER_SOCKET_NUMBER, DESCRIPTOR_COUNT);
               }
-              main.closeDescriptorsFrom(commandInFile ? COMMAND_FILE_NUMBER + 1 : GATE_NUMBER + 1);
+              main.closeDescriptorsFrom(
+                  commandInFile ? COMMAND_FILE_NUMBER + 1 : START_PIPE_NUMBER + 1);
               main.changeDirectory(getWorkingDirectory(specification));
               String argument = commandInFile ? ". /proc/self/fd/" + COMMAND_FILE_NUMBER : command;
-              executeGatedShell(main, argument, environment);
+              executeWaitingShell(main, argument, environment);
             });
-    Descriptor.Pipe gate = Descriptor.createPipe();
+    Descriptor.Pipe startPipe = Descriptor.createPipe();
     try (var commandFile =
         commandInFile
             ? Descriptor.createMemoryFile(
@@ -208,7 +209,7 @@ final class SetupSpawner implements AutoCloseable {
               streams.input(),
               streams.output(),
               streams.error(),
-              gate.readEnd(),
+              startPipe.readEnd(),
               commandFile == null ? nullDevice : commandFile,
               nullDevice,
               entry.initLink(),
@@ -216,26 +217,26 @@ final class SetupSpawner implements AutoCloseable {
               handler.map(HandlerThreads.Connection::socket).orElse(nullDevice));
       return new SandboxSetup(
           new SpawnOperation(spawner, descriptors),
-          gate,
+          startPipe,
           actions,
           cgroupProcessList,
           SETUP_TIMEOUT,
           failure -> mountPlanner.ifPresent(planner -> planner.recoverFromFailure(failure)));
     } catch (IOException e) {
-      gate.close();
+      startPipe.close();
       throw e;
     }
   }
 
-  private static void executeGatedShell(
+  private static void executeWaitingShell(
       SpawnActions actions, String command, List<String> environment) throws IOException {
     if (environment.stream().noneMatch(variable -> variable.startsWith("LD_"))) {
-      actions.executeProgram(List.of(SHELL, "-c", GATE_PREFIX + command), environment);
+      actions.executeProgram(List.of(SHELL, "-c", WAIT_PREFIX + command), environment);
       return;
     }
-    // The dynamic linker would run the task's libraries before the gate, so another shell waits.
+    // The dynamic linker would run the task's libraries before the wait, so another shell waits.
     List<String> arguments =
-        new ArrayList<>(List.of(SHELL, "-c", GATE_PREFIX + "exec \"$@\"", SHELL));
+        new ArrayList<>(List.of(SHELL, "-c", WAIT_PREFIX + "exec \"$@\"", SHELL));
     Collections.addAll(arguments, ProcessSpawner.findProgram("env"), "-i", "--");
     arguments.addAll(environment);
     Collections.addAll(arguments, SHELL, "-c", command);

@@ -27,7 +27,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Setups that fail or hang after their first program has started, and the gate. */
+/** Setups that fail or hang after their first program has started, and the start pipe. */
 class SandboxSetupTest {
   @TempDir private Path directory;
   private long tag;
@@ -194,7 +194,7 @@ class SandboxSetupTest {
       // The dynamic linker reports the missing library as soon as it sees the variable.
       assertThat(log).isEmptyFile();
 
-      setup.openGate();
+      setup.startCommand();
 
       assertThat(main.reap().isSuccess()).isTrue();
       setup.waitForResult().parent().close();

@@ -62,7 +62,7 @@ class SandboxTest {
     var builder = new ProcessBuilder("/bin/sh", "-c", command).redirectErrorStream(true);
     builder.environment().clear();
     Process shell = builder.start();
-    // Only the first line, because bash quotes the gate along with a line that it cannot parse.
+    // Only the first line, because bash quotes WAIT_PREFIX with a line that it cannot parse.
     Optional<String> expectedLine = shell.inputReader(UTF_8).lines().findFirst();
 
     TestTask task = fixture.launchTask(command);
