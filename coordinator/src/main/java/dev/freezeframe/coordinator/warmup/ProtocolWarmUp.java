@@ -12,6 +12,7 @@ import dev.freezeframe.coordinator.control.CoordinatorSettings;
 import dev.freezeframe.coordinator.control.Revalidator;
 import dev.freezeframe.protocol.CoordinatorFrame;
 import dev.freezeframe.protocol.EpochCommand;
+import dev.freezeframe.protocol.Incarnation;
 import dev.freezeframe.protocol.LogRecord;
 import dev.freezeframe.protocol.ManualControlThread;
 import dev.freezeframe.protocol.PauseCommand;
@@ -23,6 +24,8 @@ import dev.freezeframe.protocol.RunCancelled;
 import dev.freezeframe.protocol.RunCreated;
 import dev.freezeframe.protocol.RunDeleted;
 import dev.freezeframe.protocol.Verdict;
+import dev.freezeframe.protocol.WorkerAddress;
+import dev.freezeframe.protocol.WorkerDescriptor;
 import dev.freezeframe.protocol.WorkerFrame;
 import dev.freezeframe.protocol.WorkerId;
 import dev.freezeframe.protocol.WorkflowPlan;
@@ -62,12 +65,17 @@ public final class ProtocolWarmUp implements CoordinatorPorts {
 
   ProtocolWarmUp(int workerCount) {
     for (int index = 0; index < workerCount; index++) {
-      WorkerId worker = new WorkerId("worker-" + index);
+      WorkerDescriptor registration = createRegistration(index);
+      WorkerId worker = WorkerId.of(registration.getIncarnation());
+      List<Incarnation> holders =
+          List.of(
+              registration.getIncarnation(),
+              createRegistration((index + 1) % workerCount).getIncarnation());
       workers.put(
           worker,
           new ScriptedWorker(
-              worker,
-              new WorkerId("worker-" + (index + 1) % workerCount),
+              registration,
+              new ScriptedPlan.WorkerScript(holders),
               frame -> deliverFrame(worker, frame)));
       coordinator.onWorkerConnected(worker);
     }
@@ -104,6 +112,16 @@ public final class ProtocolWarmUp implements CoordinatorPorts {
       getResult(
           service.commitRecord(record.setRunDeleted(RunDeleted.getDefaultInstance()).build()));
     }
+  }
+
+  private static WorkerDescriptor createRegistration(int index) {
+    String name = "worker-" + index;
+    return WorkerDescriptor.newBuilder()
+        .setIncarnation(Incarnation.newBuilder().setWorker(name).setNonce(1))
+        .setAddress(
+            WorkerAddress.newBuilder().setWorker(name).setMachine(name).setHost(name).setPort(1))
+        .setSlots(1)
+        .build();
   }
 
   private WorkflowPlan createPlan() {

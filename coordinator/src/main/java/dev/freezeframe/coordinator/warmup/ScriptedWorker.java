@@ -6,56 +6,52 @@ import dev.freezeframe.protocol.Assignment;
 import dev.freezeframe.protocol.AttemptFinished;
 import dev.freezeframe.protocol.AttemptId;
 import dev.freezeframe.protocol.AttemptResult;
-import dev.freezeframe.protocol.Bundle;
 import dev.freezeframe.protocol.CoordinatorFrame;
 import dev.freezeframe.protocol.DesiredState;
 import dev.freezeframe.protocol.Epoch;
 import dev.freezeframe.protocol.EpochReport;
-import dev.freezeframe.protocol.Identifiers;
-import dev.freezeframe.protocol.Incarnation;
 import dev.freezeframe.protocol.LeaseRequest;
 import dev.freezeframe.protocol.RelayedReports;
 import dev.freezeframe.protocol.RunDirective;
 import dev.freezeframe.protocol.RunUpdate;
-import dev.freezeframe.protocol.SavedBundle;
-import dev.freezeframe.protocol.Termination;
-import dev.freezeframe.protocol.WorkerAddress;
 import dev.freezeframe.protocol.WorkerDescriptor;
 import dev.freezeframe.protocol.WorkerFrame;
 import dev.freezeframe.protocol.WorkerHello;
-import dev.freezeframe.protocol.WorkerId;
 import dev.freezeframe.protocol.WorkerReport;
 import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
 
-/** Answers every frame at once, for one run at a time. */
-final class ScriptedWorker {
+/** A fake worker that answers every frame at once. The tests of the HTTP API also use it. */
+public final class ScriptedWorker {
+  /** What the attempts do. By default they never end and consume no message. */
+  public interface Script {
+    /** Returns the result with which {@code attempt} ends as soon as it is assigned. */
+    default Optional<AttemptResult> findResult(AttemptId attempt) {
+      return Optional.empty();
+    }
+
+    default List<Integer> listConsumedSenders() {
+      return List.of();
+    }
+  }
 
   private final WorkerDescriptor registration;
-  private final Incarnation replicaHolder;
+  private final Script script;
   private final Consumer<WorkerFrame.Builder> leader;
   private final Set<AttemptId> liveAttempts = new LinkedHashSet<>();
   private long reportRevision;
 
-  ScriptedWorker(WorkerId id, WorkerId replicaHolderId, Consumer<WorkerFrame.Builder> leader) {
-    this.replicaHolder =
-        Incarnation.newBuilder().setWorker(replicaHolderId.value()).setNonce(1).build();
+  public ScriptedWorker(
+      WorkerDescriptor registration, Script script, Consumer<WorkerFrame.Builder> leader) {
+    this.registration = registration;
+    this.script = script;
     this.leader = leader;
-    this.registration =
-        WorkerDescriptor.newBuilder()
-            .setIncarnation(Incarnation.newBuilder().setWorker(id.value()).setNonce(1))
-            .setAddress(
-                WorkerAddress.newBuilder()
-                    .setWorker(id.value())
-                    .setMachine(id.value())
-                    .setHost(id.value())
-                    .setPort(1))
-            .setSlots(1)
-            .build();
   }
 
-  void answerFrame(CoordinatorFrame frame) {
+  public void answerFrame(CoordinatorFrame frame) {
     if (frame.hasOfferedSession()) {
       leader.accept(
           WorkerFrame.newBuilder()
@@ -83,7 +79,7 @@ final class ScriptedWorker {
         WorkerReport.newBuilder()
             .setSession(desired.getSession())
             .setSequence(desired.getSequence());
-    if (desired.hasTopology()) {
+    if (desired.getTopology().hasRelay()) {
       report
           .getLeaseRequestBuilder()
           .setConnectedRelay(desired.getTopology().getRelay().getWorker());
@@ -102,9 +98,11 @@ final class ScriptedWorker {
 
   private void applyAssignment(Assignment assignment, Epoch epoch, WorkerReport.Builder report) {
     AttemptId attempt = assignment.getAttempt();
+    Optional<AttemptResult> result = script.findResult(attempt);
     if (assignment.getDisposition() == Assignment.Disposition.REAP) {
+      liveAttempts.remove(attempt);
       report.addReaped(attempt);
-    } else if (ScriptedPlan.isFinishingTask(attempt.getTask())) {
+    } else if (result.isPresent()) {
       report
           .addActivitiesBuilder()
           .setAttempt(attempt)
@@ -113,7 +111,7 @@ final class ScriptedWorker {
           AttemptFinished.newBuilder()
               .setAttempt(attempt)
               .setEpoch(epoch.value())
-              .setResult(createResult(attempt)));
+              .setResult(result.get()));
     } else {
       liveAttempts.add(attempt);
       report.addActivities(
@@ -121,20 +119,6 @@ final class ScriptedWorker {
               .setAttempt(attempt)
               .setActivity(ActivityReport.Activity.EXECUTING));
     }
-  }
-
-  private AttemptResult.Builder createResult(AttemptId attempt) {
-    Bundle.Builder bundle =
-        Bundle.newBuilder()
-            .setId(Identifiers.toBundleId(attempt))
-            .addEntries(ScriptedPlan.createFile(ScriptedPlan.formatOutputPath(attempt.getTask())));
-    return AttemptResult.newBuilder()
-        .setTermination(Termination.newBuilder().setExitCode(0))
-        .setSaved(
-            SavedBundle.newBuilder()
-                .setBundle(bundle)
-                .addHolders(registration.getIncarnation())
-                .addHolders(replicaHolder));
   }
 
   private EpochReport.Builder createEpochReport(RunDirective directive) {
@@ -148,11 +132,13 @@ final class ScriptedWorker {
     if (directive.getMode() == RunDirective.Mode.PAUSED) {
       report.getSlowestBuilder().setConfirmationMicros(1);
       for (AttemptId attempt : liveAttempts) {
-        report.addAcknowledgements(
-            Acknowledgement.newBuilder()
-                .setTask(attempt.getTask())
-                .setAttempt(attempt.getNumber())
-                .addConsumedSenders(0));
+        if (attempt.getRun().equals(directive.getRun())) {
+          report.addAcknowledgements(
+              Acknowledgement.newBuilder()
+                  .setTask(attempt.getTask())
+                  .setAttempt(attempt.getNumber())
+                  .addAllConsumedSenders(script.listConsumedSenders()));
+        }
       }
     }
     return report;

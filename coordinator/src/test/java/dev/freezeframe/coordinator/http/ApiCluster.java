@@ -20,8 +20,10 @@ import dev.freezeframe.coordinator.http.metrics.ApiMetrics;
 import dev.freezeframe.coordinator.http.routes.CoreRoutes;
 import dev.freezeframe.coordinator.reuse.BundleReader;
 import dev.freezeframe.coordinator.storage.SourceUploads;
+import dev.freezeframe.coordinator.warmup.ScriptedWorker;
 import dev.freezeframe.protocol.ControlThread;
 import dev.freezeframe.protocol.CoordinatorFrame;
+import dev.freezeframe.protocol.Incarnation;
 import dev.freezeframe.protocol.LogRecord;
 import dev.freezeframe.protocol.RecordBatch;
 import dev.freezeframe.protocol.Release;
@@ -29,6 +31,9 @@ import dev.freezeframe.protocol.SavedBundle;
 import dev.freezeframe.protocol.TaskPlan;
 import dev.freezeframe.protocol.User;
 import dev.freezeframe.protocol.Verdict;
+import dev.freezeframe.protocol.WorkerAddress;
+import dev.freezeframe.protocol.WorkerDescriptor;
+import dev.freezeframe.protocol.WorkerFrame;
 import dev.freezeframe.protocol.WorkerId;
 import dev.freezeframe.protocol.WorkflowPlan;
 import dev.freezeframe.protocol.WorkflowSettings;
@@ -66,12 +71,28 @@ import java.util.stream.Stream;
 final class ApiCluster implements AutoCloseable {
   static final String ADMIN_TOKEN = "admin-token";
   static final int NO_LEADER = -1;
+  static final String WORKER_ID = "worker-1";
+  static final String MACHINE_ID = "machine-1";
+  private static final WorkerDescriptor WORKER =
+      WorkerDescriptor.newBuilder()
+          .setIncarnation(Incarnation.newBuilder().setWorker(WORKER_ID).setNonce(1))
+          .setSlots(100_000)
+          .setMemoryBytes(1L << 50)
+          .setPid(42)
+          .setVersion(Release.VERSION)
+          .setAddress(WorkerAddress.newBuilder().setWorker(WORKER_ID).setMachine(MACHINE_ID))
+          .build();
   static final Duration TIMEOUT = Duration.ofSeconds(60);
 
   /** No other batch may be proposed during this delay. */
   volatile Duration freezeCommitDelay = Duration.ZERO;
 
-  final ScriptedWorker worker = new ScriptedWorker();
+  private final ScriptedWorker worker =
+      new ScriptedWorker(WORKER, new ScriptedWorker.Script() {}, this::sendToLeader);
+
+  /** While false, the worker confirms no directive and reaps no attempt. */
+  volatile boolean isWorkerResponsive = true;
+
   final AtomicInteger confirmationCount = new AtomicInteger();
   final List<LogRecord> log = Collections.synchronizedList(new ArrayList<>());
 
@@ -197,6 +218,12 @@ final class ApiCluster implements AutoCloseable {
     Files.delete(caCertificate);
   }
 
+  private void sendToLeader(WorkerFrame.Builder frame) {
+    if (leaderIndex != NO_LEADER && (isWorkerResponsive || frame.hasHello())) {
+      replicas.get(leaderIndex).coordinator.onWorkerFrame(new WorkerId(WORKER_ID), frame.build());
+    }
+  }
+
   private final class Replica implements CoordinatorPorts, ReplicaDirectory, SourceUploads {
     final int index;
     final Coordinator coordinator =
@@ -225,7 +252,7 @@ final class ApiCluster implements AutoCloseable {
       resources.push(server);
       proxy = new FaultyProxy(server.getPort());
       resources.push(proxy);
-      thread.execute(() -> coordinator.onWorkerConnected(new WorkerId(ScriptedWorker.ID)));
+      thread.execute(() -> coordinator.onWorkerConnected(new WorkerId(WORKER_ID)));
     }
 
     @Override
@@ -254,11 +281,7 @@ final class ApiCluster implements AutoCloseable {
 
     @Override
     public void sendToWorker(WorkerId workerId, CoordinatorFrame frame) {
-      thread.execute(
-          () ->
-              worker
-                  .answerFrame(frame)
-                  .ifPresent(answer -> coordinator.onWorkerFrame(workerId, answer)));
+      thread.execute(() -> worker.answerFrame(frame));
     }
 
     @Override

@@ -240,7 +240,7 @@ class ClientFailoverTest {
   @Test
   void commandWithoutAnIdIsNotRepeatedAfterItsLeaderIsDeposed() {
     String run = startRun(client, "a");
-    cluster.worker.responsive = false;
+    cluster.isWorkerResponsive = false;
     CommandRequest request =
         new CommandRequest(
             null,

@@ -60,7 +60,7 @@ class DebugRoutesTest {
             IntStream.range(0, 30_000)
                 .mapToObj(index -> "compile/" + index)
                 .toArray(String[]::new));
-    cluster.worker.responsive = false;
+    cluster.isWorkerResponsive = false;
 
     RunStatus status = client.pauseRun(run, createCommand().setTimeout(Duration.ZERO).build());
 
@@ -68,7 +68,7 @@ class DebugRoutesTest {
     assertThat(status.missingTasks())
         .hasSize(30_000)
         .contains(
-            new RunStatus.MissingTask("compile/7", 1, ScriptedWorker.ID, "worker_unreachable"));
+            new RunStatus.MissingTask("compile/7", 1, ApiCluster.WORKER_ID, "worker_unreachable"));
     assertThat(status.countTasks(TaskStatus.FROZEN)).isZero();
     assertThat(client.listTasks(run, TaskQuery.ALL.withState(TaskStatus.RUNNING)).tasks())
         .hasSize(30_000);
@@ -161,7 +161,7 @@ class DebugRoutesTest {
   @Test
   void pendingRestartNamesTheWorker() {
     String run = startRun(client, "a");
-    cluster.worker.responsive = false;
+    cluster.isWorkerResponsive = false;
 
     RestartResult restart =
         client
@@ -170,7 +170,7 @@ class DebugRoutesTest {
 
     assertThat(restart.state()).isEqualTo(RestartResult.State.PENDING);
     assertThat(restart.pending())
-        .containsExactly(new RestartResult.PendingAttempt("a", 1, ScriptedWorker.ID));
+        .containsExactly(new RestartResult.PendingAttempt("a", 1, ApiCluster.WORKER_ID));
     assertThat(client.getNeighbors(run, "a").task().waitingOn())
         .isEqualTo(WaitReason.PREVIOUS_ATTEMPT);
   }
@@ -201,12 +201,12 @@ class DebugRoutesTest {
         client.setBreakpoint(
             run,
             new BreakpointRequest("link/*", "safepoint:x", null, false, "1", TIMEOUT.toMillis()));
-    cluster.worker.responsive = false;
+    cluster.isWorkerResponsive = false;
     BreakpointResult pending =
         client.setBreakpoint(run, new BreakpointRequest("*", "failure", null, true, "2", 0L));
 
     assertThat(installed.installed()).isTrue();
-    assertThat(pending.pendingWorkers()).containsExactly(ScriptedWorker.ID);
+    assertThat(pending.pendingWorkers()).containsExactly(ApiCluster.WORKER_ID);
     assertThat(client.listBreakpoints(run).breakpoints())
         .containsExactly(installed.breakpoint(), pending.breakpoint());
     assertThat(client.deleteBreakpoint(run, installed.breakpoint().id()).breakpoints())

@@ -132,16 +132,15 @@ class RunRoutesTest {
   void drainNamesTheTasksThatItWaitsFor() {
     String run = startRun(client, "a");
 
-    assertThat(client.startDrain(ScriptedWorker.MACHINE).tasks())
-        .containsExactly(new DrainStatus.LiveTask(run, "a", 1, ScriptedWorker.ID));
+    assertThat(client.startDrain(ApiCluster.MACHINE_ID).tasks())
+        .containsExactly(new DrainStatus.LiveTask(run, "a", 1, ApiCluster.WORKER_ID));
     assertThat(client.listNodes().nodes().getLast())
         .extracting(NodeInfo::state, NodeInfo::version)
         .containsExactly(NodeInfo.State.DRAINING, Release.VERSION);
     client.cancelRun(run);
-    assertThat(client.getDrainStatus(ScriptedWorker.MACHINE).state())
+    assertThat(client.getDrainStatus(ApiCluster.MACHINE_ID).state())
         .isEqualTo(DrainStatus.State.DRAINED);
-    assertThat(client.undoDrain(ScriptedWorker.MACHINE).state())
-        .isEqualTo(DrainStatus.State.ACTIVE);
+    assertThat(client.undoDrain(ApiCluster.MACHINE_ID).state()).isEqualTo(DrainStatus.State.ACTIVE);
     assertRefused("no node is on machine", () -> client.startDrain("machine-2"));
   }
 

@@ -36,7 +36,7 @@ class TokenRoutesTest {
     assertThat(viewer.getStatus(run).submittedBy()).isEqualTo("zoë");
     assertThat(catchFailure(Kind.UNAUTHORIZED, () -> viewer.pauseRun(run, createCommand().build())))
         .hasMessageContaining("requires the role engineer");
-    catchFailure(Kind.UNAUTHORIZED, () -> engineer.startDrain(ScriptedWorker.MACHINE));
+    catchFailure(Kind.UNAUTHORIZED, () -> engineer.startDrain(ApiCluster.MACHINE_ID));
     catchFailure(
         Kind.UNAUTHORIZED,
         () -> new TokenClient(engineer.getConnection()).createToken("zoë", UserRole.ADMIN, true));
