@@ -8,6 +8,7 @@ import dev.freezeframe.client.FreezeframeClient;
 import dev.freezeframe.client.InspectionClient;
 import dev.freezeframe.client.session.TaskInspector;
 import dev.freezeframe.client.text.InspectionText;
+import dev.freezeframe.client.text.StatusText;
 import dev.freezeframe.client.text.Units;
 import java.util.ArrayList;
 import java.util.List;
@@ -88,7 +89,10 @@ final class TaskScopes {
 
   private List<Variable> listProperties(TaskInspection task) {
     return List.of(
-        createLeaf("state", task.state() + (task.complete() ? "" : " (its worker did not answer)")),
+        createLeaf(
+            "state",
+            StatusText.formatWords(task.state())
+                + (task.complete() ? "" : " (its worker did not answer)")),
         createLeaf("attempt", task.attempt()),
         createLeaf("worker", task.worker()),
         createLeaf("epoch", task.epoch()),

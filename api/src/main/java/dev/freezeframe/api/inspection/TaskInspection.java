@@ -1,6 +1,7 @@
 package dev.freezeframe.api.inspection;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import dev.freezeframe.api.task.TaskStatus;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -8,7 +9,6 @@ import org.jspecify.annotations.Nullable;
 /**
  * The current attempt of one task.
  *
- * @param state as in a task list: pending, running, frozen, succeeded or failed
  * @param stage not_started, executing or exited; null if the attempt's worker did not answer
  * @param live whether the values were read while the task could run, instead of from a cut
  * @param complete false if the processes, variables and counters could not be read
@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
 public record TaskInspection(
     String task,
     int attempt,
-    String state,
+    TaskStatus state,
     @Nullable String worker,
     long epoch,
     boolean live,

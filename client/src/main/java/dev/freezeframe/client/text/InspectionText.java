@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import dev.freezeframe.api.inspection.MessageInfo;
 import dev.freezeframe.api.inspection.TaskInspection;
 import dev.freezeframe.api.inspection.UnavailablePart;
+import dev.freezeframe.api.task.TaskStatus;
 import java.nio.ByteBuffer;
 import java.nio.charset.CharacterCodingException;
 import java.util.ArrayList;
@@ -29,7 +30,7 @@ public final class InspectionText {
     lines.add(formatHeadline(task));
     if (!task.complete()) {
       lines.add("Its worker did not answer, so processes, variables and counters are unavailable.");
-    } else if (task.live() && task.state().equals("running")) {
+    } else if (task.live() && task.state() == TaskStatus.RUNNING) {
       lines.add("The task is not frozen, so these values may have changed since.");
     }
     lines.add("Command:");
@@ -54,7 +55,7 @@ public final class InspectionText {
     return "Task "
         + StatusText.formatAttempt(task.task(), task.attempt())
         + ": "
-        + task.state()
+        + StatusText.formatWords(task.state())
         + (task.worker() == null ? "" : " on " + task.worker())
         + ", epoch "
         + task.epoch();

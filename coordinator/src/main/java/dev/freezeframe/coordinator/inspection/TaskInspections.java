@@ -55,12 +55,11 @@ final class TaskInspections {
     return new TaskInspection(
         plan.getName(),
         attempt.getNumber(),
-        Json.formatEnum(
-            TaskStatuses.getStatus(
-                cut.run(),
-                task,
-                cut.missingReasons().containsKey(task),
-                cut.lostTasks().contains(task))),
+        TaskStatuses.getStatus(
+            cut.run(),
+            task,
+            cut.missingReasons().containsKey(task),
+            cut.lostTasks().contains(task)),
         attempt.hasWorker() ? attempt.getWorker().getWorker() : null,
         cut.getEpoch().value(),
         part.isPresent() && !values.hasEpoch(),

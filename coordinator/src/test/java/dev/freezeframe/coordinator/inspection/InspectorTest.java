@@ -13,6 +13,7 @@ import dev.freezeframe.api.inspection.MessagePage;
 import dev.freezeframe.api.inspection.MessageRange;
 import dev.freezeframe.api.inspection.TaskInspection;
 import dev.freezeframe.api.inspection.UnavailablePart;
+import dev.freezeframe.api.task.TaskStatus;
 import dev.freezeframe.coordinator.control.ClusterView;
 import dev.freezeframe.coordinator.control.CoordinatorService;
 import dev.freezeframe.coordinator.control.RunReport;
@@ -165,7 +166,7 @@ class InspectorTest {
             new ChannelInfo("task-1", 1, "task-2", 1, null, 3L, null));
     assertThat(inspector.inspectTask(RUN, "task-1"))
         .returns(true, TaskInspection::live)
-        .returns("running", TaskInspection::state);
+        .returns(TaskStatus.RUNNING, TaskInspection::state);
   }
 
   @Test
