@@ -9,6 +9,7 @@ import dev.freezeframe.protocol.AttemptFinished;
 import dev.freezeframe.protocol.AttemptResult;
 import dev.freezeframe.protocol.FailurePolicy;
 import dev.freezeframe.protocol.Incarnation;
+import dev.freezeframe.protocol.LocalOutputs;
 import dev.freezeframe.protocol.SavedBundle;
 import dev.freezeframe.protocol.TaskState;
 import dev.freezeframe.protocol.Termination;
@@ -42,13 +43,17 @@ public final class AttemptManager {
     if (!RunStates.mayAdvance(run.getHeader(), task)) {
       throw run.createStateRefusal("start a task");
     }
-    if (!run.isReady(task) || !cluster.isLive(assigned.getWorker())) {
+    List<LocalOutputs> uncommittedInputs =
+        UncommittedInputs.removeCommitted(run, assigned.getUncommittedInputsList());
+    if (!UncommittedInputs.canStart(run, task, uncommittedInputs)
+        || !cluster.isLive(assigned.getWorker())) {
       throw new RefusalException(
           RefusalException.Code.CONFLICT, "a dependency was superseded or the worker was lost");
     }
     TaskState.Builder next = run.getTask(task).toBuilder().setPhase(TaskState.Phase.ASSIGNED);
     next.getCurrentBuilder()
         .setWorker(cluster.getRegistration(WorkerId.of(assigned.getWorker())).getIncarnation())
+        .addAllUncommittedInputs(uncommittedInputs)
         .setAssignedAtRunningTimeMs(RunStates.getRunningTimeMs(run.getHeader(), timeMs));
     run.setTask(task, next);
   }
@@ -61,6 +66,10 @@ public final class AttemptManager {
       throw new RefusalException(
           RefusalException.Code.STALE_EPOCH,
           "the result was reported in epoch " + finished.getEpoch());
+    }
+    if (run.getTask(task).getCurrent().getUncommittedInputsCount() > 0) {
+      throw new RefusalException(
+          RefusalException.Code.CONFLICT, "a producer of task " + task + " has not succeeded yet");
     }
     AttemptResult result = finished.getResult();
     if (result.getTermination().getCause() != Termination.Cause.SUCCESS) {
@@ -130,6 +139,7 @@ public final class AttemptManager {
                 && next.getCurrent().hasWorker()
                 && run.getHeader().getFailurePolicy() == FailurePolicy.FAILURE_POLICY_HOLD);
     run.setTask(task, next);
+    UncommittedInputs.resolveConsumers(run, task, cluster);
   }
 
   private void retryOrFail(Run run, int task, AttemptResult result, long timeMs) {

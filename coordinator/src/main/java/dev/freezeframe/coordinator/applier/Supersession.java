@@ -112,7 +112,8 @@ public final class Supersession {
     }
     if (TaskStates.hasStarted(state)) {
       long nowMs = cluster.getRunningTimeMs(run);
-      AttemptState.Builder superseded = removeOutputs(attempt.toBuilder().clearSandboxRetained());
+      AttemptState.Builder superseded =
+          removeOutputs(attempt.toBuilder().clearSandboxRetained().clearUncommittedInputs());
       if (!attempt.hasResult()) {
         superseded.setEndedAtRunningTimeMs(nowMs);
       }

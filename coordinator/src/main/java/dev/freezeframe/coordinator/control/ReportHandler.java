@@ -13,6 +13,7 @@ import dev.freezeframe.protocol.AttemptFinished;
 import dev.freezeframe.protocol.AttemptId;
 import dev.freezeframe.protocol.BreakpointHit;
 import dev.freezeframe.protocol.EpochReport;
+import dev.freezeframe.protocol.LocalOutputs;
 import dev.freezeframe.protocol.LogRecord;
 import dev.freezeframe.protocol.StepEnd;
 import dev.freezeframe.protocol.WorkerReport;
@@ -50,6 +51,10 @@ final class ReportHandler implements SessionListener {
     for (ActivityReport activity : report.getActivitiesList()) {
       findRun(session, activity.getAttempt(), Assignment.Disposition.EXECUTE)
           .ifPresent(run -> scheduler.onActivity(run, activity));
+    }
+    for (LocalOutputs outputs : report.getLocalOutputsList()) {
+      findRun(session, outputs.getAttempt(), Assignment.Disposition.EXECUTE)
+          .ifPresent(run -> scheduler.onLocalOutputs(run, outputs));
     }
     for (BreakpointHit hit : report.getHitsList()) {
       findRun(session, hit.getAttempt(), Assignment.Disposition.EXECUTE)

@@ -96,6 +96,7 @@ final class RunChanges {
             .setDisposition(placement.disposition())
             .setReleasedHitOrdinal(state.getReleasedHitOrdinal())
             .setSaveRound(state.getSaveRound())
+            .setAwaitsProducers(state.getUncommittedInputsCount() > 0)
             .setTaskName(plan.getName())
             .setFollowsDisturbed(disturbedCount > 0)
             // A task with channels could wait for a frozen peer, and so defer the pause forever.

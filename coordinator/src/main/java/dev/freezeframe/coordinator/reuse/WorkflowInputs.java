@@ -27,7 +27,7 @@ public final class WorkflowInputs implements FileView {
 
   /**
    * Returns the inputs in the order in which they are written. All dependencies of {@code task}
-   * must have succeeded.
+   * must have succeeded, or be among its uncommitted inputs.
    */
   public static List<SavedEntry> listInputs(RunView run, int task) {
     TaskPlan plan = run.graph().getTask(task);
@@ -43,7 +43,7 @@ public final class WorkflowInputs implements FileView {
       }
     }
     inputs.addAll(overrides);
-    var artifacts = new ArtifactIndex(run);
+    var artifacts = new ArtifactIndex(run, task);
     for (ArtifactInput input : plan.getArtifactInputsList()) {
       inputs.add(
           artifacts

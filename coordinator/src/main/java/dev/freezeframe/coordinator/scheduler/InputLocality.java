@@ -1,6 +1,7 @@
 package dev.freezeframe.coordinator.scheduler;
 
 import dev.freezeframe.coordinator.state.Run;
+import dev.freezeframe.protocol.FileEntry;
 import dev.freezeframe.protocol.Incarnation;
 import dev.freezeframe.protocol.MachineId;
 import dev.freezeframe.protocol.SavedBundle;
@@ -40,6 +41,26 @@ record InputLocality(MachineId machine, long localBytes) {
     return Duration.ofMillis(fetchMs < MIN_SLOT_WAIT_MS ? 0 : Math.min(fetchMs, MAX_SLOT_WAIT_MS));
   }
 
+  static long sumFileBytes(List<FileEntry> entries) {
+    return entries.stream().mapToLong(entry -> entry.getFile().getSizeBytes()).sum();
+  }
+
+  /**
+   * Returns the size of the saved inputs of {@code task} that {@code machine} would fetch for it.
+   */
+  static long countRemoteBytes(Run run, int task, MachineId machine, WorkerPool workers) {
+    return run.getGraph()
+        .getDependencies(task)
+        .filter(producer -> run.getGraph().getDependentCount(producer) < MIN_HOT_DEPENDENT_COUNT)
+        .mapToObj(producer -> run.getTask(producer).getCurrent().getResult().getSaved())
+        .filter(
+            saved ->
+                saved.getHoldersList().stream()
+                    .noneMatch(holder -> workers.getMachine(WorkerId.of(holder)).equals(machine)))
+        .mapToLong(saved -> sumFileBytes(saved.getBundle().getEntriesList()))
+        .sum();
+  }
+
   /** Returns the machines that could run the task and hold enough of its inputs, best first. */
   static List<InputLocality> rankMachines(Run run, int task, WorkerPool workers) {
     int examinedCount =
@@ -56,10 +77,7 @@ record InputLocality(MachineId machine, long localBytes) {
         continue;
       }
       SavedBundle saved = run.getTask(producer).getCurrent().getResult().getSaved();
-      long sizeBytes =
-          saved.getBundle().getEntriesList().stream()
-              .mapToLong(entry -> entry.getFile().getSizeBytes())
-              .sum();
+      long sizeBytes = sumFileBytes(saved.getBundle().getEntriesList());
       for (Incarnation holder : saved.getHoldersList()) {
         localBytes.merge(workers.getMachine(WorkerId.of(holder)), sizeBytes, Long::sum);
       }

@@ -4,6 +4,7 @@ import dev.freezeframe.coordinator.state.Run;
 import dev.freezeframe.coordinator.state.RunStates;
 import dev.freezeframe.coordinator.state.SnapshotList;
 import dev.freezeframe.protocol.ActivityReport;
+import dev.freezeframe.protocol.Incarnation;
 import dev.freezeframe.protocol.Requirements;
 import dev.freezeframe.protocol.TaskState;
 import dev.freezeframe.protocol.WorkerId;
@@ -34,6 +35,7 @@ final class RunSchedule {
   private record Reservation(WorkerId worker, WorkerPool.Usage usage) {}
 
   final PlacementPlan placementPlan;
+  final EarlyStarts earlyStarts;
   final WaitGraph waitGraph;
   final ReceiverDeferral deferral;
   final ShortTasks shortTasks;
@@ -62,6 +64,7 @@ final class RunSchedule {
     this.workers = workers;
     this.timers = timers;
     this.placementPlan = new PlacementPlan(run, workers);
+    this.earlyStarts = new EarlyStarts(run, workers);
     this.waitGraph = new WaitGraph(run);
     this.deferral = new ReceiverDeferral(run, waitGraph, timers, this::synchronizeTask);
     this.shortTasks =
@@ -105,6 +108,16 @@ final class RunSchedule {
 
   Requirements getRequirements(int task) {
     return run.getGraph().getRequirements(task);
+  }
+
+  /** Records that the attempt of {@code task} on {@code worker} has finished or been superseded. */
+  void onAttemptEnded(int task, Incarnation worker) {
+    earlyStarts.removeOutputs(task, worker);
+    TaskState state = run.getTask(task);
+    if (state.getPhase() == TaskState.Phase.SUCCEEDED
+        && !state.getCurrent().getResult().getSkipped()) {
+      shortTasks.recordDuration(task, state.getCurrent().getResult().getElapsedMs());
+    }
   }
 
   /** Brings the task's queue entry and reservation in line with replicated state. */
@@ -271,6 +284,15 @@ final class RunSchedule {
     return queue.getLocalities(task).isEmpty()
         ? workers.findWorker(queue.requirements, WorkerPool.Scope.BATCHING)
         : Optional.empty();
+  }
+
+  Optional<Integer> findEarlyConsumer(WorkerId worker) {
+    return earlyStarts.findConsumer(
+        worker,
+        task ->
+            !proposedTasks.get(task)
+                && !deferral.isDeferred(task)
+                && !isPoolFull(getRequirements(task)));
   }
 
   boolean hasReadyTasks() {

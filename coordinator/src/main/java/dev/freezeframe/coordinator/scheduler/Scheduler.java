@@ -14,6 +14,7 @@ import dev.freezeframe.protocol.AttemptFinished;
 import dev.freezeframe.protocol.CoalescedAction;
 import dev.freezeframe.protocol.ControlThread;
 import dev.freezeframe.protocol.LeaseRequest;
+import dev.freezeframe.protocol.LocalOutputs;
 import dev.freezeframe.protocol.LogRecord;
 import dev.freezeframe.protocol.PauseDetails;
 import dev.freezeframe.protocol.Requirements;
@@ -160,15 +161,10 @@ public final class Scheduler implements StateListener, SessionListener {
 
   @Override
   public void onTaskChanged(Run run, int task, TaskState previous) {
-    TaskState state = run.getTask(task);
     if (previous.getPhase() == TaskState.Phase.ASSIGNED
-        && state.getPhase() == TaskState.Phase.SUCCEEDED
-        && !state.getCurrent().getResult().getSkipped()) {
+        && run.getTask(task).getPhase() != TaskState.Phase.ASSIGNED) {
       updateSchedule(
-          run,
-          schedule ->
-              schedule.shortTasks.recordDuration(
-                  task, state.getCurrent().getResult().getElapsedMs()));
+          run, schedule -> schedule.onAttemptEnded(task, previous.getCurrent().getWorker()));
     }
     updateSchedule(run, schedule -> schedule.deferral.requestUpdate());
     onReadinessChanged(run, task);
@@ -187,6 +183,10 @@ public final class Scheduler implements StateListener, SessionListener {
   public void onActivity(Run run, ActivityReport report) {
     updateSchedule(
         run, schedule -> schedule.setActivity(report.getAttempt().getTask(), report.getActivity()));
+  }
+
+  public void onLocalOutputs(Run run, LocalOutputs outputs) {
+    updateSchedule(run, schedule -> schedule.earlyStarts.addOutputs(outputs));
   }
 
   /** Proposes the attempt's result. A success in a run with queues may share a later commit. */
@@ -295,6 +295,7 @@ public final class Scheduler implements StateListener, SessionListener {
         candidates.add(candidate);
       }
     }
+    schedules.values().forEach(this::placeEarlyConsumers);
     workers.clearCapacityChanges();
     // Queued attempts would take the slots that another run's fair share needs.
     List<RunSchedule> running =
@@ -304,6 +305,19 @@ public final class Scheduler implements StateListener, SessionListener {
             .toList();
     if (running.size() == 1) {
       fillWorkerQueues(running.getFirst());
+    }
+  }
+
+  private void placeEarlyConsumers(RunSchedule schedule) {
+    if (!schedule.earlyStarts.hasOutputs() || !RunStates.isRunning(schedule.getRun().getHeader())) {
+      return;
+    }
+    for (WorkerId worker : workers.listWorkersWithIncreasedCapacity()) {
+      for (Optional<Integer> task = schedule.findEarlyConsumer(worker);
+          task.isPresent();
+          task = schedule.findEarlyConsumer(worker)) {
+        placeGroup(schedule, List.of(task.get()), worker);
+      }
     }
   }
 
@@ -451,6 +465,7 @@ public final class Scheduler implements StateListener, SessionListener {
         .setAttemptAssigned(
             AttemptAssigned.newBuilder()
                 .setAttempt(run.getCurrentAttempt(task))
+                .addAllUncommittedInputs(schedule.earlyStarts.listInputs(task, worker))
                 .setWorker(cluster.getRegistration(worker).getIncarnation()));
   }
 

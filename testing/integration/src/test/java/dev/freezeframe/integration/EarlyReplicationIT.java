@@ -11,13 +11,14 @@ import dev.freezeframe.fixture.TestRun;
 import dev.freezeframe.fixture.TestWorkflow;
 import java.io.File;
 import java.io.IOException;
+import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 
-/** Large outputs reach a second machine while their command runs. */
+/** Large outputs reach a second machine while their command, or its consumer, runs. */
 class EarlyReplicationIT {
   private static final int OUTPUT_BYTES = 20_000_000;
 
@@ -66,7 +67,50 @@ class EarlyReplicationIT {
     waitForValue("no worker has an early copy", this::findEarlyCopy, Optional::isEmpty);
   }
 
-  /** The command fails if it finds the metadata of its output changed. */
+  @Test
+  void consumerStartsFromTheLocalCopyAndSucceedsAfterItsProducer() throws IOException {
+    TestRun run = submitProducer();
+    List<String> peers = executeConsumerWithSuspendedPeers(run);
+
+    assertThat(run.getTask("consumer").path("state").asText()).isEqualTo("running");
+    assertThat(run.runJson("artifacts").path("artifacts")).isEmpty();
+    run.pauseThroughApi();
+    peers.forEach(cluster::resumeNode);
+    run.resumeThroughApi();
+
+    assertIntactCopies(run);
+    assertThat(probe.listStartedAttempts("consumer")).containsExactly(1);
+  }
+
+  @Test
+  void rerunsAnEarlyConsumerIfTheOnlyCopyOfItsInputIsLost() {
+    TestRun run = submitProducer();
+    List<String> peers = executeConsumerWithSuspendedPeers(run);
+
+    cluster.killNode(run.getTask("producer").path("worker").asText());
+    peers.forEach(cluster::resumeNode);
+
+    run.waitUntilSucceeded();
+    assertThat(probe.listStartedAttempts("consumer")).containsExactly(1, 2);
+    assertThat(run.readArtifact("digest")).startsWith(probe.readLines("sha256").getFirst());
+  }
+
+  /** Returns the workers other than the producer's, which stay suspended. */
+  private List<String> executeConsumerWithSuspendedPeers(TestRun run) {
+    waitForEarlyCopy();
+    String producerWorker = run.getTask("producer").path("worker").asText();
+    List<String> peers =
+        blobs.workers().stream()
+            .map(ClusterNode::id)
+            .filter(id -> !id.equals(producerWorker))
+            .toList();
+    peers.forEach(cluster::suspendNode);
+    probe.openGate("finish");
+    probe.waitForLines("consumed", 1);
+    return peers;
+  }
+
+  /** The producer fails if it finds the metadata of its output changed. */
   private TestRun submitProducer() {
     TestWorkflow workflow = cluster.createWorkflow();
     workflow
@@ -85,6 +129,10 @@ class EarlyReplicationIT {
             """))
         .env("BYTES", OUTPUT_BYTES)
         .outputs("output");
+    workflow
+        .addTask("consumer", probe.createCommand("sha256sum output | tee digest $PROBE/consumed"))
+        .inputs("output")
+        .outputs("digest");
     return workflow.submit();
   }
 
@@ -94,6 +142,7 @@ class EarlyReplicationIT {
     assertThat(blobs.listFiles(expectedSha256))
         .hasSize(2)
         .allSatisfy(copy -> assertThat(copy).hasDigest("SHA-256", expectedSha256));
+    assertThat(run.readArtifact("digest")).startsWith(expectedSha256);
     assertThat(probe.listStartedAttempts("producer")).containsExactly(1);
   }
 

@@ -50,6 +50,7 @@ final class AttemptHistory {
 
   int sourceUpdateCount;
   boolean succeeded;
+  boolean hasLocalOutputs;
   boolean continuedExternally;
 
   List<SentMessage> getSentMessages(int receiver) {

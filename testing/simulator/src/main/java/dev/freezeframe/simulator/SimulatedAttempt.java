@@ -4,10 +4,13 @@ import com.google.protobuf.ByteString;
 import dev.freezeframe.coordinator.state.TaskGraph;
 import dev.freezeframe.protocol.AttemptId;
 import dev.freezeframe.protocol.AttemptResult;
+import dev.freezeframe.protocol.Digest;
 import dev.freezeframe.protocol.EndpointState;
+import dev.freezeframe.protocol.FileEntry;
 import dev.freezeframe.protocol.Identifiers;
 import dev.freezeframe.protocol.OutboundState;
 import dev.freezeframe.protocol.TaskPlan;
+import dev.freezeframe.protocol.TaskState;
 import dev.freezeframe.protocol.Termination;
 import dev.freezeframe.worker.attempt.TaskExecution;
 import dev.freezeframe.worker.channel.endpoint.Endpoint;
@@ -31,6 +34,7 @@ final class SimulatedAttempt implements TaskExecution {
   final Endpoint endpoint;
   final AttemptHistory history = new AttemptHistory();
   final SimulatedTask task;
+  boolean isReplicationBlocked;
 
   private final Simulation simulation;
   private final SimulatedWorker worker;
@@ -68,10 +72,7 @@ final class SimulatedAttempt implements TaskExecution {
                       producer ->
                           !simulation.state.getTask(producer).getCurrent().getResult().getSkipped())
                   .toList();
-          if (producers.stream()
-              .anyMatch(
-                  producer ->
-                      simulation.disks.fetchBundle(producer, worker.getProcess()).isEmpty())) {
+          if (producers.stream().anyMatch(producer -> !canFetchOutputs(producer))) {
             return false;
           }
           if (!simulation.sources.readSources(this, worker.getProcess())) {
@@ -151,10 +152,15 @@ final class SimulatedAttempt implements TaskExecution {
 
   @Override
   public void saveResult(Termination termination, Consumer<AttemptResult> onSaved) {
+    if (termination.getCause() == Termination.Cause.SUCCESS) {
+      history.hasLocalOutputs = true;
+      listener.onOutputsStored(listOutputs());
+    }
     retryUntilDone(
         () -> {
           Optional<SimulatedWorker> peer = worker.findReachablePeer();
-          if (peer.isEmpty() && termination.getCause() == Termination.Cause.SUCCESS) {
+          if ((peer.isEmpty() || isReplicationBlocked)
+              && termination.getCause() == Termination.Cause.SUCCESS) {
             return false;
           }
           AttemptResult.Builder result =
@@ -163,10 +169,7 @@ final class SimulatedAttempt implements TaskExecution {
               .getSavedBuilder()
               .getBundleBuilder()
               .setId(toString())
-              .addEntriesBuilder()
-              .setPath("output")
-              .getFileBuilder()
-              .setSizeBytes(getOutputBytes());
+              .addAllEntries(listOutputs());
           if (termination.getCause() == Termination.Cause.SUCCESS) {
             simulation.files.describeSuccess(this, result);
           }
@@ -208,9 +211,25 @@ final class SimulatedAttempt implements TaskExecution {
         || graph.getInputPaths(id.getTask(), producer).findAny().isPresent();
   }
 
-  private long getOutputBytes() {
+  /** Outputs that are not saved yet can be read only from the incarnation that wrote them. */
+  private boolean canFetchOutputs(AttemptId producer) {
+    if (simulation.state.getTask(producer).getPhase() != TaskState.Phase.ASSIGNED) {
+      return simulation.disks.fetchBundle(producer, worker.getProcess()).isPresent();
+    }
+    SimulatedAttempt saving = simulation.checker.findAttempt(producer).orElseThrow();
+    return simulation.network.canConnect(worker.getProcess(), saving.worker.getProcess());
+  }
+
+  private List<FileEntry> listOutputs() {
     TaskPlan plan = simulation.state.getGraph(id.getRun()).getTask(id.getTask());
-    return plan.getOutputsCount() * Workload.DECLARED_OUTPUT_BYTES;
+    if (FileProgram.findProgram(plan).isPresent()) {
+      return history.writtenFiles.entrySet().stream()
+          .map(file -> SimulatedFiles.createEntry(file.getKey(), file.getValue()))
+          .toList();
+    }
+    Digest.Builder digest =
+        Digest.newBuilder().setSizeBytes(plan.getOutputsCount() * Workload.DECLARED_OUTPUT_BYTES);
+    return List.of(FileEntry.newBuilder().setPath("output").setFile(digest).build());
   }
 
   private void sealLogs() {

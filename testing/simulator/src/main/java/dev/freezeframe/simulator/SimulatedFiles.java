@@ -99,9 +99,7 @@ final class SimulatedFiles {
     if (FileProgram.findProgram(graph.getTask(attempt.id.getTask())).isEmpty()) {
       return;
     }
-    Bundle.Builder bundle = result.getSavedBuilder().getBundleBuilder().clearEntries();
-    attempt.history.writtenFiles.forEach(
-        (path, content) -> bundle.addEntries(createEntry(path, content)));
+    Bundle.Builder bundle = result.getSavedBuilder().getBundleBuilder();
     if (attempt.id.getTask() % 2 == 0) {
       // With a log, a task without outputs also has a bundle to save.
       bundle.addBlobs(Digests.computeDigest(ByteString.copyFromUtf8("log")));
@@ -139,7 +137,7 @@ final class SimulatedFiles {
       String subject =
           Identifiers.toBundleId(simulation.state.getCurrentAttempt(run.getHeader().getId(), task));
       Property.P6_SUPERSEDED_OUTPUTS.check(
-          plan.getDependenciesList().stream().allMatch(dependency -> hasSucceeded(run, dependency)),
+          plan.getDependenciesList().stream().allMatch(dependency -> hasOutputs(run, dependency)),
           () -> subject + " is " + phase + " while a dependency has no visible result");
       Property.REUSED_RESULTS_ARE_VALID.check(
           !hasOutdatedReads(run, task),
@@ -179,7 +177,7 @@ final class SimulatedFiles {
   }
 
   private Map<String, String> getWrittenFiles(RunSnapshot run, int task) {
-    return hasSucceeded(run, task) ? getHistory(run, task).writtenFiles : Map.of();
+    return hasOutputs(run, task) ? getHistory(run, task).writtenFiles : Map.of();
   }
 
   /** For a cached result, returns the history of an attempt that has had the same result. */
@@ -204,8 +202,15 @@ final class SimulatedFiles {
             run.getHeader().getId(), task, run.getTasks(task).getCurrent().getNumber()));
   }
 
-  private static boolean hasSucceeded(RunSnapshot run, int task) {
-    return run.getTasks(task).getPhase() == TaskState.Phase.SUCCEEDED;
+  /**
+   * {@link TransitionChecker} checks that the reader of outputs that are not saved has no result.
+   */
+  private boolean hasOutputs(RunSnapshot run, int task) {
+    TaskState.Phase phase = run.getTasks(task).getPhase();
+    return phase == TaskState.Phase.SUCCEEDED
+        || (phase == TaskState.Phase.ASSIGNED
+            && !run.getPlan().getSettings().hasWorkspace()
+            && getHistory(run, task).hasLocalOutputs);
   }
 
   /** Returns {@code tasks} and their ancestors, each after its dependencies. */

@@ -72,6 +72,7 @@ final class TransitionChecker {
         Property.P2_CONSISTENT_CUT.check(
             mayChangePhase(record, before.getHeader(), task),
             () -> Identifiers.toBundleId(attempt) + " became " + phase + " in a paused run");
+        checkDependencies(attempt, phase, before);
       }
       if (hasGainedResult(before.getTasks(task), after.getTasks(task))) {
         AttemptState latest = TaskStates.getLatestAttempt(after.getTasks(task));
@@ -82,6 +83,28 @@ final class TransitionChecker {
     if (simulation.client.rerunsConsumers(record.getEpochCommand())
         && after.getHeader().getEpoch() != before.getHeader().getEpoch()) {
       checkForcedRerun(record.getEpochCommand().getRestart().getTask(), before);
+    }
+  }
+
+  /** An attempt may start from the local outputs of a dependency, but finishes only after it. */
+  private void checkDependencies(AttemptId attempt, TaskState.Phase phase, RunSnapshot run) {
+    if (phase == TaskState.Phase.PENDING) {
+      return;
+    }
+    for (int dependency : run.getPlan().getTasks(attempt.getTask()).getDependenciesList()) {
+      if (run.getTasks(dependency).getPhase() != TaskState.Phase.SUCCEEDED) {
+        simulation.countEvent("inputs read before they were saved");
+        AttemptId producer =
+            Identifiers.createAttemptId(
+                attempt.getRun(), dependency, run.getTasks(dependency).getCurrent().getNumber());
+        Property.P5_DURABLE_ARTIFACTS.check(
+            phase == TaskState.Phase.ASSIGNED
+                && simulation.checker.getHistory(producer).hasLocalOutputs,
+            () ->
+                "%s became %s before %s had succeeded"
+                    .formatted(
+                        Identifiers.toBundleId(attempt), phase, Identifiers.toBundleId(producer)));
+      }
     }
   }
 

@@ -23,6 +23,7 @@ final class RandomScenarioTest {
             "run states entered: STEPPING",
             "channels with messages in flight in a cut",
             "requests refused as STALE_EPOCH",
+            "inputs read before they were saved",
             "attempts superseded by WORKER_FENCED",
             "attempts superseded by ARTIFACTS_LOST");
   }

@@ -9,7 +9,9 @@ import dev.freezeframe.protocol.ChannelSource;
 import dev.freezeframe.protocol.ControlThread;
 import dev.freezeframe.protocol.Epoch;
 import dev.freezeframe.protocol.EpochReport;
+import dev.freezeframe.protocol.FileEntry;
 import dev.freezeframe.protocol.Identifiers;
+import dev.freezeframe.protocol.LocalOutputs;
 import dev.freezeframe.protocol.Location;
 import dev.freezeframe.protocol.RunDirective;
 import dev.freezeframe.protocol.StepEnd;
@@ -18,6 +20,7 @@ import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.Set;
@@ -376,7 +379,10 @@ public final class Attempt {
    * it.
    */
   private void reportResult() {
-    if (!isCurrentEpoch(reportedResultEpoch) && evaluateEndBreakpoints()) {
+    if (assignment.getAwaitsProducers()) {
+      // No producer can finish during a step of this task.
+      endStep();
+    } else if (!isCurrentEpoch(reportedResultEpoch) && evaluateEndBreakpoints()) {
       Epoch epoch = getEpoch();
       reportedResultEpoch = Optional.of(epoch);
       // A failure may end the run, and until it does, queued attempts start.
@@ -513,6 +519,16 @@ public final class Attempt {
             enterStage(Stage.TERMINATED, reported.getCause().name());
             context.getSlots().releaseSlot(id);
           });
+    }
+
+    @Override
+    public void onOutputsStored(List<FileEntry> entries) {
+      postEvent(
+          () ->
+              context
+                  .getProgressReport()
+                  .addLocalOutputs(
+                      LocalOutputs.newBuilder().setAttempt(id).addAllEntries(entries)));
     }
 
     @Override

@@ -1,7 +1,9 @@
 package dev.freezeframe.worker.attempt;
 
 import dev.freezeframe.protocol.AttemptResult;
+import dev.freezeframe.protocol.FileEntry;
 import dev.freezeframe.protocol.Termination;
+import java.util.List;
 import java.util.function.Consumer;
 
 /** The files and processes of one attempt. See {@link AttemptPorts} for threading. */
@@ -65,6 +67,12 @@ public interface TaskExecution {
      * all of its declared outputs. Called at most once.
      */
     void onTerminated(Termination termination);
+
+    /**
+     * Reports, during the save of a success, that this worker can already serve the outputs. It is
+     * optional.
+     */
+    void onOutputsStored(List<FileEntry> entries);
 
     /** Reports that a pending stop is waiting for a thread inside the kernel. */
     void onStopBlockedByIo();

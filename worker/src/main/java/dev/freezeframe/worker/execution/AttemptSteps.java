@@ -264,7 +264,9 @@ final class AttemptSteps implements FailedSandboxes.AttemptFiles {
     try {
       Optional<ResultSaver.OutputCollector> collector =
           withOutputs
-              ? workspace.findOutputs(outputs, Terminations.isSuccess(termination))
+              ? workspace
+                  .findOutputs(outputs, Terminations.isSuccess(termination))
+                  .map(found -> found.reportStoredOutputs(specification, listener))
               : Optional.empty();
       Optional<List<Observation>> observations =
           Terminations.isSuccess(termination)

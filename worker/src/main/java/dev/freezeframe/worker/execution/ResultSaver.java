@@ -1,11 +1,13 @@
 package dev.freezeframe.worker.execution;
 
 import dev.freezeframe.action.ObservationTables;
+import dev.freezeframe.artifact.transfer.ReplicaSelector;
 import dev.freezeframe.files.BlobSink;
 import dev.freezeframe.files.InvalidTreeException;
 import dev.freezeframe.files.ScannedBlobs;
 import dev.freezeframe.protocol.AttemptId;
 import dev.freezeframe.protocol.AttemptResult;
+import dev.freezeframe.protocol.AttemptSpecification;
 import dev.freezeframe.protocol.Bundle;
 import dev.freezeframe.protocol.EndpointState;
 import dev.freezeframe.protocol.FileEntry;
@@ -13,8 +15,10 @@ import dev.freezeframe.protocol.Identifiers;
 import dev.freezeframe.protocol.Observation;
 import dev.freezeframe.protocol.ObservationSet;
 import dev.freezeframe.protocol.OutboundState;
+import dev.freezeframe.protocol.OutputUse;
 import dev.freezeframe.protocol.Termination;
 import dev.freezeframe.transport.rpc.RpcException;
+import dev.freezeframe.worker.attempt.TaskExecution;
 import dev.freezeframe.worker.channel.AttemptEndpoint;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -39,7 +43,28 @@ final class ResultSaver {
 
   /** Adds the blobs of a successful attempt's outputs to a sink. */
   interface OutputCollector {
+    /** Bounds the assignment of an early consumer, which contains the entries. */
+    int MAX_REPORTED_ENTRY_COUNT = 64;
+
     List<FileEntry> collectOutputs(BlobSink sink) throws IOException;
+
+    /** Returns a collector that lets the consumers of large outputs start before they are saved. */
+    default OutputCollector reportStoredOutputs(
+        AttemptSpecification specification, TaskExecution.Listener listener) {
+      if (specification.hasOverlay()
+          || specification.getOutputUse() == OutputUse.OUTPUT_USE_FINAL) {
+        return this;
+      }
+      return sink -> {
+        List<FileEntry> entries = collectOutputs(sink);
+        if (entries.size() <= MAX_REPORTED_ENTRY_COUNT
+            && entries.stream().mapToLong(entry -> entry.getFile().getSizeBytes()).sum()
+                >= ReplicaSelector.MIN_LARGE_UPLOAD_BYTES) {
+          listener.onOutputsStored(entries);
+        }
+        return entries;
+      };
+    }
   }
 
   ResultSaver(

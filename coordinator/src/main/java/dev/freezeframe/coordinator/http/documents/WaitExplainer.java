@@ -165,7 +165,12 @@ final class WaitExplainer {
       case SAVING_OUTPUTS ->
           availableMachineCount < 2
               ? createWait(WaitReason.SECOND_MACHINE, "a second machine to save its outputs on")
-              : createWait(WaitReason.SAVE, "its outputs being saved on two machines");
+              : createWait(
+                  WaitReason.SAVE,
+                  (run.tasks().get(task).getCurrent().getUncommittedInputsCount() > 0
+                          ? "its inputs and outputs"
+                          : "its outputs")
+                      + " being saved on two machines");
       case EXECUTING, POLLING, UNRECOGNIZED -> Optional.empty();
     };
   }

@@ -86,15 +86,23 @@ final class DurabilityCheck extends RunCheck {
         attempt,
         artifact.digest(),
         writtenDigest);
+    expectThat(!wasLost(attempt), "the saved artifact of %s was lost", attempt);
+    for (Attempt producer : run.findEarlyProducers(attempt)) {
+      expectThat(
+          !wasLost(producer),
+          "%s was committed, but its input from %s was lost",
+          attempt,
+          producer);
+    }
+    report.addCount("artifacts verified", 1);
+  }
+
+  private boolean wasLost(Attempt attempt) {
     boolean wasRecomputed =
         !run.findFinalAttempt(attempt.task()).orElse(attempt).equals(attempt)
             && !causes.isSupersededByRestart(attempt);
-    expectThat(
-        !wasRecomputed
-            || (causes.hasLaterLossUpstream(attempt)
-                && causes.countUnexplainedReruns(attempt.task()) == 0),
-        "the saved artifact of %s was lost",
-        attempt);
-    report.addCount("artifacts verified", 1);
+    return wasRecomputed
+        && !(causes.hasLaterLossUpstream(attempt)
+            && causes.countUnexplainedReruns(attempt.task()) == 0);
   }
 }

@@ -24,12 +24,16 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** The part of a history that belongs to one run, indexed for the checks. */
 final class RunRecords {
+  /** A workflow task may start from an output of this size before that is saved. */
+  static final int MIN_EARLY_READ_BYTES = 16 << 20;
+
   /** Later than any record, and small enough for arithmetic. */
   static final long END_OF_TIME_MS = Long.MAX_VALUE / 2;
 
@@ -104,11 +108,41 @@ final class RunRecords {
     }
     for (Execution execution : executions) {
       for (Activity input : execution.listActivities(Activity.Kind.INPUT)) {
-        savedMsByAttempt.merge(
-            input.peer().attempt(), input.time().endMs() + clockToleranceMs, Math::min);
+        if (!mayBeReadEarly(input.peer().attempt().task())) {
+          savedMsByAttempt.merge(
+              input.peer().attempt(), input.time().endMs() + clockToleranceMs, Math::min);
+        }
       }
     }
+    // A consumer is committed only after its producers.
+    Map.copyOf(savedMsByAttempt)
+        .forEach(
+            (consumer, savedMs) ->
+                findEarlyProducers(consumer)
+                    .forEach(producer -> savedMsByAttempt.merge(producer, savedMs, Math::min)));
     return savedMsByAttempt;
+  }
+
+  /**
+   * Returns the attempts, direct producers or not, that may have been saving when {@code consumer}
+   * started.
+   */
+  Set<Attempt> findEarlyProducers(Attempt consumer) {
+    return Graphs.findReachable(listEarlyProducers(consumer), this::listEarlyProducers);
+  }
+
+  private List<Attempt> listEarlyProducers(Attempt consumer) {
+    return findExecution(consumer).stream()
+        .flatMap(execution -> execution.listActivities(Activity.Kind.INPUT).stream())
+        .map(input -> input.peer().attempt())
+        .filter(producer -> mayBeReadEarly(producer.task()))
+        .toList();
+  }
+
+  private boolean mayBeReadEarly(String producer) {
+    return !getSubmission().ninja()
+        && !TaskSpec.isSource(producer)
+        && getTask(producer).outputBytes() >= MIN_EARLY_READ_BYTES;
   }
 
   /** Returns whether the run succeeded with exactly {@code artifacts}, in any order. */

@@ -2,7 +2,6 @@ package dev.freezeframe.faults.check;
 
 import static dev.freezeframe.faults.check.Promise.DELETION;
 import static dev.freezeframe.faults.check.SampleHistory.RUN;
-import static dev.freezeframe.faults.check.SampleHistory.createArtifacts;
 import static dev.freezeframe.faults.check.SampleHistory.createInterval;
 
 import dev.freezeframe.faults.history.Event.BlobCollection;
@@ -83,7 +82,7 @@ class DeletionCheckTest extends SampleHistoryFixture {
         "collection",
         new BlobCollection(
             RUN,
-            createArtifacts("source.2.12", "sink.2.22", "link.1.31", otherStamp),
+            history.createArtifacts("source.2.12", "sink.2.22", "link.1.31", otherStamp),
             80,
             freedBytes));
   }

@@ -53,7 +53,6 @@ final class SampleHistory {
   static final String RUN = "r-1";
   private static final long TICK_MS = 50;
   private static final long STOP_TOLERANCE_MS = 500;
-  private static final int OUTPUT_BYTES = 10;
 
   final Map<String, Event> events = new LinkedHashMap<>();
 
@@ -64,6 +63,7 @@ final class SampleHistory {
   /** The lines of each record file, by stamp, with times on the driver's clock. */
   final Map<String, String> records = new LinkedHashMap<>();
 
+  int outputBytes = 10;
   private String restartedTask = "source";
 
   SampleHistory() {
@@ -255,18 +255,18 @@ final class SampleHistory {
     return new Interval(startMs, startMs + 100);
   }
 
-  private static TaskSpec createTask(String name, List<String> producers, List<String> receivers) {
-    return new TaskSpec(name, producers, receivers, 8, 1, true, OUTPUT_BYTES);
+  private TaskSpec createTask(String name, List<String> producers, List<String> receivers) {
+    return new TaskSpec(name, producers, receivers, 8, 1, true, outputBytes);
   }
 
   private static ChannelInfo createChannel(long sent, long received) {
     return new ChannelInfo("source", 1, "sink", 1, sent, received, sent - received);
   }
 
-  static List<Artifact> createArtifacts(String... stamps) {
+  List<Artifact> createArtifacts(String... stamps) {
     return Stream.of(stamps)
         .map(Stamp::parse)
-        .map(stamp -> new Artifact(stamp.attempt(), stamp.computeArtifactDigest(OUTPUT_BYTES)))
+        .map(stamp -> new Artifact(stamp.attempt(), stamp.computeArtifactDigest(outputBytes)))
         .toList();
   }
 }

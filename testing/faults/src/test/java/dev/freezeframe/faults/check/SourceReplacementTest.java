@@ -83,6 +83,6 @@ class SourceReplacementTest extends SampleHistoryFixture {
   private void putUndeclaredOutputs(String... stamps) {
     history.events.put(
         "undeclared outputs",
-        new UndeclaredOutputs(SampleHistory.RUN, SampleHistory.createArtifacts(stamps)));
+        new UndeclaredOutputs(SampleHistory.RUN, history.createArtifacts(stamps)));
   }
 }
