@@ -4,6 +4,7 @@ import dev.freezeframe.protocol.FileEntry;
 import java.io.IOException;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 
 /** The files that a task starts with. Paths are normalized, and no method follows a link. */
 public interface FileView {
@@ -20,4 +21,12 @@ public interface FileView {
 
   /** Returns the entries of {@code directory}, with single names. Digests may be omitted. */
   List<FileEntry> listEntries(String directory) throws IOException;
+
+  /**
+   * Returns the paths that every valid result has observed. One may lie inside another, whose
+   * digest does not include it.
+   */
+  default Set<String> listRequiredPaths() {
+    return Set.of();
+  }
 }

@@ -7,8 +7,10 @@ import dev.freezeframe.protocol.FileEntry;
 import dev.freezeframe.protocol.Observation;
 import java.io.IOException;
 import java.util.Comparator;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 
 /** Answers questions about a view, and compares the answers with recorded ones. */
 public final class Observations {
@@ -17,7 +19,9 @@ public final class Observations {
   /** Returns the first of {@code recorded} that {@code view} answers differently. */
   public static Optional<Difference> findDifference(Iterable<Observation> recorded, FileView view)
       throws IOException {
+    Set<String> unobservedPaths = new LinkedHashSet<>(view.listRequiredPaths());
     for (Observation observation : recorded) {
+      unobservedPaths.remove(observation.getPath());
       if (view.covers(observation.getPath())) {
         Observation actual = observePath(view, observation.getPath(), observation.getKind());
         if (actual.getType() == Observation.Type.UNKNOWN || !actual.equals(observation)) {
@@ -25,7 +29,12 @@ public final class Observations {
         }
       }
     }
-    return Optional.empty();
+    if (unobservedPaths.isEmpty()) {
+      return Optional.empty();
+    }
+    Observation unknown =
+        Observation.newBuilder().setPath(unobservedPaths.iterator().next()).build();
+    return Optional.of(new Difference(unknown, unknown));
   }
 
   /** Returns the answer of {@code view} to the question {@code kind} about {@code path}. */

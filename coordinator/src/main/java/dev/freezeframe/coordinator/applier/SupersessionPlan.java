@@ -63,9 +63,7 @@ public final class SupersessionPlan {
   public static SupersessionPlan forRestart(Run run, RestartCommand restart, Exemption exemption) {
     SupersessionPlan plan = new SupersessionPlan(run, exemption, restart.getRerunConsumers());
     plan.addTask(restart.getTask(), false);
-    // A workflow task does not observe which files replace parts of its sources.
-    boolean mayKeepResult = run.getGraph().hasSharedWorkspace();
-    restart.getSources().getReadersList().forEach(reader -> plan.addTask(reader, mayKeepResult));
+    restart.getSources().getReadersList().forEach(reader -> plan.addTask(reader, true));
     return plan;
   }
 

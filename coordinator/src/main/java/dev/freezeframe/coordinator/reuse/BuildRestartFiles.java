@@ -58,10 +58,7 @@ final class BuildRestartFiles implements RestartFiles {
                     ApiException.createInvalidRequest(
                         "the build has no source file \"" + path + "\""));
     String unified = unifyPath(located.toString());
-    OptionalInt producer = findProducer(unified);
-    if (producer.isPresent()) {
-      throw RestartFiles.createOutputRefusal(unified, run.graph().getTask(producer.getAsInt()));
-    }
+
     if (workspace.hasReusedSources()) {
       checkNotReused(unified);
     }
@@ -92,12 +89,9 @@ final class BuildRestartFiles implements RestartFiles {
   }
 
   @Override
-  public AddedInputs resolveInput(int task, String path, List<FileEntry> replacements)
+  public AddedInputs resolveSource(int task, String path, List<FileEntry> replacements)
       throws IOException {
-    OptionalInt producer = findProducer(unifyPath(path));
-    if (producer.isPresent()) {
-      return RestartFiles.createArtifactInput(producer.getAsInt(), unifyPath(path));
-    }
+
     String source =
         findSource(path)
             .map(found -> unifyPath(found.toString()))
@@ -217,7 +211,8 @@ final class BuildRestartFiles implements RestartFiles {
   }
 
   /** Finds declared outputs, and the undeclared ones of tasks that have succeeded. */
-  private OptionalInt findProducer(String path) {
+  @Override
+  public OptionalInt findProducer(String path) {
     OptionalInt declared = run.graph().findProducer(path);
     return declared.isPresent()
         ? declared
@@ -229,7 +224,8 @@ final class BuildRestartFiles implements RestartFiles {
             .findFirst();
   }
 
-  private String unifyPath(String path) {
+  @Override
+  public String unifyPath(String path) {
     return NinjaPaths.unifyPath(workspace.getBuildDirectory(), path);
   }
 }

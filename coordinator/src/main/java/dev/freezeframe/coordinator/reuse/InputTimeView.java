@@ -6,6 +6,7 @@ import dev.freezeframe.protocol.FileEntry;
 import java.io.IOException;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 
 /** Records the newest modification time that a view has returned. Not thread-safe. */
 final class InputTimeView implements FileView {
@@ -41,5 +42,10 @@ final class InputTimeView implements FileView {
   @Override
   public List<FileEntry> listEntries(String directory) throws IOException {
     return view.listEntries(directory);
+  }
+
+  @Override
+  public Set<String> listRequiredPaths() {
+    return view.listRequiredPaths();
   }
 }

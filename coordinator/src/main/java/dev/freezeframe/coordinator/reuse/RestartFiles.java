@@ -8,10 +8,10 @@ import dev.freezeframe.protocol.ArtifactInput;
 import dev.freezeframe.protocol.FileEntry;
 import dev.freezeframe.protocol.RestartCommand;
 import dev.freezeframe.protocol.SavedBundle;
-import dev.freezeframe.protocol.TaskPlan;
 import java.io.IOException;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalInt;
 
 /** Resolves the paths in a restart: the sources that it replaces and the inputs that it adds. */
 public sealed interface RestartFiles permits BuildRestartFiles, WorkflowRestartFiles {
@@ -37,12 +37,22 @@ public sealed interface RestartFiles permits BuildRestartFiles, WorkflowRestartF
     SavedBundle.Builder saved = replacements.orElse(SavedBundle.getDefaultInstance()).toBuilder();
     for (FileEntry.Builder entry : saved.getBundleBuilder().getEntriesBuilderList()) {
       entry.setPath(files.locateSource(entry.getPath()));
+      OptionalInt producer = files.findProducer(entry.getPath());
+      if (producer.isPresent()) {
+        throw ApiException.createInvalidRequest(
+            "\"%s\" is not a source but an output of task \"%s\""
+                .formatted(entry.getPath(), run.graph().getTaskName(producer.getAsInt())));
+      }
     }
     AddedInputs.Builder added =
         files.findNamedOutputs(restart.getTask(), restart.getOverride().getCommand()).toBuilder();
     for (String path : inputPaths) {
+      String input = files.unifyPath(path);
+      OptionalInt producer = files.findProducer(input);
       added.mergeFrom(
-          files.resolveInput(restart.getTask(), path, saved.getBundle().getEntriesList()));
+          producer.isPresent()
+              ? createArtifactInput(producer.getAsInt(), input)
+              : files.resolveSource(restart.getTask(), path, saved.getBundle().getEntriesList()));
     }
     if (!added.build().equals(AddedInputs.getDefaultInstance())) {
       restart.setAddedInputs(added);
@@ -63,8 +73,13 @@ public sealed interface RestartFiles permits BuildRestartFiles, WorkflowRestartF
   List<Integer> findReaders(SavedBundle replacements, AddedInputs added)
       throws InterruptedException;
 
-  /** Returns what makes {@code path} an input of {@code task}. */
-  AddedInputs resolveInput(int task, String path, List<FileEntry> replacements) throws IOException;
+  /** Returns {@code path} as the plan spells it. */
+  String unifyPath(String path);
+
+  OptionalInt findProducer(String path);
+
+  /** Returns what makes the source {@code path} an input of {@code task}. */
+  AddedInputs resolveSource(int task, String path, List<FileEntry> replacements) throws IOException;
 
   /** Returns the outputs that a new {@code command} of {@code task} needs because it names them. */
   AddedInputs findNamedOutputs(int task, String command);
@@ -74,11 +89,6 @@ public sealed interface RestartFiles permits BuildRestartFiles, WorkflowRestartF
         .addDependencies(producer)
         .addArtifactInputs(ArtifactInput.newBuilder().setProducer(producer).setPath(path))
         .build();
-  }
-
-  static ApiException createOutputRefusal(String path, TaskPlan producer) {
-    return ApiException.createInvalidRequest(
-        "\"%s\" is not a source but an output of task \"%s\"".formatted(path, producer.getName()));
   }
 
   static RefusalException createInputRefusal(String path) {

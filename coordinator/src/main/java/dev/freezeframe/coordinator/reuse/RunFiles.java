@@ -98,7 +98,7 @@ public final class RunFiles {
   FileView createView(int task) {
     return run.graph().hasSharedWorkspace()
         ? createBuildView(task)
-        : new WorkflowInputs(run, task, bundles);
+        : new PrivateInputs(run, task, bundles);
   }
 
   BuildView createBuildView(int task) {

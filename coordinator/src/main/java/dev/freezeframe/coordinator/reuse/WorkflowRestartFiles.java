@@ -21,10 +21,7 @@ import java.util.stream.Stream;
 record WorkflowRestartFiles(RunView run, BundleReader bundles) implements RestartFiles {
   @Override
   public String locateSource(String path) {
-    OptionalInt producer = findProducer(path);
-    if (producer.isPresent()) {
-      throw RestartFiles.createOutputRefusal(path, run.graph().getTask(producer.getAsInt()));
-    }
+
     // The task of such a source is no reader of the path, so it would keep the old file.
     Optional<FileEntry> inner =
         listSources().filter(source -> source.getPath().startsWith(path + "/")).findFirst();
@@ -43,7 +40,7 @@ record WorkflowRestartFiles(RunView run, BundleReader bundles) implements Restar
       List<Integer> sourceReaders =
           IntStream.range(0, run.tasks().size())
               .filter(
-                  task -> WorkflowInputs.readsSource(run.graph().getTask(task), source.getPath()))
+                  task -> PrivateInputs.readsSource(run.graph().getTask(task), source.getPath()))
               .boxed()
               .toList();
       if (sourceReaders.isEmpty() && !added.getSourcesList().contains(source)) {
@@ -56,14 +53,11 @@ record WorkflowRestartFiles(RunView run, BundleReader bundles) implements Restar
   }
 
   @Override
-  public AddedInputs resolveInput(int task, String givenPath, List<FileEntry> replacements)
+  public AddedInputs resolveSource(int task, String givenPath, List<FileEntry> replacements)
       throws IOException {
-    String path = normalizePath(givenPath);
-    OptionalInt producer = findProducer(path);
-    if (producer.isPresent()) {
-      return RestartFiles.createArtifactInput(producer.getAsInt(), path);
-    }
-    if (WorkflowInputs.readsSource(run.graph().getTask(task), path)) {
+    String path = unifyPath(givenPath);
+
+    if (PrivateInputs.readsSource(run.graph().getTask(task), path)) {
       return AddedInputs.getDefaultInstance();
     }
     List<FileEntry> sources =
@@ -98,7 +92,8 @@ record WorkflowRestartFiles(RunView run, BundleReader bundles) implements Restar
         .flatMap(plan -> plan.getSourcesList().stream());
   }
 
-  private OptionalInt findProducer(String path) {
+  @Override
+  public OptionalInt findProducer(String path) {
     for (int end = path.length(); end > 0; end = path.lastIndexOf('/', end - 1)) {
       OptionalInt producer = run.graph().findProducer(path.substring(0, end));
       if (producer.isPresent()) {
@@ -108,7 +103,8 @@ record WorkflowRestartFiles(RunView run, BundleReader bundles) implements Restar
     return OptionalInt.empty();
   }
 
-  private static String normalizePath(String path) {
+  @Override
+  public String unifyPath(String path) {
     try {
       return WorkflowPaths.normalizePath(path);
     } catch (IllegalArgumentException e) {

@@ -165,6 +165,13 @@ public final class TaskGraph {
     return plan.getSettings().hasWorkspace();
   }
 
+  /**
+   * Returns a plan with the sources and artifacts that are copied to the task's private directory.
+   */
+  public TaskPlan getPrivateInputs(int task) {
+    return hasSharedWorkspace() ? TaskPlan.getDefaultInstance() : getTask(task);
+  }
+
   /** Workers can queue tasks that take one slot each and have no channels, as in a Ninja build. */
   public boolean hasQueueableTasks() {
     return hasSharedWorkspace() || (!hasChannels() && takesOneSlotPerTask.get());
@@ -237,11 +244,11 @@ public final class TaskGraph {
   }
 
   /**
-   * Returns the dependents that follow {@code task} through {@code needs}, whatever they read. A
-   * task in a shared workspace sees the files of all its dependencies, so there are none.
+   * Returns the dependents that follow {@code task} through {@code needs}, whatever they read. An
+   * edge of a build sees the files of all its dependencies, so there are none.
    */
   public int[] getOrderedDependents(int task) {
-    return hasSharedWorkspace() ? new int[0] : orderedDependents.getOrigins(task);
+    return orderedDependents.getOrigins(task);
   }
 
   /** Returns the tasks that one of {@code tasks} depends on, directly or not. */
@@ -326,20 +333,17 @@ public final class TaskGraph {
 
   /** Returns whether one of the producer's {@code outputs} is a result of the whole run. */
   public boolean hasFinalOutput(int producer, List<FileEntry> outputs) {
-    // Every output in a shared workspace belongs in the build directory.
     Set<String> consumedPaths =
-        hasSharedWorkspace()
-            ? Set.of()
-            : Arrays.stream(getDependents(producer))
-                .boxed()
-                .flatMap(dependent -> getInputPaths(dependent, producer))
-                .collect(Collectors.toSet());
+        Arrays.stream(getDependents(producer))
+            .boxed()
+            .flatMap(dependent -> getInputPaths(dependent, producer))
+            .collect(Collectors.toSet());
     return outputs.stream().anyMatch(output -> !consumedPaths.contains(output.getPath()));
   }
 
-  /** Returns the paths of the outputs of {@code producer} that {@code consumer} reads. */
+  /** Returns the paths of the outputs of {@code producer} that {@code consumer} gets copies of. */
   public Stream<String> getInputPaths(int consumer, int producer) {
-    return getTask(consumer).getArtifactInputsList().stream()
+    return getPrivateInputs(consumer).getArtifactInputsList().stream()
         .filter(input -> input.getProducer() == producer)
         .map(ArtifactInput::getPath);
   }

@@ -26,7 +26,7 @@ final class OutputConsumers {
    */
   static OptionalInt findJoiningTask(TaskGraph graph, int producer) {
     int[] dependents = graph.getDependents(producer);
-    if (dependents.length != 1 || graph.hasSharedWorkspace() || graph.hasHighFanIn(dependents[0])) {
+    if (dependents.length != 1 || graph.hasHighFanIn(dependents[0])) {
       return OptionalInt.empty();
     }
     List<ArtifactInput> inputs = graph.getTask(dependents[0]).getArtifactInputsList();

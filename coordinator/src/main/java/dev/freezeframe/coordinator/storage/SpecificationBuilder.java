@@ -1,18 +1,14 @@
 package dev.freezeframe.coordinator.storage;
 
-import dev.freezeframe.coordinator.reuse.WorkflowInputs;
+import dev.freezeframe.coordinator.reuse.PrivateInputs;
 import dev.freezeframe.coordinator.state.RunView;
 import dev.freezeframe.coordinator.state.TaskGraph;
-import dev.freezeframe.files.FileTrees;
 import dev.freezeframe.protocol.ArtifactInput;
-import dev.freezeframe.protocol.AttemptResult;
 import dev.freezeframe.protocol.AttemptSpecification;
 import dev.freezeframe.protocol.AttemptState;
-import dev.freezeframe.protocol.EdgePlan;
 import dev.freezeframe.protocol.FileEntry;
 import dev.freezeframe.protocol.TaskOverride;
 import dev.freezeframe.protocol.TaskPlan;
-import dev.freezeframe.protocol.TaskState;
 import dev.freezeframe.protocol.Toolchain;
 import dev.freezeframe.protocol.WorkerId;
 import dev.freezeframe.protocol.WorkerState;
@@ -60,42 +56,25 @@ final class SpecificationBuilder {
     for (int receiver : plan.getReceiversList()) {
       specification.putReceiverNames(receiver, graph.getTaskName(receiver));
     }
-    if (graph.hasSharedWorkspace()) {
-      describeEdge(task);
-    } else {
-      WorkflowInputs.listInputs(run, task)
-          .forEach(input -> specification.addInputs(handles.createHandle(input)));
-    }
+    PrivateInputs.listInputs(run, task)
+        .forEach(input -> specification.addInputs(handles.createHandle(input)));
+    addRoots(task);
     return specification.addAllWorkers(handles.listWorkers()).build();
   }
 
-  private void describeEdge(int task) {
-    EdgePlan edge = run.graph().getTask(task).getEdge();
-    TaskState state = run.tasks().get(task);
-    boolean joinsOnly = edge.getPhony() && !state.getOverride().hasCommand();
-    // A restart must run the command. That of a pending task leaves only its override.
-    boolean mayBeRestarted = state.getCurrent().getNumber() > 1 || state.hasOverride();
-    boolean skippable = joinsOnly || (edge.getUpToDate() && !mayBeRestarted);
-    if (skippable
-        && run.graph().getTask(task).getArtifactInputsList().stream().noneMatch(this::hasChanged)) {
-      specification.setSkipped(true).setCommand("true").clearOutputs();
-    } else if (!joinsOnly) {
+  /** A phony task needs no files, unless a restart has given it a command. */
+  private void addRoots(int task) {
+    TaskPlan plan = run.graph().getTask(task);
+    if (run.graph().hasSharedWorkspace()
+        && (!plan.getEdge().getPhony() || run.tasks().get(task).getOverride().hasCommand())) {
       addToolchain(task);
       specification
           .getOverlayBuilder()
           .setWorkspace(run.graph().getPlan().getSettings().getWorkspace())
-          .setEdge(edge)
-          .addAllDeclaredInputs(listDeclaredInputs(run.graph().getTask(task)))
+          .setEdge(plan.getEdge())
+          .addAllDeclaredInputs(listDeclaredInputs(plan))
           .addAllLayerKeys(new LayerStack(run, task).listKeys());
     }
-  }
-
-  private boolean hasChanged(ArtifactInput input) {
-    AttemptResult result = run.tasks().get(input.getProducer()).getCurrent().getResult();
-    return run.graph().getTask(input.getProducer()).getEdge().getRestat()
-        ? result.getSaved().getBundle().getEntriesList().stream()
-            .anyMatch(entry -> FileTrees.isWithin(entry.getPath(), input.getPath()))
-        : !result.getSkipped();
   }
 
   private static List<String> listDeclaredInputs(TaskPlan plan) {

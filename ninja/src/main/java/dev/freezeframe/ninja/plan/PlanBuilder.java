@@ -193,7 +193,6 @@ public final class PlanBuilder {
   private EdgePlan.Builder describeEdge(BuildEdge edge, EdgeRecipe recipe) {
     EdgePlan.Builder description =
         EdgePlan.newBuilder()
-            .setRestat(edge.hasRestat())
             .setObservesTimestamps(recipe.embedsTimestamps(edge))
             .setRecipeHash(recipes.getHash(edge));
     edge.dyndep().ifPresent(description::setDyndep);

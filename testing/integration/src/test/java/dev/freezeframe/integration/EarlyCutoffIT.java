@@ -162,6 +162,31 @@ class EarlyCutoffIT {
   }
 
   @Test
+  void fileReplacedInsideASourceDirectoryInvalidatesStaleAndCachedResults() {
+    workflow.writeSource("data/value", "submitted\n");
+    workflow
+        .addTask("reader", "cat data/value varying > read")
+        .inputs("data", "varying")
+        .outputs("read")
+        .cache();
+    runToCompletion();
+    TestRun run = runToCompletion();
+
+    run.runJson(
+        "restart",
+        "generate",
+        "--env",
+        "VALUE=new",
+        "--source",
+        "data/value=" + workflow.writeSource("fix", "fixed\n"));
+    run.waitUntilSucceeded();
+    run.runJson("restart", "generate", "--env", "VALUE=old");
+    run.waitUntilSucceeded();
+
+    assertThat(run.readArtifact("read")).isEqualTo("fixed\nold\n");
+  }
+
+  @Test
   void unknownOrDownstreamInputIsRefusedAndChangesNothing() {
     TestRun run = runToCompletion();
 

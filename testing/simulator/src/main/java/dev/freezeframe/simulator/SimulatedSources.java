@@ -1,7 +1,7 @@
 package dev.freezeframe.simulator;
 
+import dev.freezeframe.coordinator.reuse.PrivateInputs;
 import dev.freezeframe.coordinator.reuse.SavedEntry;
-import dev.freezeframe.coordinator.reuse.WorkflowInputs;
 import dev.freezeframe.coordinator.state.RunView;
 import dev.freezeframe.coordinator.storage.maintenance.GarbagePlanner;
 import dev.freezeframe.protocol.AttemptId;
@@ -78,7 +78,7 @@ final class SimulatedSources {
       return true;
     }
     Map<String, Long> versions = new HashMap<>();
-    for (SavedEntry input : WorkflowInputs.listInputs(run, attempt.id.getTask())) {
+    for (SavedEntry input : PrivateInputs.listInputs(run, attempt.id.getTask())) {
       if (PATHS.contains(input.path())) {
         long version = input.entry().getFile().getSizeBytes();
         List<WorkerId> holders = input.saved().getHoldersList().stream().map(WorkerId::of).toList();

@@ -1,14 +1,12 @@
 package dev.freezeframe.worker.execution;
 
 import dev.freezeframe.action.LocalTools;
-import dev.freezeframe.files.InvalidTreeException;
 import dev.freezeframe.files.LocalFiles;
 import dev.freezeframe.protocol.AttemptId;
 import dev.freezeframe.protocol.AttemptResult;
 import dev.freezeframe.protocol.AttemptSpecification;
 import dev.freezeframe.protocol.Identifiers;
 import dev.freezeframe.protocol.Observation;
-import dev.freezeframe.protocol.OverlaySpecification;
 import dev.freezeframe.protocol.Termination;
 import dev.freezeframe.transport.rpc.RpcErrorCode;
 import dev.freezeframe.transport.rpc.RpcException;
@@ -60,7 +58,7 @@ final class AttemptSteps implements FailedSandboxes.AttemptFiles {
   private final DiskUser diskUser;
   private final FailedSandboxes failedSandboxes;
   private Optional<Sandbox> launchedSandbox = Optional.empty();
-  private volatile Workspace workspace;
+  private final Workspace workspace;
   private boolean isSender;
   private boolean hasFailed;
   private long launchNanos = System.nanoTime();
@@ -81,7 +79,8 @@ final class AttemptSteps implements FailedSandboxes.AttemptFiles {
     this.endpoint = endpoint;
     this.pythonDirectory = pythonDirectory;
     this.inputSpace = inputSpace;
-    this.workspace = createPrivateWorkspace();
+    this.workspace =
+        new Workspace(attempt, storage, inputSpace, launcher.getCapabilities().overlays());
     this.log = storage.getLogs().createLog(attempt);
     this.listener = listener;
     this.failedSandboxes = failedSandboxes;
@@ -122,10 +121,7 @@ final class AttemptSteps implements FailedSandboxes.AttemptFiles {
     }
     new ToolchainGuard(storage).checkToolchain(specification, log);
     storage.getSaver().prepareConnection(attempt, specification.getOutputUse());
-    storage
-        .getSaver()
-        .watchOutputs(
-            attempt, specification, workspace.resolveScratch(Workspace.PRIVATE_DIRECTORY));
+    storage.getSaver().watchOutputs(attempt, specification, workspace.getPrivateDirectory());
     endpoint.open(
         specification.getSenderNamesMap(),
         specification.getReceiverNamesMap(),
@@ -226,7 +222,7 @@ final class AttemptSteps implements FailedSandboxes.AttemptFiles {
             .build();
       }
       if (Terminations.isSuccess(termination)) {
-        workspace.checkOutputs(specification.getOutputsList());
+        workspace.checkOutputs();
       }
       return termination;
     } catch (IOException | RuntimeException e) {
@@ -260,17 +256,17 @@ final class AttemptSteps implements FailedSandboxes.AttemptFiles {
     if (termination.getCause() == Termination.Cause.LOST || termination.getDiskFull()) {
       return AttemptResult.newBuilder().setTermination(termination).build();
     }
-    List<String> outputs = specification.getOutputsList();
+
     try {
       Optional<ResultSaver.OutputCollector> collector =
           withOutputs
               ? workspace
-                  .findOutputs(outputs, Terminations.isSuccess(termination))
+                  .findOutputs(Terminations.isSuccess(termination))
                   .map(found -> found.reportStoredOutputs(specification, listener))
               : Optional.empty();
       Optional<List<Observation>> observations =
           Terminations.isSuccess(termination)
-              ? workspace.collectObservations(specification, storage.getDigests())
+              ? workspace.collectObservations(specification)
               : Optional.empty();
       AttemptResult result =
           new ResultSaver(
@@ -278,13 +274,8 @@ final class AttemptSteps implements FailedSandboxes.AttemptFiles {
               .saveResult(
                   termination,
                   new BundleSaver.ReplicaHints(
-                      attempt,
-                      specification.getOutputUse(),
-                      workspace.estimateOutputBytes(outputs)));
-      return ResultPurity.addPurity(result, specification, findRecorder(), storage.getStore())
-          .toBuilder()
-          .setSkipped(specification.getSkipped())
-          .build();
+                      attempt, specification.getOutputUse(), workspace.estimateOutputBytes()));
+      return ResultPurity.addPurity(result, specification, findRecorder(), storage.getStore());
     } catch (IOException | RuntimeException e) {
       if (Terminations.isSuccess(termination)) {
         return saveFiles(describeOutputFailure(e, termination), /* withOutputs= */ false);
@@ -359,25 +350,9 @@ final class AttemptSteps implements FailedSandboxes.AttemptFiles {
     // Fetched again for each try, because repair moves bundles.
     AttemptSpecification fetched = storage.getLeader().getSpecification(attempt);
     isSender = fetched.getReceiverNamesCount() > 0;
-    workspace =
-        fetched.hasOverlay()
-            ? createOverlayWorkspace(fetched.getOverlay())
-            : createPrivateWorkspace();
+
     workspace.prepareFiles(fetched);
     specification = fetched.toBuilder().clearInputs().clearWorkers().build();
-  }
-
-  private Workspace createPrivateWorkspace() {
-    return new PrivateWorkspace(storage, inputSpace, launcher.getCapabilities().overlays());
-  }
-
-  private Workspace createOverlayWorkspace(OverlaySpecification overlay)
-      throws InvalidTreeException {
-    if (!launcher.getCapabilities().overlays()) {
-      throw new InvalidTreeException(
-          "a Ninja build needs overlay mounts in a mount namespace, which this worker's machine does not permit");
-    }
-    return new OverlayWorkspace(attempt, overlay, storage);
   }
 
   /** Without namespaces, the worker's own files could not be told from the host's. */

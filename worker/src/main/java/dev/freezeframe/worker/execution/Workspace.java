@@ -1,10 +1,12 @@
 package dev.freezeframe.worker.execution;
 
-import dev.freezeframe.action.DigestCache;
+import dev.freezeframe.files.InvalidTreeException;
+import dev.freezeframe.protocol.AttemptId;
 import dev.freezeframe.protocol.AttemptSpecification;
 import dev.freezeframe.protocol.Observation;
 import dev.freezeframe.worker.linux.SchedulingPolicy;
 import dev.freezeframe.worker.observation.AccessRecorder;
+import dev.freezeframe.worker.observation.WorkflowObserver;
 import dev.freezeframe.worker.overlay.GitRepositories;
 import dev.freezeframe.worker.overlay.ScratchDirectories;
 import dev.freezeframe.worker.sandbox.ExposedDirectory;
@@ -12,6 +14,7 @@ import dev.freezeframe.worker.sandbox.OverlayMount;
 import dev.freezeframe.worker.sandbox.SandboxSpecification;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -19,122 +22,175 @@ import java.util.Optional;
 import java.util.Set;
 
 /**
- * An attempt's directories, which it borrows from {@link ScratchDirectories}, and the sandbox that
- * shows them. A subclass decides how inputs become files and how files become outputs. Methods
- * block.
+ * The files of an attempt: a private directory, and the run's shared roots if it has any. It
+ * borrows its directories from {@link ScratchDirectories}. Methods block.
  */
-abstract sealed class Workspace permits OverlayWorkspace, PrivateWorkspace {
-  static final Path PRIVATE_DIRECTORY = Path.of("work");
+final class Workspace {
   private static final Path SOCKET_DIRECTORY = Path.of("socket");
 
-  private final ScratchDirectories scratchDirectories;
+  private final AttemptId attempt;
+  private final WorkerStorage storage;
+  private final InputSpace.Share inputSpace;
+  private final boolean supportsOverlays;
   private volatile Optional<ScratchDirectories.Tree> scratch = Optional.empty();
-
-  Workspace(ScratchDirectories scratchDirectories) {
-    this.scratchDirectories = scratchDirectories;
-  }
+  private volatile Optional<PrivateDirectory> privateDirectory = Optional.empty();
+  private Optional<RootMounts> roots = Optional.empty();
+  private Optional<AccessRecorder> recorder = Optional.empty();
 
   /**
-   * Fetches the inputs and creates the files. After any failure except an {@link
-   * dev.freezeframe.files.InvalidTreeException}, a new workspace tries again with fresh holders.
+   * The command must create these. In the roots, every change is an output and none is required.
    */
-  abstract void prepareFiles(AttemptSpecification specification)
-      throws IOException, InterruptedException;
+  private List<String> privateOutputs = List.of();
 
-  abstract List<OverlayMount> listMounts();
+  Workspace(
+      AttemptId attempt,
+      WorkerStorage storage,
+      InputSpace.Share inputSpace,
+      boolean supportsOverlays) {
+    this.attempt = attempt;
+    this.storage = storage;
+    this.inputSpace = inputSpace;
+    this.supportsOverlays = supportsOverlays;
+  }
 
-  /** Returns where the command starts, unless that is the private directory. */
-  Optional<Path> findTaskDirectory() {
-    return Optional.empty();
+  /** Fetches the inputs and creates the files. {@link #releaseFiles} must precede another try. */
+  void prepareFiles(AttemptSpecification specification) throws IOException, InterruptedException {
+    Set<Path> directories = new HashSet<>(List.of(PrivateDirectory.PATH, SOCKET_DIRECTORY));
+    if (!specification.hasOverlay()) {
+      privateOutputs = specification.getOutputsList();
+      directories.addAll(PrivateDirectory.listOutputParents(privateOutputs));
+    } else if (supportsOverlays) {
+      roots = Optional.of(new RootMounts(attempt, specification, storage));
+      directories.addAll(roots.orElseThrow().acquireLayers());
+    } else {
+      throw new InvalidTreeException(
+          "a Ninja build needs overlay mounts in a mount namespace, which this worker's machine does not permit");
+    }
+    scratch = Optional.of(storage.getScratchDirectories().acquireTree(directories));
+    privateDirectory =
+        Optional.of(
+            new PrivateDirectory(getScratchDirectory(), storage, inputSpace, supportsOverlays));
+    privateDirectory.orElseThrow().prepareFiles(specification, privateOutputs);
+    if (roots.isPresent()) {
+      roots.get().prepareUpperLayer(getScratchDirectory());
+      recorder = roots.map(RootMounts::createRecorder);
+    } else if (specification.getObservesHostFiles()) {
+      recorder = Optional.of(new AccessRecorder());
+    }
   }
 
   /** Describes the sandbox in which the command sees the prepared files. */
-  final SandboxSpecification describeSandbox(
+  SandboxSpecification describeSandbox(
       AttemptSpecification specification,
       Map<String, String> environment,
       Path logFile,
       ExposedDirectory pythonDirectory) {
+    List<OverlayMount> mounts = new ArrayList<>(findLinkedInputs().orElseThrow().listMounts());
+    roots.ifPresent(present -> mounts.addAll(present.listMounts(getScratchDirectory())));
     return new SandboxSpecification(
         specification.getCommand(),
-        specification.hasOverlay() ? GitRepositories.configureGit(environment) : environment,
-        resolveScratch(PRIVATE_DIRECTORY),
+        roots.isPresent() ? GitRepositories.configureGit(environment) : environment,
+        getPrivateDirectory(),
         logFile,
         List.of(getSocketDirectory(), pythonDirectory),
-        listMounts(),
-        findTaskDirectory(),
+        mounts,
+        roots.map(RootMounts::getBuildDirectory),
         specification.getCritical() ? SchedulingPolicy.BATCH : SchedulingPolicy.IDLE,
         specification.getOutputsList());
   }
 
-  final ExposedDirectory getSocketDirectory() {
-    return new ExposedDirectory("socket", resolveScratch(SOCKET_DIRECTORY));
+  Path getPrivateDirectory() {
+    return getScratchDirectory().resolve(PrivateDirectory.PATH);
   }
 
-  /** Borrows a tree with the directories of every attempt, and with {@code furtherDirectories}. */
-  final void acquireDirectories(Set<Path> furtherDirectories) throws IOException {
-    Set<Path> directories = new HashSet<>(furtherDirectories);
-    directories.addAll(List.of(PRIVATE_DIRECTORY, SOCKET_DIRECTORY));
-    scratch = Optional.of(scratchDirectories.acquireTree(directories));
-  }
-
-  final Path resolveScratch(Path relativePath) {
-    return scratch.orElseThrow().root().resolve(relativePath);
+  ExposedDirectory getSocketDirectory() {
+    return new ExposedDirectory("socket", getScratchDirectory().resolve(SOCKET_DIRECTORY));
   }
 
   /**
-   * Throws {@code InvalidTreeException} if a command that exited with 0 lacks a required output.
+   * Throws {@link InvalidTreeException} if a command that exited with 0 lacks a required output.
    */
-  abstract void checkOutputs(List<String> outputs) throws IOException;
+  void checkOutputs() throws IOException {
+    privateDirectory.orElseThrow().checkOutputs(privateOutputs);
+  }
 
   /**
    * Returns nothing if a command that has ended, and has or has not {@code succeeded}, left no file
    * to save.
    */
-  abstract Optional<ResultSaver.OutputCollector> findOutputs(
-      List<String> outputs, boolean succeeded) throws IOException;
+  Optional<ResultSaver.OutputCollector> findOutputs(boolean succeeded) throws IOException {
+    return roots.isPresent()
+        ? roots.get().findOutputs(succeeded)
+        : privateDirectory.flatMap(directory -> directory.findOutputs(privateOutputs, succeeded));
+  }
 
   /**
    * Returns a cheap lower bound on the size of the outputs, which guides the choice of a replica.
    */
-  long estimateOutputBytes(List<String> outputs) {
-    return 0;
+  long estimateOutputBytes() {
+    return privateDirectory
+        .map(directory -> directory.estimateOutputBytes(privateOutputs))
+        .orElse(0L);
   }
 
   /** Returns what must see the command's system calls for {@link #collectObservations}. */
-  abstract Optional<AccessRecorder> findRecorder();
+  Optional<AccessRecorder> findRecorder() {
+    return recorder;
+  }
 
   /** Returns what the command has read, if all of that is known. */
-  abstract Optional<List<Observation>> collectObservations(
-      AttemptSpecification specification, DigestCache digests) throws IOException;
+  Optional<List<Observation>> collectObservations(AttemptSpecification specification)
+      throws IOException {
+    if (roots.isPresent()) {
+      return recorder
+          .orElseThrow()
+          .collectObservations(roots.get().createScope(specification), storage.getDigests());
+    }
+    WorkflowObserver observer = privateDirectory.orElseThrow().createObserver();
+    return recorder.isPresent()
+        ? observer.observeInputsAndHost(recorder.get(), privateOutputs, storage.getDigests())
+        : Optional.of(observer.observeInputs());
+  }
 
   /** Returns the root of the borrowed tree. Thread-safe. */
-  final Optional<Path> findScratchDirectory() {
+  Optional<Path> findScratchDirectory() {
     return scratch.map(ScratchDirectories.Tree::root);
   }
 
   /** Returns whether a writer of an input would wait for {@link #removeLeasedInputs}. */
   boolean hasInputLeases() {
-    return false;
+    return findLinkedInputs().filter(LinkedInputs::hasLeases).isPresent();
   }
 
   /** Returns whether a process outside the sandbox has asked to write to a leased input. */
   boolean hasInputWriter() {
-    return false;
+    return findLinkedInputs().filter(LinkedInputs::hasWriter).isPresent();
   }
 
   /** Lets such a process write. The task must not be executing. */
-  void removeLeasedInputs() throws IOException {}
-
-  /** Releases the inputs that are shared with other attempts. */
-  abstract void releaseInputs();
+  void removeLeasedInputs() throws IOException {
+    Optional<LinkedInputs> linkedInputs = findLinkedInputs();
+    if (linkedInputs.isPresent()) {
+      linkedInputs.get().unlinkFiles();
+    }
+  }
 
   /** Deletes the attempt's files and returns its directories, once no process is left. */
-  final void releaseFiles() throws IOException {
-    releaseInputs();
+  void releaseFiles() throws IOException {
+    findLinkedInputs().ifPresent(LinkedInputs::releaseFiles);
+    roots.ifPresent(RootMounts::releaseLayers);
     if (scratch.isPresent()) {
       ScratchDirectories.Tree released = scratch.get();
       scratch = Optional.empty();
-      scratchDirectories.releaseTree(released);
+      storage.getScratchDirectories().releaseTree(released);
     }
+  }
+
+  private Optional<LinkedInputs> findLinkedInputs() {
+    return privateDirectory.map(PrivateDirectory::getLinkedInputs);
+  }
+
+  private Path getScratchDirectory() {
+    return findScratchDirectory().orElseThrow();
   }
 }

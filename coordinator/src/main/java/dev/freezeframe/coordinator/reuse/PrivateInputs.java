@@ -10,17 +10,18 @@ import dev.freezeframe.protocol.FileEntry;
 import dev.freezeframe.protocol.TaskPlan;
 import java.io.IOException;
 import java.util.ArrayList;
-import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 
-/** The files of a workflow task: its declared inputs, and nothing else. */
-public final class WorkflowInputs implements FileView {
-  private final Map<String, SavedEntry> inputsByPath = new HashMap<>();
+/** The files in a task's private directory: those declared inputs that are in no shared root. */
+public final class PrivateInputs implements FileView {
+  private final Map<String, SavedEntry> inputsByPath = new LinkedHashMap<>();
   private final BundleReader bundles;
 
-  WorkflowInputs(RunView run, int task, BundleReader bundles) {
+  PrivateInputs(RunView run, int task, BundleReader bundles) {
     listInputs(run, task).forEach(input -> inputsByPath.put(input.path(), input));
     this.bundles = bundles;
   }
@@ -30,7 +31,7 @@ public final class WorkflowInputs implements FileView {
    * must have succeeded, or be among its uncommitted inputs.
    */
   public static List<SavedEntry> listInputs(RunView run, int task) {
-    TaskPlan plan = run.graph().getTask(task);
+    TaskPlan plan = run.graph().getPrivateInputs(task);
     List<SavedEntry> overrides =
         SavedEntry.listOverrides(run.header()).stream()
             .filter(override -> readsSource(plan, override.path()))
@@ -79,5 +80,10 @@ public final class WorkflowInputs implements FileView {
   @Override
   public List<FileEntry> listEntries(String directory) throws IOException {
     throw new UnknownAnswerException("an input of a workflow task is observed as a whole");
+  }
+
+  @Override
+  public Set<String> listRequiredPaths() {
+    return inputsByPath.keySet();
   }
 }

@@ -2,7 +2,6 @@ package dev.freezeframe.worker.execution;
 
 import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
 
-import dev.freezeframe.action.DigestCache;
 import dev.freezeframe.artifact.store.BlobStore;
 import dev.freezeframe.artifact.store.Reservation;
 import dev.freezeframe.artifact.store.SpaceClaim;
@@ -18,11 +17,8 @@ import dev.freezeframe.protocol.AttemptSpecification;
 import dev.freezeframe.protocol.Digest;
 import dev.freezeframe.protocol.FileEntry;
 import dev.freezeframe.protocol.InputHandle;
-import dev.freezeframe.protocol.Observation;
 import dev.freezeframe.protocol.WorkerAddress;
-import dev.freezeframe.worker.observation.AccessRecorder;
 import dev.freezeframe.worker.observation.WorkflowObserver;
-import dev.freezeframe.worker.sandbox.OverlayMount;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -38,7 +34,10 @@ import java.util.stream.Collectors;
  * A directory with private copies of the declared inputs, from which the declared outputs are
  * taken.
  */
-final class PrivateWorkspace extends Workspace {
+final class PrivateDirectory {
+  /** Relative to the scratch directory of the attempt. */
+  static final Path PATH = Path.of("work");
+
   private static final int BLOCK_BYTES = 4096;
   private static final int MAX_REUSED_PARENT_COUNT = 8;
 
@@ -47,68 +46,64 @@ final class PrivateWorkspace extends Workspace {
   private final InputSpace.Share inputSpace;
 
   private final boolean supportsOverlays;
-  private Optional<LinkedInputs> linkedInputs = Optional.empty();
+  private final Path directory;
+  private final LinkedInputs linkedInputs;
   private List<FileEntry> inputEntries = List.of();
-  private Optional<AccessRecorder> recorder = Optional.empty();
 
-  PrivateWorkspace(WorkerStorage storage, InputSpace.Share inputSpace, boolean supportsOverlays) {
-    super(storage.getScratchDirectories());
+  PrivateDirectory(
+      Path scratchDirectory,
+      WorkerStorage storage,
+      InputSpace.Share inputSpace,
+      boolean supportsOverlays) {
     this.store = storage.getStore();
     this.fetcher = storage.getFetcher();
     this.inputSpace = inputSpace;
-
     this.supportsOverlays = supportsOverlays;
+    this.directory = scratchDirectory.resolve(PATH);
+    this.linkedInputs = new LinkedInputs(store, directory);
   }
 
-  @Override
-  void prepareFiles(AttemptSpecification specification) throws IOException, InterruptedException {
-    acquireDirectories(listOutputParents(specification.getOutputsList()));
-    Path directory = resolveScratch(PRIVATE_DIRECTORY);
-    linkedInputs = Optional.of(new LinkedInputs(store, directory));
+  /** Writes the inputs of {@code specification}, and creates the parents of {@code outputs}. */
+  void prepareFiles(AttemptSpecification specification, List<String> outputs)
+      throws IOException, InterruptedException {
     TreeWriter writer = new TreeWriter(directory);
-    try (Reservation reservation = store.createReservation()) {
-      reservation.readBlobs(
-          () ->
-              writeInputs(
-                  fetchInputs(specification, reservation), specification.getOutputsList(), writer));
+    if (specification.getInputsCount() > 0) {
+      try (Reservation reservation = store.createReservation()) {
+        reservation.readBlobs(
+            () -> writeInputs(fetchInputs(specification, reservation), outputs, writer));
+      }
     }
-    for (String output : specification.getOutputsList()) {
+    for (String output : outputs) {
       writer.createParents(output);
     }
-    if (specification.getObservesHostFiles()) {
-      recorder = Optional.of(new AccessRecorder());
-    }
   }
 
-  @Override
-  Optional<AccessRecorder> findRecorder() {
-    return recorder;
+  LinkedInputs getLinkedInputs() {
+    return linkedInputs;
+  }
+
+  WorkflowObserver createObserver() {
+    return new WorkflowObserver(inputEntries, store);
   }
 
   /** Successive tasks mostly write to the same few directories, which are worth reusing. */
-  private static Set<Path> listOutputParents(List<String> outputs) {
+  static Set<Path> listOutputParents(List<String> outputs) {
     return outputs.stream()
         .limit(MAX_REUSED_PARENT_COUNT)
-        .map(output -> PRIVATE_DIRECTORY.resolve(output).normalize().resolveSibling(""))
-        .filter(parent -> parent.startsWith(PRIVATE_DIRECTORY))
+        .map(output -> PATH.resolve(output).normalize().resolveSibling(""))
+        .filter(parent -> parent.startsWith(PATH))
         .collect(Collectors.toSet());
   }
 
-  @Override
-  List<OverlayMount> listMounts() {
-    return linkedInputs.orElseThrow().listMounts();
-  }
-
-  @Override
   void checkOutputs(List<String> outputs) throws IOException {
-    Path directory = resolveScratch(PRIVATE_DIRECTORY);
+
     Map<Path, Boolean> isRealByParent = new HashMap<>();
     for (String output : outputs) {
       isRealByParent.computeIfAbsent(
           directory.resolve(output).resolveSibling(""),
           parent -> isRealDirectory(parent, directory));
     }
-    linkedInputs.orElseThrow().copyUpOutputs(isRealByParent.containsValue(false));
+    linkedInputs.copyUpOutputs(isRealByParent.containsValue(false));
     for (String output : outputs) {
       Path file = directory.resolve(output);
       if (!Files.exists(file, NOFOLLOW_LINKS)) {
@@ -134,55 +129,20 @@ final class PrivateWorkspace extends Workspace {
         && (path.equals(root) || isRealDirectory(path.resolveSibling(""), root));
   }
 
-  @Override
   Optional<ResultSaver.OutputCollector> findOutputs(List<String> outputs, boolean succeeded) {
     return succeeded && !outputs.isEmpty()
         ? Optional.of(sink -> collectOutputs(outputs, sink))
         : Optional.empty();
   }
 
-  @Override
   long estimateOutputBytes(List<String> outputs) {
-    return outputs.stream()
-        .mapToLong(output -> resolveScratch(PRIVATE_DIRECTORY.resolve(output)).toFile().length())
-        .sum();
+    return outputs.stream().mapToLong(output -> directory.resolve(output).toFile().length()).sum();
   }
 
   private List<FileEntry> collectOutputs(List<String> outputs, BlobSink sink) throws IOException {
     // An engineer may have changed the files while a breakpoint held the attempt.
     checkOutputs(outputs);
-    return new TreeScanner(sink).scanPaths(resolveScratch(PRIVATE_DIRECTORY), outputs);
-  }
-
-  @Override
-  Optional<List<Observation>> collectObservations(
-      AttemptSpecification specification, DigestCache digests) throws IOException {
-    var observer = new WorkflowObserver(inputEntries, store);
-    return recorder.isPresent()
-        ? observer.observeInputsAndHost(recorder.get(), specification.getOutputsList(), digests)
-        : Optional.of(observer.observeInputs());
-  }
-
-  @Override
-  boolean hasInputLeases() {
-    return linkedInputs.filter(LinkedInputs::hasLeases).isPresent();
-  }
-
-  @Override
-  boolean hasInputWriter() {
-    return linkedInputs.filter(LinkedInputs::hasWriter).isPresent();
-  }
-
-  @Override
-  void removeLeasedInputs() throws IOException {
-    if (linkedInputs.isPresent()) {
-      linkedInputs.get().unlinkFiles();
-    }
-  }
-
-  @Override
-  void releaseInputs() {
-    linkedInputs.ifPresent(LinkedInputs::releaseFiles);
+    return new TreeScanner(sink).scanPaths(directory, outputs);
   }
 
   private List<FileEntry> fetchInputs(AttemptSpecification specification, Reservation reservation)
@@ -226,13 +186,13 @@ final class PrivateWorkspace extends Workspace {
             claim.recordWrite(roundUpToBlocks(digest));
           };
       for (FileEntry input : inputs) {
-        if (linkable.contains(input) && linkedInputs.orElseThrow().tryLinkFile(input)) {
+        if (linkable.contains(input) && linkedInputs.tryLinkFile(input)) {
           writer.clearPath(input.getPath());
         } else {
           writer.writeTree(input, blobs);
         }
       }
-      linkedInputs.orElseThrow().verifyFiles();
+      linkedInputs.verifyFiles();
     }
   }
 
