@@ -4,6 +4,7 @@ import dev.freezeframe.coordinator.state.ClusterState;
 import dev.freezeframe.coordinator.state.RefusalException;
 import dev.freezeframe.coordinator.state.Run;
 import dev.freezeframe.coordinator.state.RunStates;
+import dev.freezeframe.coordinator.state.TaskStates;
 import dev.freezeframe.protocol.AttemptAssigned;
 import dev.freezeframe.protocol.AttemptFinished;
 import dev.freezeframe.protocol.AttemptResult;
@@ -62,6 +63,7 @@ public final class AttemptManager {
     int task = finished.getAttempt().getTask();
     run.checkCurrent(finished.getAttempt(), TaskState.Phase.ASSIGNED);
     if (finished.getEpoch() != run.getHeader().getEpoch()
+        || TaskStates.isSuspended(run.getTask(task))
         || !RunStates.mayAdvance(run.getHeader(), task)) {
       throw new RefusalException(
           RefusalException.Code.STALE_EPOCH,
@@ -117,7 +119,9 @@ public final class AttemptManager {
 
   void storeSuccess(Run run, int task, AttemptResult result) {
     storeResult(run, task, TaskState.Phase.SUCCEEDED, result);
+    Suspension.compareOutputs(run, task, cluster);
     WriteConflicts.orderAfterOtherWriters(run, task, cluster);
+    Suspension.continueDependents(run, task);
   }
 
   void storeFailure(Run run, int task, AttemptResult result, long timeMs) {

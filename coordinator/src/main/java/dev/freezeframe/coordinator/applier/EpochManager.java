@@ -4,6 +4,7 @@ import dev.freezeframe.coordinator.state.ClusterState;
 import dev.freezeframe.coordinator.state.RefusalException;
 import dev.freezeframe.coordinator.state.Run;
 import dev.freezeframe.coordinator.state.RunStates;
+import dev.freezeframe.coordinator.state.TaskStates;
 import dev.freezeframe.protocol.AttemptState;
 import dev.freezeframe.protocol.BreakpointHit;
 import dev.freezeframe.protocol.Epoch;
@@ -140,6 +141,7 @@ public final class EpochManager {
     TaskState state = run.getTask(task);
     boolean live =
         state.getPhase() == TaskState.Phase.ASSIGNED
+            && !TaskStates.isSuspended(state)
             && cluster.isLive(state.getCurrent().getWorker());
     if (!live && !run.isReady(task) && !run.isVerdictDue(task)) {
       throw new RefusalException(

@@ -17,11 +17,13 @@ import dev.freezeframe.protocol.RunHeader;
 import dev.freezeframe.protocol.SavedBundle;
 import dev.freezeframe.protocol.TaskOverride;
 import dev.freezeframe.protocol.TaskState;
+import java.util.BitSet;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.IntStream;
 
 /**
  * Applies the part of a restart that follows its new epoch, and completes it as attempts are
@@ -88,6 +90,10 @@ public final class RestartManager {
     }
     Supersession.applyPlan(run, plan, cluster);
     if (restart.hasAddedInputs()) {
+      BitSet ancestors = run.getGraph().findAncestors(IntStream.of(restart.getTask()));
+      if (!restart.getAddedInputs().getDependenciesList().stream().allMatch(ancestors::get)) {
+        Suspension.supersedeDescendants(run, restart.getTask(), cluster);
+      }
       WriteConflicts.revokeOpposingOrder(run, restart.getTask(), restart.getAddedInputs());
       run.replaceGraph(
           GraphChanges.addInputs(run.getGraph(), restart.getTask(), restart.getAddedInputs()));

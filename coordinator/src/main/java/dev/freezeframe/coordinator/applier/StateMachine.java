@@ -111,6 +111,8 @@ public final class StateMachine {
         verdicts.applyDiscoveredInputs(getRun(record), record.getInputsDiscovered(), timeMs);
         epochs.endSettledStep(getRun(record), timeMs);
       }
+      case SUSPENSION_EXPIRED ->
+          Suspension.applyExpired(getRun(record), record.getSuspensionExpired(), cluster);
       case ATTEMPT_REAPED -> restarts.applyReaped(getRun(record), record.getAttemptReaped());
       case ARTIFACTS_LOST -> restarts.applyArtifactsLost(getRun(record), record.getArtifactsLost());
       default -> throw new IllegalStateException("record of unknown kind: " + record);

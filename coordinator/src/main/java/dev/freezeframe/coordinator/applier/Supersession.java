@@ -6,6 +6,7 @@ import dev.freezeframe.coordinator.state.TaskStates;
 import dev.freezeframe.protocol.Assignment;
 import dev.freezeframe.protocol.AttemptState;
 import dev.freezeframe.protocol.Bundle;
+import dev.freezeframe.protocol.Explanation;
 import dev.freezeframe.protocol.Revalidation;
 import dev.freezeframe.protocol.RunHeader;
 import dev.freezeframe.protocol.TaskState;
@@ -31,6 +32,7 @@ public final class Supersession {
 
   /** Hides the result of {@code task}, which has gained a dependency, until its next verdict. */
   public static void invalidateView(Run run, int task, ClusterState cluster) {
+    Suspension.supersedeDescendants(run, task, cluster);
     applyPlan(run, SupersessionPlan.forChangedView(run, task), cluster);
   }
 
@@ -38,6 +40,17 @@ public final class Supersession {
     boolean undoesVisibleAttempt =
         plan.listAffectedTasks()
             .anyMatch(task -> run.getTask(task).getPhase() != TaskState.Phase.PENDING);
+    plan.suspended.stream()
+        .forEach(
+            task ->
+                run.updateAttempt(
+                    task,
+                    attempt ->
+                        attempt
+                            .setSuspended(true)
+                            .setExplanation(
+                                Explanation.newBuilder()
+                                    .setReason("it continues if its inputs turn out identical"))));
     plan.superseded.stream().forEach(task -> replaceAttempt(run, task, cluster));
     plan.stale.stream().forEach(task -> markStale(run, task));
     if (undoesVisibleAttempt) {
@@ -113,7 +126,11 @@ public final class Supersession {
     if (TaskStates.hasStarted(state)) {
       long nowMs = cluster.getRunningTimeMs(run);
       AttemptState.Builder superseded =
-          removeOutputs(attempt.toBuilder().clearSandboxRetained().clearUncommittedInputs());
+          removeOutputs(attempt.toBuilder().clearSandboxRetained().clearUncommittedInputs().clearSuspended());
+      if (run.hasSuspendedTasks()
+          && (state.getPhase() == TaskState.Phase.SUCCEEDED || TaskStates.isStale(state))) {
+        next.setSupersededOutputs(Suspension.hashOutputs(attempt.getResult()));
+      }
       if (!attempt.hasResult()) {
         superseded.setEndedAtRunningTimeMs(nowMs);
       }

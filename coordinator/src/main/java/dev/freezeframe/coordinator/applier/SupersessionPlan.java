@@ -4,6 +4,7 @@ import dev.freezeframe.coordinator.state.Run;
 import dev.freezeframe.coordinator.state.TaskGraph;
 import dev.freezeframe.coordinator.state.TaskStates;
 import dev.freezeframe.protocol.RestartCommand;
+import dev.freezeframe.protocol.RunHeader;
 import dev.freezeframe.protocol.TaskState;
 import java.util.ArrayDeque;
 import java.util.BitSet;
@@ -15,8 +16,9 @@ import java.util.stream.IntStream;
  * Everything that has to be undone together with some attempts.
  *
  * <p>A consumer of files that has succeeded with known observations only becomes <em>stale</em>:
- * its result is hidden until a verdict restores or supersedes it. Every other started consumer is
- * superseded, and so is whatever follows a superseded task through {@code needs} or messages.
+ * its result is hidden until a verdict restores or supersedes it. A restart in a frozen run
+ * <em>suspends</em> a live one; see {@link Suspension}. Every other started consumer is superseded,
+ * and so is whatever follows a superseded task through {@code needs} or messages.
  */
 public final class SupersessionPlan {
   /** Knows that a live receiver has consumed nothing from a sender. */
@@ -31,6 +33,7 @@ public final class SupersessionPlan {
   private final Run run;
   private final Exemption exemption;
   private final boolean rerunsConsumers;
+  private boolean suspendsConsumers;
   private final Deque<Visit> frontier = new ArrayDeque<>();
   private final BitSet traversed = new BitSet();
 
@@ -39,6 +42,9 @@ public final class SupersessionPlan {
 
   /** The tasks that need a verdict for new files, including those that already awaited one. */
   final BitSet stale = new BitSet();
+
+  /** The live attempts that become suspended. */
+  final BitSet suspended = new BitSet();
 
   private SupersessionPlan(Run run, Exemption exemption, boolean rerunsConsumers) {
     this.run = run;
@@ -62,8 +68,14 @@ public final class SupersessionPlan {
 
   public static SupersessionPlan forRestart(Run run, RestartCommand restart, Exemption exemption) {
     SupersessionPlan plan = new SupersessionPlan(run, exemption, restart.getRerunConsumers());
+    plan.suspendsConsumers =
+        restart.getCut().getSuspendsConsumers()
+            && run.getHeader().getState() == RunHeader.State.FROZEN;
     plan.addTask(restart.getTask(), false);
-    restart.getSources().getReadersList().forEach(reader -> plan.addTask(reader, true));
+    for (int reader : restart.getSources().getReadersList()) {
+      // A live attempt has the old file.
+      plan.addTask(reader, run.getTask(reader).getPhase() != TaskState.Phase.ASSIGNED);
+    }
     return plan;
   }
 
@@ -77,9 +89,11 @@ public final class SupersessionPlan {
     return affected.stream();
   }
 
-  /** Returns the tasks whose visible result becomes stale. */
+  /** Returns the tasks whose visible result becomes stale, or whose attempt becomes suspended. */
   public IntStream listNewlyStaleTasks() {
-    return stale.stream().filter(task -> run.getTask(task).getPhase() == TaskState.Phase.SUCCEEDED);
+    return IntStream.concat(
+        stale.stream().filter(task -> run.getTask(task).getPhase() == TaskState.Phase.SUCCEEDED),
+        suspended.stream());
   }
 
   private void addTask(int task, boolean mayKeepResult) {
@@ -104,10 +118,17 @@ public final class SupersessionPlan {
       }
       return;
     }
-    if (!visit.mayKeepResult() || rerunsConsumers || !(pending || canBecomeStale(task))) {
+    boolean maySuspend =
+        TaskStates.isSuspended(state) || (suspendsConsumers && Suspension.canSuspend(run, task));
+    if (!visit.mayKeepResult()
+        || rerunsConsumers
+        || !(pending || maySuspend || canBecomeStale(task))) {
       superseded.set(task);
       stale.clear(task);
+      suspended.clear(task);
       pushConsumersOfSuperseded(task);
+    } else if (maySuspend) {
+      suspended.set(task, !TaskStates.isSuspended(state));
     } else if (!stale.get(task)) {
       stale.set(task);
       // The results downstream of a pending task are hidden already.

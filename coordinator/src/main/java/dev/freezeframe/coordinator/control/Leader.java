@@ -94,6 +94,7 @@ final class Leader {
             leases,
             topology,
             new RevalidationTracker(cluster, proposals, thread, ports::reachVerdicts),
+            new SuspensionExpiry(proposals, thread),
             new PauseExpiry(proposals, thread))
         .forEach(cluster::addListener);
     List.of(publisher, leases, topology, scheduler, reports).forEach(sessions::addListener);

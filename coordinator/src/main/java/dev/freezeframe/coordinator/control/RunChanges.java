@@ -97,6 +97,7 @@ final class RunChanges {
             .setReleasedHitOrdinal(state.getReleasedHitOrdinal())
             .setSaveRound(state.getSaveRound())
             .setAwaitsProducers(state.getUncommittedInputsCount() > 0)
+            .setSuspended(state.getSuspended())
             .setTaskName(plan.getName())
             .setFollowsDisturbed(disturbedCount > 0)
             // A task with channels could wait for a frozen peer, and so defer the pause forever.

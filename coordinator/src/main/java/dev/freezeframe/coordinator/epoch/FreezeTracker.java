@@ -156,6 +156,6 @@ public final class FreezeTracker implements StateListener {
             return exempt;
           });
     }
-    return evidence.build();
+    return evidence.setSuspendsConsumers(true).build();
   }
 }

@@ -4,6 +4,7 @@ import dev.freezeframe.api.task.TaskStatus;
 import dev.freezeframe.coordinator.control.RunReport;
 import dev.freezeframe.coordinator.state.RunStates;
 import dev.freezeframe.coordinator.state.RunView;
+import dev.freezeframe.coordinator.state.TaskStates;
 import dev.freezeframe.protocol.RunHeader;
 import dev.freezeframe.protocol.TaskState;
 import java.util.BitSet;
@@ -32,6 +33,9 @@ public final class TaskStatuses {
     return switch (run.tasks().get(task).getPhase()) {
       case PENDING, UNRECOGNIZED -> TaskStatus.PENDING;
       case ASSIGNED -> {
+        if (TaskStates.isSuspended(run.tasks().get(task))) {
+          yield TaskStatus.PENDING;
+        }
         if (RunStates.mayAdvance(run.header(), task)) {
           yield TaskStatus.RUNNING;
         }
@@ -43,7 +47,13 @@ public final class TaskStatuses {
   }
 
   public Map<TaskStatus, Integer> countTasks() {
-    int assignedCount = countPhase(TaskState.Phase.ASSIGNED);
+    int suspendedCount =
+        (int)
+            report.tasksWithDiagnostics().stream()
+                .map(report.run().tasks()::get)
+                .filter(TaskStates::isSuspended)
+                .count();
+    int assignedCount = countPhase(TaskState.Phase.ASSIGNED) - suspendedCount;
     IntStream candidates =
         header.hasSteppingTask() ? IntStream.of(header.getSteppingTask()) : missingTasks.stream();
     int runningCount =
@@ -51,7 +61,7 @@ public final class TaskStatuses {
             ? assignedCount
             : (int) candidates.filter(task -> getStatus(task) == TaskStatus.RUNNING).count();
     Map<TaskStatus, Integer> counts = new EnumMap<>(TaskStatus.class);
-    counts.put(TaskStatus.PENDING, countPhase(TaskState.Phase.PENDING));
+    counts.put(TaskStatus.PENDING, countPhase(TaskState.Phase.PENDING) + suspendedCount);
     counts.put(TaskStatus.RUNNING, runningCount);
     int lostCount =
         (int)

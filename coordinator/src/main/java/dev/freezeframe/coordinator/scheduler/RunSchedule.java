@@ -3,6 +3,7 @@ package dev.freezeframe.coordinator.scheduler;
 import dev.freezeframe.coordinator.state.Run;
 import dev.freezeframe.coordinator.state.RunStates;
 import dev.freezeframe.coordinator.state.SnapshotList;
+import dev.freezeframe.coordinator.state.TaskStates;
 import dev.freezeframe.protocol.ActivityReport;
 import dev.freezeframe.protocol.Incarnation;
 import dev.freezeframe.protocol.Requirements;
@@ -224,10 +225,11 @@ final class RunSchedule {
     boolean saving = activity == ActivityReport.Activity.SAVING_OUTPUTS;
     boolean computing =
         !saving && activity != ActivityReport.Activity.RECEIVING && !yieldingTasks.get(task);
+    boolean mayExecute = holdsCpus && !TaskStates.isSuspended(run.getTask(task));
     return new WorkerPool.Usage(
-        holdsCpus && computing ? milliCpus : 0,
+        mayExecute && computing ? milliCpus : 0,
         requirements.getMemoryBytes(),
-        holdsCpus && saving ? 1 : 0);
+        mayExecute && saving ? 1 : 0);
   }
 
   void setActivity(int task, ActivityReport.Activity activity) {

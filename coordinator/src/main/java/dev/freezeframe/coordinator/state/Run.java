@@ -58,6 +58,7 @@ public final class Run {
   private final Map<WorkerId, WorkerPlacements> placementsByWorker = new LinkedHashMap<>();
   private final BitSet tasksWithDiagnostics = new BitSet();
   private final BitSet revalidatingTasks = new BitSet();
+  private final BitSet suspendedTasks = new BitSet();
   private final OutputWriters outputWriters = new OutputWriters();
 
   /** Also set for a restored run, whose snapshot does not say when its tasks last changed. */
@@ -209,8 +210,10 @@ public final class Run {
         state.getPhase() == TaskState.Phase.FAILED
             || state.hasOverride()
             || state.getExtraRetries() > 0
+            || TaskStates.isSuspended(state)
             || state.hasUnreaped());
     revalidatingTasks.set(task, state.hasRevalidation());
+    suspendedTasks.set(task, TaskStates.isSuspended(state));
     if (header.getOrdersConflictingWrites()) {
       outputWriters.updateTask(task, previous, state);
     }
@@ -264,6 +267,19 @@ public final class Run {
     return revalidatingTasks.stream().filter(progress::haveDependenciesSucceeded);
   }
 
+  public boolean hasSuspendedTasks() {
+    return !suspendedTasks.isEmpty();
+  }
+
+  public IntStream listSuspendedTasks() {
+    return suspendedTasks.stream();
+  }
+
+  /** Returns whether {@code task} is suspended, although all of its ancestors have succeeded. */
+  public boolean isContinuationDue(int task) {
+    return suspendedTasks.get(task) && progress.haveDependenciesSucceeded(task);
+  }
+
   /** Returns the other tasks whose result, stale or not, changes a path that {@code task} does. */
   public BitSet findOtherWriters(int task) {
     return outputWriters.findOtherWriters(task, getTask(task));
@@ -306,7 +322,8 @@ public final class Run {
   }
 
   /**
-   * Returns the tasks that have failed, or have an override, an extra retry or an unreaped attempt.
+   * Returns the tasks that have failed, or have an override, an extra retry or a suspended or
+   * unreaped attempt.
    */
   public IntStream getTasksWithDiagnostics() {
     return tasksWithDiagnostics.stream();

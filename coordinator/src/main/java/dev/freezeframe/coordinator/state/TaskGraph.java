@@ -272,6 +272,13 @@ public final class TaskGraph {
     return downstream;
   }
 
+  /** Returns the tasks whose files can include an output of {@code producer}. */
+  public IntStream findOutputReaders(int producer) {
+    return hasSharedWorkspace()
+        ? findDownstreamTasks(producer).stream().filter(task -> task != producer)
+        : Arrays.stream(getDependents(producer));
+  }
+
   /** Returns a position of {@code task} that is above those of its dependencies. */
   public int getTopologicalRank(int task) {
     return topologicalRanks.get()[task];

@@ -56,4 +56,12 @@ public final class TaskStates {
         .setObservations(plan.getPreviousResult().getObservations())
         .build();
   }
+
+  /**
+   * Returns whether the task has a live attempt that stays stopped until its inputs are known
+   * again.
+   */
+  public static boolean isSuspended(TaskState state) {
+    return state.getCurrent().getSuspended();
+  }
 }

@@ -5,6 +5,7 @@ import dev.freezeframe.coordinator.blocking.Futures;
 import dev.freezeframe.coordinator.control.CoordinatorService;
 import dev.freezeframe.coordinator.state.RefusalException;
 import dev.freezeframe.coordinator.state.RunView;
+import dev.freezeframe.coordinator.state.TaskStates;
 import dev.freezeframe.protocol.AttemptId;
 import dev.freezeframe.protocol.AttemptSpecification;
 import dev.freezeframe.protocol.ConsumerRequest;
@@ -132,7 +133,9 @@ final class SpecificationService {
     Predicate<RunView> isAssigned =
         run ->
             isCurrent(run, attempt)
-                && run.tasks().get(attempt.getTask()).getPhase() == TaskState.Phase.ASSIGNED;
+                && run.tasks().get(attempt.getTask()).getPhase() == TaskState.Phase.ASSIGNED
+                // The inputs of a suspended attempt are unknown, and its worker asks again.
+                && !TaskStates.isSuspended(run.tasks().get(attempt.getTask()));
     RecentRunViews.Views views = recentViews.getViews(attempt.getRun(), isAssigned);
     if (!isAssigned.test(views.run())) {
       throw createRefusal(attempt, isCurrent(views.run(), attempt) ? "assigned" : "current");

@@ -85,6 +85,34 @@ class EarlyCutoffIT {
   }
 
   @Test
+  void frozenConsumerContinuesOnlyIfItsInputsAreIdentical() throws InterruptedException {
+    addLiveCopy("kept", "constant");
+    addLiveCopy("replaced", "varying");
+    TestRun run = workflow.submit();
+    probe.waitForHeartbeats("kept", "replaced");
+    run.pause();
+
+    run.runJson(
+        "restart",
+        "generate",
+        "--command",
+        probe.createCommand(
+            "wait_for_gate generate; mkdir out; echo same > out/stable; echo new > out/varying"));
+    run.resume();
+
+    assertThat(formatRow(run.getTask("kept"), "state", "waiting_on"))
+        .isEqualTo("pending revalidation");
+    assertThat(run.runCommand("exec", "replaced", "--", "cat", "varying").toString())
+        .contains("has superseded inputs");
+    probe.expectNoHeartbeats("kept", "replaced");
+    probe.openGate("end");
+    probe.openGate("generate");
+    run.waitUntilSucceeded();
+    assertThat(run.readArtifact("replaced")).isEqualTo("new\n");
+    assertThat(listRepeatedTasks(run)).contains("replaced").doesNotContain("kept");
+  }
+
+  @Test
   void taskThatNeedsAnotherExecutesWheneverThatOneDoes() {
     workflow
         .addTask("needs-rerun", probe.createCommand("true"))
@@ -201,6 +229,14 @@ class EarlyCutoffIT {
   private void addCopy(String taskId, String input) {
     workflow
         .addTask(taskId, probe.createCommand("cp " + input + " " + taskId))
+        .inputs(input)
+        .outputs(taskId);
+  }
+
+  private void addLiveCopy(String taskId, String input) {
+    workflow
+        .addTask(
+            taskId, probe.createCommand("write_heartbeats_until end; cp " + input + " " + taskId))
         .inputs(input)
         .outputs(taskId);
   }

@@ -54,6 +54,16 @@ final class PromiseChecker {
     if (record.getVerdict().getDecided().getDecision() == Explanation.Decision.RESTORED) {
       recordRevalidation(record.getVerdict().getAttempt());
     }
+    for (int task = 0; task < before.getTasksCount(); task++) {
+      if (TaskStates.isSuspended(before.getTasks(task))
+          && !TaskStates.isSuspended(after.getTasks(task))) {
+        boolean continues = after.getTasks(task).getPhase() == TaskState.Phase.ASSIGNED;
+        simulation.countEvent("suspended attempts " + (continues ? "continued" : "superseded"));
+        if (continues) {
+          recordRevalidation(simulation.state.getCurrentAttempt(run, task));
+        }
+      }
+    }
     checkProcesses(run);
     getAttempts(run).values().forEach(this::checkConsumedAttempts);
     if (after.getHeader().getState() == RunHeader.State.FROZEN) {
@@ -73,6 +83,10 @@ final class PromiseChecker {
         Property.P6_SUPERSEDED_OUTPUTS.check(
             !simulation.state.isSupersessionComplete(attempt.id),
             () -> attempt + " executes after its supersession was acknowledged");
+        Property.P6_SUPERSEDED_OUTPUTS.check(
+            !TaskStates.isSuspended(simulation.state.getTask(attempt.id))
+                || attempt.history.continuedExternally,
+            () -> attempt + " executes while it is suspended");
       }
     }
   }
@@ -110,6 +124,10 @@ final class PromiseChecker {
           task.getRevalidation().getStale().getResult().hasObservations()
               && attempt.history.receivedCounts.isEmpty(),
           () -> attempt + " is stale, but files alone cannot show that it is still valid");
+    } else if (state.isCurrent(attempt.id) && TaskStates.isSuspended(task)) {
+      Property.P6_SUPERSEDED_OUTPUTS.check(
+          attempt.history.receivedCounts.isEmpty(),
+          () -> attempt + " is suspended, but has received messages");
     } else if (state.isCurrent(attempt.id) && task.getPhase() != TaskState.Phase.FAILED) {
       for (AttemptId consumed : attempt.history.consumedAttempts) {
         Property.P6_SUPERSEDED_OUTPUTS.check(

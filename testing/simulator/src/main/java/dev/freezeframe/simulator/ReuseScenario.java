@@ -22,6 +22,9 @@ import java.util.Optional;
  * cache.
  */
 final class ReuseScenario implements SeededScenario, Interceptor {
+  /** From this seed on, an engineer also runs {@link FrozenRestarts}. */
+  static final long FIRST_SUSPENSION_SEED = 1001;
+
   private static final Duration RECOVERY_PERIOD = Duration.ofMillis(Simulation.MAX_FAULT_MS + 3000);
   private static final int MAX_COMPUTE_MS = 300;
   private static final int MAX_RESTART_INTERVAL_MS = 3000;
@@ -31,9 +34,11 @@ final class ReuseScenario implements SeededScenario, Interceptor {
   private final FaultInjector faults;
   private final Interceptor interceptor;
   private final double leaderCrashProbability;
+  private final boolean restartsWhileFrozen;
   private boolean faulty = true;
 
   ReuseScenario(long seed, Interceptor interceptor) {
+    restartsWhileFrozen = seed >= FIRST_SUSPENSION_SEED;
     events = new EventQueue(seed);
     simulation = new Simulation(events, ClusterShape.generateShape(events), this);
     faults = new FaultInjector(simulation);
@@ -45,6 +50,7 @@ final class ReuseScenario implements SeededScenario, Interceptor {
   public LogRecord interceptProposal(LogRecord record) {
     if ((record.hasVerdict()
             || record.hasInputsDiscovered()
+            || record.hasSuspensionExpired()
             || record.hasAttemptFinished()
             || record.getEpochCommand().hasRestart())
         && events.drawBoolean(leaderCrashProbability)) {
@@ -75,6 +81,9 @@ final class ReuseScenario implements SeededScenario, Interceptor {
         simulation.runUntil(() -> !simulation.state.getRunIds().isEmpty(), RECOVERY_PERIOD),
         () -> "no run was created");
     scheduleRestart();
+    if (restartsWhileFrozen) {
+      new FrozenRestarts(simulation, () -> faulty).scheduleCommand();
+    }
     if (events.drawBoolean(0.6)) {
       new RandomEngineer(simulation, "engineer", () -> faulty).start();
     }

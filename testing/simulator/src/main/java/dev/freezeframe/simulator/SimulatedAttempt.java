@@ -2,6 +2,7 @@ package dev.freezeframe.simulator;
 
 import com.google.protobuf.ByteString;
 import dev.freezeframe.coordinator.state.TaskGraph;
+import dev.freezeframe.coordinator.state.TaskStates;
 import dev.freezeframe.protocol.AttemptId;
 import dev.freezeframe.protocol.AttemptResult;
 import dev.freezeframe.protocol.Digest;
@@ -59,7 +60,9 @@ final class SimulatedAttempt implements TaskExecution {
   public void prepareLaunch(Runnable onPrepared) {
     retryUntilDone(
         () -> {
-          if (!simulation.state.isCurrent(id) || simulation.log.getLeader().isEmpty()) {
+          if (!simulation.state.isCurrent(id)
+              || TaskStates.isSuspended(simulation.state.getTask(id))
+              || simulation.log.getLeader().isEmpty()) {
             return false;
           }
           TaskGraph graph = simulation.state.getGraph(id.getRun());

@@ -131,7 +131,8 @@ final class SimulatedFiles {
       TaskPlan plan = run.getPlan().getTasks(task);
       if (FileProgram.findProgram(plan).isEmpty()
           || phase == TaskState.Phase.PENDING
-          || phase == TaskState.Phase.FAILED) {
+          || phase == TaskState.Phase.FAILED
+          || TaskStates.isSuspended(run.getTasks(task))) {
         continue;
       }
       String subject =

@@ -26,6 +26,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.IntStream;
 
 /** Checks that one committed record had the right to change a run in the way that it did. */
 final class TransitionChecker {
@@ -64,7 +65,8 @@ final class TransitionChecker {
       if (!simulation.state.isCurrent(attempt)) {
         simulation.countEvent("attempts superseded by " + record.getKindCase());
         Property.NO_UNRELATED_RERUN.check(
-            findAffectedTasks(record, before, after).get(task),
+            findAffectedTasks(record, before, after).get(task)
+                || mayEndSuspension(record, before, after, task),
             () -> record.getKindCase() + " superseded " + Identifiers.toBundleId(attempt));
       }
       TaskState.Phase phase = after.getTasks(task).getPhase();
@@ -228,6 +230,24 @@ final class TransitionChecker {
                 + " succeeded with copies on "
                 + machineCount
                 + " machines");
+  }
+
+  /**
+   * A suspended attempt may also lose its resources, or have its files changed by a success or a
+   * new dependency.
+   */
+  private boolean mayEndSuspension(
+      LogRecord record, RunSnapshot before, RunSnapshot after, int task) {
+    if (!TaskStates.isSuspended(before.getTasks(task))) {
+      return false;
+    }
+    if (record.hasSuspensionExpired()) {
+      return record.getSuspensionExpired().getTask() == task;
+    }
+    return !before.getPlan().equals(after.getPlan())
+        || simulation.state.getGraph(record.getRun()).findAncestors(IntStream.of(task)).stream()
+            .anyMatch(
+                ancestor -> hasGainedResult(before.getTasks(ancestor), after.getTasks(ancestor)));
   }
 
   /** Returns the tasks that the record has a reason to undo, and all that they have a path to. */

@@ -69,6 +69,20 @@ final class PoolDeadlockTest {
   }
 
   @Test
+  void suspendedConsumerGivesItsPoolSlotToTheRestartedProducer() {
+    addTask("link");
+    addTask("link", computeFor(60)).addDependencies(0);
+    scenario.startRun();
+    scenario.freezeRun();
+
+    scenario.executeCommand(Commands.createRestart(0));
+    scenario.executeCommand(Commands.createResume());
+
+    assertThat(finishRunAndCountPeak(0, 1)).isOne();
+    assertThat(scenario.getAttemptNumbers()).containsOnly(2);
+  }
+
+  @Test
   void cycleLargerThanItsPoolAdmitsALateMemberButNoOtherTask() {
     scenario.addTask(computeFor(5));
     addTask("link", CONNECT, closeChannelTo(2), DRAIN).setChannelCycle(1).addReceivers(2);

@@ -38,6 +38,23 @@ final class RestartRaceTest {
     assertThat(scenario.finishRun()).containsExactly(2, 2, 2, 1, 1);
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {0, 500, 2000, 20_000})
+  void frozenConsumerOfIdenticalOutputsSurvivesRestartAndLeaderCrash(int crashDelayMicros) {
+    scenario.addTask();
+    scenario.addTask(computeFor(60)).addDependencies(0);
+    scenario.startRun();
+    scenario.freezeRun();
+
+    scenario.executeCommand(createRestart(0));
+    PendingReply<CommandResult> reply = scenario.sendCommand(createResume());
+    simulation.runFor(Duration.ofNanos(crashDelayMicros * 1000L));
+    simulation.crashNode(simulation.log.getLeader().orElseThrow(), Duration.ofMinutes(1));
+    scenario.waitUntil(reply::isDone);
+
+    assertThat(scenario.finishRun()).containsExactly(2, 1);
+  }
+
   @Test
   void receiverThatConsumedNothingIsSparedAndPurgedBeforeThaw() {
     scenario.addTask(CONNECT, sendTo(1), computeFor(10)).addReceivers(1);

@@ -110,4 +110,50 @@ final class ReuseScenarioTest {
                             && failure.getMessage().contains(defect.violatedProperty.name())))
         .isTrue();
   }
+
+  @Test
+  void continuesOnlyValidSuspendedAttempts() {
+    listSuspensionSeeds()
+        .forEach(
+            seed ->
+                assertThatCode(new ReuseScenario(seed, Interceptor.NONE)::run)
+                    .doesNotThrowAnyException());
+  }
+
+  @Test
+  void catchesSuspendedAttemptThatContinuesWithChangedInputs() {
+    // Without observations no result is reused, so only a suspended attempt can be wrong.
+    Interceptor hidesChanges =
+        new Interceptor() {
+          @Override
+          public LogRecord interceptProposal(LogRecord record) {
+            LogRecord.Builder corrupt = record.toBuilder();
+            if (record.hasAttemptFinished()) {
+              corrupt
+                  .getAttemptFinishedBuilder()
+                  .getResultBuilder()
+                  .clearObservations()
+                  .clearPurity()
+                  .getSavedBuilder()
+                  .getBundleBuilder()
+                  .getEntriesBuilderList()
+                  .forEach(entry -> entry.clearInlineContent().getFileBuilder().clear());
+            }
+            return corrupt.build();
+          }
+        };
+
+    assertThat(
+            listSuspensionSeeds()
+                .mapToObj(seed -> catchThrowable(new ReuseScenario(seed, hidesChanges)::run))
+                .anyMatch(
+                    failure ->
+                        String.valueOf(failure).contains("is ASSIGNED but has read other files")))
+        .isTrue();
+  }
+
+  private static LongStream listSuspensionSeeds() {
+    return LongStream.range(0, SEED_COUNT / 2)
+        .map(index -> ReuseScenario.FIRST_SUSPENSION_SEED + index);
+  }
 }

@@ -196,6 +196,10 @@ public final class Attempt {
     if (!isLive()) {
       return;
     }
+    if (assignment.getSuspended()) {
+      // Its ancestors may need the slot.
+      context.getSlots().releaseSlot(id);
+    }
     held = !mayAdvance();
     if (!held) {
       advanceStage();
@@ -226,11 +230,14 @@ public final class Attempt {
         && !isCurrentEpoch(endedStepEpoch);
   }
 
-  /** Returns whether the run is running, or is stepping this task. */
+  /**
+   * Returns whether the run is running, or is stepping this task, and the attempt is not suspended.
+   */
   private boolean isSelected() {
     RunDirective directive = context.getDirective();
-    return directive.getMode() == RunDirective.Mode.RUNNING
-        || (isStepping() && directive.getSteppingTask() == id.getTask());
+    return !assignment.getSuspended()
+        && (directive.getMode() == RunDirective.Mode.RUNNING
+            || (isStepping() && directive.getSteppingTask() == id.getTask()));
   }
 
   private boolean isStepping() {
@@ -250,7 +257,7 @@ public final class Attempt {
     if (directive.getMode() == RunDirective.Mode.PAUSED) {
       return defersPause()
           ? new FreezeControl.Defer()
-          : new FreezeControl.Freeze(getEpoch(), context.hasLease());
+          : new FreezeControl.Freeze(getEpoch(), context.hasLease() && !assignment.getSuspended());
     }
     if (mayAdvance()) {
       return new FreezeControl.Execute(
@@ -262,6 +269,7 @@ public final class Attempt {
   /** The end of a step and a lapsed lease stop any attempt, and later pauses then do too. */
   private boolean defersPause() {
     return assignment.getDefersPauses()
+        && !assignment.getSuspended()
         && (stage == Stage.LAUNCHING || stage == Stage.EXECUTING)
         && context.hasLease()
         && !launchedByStep

@@ -2,6 +2,7 @@ package dev.freezeframe.coordinator.http.documents;
 
 import dev.freezeframe.api.task.TaskExplanation;
 import dev.freezeframe.coordinator.state.RunView;
+import dev.freezeframe.coordinator.state.TaskStates;
 import dev.freezeframe.protocol.AttemptState;
 import dev.freezeframe.protocol.EpochEvent;
 import dev.freezeframe.protocol.Explanation;
@@ -35,7 +36,8 @@ public final class TaskExplanations {
   }
 
   private static TaskExplanation.Decision getDecision(TaskState state) {
-    if (state.hasRevalidation() && !state.getRevalidation().getMustExecute()) {
+    if (TaskStates.isSuspended(state)
+        || (state.hasRevalidation() && !state.getRevalidation().getMustExecute())) {
       return TaskExplanation.Decision.UNDECIDED;
     }
     return switch (state.getCurrent().getExplanation().getDecision()) {

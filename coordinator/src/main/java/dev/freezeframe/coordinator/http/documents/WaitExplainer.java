@@ -143,6 +143,9 @@ final class WaitExplainer {
   }
 
   private Optional<Wait> explainAssignedTask(int task) {
+    if (TaskStates.isSuspended(run.tasks().get(task))) {
+      return createWait(WaitReason.REVALIDATION, "revalidation of its inputs");
+    }
     Incarnation incarnation = run.tasks().get(task).getCurrent().getWorker();
     WorkerState worker = cluster.workers().get(WorkerId.of(incarnation));
     if (worker == null || !cluster.reachableWorkers().contains(WorkerId.of(incarnation))) {

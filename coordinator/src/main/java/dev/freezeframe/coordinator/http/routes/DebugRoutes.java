@@ -9,6 +9,7 @@ import dev.freezeframe.coordinator.http.ApiExchange;
 import dev.freezeframe.coordinator.http.RouteGroup;
 import dev.freezeframe.coordinator.http.Router;
 import dev.freezeframe.coordinator.state.RunView;
+import dev.freezeframe.coordinator.state.TaskStates;
 import dev.freezeframe.protocol.AttemptId;
 import dev.freezeframe.protocol.AttemptStacks;
 import dev.freezeframe.protocol.ExecFrame;
@@ -131,6 +132,11 @@ public final class DebugRoutes implements RouteGroup {
     String task = exchange.getQueryParameter("task");
     RunView run = Futures.await(coordinator.getRun(exchange.getPathParameter("run")));
     int taskIndex = run.graph().getTaskIndex(task);
+    if (TaskStates.isSuspended(run.tasks().get(taskIndex))) {
+      throw new ApiException(
+          ErrorCode.INVALID_STATE,
+          "task \"" + task + "\" has superseded inputs, and awaits their revalidation");
+    }
     WorkerId workerId = WorkerId.of(run.tasks().get(taskIndex).getCurrent().getWorker());
     WorkerState worker = Futures.await(coordinator.getWorkers()).get(workerId);
     if (worker == null) {

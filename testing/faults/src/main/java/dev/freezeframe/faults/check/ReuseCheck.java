@@ -8,6 +8,7 @@ import dev.freezeframe.faults.history.Event.ForcedRerun;
 import dev.freezeframe.faults.history.Event.InterruptedReuse;
 import dev.freezeframe.faults.history.Event.ReuseDownload;
 import dev.freezeframe.faults.history.Event.StaleListing;
+import dev.freezeframe.faults.history.Event.SuspendedConsumer;
 import java.util.List;
 
 /** P6: stale results are hidden, and a reused result is what its task would compute now. */
@@ -26,6 +27,7 @@ final class ReuseCheck {
     switch (event) {
       case StaleListing listing -> checkListing(listing, report);
       case ReuseDownload download -> checkDownload(download, report);
+      case SuspendedConsumer consumer -> checkSuspendedConsumer(consumer, report);
       case ForcedRerun rerun -> checkForcedRerun(rerun, report);
       case InterruptedReuse reuse ->
           report.addCount(
@@ -42,6 +44,26 @@ final class ReuseCheck {
           rerun.reusedTasks());
     }
     report.addCount("restarts with --rerun-consumers", 1);
+  }
+
+  private static void checkSuspendedConsumer(SuspendedConsumer consumer, Report report) {
+    if (consumer.printedBytes() > 0) {
+      report.addViolation(
+          Promise.P6_SUPERSEDED_OUTPUTS,
+          consumer.run(),
+          "a suspended consumer printed %d bytes",
+          consumer.printedBytes());
+    }
+    if (!consumer.output().equals(consumer.expectedOutput())) {
+      report.addViolation(
+          Promise.P6_SUPERSEDED_OUTPUTS,
+          consumer.run(),
+          "the output of a suspended consumer is %s, expected %s",
+          consumer.output(),
+          consumer.expectedOutput());
+    }
+    report.addCount(
+        "suspended consumers " + (consumer.continued() ? "continued" : "superseded"), 1);
   }
 
   private static void checkListing(StaleListing listing, Report report) {

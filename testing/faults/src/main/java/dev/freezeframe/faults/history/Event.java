@@ -35,6 +35,16 @@ public sealed interface Event {
   /** The tasks that kept their result, or took one from the cache, despite --rerun-consumers. */
   record ForcedRerun(String run, List<String> reusedTasks) implements OfReuse {}
 
+  /**
+   * A consumer that was frozen when its producer was restarted.
+   *
+   * @param printedBytes what it printed between the restart and the producer's next success
+   * @param continued whether the frozen attempt wrote {@code output}
+   */
+  record SuspendedConsumer(
+      String run, long printedBytes, boolean continued, String output, String expectedOutput)
+      implements OfReuse {}
+
   /** The leader was killed after some and before other tasks of a run got {@code decision}. */
   record InterruptedReuse(String run, Decision decision) implements OfReuse {}
 

@@ -191,7 +191,7 @@ public final class ReuseClient implements AutoCloseable {
     return Driver.retryRequest(() -> client.explainTask(run, task));
   }
 
-  private static CommandRequest.Builder createRequest(String commandId) {
+  static CommandRequest.Builder createRequest(String commandId) {
     return CommandRequest.newBuilder()
         .setCommandId(commandId)
         .setTimeout(RecordedRun.REPLY_TIMEOUT);

@@ -3,6 +3,7 @@ package dev.freezeframe.faults.scenario;
 import dev.freezeframe.faults.load.Driver;
 import dev.freezeframe.faults.load.ReuseClient;
 import dev.freezeframe.faults.load.ReuseClient.Kind;
+import dev.freezeframe.faults.load.SuspensionClient;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -18,6 +19,9 @@ final class ReuseScenario extends Scenario {
 
   @Override
   void run() throws IOException, InterruptedException {
+    for (String value : List.of("old", "new")) {
+      new SuspensionClient(driver, faults::crashReplica).recordRestart(value);
+    }
     try (ReuseClient workflow = new ReuseClient(driver, Kind.WORKFLOW, createRandom());
         ReuseClient ninja = new ReuseClient(driver, Kind.NINJA, createRandom());
         ReuseClient tests = new ReuseClient(driver, Kind.NINJA_WITH_TESTS, createRandom())) {

@@ -56,6 +56,14 @@ class ReuseCheckTest {
   }
 
   @Test
+  void detectsSuspendedConsumerThatExecutesOrKeepsAChangedInput() {
+    events.add(new Event.SuspendedConsumer("r-1", 3, true, "old", "new"));
+
+    expectViolation(Promise.P6_SUPERSEDED_OUTPUTS, "printed 3 bytes");
+    expectViolation(Promise.P6_SUPERSEDED_OUTPUTS, "is old, expected new");
+  }
+
+  @Test
   void detectsMissingOutput() {
     events.add(new ReuseDownload("r-1", false, 6, 1, List.of()));
     expectViolation(Promise.P5_DURABLE_ARTIFACTS, "has 0 outputs, expected 1");

@@ -1,0 +1,103 @@
+package dev.freezeframe.coordinator.applier;
+
+import dev.freezeframe.coordinator.state.ClusterState;
+import dev.freezeframe.coordinator.state.Run;
+import dev.freezeframe.coordinator.state.RunStates;
+import dev.freezeframe.coordinator.state.TaskStates;
+import dev.freezeframe.files.Digests;
+import dev.freezeframe.protocol.AttemptId;
+import dev.freezeframe.protocol.AttemptResult;
+import dev.freezeframe.protocol.Digest;
+import dev.freezeframe.protocol.Directory;
+import dev.freezeframe.protocol.Explanation;
+import dev.freezeframe.protocol.TaskState;
+import java.util.stream.IntStream;
+
+/**
+ * Keeps a frozen attempt across the restart of an ancestor. Nobody knows what it will still read,
+ * so it continues only if every ancestor that executed again has left identical outputs, and no
+ * ancestor has gained a dependency.
+ */
+final class Suspension {
+  private Suspension() {}
+
+  /** Returns whether files alone decide if the live attempt of {@code task} is still valid. */
+  static boolean canSuspend(Run run, int task) {
+    return run.getTask(task).getPhase() == TaskState.Phase.ASSIGNED
+        && !run.getGraph().hasChannels(task)
+        && !run.getGraph().getTask(task).getEdge().getObservesTimestamps()
+        // The next attempt stops at the same breakpoint, whereas a resume would release this one.
+        && run.getHeader().getHitsList().stream()
+            .noneMatch(hit -> hit.getAttempt().getTask() == task);
+  }
+
+  /** Identifies the outputs by everything but their modification times. */
+  static Digest hashOutputs(AttemptResult result) {
+    Directory.Builder outputs = Directory.newBuilder();
+    result
+        .getSaved()
+        .getBundle()
+        .getEntriesList()
+        .forEach(entry -> outputs.addEntries(entry.toBuilder().clearModifiedTimeNs()));
+    return Digests.computeDigest(outputs.build().toByteString());
+  }
+
+  /**
+   * Supersedes the suspended attempts that have seen other outputs of {@code producer}, which has
+   * just succeeded.
+   */
+  static void compareOutputs(Run run, int producer, ClusterState cluster) {
+    TaskState state = run.getTask(producer);
+    if (state.hasSupersededOutputs()) {
+      run.setTask(producer, state.toBuilder().clearSupersededOutputs());
+      if (run.hasSuspendedTasks()
+          && !state.getSupersededOutputs().equals(hashOutputs(state.getCurrent().getResult()))) {
+        supersedeAttempts(run, run.getGraph().findOutputReaders(producer), cluster);
+      }
+    }
+  }
+
+  /** Continues the suspended attempts that have waited only for {@code producer}. */
+  static void continueDependents(Run run, int producer) {
+    if (run.hasSuspendedTasks()) {
+      for (int task : run.getGraph().getDependents(producer)) {
+        if (run.isContinuationDue(task)) {
+          run.updateAttempt(
+              task,
+              attempt ->
+                  attempt
+                      .clearSuspended()
+                      .setExplanation(
+                          Explanation.newBuilder()
+                              .setReason(
+                                  "it continued after a restart, because its inputs are identical")));
+        }
+      }
+    }
+  }
+
+  /**
+   * Supersedes the suspended attempts downstream of {@code task}, whose dependencies are about to
+   * change.
+   */
+  static void supersedeDescendants(Run run, int task, ClusterState cluster) {
+    if (run.hasSuspendedTasks()) {
+      supersedeAttempts(run, run.getGraph().findDownstreamTasks(task).stream(), cluster);
+    }
+  }
+
+  static void applyExpired(Run run, AttemptId attempt, ClusterState cluster) {
+    run.checkCurrent(attempt, TaskState.Phase.ASSIGNED);
+    if (!RunStates.isRunning(run.getHeader())) {
+      throw run.createStateRefusal("supersede a suspended attempt");
+    }
+    supersedeAttempts(run, IntStream.of(attempt.getTask()), cluster);
+  }
+
+  private static void supersedeAttempts(Run run, IntStream tasks, ClusterState cluster) {
+    Supersession.supersedeWithConsumers(
+        run,
+        tasks.filter(task -> TaskStates.isSuspended(run.getTask(task))).boxed().toList(),
+        cluster);
+  }
+}
