@@ -97,6 +97,21 @@ public final class FreezeframeClient implements AutoCloseable {
             .withServerWait(SUBMIT_WAIT));
   }
 
+  /**
+   * Gives a Ninja build a compressed {@code plan}, whose files were scanned in or after {@code
+   * scanEpoch}.
+   */
+  public RunStatus revisePlan(
+      String run, long scanEpoch, byte[] plan, String sources, boolean noCache) {
+    return requestStatus(
+        ApiCall.post("/v1/runs/{run}/plan", run)
+            .withQuery("scan_epoch", scanEpoch)
+            .withQuery("no_cache", noCache)
+            .withQuery("sources", sources)
+            .withBody(MediaTypes.GZIP, plan)
+            .withServerWait(SUBMIT_WAIT));
+  }
+
   /** Compression is native code, whereas a new JVM needs 50 ms per megabyte for TLS. */
   public static byte[] compressPlan(WorkflowPlan plan) {
     ByteArrayOutputStream compressed = new ByteArrayOutputStream();

@@ -43,7 +43,9 @@ public record BuildOptions(
     DRY_RUN,
     VERBOSE,
     EXPLAIN,
-    DETACHED
+    DETACHED,
+    /** The plan is for an existing run, which needs one even if no edge is outdated. */
+    REVISION
   }
 
   /**
@@ -61,7 +63,7 @@ public record BuildOptions(
 
   /** Returns whether there is a run even if every edge is up to date. */
   public boolean alwaysNeedsRun() {
-    return rebuild || testPattern.isPresent();
+    return rebuild || testPattern.isPresent() || modes.contains(Mode.REVISION);
   }
 
   /** Returns a digest that two commands share if they submit the same run from the same files. */

@@ -12,7 +12,7 @@ import java.util.List;
  * @param messageRanges the messages that are replayed or discarded, as far as the workers reported
  *     them in time
  * @param regeneratesManifest a restart has replaced an input of a Ninja build's manifest, so the
- *     build continues in a new run once this one is running
+ *     waiting client revises the plan
  */
 public record RestartResult(
     State state,

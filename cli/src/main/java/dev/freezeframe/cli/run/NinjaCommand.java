@@ -22,6 +22,7 @@ import dev.freezeframe.ninja.manifest.NinjaPaths;
 import dev.freezeframe.ninja.run.BuildLoader;
 import dev.freezeframe.ninja.run.NinjaBuild;
 import dev.freezeframe.ninja.run.PlannedRun;
+import dev.freezeframe.ninja.run.RunReviser;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -151,14 +152,11 @@ public final class NinjaCommand extends CliCommand {
       try (BuildLoader loader =
               new BuildLoader(buildDirectory, manifestName, output::printProgress);
           FreezeframeClient client = context.connectClient()) {
-        NinjaBuild.Outcome outcome =
-            followBuild(loader.loadForSubmittedRun(), client, attachedRun, output);
-        if (outcome.needsNewManifest()) {
-          throw new IOException(
-              "a restart has replaced an input of the manifest, so run %s is incomplete. Repeat the build's own command, which reuses the results"
-                  .formatted(attachedRun));
-        }
-        return reportStatus(outcome.status(), output);
+        return reportStatus(
+            loader
+                .loadForSubmittedRun()
+                .collectOutputs(client, attachedRun, createFollower(client, attachedRun, output)),
+            output);
       }
     }
     return buildTargets(context, output);
@@ -198,19 +196,23 @@ public final class NinjaCommand extends CliCommand {
         if (detach) {
           return submitDetached(build, run.get(), access, output);
         }
-        NinjaBuild.Outcome outcome =
-            executeRun(build, run.get(), interrupted, access, ++runCount, breakpoints, output);
+        RunReviser reviser =
+            new RunReviser(
+                loader,
+                createBuildOptions(BuildOptions.Mode.REVISION),
+                createSubmitOptions(1, false).noCache(),
+                build,
+                run.get(),
+                output::printProgress);
+        RunReviser.Outcome outcome =
+            executeRun(
+                reviser, build, run.get(), interrupted, access, ++runCount, breakpoints, output);
         RunStatus status = outcome.status();
         breakpoints = status.breakpoints();
-        if (outcome.needsNewManifest()) {
-          output.printProgress(
-              "An input of the manifest has changed, so the build continues from the local files, without the overrides of run "
-                  + status.run());
-          continue;
-        }
+
         if (status.state() == RunState.CANCELLED
             || runCount >= MAX_RUN_COUNT
-            || !run.get().needsAnotherRun()) {
+            || !outcome.plan().needsAnotherRun()) {
           return reportStatus(status, output);
         }
         output.printProgress("A dyndep file names further edges, so the build continues");
@@ -262,7 +264,8 @@ public final class NinjaCommand extends CliCommand {
     }
   }
 
-  private NinjaBuild.Outcome executeRun(
+  private RunReviser.Outcome executeRun(
+      RunReviser reviser,
       NinjaBuild build,
       PlannedRun run,
       Optional<RunStatus> interrupted,
@@ -277,7 +280,7 @@ public final class NinjaCommand extends CliCommand {
         String runId = interrupted.get().run();
         if (build.adoptInterruptedRun(interrupted.get(), run, options)) {
           output.printProgress("Continuing with run " + runId + ", whose command was interrupted");
-          return followBuild(build, cluster.getClient(), runId, output);
+          return followBuild(reviser, cluster.getClient(), runId, output);
         }
         output.printProgress(
             "Run %s of an interrupted command has other files or options. To end it: freezeframe cancel %s"
@@ -288,7 +291,7 @@ public final class NinjaCommand extends CliCommand {
         status = resumeWithBreakpoints(cluster.getClient(), status.run(), breakpoints);
       }
       output.printProgress(StatusText.formatSubmission(status));
-      return followBuild(build, cluster.getClient(), status.run(), output);
+      return followBuild(reviser, cluster.getClient(), status.run(), output);
     }
   }
 
@@ -303,11 +306,15 @@ public final class NinjaCommand extends CliCommand {
     return client.resumeRun(run, CommandRequest.newBuilder().build());
   }
 
-  private static NinjaBuild.Outcome followBuild(
-      NinjaBuild build, FreezeframeClient client, String run, Output output)
+  private static RunReviser.Outcome followBuild(
+      RunReviser reviser, FreezeframeClient client, String run, Output output)
       throws IOException, InterruptedException {
-    return build.collectOutputs(
-        client, run, listener -> ProgressPrinter.followRun(client, run, output, listener));
+    return reviser.collectOutputs(client, run, createFollower(client, run, output));
+  }
+
+  private static NinjaBuild.RunFollower createFollower(
+      FreezeframeClient client, String run, Output output) {
+    return listener -> ProgressPrinter.followRun(client, run, output, listener);
   }
 
   private static ExitCode reportStatus(RunStatus status, Output output) {
@@ -336,7 +343,9 @@ public final class NinjaCommand extends CliCommand {
     return modes;
   }
 
-  private BuildOptions createBuildOptions() {
+  private BuildOptions createBuildOptions(BuildOptions.Mode... furtherModes) {
+    Set<BuildOptions.Mode> modes = selectModes();
+    modes.addAll(List.of(furtherModes));
     if (maxJobCount < 0) {
       throw CommandException.forInvalidInput("-j must be at least 0, but is " + maxJobCount);
     }
@@ -349,7 +358,7 @@ public final class NinjaCommand extends CliCommand {
         rebuild,
         Optional.ofNullable(testPattern).or(() -> runsTests ? Optional.of(".") : Optional.empty()),
         maxJobCount,
-        selectModes());
+        modes);
   }
 
   /**

@@ -69,7 +69,7 @@ public final class CommandText {
         Lines.formatSection("Messages", restart.messageRanges(), CommandText::formatRange));
     if (restart.regeneratesManifest()) {
       lines.add(
-          "Once the run is running, the waiting `freezeframe ninja` regenerates the manifest and continues in a new run");
+          "The waiting `freezeframe ninja` now regenerates the manifest and updates the tasks of this run");
     }
     return lines;
   }

@@ -52,11 +52,8 @@ public final class RunManager {
       checkSameSubmission(earlier.get(), created);
       return earlier.get().getNumber();
     }
-    if (plan.getTaskCount() != created.getTaskCount()) {
-      throw new RefusalException(
-          RefusalException.Code.CONFLICT,
-          "only %d of %d tasks were staged".formatted(plan.getTaskCount(), created.getTaskCount()));
-    }
+
+    checkStagedCount(plan, created.getTaskCount());
     checkCapacity(created);
     RunHeader header = createHeader(created, cluster.allocateRunNumber(), timeMs);
     TaskGraph graph = plan.build(created.getSettings());
@@ -78,6 +75,14 @@ public final class RunManager {
             graph);
     finishIfDone(run, timeMs);
     return header.getNumber();
+  }
+
+  static void checkStagedCount(TaskGraph.Builder plan, int taskCount) {
+    if (plan.getTaskCount() != taskCount) {
+      throw new RefusalException(
+          RefusalException.Code.CONFLICT,
+          "only %d of %d tasks were staged".formatted(plan.getTaskCount(), taskCount));
+    }
   }
 
   /** Returns the run that the same user has submitted with the same non-empty idempotency key. */

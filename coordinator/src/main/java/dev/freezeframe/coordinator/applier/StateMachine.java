@@ -78,6 +78,9 @@ public final class StateMachine {
       case MACHINE_DRAINED -> cluster.setDrained(record.getMachineDrained());
       case USER_SAVED -> cluster.putUser(record.getUserSaved());
       case TASKS_STAGED -> cluster.stageTasks(record.getTasksStaged());
+      case PLAN_REVISED ->
+          new RevisionManager(cluster)
+              .applyRevised(record.getRun(), record.getPlanRevised(), timeMs);
       case RUN_CANCELLED -> runs.applyCancelled(getRun(record), record.getRunCancelled(), timeMs);
       case RUN_DELETED -> runs.applyDeleted(getRun(record), record.getRunDeleted());
       case HOLDERS_CHANGED -> {

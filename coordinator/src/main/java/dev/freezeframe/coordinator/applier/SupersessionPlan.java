@@ -1,5 +1,6 @@
 package dev.freezeframe.coordinator.applier;
 
+import dev.freezeframe.coordinator.state.PlanRevision;
 import dev.freezeframe.coordinator.state.Run;
 import dev.freezeframe.coordinator.state.TaskGraph;
 import dev.freezeframe.coordinator.state.TaskStates;
@@ -66,16 +67,25 @@ public final class SupersessionPlan {
     return plan;
   }
 
+  /** Plans the change to the {@code revised} graph, in which every task has other files. */
+  static SupersessionPlan forRevision(Run run, TaskGraph revised) {
+    SupersessionPlan plan = new SupersessionPlan(run, Exemption.NONE, false);
+    for (int task = 0; task < run.getGraph().getTaskCount(); task++) {
+      plan.addTask(
+          task,
+          !run.getTask(task).hasOverride()
+              && PlanRevision.isSameAction(run.getGraph().getTask(task), revised.getTask(task)));
+    }
+    return plan;
+  }
+
   public static SupersessionPlan forRestart(Run run, RestartCommand restart, Exemption exemption) {
     SupersessionPlan plan = new SupersessionPlan(run, exemption, restart.getRerunConsumers());
     plan.suspendsConsumers =
         restart.getCut().getSuspendsConsumers()
             && run.getHeader().getState() == RunHeader.State.FROZEN;
     plan.addTask(restart.getTask(), false);
-    for (int reader : restart.getSources().getReadersList()) {
-      // A live attempt has the old file.
-      plan.addTask(reader, run.getTask(reader).getPhase() != TaskState.Phase.ASSIGNED);
-    }
+    restart.getSources().getReadersList().forEach(reader -> plan.addTask(reader, true));
     return plan;
   }
 
@@ -97,7 +107,9 @@ public final class SupersessionPlan {
   }
 
   private void addTask(int task, boolean mayKeepResult) {
-    frontier.push(new Visit(task, mayKeepResult));
+    // A live attempt has the old files, even if it is suspended.
+    boolean isLive = run.getTask(task).getPhase() == TaskState.Phase.ASSIGNED;
+    frontier.push(new Visit(task, mayKeepResult && !isLive));
     while (!frontier.isEmpty()) {
       visitTask(frontier.pop());
     }

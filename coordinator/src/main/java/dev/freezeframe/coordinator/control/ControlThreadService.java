@@ -10,6 +10,7 @@ import dev.freezeframe.protocol.ControlThread;
 import dev.freezeframe.protocol.EpochCommand;
 import dev.freezeframe.protocol.EpochEvent;
 import dev.freezeframe.protocol.LogRecord;
+import dev.freezeframe.protocol.PlanRevised;
 import dev.freezeframe.protocol.RestartCommand;
 import dev.freezeframe.protocol.RunCreated;
 import dev.freezeframe.protocol.RunHeader;
@@ -86,6 +87,17 @@ final class ControlThreadService implements CoordinatorService {
             .setSettings(plan.getSettings())
             .build();
     return awaitLeader(leader -> leader.submissions.submitRun(chunks, created));
+  }
+
+  @Override
+  public CompletableFuture<String> revisePlan(String run, WorkflowPlan plan, PlanRevised options) {
+    Submissions.ChunkedPlan chunks = Submissions.splitPlan(plan);
+    PlanRevised revised =
+        options.toBuilder()
+            .setTaskCount(plan.getTasksCount())
+            .setSettings(plan.getSettings())
+            .build();
+    return awaitLeader(leader -> leader.submissions.revisePlan(run, chunks, revised));
   }
 
   @Override

@@ -5,6 +5,7 @@ import dev.freezeframe.coordinator.state.TaskGraph;
 import dev.freezeframe.protocol.EpochCommand;
 import dev.freezeframe.protocol.EpochEvent;
 import dev.freezeframe.protocol.LogRecord;
+import dev.freezeframe.protocol.PlanRevised;
 import dev.freezeframe.protocol.RestartCommand;
 import dev.freezeframe.protocol.RunCreated;
 import dev.freezeframe.protocol.RunHeader;
@@ -47,6 +48,9 @@ public interface CoordinatorService {
    * task count and settings of {@code options} are filled in here.
    */
   CompletableFuture<String> submitRun(WorkflowPlan plan, RunCreated options);
+
+  /** Merges a verified {@code plan} into the graph of a Ninja build, and returns {@code run}. */
+  CompletableFuture<String> revisePlan(String run, WorkflowPlan plan, PlanRevised options);
 
   /**
    * Sets which submissions this leader refuses, and returns the previous value. A repeated

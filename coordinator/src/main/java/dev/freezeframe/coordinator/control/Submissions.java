@@ -7,6 +7,7 @@ import dev.freezeframe.coordinator.state.Proposals;
 import dev.freezeframe.coordinator.state.RefusalException;
 import dev.freezeframe.coordinator.state.RunStates;
 import dev.freezeframe.protocol.LogRecord;
+import dev.freezeframe.protocol.PlanRevised;
 import dev.freezeframe.protocol.RunCreated;
 import dev.freezeframe.protocol.TaskPlan;
 import dev.freezeframe.protocol.TasksStaged;
@@ -15,6 +16,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 
 /**
  * Admits plans and commits them in chunks, between which the records of other runs are committed.
@@ -80,6 +82,26 @@ final class Submissions {
       checkCapacity(plan.sizeBytes());
       CycleDemand.checkMemory(plan.cycles(), cluster);
     }
+    return stagePlan(
+            plan,
+            id -> LogRecord.newBuilder().setRunCreated(created.toBuilder().setSubmissionId(id)))
+        .thenApply(RunManager::formatRunId);
+  }
+
+  CompletableFuture<String> revisePlan(String run, ChunkedPlan plan, PlanRevised revised) {
+    checkCapacity(plan.sizeBytes() - cluster.getRun(run).getGraph().getPlanBytes());
+    return stagePlan(
+            plan,
+            id ->
+                LogRecord.newBuilder()
+                    .setRun(run)
+                    .setPlanRevised(revised.toBuilder().setSubmissionId(id)))
+        .thenApply(_ -> run);
+  }
+
+  /** {@code createLastRecord} takes the submission ID. */
+  private CompletableFuture<Long> stagePlan(
+      ChunkedPlan plan, Function<String, LogRecord.Builder> createLastRecord) {
     String submissionId = Long.toString(++lastSubmissionId);
     List<LogRecord> records = new ArrayList<>();
     for (List<TaskPlan> chunk : plan.chunks()) {
@@ -89,14 +111,9 @@ final class Submissions {
                   TasksStaged.newBuilder().setSubmissionId(submissionId).addAllTasks(chunk))
               .build());
     }
-    records.add(
-        LogRecord.newBuilder()
-            .setRunCreated(created.toBuilder().setSubmissionId(submissionId))
-            .build());
+    records.add(createLastRecord.apply(submissionId).build());
     admittedBytes += plan.sizeBytes();
-    return commitInOrder(records)
-        .whenComplete((_, _) -> admittedBytes -= plan.sizeBytes())
-        .thenApply(RunManager::formatRunId);
+    return commitInOrder(records).whenComplete((_, _) -> admittedBytes -= plan.sizeBytes());
   }
 
   /** Only the leader checks this limit, since it depends on the replica's heap size. */

@@ -12,7 +12,7 @@ import java.util.List;
 
 /**
  * Restarts that replace a file from which a Ninja build's commands were generated. Only the waiting
- * client can apply one, by running the generator on its own files and submitting a new run.
+ * client can apply one, by running the generator on its own files and revising the plan.
  */
 public final class ManifestReplacements {
   private ManifestReplacements() {}

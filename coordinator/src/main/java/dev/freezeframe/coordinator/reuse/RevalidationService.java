@@ -3,6 +3,7 @@ package dev.freezeframe.coordinator.reuse;
 import dev.freezeframe.artifact.store.ParallelTasks;
 import dev.freezeframe.coordinator.control.Revalidator;
 import dev.freezeframe.coordinator.state.RunView;
+import dev.freezeframe.protocol.BuildWorkspace;
 import dev.freezeframe.protocol.Verdict;
 import dev.freezeframe.protocol.WorkerId;
 import dev.freezeframe.protocol.WorkerState;
@@ -29,11 +30,18 @@ public final class RevalidationService implements Revalidator {
 
   private static final Executor EXPIRY = CompletableFuture.delayedExecutor(1, TimeUnit.MINUTES);
 
+  /** A revision of the plan replaces the workspace. */
+  private record RunKey(String id, BuildWorkspace workspace) {
+    RunKey(RunView run) {
+      this(run.header().getId(), run.graph().getPlan().getSettings().getWorkspace());
+    }
+  }
+
   private record RunContext(RunFiles files, VerdictFinder finder) {}
 
   private final Function<Map<WorkerId, WorkerState>, BundleReader> createReader;
   private final ActionCache cache;
-  private final Map<String, RunContext> contextsByRun = new ConcurrentHashMap<>();
+  private final Map<RunKey, RunContext> contextsByRun = new ConcurrentHashMap<>();
 
   public RevalidationService(
       Function<Map<WorkerId, WorkerState>, BundleReader> createReader, ActionCache cache) {
@@ -61,7 +69,7 @@ public final class RevalidationService implements Revalidator {
     BundleReader bundles = createReader.apply(request.workers());
     RunContext context =
         contextsByRun.computeIfAbsent(
-            request.run().header().getId(), _ -> createContext(request.run(), bundles));
+            new RunKey(request.run()), _ -> createContext(request.run(), bundles));
     // A request of an earlier term can still be in progress.
     synchronized (context) {
       context.files().update(request.run(), bundles);
@@ -84,8 +92,8 @@ public final class RevalidationService implements Revalidator {
   }
 
   private RunContext createContext(RunView run, BundleReader bundles) {
-    String runId = run.header().getId();
-    EXPIRY.execute(() -> contextsByRun.remove(runId));
+    RunKey key = new RunKey(run);
+    EXPIRY.execute(() -> contextsByRun.remove(key));
     RunFiles files = new RunFiles(run, bundles);
     return new RunContext(files, new VerdictFinder(files));
   }

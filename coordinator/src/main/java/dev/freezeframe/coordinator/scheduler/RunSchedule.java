@@ -49,7 +49,7 @@ final class RunSchedule {
 
   private final Map<Integer, Reservation> reservations = new LinkedHashMap<>();
 
-  private final PoolOccupancy poolOccupancy;
+  private PoolOccupancy poolOccupancy;
   private final SnapshotList<ActivityReport.Activity> activities = new SnapshotList<>(List.of());
   private final BitSet proposedTasks = new BitSet();
 
@@ -85,6 +85,7 @@ final class RunSchedule {
         Collections.nCopies(
             taskCount - activities.size(), ActivityReport.Activity.FETCHING_INPUTS));
     waitGraph.clearComponents();
+    poolOccupancy = countPoolTasks(reservations.keySet().stream());
     for (int task = 0; task < taskCount; task++) {
       synchronizeTask(task);
     }

@@ -18,11 +18,11 @@ import java.util.function.Consumer;
  * Not thread-safe.
  */
 public final class BuildLoader implements Closeable {
-  private final Instant startTime = Instant.now();
+  private Instant startTime = Instant.now();
   private final Path buildDirectory;
   private final String manifestName;
   private final StateDirectory stateDirectory;
-  private final BackgroundTask<BuildGraph> firstGraph;
+  private BackgroundTask<BuildGraph> firstGraph;
   private final Consumer<String> printLine;
 
   /** {@code printLine} receives what commands print. */
@@ -34,9 +34,7 @@ public final class BuildLoader implements Closeable {
     this.buildDirectory = directory;
     this.manifestName = manifestName;
     this.stateDirectory = new StateDirectory(directory);
-    this.firstGraph =
-        new BackgroundTask<>(
-            "manifest-parser", () -> BuildGraph.loadGraph(directory, manifestName));
+    this.firstGraph = startParser(directory, manifestName);
     this.printLine = printLine;
   }
 
@@ -80,6 +78,13 @@ public final class BuildLoader implements Closeable {
             printLine));
   }
 
+  /** Like {@link #loadForNewRun}, after the files have changed. */
+  Optional<NinjaBuild> reloadBuild(BuildOptions options) throws IOException, InterruptedException {
+    startTime = Instant.now();
+    firstGraph = startParser(buildDirectory, manifestName);
+    return loadForNewRun(options);
+  }
+
   /**
    * Loads what is needed to collect the outputs of the last run that was submitted from the
    * directory.
@@ -101,5 +106,10 @@ public final class BuildLoader implements Closeable {
       // The second planner reports a failure that persists.
       return Optional.empty();
     }
+  }
+
+  private static BackgroundTask<BuildGraph> startParser(Path directory, String manifestName) {
+    return new BackgroundTask<>(
+        "manifest-parser", () -> BuildGraph.loadGraph(directory, manifestName));
   }
 }

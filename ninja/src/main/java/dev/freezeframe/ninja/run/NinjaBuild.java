@@ -3,6 +3,7 @@ package dev.freezeframe.ninja.run;
 import com.google.protobuf.ByteString;
 import dev.freezeframe.action.LocalFileView;
 import dev.freezeframe.action.TreeView;
+import dev.freezeframe.api.run.RunState;
 import dev.freezeframe.api.run.RunStatus;
 import dev.freezeframe.api.run.SubmitOptions;
 import dev.freezeframe.client.ClientException;
@@ -49,14 +50,6 @@ public final class NinjaBuild {
     /** Returns the final status, and passes the earlier ones to {@code progressListener}. */
     RunStatus followRun(Consumer<RunStatus> progressListener);
   }
-
-  /**
-   * How a run has ended.
-   *
-   * @param needsNewManifest a restart has replaced an input of the manifest, so the build is
-   *     incomplete whatever {@code status} says
-   */
-  public record Outcome(RunStatus status, boolean needsNewManifest) {}
 
   private final StateDirectory stateDirectory;
   private final BuildGraph graph;
@@ -126,7 +119,12 @@ public final class NinjaBuild {
   public RunStatus submitDetachedRun(
       FreezeframeClient client, PlannedRun run, SubmitOptions options)
       throws IOException, InterruptedException {
-    RunStatus status = run.submitRun(client, history, options, CompletableFuture.allOf());
+    RunStatus status =
+        run.submitRun(
+            client,
+            history,
+            (plan, sources) -> client.submitCompressedPlan(plan, sources, options),
+            CompletableFuture.allOf());
     submission = run.saveSubmission(stateDirectory);
     saveState();
     return status;
@@ -151,16 +149,55 @@ public final class NinjaBuild {
       return run.submitRun(
           client,
           history,
-          new SubmitOptions(
-              options.paused(),
-              options.onFailure(),
-              pending.getIdempotencyKey(),
-              options.noCache()),
+          (plan, sources) ->
+              client.submitCompressedPlan(
+                  plan,
+                  sources,
+                  new SubmitOptions(
+                      options.paused(),
+                      options.onFailure(),
+                      pending.getIdempotencyKey(),
+                      options.noCache())),
           saved);
     } finally {
       // After a failed upload, the state directory must stay locked until the write has ended.
       saved.exceptionally(_ -> null).join();
     }
+  }
+
+  /**
+   * Makes {@code run} the plan of the run in {@code status}, which was read before this build was
+   * loaded.
+   */
+  void reviseRun(FreezeframeClient client, PlannedRun run, RunStatus status, boolean noCache)
+      throws IOException, InterruptedException {
+    run.submitRun(
+        client,
+        history,
+        (plan, sources) -> client.revisePlan(status.run(), status.epoch(), plan, sources, noCache),
+        CompletableFuture.allOf());
+    BuildState.Builder revised = run.saveSubmission(stateDirectory).toBuilder();
+    if (hasInterruptedCommand()) {
+      revised.setPending(getEarlierState().getPending());
+    }
+    submission = revised.build();
+    saveState();
+  }
+
+  /**
+   * Returns whether a restart has replaced an input of the manifest, so that the plan is out of
+   * date.
+   */
+  boolean needsNewManifest(RunStatus status) {
+    return status.overrides().stream()
+        .map(RunStatus.AppliedOverride::source)
+        .anyMatch(
+            source ->
+                source != null
+                    && submission
+                        .getWorkspace()
+                        .getManifestInputsList()
+                        .contains(getBuildDirectory().resolve(source).toString()));
   }
 
   /** Returns whether an earlier command ended before it had written the outputs of its run. */
@@ -210,26 +247,25 @@ public final class NinjaBuild {
       return;
     }
     NinjaBuild earlier = restoreBuild(stateDirectory, getEarlierState(), graph, printLine);
-    if (!earlier.createPublisher().wouldReplaceLocalChange(downloader.listResults())) {
+    if (downloader.getWorkspace().equals(getEarlierState().getWorkspace())
+        && !earlier.createPublisher().wouldReplaceLocalChange(downloader.listResults())) {
       printLine.accept("Writing the outputs of run " + run + ", whose command was interrupted");
       earlier.publishResults(downloader, earlier.createSubmittedView(), () -> {});
     }
   }
 
   /** Waits for the run, and then writes the outputs of the tasks that have ended. */
-  public Outcome collectOutputs(FreezeframeClient client, String run, RunFollower follower)
+  public RunStatus collectOutputs(FreezeframeClient client, String run, RunFollower follower)
       throws IOException, InterruptedException {
     TreeView submittedFiles = createSubmittedView();
     var _ = CompletableFuture.runAsync(() -> preloadHistory(submittedFiles));
     HostDigestPrefetcher hostDigests = new HostDigestPrefetcher(submittedFiles, digests);
     ResultDownloader downloader = createDownloader(client, run, hostDigests::startPrefetch);
-    ManifestRestartWatcher watcher = new ManifestRestartWatcher(client, submission.getWorkspace());
+
     RunStatus status;
     // A restart can reopen the run between its end and the last download.
     do {
-      status =
-          downloader.downloadWhileWaiting(
-              listener -> follower.followRun(listener.andThen(watcher::inspectStatus)));
+      status = downloader.downloadWhileWaiting(follower);
     } while (client.getStatus(run).epoch() != status.epoch());
     if (!downloader.getWorkspace().equals(submission.getWorkspace())) {
       throw new InvalidWorkflowException(
@@ -237,7 +273,17 @@ public final class NinjaBuild {
               .formatted(run, graph.getBuildDirectory()));
     }
     publishResults(downloader, submittedFiles, hostDigests::awaitPrefetches);
-    return new Outcome(status, watcher.needsNewManifest(status));
+    checkManifestCurrent(status);
+    return status;
+  }
+
+  /** Throws if a run has succeeded with the commands of an outdated manifest. */
+  private void checkManifestCurrent(RunStatus status) throws IOException {
+    if (status.state() == RunState.SUCCEEDED && needsNewManifest(status)) {
+      throw new IOException(
+          "a restart has replaced an input of the manifest, so run %s is incomplete. Repeat the build's own command, which reuses the results"
+              .formatted(status.run()));
+    }
   }
 
   private BuildState getEarlierState() {

@@ -1,7 +1,6 @@
 package dev.freezeframe.ninja.run;
 
 import dev.freezeframe.api.run.RunStatus;
-import dev.freezeframe.api.run.SubmitOptions;
 import dev.freezeframe.client.FreezeframeClient;
 import dev.freezeframe.client.storage.UploadClient;
 import dev.freezeframe.ninja.plan.EdgeRecipe;
@@ -24,6 +23,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.function.BiConsumer;
+import java.util.function.BiFunction;
 
 /** A run that has not been submitted yet. Its plan is created while its files are uploaded. */
 public final class PlannedRun {
@@ -76,14 +76,15 @@ public final class PlannedRun {
   }
 
   /**
-   * Uploads the files that the cluster lacks, and returns the status of the new run.
+   * Uploads the files that the cluster lacks, and passes the compressed plan and the upload ID to
+   * {@code sendPlan}.
    *
    * @param prerequisite completes before the run is submitted
    */
   RunStatus submitRun(
       FreezeframeClient client,
       BuildHistory history,
-      SubmitOptions options,
+      BiFunction<byte[], String, RunStatus> sendPlan,
       CompletableFuture<?> prerequisite)
       throws IOException, InterruptedException {
     CompletableFuture<byte[]> compressedPlan =
@@ -107,7 +108,7 @@ public final class PlannedRun {
                 Path.of(workspace.getBuildDirectory()),
                 edges.listOutdatedEdges().size());
     awaitResult(prerequisite);
-    return client.submitCompressedPlan(awaitResult(compressedPlan), uploadId, options);
+    return sendPlan.apply(awaitResult(compressedPlan), uploadId);
   }
 
   /** Stores the directory listings, and returns what else the run's results are compared with. */

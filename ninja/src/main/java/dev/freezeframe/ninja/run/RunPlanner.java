@@ -137,7 +137,9 @@ final class RunPlanner {
     NeededEdges edges =
         selectEdges(graph, targets, new HistoryCheck(history, view), view::isHostPath);
     List<BuildEdge> outdatedEdges = edges.listOutdatedEdges();
-    if (tests.isEmpty() && outdatedEdges.isEmpty()) {
+    if (tests.isEmpty()
+        && outdatedEdges.isEmpty()
+        && !options.modes().contains(BuildOptions.Mode.REVISION)) {
       saveSummary(graph);
       return Optional.empty();
     }

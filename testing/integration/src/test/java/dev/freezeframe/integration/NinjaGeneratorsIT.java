@@ -84,8 +84,12 @@ class NinjaGeneratorsIT {
   @Test
   void restartWithAnEditedCmakeListsContinuesWithTheNewManifest() throws Exception {
     // The fix is older than the manifest, so only its content shows that it has changed.
-    Path fix = project.writeFile("fix.txt", CMAKE_LISTS);
-    configureWithCmake(CMAKE_LISTS.replace("target_link_libraries", "add_dependencies"));
+    String target =
+        "add_custom_command(OUTPUT NAME COMMAND touch NAME)\nadd_custom_target(extra ALL DEPENDS NAME)";
+    Path fix = project.writeFile("fix.txt", CMAKE_LISTS + target.replace("NAME", "added"));
+    configureWithCmake(
+        CMAKE_LISTS.replace("target_link_libraries", "add_dependencies")
+            + target.replace("NAME", "dropped"));
     Path lists = project.directory().resolve("my source/CMakeLists.txt");
     CompletableFuture<Set<String>> build =
         CompletableFuture.supplyAsync(() -> project.buildTargets("--paused", "--no-cache"));
@@ -101,17 +105,21 @@ class NinjaGeneratorsIT {
     Files.move(fix, lists, StandardCopyOption.REPLACE_EXISTING);
     JsonNode reply = run.runJson("restart", "app", "--source", lists + "=" + lists);
     assertThat(reply.at("/restart/regenerates_manifest").asBoolean()).isTrue();
-    assertThat(run.getState()).isEqualTo("frozen");
+    await().atMost(TIMEOUT).until(() -> run.listTasks().containsKey("added"));
+    run.waitUntilFrozen();
+    run.resumeThroughApi();
+    assertThat(run.waitUntilFrozen().path("breakpoint_hits")).isNotEmpty();
     run.resumeThroughApi();
 
-    await().atMost(TIMEOUT).until(() -> run.getState().equals("cancelled"));
-    await()
-        .atMost(TIMEOUT)
-        .until(() -> !waitForFrozenRun().getStatus().path("breakpoint_hits").isEmpty());
-    waitForFrozenRun().resumeThroughApi();
     assertThat(build.get(TIMEOUT.toSeconds(), TimeUnit.SECONDS))
-        .contains("app")
-        .doesNotContain("answer.h", "CMakeFiles/answer.dir/library.c.o");
+        .contains("app", "added")
+        .doesNotContain("dropped");
+    assertThat(run.getState()).isEqualTo("succeeded");
+    assertThat(
+            run.runJson("explain", "CMakeFiles/answer.dir/library.c.o").path("decision").asText())
+        .isEqualTo("restored");
+    assertThat(project.resolveOutput("dropped")).doesNotExist();
+    assertThat(project.buildTargets()).isEmpty();
     assertThat(project.runProgram("app")).isEqualTo("42");
     String checksums = listChecksums();
     project.runScript("ninja -C build -t clean && ninja -C build");

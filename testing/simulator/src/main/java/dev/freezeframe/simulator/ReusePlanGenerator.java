@@ -48,6 +48,22 @@ final class ReusePlanGenerator {
     return generator.plan.build();
   }
 
+  /**
+   * Returns a regenerated manifest's version of {@code plan}: one task reads other files, and the
+   * last may be gone.
+   */
+  static WorkflowPlan revisePlan(WorkflowPlan plan, EventQueue events) {
+    WorkflowPlan.Builder revised = plan.toBuilder();
+    revised
+        .getTasksBuilder(events.drawInt(0, plan.getTasksCount() - 1))
+        .clearPreviousResult()
+        .putEnvironment("reads", events.drawElement(SOURCES));
+    if (events.drawBoolean(0.5)) {
+      revised.removeTasks(plan.getTasksCount() - 1);
+    }
+    return revised.build();
+  }
+
   static String getOutputPath(int task) {
     return "output-" + task;
   }

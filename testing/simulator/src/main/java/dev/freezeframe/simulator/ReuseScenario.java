@@ -7,6 +7,7 @@ import dev.freezeframe.protocol.EpochCommand;
 import dev.freezeframe.protocol.FailurePolicy;
 import dev.freezeframe.protocol.FileEntry;
 import dev.freezeframe.protocol.LogRecord;
+import dev.freezeframe.protocol.PlanRevised;
 import dev.freezeframe.protocol.RunCreated;
 import dev.freezeframe.protocol.SavedBundle;
 import dev.freezeframe.protocol.WorkflowPlan;
@@ -22,7 +23,7 @@ import java.util.Optional;
  * cache.
  */
 final class ReuseScenario implements SeededScenario, Interceptor {
-  /** From this seed on, an engineer also runs {@link FrozenRestarts}. */
+  /** From this seed on, an engineer also runs {@link FrozenRestarts}, and plans are revised. */
   static final long FIRST_SUSPENSION_SEED = 1001;
 
   private static final Duration RECOVERY_PERIOD = Duration.ofMillis(Simulation.MAX_FAULT_MS + 3000);
@@ -51,6 +52,7 @@ final class ReuseScenario implements SeededScenario, Interceptor {
     if ((record.hasVerdict()
             || record.hasInputsDiscovered()
             || record.hasSuspensionExpired()
+            || record.hasPlanRevised()
             || record.hasAttemptFinished()
             || record.getEpochCommand().hasRestart())
         && events.drawBoolean(leaderCrashProbability)) {
@@ -83,6 +85,7 @@ final class ReuseScenario implements SeededScenario, Interceptor {
     scheduleRestart();
     if (restartsWhileFrozen) {
       new FrozenRestarts(simulation, () -> faulty).scheduleCommand();
+      scheduleRevision(plan);
     }
     if (events.drawBoolean(0.6)) {
       new RandomEngineer(simulation, "engineer", () -> faulty).start();
@@ -130,6 +133,24 @@ final class ReuseScenario implements SeededScenario, Interceptor {
                     simulation.client.executeCommand(
                         run.header().getId(), command.setUser("engineer")));
             scheduleRestart();
+          }
+        });
+  }
+
+  private void scheduleRevision(WorkflowPlan plan) {
+    events.schedule(
+        events.drawDuration(2 * MAX_RESTART_INTERVAL_MS),
+        () -> {
+          if (faulty && plan.getSettings().hasWorkspace()) {
+            String run = events.drawElement(simulation.state.getRunIds());
+            simulation.client.revisePlan(
+                run,
+                ReusePlanGenerator.revisePlan(plan, events),
+                PlanRevised.newBuilder()
+                    .setUser("engineer")
+                    .setScanEpoch(simulation.state.getRun(run).getHeader().getEpoch())
+                    .build());
+            scheduleRevision(plan);
           }
         });
   }

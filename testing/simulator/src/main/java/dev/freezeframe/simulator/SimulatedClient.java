@@ -11,6 +11,7 @@ import dev.freezeframe.protocol.BreakpointSet;
 import dev.freezeframe.protocol.Epoch;
 import dev.freezeframe.protocol.EpochCommand;
 import dev.freezeframe.protocol.LogRecord;
+import dev.freezeframe.protocol.PlanRevised;
 import dev.freezeframe.protocol.RunCreated;
 import dev.freezeframe.protocol.RunHeader;
 import dev.freezeframe.protocol.WorkerAddress;
@@ -60,6 +61,10 @@ final class SimulatedClient {
     simulation.state.addWorkload(key, workload);
     RunCreated options = workload.options().toBuilder().setIdempotencyKey(key).build();
     return new Call<>(service -> service.submitRun(plan, options), _ -> {}).start();
+  }
+
+  PendingReply<String> revisePlan(String run, WorkflowPlan plan, PlanRevised options) {
+    return new Call<>(service -> service.revisePlan(run, plan, options), _ -> {}).start();
   }
 
   PendingReply<Long> commitRecord(LogRecord.Builder record) {

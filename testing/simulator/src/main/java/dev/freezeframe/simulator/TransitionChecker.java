@@ -1,6 +1,7 @@
 package dev.freezeframe.simulator;
 
 import dev.freezeframe.coordinator.scheduler.Scheduler;
+import dev.freezeframe.coordinator.state.PlanRevision;
 import dev.freezeframe.coordinator.state.RunStates;
 import dev.freezeframe.coordinator.state.TaskStates;
 import dev.freezeframe.protocol.AttemptId;
@@ -54,6 +55,9 @@ final class TransitionChecker {
               + (verdict.hasDecided()
                   ? verdict.getDecided().getDecision()
                   : verdict.getKindCase()));
+    }
+    if (record.hasPlanRevised()) {
+      forcedAttempts.removeIf(attempt -> attempt.getRun().equals(record.getRun()));
     }
     if (!before.getPlan().equals(after.getPlan())) {
       simulation.countEvent("graphs extended by " + record.getKindCase());
@@ -211,6 +215,7 @@ final class TransitionChecker {
             && record.hasAttemptFinished())
         || (before.hasSteppingTask() && task == before.getSteppingTask())
         || record.hasRunCancelled()
+        || record.hasPlanRevised()
         || record.getEpochCommand().hasRestart()
         || record.getEpochCommand().hasResume();
   }
@@ -264,6 +269,14 @@ final class TransitionChecker {
     if (record.getEpochCommand().hasRestart()) {
       affected.set(record.getEpochCommand().getRestart().getTask());
       record.getEpochCommand().getRestart().getSources().getReadersList().forEach(affected::set);
+    } else if (record.hasPlanRevised()) {
+      IntStream.range(0, before.getTasksCount())
+          .filter(
+              task ->
+                  !TaskStates.getLatestAttempt(before.getTasks(task)).getResult().hasObservations()
+                      || !PlanRevision.isSameAction(
+                          before.getPlan().getTasks(task), after.getPlan().getTasks(task)))
+          .forEach(affected::set);
     } else if (record.hasVerdict()) {
       int task = record.getVerdict().getAttempt().getTask();
       affected.set(task, simulation.files.hasOutdatedReads(before, task));

@@ -1,6 +1,7 @@
 package dev.freezeframe.coordinator.http.routes;
 
 import dev.freezeframe.api.run.OnFailure;
+import dev.freezeframe.coordinator.blocking.ApiException;
 import dev.freezeframe.coordinator.blocking.Futures;
 import dev.freezeframe.coordinator.blocking.RunReports;
 import dev.freezeframe.coordinator.control.CoordinatorService;
@@ -13,6 +14,7 @@ import dev.freezeframe.coordinator.http.documents.FailurePolicies;
 import dev.freezeframe.coordinator.http.documents.StatusBuilder;
 import dev.freezeframe.coordinator.profile.DurationEstimator;
 import dev.freezeframe.coordinator.storage.SourceUploads;
+import dev.freezeframe.protocol.PlanRevised;
 import dev.freezeframe.protocol.RunCreated;
 import dev.freezeframe.protocol.SubmissionIdentity;
 import dev.freezeframe.protocol.TaskPlan;
@@ -41,6 +43,7 @@ final class SubmitRoute implements RouteGroup {
   @Override
   public void registerRoutes(Router router) {
     router.post("/v1/runs", User.Role.ENGINEER, this::submitPlan);
+    router.post("/v1/runs/{run}/plan", User.Role.ENGINEER, this::revisePlan);
   }
 
   private void submitPlan(ApiExchange exchange) throws IOException, InterruptedException {
@@ -63,6 +66,34 @@ final class SubmitRoute implements RouteGroup {
     RunReport report = RunReports.readReport(service, run);
     boolean repeated = report.run().header().getSubmission().getRequestId() != requestId;
     exchange.sendJson(StatusBuilder.buildSubmissionReply(report, repeated));
+  }
+
+  private void revisePlan(ApiExchange exchange) throws IOException, InterruptedException {
+    String run = exchange.getPathParameter("run");
+    checkRevisable(Futures.await(service.getRun(run)).graph().getPlan());
+    boolean noCache = exchange.getBooleanParameter("no_cache");
+    PlanRevised options =
+        PlanRevised.newBuilder()
+            .setUser(exchange.getUser().getName())
+            .setScanEpoch(exchange.findLongParameter("scan_epoch", 1, Long.MAX_VALUE).orElse(0))
+            .setSources(uploads.getSavedBundle(exchange.getQueryParameter("sources")))
+            .build();
+    plans.receivePlan(
+        exchange,
+        plan -> {
+          checkRevisable(plan);
+          return service.revisePlan(
+              run, WorkflowPlanner.planWorkflow(noCache ? disableCache(plan) : plan), options);
+        });
+    exchange.sendJson(
+        StatusBuilder.buildSubmissionReply(RunReports.readReport(service, run), false));
+  }
+
+  private static void checkRevisable(WorkflowPlan plan) {
+    if (!plan.getSettings().hasWorkspace()
+        || plan.getTasksList().stream().anyMatch(task -> task.getReceiversCount() > 0)) {
+      throw ApiException.createInvalidRequest("only the plan of a Ninja build can be revised");
+    }
   }
 
   private WorkflowPlan addEstimates(WorkflowPlan plan) throws InterruptedException {

@@ -29,6 +29,16 @@ operations:
       application/x-protobuf: {schema: {description: A WorkflowPlan.}}
       application/gzip: {schema: {description: A WorkflowPlan in one gzip member.}}
     reply: run.RunStatus
+  POST /v1/runs/{run}/plan:
+    id: revisePlan
+    summary: Merges the plan of a regenerated manifest into a Ninja build, after a restart.
+    query:
+      scan_epoch: {type: integer, description: The files were scanned in or after this epoch. A later restart refuses the plan.}
+      no_cache: {type: boolean, default: false}
+      sources: {description: The ID of the upload that holds the plan's sources.}
+    request:
+      application/gzip: {schema: {description: A WorkflowPlan in one gzip member.}}
+    reply: run.RunStatus
   GET /v1/runs:
     id: listRuns
     summary: Lists the runs in order of submission.
