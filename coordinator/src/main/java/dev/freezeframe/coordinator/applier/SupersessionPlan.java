@@ -8,6 +8,7 @@ import dev.freezeframe.protocol.RestartCommand;
 import dev.freezeframe.protocol.RunHeader;
 import dev.freezeframe.protocol.TaskState;
 import java.util.ArrayDeque;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Collection;
 import java.util.Deque;
@@ -141,6 +142,10 @@ public final class SupersessionPlan {
       pushConsumersOfSuperseded(task);
     } else if (maySuspend) {
       suspended.set(task, !TaskStates.isSuspended(state));
+      // A consumer may have started while this attempt was saving its outputs.
+      Arrays.stream(run.getGraph().getDependents(task))
+          .filter(dependent -> run.getTask(dependent).getPhase() == TaskState.Phase.ASSIGNED)
+          .forEach(dependent -> frontier.push(new Visit(dependent, false)));
     } else if (!stale.get(task)) {
       stale.set(task);
       // The results downstream of a pending task are hidden already.

@@ -1,16 +1,17 @@
 package dev.freezeframe.coordinator.applier;
 
+import com.google.protobuf.ByteString;
 import dev.freezeframe.coordinator.state.ClusterState;
 import dev.freezeframe.coordinator.state.Run;
 import dev.freezeframe.coordinator.state.RunStates;
 import dev.freezeframe.coordinator.state.TaskStates;
-import dev.freezeframe.files.Digests;
 import dev.freezeframe.protocol.AttemptId;
 import dev.freezeframe.protocol.AttemptResult;
-import dev.freezeframe.protocol.Digest;
 import dev.freezeframe.protocol.Directory;
 import dev.freezeframe.protocol.Explanation;
 import dev.freezeframe.protocol.TaskState;
+import java.security.MessageDigest;
+import java.security.NoSuchAlgorithmException;
 import java.util.stream.IntStream;
 
 /**
@@ -24,6 +25,7 @@ final class Suspension {
   /** Returns whether files alone decide if the live attempt of {@code task} is still valid. */
   static boolean canSuspend(Run run, int task) {
     return run.getTask(task).getPhase() == TaskState.Phase.ASSIGNED
+        && run.haveDependenciesSucceeded(task)
         && !run.getGraph().hasChannels(task)
         && !run.getGraph().getTask(task).getEdge().getObservesTimestamps()
         // The next attempt stops at the same breakpoint, whereas a resume would release this one.
@@ -32,14 +34,19 @@ final class Suspension {
   }
 
   /** Identifies the outputs by everything but their modification times. */
-  static Digest hashOutputs(AttemptResult result) {
+  static ByteString hashOutputs(AttemptResult result) {
     Directory.Builder outputs = Directory.newBuilder();
     result
         .getSaved()
         .getBundle()
         .getEntriesList()
         .forEach(entry -> outputs.addEntries(entry.toBuilder().clearModifiedTimeNs()));
-    return Digests.computeDigest(outputs.build().toByteString());
+    try {
+      return ByteString.copyFrom(
+          MessageDigest.getInstance("SHA-256").digest(outputs.build().toByteArray()));
+    } catch (NoSuchAlgorithmException e) {
+      throw new IllegalStateException("every JDK provides SHA-256", e);
+    }
   }
 
   /**
@@ -61,7 +68,7 @@ final class Suspension {
   static void continueDependents(Run run, int producer) {
     if (run.hasSuspendedTasks()) {
       for (int task : run.getGraph().getDependents(producer)) {
-        if (run.isContinuationDue(task)) {
+        if (TaskStates.isSuspended(run.getTask(task)) && run.haveDependenciesSucceeded(task)) {
           run.updateAttempt(
               task,
               attempt ->

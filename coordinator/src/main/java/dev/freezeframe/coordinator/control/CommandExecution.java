@@ -3,10 +3,12 @@ package dev.freezeframe.coordinator.control;
 import dev.freezeframe.coordinator.state.RefusalException;
 import dev.freezeframe.coordinator.state.Run;
 import dev.freezeframe.coordinator.state.RunStates;
+import dev.freezeframe.protocol.AttemptState;
 import dev.freezeframe.protocol.Epoch;
 import dev.freezeframe.protocol.EpochCommand;
 import dev.freezeframe.protocol.LogRecord;
 import dev.freezeframe.protocol.RunHeader;
+import dev.freezeframe.protocol.WorkerId;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
@@ -60,7 +62,10 @@ final class CommandExecution {
           waitUntil(
                   () ->
                       run.getTasksWithDiagnostics()
-                          .noneMatch(task -> RunStates.isUnreapedThrough(run.getTask(task), epoch)),
+                          .noneMatch(
+                              task ->
+                                  RunStates.isUnreapedThrough(run.getTask(task), epoch)
+                                      || isSuspensionUnconfirmed(task)),
                   timeout)
               .thenCompose(
                   _ -> waitUntil(() -> isEpochStale(epoch) || !isFreezing(), sideEffectTimeout));
@@ -79,6 +84,13 @@ final class CommandExecution {
           "the pause of epoch " + epoch + " has been overtaken", run.getCurrentEvent());
     }
     return new CommandResult(epoch, leader.createReport(run));
+  }
+
+  private boolean isSuspensionUnconfirmed(int task) {
+    AttemptState attempt = run.getTask(task).getCurrent();
+    return attempt.getSuspended()
+        && leader.isLive(attempt.getWorker())
+        && leader.directives.getUnconfirmedWorkers(run).contains(WorkerId.of(attempt.getWorker()));
   }
 
   private boolean isEpochStale(Epoch epoch) {

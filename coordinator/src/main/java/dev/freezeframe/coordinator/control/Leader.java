@@ -12,6 +12,7 @@ import dev.freezeframe.coordinator.state.Proposals;
 import dev.freezeframe.coordinator.state.Run;
 import dev.freezeframe.protocol.ControlThread;
 import dev.freezeframe.protocol.EpochReport;
+import dev.freezeframe.protocol.Incarnation;
 import dev.freezeframe.protocol.LeaderStarted;
 import dev.freezeframe.protocol.LogRecord;
 import dev.freezeframe.protocol.WorkerId;
@@ -110,6 +111,10 @@ final class Leader {
     directives.onReport(run, report);
     freezes.onReport(run, report);
     waiters.onRunChanged(run);
+  }
+
+  boolean isLive(Incarnation worker) {
+    return cluster.isLive(worker);
   }
 
   RunReport createReport(Run run) {

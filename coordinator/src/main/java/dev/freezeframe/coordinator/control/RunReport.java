@@ -5,6 +5,7 @@ import dev.freezeframe.coordinator.epoch.MissingTask;
 import dev.freezeframe.coordinator.scheduler.SchedulingView;
 import dev.freezeframe.coordinator.state.RunStates;
 import dev.freezeframe.coordinator.state.RunView;
+import dev.freezeframe.protocol.AttemptState;
 import dev.freezeframe.protocol.Epoch;
 import dev.freezeframe.protocol.TaskState;
 import dev.freezeframe.protocol.WorkerId;
@@ -17,8 +18,8 @@ import java.util.Set;
  * A run's replicated state together with what only the leader knows about it. Immutable.
  *
  * @param taskCounts the number of tasks in each phase
- * @param tasksWithDiagnostics tasks that have failed, or have an override, an extra retry or an
- *     unreaped attempt
+ * @param tasksWithDiagnostics tasks that have failed, or have an override, an extra retry or a
+ *     suspended or unreaped attempt
  * @param missingTasks empty unless the run is partially frozen
  * @param unconfirmedWorkers workers that have not confirmed the current epoch and breakpoints
  * @param freezeTiming present if this leader completed the freeze of the current epoch
@@ -67,12 +68,22 @@ public record RunReport(
   }
 
   /**
-   * Returns the tasks whose unreaped attempt keeps the restart of {@code epoch} pending. The
-   * restart is acknowledged when there are none.
+   * Returns the tasks whose unreaped attempt or unconfirmed suspension keeps the restart of {@code
+   * epoch} pending. The restart is acknowledged when there are none.
    */
   public List<Integer> getUnreapedTasks(Epoch epoch) {
     return tasksWithDiagnostics.stream()
-        .filter(task -> RunStates.isUnreapedThrough(run.tasks().get(task), epoch))
+        .filter(
+            task ->
+                RunStates.isUnreapedThrough(run.tasks().get(task), epoch)
+                    || isSuspensionUnconfirmed(task))
         .toList();
+  }
+
+  private boolean isSuspensionUnconfirmed(int task) {
+    AttemptState attempt = run.tasks().get(task).getCurrent();
+    return attempt.getSuspended()
+        && !lostTasks.contains(task)
+        && unconfirmedWorkers.contains(WorkerId.of(attempt.getWorker()));
   }
 }

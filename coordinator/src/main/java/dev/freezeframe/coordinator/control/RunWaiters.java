@@ -8,6 +8,7 @@ import dev.freezeframe.protocol.CoalescedAction;
 import dev.freezeframe.protocol.ControlThread;
 import dev.freezeframe.protocol.RunHeader;
 import dev.freezeframe.protocol.TaskState;
+import dev.freezeframe.protocol.WorkerId;
 import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -72,6 +73,11 @@ final class RunWaiters implements StateListener {
   @Override
   public void onTaskChanged(Run run, int task, TaskState previous) {
     onRunChanged(run);
+  }
+
+  @Override
+  public void onWorkerChanged(WorkerId worker) {
+    cluster.getActiveRuns().stream().filter(Run::hasSuspendedTasks).forEach(this::onRunChanged);
   }
 
   @Override

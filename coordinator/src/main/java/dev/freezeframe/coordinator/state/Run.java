@@ -275,9 +275,8 @@ public final class Run {
     return suspendedTasks.stream();
   }
 
-  /** Returns whether {@code task} is suspended, although all of its ancestors have succeeded. */
-  public boolean isContinuationDue(int task) {
-    return suspendedTasks.get(task) && progress.haveDependenciesSucceeded(task);
+  public boolean haveDependenciesSucceeded(int task) {
+    return progress.haveDependenciesSucceeded(task);
   }
 
   /** Returns the other tasks whose result, stale or not, changes a path that {@code task} does. */

@@ -24,6 +24,7 @@ import dev.freezeframe.coordinator.state.RunView;
 import dev.freezeframe.coordinator.storage.SourceUploads;
 import dev.freezeframe.protocol.AddedInputs;
 import dev.freezeframe.protocol.AttemptId;
+import dev.freezeframe.protocol.AttemptState;
 import dev.freezeframe.protocol.Epoch;
 import dev.freezeframe.protocol.EpochCommand;
 import dev.freezeframe.protocol.EpochEvent;
@@ -223,6 +224,11 @@ record RestartRoute(
   }
 
   private static RestartResult.PendingAttempt describePendingAttempt(RunView run, int task) {
+    AttemptState current = run.tasks().get(task).getCurrent();
+    if (current.getSuspended()) {
+      return new RestartResult.PendingAttempt(
+          run.graph().getTaskName(task), current.getNumber(), current.getWorker().getWorker());
+    }
     UnreapedAttempt unreaped = run.tasks().get(task).getUnreaped();
     return new RestartResult.PendingAttempt(
         run.graph().getTaskName(task), unreaped.getNumber(), unreaped.getWorker().getWorker());
