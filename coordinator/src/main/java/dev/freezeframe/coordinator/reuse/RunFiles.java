@@ -126,8 +126,7 @@ public final class RunFiles {
   private synchronized ObservationTable loadSharedTable(Digest blob) throws IOException {
     ObservationTable table = sharedTables.get(blob);
     if (table == null) {
-      table =
-          ObservationTables.decodeTable(bundles.openBundle(getSubmittedBundle()).readContent(blob));
+      table = bundles.readSharedTable(getSubmittedBundle(), blob);
       sharedTables.put(blob, table);
     }
     return table;

@@ -5,6 +5,7 @@ import dev.freezeframe.api.ErrorCode;
 import dev.freezeframe.artifact.transfer.StorageClient;
 import dev.freezeframe.coordinator.blocking.ApiException;
 import dev.freezeframe.coordinator.reuse.BundleReader;
+import dev.freezeframe.coordinator.reuse.SharedTableCache;
 import dev.freezeframe.files.BlobSource;
 import dev.freezeframe.protocol.Digest;
 import dev.freezeframe.protocol.Incarnation;
@@ -22,6 +23,8 @@ final class Holders {
   interface HolderCall<T> {
     T callHolder(WorkerAddress holder) throws IOException;
   }
+
+  private static final SharedTableCache SHARED_TABLES = new SharedTableCache();
 
   private Holders() {}
 
@@ -68,16 +71,18 @@ final class Holders {
 
   /** Returns a reader that fails with an {@link IOException} if no holder answers. */
   static BundleReader createBundleReader(StorageClient client, Map<WorkerId, WorkerState> workers) {
-    return saved ->
-        (digest, output) -> {
-          List<WorkerAddress> holders = resolveAddresses(saved.getHoldersList(), workers);
-          try {
-            readContent(client, holders, "bundle " + saved.getBundle().getId(), digest)
-                .writeTo(output);
-          } catch (ApiException e) {
-            throw new IOException(e.getMessage(), e);
-          }
-        };
+    BundleReader reader =
+        saved ->
+            (digest, output) -> {
+              List<WorkerAddress> holders = resolveAddresses(saved.getHoldersList(), workers);
+              try {
+                readContent(client, holders, "bundle " + saved.getBundle().getId(), digest)
+                    .writeTo(output);
+              } catch (ApiException e) {
+                throw new IOException(e.getMessage(), e);
+              }
+            };
+    return SHARED_TABLES.decorateReader(reader);
   }
 
   static ByteString readContent(
