@@ -2,6 +2,8 @@ package dev.freezeframe.worker.overlay;
 
 import dev.freezeframe.protocol.Digest;
 import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.SequencedMap;
@@ -24,5 +26,19 @@ public record Layer(
     Set<String> linkNames) {
   public static List<Path> listDirectories(List<Layer> layers) {
     return layers.stream().flatMap(layer -> layer.directories().stream()).toList();
+  }
+
+  /** Returns this layer of changes together with {@code base}. Neither has hard links. */
+  Layer stackOn(Layer base) {
+    Map<Path, Digest> digests = new HashMap<>(base.largeFileDigests);
+    digests.putAll(largeFileDigests);
+    Set<String> names = new HashSet<>(base.linkNames);
+    names.addAll(linkNames);
+    return new Layer(
+        listDirectories(List.of(this, base)),
+        hardLinks,
+        Math.max(newestTimeNanos, base.newestTimeNanos),
+        digests,
+        names);
   }
 }

@@ -6,6 +6,8 @@ import com.google.protobuf.ByteString;
 import dev.freezeframe.artifact.store.BlobStore;
 import dev.freezeframe.artifact.transfer.BlobFetcher;
 import dev.freezeframe.files.LocalFiles;
+import dev.freezeframe.protocol.FileEntry;
+import dev.freezeframe.protocol.InputHandle;
 import dev.freezeframe.protocol.LayerContent;
 import dev.freezeframe.protocol.LayerPrefetch;
 import java.io.IOException;
@@ -15,6 +17,7 @@ import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Optional;
 import java.util.SequencedMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -45,6 +48,13 @@ public final class LayerCache {
     final Path directory;
     final ReentrantLock writeLock = new ReentrantLock();
     volatile @Nullable Layer complete;
+
+    /** Not empty if the layer is a full copy of these source directories, without hard links. */
+    volatile List<FileEntry> roots = List.of();
+
+    /** The full copy beneath this layer, to which it holds a reference. */
+    @Nullable CacheEntry base;
+
     int referenceCount;
     long releaseTimeNanos;
 
@@ -125,15 +135,60 @@ public final class LayerCache {
       if (complete == null) {
         // An attempt that failed or was destroyed may have left a part.
         layer.deleteFiles();
-        complete =
-            writer.writeLayer(
-                layer.directory, layer.getWhiteoutDirectory(), layout, source.fetchContent());
+        complete = writeLayer(layer, layout, source.fetchContent());
         layer.complete = complete;
       }
       return complete;
     } finally {
       layer.writeLock.unlock();
     }
+  }
+
+  private Layer writeLayer(CacheEntry layer, LayerLayout layout, LayerContent content)
+      throws IOException, InterruptedException {
+    List<FileEntry> entries = content.getInputsList().stream().map(InputHandle::getEntry).toList();
+    // Only the bottom layer has directories with content.
+    boolean isBottom =
+        listPaths(entries).equals(layout.getRoots().stream().map(Path::toString).toList())
+            && entries.stream().anyMatch(entry -> entry.getDirectory().getSizeBytes() > 0);
+    Optional<CacheEntry> base = isBottom ? acquireBase(layer, entries) : Optional.empty();
+    Optional<LayerContent> delta =
+        base.isPresent() ? writer.findDelta(base.get().roots, content) : Optional.empty();
+    Layer written =
+        writer.writeLayer(
+            layer.directory, layer.getWhiteoutDirectory(), layout, delta.orElse(content));
+    if (delta.isPresent()) {
+      return written.stackOn(requireNonNull(base.orElseThrow().complete));
+    }
+    releaseBase(layer);
+    if (isBottom && written.hardLinks().isEmpty()) {
+      layer.roots = entries;
+    }
+    return written;
+  }
+
+  /** Selects the most recently used full copy of the same directories. */
+  private synchronized Optional<CacheEntry> acquireBase(CacheEntry layer, List<FileEntry> roots) {
+    releaseBase(layer);
+    for (CacheEntry base : layers.reversed().values()) {
+      if (base.complete != null && listPaths(base.roots).equals(listPaths(roots))) {
+        base.referenceCount++;
+        layer.base = base;
+        return Optional.of(base);
+      }
+    }
+    return Optional.empty();
+  }
+
+  private synchronized void releaseBase(CacheEntry layer) {
+    if (layer.base != null) {
+      layer.base.referenceCount--;
+      layer.base = null;
+    }
+  }
+
+  private static List<String> listPaths(List<FileEntry> entries) {
+    return entries.stream().map(FileEntry::getPath).toList();
   }
 
   private synchronized void scheduleEviction() {
@@ -176,6 +231,7 @@ public final class LayerCache {
       boolean expired = System.nanoTime() - layer.releaseTimeNanos > UNUSED_LAYER_TIMEOUT.toNanos();
       if (layer.referenceCount == 0 && (expired || ++unusedCount > maxRetainedCount)) {
         iterator.remove();
+        releaseBase(layer);
         removed.add(layer);
       }
     }

@@ -8,12 +8,14 @@ import dev.freezeframe.artifact.transfer.BlobFetcher;
 import dev.freezeframe.artifact.transfer.RemoteTree;
 import dev.freezeframe.files.Digests;
 import dev.freezeframe.files.FileMetadata;
+import dev.freezeframe.files.FileTrees;
 import dev.freezeframe.files.InvalidTreeException;
 import dev.freezeframe.files.TreeWriter;
 import dev.freezeframe.protocol.Digest;
 import dev.freezeframe.protocol.FileEntry;
 import dev.freezeframe.protocol.InputHandle;
 import dev.freezeframe.protocol.LayerContent;
+import dev.freezeframe.protocol.WorkerAddress;
 import dev.freezeframe.worker.linux.OverlayMarkers;
 import java.io.IOException;
 import java.nio.file.DirectoryStream;
@@ -24,6 +26,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.stream.Gatherers;
@@ -85,6 +88,43 @@ final class LayerWriter {
         entries.getNewestTimeNanos(),
         listLargeFileDigests(directory, entries),
         entries.listLinkNames());
+  }
+
+  /**
+   * Returns the content of a layer that shows the trees of {@code content} above {@code baseRoots},
+   * if it is small.
+   */
+  Optional<LayerContent> findDelta(List<FileEntry> baseRoots, LayerContent content)
+      throws InterruptedException {
+    InputHandle first = content.getInputs(0);
+    List<WorkerAddress> holders = first.getHoldersList().stream().map(content::getWorkers).toList();
+    try (Reservation reservation = store.createReservation()) {
+      TreeDelta delta =
+          new TreeDelta(
+              directory -> FileTrees.listChildren(directory, store),
+              directory -> {
+                if (!directory.hasInlineContent()) {
+                  fetcher.fetchBlobs(Map.of(directory.getDirectory(), holders), reservation);
+                }
+                return FileTrees.listChildren(directory, store);
+              });
+      return delta
+          .findChanges(
+              baseRoots, content.getInputsList().stream().map(InputHandle::getEntry).toList())
+          .map(
+              changes ->
+                  content.toBuilder()
+                      .clearInputs()
+                      .addAllInputs(
+                          changes.stream()
+                              .map(change -> first.toBuilder().setEntry(change).build())
+                              .toList())
+                      .build());
+    } catch (IOException _) {
+      // The store may have evicted a listing of the base. Any other failure recurs in the full
+      // layer.
+      return Optional.empty();
+    }
   }
 
   private static Map<Path, Digest> listLargeFileDigests(Path layer, LayerEntries entries) {
