@@ -126,7 +126,8 @@ public final class Supersession {
     if (TaskStates.hasStarted(state)) {
       long nowMs = cluster.getRunningTimeMs(run);
       AttemptState.Builder superseded =
-          removeOutputs(attempt.toBuilder().clearSandboxRetained().clearUncommittedInputs().clearSuspended());
+          removeOutputs(
+              attempt.toBuilder().clearSandboxRetained().clearUncommittedInputs().clearSuspended());
       if (run.hasSuspendedTasks()
           && (state.getPhase() == TaskState.Phase.SUCCEEDED || TaskStates.isStale(state))) {
         next.setSupersededOutputs(Suspension.hashOutputs(attempt.getResult()));

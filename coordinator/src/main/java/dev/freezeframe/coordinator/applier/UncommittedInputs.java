@@ -3,6 +3,7 @@ package dev.freezeframe.coordinator.applier;
 import dev.freezeframe.coordinator.state.ClusterState;
 import dev.freezeframe.coordinator.state.Run;
 import dev.freezeframe.coordinator.state.TaskGraph;
+import dev.freezeframe.coordinator.state.TaskStates;
 import dev.freezeframe.protocol.AttemptId;
 import dev.freezeframe.protocol.FileEntry;
 import dev.freezeframe.protocol.LocalOutputs;
@@ -39,8 +40,9 @@ public final class UncommittedInputs {
   /** The success of a Ninja edge can still be undone by a write conflict. */
   private static boolean mayRead(Run run, int task, AttemptId producer) {
     TaskGraph graph = run.getGraph();
-    return !graph.getPlan().getSettings().hasWorkspace()
+    return !graph.hasSharedWorkspace()
         && run.isCurrent(producer, TaskState.Phase.ASSIGNED)
+        && !TaskStates.isSuspended(run.getTask(producer.getTask()))
         && Arrays.stream(graph.getOrderedDependents(producer.getTask()))
             .noneMatch(ordered -> ordered == task);
   }
