@@ -44,16 +44,42 @@ A new manifest can remove edges and dependencies, and its generator probes the c
 | Option | Outcome |
 | --- | --- |
 | Refuse the restart | Sound, and was the first version. The user had to cancel, build again and set the breakpoints again. |
-| Replace the run's graph | Needs records that remove tasks and dependencies, and a second workspace in one run. Not built. |
+| Append a task for each changed edge, and retire the old one | Strictly append-only, but unchanged consumers still need other dependencies, and a task loses its name and its earlier attempts. Not built. |
 | Regenerate from a replacement that is not the local file | Leaves a manifest that is newer than its input and does not match it, which `ninja` would keep. Refused. |
-| The waiting client ends the run at the resume, and submits the rest | Chosen. The incremental build already decides what is valid, and no applier changed. |
+| The waiting client ends the run at the resume, and submits the rest | The second version. It changed no applier, but the run ID changed under every open debugger. |
+| Upload the regenerated files as replaced sources | Needs deletions and directories among the replacements. Not built. |
+| The client plans as for a new run, and one record merges that plan by name and replaces the roots | Chosen. Nothing has been published yet, so the new roots are the old ones with the edit, and verdicts decide the rest. |
 
-The cost is a second run ID, and that live tasks start again.
+Indexes only grow, but a task's definition can change, and live tasks start again. The simulator found in 5 of 400 seeds that a suspended attempt
+survived the merge with its old files.
 
 Comparing only modification times missed a fix that was moved into place, because it was older than the manifest. `ManifestStamps` now
 compares the content of each input whose ctime is later.
 
-## Left out
+## Frozen consumers
 
-A frozen live consumer is still superseded. Its observations are known only when it ends, and it would have to stay stopped in a running
-run while its producer executes, which no directive can express.
+The first version superseded them, because no directive could keep one attempt stopped in a running run. Its assignment now does.
+
+| Option | Outcome |
+| --- | --- |
+| Let it continue, and compare its observations at its end | It would read superseded outputs after the acknowledgement, against P6. Not built. |
+| Compare what it has read so far, and kill it when it reaches a changed path | Would also keep the tasks of a Ninja build across `--source`. The handler would have to resolve links during each call. Not built. |
+| Compare everything that it can read | Chosen. |
+
+That comparison needs no blob, so it is part of the ancestor's success and no verdict. A digest of each consumer's view would cost its
+ancestors times the consumers. One digest per superseded ancestor is enough.
+
+- A suspended attempt keeps its memory and its pool slot, which its producer may need. `SuspensionExpiry` ends that deadlock.
+- **Wrong guess:** that a restart need not wait for the worker of an attempt that is known to be frozen. That is safe, but `SupersededOutputsIT`
+  requires `pending` while that worker does not answer, so the restart waits for its confirmation.
+
+## One workspace
+
+Workflow tasks cannot simply use the layers of a Ninja build: they run on workers without overlay mounts, must not see undeclared files, and
+fail on a missing output. A `Workspace` is now a private directory plus the run's roots, if it has any. The two ways to create files remain, as
+`PrivateDirectory` and `RootMounts`, and so do the leader's two views and two ways to name a source.
+
+The `restat` rule of the first release was deleted. An unfinished edge of such a run executes instead.
+
+Giving the readers of a replaced source one rule exposed a wrong cache hit. A file replaced inside a source directory is an input of its own,
+which a result of another run has not observed, so nothing differed. Every private input must now have an observation.
