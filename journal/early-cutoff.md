@@ -67,7 +67,7 @@ The first version superseded them, because no directive could keep one attempt s
 | Compare everything that it can read | Chosen. |
 
 That comparison needs no blob, so it is part of the ancestor's success and no verdict. A digest of each consumer's view would cost its
-ancestors times the consumers. One digest per superseded ancestor is enough.
+ancestors times the consumers. Each superseded ancestor keeps its old list of outputs instead.
 
 - A suspended attempt keeps its memory and its pool slot, which its producer may need. `SuspensionExpiry` ends that deadlock.
 - **Wrong guess:** that a restart need not wait for the worker of an attempt that is known to be frozen. That is safe, but `SupersededOutputsIT`

@@ -130,7 +130,7 @@ public final class Supersession {
               attempt.toBuilder().clearSandboxRetained().clearUncommittedInputs().clearSuspended());
       if (run.hasSuspendedTasks()
           && (state.getPhase() == TaskState.Phase.SUCCEEDED || TaskStates.isStale(state))) {
-        next.setSupersededOutputs(Suspension.hashOutputs(attempt.getResult()));
+        next.setSupersededOutputs(Suspension.normalizeOutputs(attempt.getResult()));
       }
       if (!attempt.hasResult()) {
         superseded.setEndedAtRunningTimeMs(nowMs);

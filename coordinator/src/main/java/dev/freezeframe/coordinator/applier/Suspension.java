@@ -1,6 +1,5 @@
 package dev.freezeframe.coordinator.applier;
 
-import com.google.protobuf.ByteString;
 import dev.freezeframe.coordinator.state.ClusterState;
 import dev.freezeframe.coordinator.state.Run;
 import dev.freezeframe.coordinator.state.RunStates;
@@ -10,8 +9,6 @@ import dev.freezeframe.protocol.AttemptResult;
 import dev.freezeframe.protocol.Directory;
 import dev.freezeframe.protocol.Explanation;
 import dev.freezeframe.protocol.TaskState;
-import java.security.MessageDigest;
-import java.security.NoSuchAlgorithmException;
 import java.util.stream.IntStream;
 
 /**
@@ -33,20 +30,15 @@ final class Suspension {
             .noneMatch(hit -> hit.getAttempt().getTask() == task);
   }
 
-  /** Identifies the outputs by everything but their modification times. */
-  static ByteString hashOutputs(AttemptResult result) {
+  /** Returns the outputs without their modification times. */
+  static Directory normalizeOutputs(AttemptResult result) {
     Directory.Builder outputs = Directory.newBuilder();
     result
         .getSaved()
         .getBundle()
         .getEntriesList()
         .forEach(entry -> outputs.addEntries(entry.toBuilder().clearModifiedTimeNs()));
-    try {
-      return ByteString.copyFrom(
-          MessageDigest.getInstance("SHA-256").digest(outputs.build().toByteArray()));
-    } catch (NoSuchAlgorithmException e) {
-      throw new IllegalStateException("every JDK provides SHA-256", e);
-    }
+    return outputs.build();
   }
 
   /**
@@ -58,7 +50,9 @@ final class Suspension {
     if (state.hasSupersededOutputs()) {
       run.setTask(producer, state.toBuilder().clearSupersededOutputs());
       if (run.hasSuspendedTasks()
-          && !state.getSupersededOutputs().equals(hashOutputs(state.getCurrent().getResult()))) {
+          && !state
+              .getSupersededOutputs()
+              .equals(normalizeOutputs(state.getCurrent().getResult()))) {
         supersedeAttempts(run, run.getGraph().findOutputReaders(producer), cluster);
       }
     }
