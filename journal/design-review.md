@@ -87,10 +87,13 @@ the module, and `ImportRulesTest` confines it to the package `ninja.manifest`, w
 | SHA-256 in `Tokens` and the history checker | `api` depends on no module, and the checker should not trust the product's digests. |
 | The record `run_stopped_epoch` | Nothing writes it, but a log of 81491b7 can contain it. |
 | The gate of `CallDispatcher` has no logged transition | It follows the stage of `FreezeControl`, which is logged. |
+| `ReadLease`, beside a worker's lease | It is the term of `fcntl(2)`, and another name would hide that page. |
+| The gates of `TaskProbe` and the workloads | They are files that a test's task waits for. In the product, a gate is only the one of `CallDispatcher`. |
+| `DrainProgress` imports `storage.maintenance`, and `storage` imports `http` | It builds an API document, and `storage` uses only the router. |
+| `RetentionConfig` in `transport.config` | It is part of the node's properties file, which that package parses. |
 
 Still open:
 
 - A run's history and command results grow with every command until the run is deleted.
-- `download` removes the leading `/` of a Ninja output outside the build directory, so `/src/x` can collide with `src/x`.
-- `TaskInspection.state` is a string where an enum would do.
+- `LayerWriter`, `UploadService` and `PlanBuilder` are tested only through their callers.
 - Some methods are a bare verb whose noun is their class, such as `Attempt.reconcile`.

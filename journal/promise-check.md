@@ -351,6 +351,13 @@ namespaces. Power loss, clock jumps and the cgroup freezer were not checked.
 On 24 virtual machines, 2a9d51d7 ran `random` with seed 10901 for six minutes, without a violation. It had 209 faults on single machines and 16 from
 outside, among them two power losses of all nodes. The history has 108 runs, 16,381 attempts, 969 frozen epochs, 51 pauses of over 10 s and 342 restarts.
 
-`RandomFaultsIT` failed once on 687e6d64, at a load average of 200, with disturbances by stops of 43 s that no recorded outage covered. All five replicas
-had been killed, and their logs show about 35 s without a leader, 12 of them after the replicas had rejoined Raft. Whether the harness ended that outage
-too early was not established.
+## Stops before the first heartbeat
+
+`RandomFaultsIT` failed once on 687e6d64, at a load average of 200, with disturbances by stops of 43 s that the checker could not explain. The first
+guess, that the harness had ended the outage of all five replicas too early, was wrong. The run had been paused for 42.7 s, across that outage.
+
+The history has 129 tasks with such a report. The 20 that the failure names had all been stopped before their first heartbeat, and wrote it 1.02 to 2.06 s
+after the resume. Other tasks of the same workers executed within 0.22 s. The checker accepted such a stop only if the first heartbeat followed within
+1 s, although the program first has to be linked and to create its record. The reports were true, and the product was not at fault.
+
+On two cores, `RandomFaultsIT` failed in the same way with a delay of 1.5 s, and `F2RacingClientsIT` with delays of up to 6.6 s.

@@ -16,3 +16,21 @@ six minutes of CPU time.
 Two of the three failures were delays: `BackgroundProcessTest.waitsForWritersAndStopsThem` reached the notice about background processes,
 and a short stop in `DisturbanceTest.shortStopsAddUpOnlyForKernelTimers` lasted 2.8 s. The third is unexplained:
 `FreezerTest.reportsAndStopsProcessThatWasContinuedExternally`, as `nobody`, got no report of the SIGCONT within 60 s.
+
+## Three builds at once
+
+`.ci/run` then took 1,057 s on a new machine with 32 cores, and 1,219 s on the development machine. There, 473 s passed before the integration module
+began, because Maven starts a module only after the lint and the tests of its dependencies. That module took 654 s, about 90 of them for the start-up
+caches, and the browser tests 81 s.
+
+| Option | Evidence | Outcome |
+| --- | --- | --- |
+| `maven-turbo-builder`, which starts a module when its dependencies' jars exist | Maven could not resolve it here | Not tried |
+| Lint, unit tests and multi-process tests as three `mvn verify` in separate trees | Without the lint, all jars and test classes take 48 s and 70 CPU seconds on four cores | Chosen from 16 cores on. Smaller machines have no idle cores. |
+| More than one class per four cores | `BreakpointIT`, `NinjaOptionsIT` and `TaskFilesIT` use 2.0, 2.4 and 3.4 cores on average | Rejected. The guess that they mostly wait was wrong again. |
+| Long classes first | 4,500 s of classes took 590 s on eight threads, 28 s more than an even split | Chosen |
+| The browser tests as one of those classes | 81 s become about 10 | Chosen |
+| Four JVMs for the simulator's tests | They took 251 s in one, and the longest class 90 s | Chosen, or they would end last |
+
+From those figures the whole takes 670 to 730 s on the development machine. That is a calculation, not a measurement. The cost is two more
+compilations, and unit tests that overlap the first multi-process tests.
