@@ -2,18 +2,13 @@ package dev.freezeframe.client;
 
 import dev.freezeframe.api.ErrorCode;
 import dev.freezeframe.api.MediaTypes;
-import java.io.FilterOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
-import java.io.OutputStream;
 import java.net.URI;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
 import org.apache.hc.core5.http.HttpException;
@@ -23,9 +18,6 @@ import org.apache.hc.core5.http.HttpException;
  * that fails goes to the next follower, and finally the caller turns to the leader. Thread-safe.
  */
 public final class FollowerConnection {
-  /** Longer than a follower takes to replace a worker that does not answer. */
-  private static final Duration STALL_TIMEOUT = Duration.ofSeconds(30);
-
   /** Reads a successful reply, from its beginning each time that it is called. */
   public interface ReplyReader<T> {
     T readReply(InputStream reply) throws IOException;
@@ -52,31 +44,24 @@ public final class FollowerConnection {
   /** Returns whether a follower has accepted {@code call} with a protobuf body. */
   public boolean tryUpload(ApiCall call, ApiCall.BodyWriter writer) {
     return tryFollowers(
-            connection ->
+            monitor ->
                 call.withBody(
-                    MediaTypes.PROTOBUF,
-                    output -> writer.writeTo(limitWriteTime(output, connection))),
+                    MediaTypes.PROTOBUF, output -> writer.writeTo(monitor.observeWrites(output))),
             InputStream::readAllBytes)
         .isPresent();
   }
 
   private <T> Optional<T> tryFollowers(
-      Function<HttpsConnection, ApiCall> callFactory, ReplyReader<T> reader) {
+      Function<StallMonitor, ApiCall> callFactory, ReplyReader<T> reader) {
     List<URI> followers = new ArrayList<>(tracker.getEndpoints());
     followers.remove(tracker.getPresumedLeader());
     Collections.rotate(followers, callCount.incrementAndGet());
     for (URI follower : followers) {
       HttpsConnection connection = pool.acquireConnection(follower);
       try {
-        connection.ensureConnected();
-        try (var reply =
-            new ResponseStream(
-                connection.sendRequest(callFactory.apply(connection), STALL_TIMEOUT),
-                connection,
-                pool::releaseConnection)) {
-          if (reply.isSuccessful()) {
-            return Optional.of(reader.readReply(reply));
-          }
+        Optional<T> result = executeCall(connection, callFactory, reader);
+        if (result.isPresent()) {
+          return result;
         }
       } catch (IOException | HttpException _) {
         connection.close();
@@ -91,28 +76,24 @@ public final class FollowerConnection {
     return Optional.empty();
   }
 
-  /** A socket has no write timeout, and the kernel of a stalled follower keeps it open. */
-  private static OutputStream limitWriteTime(OutputStream output, HttpsConnection connection) {
-    return new FilterOutputStream(output) {
-      @Override
-      public void write(byte[] buffer, int offset, int length) throws IOException {
-        var written = new CompletableFuture<Boolean>();
-        var _ =
-            written
-                .completeOnTimeout(false, STALL_TIMEOUT.toSeconds(), TimeUnit.SECONDS)
-                .thenAccept(
-                    inTime -> {
-                      if (!inTime) {
-                        connection.close();
-                      }
-                    });
-        try {
-          out.write(buffer, offset, length);
-          out.flush();
-        } finally {
-          written.complete(true);
-        }
-      }
-    };
+  private <T> Optional<T> executeCall(
+      HttpsConnection connection,
+      Function<StallMonitor, ApiCall> callFactory,
+      ReplyReader<T> reader)
+      throws IOException, HttpException {
+    connection.ensureConnected(StallMonitor.HEALTH_TIMEOUT);
+    try (var monitor = new StallMonitor(connection, pool);
+        var reply =
+            new ResponseStream(
+                connection.sendRequest(callFactory.apply(monitor), StallMonitor.STALL_TIMEOUT),
+                connection,
+                (released, reusable) -> {
+                  monitor.close();
+                  pool.releaseConnection(released, reusable);
+                })) {
+      return reply.isSuccessful()
+          ? Optional.of(reader.readReply(monitor.observeReads(reply)))
+          : Optional.empty();
+    }
   }
 }

@@ -34,7 +34,7 @@ import org.jspecify.annotations.Nullable;
  * directions over HTTP/1.1 and passes every request through several threads.
  */
 final class HttpsConnection implements AutoCloseable {
-  private static final int CONNECT_TIMEOUT_MS = 5_000;
+  private static final Duration CONNECT_TIMEOUT = Duration.ofSeconds(5);
   private static final int KEEPALIVE_SECONDS = 1;
 
   /** A rebooted machine resets the first probe. Mere silence must not end an exec session soon. */
@@ -65,6 +65,10 @@ final class HttpsConnection implements AutoCloseable {
 
   /** Connects and verifies the server's certificate, unless that has been done. */
   void ensureConnected() throws IOException {
+    ensureConnected(CONNECT_TIMEOUT);
+  }
+
+  void ensureConnected(Duration timeout) throws IOException {
     if (tlsSocket != null) {
       return;
     }
@@ -74,9 +78,9 @@ final class HttpsConnection implements AutoCloseable {
     tcpSocket.setOption(ExtendedSocketOptions.TCP_KEEPIDLE, KEEPALIVE_SECONDS);
     tcpSocket.setOption(ExtendedSocketOptions.TCP_KEEPINTERVAL, KEEPALIVE_SECONDS);
     tcpSocket.setOption(ExtendedSocketOptions.TCP_KEEPCOUNT, MAX_KEEPALIVE_PROBE_COUNT);
-    tcpSocket.setSoTimeout(CONNECT_TIMEOUT_MS);
-    tcpSocket.connect(
-        new InetSocketAddress(endpoint.getHost(), endpoint.getPort()), CONNECT_TIMEOUT_MS);
+    int timeoutMs = Math.toIntExact(timeout.toMillis());
+    tcpSocket.setSoTimeout(timeoutMs);
+    tcpSocket.connect(new InetSocketAddress(endpoint.getHost(), endpoint.getPort()), timeoutMs);
     SSLSocket socket =
         (SSLSocket)
             tlsFactory.createSocket(tcpSocket, endpoint.getHost(), endpoint.getPort(), true);
