@@ -27,7 +27,7 @@ final class SpecificationBatcher {
 
   private final BatchSource source;
   private final List<Request> pendingRequests = new ArrayList<>();
-  private boolean isFetching;
+  private final CoalescedThread thread = new CoalescedThread(this::answerRequests);
 
   SpecificationBatcher(BatchSource source) {
     this.source = source;
@@ -37,30 +37,29 @@ final class SpecificationBatcher {
   synchronized Future<Optional<AttemptSpecification>> requestSpecification(AttemptId attempt) {
     var request = new Request(attempt, new CompletableFuture<>());
     pendingRequests.add(request);
-    if (!isFetching) {
-      isFetching = true;
-      Thread.startVirtualThread(this::fetchBatches);
-    }
+    thread.requestExecution();
     return request.result();
   }
 
-  private void fetchBatches() {
-    for (List<Request> batch = takeBatch(); !batch.isEmpty(); batch = takeBatch()) {
-      try {
-        Map<Integer, AttemptSpecification> specifications = fetchSpecifications(batch);
-        for (int index = 0; index < batch.size(); index++) {
-          batch.get(index).result().complete(Optional.ofNullable(specifications.get(index)));
-        }
-      } catch (RpcException | InterruptedException | RuntimeException e) {
-        batch.forEach(request -> request.result().completeExceptionally(e));
+  private void answerRequests() {
+    List<Request> batch = takeBatch();
+    if (batch.isEmpty()) {
+      return;
+    }
+    try {
+      Map<Integer, AttemptSpecification> specifications = fetchSpecifications(batch);
+      for (int index = 0; index < batch.size(); index++) {
+        batch.get(index).result().complete(Optional.ofNullable(specifications.get(index)));
       }
+    } catch (RpcException | InterruptedException | RuntimeException e) {
+      batch.forEach(request -> request.result().completeExceptionally(e));
     }
   }
 
   private synchronized List<Request> takeBatch() {
     List<Request> batch = List.copyOf(pendingRequests);
     pendingRequests.clear();
-    isFetching = !batch.isEmpty();
+
     return batch;
   }
 
@@ -73,7 +72,7 @@ final class SpecificationBatcher {
     } catch (RpcException e) {
       return switch (e.getCode()) {
         case UNAVAILABLE, TIMEOUT, CANCELLED, NOT_LEADER -> throw e;
-        // The failure may concern one attempt, or the leader is of an earlier release.
+        // The failure may concern only one of the attempts.
         default -> Map.of();
       };
     }

@@ -41,7 +41,7 @@ class SpecificationBatcherTest {
   }
 
   @Test
-  void reportsATimeoutButNotAnUnknownMethod() throws Exception {
+  void reportsATimeoutButNotAnInternalError() throws Exception {
     var codes = new SynchronousQueue<RpcErrorCode>();
     var batcher =
         new SpecificationBatcher(
@@ -51,10 +51,10 @@ class SpecificationBatcherTest {
 
     var failed = batcher.requestSpecification(ATTEMPT);
     codes.put(RpcErrorCode.TIMEOUT);
-    var unsupported = batcher.requestSpecification(ATTEMPT);
-    codes.put(RpcErrorCode.UNKNOWN_METHOD);
+    var unanswered = batcher.requestSpecification(ATTEMPT);
+    codes.put(RpcErrorCode.INTERNAL);
 
     assertThatThrownBy(failed::get).hasCauseInstanceOf(RpcException.class);
-    assertThat(unsupported.get()).isEmpty();
+    assertThat(unanswered.get()).isEmpty();
   }
 }
