@@ -1,6 +1,7 @@
 package dev.freezeframe.workflow;
 
 import dev.freezeframe.protocol.Digraph;
+import dev.freezeframe.protocol.FanIn;
 import dev.freezeframe.protocol.TaskPlan;
 import java.util.Arrays;
 import java.util.List;
@@ -17,6 +18,11 @@ final class CriticalPaths {
 
   /** A task that is not critical can take this many times its estimate on a busy machine. */
   private static final int MAX_SLOWDOWN_FACTOR = 4;
+
+  /** The part of its estimate that a task with a high fan-in saves by the prefetch of one input. */
+  private static final long PREFETCH_SAVING_MS = 1;
+
+  private static final double MAX_PREFETCH_SAVING_FRACTION = 0.75;
 
   private final List<TaskPlan> tasks;
   private final long[] priorities;
@@ -96,10 +102,19 @@ final class CriticalPaths {
     return excessCount > 0 ? candidates[excessCount - 1] : minLengthMs;
   }
 
+  /**
+   * Prefetching is on no path. Counting it would put thousands of producers ahead of longer paths.
+   */
   private long getDurationMs(int task) {
     TaskPlan plan = tasks.get(task);
-    return plan.hasEstimatedDurationMs()
-        ? Math.max(1, plan.getEstimatedDurationMs())
-        : DEFAULT_DURATION_MS;
+    if (!plan.hasEstimatedDurationMs()) {
+      return DEFAULT_DURATION_MS;
+    }
+    long estimateMs = Math.max(1, plan.getEstimatedDurationMs());
+    long savingMs =
+        FanIn.isHigh(plan) && !plan.hasEdge()
+            ? plan.getArtifactInputsCount() * PREFETCH_SAVING_MS
+            : 0;
+    return estimateMs - Math.min(savingMs, (long) (estimateMs * MAX_PREFETCH_SAVING_FRACTION));
   }
 }

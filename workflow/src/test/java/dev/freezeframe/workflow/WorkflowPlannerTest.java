@@ -34,6 +34,21 @@ class WorkflowPlannerTest {
   }
 
   @Test
+  void leavesThePrefetchOfManyInputsOutOfPaths() {
+    TaskPlan.Builder producer = createTask(0);
+    TaskPlan.Builder link = createTask(1).addDependencies(0);
+    for (int index = 0; index < 3000; index++) {
+      producer.addOutputs("object-" + index);
+      link.addArtifactInputsBuilder().setProducer(0).setPath("object-" + index);
+    }
+
+    assertThat(planTasks(producer, link.setEstimatedDurationMs(60_000)).getTasks(1).getPriority())
+        .isEqualTo(57_000);
+    assertThat(planTasks(producer, link.setEstimatedDurationMs(2000)).getTasks(1).getPriority())
+        .isEqualTo(500);
+  }
+
+  @Test
   void marksOnlyTasksOnTheLongestPathsAsCritical() {
     TaskPlan.Builder[] tasks = new TaskPlan.Builder[200];
     Arrays.setAll(tasks, index -> createTask(index).setEstimatedDurationMs(1000));

@@ -376,7 +376,8 @@ final class WorkerPool {
           case AVAILABLE -> available;
           case QUEUEING -> queueing;
           case BATCHING -> batching;
-          case OVERCOMMITTED -> accepting;
+          // Reversed, so that planned transfers avoid the machines of a run's most urgent tasks.
+          case OVERCOMMITTED -> accepting.reversed();
         };
     for (int remaining = candidates.size(); remaining > 0; remaining--) {
       Load load = candidates.getFirst();

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import dev.freezeframe.protocol.ArtifactInput;
 import dev.freezeframe.protocol.Digraph;
 import dev.freezeframe.protocol.EdgePlan;
+import dev.freezeframe.protocol.FanIn;
 import dev.freezeframe.protocol.FileEntry;
 import dev.freezeframe.protocol.Requirements;
 import dev.freezeframe.protocol.TaskPlan;
@@ -33,8 +34,6 @@ import java.util.stream.Stream;
  */
 public final class TaskGraph {
   public static final int MILLI_CPUS_PER_SLOT = 1000;
-
-  private static final int HIGH_FAN_IN_INPUT_COUNT = 256;
 
   private final WorkflowPlan plan;
   private final long planBytes;
@@ -86,9 +85,7 @@ public final class TaskGraph {
       task.getReceiversList().forEach(target -> channelEdges.add(index).add(target));
       dependencyCounts.add(task.getDependenciesCount());
       priorities.add(task.getPriority());
-      highFanInTasks.set(
-          index,
-          !task.getEdge().getPhony() && task.getArtifactInputsCount() >= HIGH_FAN_IN_INPUT_COUNT);
+      highFanInTasks.set(index, FanIn.isHigh(task));
       requirements.add(
           distinctRequirements.computeIfAbsent(task.getRequirements(), first -> first));
       if (task.hasChannelCycle()) {

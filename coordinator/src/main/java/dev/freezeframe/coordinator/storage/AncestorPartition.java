@@ -1,6 +1,7 @@
 package dev.freezeframe.coordinator.storage;
 
 import dev.freezeframe.coordinator.state.TaskGraph;
+import dev.freezeframe.protocol.FanIn;
 import dev.freezeframe.protocol.TaskPlan;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -22,13 +23,6 @@ import java.util.stream.IntStream;
  */
 final class AncestorPartition {
   private static final int MIN_TASKS_PER_BASE = 8;
-
-  /**
-   * Independent of {@code TaskGraph.hasHighFanIn}, which counts the files that one worker must
-   * fetch. This counts the tasks whose outputs every worker of a dependent puts in a layer,
-   * order-only ones included.
-   */
-  private static final int HIGH_FAN_IN_DEPENDENCY_COUNT = 128;
 
   private static final int NO_TASK = -1;
 
@@ -95,7 +89,7 @@ final class AncestorPartition {
   boolean isHighFanInBase(int task) {
     TaskPlan plan = tasks.get(task);
     return bases.get(task)
-        && plan.getDependenciesCount() >= HIGH_FAN_IN_DEPENDENCY_COUNT
+        && plan.getDependenciesCount() >= FanIn.MIN_HIGH_COUNT
         && !plan.getEdge().getPhony();
   }
 

@@ -83,7 +83,7 @@ class AncestorPartitionTest {
 
   @Test
   void dependentsOfAHighFanInTaskReuseItsPart() {
-    int library = 200;
+    int library = 300;
     AncestorPartition partition =
         createPartition(
             createTasks(

@@ -98,7 +98,7 @@ final class PlacementTest {
     for (int task = 0; task < producer; task++) {
       scenario.addTask(computeFor(100));
     }
-    scenario.addTask(computeFor(30));
+    scenario.addTask(computeFor(30)).setPriority(Integer.MAX_VALUE);
     scenario
         .addTask(computeFor(1))
         .addDependencies(producer)
