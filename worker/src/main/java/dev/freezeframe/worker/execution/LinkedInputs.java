@@ -4,9 +4,11 @@ import dev.freezeframe.artifact.store.BlobStore;
 import dev.freezeframe.artifact.store.MissingBlobException;
 import dev.freezeframe.artifact.store.ParallelTasks;
 import dev.freezeframe.artifact.store.Reservation;
+import dev.freezeframe.files.BlobSource;
 import dev.freezeframe.files.FileTrees;
 import dev.freezeframe.files.TreeWriter;
 import dev.freezeframe.protocol.Digest;
+import dev.freezeframe.protocol.FanIn;
 import dev.freezeframe.protocol.FileEntry;
 import dev.freezeframe.worker.linux.ReadLease;
 import dev.freezeframe.worker.overlay.InputOverlay;
@@ -20,7 +22,10 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import java.util.stream.Gatherers;
+import java.util.stream.Stream;
 
 /**
  * Input files as hard links into the blob store. They form the lower layer of an overlay on the
@@ -31,8 +36,8 @@ final class LinkedInputs {
   /** Below this total, copying the inputs costs less than mounting an overlay. */
   private static final long MIN_TOTAL_BYTES = 8 << 20;
 
-  private static final int VERIFICATION_THREAD_COUNT =
-      Math.min(4, Runtime.getRuntime().availableProcessors());
+  private static final int COPIES_PER_PART = 64;
+  private static final int THREAD_COUNT = Math.min(4, Runtime.getRuntime().availableProcessors());
 
   private record LeasedFile(String path, Digest digest, ReadLease lease) {}
 
@@ -76,14 +81,78 @@ final class LinkedInputs {
         : Set.of();
   }
 
+  /**
+   * Links those of {@code linkable} that it can, and copies the other inputs with {@code writer}.
+   */
+  void linkOrCopyInputs(
+      List<FileEntry> inputs, Set<FileEntry> linkable, BlobSource blobs, TreeWriter writer)
+      throws IOException, InterruptedException {
+    if (inputs.size() >= FanIn.MIN_HIGH_COUNT && areDisjoint(inputs)) {
+      writeDisjointInputs(inputs, linkable, blobs, writer);
+    } else {
+      for (FileEntry input : inputs) {
+        if (linkable.contains(input) && tryLinkFile(input)) {
+          writer.clearPath(input.getPath());
+        } else {
+          writer.writeTree(input, blobs);
+        }
+      }
+    }
+    verifyFiles();
+  }
+
+  /** Returns whether no input replaces a part of another, so that their order does not matter. */
+  private static boolean areDisjoint(List<FileEntry> inputs) {
+    Set<String> paths = inputs.stream().map(FileEntry::getPath).collect(Collectors.toSet());
+    for (String path : paths) {
+      for (int length = path.indexOf('/'); length > 0; length = path.indexOf('/', length + 1)) {
+        if (paths.contains(path.substring(0, length))) {
+          return false;
+        }
+      }
+    }
+    return paths.size() == inputs.size();
+  }
+
+  /** One thread creates the links while the others copy. */
+  private void writeDisjointInputs(
+      List<FileEntry> inputs, Set<FileEntry> linkable, BlobSource blobs, TreeWriter writer)
+      throws IOException, InterruptedException {
+    Predicate<FileEntry> isLinkable =
+        input -> !BlobStore.isSmall(input.getFile().getSizeBytes()) && linkable.contains(input);
+    for (FileEntry input : inputs) {
+      writer.createParents(input.getPath());
+    }
+    List<List<FileEntry>> parts =
+        Stream.concat(
+                Stream.of(inputs.stream().filter(isLinkable).toList()),
+                inputs.stream()
+                    .filter(isLinkable.negate())
+                    .gather(Gatherers.windowFixed(COPIES_PER_PART)))
+            .toList();
+    ParallelTasks.runUntilFailure(
+        parts,
+        THREAD_COUNT,
+        part -> {
+          var partWriter = new TreeWriter(workingDirectory);
+          for (FileEntry input : part) {
+            if (!isLinkable.test(input) || !tryLinkFile(input)) {
+              partWriter.writeTree(input, blobs);
+            }
+          }
+        });
+  }
+
   /** Returns whether {@code input} was linked. It must not be read before {@link #verifyFiles}. */
-  boolean tryLinkFile(FileEntry input) throws IOException {
+  private boolean tryLinkFile(FileEntry input) throws IOException {
     if (linkedPaths.isEmpty()) {
       Files.createDirectories(lowerDirectory);
       Files.createDirectories(overlayWorkDirectory);
     }
-    Path file = lowerWriter.clearPath(input.getPath());
-    linkedPaths.remove(input.getPath());
+    Path file =
+        linkedPaths.remove(input.getPath())
+            ? lowerWriter.clearPath(input.getPath())
+            : lowerWriter.createParents(input.getPath());
     if (!ReadLease.hasCapacity()
         || !store.tryLinkBlob(input.getFile(), file, input.getExecutable())) {
       return false;
@@ -102,14 +171,14 @@ final class LinkedInputs {
   /**
    * Verifies the leased files, largest first. The store may by now have other files of their blobs.
    */
-  void verifyFiles() throws IOException, InterruptedException {
+  private void verifyFiles() throws IOException, InterruptedException {
     List<LeasedFile> largestFirst =
         leasedFiles.stream()
             .sorted(Comparator.comparingLong(file -> -file.digest().getSizeBytes()))
             .toList();
     ParallelTasks.runUntilFailure(
         largestFirst,
-        VERIFICATION_THREAD_COUNT,
+        THREAD_COUNT,
         file -> {
           if (!store.verifyFile(file.lease().getProcPath(), file.digest())) {
             throw new MissingBlobException(file.digest());
@@ -163,8 +232,11 @@ final class LinkedInputs {
    */
   void copyUpOutputs(boolean hasLinkedParent) throws IOException {
     InputOverlay overlay = new InputOverlay(workingDirectory, lowerDirectory);
+    // Files in one directory have the same parents.
     if (linkedPaths.stream()
-        .anyMatch(path -> hasLinkedParent || !overlay.hasOriginalParents(Path.of(path)))) {
+        .map(path -> Path.of(path).resolveSibling("file"))
+        .distinct()
+        .anyMatch(path -> hasLinkedParent || !overlay.hasOriginalParents(path))) {
       overlay.copyUpFiles();
       // Without its whiteout, a deleted input would be back when exec mounts the overlay again.
       deleteLinks();

@@ -185,14 +185,7 @@ final class PrivateDirectory {
             store.copyBlob(digest, output);
             claim.recordWrite(roundUpToBlocks(digest));
           };
-      for (FileEntry input : inputs) {
-        if (linkable.contains(input) && linkedInputs.tryLinkFile(input)) {
-          writer.clearPath(input.getPath());
-        } else {
-          writer.writeTree(input, blobs);
-        }
-      }
-      linkedInputs.verifyFiles();
+      linkedInputs.linkOrCopyInputs(inputs, linkable, blobs, writer);
     }
   }
 
