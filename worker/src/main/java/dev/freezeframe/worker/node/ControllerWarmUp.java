@@ -1,8 +1,10 @@
 package dev.freezeframe.worker.node;
 
+import com.google.protobuf.InvalidProtocolBufferException;
 import dev.freezeframe.protocol.Assignment;
 import dev.freezeframe.protocol.AttemptId;
 import dev.freezeframe.protocol.AttemptResult;
+import dev.freezeframe.protocol.ControlThread;
 import dev.freezeframe.protocol.CoordinatorFrame;
 import dev.freezeframe.protocol.DesiredState;
 import dev.freezeframe.protocol.EpochReport;
@@ -23,7 +25,6 @@ import dev.freezeframe.worker.attempt.TaskExecution;
 import dev.freezeframe.worker.channel.AttemptEndpoint;
 import dev.freezeframe.worker.control.WorkerController;
 import dev.freezeframe.worker.control.WorkerPorts;
-import java.io.IOException;
 import java.time.Duration;
 import java.util.function.Consumer;
 
@@ -35,9 +36,18 @@ final class ControllerWarmUp {
   private static final String NAME = "warm-up";
   private static final long TERM = 1;
   private static final long SESSION = 1;
+  private static final AttemptId ATTEMPT = Identifiers.createAttemptId(NAME, 1, 1);
 
   /** Passes the threshold of the JIT compiler even for methods that run once per pause. */
-  private static final int CYCLE_COUNT = 100;
+  private static final int CYCLE_COUNT = 300;
+
+  /** The cycles outlast the start-up, during which the JVM drops most compilation requests. */
+  private static final Duration CYCLE_INTERVAL = Duration.ofMillis(25);
+
+  /**
+   * Causes a partial report, whose classes only the slowest workers would otherwise have to load.
+   */
+  private static final Duration STOP_DURATION = Duration.ofSeconds(1);
 
   private final ManualControlThread thread = new ManualControlThread();
   private final WorkerController controller;
@@ -56,32 +66,40 @@ final class ControllerWarmUp {
             new DisconnectedPorts(),
             (attempt, _, listener) -> {
               AttemptEndpoint endpoint = endpoints.createEndpoint(attempt, listener);
-              return new AttemptPorts(new EmptyExecution(endpoint), endpoint.getTaskEndpoint());
+              return new AttemptPorts(
+                  new EmptyExecution(endpoint, thread), endpoint.getTaskEndpoint());
             },
             (_, _, _) -> {});
   }
 
-  /** Runs every cycle on the calling thread. */
-  static void runCycles(AttemptEndpoint.Factory endpoints) throws IOException {
+  /**
+   * Runs the first cycle, which loads classes, on the calling thread. The others run on {@code
+   * controlThread}, because a freeze needs the lock of the channels that they take.
+   */
+  static void startCycles(AttemptEndpoint.Factory endpoints, ControlThread controlThread) {
     ControllerWarmUp warmUp = new ControllerWarmUp(endpoints);
-    AttemptId attempt = Identifiers.createAttemptId(NAME, 1, 1);
     warmUp.deliverFrame(CoordinatorFrame.newBuilder().setOfferedSession(SESSION));
     warmUp.resumeRun(
-        RunUpdate.newBuilder().addAssignments(Assignment.newBuilder().setAttempt(attempt)));
-    for (int cycle = 0; cycle < CYCLE_COUNT; cycle++) {
-      warmUp.pauseRun();
-      warmUp.resumeRun(RunUpdate.newBuilder());
-    }
-    warmUp.resumeRun(RunUpdate.newBuilder().addRemoved(attempt));
-    if (warmUp.acknowledgementCount != CYCLE_COUNT) {
+        RunUpdate.newBuilder().addAssignments(Assignment.newBuilder().setAttempt(ATTEMPT)));
+    warmUp.runCycle(1, controlThread);
+  }
+
+  private void runCycle(int cycleNumber, ControlThread controlThread) {
+    pauseRun();
+    if (acknowledgementCount != cycleNumber) {
       throw new IllegalStateException(
-          "the warm-up acknowledged %d of %d pauses"
-              .formatted(warmUp.acknowledgementCount, CYCLE_COUNT));
+          "the warm-up acknowledged %d of %d pauses".formatted(acknowledgementCount, cycleNumber));
+    }
+    if (cycleNumber == CYCLE_COUNT) {
+      resumeRun(RunUpdate.newBuilder().addRemoved(ATTEMPT));
+    } else {
+      resumeRun(RunUpdate.newBuilder());
+      controlThread.schedule(CYCLE_INTERVAL, () -> runCycle(cycleNumber + 1, controlThread));
     }
   }
 
   /** Pauses are relayed and resumes are direct, which covers both routes. */
-  private void pauseRun() throws IOException {
+  private void pauseRun() {
     deliverFrame(
         CoordinatorFrame.newBuilder()
             .setRelayed(
@@ -94,7 +112,7 @@ final class ControllerWarmUp {
                             .setAfterSequence(sequence))));
   }
 
-  private void resumeRun(RunUpdate.Builder update) throws IOException {
+  private void resumeRun(RunUpdate.Builder update) {
     deliverFrame(
         CoordinatorFrame.newBuilder()
             .setDesired(
@@ -115,10 +133,14 @@ final class ControllerWarmUp {
         .build();
   }
 
-  private void deliverFrame(CoordinatorFrame.Builder frame) throws IOException {
-    controller.onCoordinatorFrame(
-        NAME, CoordinatorFrame.parseFrom(frame.setTerm(TERM).build().toByteArray()));
-    thread.runDueActions();
+  private void deliverFrame(CoordinatorFrame.Builder frame) {
+    try {
+      controller.onCoordinatorFrame(
+          NAME, CoordinatorFrame.parseFrom(frame.setTerm(TERM).build().toByteArray()));
+    } catch (InvalidProtocolBufferException e) {
+      throw new IllegalStateException("the warm-up cannot parse its own frame", e);
+    }
+    thread.advanceTime(STOP_DURATION);
   }
 
   /** Serializes each frame for the leader and discards every effect. */
@@ -147,8 +169,9 @@ final class ControllerWarmUp {
     public void extendLease(long expiryNanos) {}
   }
 
-  /** Completes each step at once and never terminates. */
-  private record EmptyExecution(AttemptEndpoint endpoint) implements TaskExecution {
+  /** Completes each step but the stop at once, and never terminates. */
+  private record EmptyExecution(AttemptEndpoint endpoint, ManualControlThread thread)
+      implements TaskExecution {
     @Override
     public void prepareLaunch(Runnable onPrepared) {
       onPrepared.run();
@@ -161,7 +184,7 @@ final class ControllerWarmUp {
 
     @Override
     public void stopProcesses(Runnable onStopped) {
-      onStopped.run();
+      thread.schedule(STOP_DURATION, onStopped);
     }
 
     @Override

@@ -89,7 +89,7 @@ public final class WorkerNode implements AutoCloseable {
     WorkerNode node = new WorkerNode(directory, config, incarnation, transport);
     JvmThreads.adjustPriorities();
     DescriptorTable.reserveEntries();
-    ControllerWarmUp.runCycles(node.channels);
+    ControllerWarmUp.startCycles(node.channels, node.controlThread);
     WorkerDescriptor descriptor = node.createDescriptor(config, incarnation);
     node.controlThread.execute(() -> node.startController(descriptor, config));
     LOGGER
