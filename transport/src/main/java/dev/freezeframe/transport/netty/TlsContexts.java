@@ -11,6 +11,7 @@ import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslHandler;
 import io.netty.handler.ssl.SslProvider;
 import io.netty.util.concurrent.ImmediateExecutor;
+import java.security.Security;
 import java.security.cert.X509Certificate;
 import java.util.concurrent.Executor;
 import java.util.concurrent.LinkedBlockingQueue;
@@ -29,6 +30,14 @@ final class TlsContexts {
 
   /** Verifying a certificate takes milliseconds, too long for a control event loop. */
   private static final Executor VERIFICATION_EXECUTOR = createVerificationExecutor();
+
+  static {
+    // The launcher sets the property when it disables the optimizing compiler.
+    String library = System.getProperty("freezeframe.libcrypto");
+    if (library != null) {
+      Security.insertProviderAt(LibcryptoEcdsaVerifier.loadProvider(library), 1);
+    }
+  }
 
   TlsContexts(NodeCredentials credentials) throws SSLException {
     // OutboundHandshake compares node identities, so host names are not verified.
