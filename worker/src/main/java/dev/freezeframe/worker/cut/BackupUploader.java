@@ -20,7 +20,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.Semaphore;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -44,7 +43,6 @@ final class BackupUploader implements AutoCloseable {
 
   private final RpcClient rpc;
   private final RangeOpener opener;
-  private final Semaphore wakeup = new Semaphore(0);
   private final Thread thread;
 
   /** When each pending backup is due, on the clock of {@link System#nanoTime}. */
@@ -64,7 +62,6 @@ final class BackupUploader implements AutoCloseable {
 
   void scheduleBackup(LocalAttempt attempt) {
     dueNanos.put(attempt, System.nanoTime() + BACKUP_DELAY.minus(BATCH_WINDOW).toNanos());
-    wakeup.release();
   }
 
   void discardBackup(LocalAttempt attempt) {
@@ -72,7 +69,6 @@ final class BackupUploader implements AutoCloseable {
     WorkerAddress holder = holders.remove(attempt);
     if (holder != null) {
       pendingDiscards.put(attempt.getEndpoint().getAttempt(), holder);
-      wakeup.release();
     }
   }
 
@@ -92,16 +88,18 @@ final class BackupUploader implements AutoCloseable {
     thread.interrupt();
   }
 
+  /**
+   * Polls instead of being woken by the control thread. Waking a virtual thread can start a
+   * carrier, and a freeze would then wait until that thread has had a CPU.
+   */
   private void runLoop() {
     try {
       while (true) {
-        if (dueNanos.isEmpty() && pendingDiscards.isEmpty()) {
-          wakeup.acquire();
-        }
         Thread.sleep(BACKUP_DELAY);
-        wakeup.drainPermits();
-        uploadDueBackups();
-        sendDiscards();
+        if (!dueNanos.isEmpty() || !pendingDiscards.isEmpty()) {
+          uploadDueBackups();
+          sendDiscards();
+        }
       }
     } catch (InterruptedException e) {
       LOGGER.debug("cut backups have stopped");
