@@ -145,7 +145,7 @@ final class KernelTimers {
     return process.getKind() == ProgramKind.OTHER
         ? process
             .readExecutable()
-            .map(file -> !file.isGoProgram() && (hasHandler || NativeCode.importsAlarm(file)))
+            .map(file -> !file.isGoProgram() && (hasHandler || file.importsAlarm()))
             .orElse(hasHandler)
         : hasHandler && process.getKind() != ProgramKind.SHELL;
   }

@@ -6,15 +6,7 @@ import java.util.regex.Pattern;
 
 /** Judges a dynamically linked program by the functions that it and its libraries import. */
 final class NativeCode {
-  /** Functions that read a clock, arm a timer, or can call any function that does. */
-  private static final Pattern CLOCK_FUNCTION =
-      Pattern.compile(
-          "time|times|ftime|gettimeofday|clock_gettime|timespec_get|sysinfo|adjtimex|u?alarm"
-              + "|setitimer|timer_create|timerfd_create|syscall|dlv?sym|_ZNSt.*chrono.*3nowEv");
-
-  private static final Pattern ALARM_FUNCTION = Pattern.compile("u?alarm|setitimer");
-
-  /** These read a clock only for a caller that imports one of the functions above. */
+  /** These read a clock only for a caller that imports a clock function. */
   private static final Pattern RUNTIME_LIBRARY =
       Pattern.compile(
           ".*/(ld-linux[\\w-]*|lib(c|m|dl|rt|pthread|gcc_s|stdc\\+\\+|c\\+\\+|c\\+\\+abi|unwind))"
@@ -23,20 +15,17 @@ final class NativeCode {
   private NativeCode() {}
 
   static ClockUse findClockUse(StoppedProcess process) {
-    Optional<ElfFile> executable = process.readExecutable();
-    if (executable.filter(file -> !file.importedSymbols().isEmpty()).isEmpty()
-        || executable.get().isGoProgram()) {
+    Optional<NativeFile> executable = process.readExecutable();
+    if (executable.filter(NativeFile::hasImports).isEmpty() || executable.get().isGoProgram()) {
       return new ClockUse.Possible("may read a clock");
     }
-    return findImport(executable.get(), CLOCK_FUNCTION)
+    return executable
+        .get()
+        .clockFunction()
         .map(function -> "imports " + function)
         .or(() -> findClockLibrary(process))
         .<ClockUse>map(ClockUse.Possible::new)
         .orElse(ClockUse.NONE);
-  }
-
-  static boolean importsAlarm(ElfFile executable) {
-    return findImport(executable, ALARM_FUNCTION).isPresent();
   }
 
   private static Optional<String> findClockLibrary(StoppedProcess process) {
@@ -44,8 +33,8 @@ final class NativeCode {
         .filter(path -> !RUNTIME_LIBRARY.matcher(path).matches())
         .filter(
             path ->
-                ElfFile.readFile(process.resolvePath(path))
-                    .filter(library -> findImport(library, CLOCK_FUNCTION).isEmpty())
+                NativeFile.readFile(process.resolvePath(path))
+                    .filter(library -> library.clockFunction().isEmpty())
                     .isEmpty())
         .findFirst()
         .map(path -> "may read a clock in " + path);
@@ -60,9 +49,5 @@ final class NativeCode {
         .filter(path -> !path.equals(process.getExecutablePath()))
         .distinct()
         .toList();
-  }
-
-  private static Optional<String> findImport(ElfFile file, Pattern functionPattern) {
-    return file.importedSymbols().stream().filter(functionPattern.asMatchPredicate()).findFirst();
   }
 }

@@ -1,7 +1,6 @@
 package dev.freezeframe.worker.disturbance;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
-import static java.util.stream.Collectors.toMap;
 
 import dev.freezeframe.worker.linux.ProcessTable;
 import dev.freezeframe.worker.linux.SocketProperties;
@@ -14,6 +13,7 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.InvalidPathException;
 import java.nio.file.Path;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -36,8 +36,10 @@ final class StoppedProcess {
   private final ProgramKind kind;
   private final String status;
   private final long stopNanos;
+  private final Map<Integer, String> descriptorTargets = new HashMap<>();
+  private final Map<Integer, SocketProperties> sockets = new HashMap<>();
   private @Nullable List<ThreadWait> waits;
-  private @Nullable Map<Integer, String> descriptorTargets;
+  private @Nullable List<Integer> descriptorNumbers;
 
   StoppedProcess(int pid, ProcessTable table, long stopNanos) {
     this.pid = pid;
@@ -65,12 +67,12 @@ final class StoppedProcess {
     return executablePath;
   }
 
-  Optional<ElfFile> readExecutable() {
-    return ElfFile.readFile(directory.resolve("exe"));
+  Optional<NativeFile> readExecutable() {
+    return NativeFile.readFile(directory.resolve("exe"));
   }
 
   boolean isGoProgram() {
-    return readExecutable().filter(ElfFile::isGoProgram).isPresent();
+    return readExecutable().filter(NativeFile::isGoProgram).isPresent();
   }
 
   /** Returns what each thread waits for, without the threads that a JVM has for itself. */
@@ -148,19 +150,17 @@ final class StoppedProcess {
 
   /** Returns a path, or a text such as {@code pipe:[12]}. */
   String readDescriptorTarget(int descriptorNumber) {
-    return readLink(pid, "fd/" + descriptorNumber);
+    return descriptorTargets.computeIfAbsent(
+        descriptorNumber, number -> readLink(pid, "fd/" + number));
   }
 
   /** Returns the descriptors whose target starts with {@code targetPrefix}. */
   List<Integer> listDescriptors(String targetPrefix) {
-    if (descriptorTargets == null) {
-      descriptorTargets =
-          ProcessTable.listDescriptorNumbers(pid).stream()
-              .collect(toMap(number -> number, this::readDescriptorTarget));
+    if (descriptorNumbers == null) {
+      descriptorNumbers = ProcessTable.listDescriptorNumbers(pid);
     }
-    return descriptorTargets.entrySet().stream()
-        .filter(entry -> entry.getValue().startsWith(targetPrefix))
-        .map(Map.Entry::getKey)
+    return descriptorNumbers.stream()
+        .filter(number -> readDescriptorTarget(number).startsWith(targetPrefix))
         .toList();
   }
 
@@ -173,7 +173,12 @@ final class StoppedProcess {
   }
 
   SocketProperties readSocket(int descriptorNumber) throws IOException {
-    return SocketProperties.readProperties(pid, descriptorNumber);
+    SocketProperties socket = sockets.get(descriptorNumber);
+    if (socket == null) {
+      socket = SocketProperties.readProperties(pid, descriptorNumber);
+      sockets.put(descriptorNumber, socket);
+    }
+    return socket;
   }
 
   /** A socket that the worker may not examine counts as one. */
