@@ -85,7 +85,7 @@ final class AdvancedTimers {
   }
 
   boolean hasAdvancedTimer() {
-    return entries.values().stream().anyMatch(Entry::isAdvanced);
+    return !entries.isEmpty() && entries.values().stream().anyMatch(Entry::isAdvanced);
   }
 
   /** Describes an advanced timer that can have expired by now. */
@@ -98,6 +98,9 @@ final class AdvancedTimers {
 
   /** Removes the timers whose owners have ended before the expiry. */
   void removeCancelledTimers() {
+    if (entries.isEmpty()) {
+      return;
+    }
     var table = new ProcessTable();
     entries
         .values()

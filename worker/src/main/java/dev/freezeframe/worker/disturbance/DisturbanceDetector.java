@@ -163,7 +163,9 @@ public final class DisturbanceDetector {
   }
 
   private void checkTimerExpiry() {
-    message = message.or(() -> timers.findExpiredTimer().map(this::describeAllStops));
+    if (message.isEmpty() && timers.hasAdvancedTimer()) {
+      message = timers.findExpiredTimer().map(this::describeAllStops);
+    }
   }
 
   private String describeAllStops(String cause) {

@@ -190,11 +190,13 @@ public final class SignalFreezer implements Freezer {
   @Override
   public Optional<List<ProcessSummary>> summarizeStop() {
     Set<Integer> parentPids = new HashSet<>();
-    confirmedPids.forEach(pid -> parentPids.add(requireNonNull(processes.get(pid)).getParentPid()));
-    return Optional.of(
-        confirmedPids.stream()
-            .map(pid -> requireNonNull(processes.get(pid)).summarizeStop(parentPids.contains(pid)))
-            .toList());
+    List<ProcessSummary> summaries = new ArrayList<>();
+    for (int pid : confirmedPids.reversed()) {
+      TrackedProcess process = requireNonNull(processes.get(pid));
+      parentPids.add(process.getParentPid());
+      summaries.add(process.summarizeStop(parentPids.contains(pid)));
+    }
+    return Optional.of(summaries.reversed());
   }
 
   /** Adds each process that it visits to {@code pids}, and returns whether all were stopped. */

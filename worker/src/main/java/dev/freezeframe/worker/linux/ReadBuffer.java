@@ -93,9 +93,13 @@ public final class ReadBuffer {
   }
 
   private void skipFields(int fieldCount) {
-    for (int index = 0; index < fieldCount; index++) {
-      parseField();
+    int end = position;
+    for (int remainingCount = fieldCount; remainingCount > 0 && end < length; end++) {
+      if (content[end] == ' ') {
+        remainingCount--;
+      }
     }
+    position = end;
   }
 
   private int parseField() {
@@ -114,8 +118,9 @@ public final class ReadBuffer {
     do {
       byteCount =
           (int)
-              SystemCall.PREAD64.invoke(
-                  file.getNumber(), chunk.address(), CHUNK_BYTES, offset + length);
+              SystemCall.PREAD64.checkResult(
+                  SystemCall.PREAD64.tryInvokeFast(
+                      file.getNumber(), chunk.address(), CHUNK_BYTES, offset + length, 0));
       if (length + byteCount > content.length) {
         content = Arrays.copyOf(content, content.length * 2);
       }

@@ -31,11 +31,13 @@ public enum SchedulingPolicy {
   }
 
   public boolean isAppliedTo(int threadId) {
-    return SystemCall.SCHED_GETSCHEDULER.tryInvoke(threadId) == number;
+    return SystemCall.SCHED_GETSCHEDULER.tryInvokeFast(threadId, 0, 0, 0, 0) == number;
   }
 
   /** Returns false if the thread is gone or the change is not permitted. */
   public boolean tryApply(int threadId) {
-    return SystemCall.SCHED_SETSCHEDULER.tryInvoke(threadId, number, ZERO_PRIORITY.address()) == 0;
+    return SystemCall.SCHED_SETSCHEDULER.tryInvokeFast(
+            threadId, number, ZERO_PRIORITY.address(), 0, 0)
+        == 0;
   }
 }

@@ -21,7 +21,7 @@ public enum Signal {
 
   /** Signals the process behind a pidfd or a procfs directory, which is safe from PID reuse. */
   public void sendToProcess(Descriptor process) {
-    SystemCall.PIDFD_SEND_SIGNAL.tryInvoke(process.getNumber(), number);
+    SystemCall.PIDFD_SEND_SIGNAL.tryInvokeFast(process.getNumber(), number, 0, 0, 0);
   }
 
   public void sendToPid(int pid) {
@@ -40,6 +40,6 @@ public enum Signal {
 
   /** Returns false if the thread is gone or the signal is not permitted. */
   public boolean sendToThread(int pid, int threadId) {
-    return SystemCall.TGKILL.tryInvoke(pid, threadId, number) == 0;
+    return SystemCall.TGKILL.tryInvokeFast(pid, threadId, number, 0, 0) == 0;
   }
 }

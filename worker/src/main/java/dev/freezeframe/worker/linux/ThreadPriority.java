@@ -29,7 +29,8 @@ public enum ThreadPriority {
 
   /** Returns a value above every nice value if the thread is gone. */
   public static int readNiceValue(int threadId) {
-    return PRIORITY_OFFSET - (int) SystemCall.GETPRIORITY.tryInvoke(PRIO_PROCESS, threadId);
+    return PRIORITY_OFFSET
+        - (int) SystemCall.GETPRIORITY.tryInvokeFast(PRIO_PROCESS, threadId, 0, 0, 0);
   }
 
   /** The first thread keeps its nice value, whereas a favored thread resets that of new ones. */
@@ -39,7 +40,7 @@ public enum ThreadPriority {
 
   /** Returns false if the thread is gone or the change is not permitted. */
   public static boolean trySetNiceValue(int threadId, int niceValue) {
-    return SystemCall.SETPRIORITY.tryInvoke(PRIO_PROCESS, threadId, niceValue) == 0;
+    return SystemCall.SETPRIORITY.tryInvokeFast(PRIO_PROCESS, threadId, niceValue, 0, 0) == 0;
   }
 
   public int getNiceValue() {

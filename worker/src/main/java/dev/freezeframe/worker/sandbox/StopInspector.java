@@ -81,16 +81,21 @@ final class StopInspector {
 
   void confirmStop() {
     detector.confirmStop();
-    long confirmationNumber = ++confirmationCount;
-    for (Duration delay : INSPECTION_DELAYS) {
-      loop.scheduleAction(
-          delay.toNanos(),
-          () -> {
-            if (confirmationNumber == confirmationCount && sandbox.isStartedAndStopped()) {
-              tryCompleteInspection();
+    scheduleInspection(++confirmationCount, System.nanoTime(), 0);
+  }
+
+  /** Each inspection schedules the next, so that a short stop leaves only one timer behind. */
+  private void scheduleInspection(long confirmationNumber, long confirmationNanos, int index) {
+    loop.scheduleAction(
+        confirmationNanos + INSPECTION_DELAYS.get(index).toNanos() - System.nanoTime(),
+        () -> {
+          if (confirmationNumber == confirmationCount && sandbox.isStartedAndStopped()) {
+            tryCompleteInspection();
+            if (index + 1 < INSPECTION_DELAYS.size()) {
+              scheduleInspection(confirmationNumber, confirmationNanos, index + 1);
             }
-          });
-    }
+          }
+        });
   }
 
   /**
