@@ -45,6 +45,9 @@ final class EarlyStartTest {
 
     assertThat(scenario.getWorkerOf(CONSUMER)).isSameAs(scenario.getWorkerOf(PRODUCER));
     assertThat(unblockAndFinishRun()).containsExactly(1, 1);
+    assertThat(scenario.getTask(CONSUMER).getCurrent().getResult().getPhaseTimes().getSaveMs())
+        .as("the save time, with the wait for the producer")
+        .isGreaterThan(3000);
   }
 
   @Test

@@ -13,6 +13,7 @@ import dev.freezeframe.protocol.FileEntry;
 import dev.freezeframe.protocol.Identifiers;
 import dev.freezeframe.protocol.LocalOutputs;
 import dev.freezeframe.protocol.Location;
+import dev.freezeframe.protocol.PhaseTimes;
 import dev.freezeframe.protocol.RunDirective;
 import dev.freezeframe.protocol.StepEnd;
 import dev.freezeframe.protocol.Termination;
@@ -219,7 +220,9 @@ public final class Attempt {
       case PREPARED -> PhaseClock.Phase.SLOT_WAIT;
       case EXECUTING -> commandStarted ? PhaseClock.Phase.UNMEASURED : PhaseClock.Phase.INPUT;
       case TERMINATED, SAVING -> PhaseClock.Phase.SAVE;
-      case TIMING_OUT, SAVED, RETAINED, DESTROYING, REAPED -> PhaseClock.Phase.UNMEASURED;
+      case SAVED ->
+          assignment.getAwaitsProducers() ? PhaseClock.Phase.SAVE : PhaseClock.Phase.UNMEASURED;
+      case TIMING_OUT, RETAINED, DESTROYING, REAPED -> PhaseClock.Phase.UNMEASURED;
     };
   }
 
@@ -375,11 +378,7 @@ public final class Attempt {
     enterStage(Stage.SAVED, "the result is stored");
     setTermination(saved.getTermination());
     reportedResultEpoch = Optional.empty();
-    result =
-        saved.toBuilder()
-            .setElapsedMs(clock.getElapsed().toMillis())
-            .setPhaseTimes(phases.finishMeasurement(ports.endpoint().getReceiveWaitNanos()))
-            .build();
+    result = saved.toBuilder().setElapsedMs(clock.getElapsed().toMillis()).build();
   }
 
   /**
@@ -393,6 +392,7 @@ public final class Attempt {
     } else if (!isCurrentEpoch(reportedResultEpoch) && evaluateEndBreakpoints()) {
       Epoch epoch = getEpoch();
       reportedResultEpoch = Optional.of(epoch);
+      PhaseTimes times = phases.finishMeasurement(ports.endpoint().getReceiveWaitNanos());
       // A failure may end the run, and until it does, queued attempts start.
       boolean succeeded = result.getTermination().getCause() == Termination.Cause.SUCCESS;
       (succeeded ? context.getProgressReport() : context.getNextReport())
@@ -401,7 +401,7 @@ public final class Attempt {
                   .setAttempt(id)
                   .setEpoch(epoch.value())
                   .setSaveRound(saveRound)
-                  .setResult(result));
+                  .setResult(result.toBuilder().setPhaseTimes(times)));
     }
   }
 
