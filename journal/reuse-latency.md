@@ -73,9 +73,41 @@ Two changes of the leader were also removed:
 | A list of file statuses, written by a build without work | Misses the usual case, the first such build after one with work. Not built. |
 | The observations of the whole build, written at its end | Chosen. It takes the digests that the build has, and the usual comparison decides. |
 
+## Source layers and shared tables
+
+Temporary spans in all processes gave these timelines of OpenBLAS, one run each. The host was contended and about half as fast as above.
+
+| Stage, seconds | Restart | New build after an edit |
+| --- | --- | --- |
+| JVM and TLS | 0.65 | 0.57 |
+| Summary, state, manifest, scan and history | | 1.8 |
+| Upload; for a new build also the plan, its toolchains and the submission | 0.19 | 1.8 |
+| Finding the readers | 0.25 | |
+| Layers for the compile; the compile | 0.02; 0.41 | 0.39; 0.42 |
+| The archive's verdict; its layers | 0.11; 0.39 | 0.13; 0.62 |
+| The observed archive; resolving its reads | 5.4; 0.19 | 6.3; 0.18 |
+| Saving and downloading 13 MB | 0.16 | 0.16 |
+| Publication and state | 0.32 | 0.21 |
+| Total | 8.3 | 12.8 |
+
+**The guess that saving and downloading the archive matter was wrong.** Two stages were changed. They do not overlap, so each row is one change
+by itself. The figures are the last three of five alternating rounds.
+
+| Change | Stage, ms | Before | After |
+| --- | --- | --- | --- |
+| `TreeDelta` | Both tasks' layers, new build | 700, 455, 799 | 347, 289, 281 |
+| | The same, restart | 542, 1,316, 492 | 123, 151, 101 |
+| `SharedTableCache` | Finding the readers | 105, 91, 90 | 135, 41, 36 |
+| Both | Whole new build | 13,085, 14,985, 13,987 | 12,683, 14,439, 12,702 |
+| | Whole restart | 12,017, 14,869, 11,978 | 10,997, 11,301, 11,127 |
+
+The archive took 7.1 to 9.6 s of each. In the first two rounds, the new cluster's workers had no full copy yet, and their layers took 0.7 to 1.5 s.
+The first edit after a clean build also needs one, because every output is a change.
+
 ## What remains
 
 - A new run has a task for every edge, so that a restart can reach it. Its scan, plan and publication take 1.5 to 2 s in these projects.
-- A worker creates the whole source layer for each new run in which it executes a task, which took 0.25 s for OpenBLAS. Preferring one worker
-  gained nothing with four of them, and was not measured with more.
+- The client's profile is flat: a quarter is JIT compilation, and no stage has more than an eighth.
+- Small outputs are uploaded again, in packs, by the first build after them.
+- Preferring one worker gained nothing with four of them, and was not measured with more.
 - The first cached build after the start of a cluster takes 1.5 to 2 s longer than the third.
