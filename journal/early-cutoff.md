@@ -51,7 +51,8 @@ A new manifest can remove edges and dependencies, and its generator probes the c
 | The client plans as for a new run, and one record merges that plan by name and replaces the roots | Chosen. Nothing has been published yet, so the new roots are the old ones with the edit, and verdicts decide the rest. |
 
 Indexes only grow, but a task's definition can change, and live tasks start again. The simulator found in 5 of 400 seeds that a suspended attempt
-survived the merge with its old files.
+survived the merge with its old files. In 4 of 1,000 it then blamed a restored result for a producer that the new plan no longer lists, although
+the result had read exactly the files that it would now. The checker now treats such a producer like a revoked writer.
 
 Comparing only modification times missed a fix that was moved into place, because it was older than the manifest. `ManifestStamps` now
 compares the content of each input whose ctime is later.

@@ -31,6 +31,9 @@ final class AttemptHistory {
   /** The tasks that it has consumed from only because they wrote one of its outputs first. */
   final Set<Integer> earlierWriters = new LinkedHashSet<>();
 
+  /** The dependencies that a revision of the plan has removed. */
+  final Set<Integer> removedDependencies = new LinkedHashSet<>();
+
   /** For each consumed attempt, the one that was current when the result was last restored. */
   final Map<AttemptId, AttemptId> revalidatedProducers = new HashMap<>();
 

@@ -55,6 +55,13 @@ final class PromiseChecker {
       recordRevalidation(record.getVerdict().getAttempt());
     }
     for (int task = 0; task < before.getTasksCount(); task++) {
+      if (record.hasPlanRevised()) {
+        List<Integer> retained = after.getPlan().getTasks(task).getDependenciesList();
+        before.getPlan().getTasks(task).getDependenciesList().stream()
+            .filter(dependency -> !retained.contains(dependency))
+            .forEach(
+                getHistory(simulation.state.getCurrentAttempt(run, task)).removedDependencies::add);
+      }
       if (TaskStates.isSuspended(before.getTasks(task))
           && !TaskStates.isSuspended(after.getTasks(task))) {
         boolean continues = after.getTasks(task).getPhase() == TaskState.Phase.ASSIGNED;
@@ -93,7 +100,8 @@ final class PromiseChecker {
 
   /**
    * {@link SimulatedFiles} has checked that the current producers wrote what it had read. An
-   * earlier writer whose order has been revoked is no longer one of them.
+   * earlier writer whose order has been revoked is no longer one of them, nor is a dependency that
+   * a revision has removed.
    */
   private void recordRevalidation(AttemptId restored) {
     AttemptHistory history = getHistory(restored);
@@ -104,7 +112,8 @@ final class PromiseChecker {
             .findAncestors(IntStream.of(restored.getTask()));
     history.consumedAttempts.removeIf(
         consumed ->
-            history.earlierWriters.contains(consumed.getTask())
+            (history.earlierWriters.contains(consumed.getTask())
+                    || history.removedDependencies.contains(consumed.getTask()))
                 && !ancestors.get(consumed.getTask()));
     for (AttemptId consumed : history.consumedAttempts) {
       history.revalidatedProducers.put(
