@@ -93,3 +93,21 @@ Not built:
 - An eBPF observer, which needs no round trip but needs root. It would save at most a seventh of picolibc's build.
 
 What remains is spread out: the nodes' JIT compilation, the sandbox, copies of the source tree, saves, Raft and the client each take 4 to 13%.
+
+## The calls of one compile
+
+`strace -f -e trace=%file,getdents64` on picolibc's `a64l.c`, which has 15 include directories, with glibc 2.36:
+
+| Calls | Count |
+| --- | --- |
+| Lookups of absent paths, 284 of them distinct | 330 |
+| `readlink` of a path that is no link | 83 |
+| Successful `openat` | 57 |
+| `newfstatat` with `AT_EMPTY_PATH` | 56 |
+| All others | 65 |
+
+- Exempting `fstat` would remove under a tenth of this compile's round trips, even if it were safe.
+- An observer without absent paths, such as fanotify, would have to depend on the listings of the 38 directories in which those lookups
+  failed. One is Meson's object directory `newlib/libc.a.p`, with 950 entries after the build, and nine are source directories. Any file added to
+  one of those nine would invalidate every compile that searches it, so such a restart would execute more commands than `ninja`. The rule
+  would have to be narrowed to the names that can shadow a header, and would then still need an answer for `__has_include`. It was not built.
