@@ -150,8 +150,52 @@ nearly all because they read a clock. For the next 50 s most pauses were partial
 Two of eleven start bursts with switches reran a task, because a stop had lasted 2.4 s. On the slowest machine a thaw can wait over a second for its
 inspection, and the next pause then continues the stop.
 
+## The compile queue
+
+Sampling from inside the JVM had shown only that a thread waited in a futex. `perf` then recorded the native and Java stack of every context
+switch of the control and supervisor threads, during a burst of Python tasks on new workers. Nearly all long waits were for one lock, that of
+the JIT's compile queue. A thread takes it when one of its methods becomes hot. The compiler holds it while it scans the whole queue for the next
+method, which was its most frequent function. Two of our own options, meant to get the warm-up compiled, kept that queue long.
+
+Four machines ran each variant for 16 s. The figures are per machine, as ranges.
+
+| Variant | Waits over 50 ms | Longest, ms | Compilers' CPU time, s | Verifying certificates, s |
+| --- | --- | --- | --- | --- |
+| Before | 14 to 46 | 240 to 365 | 5.5 to 7.1 | 2.7 to 3.3 |
+| Default `Tier3LoadFeedback` and `TieredCompileTaskTimeout`: kept | 6 to 13 | 143 to 341 | 4.1 to 4.4 | 3.3 to 3.8 |
+| That with default thresholds; other threads used a tenth more CPU time | 7 to 14 | 97 to 275 | 2.7 to 3.2 | 3.2 to 4.1 |
+| The compiler at nice -10 | 8 to 36 | 165 to 311 | 6.0 to 8.1 | 2.8 to 3.5 |
+| Second run: ECDSA by OpenSSL alone: kept | 19 to 32 | 265 to 575 | 6.0 to 6.5 | 1.3 to 1.5 |
+| The default queue alone | 6 to 13 | 128 to 182 | 3.3 to 3.8 | 2.6 to 3.8 |
+| Both | 8 to 13 | 212 to 321 | 3.5 to 3.7 | 1.5 to 1.6 |
+| Both, with two carriers instead of eight | 4 to 16 | 83 to 230 | 3.5 to 4.0 | 1.4 to 1.7 |
+
+**The guess that cheaper handshakes would shorten those waits was wrong.** They stay because they save 2 s of CPU time per machine.
+
+The profiles led to four smaller changes. None was timed alone on a quiet machine.
+
+- A worker loaded the classes of a partial report from the jar when its stop first took 50 ms, which cost an already slow machine 70 ms of CPU time.
+  The warm-up now sends one.
+- Recording a cut woke a virtual thread, which can start a carrier.
+- An inspection parsed the executable twice, and read each socket twice. The inspectors' CPU time fell from 1.9 to 1.0 s in 10 s of pauses, in one run each.
+- The freezer's system calls use the downcall without `errno`.
+
+All of it alternated with the code before (ebf091d0) on 16 machines, each time with a new cluster:
+
+| Python tasks | Before | After |
+| --- | --- | --- |
+| Start burst, median of 21 to 24 pauses | 151, 166, 175 | 115, 131, 134 |
+| Its slowest pause | 444, 603, 689 | 321, 842, 362 |
+| Afterwards, median of 40 | 66, 63, 62 | 63, 63, 67 |
+| Last thaw, median of all | 536, 883, 718 | 368, 299, 441 |
+| Cycle, median of 8, which mostly waits for the `python3` wrapper | 441, 697, 633 | 733, 663, 614 |
+
+**Inspections do not set the steady tail.** On 30 machines, 150 pauses of native tasks had p50 60 and p99 303 with them, and 76 and 307 with
+timers and clocks never sampled. In a further run, seven of the eleven slowest pauses waited for one machine, from which the host had stolen as much
+time as it had used. In the steady load the freeze's threads hardly ever block.
+
 ## What remains
 
-With ten workers on two cores, a burst is bound by CPU time: TLS handshakes, ten compilers and 150 process trees. Its slowest pauses wait
-for a control thread, for causes that include collections and the JVM's address-space lock. With one worker per machine the same burst takes
-at most 121.
+With ten workers on two cores, a burst is bound by CPU time: TLS handshakes, ten compilers and 150 process trees. Its slowest pauses are the first three
+of a new cluster, when a thread of normal priority can still be preempted while it holds the compile queue's lock. Raising the other threads' priority
+whenever the control thread blocks was not built: it needs constant polling, and a task could inherit the priority.
