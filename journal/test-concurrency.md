@@ -34,3 +34,12 @@ caches, and the browser tests 81 s.
 
 From those figures the whole takes 670 to 730 s on the development machine. That is a calculation, not a measurement. The cost is two more
 compilations, and unit tests that overlap the first multi-process tests.
+
+## Two cores
+
+Every test class ran once on two cores of a loaded machine, the multi-process classes spread over three such pairs. Three failed.
+`RandomFaultsIT` and `F2RacingClientsIT` met [a wrong rule of the checker](promise-check.md#stops-before-the-first-heartbeat).
+
+One browser test never saw a restored task's explanation, and its run then kept a slot that four later tests needed. The test clicked the task
+directly after Resume, which moves the table. That the click was lost is a guess, since the cluster had been deleted. The test now waits for the
+resume, and checks which task is selected.
