@@ -361,3 +361,8 @@ after the resume. Other tasks of the same workers executed within 0.22 s. The ch
 1 s, although the program first has to be linked and to create its record. The reports were true, and the product was not at fault.
 
 On two cores, `RandomFaultsIT` failed in the same way with a delay of 1.5 s, and `F2RacingClientsIT` with delays of up to 6.6 s.
+
+A task now records when the kernel created its process, and the time until its first heartbeat is judged like a gap between heartbeats. No tolerance
+changed. That also rejects a stop of a process that did not exist yet, which the old rule accepted. The gap can include the shell's wait on the start pipe,
+so like the old rule it would not show a false report about a command that had yet to start. One history of F2 on two cores has 20 violations under the
+old rule and none under the new one. One of `random` has none under either.

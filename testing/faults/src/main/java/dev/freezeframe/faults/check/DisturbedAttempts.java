@@ -104,8 +104,8 @@ final class DisturbedAttempts {
   }
 
   /**
-   * Returns the gaps in the attempt's heartbeats. The program's first and last actions are
-   * heartbeats, so a stop of {@code lengthMs} before or after all of them must adjoin them.
+   * Returns the gaps in the attempt's heartbeats, from the start of its process. The program's last
+   * action is a heartbeat, so a stop of {@code lengthMs} after it must adjoin it.
    */
   private List<Interval> listSilences(Attempt attempt, long lengthMs, List<Interval> causes) {
     List<Interval> heartbeats = listHeartbeats(attempt);
@@ -118,14 +118,9 @@ final class DisturbedAttempts {
       long gapEndMs = heartbeats.get(index).startMs();
       silences.add(new Interval(gapStartMs, gapEndMs));
     }
+    long processStartMs = run.findExecution(attempt).orElseThrow().processStartMs();
     long firstMs = heartbeats.getFirst().startMs();
-    if (causes.stream().anyMatch(new Interval(firstMs - stopToleranceMs, firstMs)::overlaps)) {
-      List<Interval> earlier = listHeartbeats(new Attempt(attempt.task(), attempt.number() - 1));
-      long earliestMs =
-          earlier.isEmpty() ? run.getSubmission().time().startMs() : earlier.getLast().endMs();
-      silences.add(
-          new Interval(Math.max(earliestMs, firstMs - lengthMs - stopToleranceMs), firstMs));
-    }
+    silences.add(new Interval(Math.min(processStartMs, firstMs), firstMs));
     long lastMs = heartbeats.getLast().endMs();
     if (causes.stream().anyMatch(new Interval(lastMs, lastMs + stopToleranceMs)::overlaps)) {
       silences.add(

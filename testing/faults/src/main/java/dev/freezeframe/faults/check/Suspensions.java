@@ -83,6 +83,9 @@ record Suspensions(Set<String> machines, Report report) {
     }
     report.addCount("wake-ups on suspended machines", 1);
     return new Execution(
-        execution.stamp(), execution.machine(), activities.subList(0, wakeUpIndex));
+        execution.stamp(),
+        execution.machine(),
+        execution.processStartMs(),
+        activities.subList(0, wakeUpIndex));
   }
 }

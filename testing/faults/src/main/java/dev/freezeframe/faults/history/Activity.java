@@ -13,6 +13,8 @@ public record Activity(Kind kind, Stamp peer, long firstNumber, long lastNumber,
 
   /** What the task did. A send is timed before its call, and a receive after it. */
   public enum Kind {
+    /** Appears only in record files, and becomes {@link Execution#processStartMs}. */
+    PROCESS_START,
     HEARTBEAT,
     SENT,
     RECEIVED,

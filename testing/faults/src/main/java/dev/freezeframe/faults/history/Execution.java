@@ -1,9 +1,23 @@
 package dev.freezeframe.faults.history;
 
 import java.util.List;
+import java.util.function.Predicate;
 
-/** The record of one task process, with times on the driver's clock. */
-public record Execution(Stamp stamp, String machine, List<Activity> activities) {
+/**
+ * The record of one task process, with times on the driver's clock.
+ *
+ * @param processStartMs when the kernel created the process, or its first heartbeat if it was
+ *     killed before it had recorded that
+ */
+public record Execution(
+    Stamp stamp, String machine, long processStartMs, List<Activity> activities) {
+  static Execution fromLines(Stamp stamp, String machine, List<Activity> lines) {
+    Predicate<Activity> isStart = line -> line.kind() == Activity.Kind.PROCESS_START;
+    Activity start = lines.stream().filter(isStart).findFirst().orElse(lines.getFirst());
+    return new Execution(
+        stamp, machine, start.time().startMs(), lines.stream().filter(isStart.negate()).toList());
+  }
+
   public Attempt getAttempt() {
     return stamp.attempt();
   }

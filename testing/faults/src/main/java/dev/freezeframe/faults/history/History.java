@@ -49,7 +49,7 @@ public record History(List<Event> events, Map<String, List<Execution>> execution
               .computeIfAbsent(
                   recordDirectory.relativize(file).getName(0).toString(), _ -> new ArrayList<>())
               .add(
-                  new Execution(
+                  Execution.fromLines(
                       Stamp.parse(file.getFileName().toString()), anchor.machine(), activities));
         }
       }

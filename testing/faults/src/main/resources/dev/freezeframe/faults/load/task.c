@@ -98,6 +98,23 @@ static void record_once(const char *kind, struct stamp peer) {
   record_activity(&(struct activity){.kind = kind, .peer = peer}, 1, record_heartbeat());
 }
 
+/* A stop can precede the first heartbeat, by seconds on a saturated machine. */
+static void record_process_start(void) {
+  enum { START_TIME_FIELD = 22 };
+  FILE *file = fopen("/proc/self/stat", "r");
+  REQUIRE(file, "cannot open /proc/self/stat");
+  char field[NAME_BYTES];
+  for (int number = 1; number <= START_TIME_FIELD; number++) {
+    REQUIRE(fscanf(file, "%31s", field) == 1, "/proc/self/stat has no field %d", number);
+  }
+  fclose(file);
+  int64_t boot_time_ms = atoll(field) * 1000 / sysconf(_SC_CLK_TCK);
+  /* In this order, a delay between the two readings can only make the start seem later. */
+  int64_t age_ms = read_clock_ms(CLOCK_BOOTTIME) - boot_time_ms;
+  record_activity(&(struct activity){.kind = "PROCESS_START", .peer.task = "-"}, 1,
+                  read_clock_ms(CLOCK_MONOTONIC) - age_ms);
+}
+
 static uint8_t generate_byte(uint64_t *state) {
   *state = *state * UINT64_C(6364136223846793005) + 1;
   return *state >> 56;
@@ -289,6 +306,7 @@ int main(void) {
   copy_prefix = get_variable("COPY_PREFIX");
   open_record();
   record_heartbeat();
+  record_process_start();
   visit_words(get_variable("PRODUCERS"), record_input);
   visit_words(get_variable("RECEIVERS"), add_receiver);
   connection = connect_to_worker(is_cooperative ? MODE_COOPERATIVE : MODE_PREEMPTIVE);

@@ -111,6 +111,37 @@ class DisturbedAttemptsTest extends SampleHistoryFixture {
     expectNoViolation();
   }
 
+  @Test
+  void acceptsStopBeforeTheFirstHeartbeat() throws IOException {
+    putLateFirstHeartbeat(200, 4000);
+
+    expectNoViolation();
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {900, 2300})
+  void detectsStopThatIsLongerThanTheProcessHadExisted(long processStartMs) throws IOException {
+    putLateFirstHeartbeat(processStartMs, 2400);
+
+    expectViolation(PROGRESS, "no long stop explains");
+  }
+
+  @Test
+  void detectsStopBeforeTheFirstHeartbeatThatOutlastsThePause() throws IOException {
+    beginPause(900);
+    putLateFirstHeartbeat(200, 4000);
+
+    expectViolation(PROGRESS, "no long stop explains");
+  }
+
+  private void putLateFirstHeartbeat(long processStartMs, long heartbeatMs) {
+    history.records.put(
+        "other.1.41",
+        "HEARTBEAT -.0.0 1 40 %d 4700\nPROCESS_START -.0.0 1 1 %d %d\n"
+            .formatted(heartbeatMs, processStartMs, processStartMs));
+    putReport(1, TRUE_REASON);
+  }
+
   private void beginPause(long startMs) {
     history.putCommand("pause", startMs, CommandKind.PAUSE, 0, Outcome.ACKNOWLEDGED, 1);
   }
