@@ -4,6 +4,7 @@ import dev.freezeframe.faults.history.Activity;
 import dev.freezeframe.faults.history.Attempt;
 import dev.freezeframe.faults.history.Event.Artifact;
 import dev.freezeframe.faults.history.Event.Completion;
+import dev.freezeframe.faults.history.Event.EarlyStart;
 import dev.freezeframe.faults.history.Event.HolderReply;
 import dev.freezeframe.faults.history.Event.Holders;
 import dev.freezeframe.faults.history.Event.LogReply;
@@ -29,6 +30,7 @@ final class DurabilityCheck extends RunCheck {
         .distinct()
         .forEach(this::checkArtifact);
     run.listEvents(HolderReply.class).forEach(this::checkHolders);
+    run.listEvents(EarlyStart.class).forEach(this::checkEarlyStart);
     run.listEvents(LogReply.class).forEach(this::checkLog);
     for (Execution execution : run.listExecutions()) {
       expectThat(
@@ -43,6 +45,22 @@ final class DurabilityCheck extends RunCheck {
             "the final download lacks the output of %s",
             task.name());
       }
+    }
+  }
+
+  private void checkEarlyStart(EarlyStart start) {
+    expectThat(
+        !start.consumerSucceeded() && run.mayReadEarly(start.consumer(), start.producer()),
+        "%s had %s before %s was saved",
+        start.consumer(),
+        start.consumerSucceeded() ? "succeeded" : "started",
+        start.producer());
+    report.addCount("early starts observed", 1);
+    if (start.producer().number() <= run.countReruns(start.producer().task())) {
+      report.addCount(
+          "early starts whose producer was "
+              + (causes.isSupersededByRestart(start.producer()) ? "restarted" : "lost"),
+          1);
     }
   }
 

@@ -48,6 +48,8 @@ public final class HistoryChecker {
         case Drain drain -> cluster.drains().add(drain);
         case RunListing listing -> cluster.runListings().add(listing);
         case Event.OfReuse reuse -> ReuseCheck.checkEvent(reuse, report);
+        case Event.OfFrozenRestart restart ->
+            new FrozenRestartCheck(history, clockToleranceMs, report).checkEvent(restart);
         case Event.OfRun runEvent ->
             eventsByRun.computeIfAbsent(runEvent.run(), _ -> new ArrayList<>()).add(runEvent);
       }

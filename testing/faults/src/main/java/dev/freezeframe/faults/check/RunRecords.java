@@ -108,7 +108,7 @@ final class RunRecords {
     }
     for (Execution execution : executions) {
       for (Activity input : execution.listActivities(Activity.Kind.INPUT)) {
-        if (!mayBeReadEarly(input.peer().attempt().task())) {
+        if (!mayReadEarly(execution.getAttempt(), input.peer().attempt())) {
           savedMsByAttempt.merge(
               input.peer().attempt(), input.time().endMs() + clockToleranceMs, Math::min);
         }
@@ -135,11 +135,22 @@ final class RunRecords {
     return findExecution(consumer).stream()
         .flatMap(execution -> execution.listActivities(Activity.Kind.INPUT).stream())
         .map(input -> input.peer().attempt())
-        .filter(producer -> mayBeReadEarly(producer.task()))
+        .filter(producer -> mayReadEarly(consumer, producer))
         .toList();
   }
 
-  private boolean mayBeReadEarly(String producer) {
+  /** An output that is not saved yet may be read only on the machine that wrote it. */
+  boolean mayReadEarly(Attempt consumer, Attempt producer) {
+    return hasLargeOutput(producer.task())
+        && Stream.of(consumer, producer)
+                .flatMap(attempt -> findExecution(attempt).stream())
+                .map(Execution::machine)
+                .distinct()
+                .count()
+            == 1;
+  }
+
+  private boolean hasLargeOutput(String producer) {
     return !getSubmission().ninja()
         && !TaskSpec.isSource(producer)
         && getTask(producer).outputBytes() >= MIN_EARLY_READ_BYTES;

@@ -48,6 +48,38 @@ public sealed interface Event {
   /** The leader was killed after some and before other tasks of a run got {@code decision}. */
   record InterruptedReuse(String run, Decision decision) implements OfReuse {}
 
+  /** An event of a run in which the ancestor of frozen tasks, or its manifest, is replaced. */
+  sealed interface OfFrozenRestart extends Event {}
+
+  /**
+   * An attempt that was frozen before the restart.
+   *
+   * @param time from a listing that showed it frozen until the request of the last one in which the
+   *     restarted task had not succeeded
+   * @param suspended whether the restart's reply named it as stale
+   */
+  record FrozenConsumer(
+      String run, Attempt attempt, Interval time, boolean suspended, boolean inputChanged)
+      implements OfFrozenRestart {}
+
+  /** The final contents of the outputs, and those of a clean build, by path. */
+  record FinalOutputs(String run, Map<String, String> actual, Map<String, String> expected)
+      implements OfFrozenRestart {}
+
+  /**
+   * The end of a build with one breakpoint, and one restart that replaced its manifest's input.
+   *
+   * @param commands what began each epoch
+   * @param runCount the number of runs that the build created
+   * @param endedPause whether the run was seen unpaused after the merge and before any resume
+   */
+  record ManifestMerge(String run, List<String> commands, long runCount, boolean endedPause)
+      implements OfFrozenRestart {}
+
+  /** A task listing in which {@code consumer} had started, and {@code producer} not succeeded. */
+  record EarlyStart(String run, Attempt consumer, Attempt producer, boolean consumerSucceeded)
+      implements OfRun {}
+
   /** A time in which the tasks of a machine may have been lost. */
   record Outage(String machine, Interval time) implements Event {}
 

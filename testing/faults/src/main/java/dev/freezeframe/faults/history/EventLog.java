@@ -36,6 +36,7 @@ public final class EventLog implements AutoCloseable {
         Outage.class, CoordinatorOutage.class, DiskLoss.class, Drain.class, RunListing.class);
     mapper.registerSubtypes(Event.OfRun.class.getPermittedSubclasses());
     mapper.registerSubtypes(Event.OfReuse.class.getPermittedSubclasses());
+    mapper.registerSubtypes(Event.OfFrozenRestart.class.getPermittedSubclasses());
     return mapper;
   }
 

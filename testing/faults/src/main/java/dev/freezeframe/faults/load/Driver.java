@@ -50,7 +50,7 @@ public final class Driver implements AutoCloseable {
   private static final Duration PROGRESS_TIMEOUT = Duration.ofMinutes(5);
 
   private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
-  private static final double TASK_CPU_COUNT = 0.01;
+  static final double TASK_CPU_COUNT = 0.01;
 
   private final Path clientConfigFile;
   private final FreezeframeClient client;
@@ -209,6 +209,17 @@ public final class Driver implements AutoCloseable {
         if (!e.getError().hasCode(ErrorCode.NOT_FOUND)) {
           throw e;
         }
+      }
+    }
+  }
+
+  void deleteRun(String run) {
+    try {
+      retryRequest(() -> client.deleteRun(run));
+    } catch (ClientException e) {
+      // A try whose reply was lost may have deleted the run.
+      if (!e.getError().hasCode(ErrorCode.NOT_FOUND)) {
+        throw e;
       }
     }
   }

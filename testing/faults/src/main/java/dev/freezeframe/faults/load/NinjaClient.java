@@ -68,9 +68,23 @@ public final class NinjaClient implements AutoCloseable {
         buildDirectory.resolve("build.ninja"),
         new NinjaManifest(driver, tasks, usesDyndep).formatManifest(random));
     long startMs = ClockAnchor.readMonotonicMs();
+    return driver.recordSubmission(
+        startCommand(), startMs, tasks, FileLayout.NINJA, driver.getTick());
+  }
+
+  Path getBuildDirectory() {
+    return buildDirectory;
+  }
+
+  /** Returns the ID of the run, which is paused. */
+  String startCommand() {
     Thread.ofPlatform().daemon().start(build);
-    String id = Driver.waitForValue("the run of " + buildDirectory, this::findRun);
-    return driver.recordSubmission(id, startMs, tasks, FileLayout.NINJA, driver.getTick());
+    return Driver.waitForValue("the run of " + buildDirectory, this::findRun);
+  }
+
+  /** Returns whether the command has succeeded, and throws if it has failed. */
+  boolean hasCommandSucceeded() throws InterruptedException {
+    return build.isDone() && ParallelCalls.getResult(build) >= 0;
   }
 
   private Optional<String> findRun() throws InterruptedException {

@@ -3,7 +3,6 @@ package dev.freezeframe.faults.load;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.util.stream.Collectors.toSet;
 
-import dev.freezeframe.api.ErrorCode;
 import dev.freezeframe.api.breakpoint.BreakpointRequest;
 import dev.freezeframe.api.command.CommandRequest;
 import dev.freezeframe.api.run.ArtifactInfo;
@@ -103,7 +102,7 @@ public final class ReuseClient implements AutoCloseable {
     String run = submitBuild();
     finishBuild(run, crash);
     // A cache hit must outlive the run that computed it.
-    previousRun.ifPresent(this::deleteRun);
+    previousRun.ifPresent(driver::deleteRun);
     previousRun = Optional.of(run);
     recordDownload(run, /* isFinal= */ true);
     BreakpointRequest breakpoint = BreakpointRequest.of(ReuseProject.ROOT_TASK, "before");
@@ -341,17 +340,6 @@ public final class ReuseClient implements AutoCloseable {
             divisor,
             value.find() ? value.group(1) : "no value",
             explainTask(run, task).decision()));
-  }
-
-  private void deleteRun(String run) {
-    try {
-      Driver.retryRequest(() -> client.deleteRun(run));
-    } catch (ClientException e) {
-      // A try whose reply was lost may have deleted the run.
-      if (!e.getError().hasCode(ErrorCode.NOT_FOUND)) {
-        throw e;
-      }
-    }
   }
 
   @Override

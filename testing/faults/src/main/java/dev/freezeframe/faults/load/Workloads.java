@@ -124,6 +124,32 @@ public final class Workloads {
     return addGate(tasks);
   }
 
+  /**
+   * Returns three chains of three tasks, whose outputs are large enough to be read before they are
+   * saved, and a short link at the end of each.
+   */
+  public static List<TaskSpec> createLargeChains(Random random) {
+    List<TaskSpec> tasks = new ArrayList<>();
+    for (int chain = 0; chain < 3; chain++) {
+      List<String> producers = List.of();
+      for (String name : createNames("stage-" + chain, 3)) {
+        int outputBytes = random.nextInt(16 << 20, 24 << 20);
+        tasks.add(
+            new TaskSpec(
+                name,
+                producers,
+                List.of(),
+                random.nextInt(20),
+                1,
+                random.nextBoolean(),
+                outputBytes));
+        producers = List.of(name);
+      }
+      tasks.add(createTask("link-" + chain, producers, 0));
+    }
+    return tasks;
+  }
+
   /** Returns independent tasks that each write an output of the largest size and exit. */
   static List<TaskSpec> createLargeOutputs() {
     return createNames("package", LARGE_OUTPUT_COUNT).stream()

@@ -3,6 +3,8 @@ package dev.freezeframe.faults.scenario;
 import dev.freezeframe.faults.history.TaskSpec;
 import dev.freezeframe.faults.load.DrainClient;
 import dev.freezeframe.faults.load.Driver;
+import dev.freezeframe.faults.load.EarlyStartMonitor;
+import dev.freezeframe.faults.load.FrozenRestartClient;
 import dev.freezeframe.faults.load.NinjaClient;
 import dev.freezeframe.faults.load.RandomDebugger;
 import dev.freezeframe.faults.load.RecordedRun;
@@ -52,6 +54,16 @@ final class RandomScenario extends Scenario {
       Random random = createRandom();
       jobs.add(() -> repeatReuseBuild(kind, random));
     }
+    for (int client = 0; client < options.earlyStartClientCount; client++) {
+      Random random = createRandom();
+      jobs.add(repeatDuringFaults(() -> debugLargeChains(random)));
+    }
+    List<FrozenRestartClient.Kind> restartKinds = List.of(FrozenRestartClient.Kind.values());
+    for (int client = 0; client < options.frozenRestartClientCount; client++) {
+      FrozenRestartClient.Kind kind = restartKinds.get(client % restartKinds.size());
+      Random random = createRandom();
+      jobs.add(repeatDuringFaults(() -> restartFrozenBuild(kind, random)));
+    }
     jobs.add(this::applyRandomFaults);
     runConcurrently(jobs);
     retainedRun.recordCollection();
@@ -78,6 +90,28 @@ final class RandomScenario extends Scenario {
     for (int count = 0; count < OBJECT_RESTART_COUNT; count++) {
       Thread.sleep(random.nextInt(MAX_OBJECT_RESTART_GAP_MS));
       run.restartTask(Workloads.OBJECTS.get(random.nextInt(Workloads.OBJECTS.size())));
+    }
+  }
+
+  private void debugLargeChains(Random random) throws IOException, InterruptedException {
+    RecordedRun run = driver.submitRun(Workloads.createLargeChains(random));
+    EarlyStartMonitor monitor = new EarlyStartMonitor(driver, run);
+    Job debugRun =
+        () -> {
+          try {
+            debugUntilFinished(run, random);
+          } finally {
+            monitor.stopPolling();
+          }
+        };
+    runConcurrently(List.of(debugRun, monitor::pollTasks));
+    run.completeRun();
+  }
+
+  private void restartFrozenBuild(FrozenRestartClient.Kind kind, Random random)
+      throws IOException, InterruptedException {
+    try (FrozenRestartClient client = new FrozenRestartClient(driver, kind, random)) {
+      client.runBuild();
     }
   }
 

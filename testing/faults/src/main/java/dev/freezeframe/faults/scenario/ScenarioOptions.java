@@ -55,6 +55,18 @@ public final class ScenarioOptions {
   int reuseClientCount = 0;
 
   @Option(
+      names = "--early-start-clients",
+      description =
+          "random: the number of further runs, whose tasks read outputs that are not saved yet.")
+  int earlyStartClientCount = 0;
+
+  @Option(
+      names = "--frozen-restart-clients",
+      description =
+          "random: the number of clients that in turn suspend tasks of a workflow, suspend Ninja edges and replace a manifest.")
+  int frozenRestartClientCount = 0;
+
+  @Option(
       names = "--long-pause-ms",
       description = "random, f2: the length of a further pause in one of three builds.")
   long longPauseMs = 0;

@@ -1,5 +1,7 @@
 package dev.freezeframe.faults.check;
 
+import dev.freezeframe.faults.history.Attempt;
+import dev.freezeframe.faults.history.Event.EarlyStart;
 import dev.freezeframe.faults.history.Event.Outage;
 import dev.freezeframe.faults.history.Interval;
 import java.io.IOException;
@@ -26,6 +28,33 @@ class EarlyConsumerTest extends SampleHistoryFixture {
     history.putListing(4950, "link.1.31");
     expectViolation(
         Promise.P5_DURABLE_ARTIFACTS, "link#1 was committed, but its input from other#1 was lost");
+  }
+
+  @Test
+  void detectsLossOfALargeOutputThatAnotherMachineHasRead() throws IOException {
+    loseProducerAfterRead(RunRecords.MIN_EARLY_READ_BYTES);
+    history.remoteTasks.add("link");
+    expectViolation(Promise.PROGRESS, "1 reruns of other");
+  }
+
+  @Test
+  void acceptsListingOfAnEarlyConsumer() throws IOException {
+    putEarlyStart(/* consumerSucceeded= */ false);
+    expectNoViolation();
+  }
+
+  @Test
+  void detectsListingOfAConsumerThatSucceededFirst() throws IOException {
+    putEarlyStart(/* consumerSucceeded= */ true);
+    expectViolation(Promise.P5_DURABLE_ARTIFACTS, "link#1 had succeeded before other#1 was saved");
+  }
+
+  private void putEarlyStart(boolean consumerSucceeded) {
+    loseProducerAfterRead(RunRecords.MIN_EARLY_READ_BYTES);
+    history.events.put(
+        "early start",
+        new EarlyStart(
+            SampleHistory.RUN, new Attempt("link", 1), new Attempt("other", 1), consumerSucceeded));
   }
 
   private void loseProducerAfterRead(int outputBytes) {

@@ -63,6 +63,9 @@ final class SampleHistory {
   /** The lines of each record file, by stamp, with times on the driver's clock. */
   final Map<String, String> records = new LinkedHashMap<>();
 
+  /** The tasks that execute on machine-2 instead of machine-1. */
+  final Set<String> remoteTasks = new HashSet<>(Set.of("sink"));
+
   int outputBytes = 10;
   private String restartedTask = "source";
 
@@ -208,10 +211,10 @@ final class SampleHistory {
       events.values().forEach(log::appendEvent);
     }
     for (Map.Entry<String, String> record : records.entrySet()) {
-      boolean isSink = record.getKey().startsWith("sink");
-      long clockShiftMs = isSink ? 70_000 : 900_000;
+      boolean isRemote = remoteTasks.contains(Stamp.parse(record.getKey()).attempt().task());
+      long clockShiftMs = isRemote ? 70_000 : 900_000;
       Path runDirectory =
-          createRecordDirectory(directory, isSink ? "machine-2" : "machine-1", clockShiftMs)
+          createRecordDirectory(directory, isRemote ? "machine-2" : "machine-1", clockShiftMs)
               .resolve(RUN);
       Files.write(
           Files.createDirectories(runDirectory).resolve(record.getKey()),
