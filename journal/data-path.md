@@ -266,3 +266,5 @@ Not merged or deleted, although the design review asks for it:
 
 All coordinators together spend about as much as before. Two other designs were rejected without being built. A follower that serves the whole download would add a handshake
 to every small one. A follower that serves any blob by its digest would need nothing from the leader, but would hand out superseded and deleted outputs.
+
+A stopped follower held a transfer for 30 s, because a healthy one can wait almost that long for a worker. `StallMonitor` tells the two apart with a health check on another connection.

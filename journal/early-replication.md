@@ -35,7 +35,4 @@ during the series, so it shows neither a longer freeze nor the absence of one.
 | Freeze, p50 in ms | 33, 64, 57 | 39, 62, 63 |
 | Freeze, maximum | 127, 167, 167 | 88, 212, 200 |
 
-## Not built: starting a consumer before the second copy
-
-It would need attempts that start before their producers have succeeded, and are undone if the producer's machine is lost. About 0.8 s remain in the first two rows, including the hash and the
-launch, which it would not save. It would gain about 3 s in the last row, for a consumer whose other inputs are also on that machine.
+[Early starts](early-starts.md) cover the command that writes at its end.

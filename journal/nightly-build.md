@@ -151,3 +151,29 @@ without the loss was made, so its cost in wall time is not known.
 | 118 s | The last outputs were saved. |
 
 Links now started a median of 2.2 s after their last producer, and tests 3.3 s, against 11.8 and 6.8 in the first run.
+
+## The wide link's producers went first
+
+A third throwaway model has the benchmark's own workload and estimates, the scheduler's rules, and machines whose transfers take CPU time from their tasks. It reproduced
+the end of that run: the test of 27 s ended at 115 s, after a compile that had started at 51 s. Nothing was queued behind a long task, since a run with channels has no worker queues.
+
+The wide link's estimate of 26 s is mostly the transfer of its inputs, which are prefetched. Its 17,000 producers therefore had priorities just above that compile's,
+and all went first. **These figures are simulated**, in seconds, and differences below about 2 are noise.
+
+| Change | Mean of 48 seeds | The seed of the full run, 18 runs | Kept |
+| --- | --- | --- | --- |
+| Before | 114.3 | 113.9 | |
+| A wide task counts with a quarter of its estimate | 110.9 | 104.0 | no: it would delay the producers of a link that really takes long |
+| It counts with 1 ms less per input; each row below adds to this one | 111.2 | 107.9 | yes |
+| Planned workers rotate from the other end, away from the machines of the most urgent tasks | 108.3 | 106.8 | yes |
+| [Early starts](early-starts.md) | 111.4 | 107.9 | yes |
+| More short tasks are critical | 110.8 | 107.5 | no |
+| The wide link's inputs are placed in 1 s instead of 5 | | 106.9 | in part, see below |
+
+With estimates that leave out all inputs, the subtraction changed nothing (110.4 to 109.7). None of these gained more than the noise: overcommitting a holder for an urgent
+task, choosing local tasks by priority, limiting the saves per machine, making a task critical after 10 s, and making long tasks critical toward the end.
+The model's machines are short of CPU time until about 90 s, so no order of tasks comes near the goal of 1.1 there.
+
+The wide link now ends later, so its start matters more. One thread linked or copied its inputs, with a failing `lstat` before each link. The copies now run beside the links, without those calls.
+With 17,000 prefetched inputs of 1.6 GB, alternated on six cores of a loaded VM, the command started 1.2, 1.3 and 2.1 s after its last producer instead of 3.2, 3.0 and 3.4.
+For 30,000 inputs of a few bytes nothing changed: 6.9, 7.6 and 5.9 s against 7.1, 6.3 and 5.7, including their save. Why that start took 8 s in the full run is not known.

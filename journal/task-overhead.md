@@ -65,11 +65,23 @@ past recently deleted inodes to allocate one.
 Specifications inside assignments were rejected: the leader's control thread would build them, and a pause would wait behind them on the
 control connection. One call for the attempts that are assigned together saves round trips without that.
 
+## Batched saves
+
+A prototype collected the bundles of up to 64 KiB that no task depends on for 20 ms, and saved them on one stream with one fsync at each end.
+`benchmarks/overhead tasks 4000`, second round, alternated on six cores at load averages of 70 to 140, in ms per task:
+
+| | Workers | All nodes |
+| --- | --- | --- |
+| Alone | 6.7, 6.7, 6.8 | 10.7, 10.7, 11.1 |
+| Batched | 6.5, 6.1, 6.8 | 10.4, 9.8, 11.3 |
+
+A bare `sh` took about 1.8 ms. The prototype was dropped: a second way to save, and 20 ms of latency, bought at most a tenth and in one run nothing.
+Concurrent saves already share their fsyncs.
+
 ## What remains
 
 The workers' profile is flat. About a third is the sandbox, including a new parent thread for each task, and under a tenth each the control
 thread and the data connections. Not built:
 
 - Parent threads that are reused. Their private descriptor table is what kills a dead worker's tasks.
-- Saves that share a stream. Concurrent ones already share their fsyncs.
 - Fetching the inputs of a task that is not queued before a slot is free. Queued attempts already prepare their files while they wait.
