@@ -104,6 +104,9 @@ public final class RunReviser {
       nextBuild.reviseRun(client, nextPlan, status, noCache);
       build = nextBuild;
       plan = nextPlan;
+      printLine.accept(
+          "Run %s continues from the local files, without the overrides of earlier restarts"
+              .formatted(status.run()));
     } catch (ClientException e) {
       // Another restart or a cancellation has come first.
       if (!e.getError().hasCode(ErrorCode.STALE_EPOCH)
