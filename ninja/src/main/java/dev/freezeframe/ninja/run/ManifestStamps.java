@@ -9,12 +9,16 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Map;
+import java.util.TreeMap;
 
 /**
  * Detects a changed input of the manifest that is not newer than the manifest, as after {@code mv}
  * or {@code cp -p}. The stamp has the inputs as they were when a build first loaded that manifest.
  */
 final class ManifestStamps {
+  /** Stands for an input that was edited while the generator ran. */
+  private static final Digest UNKNOWN_VERSION = Digest.getDefaultInstance();
+
   private ManifestStamps() {}
 
   static boolean hasChangedInput(ManifestStamp stamp, BuildGraph graph) throws IOException {
@@ -29,22 +33,38 @@ final class ManifestStamps {
         return true;
       }
     }
-    return false;
+    return stamp.getInputsMap().containsValue(UNKNOWN_VERSION);
   }
 
   static boolean describesManifest(ManifestStamp stamp, BuildGraph graph) throws IOException {
     return stamp.getManifestTimeNs() == readManifestTimeNanos(graph);
   }
 
-  static ManifestStamp createStamp(BuildGraph graph) throws IOException {
-    ManifestStamp.Builder stamp =
-        ManifestStamp.newBuilder().setManifestTimeNs(readManifestTimeNanos(graph));
+  /** {@code earlierDigests} are from before the generator started, and empty if it has not run. */
+  static ManifestStamp createStamp(BuildGraph graph, Map<String, Digest> earlierDigests)
+      throws IOException {
+    Map<String, Digest> digests = hashInputs(graph);
+    // A generator writes some of its own inputs in the build directory, such as CMakeCache.txt.
+    digests.replaceAll(
+        (input, digest) ->
+            Path.of(input).startsWith(graph.getBuildDirectory())
+                    || earlierDigests.getOrDefault(input, digest).equals(digest)
+                ? digest
+                : UNKNOWN_VERSION);
+    return ManifestStamp.newBuilder()
+        .setManifestTimeNs(readManifestTimeNanos(graph))
+        .putAllInputs(digests)
+        .build();
+  }
+
+  static Map<String, Digest> hashInputs(BuildGraph graph) throws IOException {
+    Map<String, Digest> digests = new TreeMap<>();
     for (String input : ManifestRegenerator.listGeneratorInputs(graph)) {
       if (Files.isRegularFile(Path.of(input))) {
-        stamp.putInputs(input, hashFile(Path.of(input)));
+        digests.put(input, hashFile(Path.of(input)));
       }
     }
-    return stamp.build();
+    return digests;
   }
 
   private static long readManifestTimeNanos(BuildGraph graph) throws IOException {
