@@ -104,6 +104,10 @@ by itself. The figures are the last three of five alternating rounds.
 The archive took 7.1 to 9.6 s of each. In the first two rounds, the new cluster's workers had no full copy yet, and their layers took 0.7 to 1.5 s.
 The first edit after a clean build also needs one, because every output is a change.
 
+The whole benchmark showed no gain for picolibc, but ran at load averages of 60 to 80 and was not alternated with the old code: restarts took 4.0 to
+5.1 s, where they had taken 3.3 to 3.6. LAPACK finished one round before its timeout, with 3.9 s for the restart and 11.4 for the new build,
+while `ninja` took 5.2 and 4.0 s instead of its usual 1.4.
+
 ## What remains
 
 - A new run has a task for every edge, so that a restart can reach it. Its scan, plan and publication take 1.5 to 2 s in these projects.
