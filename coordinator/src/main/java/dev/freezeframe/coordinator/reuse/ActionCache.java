@@ -1,11 +1,10 @@
 package dev.freezeframe.coordinator.reuse;
 
 import com.google.protobuf.ByteString;
+import dev.freezeframe.coordinator.state.RunStates;
 import dev.freezeframe.coordinator.state.RunView;
 import dev.freezeframe.protocol.Explanation;
-import dev.freezeframe.protocol.Location;
 import dev.freezeframe.protocol.RunHeader;
-import dev.freezeframe.protocol.TaskGlob;
 import dev.freezeframe.protocol.Verdict;
 import dev.freezeframe.protocol.WorkerId;
 import dev.freezeframe.protocol.WorkerState;
@@ -79,11 +78,7 @@ public final class ActionCache {
 
   private static boolean isDebugged(RunView run, int task) {
     return run.header().getState() == RunHeader.State.STEPPING
-        || run.header().getBreakpointsList().stream()
-            .anyMatch(
-                breakpoint ->
-                    breakpoint.getLocation().getKind() != Location.Kind.FAILURE
-                        && TaskGlob.matches(breakpoint.getGlob(), run.graph().getTaskName(task)));
+        || RunStates.hasBreakpoint(run.header(), run.graph().getTaskName(task));
   }
 
   private void addCandidates(

@@ -2,6 +2,7 @@ package dev.freezeframe.coordinator.scheduler;
 
 import dev.freezeframe.coordinator.applier.UncommittedInputs;
 import dev.freezeframe.coordinator.state.Run;
+import dev.freezeframe.coordinator.state.RunStates;
 import dev.freezeframe.coordinator.state.TaskGraph;
 import dev.freezeframe.protocol.Incarnation;
 import dev.freezeframe.protocol.LocalOutputs;
@@ -89,6 +90,8 @@ final class EarlyStarts {
     List<LocalOutputs> inputs = listInputs(task, worker);
     return !inputs.isEmpty()
         && UncommittedInputs.canStart(run, task, inputs)
+        // At its hit, the inputs could not be downloaded and a step could not finish the task.
+        && !RunStates.hasBreakpoint(run.getHeader(), run.getGraph().getTaskName(task))
         && InputLocality.countRemoteBytes(run, task, workers.getMachine(worker), workers)
             <= inputs.stream()
                 .mapToLong(input -> InputLocality.sumFileBytes(input.getEntriesList()))

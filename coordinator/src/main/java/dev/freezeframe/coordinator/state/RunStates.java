@@ -1,7 +1,9 @@
 package dev.freezeframe.coordinator.state;
 
 import dev.freezeframe.protocol.Epoch;
+import dev.freezeframe.protocol.Location;
 import dev.freezeframe.protocol.RunHeader;
+import dev.freezeframe.protocol.TaskGlob;
 import dev.freezeframe.protocol.TaskState;
 import java.util.Locale;
 
@@ -29,6 +31,15 @@ public final class RunStates {
   /** Returns whether the current epoch lets {@code task} start, finish or be retried. */
   public static boolean mayAdvance(RunHeader header, int task) {
     return isRunning(header) || (header.hasSteppingTask() && header.getSteppingTask() == task);
+  }
+
+  /** Returns whether a breakpoint other than one at failure applies to {@code taskName}. */
+  public static boolean hasBreakpoint(RunHeader header, String taskName) {
+    return header.getBreakpointsList().stream()
+        .anyMatch(
+            breakpoint ->
+                breakpoint.getLocation().getKind() != Location.Kind.FAILURE
+                    && TaskGlob.matches(breakpoint.getGlob(), taskName));
   }
 
   /** Returns how long the run has been running at the wall-clock time, paused time excluded. */

@@ -59,6 +59,17 @@ final class EarlyStartTest {
   }
 
   @Test
+  void consumerWithABreakpointWaitsForItsInputsToBeSaved() {
+    addTasks();
+    scenario.startRun();
+    scenario.setSafepointBreakpoint();
+    blockReplication();
+
+    assertThat(scenario.getTask(CONSUMER).getPhase()).isEqualTo(TaskState.Phase.PENDING);
+    assertThat(unblockAndFinishRun()).containsExactly(1, 1);
+  }
+
+  @Test
   void lossOfTheMachineRerunsBoth() {
     executeConsumerEarly();
     SimulatedWorker worker = scenario.getWorkerOf(PRODUCER);
@@ -147,6 +158,10 @@ final class EarlyStartTest {
 
   private void startWithBlockedReplication() {
     scenario.startRun();
+    blockReplication();
+  }
+
+  private void blockReplication() {
     scenario.getAttempt(PRODUCER).isReplicationBlocked = true;
     simulation.runFor(Duration.ofSeconds(5));
   }
