@@ -80,7 +80,14 @@ public final class FrozenRestartClient implements AutoCloseable {
     FrozenRestartProject project =
         new FrozenRestartProject(driver, finalValue, replacesManifest ? "added" : REMOVED_TASK);
     if (replacesManifest) {
-      finishWithManifest(run, project.formatManifest());
+      try {
+        finishWithManifest(run, project.formatManifest());
+      } catch (NinjaClient.IdempotencyConflictException _) {
+        Driver.printProgress(run + " is not checked: an outage ended its command after the edit");
+        Driver.waitUntil(run + " has finished", () -> resumeIfPaused(run).isFinished());
+        driver.deleteRun(run);
+        return;
+      }
     } else {
       restartProducer(run);
       finishBuild(run);
@@ -171,7 +178,9 @@ public final class FrozenRestartClient implements AutoCloseable {
     if (random.nextBoolean()) {
       Driver.waitUntil(
           run + " has its new manifest",
-          () -> Collections.frequency(listCommands(run), "restart") > 1);
+          () ->
+              ninja.hasCommandSucceeded()
+                  || Collections.frequency(listCommands(run), "restart") > 1);
       endedPause = !readState(run).isPaused();
     }
     finishBuild(run);
@@ -212,7 +221,7 @@ public final class FrozenRestartClient implements AutoCloseable {
     Map<String, String> actual = new TreeMap<>();
     for (String path : paths) {
       if (Files.exists(directory.resolve(path))) {
-        actual.put(path, Files.readString(directory.resolve(path)));
+        actual.put(path, Files.readString(directory.resolve(path)).stripTrailing());
       }
     }
     driver.getLog().appendEvent(new FinalOutputs(run, actual, expected));

@@ -34,7 +34,7 @@ final class FrozenRestartProject {
    * {@code independentTask}.
    */
   FrozenRestartProject(Driver driver, String value, String independentTask) {
-    addTask(independentTask, "echo " + value, List.of(), value);
+    addTask(independentTask, "echo " + independentTask, List.of(), independentTask);
     addTask(PRODUCER, "sleep 1; echo ${VALUE-" + value + "}", List.of(), value);
     addTask("copy", "cat " + PRODUCER, List.of(PRODUCER), value);
     for (int index = 0; index < CONSUMERS.size(); index++) {
@@ -56,7 +56,7 @@ final class FrozenRestartProject {
   }
 
   private void addTask(String name, String command, List<String> inputs, String expectedLine) {
-    tasks.add(new Task(name, command + " > " + name, inputs, expectedLine + "\n"));
+    tasks.add(new Task(name, command + " > " + name, inputs, expectedLine));
   }
 
   Map<String, String> getExpectedOutputs() {

@@ -27,6 +27,15 @@ import java.util.stream.Stream;
  * debugged, so it downloads results that restarts then supersede.
  */
 public final class NinjaClient implements AutoCloseable {
+  /** A repeated command was refused, because its files differ from those of the first one. */
+  static final class IdempotencyConflictException extends RuntimeException {
+    private static final long serialVersionUID = 1;
+
+    IdempotencyConflictException(String message) {
+      super(message);
+    }
+  }
+
   private static final int UNREACHABLE_EXIT_CODE = 5;
   private static final Duration BUILD_TIMEOUT = Duration.ofMinutes(10);
 
@@ -131,6 +140,9 @@ public final class NinjaClient implements AutoCloseable {
             Driver.printProgress(
                 "retrying ninja: " + result.stderr().lines().reduce("", (_, last) -> last));
             return Optional.empty();
+          }
+          if (result.stderr().contains("error: idempotency key")) {
+            throw new IdempotencyConflictException(result.stderr());
           }
           return Optional.of(result.expectSuccess());
         });

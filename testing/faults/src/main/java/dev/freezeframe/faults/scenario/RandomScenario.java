@@ -99,7 +99,12 @@ final class RandomScenario extends Scenario {
     Job debugRun =
         () -> {
           try {
-            debugUntilFinished(run, random);
+            // A debugged run is mostly paused, so few of its saves overlap a fault.
+            if (random.nextInt(3) == 0) {
+              debugUntilFinished(run, random);
+            } else {
+              run.resumeUntilFinished();
+            }
           } finally {
             monitor.stopPolling();
           }
