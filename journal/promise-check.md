@@ -366,3 +366,27 @@ A task now records when the kernel created its process, and the time until its f
 changed. That also rejects a stop of a process that did not exist yet, which the old rule accepted. The gap can include the shell's wait on the start pipe,
 so like the old rule it would not show a false report about a command that had yet to start. One history of F2 on two cores has 20 violations under the
 old rule and none under the new one. One of `random` has none under either.
+
+## Early starts, suspended attempts and merged manifests
+
+`random` exercised none of the three. Its outputs had at most 1 MiB, every attempt wrote different bytes, so no suspended attempt could continue, and no
+manifest had a generator. F3 suspends nothing either, because its running consumers have a channel.
+
+| Promise | Check |
+| --- | --- |
+| Only a large output of a workflow is read before it is saved, and only on its producer's machine | Task listings and the tasks' records |
+| That consumer succeeds only after its producer, and runs again if the producer does | Task listings, and the existing checks of P5 and P6 |
+| A suspended attempt stays stopped until its producer has succeeded, and for good if an output differs | Its heartbeats, and the final outputs |
+| A merge happens once, and keeps the run, its breakpoints and its pause | The run's history and status |
+| Changed and new tasks execute, and removed ones have no outputs | The build directory |
+
+The refusal of `step` and `exec`, the expiry of a suspension, and discovered tests across a merge have only their own tests.
+
+Two checks had become weaker, and were corrected. The checker excused the loss of a large output even if another machine had read it.
+`NinjaGeneratorsIT` no longer required that the generated header is spared by a merge.
+
+The first run, on eleven network namespaces with 75 faults, had 4 early starts, 8 merges and 85 suspended attempts. The 56 with identical inputs continued,
+and no other did. Its nine violations were one error in the new workload, which expected a new value from a task that no restart affects.
+
+After an edit of the manifest, a command that is repeated with its idempotency key is refused. Without the key, it continues with a merged run or
+starts another, and builds the right outputs.

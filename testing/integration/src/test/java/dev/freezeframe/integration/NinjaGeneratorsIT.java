@@ -115,9 +115,11 @@ class NinjaGeneratorsIT {
         .contains("app", "added")
         .doesNotContain("dropped");
     assertThat(run.getState()).isEqualTo("succeeded");
-    assertThat(
-            run.runJson("explain", "CMakeFiles/answer.dir/library.c.o").path("decision").asText())
-        .isEqualTo("restored");
+    for (String task : List.of("answer.h", "CMakeFiles/answer.dir/library.c.o")) {
+      assertThat(run.runJson("explain", task).path("decision").asText())
+          .as(task)
+          .isEqualTo("restored");
+    }
     assertThat(project.resolveOutput("dropped")).doesNotExist();
     assertThat(project.buildTargets()).isEmpty();
     assertThat(project.runProgram("app")).isEqualTo("42");

@@ -19,6 +19,7 @@ import java.util.Optional;
 import java.util.Random;
 import java.util.Set;
 import java.util.UUID;
+import java.util.concurrent.Future;
 import java.util.concurrent.FutureTask;
 import java.util.stream.Stream;
 
@@ -93,7 +94,15 @@ public final class NinjaClient implements AutoCloseable {
 
   /** Returns whether the command has succeeded, and throws if it has failed. */
   boolean hasCommandSucceeded() throws InterruptedException {
-    return build.isDone() && ParallelCalls.getResult(build) >= 0;
+    if (!build.isDone()) {
+      return false;
+    }
+    if (build.state() == Future.State.FAILED
+        && build.exceptionNow() instanceof IdempotencyConflictException conflict) {
+      throw conflict;
+    }
+    ParallelCalls.getResult(build);
+    return true;
   }
 
   private Optional<String> findRun() throws InterruptedException {
