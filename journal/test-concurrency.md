@@ -32,8 +32,10 @@ caches, and the browser tests 81 s.
 | The browser tests as one of those classes | 81 s become about 10 | Chosen |
 | Four JVMs for the simulator's tests | They took 251 s in one, and the longest class 90 s | Chosen, or they would end last |
 
-From those figures the whole takes 670 to 730 s on the development machine. That is a calculation, not a measurement. The cost is two more
-compilations, and unit tests that overlap the first multi-process tests.
+The cost is two more compilations. The first complete run failed two tests, for two mistakes in this schedule:
+
+- Failsafe ignores `-DskipTests`, so the lint part ran every multi-process test again. Under that load, a task's timeout of 10 s passed before its test's `pause`.
+- The worker's tests overlapped the multi-process tests, and short stops in `DisturbanceTest` lasted up to 3.6 s. They now precede them.
 
 ## Two cores
 
