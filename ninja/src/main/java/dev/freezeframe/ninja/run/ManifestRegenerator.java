@@ -6,8 +6,8 @@ import dev.freezeframe.ninja.manifest.BuildGraph;
 import dev.freezeframe.ninja.manifest.EdgeSorter;
 import dev.freezeframe.ninja.plan.EdgeRecipe;
 import dev.freezeframe.ninja.result.Depfiles;
+import dev.freezeframe.ninja.run.ManifestStamps.GeneratorStart;
 import dev.freezeframe.ninja.state.StateDirectory;
-import dev.freezeframe.protocol.Digest;
 import dev.freezeframe.protocol.ManifestStamp;
 import dev.freezeframe.workflow.InvalidWorkflowException;
 import java.io.IOException;
@@ -41,9 +41,7 @@ final class ManifestRegenerator {
   private boolean hasOutdatedEdge;
   private boolean hasRunCommand;
   private boolean hasRunProducer;
-
-  /** The inputs of the manifest when its producer started. */
-  private Map<String, Digest> inputDigests = Map.of();
+  private GeneratorStart producerStart = GeneratorStart.NONE;
 
   /** The outputs of the phony edges that have inputs, with the time of the newest. */
   private final Map<String, Long> phonyTimesNanos = new HashMap<>();
@@ -64,18 +62,20 @@ final class ManifestRegenerator {
       throws IOException, InterruptedException {
     Path buildDirectory = stateDirectory.getPath().resolveSibling("");
     ManifestStamp stamp = stateDirectory.readManifestStamp();
-    Map<String, Digest> inputDigests = new HashMap<>();
+    GeneratorStart lastStart = GeneratorStart.NONE;
     for (int count = 0; count < MAX_REGENERATION_COUNT; count++) {
       BuildGraph graph =
           count == 0 ? firstGraph : BuildGraph.loadGraph(buildDirectory, manifestName);
       ManifestRegenerator regenerator = new ManifestRegenerator(graph, dryRun, printLine);
       List<Optional<Long>> loadedTimes = regenerator.listManifestTimes();
       regenerator.updateManifest(count == 0 && ManifestStamps.hasChangedInput(stamp, graph));
-      inputDigests.putAll(regenerator.inputDigests);
+      if (regenerator.hasRunProducer) {
+        lastStart = regenerator.producerStart;
+      }
       if (!regenerator.hasRunCommand || regenerator.listManifestTimes().equals(loadedTimes)) {
         if (!dryRun
             && (regenerator.hasRunProducer || !ManifestStamps.describesManifest(stamp, graph))) {
-          stateDirectory.writeManifestStamp(ManifestStamps.createStamp(graph, inputDigests));
+          stateDirectory.writeManifestStamp(ManifestStamps.createStamp(graph, stamp, lastStart));
         }
         return new Result(graph, count > 0 || regenerator.hasRunCommand);
       }
@@ -222,7 +222,7 @@ final class ManifestRegenerator {
     hasRunCommand = true;
     if (graph.isManifestProducer(edge)) {
       hasRunProducer = true;
-      inputDigests = ManifestStamps.hashInputs(graph);
+      producerStart = ManifestStamps.recordStart(graph);
     }
     printLine.accept("Updating " + edge.getName() + " on this machine");
     Process process =

@@ -8,7 +8,10 @@ import dev.freezeframe.protocol.ManifestStamp;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 
 /**
@@ -19,7 +22,24 @@ final class ManifestStamps {
   /** Stands for an input that was edited while the generator ran. */
   private static final Digest UNKNOWN_VERSION = Digest.getDefaultInstance();
 
+  /** The manifest's inputs when its generator started. */
+  record GeneratorStart(long timeNanos, Map<String, Digest> digests) {
+    /** For a generator that has not run. */
+    static final GeneratorStart NONE = new GeneratorStart(Long.MAX_VALUE, Map.of());
+
+    boolean hasInputChanged(String input, Digest currentDigest) throws IOException {
+      return digests.containsKey(input)
+          ? !currentDigest.equals(digests.get(input))
+          : FileStatus.readStatus(Path.of(input)).changeTimeNanos() >= timeNanos;
+    }
+  }
+
   private ManifestStamps() {}
+
+  static GeneratorStart recordStart(BuildGraph graph) throws IOException {
+    return new GeneratorStart(
+        ChronoUnit.NANOS.between(Instant.EPOCH, Instant.now()), hashInputs(graph));
+  }
 
   static boolean hasChangedInput(ManifestStamp stamp, BuildGraph graph) throws IOException {
     if (!describesManifest(stamp, graph)) {
@@ -40,24 +60,26 @@ final class ManifestStamps {
     return stamp.getManifestTimeNs() == readManifestTimeNanos(graph);
   }
 
-  /** {@code earlierDigests} are from before the generator started, and empty if it has not run. */
-  static ManifestStamp createStamp(BuildGraph graph, Map<String, Digest> earlierDigests)
+  static ManifestStamp createStamp(BuildGraph graph, ManifestStamp previous, GeneratorStart start)
       throws IOException {
     Map<String, Digest> digests = hashInputs(graph);
-    // A generator writes some of its own inputs in the build directory, such as CMakeCache.txt.
-    digests.replaceAll(
-        (input, digest) ->
-            Path.of(input).startsWith(graph.getBuildDirectory())
-                    || earlierDigests.getOrDefault(input, digest).equals(digest)
-                ? digest
-                : UNKNOWN_VERSION);
+    for (Map.Entry<String, Digest> input : digests.entrySet()) {
+      // A generator writes some of its own inputs in the build directory, such as CMakeCache.txt.
+      // A file there that changes during two consecutive generations counts as one of those.
+      boolean isGeneratorOutput =
+          Path.of(input.getKey()).startsWith(graph.getBuildDirectory())
+              && Objects.equals(previous.getInputsMap().get(input.getKey()), UNKNOWN_VERSION);
+      if (!isGeneratorOutput && start.hasInputChanged(input.getKey(), input.getValue())) {
+        input.setValue(UNKNOWN_VERSION);
+      }
+    }
     return ManifestStamp.newBuilder()
         .setManifestTimeNs(readManifestTimeNanos(graph))
         .putAllInputs(digests)
         .build();
   }
 
-  static Map<String, Digest> hashInputs(BuildGraph graph) throws IOException {
+  private static Map<String, Digest> hashInputs(BuildGraph graph) throws IOException {
     Map<String, Digest> digests = new TreeMap<>();
     for (String input : ManifestRegenerator.listGeneratorInputs(graph)) {
       if (Files.isRegularFile(Path.of(input))) {

@@ -14,20 +14,40 @@ import org.junit.jupiter.api.io.TempDir;
 class ManifestRegeneratorTest {
   @Test
   void regeneratesAgainIfAnInputWasEditedWhileTheGeneratorRan(@TempDir Path root) throws Exception {
-    Path buildDirectory = createProject(root, "cp ../settings copy; echo edited > ../settings");
+    expectSecondRegeneration(createProject(root, "cp ../settings copy; echo edited > ../settings"));
+  }
 
+  @Test
+  void regeneratesAgainAfterAnEditInTheBuildDirectory(@TempDir Path root) throws Exception {
+    expectSecondRegeneration(createProject(root, "cp cache copy; echo edited > cache"));
+  }
+
+  @Test
+  void regeneratesAgainAfterAnEditOfANewlyListedInput(@TempDir Path root) throws Exception {
+    Files.writeString(root.resolve("module"), "original");
+
+    expectSecondRegeneration(
+        createProject(
+            root,
+            "cp ../module copy; sleep 0.05; echo edited > ../module;"
+                + " sed -i '/^build/s,settings,module,' build.ninja"));
+  }
+
+  @Test
+  void regeneratesOnlyOnceMoreIfTheGeneratorWritesItsOwnInput(@TempDir Path root) throws Exception {
+    Path buildDirectory = createProject(root, "echo entry >> cache");
+
+    assertThat(regenerateManifest(buildDirectory)).isTrue();
+    assertThat(regenerateManifest(buildDirectory)).isTrue();
+    assertThat(regenerateManifest(buildDirectory)).isFalse();
+  }
+
+  private static void expectSecondRegeneration(Path buildDirectory)
+      throws IOException, InterruptedException {
     assertThat(regenerateManifest(buildDirectory)).isTrue();
     assertThat(regenerateManifest(buildDirectory)).isTrue();
 
     assertThat(buildDirectory.resolve("copy")).hasContent("edited");
-    assertThat(regenerateManifest(buildDirectory)).isFalse();
-  }
-
-  @Test
-  void ignoresInputsThatTheGeneratorWritesInTheBuildDirectory(@TempDir Path root) throws Exception {
-    Path buildDirectory = createProject(root, "echo entry >> cache");
-
-    assertThat(regenerateManifest(buildDirectory)).isTrue();
     assertThat(regenerateManifest(buildDirectory)).isFalse();
   }
 
