@@ -10,6 +10,7 @@ import dev.freezeframe.protocol.EpochEvent;
 import dev.freezeframe.protocol.PlanRevised;
 import dev.freezeframe.protocol.RunHeader;
 import dev.freezeframe.protocol.TaskState;
+import java.util.BitSet;
 
 /**
  * Applies a regenerated manifest like a restart: in a new epoch, with every result stale or
@@ -43,6 +44,7 @@ final class RevisionManager {
             .setUser(revised.getUser())
             .setReason("the manifest was regenerated")
             .setTimeMs(timeMs));
+    BitSet mustExecute = findTasksThatMustExecute(run, graph);
     Supersession.applyPlan(run, plan, cluster);
     // No task is ready while the graph changes, since the scheduler orders those by their plans.
     for (int task = 0; task < run.getGraph().getTaskCount(); task++) {
@@ -51,7 +53,8 @@ final class RevisionManager {
           task,
           state.toBuilder()
               .clearOverride()
-              .setRevalidation(state.getRevalidation().toBuilder().clearMustExecute())
+              .setRevalidation(
+                  state.getRevalidation().toBuilder().setMustExecute(mustExecute.get(task)))
               .setViewVersion(state.getViewVersion() + 1));
     }
     run.setHeader(
@@ -61,6 +64,23 @@ final class RevisionManager {
             .setLastScanEpoch(revised.getScanEpoch())
             .setSupersessionCount(run.getHeader().getSupersessionCount() + 1));
     run.replaceGraph(graph);
+  }
+
+  /**
+   * Returns the unfinished tasks that may reuse no result, as after a restart. A task that {@code
+   * revised} lacks has become phony, and has nothing to execute.
+   */
+  private static BitSet findTasksThatMustExecute(Run run, TaskGraph revised) {
+    BitSet tasks = new BitSet();
+    for (int task = 0; task < run.getGraph().getTaskCount(); task++) {
+      TaskState state = run.getTask(task);
+      tasks.set(
+          task,
+          state.getPhase() != TaskState.Phase.SUCCEEDED
+              && (!state.hasRevalidation() || state.getRevalidation().getMustExecute())
+              && !revised.getTask(task).getEdge().getPhony());
+    }
+    return tasks;
   }
 
   private static EpochEvent getLastRestart(Run run, PlanRevised revised) {

@@ -57,7 +57,11 @@ final class TransitionChecker {
                   : verdict.getKindCase()));
     }
     if (record.hasPlanRevised()) {
-      forcedAttempts.removeIf(attempt -> attempt.getRun().equals(record.getRun()));
+      // A task that the new manifest lacks becomes phony.
+      forcedAttempts.removeIf(
+          attempt ->
+              attempt.getRun().equals(record.getRun())
+                  && after.getPlan().getTasks(attempt.getTask()).getEdge().getPhony());
     }
     if (!before.getPlan().equals(after.getPlan())) {
       simulation.countEvent("graphs extended by " + record.getKindCase());
