@@ -126,6 +126,10 @@ public final class AttemptManager {
 
   void storeFailure(Run run, int task, AttemptResult result, long timeMs) {
     storeResult(run, task, TaskState.Phase.FAILED, result);
+    if (result.getTermination().getCause() == Termination.Cause.LOST) {
+      // The retry may need the disk space that suspended attempts hold.
+      Suspension.supersedeDescendants(run, task, cluster);
+    }
     retryOrFail(run, task, result, timeMs);
   }
 

@@ -77,10 +77,7 @@ final class Suspension {
     }
   }
 
-  /**
-   * Supersedes the suspended attempts downstream of {@code task}, whose dependencies are about to
-   * change.
-   */
+  /** Supersedes the suspended attempts downstream of {@code task}. */
   static void supersedeDescendants(Run run, int task, ClusterState cluster) {
     if (run.hasSuspendedTasks()) {
       supersedeAttempts(run, run.getGraph().findDownstreamTasks(task).stream(), cluster);

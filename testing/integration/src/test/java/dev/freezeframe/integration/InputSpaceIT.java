@@ -15,12 +15,14 @@ import org.junit.jupiter.api.extension.RegisterExtension;
 
 /** The tasks fit the slots at once, but the copies of their input are larger than both disks. */
 class InputSpaceIT {
+  private static final int SLOT_COUNT = 4;
   private static final int INPUT_BYTES = 6 << 20;
   private static final List<String> TASKS =
       IntStream.range(0, 60).mapToObj(index -> "task-" + index).toList();
 
   @RegisterExtension
-  static final TestCluster cluster = new TestCluster("--coordinators", 1, "--workers", 2);
+  static final TestCluster cluster =
+      new TestCluster("--coordinators", 1, "--workers", 2, "--slots", SLOT_COUNT);
 
   private final TaskProbe probe = cluster.createProbe();
 
@@ -48,6 +50,32 @@ class InputSpaceIT {
     run.waitUntilSucceeded();
     assertThat(TASKS)
         .allSatisfy(task -> assertThat(probe.listStartedAttempts(task)).containsExactly(1));
+  }
+
+  @Test
+  void suspendedConsumersReleaseTheSpaceThatTheirProducerLacks() {
+    String writeCommand = "fallocate -l 70M scratch || exit 1; ";
+    TestWorkflow workflow = cluster.createWorkflow();
+    workflow
+        .addTask("producer", "head -c 70M /dev/zero > scratch && rm scratch && echo same > output")
+        .outputs("output");
+    // Each consumer occupies one worker.
+    for (String task : List.of("first", "second")) {
+      workflow
+          .addTask(task, probe.createCommand(writeCommand + "write_heartbeats_until end"))
+          .inputs("output")
+          .cpus(SLOT_COUNT);
+    }
+    TestRun run = workflow.submit();
+    probe.waitForHeartbeats("first", "second");
+    run.pause();
+    run.waitUntilFrozen();
+
+    run.runJson("restart", "producer");
+    probe.openGate("end");
+    run.resume();
+
+    run.waitUntilSucceeded();
   }
 
   private long countStartedTasks() {
