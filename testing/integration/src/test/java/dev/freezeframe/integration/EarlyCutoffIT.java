@@ -113,6 +113,31 @@ class EarlyCutoffIT {
   }
 
   @Test
+  void suspensionEndsAnOpenExecSession() throws InterruptedException {
+    addLiveCopy("kept", "constant");
+    TestRun run = workflow.submit();
+    probe.waitForHeartbeats("kept");
+    run.pause();
+    String script = probe.createCommand("FREEZEFRAME_TASK=session; write_heartbeats_until end");
+    Thread session =
+        Thread.startVirtualThread(() -> run.runCommand("exec", "kept", "--", "sh", "-c", script));
+    probe.waitForHeartbeats("session");
+
+    run.runJson("restart", "generate");
+
+    probe.expectNoHeartbeats("session");
+    session.join();
+    run.resume();
+    probe.waitForHeartbeats("kept");
+    assertThat(
+            run.runCommand("exec", "kept", "--", "sh", "-c", "echo attempt $FREEZEFRAME_ATTEMPT")
+                .toString())
+        .contains("attempt 1");
+    probe.openGate("end");
+    run.waitUntilSucceeded();
+  }
+
+  @Test
   void taskThatNeedsAnotherExecutesWheneverThatOneDoes() {
     workflow
         .addTask("needs-rerun", probe.createCommand("true"))

@@ -123,6 +123,10 @@ public final class Attempt {
 
   /** Takes the assignment's changes. They have their effect at the next {@link #reconcile}. */
   public void updateAssignment(Assignment next) {
+    if (next.getSuspended() != assignment.getSuspended()) {
+      // The sandbox of a suspended attempt contains superseded outputs.
+      ports.execution().setExecPermitted(!next.getSuspended());
+    }
     assignment = next;
     breakpoints.releaseThrough(next.getReleasedHitOrdinal());
     if (next.getDisposition() == Assignment.Disposition.REAP) {

@@ -35,6 +35,11 @@ public interface TaskExecution {
   void killProcesses();
 
   /**
+   * While {@code permitted} is false, the commands of {@code exec}, if there are any, are killed.
+   */
+  default void setExecPermitted(boolean permitted) {}
+
+  /**
    * Stores the logs, and the outputs if {@code termination} is a success, on two machines. For a
    * success it retries until that is done; for a failure one copy is enough. It is called again if
    * the coordinator refuses the receipts. The result's termination is {@code termination}, unless

@@ -125,6 +125,11 @@ final class AttemptExecution implements TaskExecution {
   }
 
   @Override
+  public void setExecPermitted(boolean permitted) {
+    sandbox.ifPresent(launched -> launched.setAttachmentPermitted(permitted));
+  }
+
+  @Override
   public void saveResult(Termination termination, Consumer<AttemptResult> onSaved) {
     pendingSteps.add(() -> onSaved.accept(steps.saveResult(termination)));
   }

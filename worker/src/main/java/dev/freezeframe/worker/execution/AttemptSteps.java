@@ -394,7 +394,7 @@ final class AttemptSteps implements FailedSandboxes.AttemptFiles {
       return diskUser.hasSeenFullDisk();
     }
     // An error in the log may concern another file system, so without a measurement that supports
-    // it, it earns one retry.
+    // it, only the first attempt is retried.
     return monitor.wasNearlyFullSince(launchNanos)
         || (Terminations.mentionsFullDisk(termination.getLogTail())
             && (attempt.getNumber() == 1 || monitor.wasBelowHeadroomSince(launchNanos)));

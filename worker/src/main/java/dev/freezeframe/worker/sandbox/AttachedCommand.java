@@ -18,7 +18,7 @@ public final class AttachedCommand implements Closeable {
   private final ProcessTags tags;
   private final long tag;
   private final List<WaitStatus> statuses = new ArrayList<>();
-  private boolean closed;
+  private volatile boolean closed;
 
   AttachedCommand(SandboxSetup.Result processes, ProcessTags tags, long tag) {
     this.processes = processes;
@@ -33,9 +33,13 @@ public final class AttachedCommand implements Closeable {
     return statuses.getFirst();
   }
 
-  /** Makes {@link #waitForExit} return. This is the only method that other threads may call. */
+  /** Makes {@link #waitForExit} return. Other threads may call only this and {@link #isClosed}. */
   public void kill() {
     processes.listProcesses().forEach(ChildProcess::kill);
+  }
+
+  boolean isClosed() {
+    return closed;
   }
 
   @Override

@@ -108,7 +108,7 @@ final class LinuxSandbox implements Sandbox {
         new StopInspector(
             this,
             supervisor.getLoop(),
-            attacher.specification().command(),
+            attacher.getSpecification().command(),
             cgroupFreezer.isEmpty());
   }
 
@@ -179,6 +179,11 @@ final class LinuxSandbox implements Sandbox {
   @Override
   public AttachedCommand attachCommand(String command, StandardStreams streams) throws IOException {
     return attacher.startCommand(processes.flatMap(Processes::init), command, streams);
+  }
+
+  @Override
+  public void setAttachmentPermitted(boolean permitted) {
+    attacher.setPermitted(permitted);
   }
 
   @Override

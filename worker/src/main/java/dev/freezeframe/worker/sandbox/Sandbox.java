@@ -49,6 +49,9 @@ public interface Sandbox {
    */
   AttachedCommand attachCommand(String command, StandardStreams streams) throws IOException;
 
+  /** While {@code permitted} is false, attached commands are killed, new ones before they start. */
+  void setAttachmentPermitted(boolean permitted);
+
   /**
    * Lets a debugger attach to the process {@code pid} without it advancing. A thaw takes effect
    * only after the result is closed. This blocks.
