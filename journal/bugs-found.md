@@ -19,6 +19,10 @@
 | A discarded copy counted as durable again once a task had fetched the blob, although that file was not synced. | Reading the code | The pin stays damaged until it is repaired. |
 | `drain` reported `drained` while one of the two other copies was on a dead worker that had not been fenced yet. | Reading the code while adding the drain check; reproduced on a local cluster | It waits until the machine has been removed as a holder, which needs two reachable copies. |
 | A run's elapsed time was wrong (0 ms, or 42 minutes for a run of seconds) while the replicas' wall clocks jumped. | `list` after the same run | Open. |
+| A build kept a stale manifest after an edit during its generation, if the file was in the build directory or newly listed. Ninja 1.11.1 misses such an edit too. | Review; `ManifestRegeneratorTest` | Both count as edits. A generator that changes its own input costs one more generation. |
+| A restarted edge did not execute, because a manifest merge gave it a new verdict. The simulator's check had exempted merges. | Review; simulator, seed 1,096 | Unfinished tasks that could reuse no result keep `must_execute`. |
+| A restarted producer waited without end for the disk space of its suspended consumers. | Review; `InputSpaceIT` | A lost attempt supersedes its suspended descendants. |
+| An open `exec` session kept running among a suspended attempt's superseded inputs. | Review; `EarlyCutoffIT` | The suspension kills it. |
 
 ## Changes to the fault tests
 
