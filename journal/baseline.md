@@ -90,6 +90,45 @@ On this load the commit is **slower than 81491b7**, and the small nightly is abo
 - **A worker has 90 MiB more resident**, as expected of its pre-touched heap.
 - The message rate is 14% lower. The tasks send on a timer, so it is no measure of capacity.
 
+## One machine, at commit 7ec15d14
+
+The same kind of machine and the same load. Release 81491b7 and this commit alternated three times, **both driven by the release's
+benchmark client**. The baseline ran afterwards with its own client on another such machine, so it did not alternate with them. The vCPUs waited
+for the host 1 to 3% as long as they ran for this commit, 1 to 2% for the release and under 1% for the baseline. No pause missed, and every check passed.
+
+| Figure | Baseline, 0ceedc130b8b | 81491b7 | 7ec15d14 |
+| --- | --- | --- | --- |
+| Freeze, p50 of 150 | 45, 42, 46 | 30, 30, 32 | 31, 34, 31 |
+| Of that, confirming the stops | 25, 24, 25 | 17, 16, 18 | 18, 18, 18 |
+| Freeze, p99, which is the second slowest | 95, 80, 106 | 46, 62, 44 | 128, 132, 72 |
+| Confirming the stops, p99 | 52, 45, 46 | 22, 21, 22 | 41, 35, 27 |
+| Freeze, maximum | 293, 183, 217 | 55, 225, 73 | 134, 211, 86 |
+| First pause of a new cluster | 293, 183, 217 | 55, 62, 73 | 99, 81, 72 |
+| Submit until all 3,000 execute | 4,827, 4,010, 3,908 | 5,022, 3,564, 4,223 | 7,178, 5,046, 6,007 |
+| Inspect one task, p50 of 20 | 12, 10, 12 | 7, 6, 6 | 7, 7, 5 |
+| Messages per second of unpaused time | 16,500, 17,200, 17,000 | 18,700, 19,800, 19,400 | 17,100, 18,100, 18,000 |
+| Slowest freeze of the 10 cycles | | 127, 37, 361 | 32, 39, 32 |
+| Whole cycle, p50 of 10 ¹ | 131, 137, 129 | 108, 107, 113 | 136, 123, 135 |
+| Small nightly, wall time in seconds ¹ | | 6.8, 7.5, 6.6 | 6.9, 6.9, 7.0 |
+| CPU seconds of the whole machine, for both loads ¹ | | 891, 873, 838 | 1,043, 975, 984 |
+| Largest coordinator, peak MiB ¹ | 583, 558, 537 | 442, 487, 425 | 472, 470, 493 |
+| Largest worker, peak MiB ¹ | 157, 161, 174 | 166, 161, 152 | 241, 242, 240 |
+
+In the rows marked ¹, the last two columns are from an earlier series of the same product code, which included the small nightly. Its other
+figures were lost because its output was truncated. The baseline ran no nightly.
+
+The commit is **still slower than 81491b7**, so the guess that ZGC in the newer client explains the difference was wrong. No cause was isolated.
+
+- **Starting 3,000 tasks takes 1.4 times as long** in every pair, and longer than at the baseline.
+- **The cycle is a quarter longer.** Its freeze, inspection and restart are no slower. The time goes to the resume: in each run's seven fastest
+  cycles, the last thaw took 33 to 43 ms with the release and 38 to 88 ms with this commit.
+- **The p99 freeze is higher in every pair**, and above the baseline's in two runs. The median is about equal.
+
+The same commit gave the overhead and Ninja figures in performance.md. Four Ninja benchmarks ran at once for 375 s, in which LAPACK finished two
+of three rounds and OpenBLAS one. picolibc's clean build took 26 to 28 s, as it did before the observer was optimized. Its ratio fell from 3.1 to 2.9 only
+because `ninja` took 9 to 10 s beside the other builds, against 8 to 9 s then, so these runs show no gain in wall time. One channel carried 48,200
+messages per second beside those builds, against 66,700 before release 81491b7, in one run each.
+
 ## Separate machines
 
 Three coordinators, and 200 workers on 20 one-core virtual machines, without ahead-of-time caches. The example's debug cycle ran
