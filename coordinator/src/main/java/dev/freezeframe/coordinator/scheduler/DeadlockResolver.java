@@ -157,7 +157,8 @@ final class DeadlockResolver {
     polling.removeIf(
         receiver ->
             receiver.schedule().getUsage(receiver.task(), receiver.worker()).milliCpus() == 0);
-    removeIndependentReceivers(polling, demands);
+    // Tasks that have a free worker wait only for earlier assignments to commit.
+    removeIndependentReceivers(polling, demands.stream().filter(this::lacksWorker).toList());
     if (!polling.isEmpty()) {
       polling.forEach(receiver -> receiver.schedule().yieldCpus(receiver.task()));
       polling.stream()
@@ -167,6 +168,10 @@ final class DeadlockResolver {
       placementPass.request();
     }
     return !polling.isEmpty();
+  }
+
+  private boolean lacksWorker(Demand demand) {
+    return pool.findWorker(demand.queue().requirements, WorkerPool.Scope.AVAILABLE).isEmpty();
   }
 
   /**

@@ -22,6 +22,7 @@ final class SimulatedLog {
   private final Queue<RecordBatch> proposed = new ArrayDeque<>();
   private Optional<SimulatedCoordinator> leader = Optional.empty();
   private long term;
+  private Duration minLatency = MIN_ROUND_TRIP;
   private int maxLatencyMs = 5;
 
   SimulatedLog(Simulation simulation) {
@@ -35,6 +36,10 @@ final class SimulatedLog {
 
   Optional<SimulatedCoordinator> getLeader() {
     return leader;
+  }
+
+  void setMinLatency(Duration latency) {
+    minLatency = latency;
   }
 
   void setMaxLatencyMs(int millis) {
@@ -108,6 +113,6 @@ final class SimulatedLog {
   }
 
   private Duration drawLatency() {
-    return MIN_ROUND_TRIP.plus(simulation.events.drawDuration(maxLatencyMs));
+    return minLatency.plus(simulation.events.drawDuration(maxLatencyMs));
   }
 }

@@ -120,6 +120,34 @@ final class PoolDeadlockTest {
     assertThat(scenario.finishRun()).containsOnly(1);
   }
 
+  @Test
+  void backlogOfAssignmentsIsNoDeadlock() {
+    var scenario = new Scenario(new ClusterShape(4, 4, 4, false), Interceptor.NONE);
+    scenario.addTask(computeFor(5));
+    scenario.addTask(computeFor(20));
+    scenario.addTask(computeFor(120));
+    scenario.addTask(CONNECT, POLL);
+    int lateReceiver = 4;
+    scenario.addTask(CONNECT, DRAIN).addDependencies(1);
+    int lateSender = 5;
+    scenario.addTask(CONNECT).addDependencies(2).addReceivers(lateReceiver);
+    // The polling receiver has more senders than the scheduler proposes in two commits.
+    for (int index = 0; index < 1100; index++) {
+      scenario
+          .addTask()
+          .addDependencies(0)
+          .addReceivers(3)
+          .getRequirementsBuilder()
+          .setMilliCpus(1);
+    }
+    scenario.startRun();
+    scenario.simulation.log.setMinLatency(Duration.ofMillis(700));
+
+    scenario.waitUntil(() -> scenario.getTask(lateReceiver).getPhase() != TaskState.Phase.PENDING);
+
+    assertThat(scenario.getTask(lateSender).getPhase()).isEqualTo(TaskState.Phase.PENDING);
+  }
+
   private TaskPlan.Builder addTask(String pool, Instruction... program) {
     scenario.poolDepths.put(pool, 1);
     TaskPlan.Builder task = scenario.addTask(program);
