@@ -194,6 +194,11 @@ All of it alternated with the code before (ebf091d0) on 16 machines, each time w
 timers and clocks never sampled. In a further run, seven of the eleven slowest pauses waited for one machine, from which the host had stolen as much
 time as it had used. In the steady load the freeze's threads hardly ever block.
 
+On 200 machines these changes did **not** reach the targets. The build's p99 was 187 instead of 210, and the burst's slowest pause 816 instead of 840.
+All-live was worse than on the previous cluster: p99 385 and 441 in two runs, against 284. During the first, stolen time was 166% of the leader's busy
+time, and 52 to 96% on five workers' machines. One of those five was the slowest in nine of the second run's eleven slowest pauses. The old code did not
+run on these machines, so a regression is not ruled out. The three cycles of over 1 s waited 790 to 853 ms for the thaw on one other machine.
+
 ## What remains
 
 With ten workers on two cores, a burst is bound by CPU time: TLS handshakes, ten compilers and 150 process trees. Its slowest pauses are the first three

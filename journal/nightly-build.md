@@ -177,3 +177,11 @@ The model's machines are short of CPU time until about 90 s, so no order of task
 The wide link now ends later, so its start matters more. One thread linked or copied its inputs, with a failing `lstat` before each link. The copies now run beside the links, without those calls.
 With 17,000 prefetched inputs of 1.6 GB, alternated on six cores of a loaded VM, the command started 1.2, 1.3 and 2.1 s after its last producer instead of 3.2, 3.0 and 3.4.
 For 30,000 inputs of a few bytes nothing changed: 6.9, 7.6 and 5.9 s against 7.1, 6.3 and 5.7, including their save. Why that start took 8 s in the full run is not known.
+
+On 12 machines, these priorities together with [early starts](early-starts.md) show no reliable gain over the code before them (ebf091d0). Four clusters
+with one coordinator each ran both, two in each order. A fifth had three coordinators. The full size was not run again.
+
+| Seconds | Seed 2 | Seed 3 | Seed 4 | Seed 5 | Seed 3, fifth cluster |
+| --- | --- | --- | --- | --- | --- |
+| Before | 86.0 | 85.6 | 93.9 | 108.6 | 86.9 |
+| After | 85.3 | 88.8 | 95.9 | 90.8 | 105.3 |

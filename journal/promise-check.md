@@ -390,3 +390,14 @@ and no other did. Its nine violations were one error in the new workload, which 
 
 After an edit of the manifest, a command that is repeated with its idempotency key is refused. Without the key, it continues with a merged run or
 starts another, and builds the right outputs.
+
+## Full size
+
+F1, F2 and F3 ran with 30,000 live tasks and 2,000 workers on 200 virtual machines.
+
+| Scenario | Commit | History | Violations |
+| --- | --- | --- | --- |
+| F1 | 597c6deb | The report named exactly the 450 isolated tasks. The longest queue had 60,009 messages. | 0 |
+| F2, with six cycles per racing client | 597c6deb | 451 runs, 4,509 frozen epochs, 1,026 restarts and 1,802 stale commands | 0 |
+| F3 | 597c6deb | **It stalled** after its third phase, for [a defect of the scheduler](scheduler-liveness.md#pools-and-polling-receivers). | Not checked |
+| F3, unchanged | b87b8d9e | Four leader kills, one in each phase, and 35,113 verified artifacts | 0 |

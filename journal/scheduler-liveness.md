@@ -46,6 +46,11 @@ same with CPU slots, because it never counts as blocked.
 Memory and pools share one fixed point. With one for each, a receiver that holds a pool slot and waits for a task that lacks memory
 looks independent to both.
 
+**A backlog looked like a deadlock.** In F3 at full size, about 10,000 tasks became ready at once after eight machines had been fenced. The scheduler
+proposes 512 assignments at a time, so senders of polling receivers were still queued at the next check, although most slots were free. From then on the run
+deferred every receiver until its senders had started, and 4,075 waited for senders that start only at the end. The simulator's runs were too small to have a
+backlog. Polling receivers now count only if the queued task has no free worker. After a real shortage, receivers are still deferred in this way.
+
 # Large tasks among small ones
 
 A task with `cpus: 4` never started while another run's one-CPU tasks took each slot as it became free.

@@ -37,6 +37,8 @@ The cost is two more compilations. The first complete run failed two tests, for 
 - Failsafe ignores `-DskipTests`, so the lint part ran every multi-process test again. Under that load, a task's timeout of 10 s passed before its test's `pause`.
 - The worker's tests overlapped the multi-process tests, and short stops in `DisturbanceTest` lasted up to 3.6 s. They now precede them.
 
+The next run passed in 886 s on the development machine, beside two other builds.
+
 ## Two cores
 
 Every test class ran once on two cores of a loaded machine, the multi-process classes spread over three such pairs. Three failed.
