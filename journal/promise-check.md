@@ -401,3 +401,7 @@ F1, F2 and F3 ran with 30,000 live tasks and 2,000 workers on 200 virtual machin
 | F2, with six cycles per racing client | 597c6deb | 451 runs, 4,509 frozen epochs, 1,026 restarts and 1,802 stale commands | 0 |
 | F3 | 597c6deb | **It stalled** after its third phase, for [a defect of the scheduler](scheduler-liveness.md#pools-and-polling-receivers). | Not checked |
 | F3, unchanged | b87b8d9e | Four leader kills, one in each phase, and 35,113 verified artifacts | 0 |
+
+On 24 virtual machines, b87b8d9e then ran `random` with seed 10901, without a violation. It had 211 faults on single machines and 16 from outside. The history has
+178 runs, 1,381 frozen epochs, 472 restarts, 174 early starts, 182 suspended attempts and 25 merges. No early consumer lost its producer's machine, so only the
+simulator covers that.
