@@ -7,6 +7,7 @@ import dev.freezeframe.protocol.CutBackup;
 import dev.freezeframe.protocol.LogRange;
 import dev.freezeframe.protocol.PartBackup;
 import dev.freezeframe.protocol.WorkerAddress;
+import dev.freezeframe.transport.BackgroundLoop;
 import dev.freezeframe.transport.NodeAddress;
 import dev.freezeframe.transport.rpc.CutMethods;
 import dev.freezeframe.transport.rpc.RpcClient;
@@ -43,7 +44,8 @@ final class BackupUploader implements AutoCloseable {
 
   private final RpcClient rpc;
   private final RangeOpener opener;
-  private final Thread thread;
+  private final BackgroundLoop loop =
+      new BackgroundLoop(Thread.ofVirtual().name("cut-backup"), this::pollBackups);
 
   /** When each pending backup is due, on the clock of {@link System#nanoTime}. */
   private final Map<LocalAttempt, Long> dueNanos = new ConcurrentHashMap<>();
@@ -57,7 +59,7 @@ final class BackupUploader implements AutoCloseable {
   BackupUploader(RpcClient rpc, RangeOpener opener) {
     this.rpc = rpc;
     this.opener = opener;
-    this.thread = Thread.ofVirtual().name("cut-backup").start(this::runLoop);
+    loop.start();
   }
 
   void scheduleBackup(LocalAttempt attempt) {
@@ -85,25 +87,17 @@ final class BackupUploader implements AutoCloseable {
 
   @Override
   public void close() {
-    thread.interrupt();
+    loop.close();
   }
 
   /**
    * Polls instead of being woken by the control thread. Waking a virtual thread can start a
    * carrier, and a freeze would then wait until that thread has had a CPU.
    */
-  private void runLoop() {
-    try {
-      while (true) {
-        Thread.sleep(BACKUP_DELAY);
-        if (!dueNanos.isEmpty() || !pendingDiscards.isEmpty()) {
-          uploadDueBackups();
-          sendDiscards();
-        }
-      }
-    } catch (InterruptedException e) {
-      LOGGER.debug("cut backups have stopped");
-    }
+  private void pollBackups() throws InterruptedException {
+    Thread.sleep(BACKUP_DELAY);
+    uploadDueBackups();
+    sendDiscards();
   }
 
   private void uploadDueBackups() {
