@@ -90,10 +90,12 @@ final class AdvancedTimers {
 
   /** Describes an advanced timer that can have expired by now. */
   Optional<String> findExpiredTimer() {
-    return entries.values().stream()
-        .filter(entry -> entry.isAdvanced() && isExpired(entry))
-        .findAny()
-        .map(entry -> entry.timer().description());
+    for (Entry entry : entries.values()) {
+      if (entry.isAdvanced() && isExpired(entry)) {
+        return Optional.of(entry.timer().description());
+      }
+    }
+    return Optional.empty();
   }
 
   /** Removes the timers whose owners have ended before the expiry. */

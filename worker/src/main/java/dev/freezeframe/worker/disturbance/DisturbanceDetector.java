@@ -163,7 +163,7 @@ public final class DisturbanceDetector {
   }
 
   private void checkTimerExpiry() {
-    if (message.isEmpty() && timers.hasAdvancedTimer()) {
+    if (message.isEmpty()) {
       message = timers.findExpiredTimer().map(this::describeAllStops);
     }
   }
