@@ -15,14 +15,12 @@ import org.junit.jupiter.api.extension.RegisterExtension;
 
 /** The tasks fit the slots at once, but the copies of their input are larger than both disks. */
 class InputSpaceIT {
-  private static final int SLOT_COUNT = 4;
   private static final int INPUT_BYTES = 6 << 20;
   private static final List<String> TASKS =
       IntStream.range(0, 60).mapToObj(index -> "task-" + index).toList();
 
   @RegisterExtension
-  static final TestCluster cluster =
-      new TestCluster("--coordinators", 1, "--workers", 2, "--slots", SLOT_COUNT);
+  static final TestCluster cluster = new TestCluster("--coordinators", 1, "--workers", 2);
 
   private final TaskProbe probe = cluster.createProbe();
 
@@ -60,11 +58,19 @@ class InputSpaceIT {
         .addTask("producer", "head -c 70M /dev/zero > scratch && rm scratch && echo same > output")
         .outputs("output");
     // Each consumer occupies one worker.
+    int slotCount =
+        cluster
+            .runJson("nodes")
+            .path("nodes")
+            .valueStream()
+            .mapToInt(node -> node.path("slots").asInt())
+            .max()
+            .orElseThrow();
     for (String task : List.of("first", "second")) {
       workflow
           .addTask(task, probe.createCommand(writeCommand + "write_heartbeats_until end"))
           .inputs("output")
-          .cpus(SLOT_COUNT);
+          .cpus(slotCount);
     }
     TestRun run = workflow.submit();
     probe.waitForHeartbeats("first", "second");
