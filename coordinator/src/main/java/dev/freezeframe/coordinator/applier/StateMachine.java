@@ -35,7 +35,7 @@ public final class StateMachine {
   public long applyRecord(LogRecord record, RecordBatch batch) {
     long timeMs = batch.getTimeMs();
     cluster.applyClockStep(record.getClockStepMs());
-    cluster.setRecordTimeMs(timeMs);
+    cluster.beginRecord(batch);
     long result = dispatchRecord(record, timeMs);
     // In format version 1, a later RUN_STOPPED_EPOCH does this. Such a log may end before it.
     if (batch.getFormatVersion() > 1) {

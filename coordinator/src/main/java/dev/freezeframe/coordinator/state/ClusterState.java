@@ -45,6 +45,7 @@ public final class ClusterState {
   private final Map<String, TaskGraph.Builder> stagedPlans = new TreeMap<>();
   private long lastRunNumber;
   private long recordTimeMs;
+  private int recordFormatVersion = StateSnapshot.FORMAT_VERSION;
   private BatchId appliedBatch = BatchId.getDefaultInstance();
   private @Nullable Map<WorkerId, WorkerState> cachedWorkersView;
 
@@ -104,9 +105,18 @@ public final class ClusterState {
     }
   }
 
-  /** Sets the wall-clock time of the record that is about to be applied. */
-  public void setRecordTimeMs(long timeMs) {
-    recordTimeMs = timeMs;
+  /** Sets the wall-clock time and the format version of the record that is about to be applied. */
+  public void beginRecord(RecordBatch batch) {
+    recordTimeMs = batch.getTimeMs();
+    recordFormatVersion = batch.getFormatVersion();
+  }
+
+  /**
+   * Returns whether the record that is being applied has a format version before 3. Such a record
+   * keeps the effect that it had in its release, because later records of its log depend on it.
+   */
+  public boolean isRecordBeforeVersion3() {
+    return recordFormatVersion < 3;
   }
 
   /** Returns the running time of {@code run} at the record that is being applied. */

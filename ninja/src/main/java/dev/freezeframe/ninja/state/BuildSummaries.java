@@ -33,7 +33,7 @@ public final class BuildSummaries {
     CHANGED
   }
 
-  private static final int FORMAT_VERSION = 1;
+  private static final int FORMAT_VERSION = 2;
   private static final int OBSERVATIONS_PER_PART = 256;
 
   /** Hashing this much takes less time than replacing the summary. */

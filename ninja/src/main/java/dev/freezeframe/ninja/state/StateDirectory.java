@@ -27,9 +27,9 @@ import java.util.Set;
 
 /** The directory in which a build directory keeps its state. It is locked until it is closed. */
 public final class StateDirectory implements BlobSource, Closeable {
-  private static final int FORMAT_VERSION = 2;
+  private static final int FORMAT_VERSION = 3;
 
-  /** It has the same fields, except for the records of the edges. */
+  /** Of an earlier version only the digests of files are used, since its records can be wrong. */
   private static final int OLDEST_FORMAT_VERSION = 1;
 
   private final Path path;
@@ -61,9 +61,12 @@ public final class StateDirectory implements BlobSource, Closeable {
     try {
       BuildState state = BuildState.parseFrom(Files.readAllBytes(path.resolve("state")));
       int version = state.getFormatVersion();
-      return version >= OLDEST_FORMAT_VERSION && version <= FORMAT_VERSION
+      if (version < OLDEST_FORMAT_VERSION || version > FORMAT_VERSION) {
+        return BuildState.getDefaultInstance();
+      }
+      return version == FORMAT_VERSION
           ? state
-          : BuildState.getDefaultInstance();
+          : state.toBuilder().clearEdges().clearTables().clearPending().build();
     } catch (NoSuchFileException | InvalidProtocolBufferException _) {
       return BuildState.getDefaultInstance();
     }
