@@ -181,6 +181,11 @@ final class ControlThreadService implements CoordinatorService {
   }
 
   @Override
+  public CompletableFuture<Boolean> fenceIfExpired(WorkerId worker) {
+    return awaitLeader(leader -> leader.leases.fenceIfExpired(worker));
+  }
+
+  @Override
   public CompletableFuture<Optional<WorkerAddress>> planWorker(String run, int task) {
     return callLeader(leader -> leader.scheduler.planWorker(cluster.getRun(run), task));
   }

@@ -95,6 +95,9 @@ public interface CoordinatorService {
   /** Returns the registered workers by ID, which is cheaper than a cluster view. */
   CompletableFuture<Map<WorkerId, WorkerState>> getWorkers();
 
+  /** Fences {@code worker} if its lease has run out, and returns whether it did. */
+  CompletableFuture<Boolean> fenceIfExpired(WorkerId worker);
+
   /**
    * Returns the worker on which a pending task is going to run, so that its inputs can be sent
    * there early. The plan is advisory, takes no slot and is not replicated. It stays the same for

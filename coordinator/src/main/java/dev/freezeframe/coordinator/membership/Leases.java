@@ -9,11 +9,13 @@ import dev.freezeframe.protocol.LeaseRequest;
 import dev.freezeframe.protocol.LogRecord;
 import dev.freezeframe.protocol.WorkerId;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.Map;
 import java.util.SequencedMap;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
@@ -41,6 +43,9 @@ public final class Leases implements SessionListener, StateListener {
 
   /** When each live worker's lease was last extended, oldest first. */
   private final SequencedMap<WorkerId, Long> renewalNanos = new LinkedHashMap<>();
+
+  /** The same as {@link #renewalNanos}, except that isolation does not restart it. */
+  private final Map<WorkerId, Long> contactNanos = new HashMap<>();
 
   /** When each worker that has a session last asked, oldest first. */
   private final SequencedMap<WorkerId, Long> requestNanos = new LinkedHashMap<>();
@@ -77,16 +82,33 @@ public final class Leases implements SessionListener, StateListener {
   @Override
   public void onWorkerChanged(WorkerId worker) {
     if (cluster.isLive(cluster.getRegistration(worker).getIncarnation())) {
-      renewalNanos.putLast(worker, thread.getNanoTime());
+      recordContact(worker);
     } else {
       renewalNanos.remove(worker);
+      contactNanos.remove(worker);
     }
+  }
+
+  @Override
+  public void onJoinDeferred(WorkerId worker) {
+    var _ = fenceIfExpired(worker);
+  }
+
+  /**
+   * Fences {@code worker} if its lease has run out, even if no other worker is reachable, because a
+   * successor waits for its ID. The result completes when that is committed.
+   */
+  public CompletableFuture<Boolean> fenceIfExpired(WorkerId worker) {
+    Long lastContactNanos = contactNanos.get(worker);
+    return lastContactNanos != null && thread.getNanoTime() - lastContactNanos > fenceTimeoutNanos
+        ? fenceWorker(worker).thenApply(_ -> true)
+        : CompletableFuture.completedFuture(false);
   }
 
   @Override
   public void onLeaseRequested(WorkerSession session, LeaseRequest request) {
     restartCountdownsIfIsolated();
-    renewalNanos.putLast(session.getWorker(), thread.getNanoTime());
+    recordContact(session.getWorker());
     requestNanos.putLast(session.getWorker(), thread.getNanoTime());
     unconfirmedRequests.put(session, request);
     confirmation.request();
@@ -125,13 +147,25 @@ public final class Leases implements SessionListener, StateListener {
     restartCountdownsIfIsolated();
     while (!renewalNanos.isEmpty()
         && thread.getNanoTime() - renewalNanos.firstEntry().getValue() > fenceTimeoutNanos) {
-      WorkerId worker = renewalNanos.pollFirstEntry().getKey();
-      // Ending the session first withdraws any grant that is still being confirmed.
-      sessions.offerSession(worker);
-      proposals.propose(
-          LogRecord.newBuilder().setWorkerFenced(cluster.getRegistration(worker).getIncarnation()));
+      var _ = fenceWorker(renewalNanos.firstEntry().getKey());
     }
     thread.schedule(CHECK_INTERVAL, this::fenceExpiredWorkers);
+  }
+
+  private CompletableFuture<Long> fenceWorker(WorkerId worker) {
+    renewalNanos.remove(worker);
+    contactNanos.remove(worker);
+    // Ending the session first withdraws any grant that is still being confirmed.
+    sessions.offerSession(worker);
+    return proposals.commitRecord(
+        LogRecord.newBuilder()
+            .setWorkerFenced(cluster.getRegistration(worker).getIncarnation())
+            .build());
+  }
+
+  private void recordContact(WorkerId worker) {
+    renewalNanos.putLast(worker, thread.getNanoTime());
+    contactNanos.put(worker, thread.getNanoTime());
   }
 
   /**

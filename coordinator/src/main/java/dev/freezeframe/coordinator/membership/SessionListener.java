@@ -2,10 +2,14 @@ package dev.freezeframe.coordinator.membership;
 
 import dev.freezeframe.protocol.EpochReport;
 import dev.freezeframe.protocol.LeaseRequest;
+import dev.freezeframe.protocol.WorkerId;
 import dev.freezeframe.protocol.WorkerReport;
 
-/** Told of the established part of each session's life. */
+/** Told of the established part of each session's life, and of what delays it. */
 public interface SessionListener {
+  /** Reports, repeatedly, that a new incarnation waits until its predecessor is fenced. */
+  default void onJoinDeferred(WorkerId worker) {}
+
   default void onSessionEstablished(WorkerSession session) {}
 
   default void onSessionEnded(WorkerSession session) {}

@@ -61,6 +61,7 @@ final class LiveWorkerLookup implements JoinService.WorkerRegistry {
   }
 
   private boolean readAsLeader(WorkerId workerId) throws InterruptedException {
+    Futures.await(coordinator.getService().fenceIfExpired(workerId));
     Futures.await(coordinator.getService().confirmLeadership());
     WorkerState worker = Futures.await(coordinator.getService().getWorkers()).get(workerId);
     return worker != null && !worker.getFenced();
