@@ -15,7 +15,9 @@ public record Difference(Observation recorded, Observation actual) {
       return "may have changed";
     }
     if (recorded.getType() == Observation.Type.ABSENT) {
-      return "has been created";
+      return actual.getType() == Observation.Type.ABSENT
+          ? "has a parent of another type"
+          : "has been created";
     }
     if (actual.getType() == Observation.Type.ABSENT) {
       return "has been deleted";

@@ -14,6 +14,9 @@ import java.util.Set;
 
 /** Answers questions about a view, and compares the answers with recorded ones. */
 public final class Observations {
+  /** The detail of an absent path whose lookup fails with ENOTDIR instead of ENOENT. */
+  private static final ByteString NOT_A_DIRECTORY = ByteString.copyFromUtf8("ENOTDIR");
+
   private Observations() {}
 
   /** Returns the first of {@code recorded} that {@code view} answers differently. */
@@ -44,7 +47,9 @@ public final class Observations {
     try {
       Optional<FileEntry> entry = view.findEntry(path);
       if (entry.isEmpty()) {
-        answer.setType(Observation.Type.ABSENT);
+        answer
+            .setDetail(isBelowFile(view, path) ? NOT_A_DIRECTORY : ByteString.EMPTY)
+            .setType(Observation.Type.ABSENT);
       } else if (entry.get().getPath().equals(path)) {
         answer.setDetail(getDetail(view, entry.get(), kind)).setType(getType(entry.get()));
       }
@@ -52,6 +57,16 @@ public final class Observations {
       // The type stays UNKNOWN, as it does if a link has replaced a parent directory.
     }
     return answer.build();
+  }
+
+  private static boolean isBelowFile(FileView view, String path) throws IOException {
+    for (int end = path.lastIndexOf('/'); end > 0; end = path.lastIndexOf('/', end - 1)) {
+      Optional<FileEntry> ancestor = view.findEntry(path.substring(0, end));
+      if (ancestor.isPresent()) {
+        return ancestor.get().hasFile();
+      }
+    }
+    return false;
   }
 
   private static Observation.Type getType(FileEntry entry) {

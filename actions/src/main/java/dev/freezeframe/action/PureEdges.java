@@ -4,25 +4,18 @@ import dev.freezeframe.protocol.EdgePlan;
 import dev.freezeframe.protocol.TaskPlan;
 import java.util.List;
 import java.util.Set;
-import java.util.regex.Pattern;
-import java.util.stream.Stream;
 
 /**
  * Selects, by their commands, the edges that are compiles, archives or links. The worker that
  * executes one checks what its command does not show.
  */
 public final class PureEdges {
-  /** Options that depend on the clock, the CPU or randomness, or that run arbitrary code. */
-  private static final Pattern IMPURE_OPTION =
-      Pattern.compile(
-          "-m(arch|cpu|tune)=native.*|--?coverage|-f(profile-arcs|profile-generate.*|test-coverage)"
-              + "|-ftime-.*|-time.*|-f(pass-)?plugin.*|-load|-wrapper|-W.*build-id=uuid.*"
-              + "|--build-id=uuid|-fmodules");
-
-  private static final Pattern RESPONSE_SEPARATOR = Pattern.compile("[\\s'\"]+");
-
-  /** With these, a compiler need not open a file to find the local time. */
-  private static final Set<String> TIME_ZONE_VARIABLES = Set.of("TZ", "TZDIR");
+  /**
+   * With the first two, a compiler need not open a file to find the local time. The others add
+   * options.
+   */
+  private static final Set<String> IMPURE_VARIABLES =
+      Set.of("TZ", "TZDIR", "CCC_OVERRIDE_OPTIONS", "GCC_COMPARE_DEBUG");
 
   private PureEdges() {}
 
@@ -31,8 +24,12 @@ public final class PureEdges {
     List<List<String>> commands = SimpleCommands.splitCommands(task.getCommand()).orElse(List.of());
     if (commands.stream().anyMatch(PureEdges::isTool)
         && commands.stream().allMatch(words -> isTool(words) || isPreparation(words))
-        && listArguments(commands, task.getEdge()).noneMatch(word -> isImpure(word, task.getEdge()))
-        && TIME_ZONE_VARIABLES.stream().noneMatch(task::containsEnvironment)) {
+        && commands.stream()
+            .filter(PureEdges::isTool)
+            .flatMap(List::stream)
+            .allMatch(word -> isPure(word, task.getEdge()))
+        && PureOptions.areAllPure(task.getEdge().getResponseFileContent())
+        && IMPURE_VARIABLES.stream().noneMatch(task::containsEnvironment)) {
       task.setCacheable(true).getEdgeBuilder().setReplacesOutputs(replacesOutputs(commands, task));
     }
   }
@@ -57,24 +54,11 @@ public final class PureEdges {
     };
   }
 
-  private static Stream<String> listArguments(List<List<String>> commands, EdgePlan edge) {
-    return Stream.concat(
-        commands.stream().flatMap(List::stream),
-        Stream.of(RESPONSE_SEPARATOR.split(edge.getResponseFileContent(), -1)));
-  }
-
   /** A response file can have any option, unless it is the edge's own or a C++ module map. */
-  private static boolean isImpure(String word, EdgePlan edge) {
+  private static boolean isPure(String word, EdgePlan edge) {
     return word.startsWith("@")
-        ? !word.equals("@" + edge.getResponseFile()) && !word.endsWith(".modmap")
-        : word.startsWith("-")
-            && !isPreprocessorOption(word)
-            && IMPURE_OPTION.matcher(word).matches();
-  }
-
-  /** These are most of a command's options. */
-  private static boolean isPreprocessorOption(String word) {
-    return word.startsWith("-D") || word.startsWith("-I");
+        ? word.equals("@" + edge.getResponseFile()) || word.endsWith(".modmap")
+        : PureOptions.isPure(word);
   }
 
   /** An archiver adds to its output, so that must have been deleted before. */

@@ -15,6 +15,8 @@ class PureEdgesTest {
         "x86_64-linux-gnu-g++-12 '-Wl,-rpath,$ORIGIN/' -Wl,-rpath,\"\\$ORIGIN\" a.o -o out",
         ": && clang++-16 @out.rsp @a.o.modmap -o out && :",
         ": && /usr/bin/cmake -E rm -f out && ar qc out a.o && ranlib out && :",
+        "c++ -O2 -g -std=gnu++17 -fPIC -Wall -Werror=format -isystem inc -march=x86-64-v2 -c a.cc",
+        "cc -o out a.o -Wl,--as-needed -Wl,-soname,a.so -Wl,-z,relro -shared -pthread -lm",
         "rm -f out&&gcc-ar csrD out a.o",
         "cd sub && gfortran -c a.f90 -o ../out"
       })
@@ -46,6 +48,14 @@ class PureEdgesTest {
         "cc --coverage -c a.c",
         "cc -Wl,--build-id=uuid a.o",
         "cc @flags.txt -c a.c",
+        "clang --config native.cfg -c a.c",
+        "cc -specs=native.specs -c a.c",
+        "cc -Wl,@flags.txt a.o",
+        "cc -Wa,-march=native -c a.c",
+        "cc -Wl,-plugin,hook.so a.o",
+        "clang -Xclang -load -Xclang hook.so -c a.c",
+        "clang -mllvm -rng-seed=0 -c a.c",
+        "cc -fan-option-of-a-later-version -c a.c",
         "rm -f out",
         ""
       })

@@ -3,8 +3,10 @@ package dev.freezeframe.action;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.freezeframe.files.ScannedBlobs;
+import dev.freezeframe.protocol.Digest;
 import dev.freezeframe.protocol.Directory;
 import dev.freezeframe.protocol.FileEntry;
+import dev.freezeframe.protocol.Observation;
 import java.io.IOException;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -64,5 +66,19 @@ class TreeViewTest {
         .setPath(path)
         .setDirectory(blobs.addContent(directory.build().toByteString()))
         .build();
+  }
+
+  @Test
+  void pathBelowAFileDiffersFromOneBelowAnAbsentDirectory() throws IOException {
+    ChangedView view = new ChangedView(createView(List.of(createDirectory("/root", 0))));
+    Observation absent = Observations.observePath(view, "/root/a/b/c", Observation.Kind.ENTRY);
+    FileEntry.Builder parent = FileEntry.newBuilder().setPath("/root/a");
+
+    view.applyChange(parent.setDirectory(Digest.getDefaultInstance()).build());
+    assertThat(Observations.findDifference(List.of(absent), view)).isEmpty();
+
+    view.applyChange(parent.setFile(Digest.getDefaultInstance()).build());
+    assertThat(Observations.findDifference(List.of(absent), view).orElseThrow().describe())
+        .isEqualTo("/root/a/b/c has a parent of another type");
   }
 }

@@ -1,7 +1,5 @@
 package dev.freezeframe.worker.cache;
 
-import static java.nio.charset.StandardCharsets.ISO_8859_1;
-
 import dev.freezeframe.artifact.store.BlobStore;
 import dev.freezeframe.protocol.AttemptResult;
 import dev.freezeframe.protocol.AttemptSpecification;
@@ -12,17 +10,9 @@ import dev.freezeframe.worker.observation.AccessRecorder;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.Optional;
-import java.util.regex.Pattern;
 
 /** Decides whether other runs may reuse the result of a cacheable task. */
 public final class ResultPurity {
-  /** An archive's magic number, and the name and date of its first member. */
-  private static final int HEADER_BYTES = 8 + 16 + 12;
-
-  /** An archive that is not deterministic, or a Windows executable, which has its link time. */
-  private static final Pattern TIMESTAMPED_HEADER =
-      Pattern.compile("!<(arch|thin)>\n.{16}(?!0 {11}).{12}|MZ.*", Pattern.DOTALL);
-
   private ResultPurity() {}
 
   /** Adds the finding to {@code result} if its task is cacheable and all its reads are known. */
@@ -58,7 +48,7 @@ public final class ResultPurity {
             output.hasInlineContent()
                 ? output.getInlineContent().newInput()
                 : store.openBlob(output.getFile())) {
-          if (hasTimestamp(content)) {
+          if (OutputTimestamps.hasTimestamp(content)) {
             return Optional.of(output.getPath() + " contains a timestamp");
           }
         } catch (IOException e) {
@@ -67,10 +57,5 @@ public final class ResultPurity {
       }
     }
     return Optional.empty();
-  }
-
-  private static boolean hasTimestamp(InputStream content) throws IOException {
-    String header = new String(content.readNBytes(HEADER_BYTES), ISO_8859_1);
-    return TIMESTAMPED_HEADER.matcher(header).matches();
   }
 }

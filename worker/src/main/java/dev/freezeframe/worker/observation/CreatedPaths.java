@@ -91,7 +91,7 @@ final class CreatedPaths {
       hasGrown |= addLink(destination + link.getKey().substring(source.length()), link.getValue());
     }
     // The move of a host file that was not the task's own makes its observation UNKNOWN.
-    for (String path : files.isHostPath(source) ? List.<String>of() : files.listTree(source)) {
+    for (String path : files.isHostPath(source) ? List.<String>of() : files.listWholeTree(source)) {
       hasGrown |=
           addLink(
               destination + path.substring(source.length()),

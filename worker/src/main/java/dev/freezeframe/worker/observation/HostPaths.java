@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 
 /** The files of a worker's machine that differ between machines and do not determine outputs. */
 final class HostPaths {
@@ -66,6 +67,12 @@ final class HostPaths {
       }
     }
     return directories;
+  }
+
+  /** Returns whether the kernel generates the content of {@code path} at each read. */
+  static boolean isKernelFile(String path) {
+    return Stream.of("/dev", "/proc", "/sys").anyMatch(tree -> FileTrees.isWithin(path, tree))
+        && !ORDINARY_TREE.matcher(path).matches();
   }
 
   static boolean isOmitted(String path) {

@@ -13,6 +13,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Predicate;
 
 /**
  * The files that a task started with: the roots, and the host's files elsewhere. The latter are
@@ -35,6 +36,7 @@ final class InitialFiles {
   private final ObservationScope scope;
   private final LocalFileView host;
   private final Map<String, PathState> states;
+  private final List<String> includedTrees = new ArrayList<>();
 
   InitialFiles(ObservationScope scope, DigestSource hostDigests, int expectedPathCount) {
     this.states = HashMap.newHashMap(expectedPathCount);
@@ -87,12 +89,29 @@ final class InitialFiles {
     return link.isPresent() && !link.get().getPath().equals(path);
   }
 
+  /** Ends the omission of {@code path} and of everything below it. */
+  void includeTree(String path) {
+    if (isOmitted(path)) {
+      includedTrees.add(path);
+      states.keySet().removeIf(known -> FileTrees.isWithin(known, path));
+    }
+  }
+
   /** Returns {@code path} and everything below it that is not omitted. No link is followed. */
   List<String> listTree(String path) throws IOException {
+    return listTree(path, this::isOmitted);
+  }
+
+  /** Like {@link #listTree(String)}, with the omitted paths. */
+  List<String> listWholeTree(String path) throws IOException {
+    return listTree(path, _ -> false);
+  }
+
+  private List<String> listTree(String path, Predicate<String> isSkipped) throws IOException {
     List<String> paths = new ArrayList<>(List.of(path));
     for (int index = 0; index < paths.size(); index++) {
       String parent = paths.get(index);
-      if (!isOmitted(parent) && isDirectory(parent)) {
+      if (!isSkipped.test(parent) && isDirectory(parent)) {
         for (FileEntry child : selectView(parent).listEntries(parent)) {
           paths.add(CallArguments.joinPath(parent, child.getPath()));
         }
@@ -108,7 +127,8 @@ final class InitialFiles {
       state =
           new PathState(
               isHostPath,
-              scope.isOmitted().test(path) || (isHostPath && HostPaths.isOmitted(path)));
+              (scope.isOmitted().test(path) || (isHostPath && HostPaths.isOmitted(path)))
+                  && includedTrees.stream().noneMatch(tree -> FileTrees.isWithin(path, tree)));
       states.put(path, state);
     }
     return state;

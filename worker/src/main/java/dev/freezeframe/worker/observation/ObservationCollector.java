@@ -48,7 +48,9 @@ final class ObservationCollector {
   /** Returns the observations sorted by path, so that equal reads give equal bytes. */
   List<Observation> collectObservations(SequencedMap<FileAccess, Lookup> accesses)
       throws IOException {
-    var resolver = new AccessResolver(files, CreatedPaths.collectPaths(accesses.keySet(), files));
+    CreatedPaths created = CreatedPaths.collectPaths(accesses.keySet(), files);
+    includeDeclaredInputs(new AccessResolver(files, created));
+    var resolver = new AccessResolver(files, created);
     for (Map.Entry<FileAccess, Lookup> entry : accesses.entrySet()) {
       FileAccess access = entry.getKey();
       addAccess(
@@ -70,6 +72,24 @@ final class ObservationCollector {
     }
     observations.sort(ObservationCollector::compareQuestions);
     return observations;
+  }
+
+  /** No omission applies to a declared input, or to a link on the way to it. */
+  private void includeDeclaredInputs(AccessResolver resolver) throws IOException {
+    for (String input : files.getScope().declaredInputs()) {
+      for (String path : resolver.resolvePath(input, /* followsLink= */ true).getPaths()) {
+        if (!files.isHostPath(path) || !HostPaths.isKernelFile(path)) {
+          files.includeTree(path);
+        } else if (!path.equals("/dev/null")) {
+          throw new UnobservableException("its declared input " + path + " has no stable content");
+        }
+      }
+    }
+    for (String path : resolver.getTraversedPaths()) {
+      if (files.findLinkTarget(path).isPresent() && !HostPaths.isKernelFile(path)) {
+        files.includeTree(path);
+      }
+    }
   }
 
   private static int compareQuestions(Observation first, Observation second) {

@@ -2,6 +2,7 @@ package dev.freezeframe.worker.observation;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
+import dev.freezeframe.action.PureOptions;
 import dev.freezeframe.action.PurePrograms;
 import dev.freezeframe.worker.linux.Descriptor;
 import dev.freezeframe.worker.linux.RootDirectory;
@@ -47,6 +48,10 @@ final class PurityMonitor {
       objection = Optional.of("it formatted a date or time");
     } else if (access.operation() == FileAccess.Operation.READ && isVolatileFile(access.path())) {
       objection = Optional.of("it read " + access.path());
+    } else if (access.operation() == FileAccess.Operation.READ
+        && access.path().endsWith(".cfg")
+        && !isPureConfiguration(access.path(), root)) {
+      objection = Optional.of("it read options from " + access.path());
     } else if (access.operation() == FileAccess.Operation.EXECUTE
         && root.findVersion(access.path(), /* followsLink= */ true).isPresent()
         && !isPureProgram(access.path(), root)) {
@@ -64,6 +69,23 @@ final class PurityMonitor {
 
   private static boolean isVolatileFile(String path) {
     return VOLATILE_FILES.contains(path) || path.startsWith("/proc/sys/kernel/random/");
+  }
+
+  /** Clang reads such a file beside itself without any option that names it. */
+  private static boolean isPureConfiguration(String path, RootDirectory root) {
+    try {
+      Optional<Descriptor> opened = root.openFile(path);
+      if (opened.isEmpty()) {
+        return true;
+      }
+      try (Descriptor file = opened.get()) {
+        String text = new String(file.readAt(0, MAX_SCRIPT_BYTES), ISO_8859_1);
+        return text.length() < MAX_SCRIPT_BYTES && PureOptions.areAllPure(text);
+      }
+    } catch (IOException _) {
+      // It is unreadable, or not a regular file.
+      return false;
+    }
   }
 
   private static boolean isPureProgram(String path, RootDirectory root) throws IOException {

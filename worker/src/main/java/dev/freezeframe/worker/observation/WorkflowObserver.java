@@ -1,6 +1,7 @@
 package dev.freezeframe.worker.observation;
 
 import com.google.protobuf.ByteString;
+import dev.freezeframe.action.ChangedView;
 import dev.freezeframe.action.DigestSource;
 import dev.freezeframe.action.Observations;
 import dev.freezeframe.action.TreeView;
@@ -60,8 +61,11 @@ public record WorkflowObserver(List<FileEntry> inputs, BlobSource blobs) {
     Stream<Path> parents =
         Stream.concat(inputs.stream().map(FileEntry::getPath), outputs.stream())
             .map(path -> WORKING_DIRECTORY.resolve(path).getParent());
+    // The changes add the directories above the inputs, which a task can rename too.
+    ChangedView view = new ChangedView(new TreeView(roots, blobs));
+    roots.forEach(view::applyChange);
     return new ObservationScope(
-        new TreeView(roots, blobs),
+        view,
         ObservationScope.addAncestors(Stream.concat(Stream.of(WORKING_DIRECTORY), parents)),
         path -> FileTrees.isWithin(path, WORKING_DIRECTORY.toString()),
         List.of(),

@@ -134,4 +134,24 @@ class HostObservationTest {
         .extracting(Observation::getPath)
         .contains(build.hostDirectory.resolve(path).toString());
   }
+
+  @Test
+  void observesADeclaredInputInAnOmittedTree() throws Exception {
+    build.createHostFiles(
+        "mkdir .ccache; echo 1 >.ccache/f; echo 2 >.ccache/g; ln -s f .ccache/link");
+    build.specification.getOverlayBuilder().addDeclaredInputs("../host/.ccache/link");
+
+    assertThat(build.describeCommand("cat ../host/.ccache/link ../host/.ccache/g"))
+        .containsExactly("FILE ../host/.ccache/f", "SYMLINK ../host/.ccache/link");
+  }
+
+  @Test
+  void optionsInAConfigurationFileCanMakeAResultImpure() throws Exception {
+    build.createHostFiles("echo -O2 >pure.cfg; echo -march=native >native.cfg");
+    ObservedBuild.Execution execution =
+        build.launchCommand("cat ../host/pure.cfg ../host/native.cfg");
+    execution.task().waitForOutput();
+
+    assertThat(execution.recorder().findImpurity().orElseThrow()).endsWith("native.cfg");
+  }
 }

@@ -15,6 +15,8 @@ import java.util.List;
 import java.util.Optional;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class WorkflowObserverTest {
   private final ScannedBlobs blobs = new ScannedBlobs();
@@ -53,5 +55,31 @@ class WorkflowObserverTest {
         .extracting(Observation::getPath)
         .contains("link", hostFile, Path.of("/bin/cat").toRealPath().toString())
         .noneMatch(path -> path.contains(".freezeframe"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"template", "template/sub"})
+  void followsALinkInARenamedInputDirectory(String inputPath, @TempDir Path directory)
+      throws Exception {
+    Path hostDirectory = directory.toRealPath().resolve("sdk");
+    Path sources = directory.resolve("sources");
+    Files.createSymbolicLink(
+        Files.createDirectories(sources.resolve("template/sub")).resolve("sdk"), hostDirectory);
+    FileEntry input = new TreeScanner(blobs).scanFile(sources.resolve(inputPath), inputPath);
+    var recorder = new AccessRecorder();
+    try (var fixture = new LauncherFixture(directory, LauncherKind.NAMESPACES_SIGNAL)) {
+      // The inputs are not written, so only the recorded calls can lead to the host directory.
+      String command = "mkdir template; mv template stage; cat stage/sub/sdk/version.h; :";
+      fixture
+          .launchTask(command, List.of(), List.of(), Optional.empty(), Optional.of(recorder))
+          .waitForOutput();
+    }
+
+    assertThat(
+            new WorkflowObserver(List.of(input), blobs)
+                .observeInputsAndHost(recorder, List.of(), new DigestCache())
+                .orElseThrow())
+        .extracting(Observation::getPath)
+        .contains(hostDirectory.resolve("version.h").toString());
   }
 }
