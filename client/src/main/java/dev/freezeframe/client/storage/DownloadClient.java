@@ -36,7 +36,9 @@ public final class DownloadClient {
       String run, BuildResultRequest request, EntryReceiver receiver) throws IOException {
     ApiCall call =
         ApiCall.post("/v1/runs/{run}/build-results", run)
-            .withBody(MediaTypes.PROTOBUF, request.toByteArray())
+            .withBody(
+                MediaTypes.PROTOBUF,
+                request.toBuilder().setAcceptsIrregularResults(true).build().toByteArray())
             .withServerWait(SERVER_WAIT);
     try (InputStream input = connection.openStream(call)) {
       return new DownloadReader(input).readEntries(receiver).getBuildResults();

@@ -3,6 +3,7 @@ package dev.freezeframe.coordinator.storage;
 import dev.freezeframe.coordinator.blocking.ApiException;
 import dev.freezeframe.coordinator.state.RunStates;
 import dev.freezeframe.coordinator.state.RunView;
+import dev.freezeframe.files.FileTrees;
 import dev.freezeframe.protocol.AttemptId;
 import dev.freezeframe.protocol.AttemptResult;
 import dev.freezeframe.protocol.BuildResultRequest;
@@ -18,6 +19,8 @@ import dev.freezeframe.protocol.WorkflowSettings;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
 
 /** The results of a Ninja build that a client lacks, and their files. */
 final class BuildResultSelection {
@@ -33,6 +36,14 @@ final class BuildResultSelection {
     if (!settings.hasWorkspace()) {
       throw ApiException.createInvalidRequest(
           "run " + run.header().getId() + " is not a Ninja build");
+    }
+    if (!request.getAcceptsIrregularResults()) {
+      throw ApiException.createInvalidRequest(
+          "this client is too old to read the results of a Ninja build; upgrade it and build again");
+    }
+    if (request.getSubmittedPathsCount() > 0) {
+      request.getSubmittedPathsList().forEach(path -> addSubmittedFile(path, settings));
+      return;
     }
     results
         .setWorkspace(settings.getWorkspace())
@@ -58,9 +69,32 @@ final class BuildResultSelection {
     return files;
   }
 
+  /** Returns the tasks whose result is a failure. */
+  Set<Integer> getFailedTasks() {
+    return attempts.stream()
+        .map(AttemptId::getTask)
+        .filter(task -> run.tasks().get(task).getPhase() == TaskState.Phase.FAILED)
+        .collect(Collectors.toSet());
+  }
+
   /** Returns every attempt that has a result, including those that the client knows. */
   List<AttemptId> getAttempts() {
     return attempts;
+  }
+
+  private void addSubmittedFile(String path, WorkflowSettings settings) {
+    FileEntry root =
+        settings.getWorkspace().getRootsList().stream()
+            .filter(entry -> FileTrees.isWithin(path, entry.getPath()))
+            .findFirst()
+            .orElseThrow(() -> OutputSelection.createNotFound(path));
+    // The later bundles are those of restarts and of earlier plans.
+    files.add(
+        new OutputSelection(
+            AttemptId.getDefaultInstance(),
+            run.header().getSourceBundles(0).getHoldersList(),
+            root,
+            path));
   }
 
   /** Only one worker may have the files of a failure, so they are left out if it is lost. */

@@ -164,6 +164,10 @@ final class Download {
             FileTrees.findChildToward(entry, location.getPath(), directories)
                 .orElseThrow(() -> OutputSelection.createNotFound(location.getPath()));
       }
+      if (entry.hasPacked()) {
+        // The client knows the range of a submitted file.
+        entry = entry.toBuilder().setFile(entry.getPacked().getPack()).clearPacked().build();
+      }
       entries.add(new PendingEntry(entry, location.getHoldersList(), Optional.empty()));
     }
     return entries;

@@ -168,7 +168,12 @@ public final class StorageRoutes implements RouteGroup {
             request,
             Futures.await(coordinator.getWorkers()));
     var catalog =
-        new LeaderOutputCatalog(coordinator, run, selection.getFiles(), selection.getAttempts());
+        new LeaderOutputCatalog(
+            coordinator,
+            run,
+            selection.getFiles(),
+            selection.getAttempts(),
+            selection.getFailedTasks());
     new Download(client, catalog, Set.of(), exchange.startResponse(MediaTypes.PROTOBUF))
         .sendOutputs(() -> DownloadFrame.newBuilder().setBuildResults(selection.getResults()));
   }

@@ -3,78 +3,76 @@ package dev.freezeframe.ninja.result;
 import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
 import static java.util.Objects.requireNonNull;
 
+import dev.freezeframe.files.AtomicFiles;
 import dev.freezeframe.files.FileMetadata;
 import dev.freezeframe.files.FileStatus;
-import dev.freezeframe.files.InvalidTreeException;
 import dev.freezeframe.files.LocalFiles;
-import dev.freezeframe.files.ScannedBlobs;
-import dev.freezeframe.files.TreeWriter;
+import dev.freezeframe.ninja.state.FileDigests;
 import dev.freezeframe.protocol.FileEntry;
 import java.io.Closeable;
 import java.io.IOException;
-import java.nio.file.AtomicMoveNotSupportedException;
 import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 
-/** Applies the changes of one task, in order, to the directories of this machine. */
+/**
+ * Applies changes that have passed a {@link ConflictCheck} to the directories of this machine. It
+ * changes no other existing path, and replaces a file or link atomically.
+ */
 final class ChangeWriter implements Closeable {
   private static final int OWNER_ACCESS_BITS = 0700;
 
-  private final List<Path> roots;
-  private final Map<Long, Path> filesByHardLinkId = new HashMap<>();
+  private final FileDigests digests;
+
+  /** By task index and {@code hard_link_id}. */
+  private final Map<List<Long>, Path> firstNames = new HashMap<>();
 
   /** Children first. They are set last, because a mode may forbid the other changes. */
   private final Map<Path, Integer> directoryModes = new TreeMap<>(Comparator.reverseOrder());
 
-  ChangeWriter(List<Path> roots) {
-    this.roots = roots;
+  ChangeWriter(FileDigests digests) {
+    this.digests = digests;
   }
 
-  /**
-   * @param stagedFile has the content if {@code change} is a regular file
-   * @param hasContent whether {@code file} is a regular file with that content already
-   */
-  void writeChange(FileEntry change, Path file, Path stagedFile, boolean hasContent)
-      throws IOException {
-    Path root =
-        roots.stream()
-            .filter(file::startsWith)
-            .findFirst()
-            .orElseThrow(
-                () ->
-                    new InvalidTreeException(
-                        "output " + file + " is outside the source and build directories"));
-    if (change.getDeleted() && !Files.exists(file, NOFOLLOW_LINKS)) {
+  void writeChange(LocalChange change) throws IOException {
+    FileEntry entry = change.entry();
+    Path file = change.getFile();
+    prepareDirectory(requireNonNull(file.getParent()));
+    boolean isDirectory = Files.isDirectory(file, NOFOLLOW_LINKS);
+    if (entry.hasDirectory()) {
+      if (!isDirectory) {
+        Files.deleteIfExists(file);
+        Files.createDirectory(file);
+      }
+      if (entry.hasMode()) {
+        directoryModes.put(file, entry.getMode());
+      }
       return;
     }
-    FileEntry entry = change.toBuilder().setPath(root.relativize(file).toString()).build();
-    TreeWriter writer = new TreeWriter(root);
-    makeWritable(requireNonNull(file.getParent()));
-    writer.createParents(entry.getPath());
-    if (!entry.hasDirectory() && Files.exists(file) && Files.isDirectory(file, NOFOLLOW_LINKS)) {
+    if (isDirectory) {
       // The task has deleted each file that it saw. Any other was excluded or is new.
-      if (entry.getDeleted() && !LocalFiles.listChildren(file).isEmpty()) {
+      if (change.isDeletion() && !LocalFiles.listChildren(file).isEmpty()) {
         return;
       }
       Files.delete(file);
       directoryModes.remove(file);
     }
     if (entry.hasFile()) {
-      writeFile(entry, file, stagedFile, hasContent);
-      return;
-    }
-    writer.writeEntry(entry, new ScannedBlobs());
-    if (entry.hasSymlinkTarget()) {
-      FileMetadata.applyModifiedTime(entry, file);
-    } else if (entry.hasMode()) {
-      directoryModes.put(file, entry.getMode());
+      writeFile(change);
+      digests.replaceDigest(file, entry.getFile());
+    } else if (entry.hasSymlinkTarget()) {
+      AtomicFiles.replaceFile(
+          file,
+          link ->
+              FileMetadata.applyModifiedTime(
+                  entry, Files.createSymbolicLink(link, Path.of(entry.getSymlinkTarget()))));
+    } else {
+      Files.deleteIfExists(file);
     }
   }
 
@@ -89,35 +87,46 @@ final class ChangeWriter implements Closeable {
     }
   }
 
-  private void makeWritable(Path directory) throws IOException {
-    if (!Files.isWritable(directory) && Files.isDirectory(directory, NOFOLLOW_LINKS)) {
+  /** Creates {@code directory}, or makes it writable until this writer is closed. */
+  private void prepareDirectory(Path directory) throws IOException {
+    if (Files.isWritable(directory)) {
+      return;
+    }
+    if (Files.exists(directory, NOFOLLOW_LINKS)) {
       int mode = FileMetadata.readMode(directory);
       directoryModes.putIfAbsent(directory, mode);
       FileMetadata.setPermissions(directory, mode | OWNER_ACCESS_BITS);
+    } else {
+      prepareDirectory(requireNonNull(directory.getParent()));
+      Files.createDirectory(directory);
     }
   }
 
-  private void writeFile(FileEntry entry, Path file, Path stagedFile, boolean hasContent)
-      throws IOException {
-    Path firstName =
-        entry.getHardLinkId() == 0
-            ? null
-            : filesByHardLinkId.putIfAbsent(entry.getHardLinkId(), file);
-    if (firstName != null && tryLinkFile(file, firstName)) {
-      return;
+  private void writeFile(LocalChange change) throws IOException {
+    FileEntry entry = change.entry();
+    Path file = change.getFile();
+    Path stagedFile = change.stagedFile().orElseThrow();
+    if (entry.getHardLinkId() != 0) {
+      Path firstName =
+          firstNames.putIfAbsent(List.of((long) change.task(), entry.getHardLinkId()), file);
+      // A task that links to a source reports it too. Its inode is kept, as editors and Git expect.
+      if ((firstName != null && tryLinkFile(file, firstName))
+          || isIdentical(file, entry, stagedFile)) {
+        return;
+      }
     }
-    // A task that links to a source reports it too. Its inode is kept, as editors and Git expect.
-    if (!hasContent || entry.getHardLinkId() == 0 || !hasMetadata(file, entry, stagedFile)) {
-      FileMetadata.applyModifiedTime(entry, stagedFile);
-      moveFile(stagedFile, file);
-    }
+    FileMetadata.applyModifiedTime(entry, stagedFile);
+    AtomicFiles.moveFile(stagedFile, file);
   }
 
-  private static boolean hasMetadata(Path file, FileEntry entry, Path stagedFile)
-      throws IOException {
+  private boolean isIdentical(Path file, FileEntry entry, Path stagedFile) throws IOException {
+    if (!Files.isRegularFile(file, NOFOLLOW_LINKS)) {
+      return false;
+    }
     FileStatus status = FileStatus.readStatus(file);
     return status.modifiedTimeNanos() == entry.getModifiedTimeNs()
-        && status.mode() == FileMetadata.readMode(stagedFile);
+        && status.mode() == FileMetadata.readMode(stagedFile)
+        && digests.readCurrentDigest(file).equals(entry.getFile());
   }
 
   /** Fails if the names are on different file systems here. */
@@ -125,20 +134,11 @@ final class ChangeWriter implements Closeable {
     if (Files.isRegularFile(link, NOFOLLOW_LINKS) && Files.isSameFile(link, existing)) {
       return true;
     }
-    Files.deleteIfExists(link);
     try {
-      Files.createLink(link, existing);
+      AtomicFiles.replaceFile(link, name -> Files.createLink(name, existing));
       return true;
     } catch (FileSystemException _) {
       return false;
-    }
-  }
-
-  private static void moveFile(Path source, Path target) throws IOException {
-    try {
-      Files.move(source, target, StandardCopyOption.ATOMIC_MOVE);
-    } catch (AtomicMoveNotSupportedException _) {
-      Files.move(source, target, StandardCopyOption.REPLACE_EXISTING);
     }
   }
 }

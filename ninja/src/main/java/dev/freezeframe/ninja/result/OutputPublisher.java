@@ -3,175 +3,298 @@ package dev.freezeframe.ninja.result;
 import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
 
 import dev.freezeframe.files.FileMetadata;
+import dev.freezeframe.files.FileStatus;
+import dev.freezeframe.files.InvalidTreeException;
 import dev.freezeframe.ninja.state.FileDigests;
 import dev.freezeframe.protocol.BuildWorkspace;
-import dev.freezeframe.protocol.Digest;
 import dev.freezeframe.protocol.EdgeResult;
 import dev.freezeframe.protocol.FileEntry;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.BitSet;
-import java.util.Collections;
-import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 
-/** Decides which of the changes that tasks have made reach this machine, and with which times. */
+/**
+ * Decides which of the changes that tasks have made reach this machine. A path is replaced or
+ * deleted only while it has the version that was submitted or that a publication has written.
+ */
 public final class OutputPublisher {
   private static final int MAX_REPORTED_PATH_COUNT = 10;
 
   private final Path buildDirectory;
   private final List<Path> roots;
+  private final Path stateDirectory;
+  private final SubmittedFiles submitted;
+  private final PublishedVersions published;
   private final FileDigests digests;
   private final Predicate<String> isDeclaredOutput;
-  private final Set<Path> conflicts = new TreeSet<>();
 
-  /** The tasks in whose sandboxes {@code exec} has run, and their descendants. */
-  private final BitSet execDependentTasks = new BitSet();
+  private final LocalChanges acceptedChanges = new LocalChanges();
+  private final Set<String> conflicts = new TreeSet<>();
+  private final Set<String> execDependentPaths = new TreeSet<>();
+  private final Set<String> changedOverrides = new TreeSet<>();
 
-  private final Set<Path> execDependentFiles = new HashSet<>();
-  private final Set<Path> withheldFiles = new TreeSet<>();
-
-  /** {@code isDeclaredOutput} takes a path as a plan writes it. */
+  /**
+   * @param runKey differs from that of every other run that has been published from {@code
+   *     stateDirectory}
+   * @param isDeclaredOutput takes a path as a plan writes it
+   */
   public OutputPublisher(
-      BuildWorkspace workspace, FileDigests digests, Predicate<String> isDeclaredOutput) {
+      BuildWorkspace workspace,
+      Path stateDirectory,
+      String runKey,
+      SubmittedFiles submitted,
+      FileDigests digests,
+      Predicate<String> isDeclaredOutput)
+      throws IOException {
     this.buildDirectory = Path.of(workspace.getBuildDirectory());
     this.roots = workspace.getRootsList().stream().map(root -> Path.of(root.getPath())).toList();
+    this.stateDirectory = stateDirectory;
+    this.submitted = submitted;
+    this.published = new PublishedVersions(stateDirectory, runKey);
     this.digests = digests;
     this.isDeclaredOutput = isDeclaredOutput;
   }
 
-  /** Call it for each task after its dependencies. */
-  public void publishOutputs(StagedResult staged) throws IOException {
-    EdgeResult result = staged.result();
-    boolean dependsOnExec =
-        result.getTouchedByExec()
-            || result.getDependenciesList().stream().anyMatch(execDependentTasks::get);
-    execDependentTasks.set(result.getTask(), dependsOnExec);
-    if (result.getOutputsCount() == 0) {
-      return;
+  /** Writes nothing. Call it once, with each of {@code results} after its dependencies. */
+  public void selectChanges(List<StagedResult> results, List<FileEntry> sourceOverrides)
+      throws IOException {
+    Set<String> overriddenPaths =
+        sourceOverrides.stream().map(this::resolvePath).collect(Collectors.toSet());
+    LocalChanges changes = collectChanges(results, overriddenPaths);
+    // Only attempts that have been superseded since an earlier publication have changed these.
+    for (String path : published.listRunPaths()) {
+      if (changes.findChange(path).isEmpty() && !overriddenPaths.contains(path)) {
+        changes.addChange(
+            LocalChange.fromEntry(
+                changes.hasFileOrLinkAbove(path)
+                    ? LocalChange.createDeletion(path)
+                    : submitted.getVersion(path)));
+      }
     }
-    List<FileEntry> outputs = clampTimes(result.getOutputsList());
-
-    try (ChangeWriter writer = new ChangeWriter(roots)) {
-      for (int index = 0; index < outputs.size(); index++) {
-        FileEntry output = outputs.get(index);
-        Path file = buildDirectory.resolve(output.getPath()).normalize();
-        if (StagedResult.isDiscardedDepfile(output, result.getEdge())) {
-          continue;
-        }
-        if (dependsOnExec && !admitExecDependentChange(output, file)) {
-          withheldFiles.add(file);
-
-        } else if (!publishOutput(output, staged.getOutputFile(index), file, writer)) {
-          conflicts.add(file);
-        }
+    ConflictCheck check = new ConflictCheck(digests, acceptedChanges);
+    for (LocalChange change : changes.listDeletions()) {
+      if (hasEffect(change, check) && admitChange(change, check)) {
+        acceptedChanges.addChange(change);
+      }
+    }
+    for (LocalChange change : changes.listWrites()) {
+      if (admitChange(change, check)) {
+        acceptedChanges.addChange(change);
       }
     }
   }
 
-  /** Returns whether an output would replace a file that is new or edited since the submission. */
-  public boolean wouldReplaceLocalChange(List<StagedResult> results) throws IOException {
-    for (StagedResult staged : results) {
-      for (FileEntry output : staged.result().getOutputsList()) {
-        if (!isReplaceable(buildDirectory.resolve(output.getPath()).normalize(), output)) {
-          return true;
-        }
-      }
-    }
-    return false;
+  public boolean hasConflicts() {
+    return !conflicts.isEmpty();
   }
 
-  private boolean isReplaceable(Path file, FileEntry output) throws IOException {
-    if (Files.isRegularFile(file, NOFOLLOW_LINKS)) {
-      Digest current = digests.readCurrentDigest(file);
-      return current.equals(output.getFile())
-          || digests.findDigest(file).equals(Optional.of(current));
+  /** Applies the selected changes. Deletions come last, so a failure loses no moved file. */
+  public void writeChanges() throws IOException {
+    List<LocalChange> writes = OutputTimes.clampTimes(stageSubmittedFiles());
+    saveVersions();
+    Map<Boolean, List<LocalChange>> deletions =
+        acceptedChanges.listDeletions().stream()
+            .collect(Collectors.partitioningBy(this::isPrerequisite));
+    try (ChangeWriter writer = new ChangeWriter(digests)) {
+      applyChanges(deletions.getOrDefault(true, List.of()), writer);
+      applyChanges(writes, writer);
+      applyChanges(deletions.getOrDefault(false, List.of()), writer);
     }
-    if (Files.isSymbolicLink(file)) {
-      return Files.readSymbolicLink(file).toString().equals(output.getSymlinkTarget());
-    }
-    return output.hasDirectory() || !Files.exists(file);
   }
 
   public void reportWithheldFiles(Consumer<String> printLine) {
-    if (!withheldFiles.isEmpty()) {
+    if (!execDependentPaths.isEmpty()) {
       printLine.accept(
           "These files were left as they are, because their changes may come from exec: "
-              + withheldFiles.stream().limit(MAX_REPORTED_PATH_COUNT).toList());
+              + formatPaths(execDependentPaths));
+    }
+    if (!changedOverrides.isEmpty()) {
+      printLine.accept(
+          "These files were left as they are, because the tasks changed a restart's replacement: "
+              + formatPaths(changedOverrides));
     }
   }
 
-  /** Throws if an output was left out to preserve a local edit. */
+  /** Throws if an output was left out to preserve a local file. */
   public void checkConflicts() throws IOException {
-    if (!conflicts.isEmpty()) {
+    if (hasConflicts()) {
       throw new IOException(
-          "the build changed files that were also changed on this machine meanwhile, and the local versions were kept: "
-              + conflicts.stream().limit(MAX_REPORTED_PATH_COUNT).toList());
+          "the build changed files that were also changed on this machine meanwhile, or were not uploaded, and the local versions were kept: "
+              + formatPaths(conflicts));
     }
   }
 
-  /**
-   * Moves the times that a worker's clock has put in the future to the present, in the same order.
-   * To {@code make}, such a file would look up to date even after an edit of its source.
-   */
-  private static List<FileEntry> clampTimes(List<FileEntry> outputs) {
-    long nowNanos = FileMetadata.getCurrentTimeNanos();
-    List<Long> futureTimes =
-        outputs.stream()
-            .map(FileEntry::getModifiedTimeNs)
-            .filter(
-                time -> time > nowNanos && time - nowNanos <= FileMetadata.MAX_CLOCK_SKEW.toNanos())
-            .sorted()
-            .distinct()
-            .toList();
-    return outputs.stream()
-        .map(
-            output -> {
-              int rank = Collections.binarySearch(futureTimes, output.getModifiedTimeNs());
-              return rank < 0
-                  ? output
-                  : output.toBuilder().setModifiedTimeNs(nowNanos + rank).build();
-            })
-        .toList();
+  private LocalChanges collectChanges(List<StagedResult> results, Set<String> overriddenPaths)
+      throws IOException {
+    LocalChanges changes = new LocalChanges();
+    // The tasks in whose sandboxes exec has run, and their descendants.
+    BitSet execDependentTasks = new BitSet();
+    for (StagedResult staged : results) {
+      EdgeResult result = staged.result();
+      boolean dependsOnExec =
+          result.getTouchedByExec()
+              || result.getDependenciesList().stream().anyMatch(execDependentTasks::get);
+      execDependentTasks.set(result.getTask(), dependsOnExec);
+      for (int index = 0; index < result.getOutputsCount(); index++) {
+        FileEntry output = result.getOutputs(index);
+        String path = resolvePath(output);
+        if (StagedResult.isDiscardedDepfile(output, result.getEdge())) {
+          continue;
+        }
+        if (roots.stream().noneMatch(Path.of(path)::startsWith)) {
+          throw new InvalidTreeException(
+              "output " + path + " is outside the source and build directories");
+        }
+        if (overriddenPaths.contains(path)) {
+          changedOverrides.add(path);
+        } else if (dependsOnExec && mayChangeSource(output)) {
+          execDependentPaths.add(path);
+        } else {
+          FileEntry.Builder entry = output.toBuilder().setPath(path);
+          if (output.hasDirectory()) {
+            selectDirectoryMode(entry, changes.findChange(path), staged.stagingDirectory());
+          }
+          changes.addChange(
+              new LocalChange(
+                  entry.build(), Optional.of(staged.getOutputFile(index)), result.getTask()));
+        }
+      }
+    }
+    return changes;
+  }
+
+  /** {@code stagingDirectory} has the mode that this machine gives a new directory. */
+  private void selectDirectoryMode(
+      FileEntry.Builder entry, Optional<LocalChange> previous, Path stagingDirectory)
+      throws IOException {
+    String path = entry.getPath();
+    if (submitted.getVersion(path).getDeleted()
+        && published.listRunVersions(path).isEmpty()
+        && Files.isDirectory(Path.of(path), NOFOLLOW_LINKS)) {
+      // No task has seen this directory.
+      entry.clearMode();
+    } else if (!entry.hasMode() && previous.isPresent()) {
+      if (!previous.get().entry().hasDirectory()) {
+        entry.setMode(FileMetadata.readMode(stagingDirectory) & FileMetadata.PERMISSION_BITS);
+      } else if (previous.get().entry().hasMode()) {
+        entry.setMode(previous.get().entry().getMode());
+      }
+    }
   }
 
   /** Any other path than a declared output or a new one in the build directory may be a source. */
-  private boolean admitExecDependentChange(FileEntry output, Path file) {
-    if (file.startsWith(buildDirectory) && !Files.exists(file, NOFOLLOW_LINKS)) {
-      execDependentFiles.add(file);
-    }
+  private boolean mayChangeSource(FileEntry output) throws IOException {
     String path = output.getPath();
     for (int end = path.length(); end > 0; end = path.lastIndexOf('/', end - 1)) {
       if (isDeclaredOutput.test(path.substring(0, end))) {
-        return true;
-      }
-    }
-    return execDependentFiles.contains(file)
-        || (output.hasDirectory() && Files.isDirectory(file, NOFOLLOW_LINKS));
-  }
-
-  /** Returns false if the local file has been edited since the submission. */
-  private boolean publishOutput(FileEntry output, Path stagedFile, Path file, ChangeWriter writer)
-      throws IOException {
-    Optional<Digest> submitted = digests.findDigest(file);
-    boolean hasContent = false;
-    if (submitted.isPresent() && Files.isRegularFile(file, NOFOLLOW_LINKS)) {
-      Digest current = digests.readCurrentDigest(file);
-      hasContent = current.equals(output.getFile());
-      if (!hasContent && !current.equals(submitted.get())) {
         return false;
       }
     }
-    writer.writeChange(output, file, stagedFile, hasContent);
-    if (output.hasFile()) {
-      digests.replaceDigest(file, output.getFile());
+    FileEntry original = submitted.getVersion(resolvePath(output));
+    return !(original.getDeleted() && Path.of(original.getPath()).startsWith(buildDirectory))
+        && !(output.hasDirectory() && original.hasDirectory());
+  }
+
+  /** A path that one task has created and another has deleted is unchanged. */
+  private boolean hasEffect(LocalChange deletion, ConflictCheck check) throws IOException {
+    String path = deletion.entry().getPath();
+    return check.findStatus(deletion.getFile()).isPresent()
+        && !(submitted.getVersion(path).getDeleted() && published.listRunVersions(path).isEmpty());
+  }
+
+  private boolean admitChange(LocalChange change, ConflictCheck check) throws IOException {
+    boolean isReplaceable = check.isReplaceable(change, listReplaceableVersions(change));
+    if (!isReplaceable) {
+      conflicts.add(change.entry().getPath());
     }
-    return true;
+    return isReplaceable;
+  }
+
+  private List<FileEntry> listReplaceableVersions(LocalChange change) throws IOException {
+    String path = change.entry().getPath();
+    FileEntry original = submitted.getVersion(path);
+    List<FileEntry> versions = new ArrayList<>(List.of(original, change.entry()));
+    versions.addAll(published.listRunVersions(path));
+    boolean isInBuildDirectory = change.getFile().startsWith(buildDirectory);
+    boolean isDeclared =
+        isDeclaredOutput.test(path)
+            || isDeclaredOutput.test(buildDirectory.relativize(change.getFile()).toString());
+    if (isDeclared || (original.hasDirectory() && change.entry().hasDirectory())) {
+      // Ninja also writes a declared output again, and the directories above any output.
+      versions.add(LocalChange.createDeletion(path));
+    }
+    if (original.getDeleted() && (isDeclared || isInBuildDirectory)) {
+      // An output of an earlier build that was not uploaded, such as a generated key. Elsewhere
+      // the task may have meant to append to it.
+      versions.addAll(published.listEarlierVersions(path));
+    }
+    return versions;
+  }
+
+  private List<LocalChange> stageSubmittedFiles() throws IOException {
+    List<LocalChange> writes = acceptedChanges.listWrites();
+    Map<String, Path> stagedFiles =
+        submitted.downloadFiles(
+            writes.stream()
+                .filter(change -> change.entry().hasFile() && change.stagedFile().isEmpty())
+                .map(LocalChange::entry)
+                .toList(),
+            stateDirectory.resolve("staging", "submitted"));
+    return writes.stream()
+        .map(
+            change ->
+                new LocalChange(
+                    change.entry(),
+                    change
+                        .stagedFile()
+                        .or(() -> Optional.ofNullable(stagedFiles.get(change.entry().getPath()))),
+                    change.task()))
+        .toList();
+  }
+
+  private void saveVersions() throws IOException {
+    ConflictCheck check = new ConflictCheck(digests, acceptedChanges);
+    List<FileEntry> versions = new ArrayList<>();
+    for (LocalChange change : acceptedChanges.listChanges()) {
+      // A directory that exists already may be the user's, which no later publication may delete.
+      if (!change.entry().hasDirectory()
+          || check.findStatus(change.getFile()).filter(FileStatus::isDirectory).isEmpty()) {
+        versions.add(change.entry());
+      }
+    }
+    published.saveVersions(versions);
+  }
+
+  private boolean isPrerequisite(LocalChange deletion) {
+    String path = deletion.entry().getPath();
+    return acceptedChanges.hasFileOrLinkAbove(path) || acceptedChanges.hasWriteBelow(path);
+  }
+
+  /** Checks each path again, since it may have been edited while the others were written. */
+  private void applyChanges(List<LocalChange> changes, ChangeWriter writer) throws IOException {
+    ConflictCheck check = new ConflictCheck(digests, new LocalChanges());
+    for (LocalChange change : changes) {
+      if ((!change.isDeletion() || hasEffect(change, check)) && admitChange(change, check)) {
+        writer.writeChange(change);
+      }
+    }
+  }
+
+  private String resolvePath(FileEntry entry) {
+    return buildDirectory.resolve(entry.getPath()).normalize().toString();
+  }
+
+  private static String formatPaths(Set<String> paths) {
+    return paths.stream().limit(MAX_REPORTED_PATH_COUNT).toList().toString();
   }
 }

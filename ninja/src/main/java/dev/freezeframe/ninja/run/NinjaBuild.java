@@ -1,6 +1,7 @@
 package dev.freezeframe.ninja.run;
 
 import com.google.protobuf.ByteString;
+import dev.freezeframe.action.FileView;
 import dev.freezeframe.action.LocalFileView;
 import dev.freezeframe.action.TreeView;
 import dev.freezeframe.api.run.RunState;
@@ -17,6 +18,7 @@ import dev.freezeframe.ninja.result.HostDigestPrefetcher;
 import dev.freezeframe.ninja.result.OutputPublisher;
 import dev.freezeframe.ninja.result.ResultRecorder;
 import dev.freezeframe.ninja.result.StagedResult;
+import dev.freezeframe.ninja.result.SubmittedFiles;
 import dev.freezeframe.ninja.scan.BuildView;
 import dev.freezeframe.ninja.state.BuildHistory;
 import dev.freezeframe.ninja.state.FileDigests;
@@ -247,10 +249,14 @@ public final class NinjaBuild {
       return;
     }
     NinjaBuild earlier = restoreBuild(stateDirectory, getEarlierState(), graph, printLine);
-    if (downloader.getWorkspace().equals(getEarlierState().getWorkspace())
-        && !earlier.createPublisher().wouldReplaceLocalChange(downloader.listResults())) {
+    if (!downloader.getWorkspace().equals(getEarlierState().getWorkspace())) {
+      return;
+    }
+    TreeView submittedFiles = earlier.createSubmittedView();
+    OutputPublisher publisher = earlier.createPublisher(client, run, downloader, submittedFiles);
+    if (!publisher.hasConflicts()) {
       printLine.accept("Writing the outputs of run " + run + ", whose command was interrupted");
-      earlier.publishResults(downloader, earlier.createSubmittedView(), () -> {});
+      earlier.publishResults(publisher, downloader, submittedFiles, () -> {});
     }
   }
 
@@ -272,7 +278,11 @@ public final class NinjaBuild {
           "run %s was not built from the files of the last submission in %s, so its outputs were not written"
               .formatted(run, graph.getBuildDirectory()));
     }
-    publishResults(downloader, submittedFiles, hostDigests::awaitPrefetches);
+    publishResults(
+        createPublisher(client, run, downloader, submittedFiles),
+        downloader,
+        submittedFiles,
+        hostDigests::awaitPrefetches);
     checkManifestCurrent(status);
     return status;
   }
@@ -334,16 +344,36 @@ public final class NinjaBuild {
     history.decodeSelections();
   }
 
-  private OutputPublisher createPublisher() {
-    return new OutputPublisher(submission.getWorkspace(), digests, graph::isGenerated);
+  /** Returns a publisher that has selected its changes. */
+  private OutputPublisher createPublisher(
+      FreezeframeClient client, String run, ResultDownloader downloader, TreeView submittedFiles)
+      throws IOException {
+    // The state of version 1 lacks the listings, and has only the digests of the submitted files.
+    FileView view =
+        submission.getDirectoryBlobsCount() > 0
+            ? submittedFiles
+            : new LocalFileView(
+                file -> digests.findDigest(file.path()).orElse(Digest.getDefaultInstance()));
+    OutputPublisher publisher =
+        new OutputPublisher(
+            submission.getWorkspace(),
+            stateDirectory.getPath(),
+            run + " " + submission.getSubmissionTimeMs(),
+            new SubmittedFiles(view, new DownloadClient(client.getConnection()), run),
+            digests,
+            graph::isGenerated);
+    publisher.selectChanges(downloader.listResults(), downloader.getSourceOverrides());
+    return publisher;
   }
 
   private void publishResults(
-      ResultDownloader downloader, TreeView submittedFiles, Runnable awaitHostDigests)
+      OutputPublisher publisher,
+      ResultDownloader downloader,
+      TreeView submittedFiles,
+      Runnable awaitHostDigests)
       throws IOException {
     List<StagedResult> results = downloader.listResults();
     List<FileEntry> sourceOverrides = downloader.getSourceOverrides();
-    OutputPublisher publisher = createPublisher();
     // The recording reads no file of the source and build directories.
     try (BackgroundTask<ByteString> historyState =
         new BackgroundTask<>(
@@ -376,9 +406,7 @@ public final class NinjaBuild {
   private void publishFiles(
       OutputPublisher publisher, List<StagedResult> results, List<FileEntry> sourceOverrides)
       throws IOException {
-    for (StagedResult staged : results) {
-      publisher.publishOutputs(staged);
-    }
+    publisher.writeChanges();
     // The local file stays as it is, so the next build finds that it has changed.
     sourceOverrides.forEach(source -> digests.replaceDigest(resolvePath(source), source.getFile()));
     results.parallelStream()

@@ -1,0 +1,95 @@
+package dev.freezeframe.ninja.result;
+
+import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
+
+import com.google.protobuf.InvalidProtocolBufferException;
+import dev.freezeframe.files.AtomicFiles;
+import dev.freezeframe.protocol.FileEntry;
+import dev.freezeframe.protocol.PublicationRecord;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Stream;
+
+/**
+ * The versions that publications have written. They are saved before they are written, so the
+ * record also covers an interrupted publication. Without it every version counts as the user's.
+ */
+final class PublishedVersions {
+  private final Path recordFile;
+  private final String runKey;
+  private final Map<String, List<FileEntry>> runVersions = new HashMap<>();
+  private final Map<String, FileEntry> earlierVersions = new HashMap<>();
+
+  /** {@code runKey} identifies one run of one submission. */
+  PublishedVersions(Path stateDirectory, String runKey) throws IOException {
+    this.recordFile = stateDirectory.resolve("publication");
+    this.runKey = runKey;
+    PublicationRecord record = readRecord();
+    record.getEarlierVersionsList().forEach(entry -> earlierVersions.put(entry.getPath(), entry));
+    for (FileEntry entry : record.getRunVersionsList()) {
+      if (record.getRunKey().equals(runKey)) {
+        addRunVersion(entry);
+      } else {
+        earlierVersions.put(entry.getPath(), entry);
+      }
+    }
+  }
+
+  /** Returns the paths that an earlier publication of the same run has changed. */
+  Set<String> listRunPaths() {
+    return runVersions.keySet();
+  }
+
+  List<FileEntry> listRunVersions(String path) {
+    return runVersions.getOrDefault(path, List.of());
+  }
+
+  /** Returns the file or link that the last of the other runs has written at {@code path}. */
+  List<FileEntry> listEarlierVersions(String path) {
+    return Stream.ofNullable(earlierVersions.get(path))
+        .filter(PublishedVersions::isFileOrLink)
+        .toList();
+  }
+
+  void saveVersions(List<FileEntry> added) throws IOException {
+    added.forEach(this::addRunVersion);
+    PublicationRecord record =
+        PublicationRecord.newBuilder()
+            .setRunKey(runKey)
+            .addAllRunVersions(runVersions.values().stream().flatMap(List::stream).toList())
+            .addAllEarlierVersions(
+                earlierVersions.values().parallelStream()
+                    .filter(PublishedVersions::isFileOrLink)
+                    .filter(entry -> Files.exists(Path.of(entry.getPath()), NOFOLLOW_LINKS))
+                    .toList())
+            .build();
+    AtomicFiles.replaceFile(recordFile, file -> Files.write(file, record.toByteArray()));
+  }
+
+  private void addRunVersion(FileEntry entry) {
+    List<FileEntry> versions = runVersions.computeIfAbsent(entry.getPath(), _ -> new ArrayList<>());
+    FileEntry version =
+        entry.toBuilder().clearModifiedTimeNs().clearInlineContent().clearPacked().build();
+    versions.remove(version);
+    versions.add(version);
+  }
+
+  private PublicationRecord readRecord() throws IOException {
+    try {
+      return PublicationRecord.parseFrom(Files.readAllBytes(recordFile));
+    } catch (NoSuchFileException | InvalidProtocolBufferException _) {
+      return PublicationRecord.getDefaultInstance();
+    }
+  }
+
+  private static boolean isFileOrLink(FileEntry entry) {
+    return entry.hasFile() || entry.hasSymlinkTarget();
+  }
+}

@@ -1,0 +1,139 @@
+package dev.freezeframe.integration;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.freezeframe.api.MediaTypes;
+import dev.freezeframe.client.ApiCall;
+import dev.freezeframe.fixture.TestCluster;
+import dev.freezeframe.fixture.TestRun;
+import java.io.IOException;
+import java.nio.file.Path;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledIf;
+import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** A Ninja build replaces only the local files that its tasks have seen or that it has written. */
+@EnabledIf("dev.freezeframe.integration.NinjaProject#areNamespacesPermitted")
+class NinjaLocalFilesIT {
+  @RegisterExtension
+  static final TestCluster cluster = new TestCluster("--coordinators", 1, "--workers", 2);
+
+  private static final String DESCRIBE_PATH = "tar -c --mtime=@0 --ignore-failed-read item | cksum";
+
+  private final NinjaProject project = new NinjaProject(cluster);
+
+  @BeforeEach
+  void markProjectDirectory() {
+    project.runScript("git init -q");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          true                     | echo task > item         | echo user > item
+          true                     | mkdir item; touch item/a | echo user > item
+          true                     | ln -s task item          | ln -s user item
+          echo old > item          | chmod +x item            | rm item
+          echo old > item          | echo task > item         | chmod +x item
+          ln -s old item           | rm item                  | ln -sf user item
+          mkdir item               | touch item/a             | rmdir item; ln -s .git item
+          mkdir item; touch item/a | rm -r item; touch item   | touch item/user
+          """)
+  void keepsAndNamesAPathThatHasChangedSinceTheSubmission(
+      String setup, String command, String localChange) throws IOException {
+    project.runScript(setup);
+    project.writeManifest("build stamp: sh\n  c = touch stamp; cd ..; " + command + "\n");
+    TestRun run = project.submitPaused();
+    project.runScript(localChange + "; test ! -d item/ || rm -f item/a");
+    String expected = project.runScript(DESCRIBE_PATH);
+    run.resumeThroughApi();
+
+    assertThat(project.runNinja("--attach", run.id()).expectExitCode(1).stderr())
+        .contains(project.directory().resolve("item").toString());
+    assertThat(project.runScript(DESCRIBE_PATH)).isEqualTo(expected);
+    assertThat(project.resolveOutput("stamp")).exists();
+  }
+
+  @Test
+  void keepsAndNamesAFileThatWasNotUploaded() throws IOException {
+    Path history = project.writeFile("releases/history", "1.0\n");
+    project.writeManifest(
+        "build stamp: sh\n  c = mkdir -p ../releases; echo 1.1 >> ../releases/history; touch stamp\n");
+
+    assertThat(project.runNinja("--exclude", history.getParent()).expectExitCode(1).stderr())
+        .contains(history.toString());
+    assertThat(history).hasContent("1.0");
+  }
+
+  @Test
+  void replacesItsOwnEarlierOutputThatWasNotUploaded() throws IOException {
+    project.writeFile("source", "first");
+    project.writeManifest("build copy: sh ../source\n  c = cp ../source copy\n");
+    project.buildTargets();
+    project.writeFile("source", "second");
+
+    project.buildTargets("--exclude", project.resolveOutput("copy"));
+
+    assertThat(project.resolveOutput("copy")).hasContent("second");
+  }
+
+  @Test
+  void neverWritesASourceThatARestartHasReplaced() throws IOException {
+    Path script = project.writeFile("script", "uncommitted");
+    project.writeManifest(
+        "build copy: sh ../script\n  c = chmod +x ../script; cp ../script copy\n");
+    TestRun run = project.submitPaused();
+    run.runJson("restart", "copy", "--source", "script=" + project.writeFile("stub", "stub"));
+
+    project.resumeAndAttach(run);
+
+    assertThat(project.resolveOutput("copy")).hasContent("stub");
+    assertThat(script).hasContent("uncommitted");
+  }
+
+  @Test
+  void attachUndoesTheOutputsOfSupersededAttempts() throws IOException {
+    project.runScript(
+        """
+        mkdir build; cd build; echo broken > ../mode; echo correct > ../fixed
+        echo small > small; seq 100000 > large; cp large twin; ln -s small link; mkdir old; touch old/a
+        """);
+    project.writeManifest(
+        """
+        build stamp: sh ../mode
+          c = touch stamp; grep correct ../mode || { rm -r link old; mkdir extra; $
+              tee small large twin link extra/file < ../mode; false; }
+        """);
+    String describeFiles = "cd build; tar -c --sort=name --mtime=@0 --exclude=stamp * | cksum";
+    String expected = project.runScript(describeFiles);
+    TestRun run = project.submitPaused();
+    run.resumeThroughApi();
+    project.runNinja("--attach", run.id()).expectExitCode(1);
+    assertThat(project.resolveOutput("large")).hasContent("broken");
+
+    run.runJson("restart", "stamp", "--source", "mode=" + project.directory().resolve("fixed"));
+    project.runNinja("--attach", run.id()).expectSuccess();
+
+    assertThat(project.resolveOutput("small")).hasContent("small");
+    assertThat(project.resolveOutput("extra")).doesNotExist();
+    assertThat(project.runScript(describeFiles)).isEqualTo(expected);
+  }
+
+  @Test
+  void refusesResultsToAClientThatMayMisreadThem() throws IOException {
+    project.writeManifest("build stamp: sh\n  c = touch stamp; false\n");
+    String run = project.runNinja().expectExitCode(1).parseJson().path("run").asText();
+    ApiCall oldRequest =
+        ApiCall.post("/v1/runs/{run}/build-results", run)
+            .withBody(MediaTypes.PROTOBUF, new byte[0]);
+
+    assertThatThrownBy(() -> cluster.getClient().getConnection().openStream(oldRequest).close())
+        .hasMessageContaining("too old");
+  }
+}
