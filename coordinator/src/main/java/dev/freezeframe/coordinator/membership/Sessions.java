@@ -154,7 +154,9 @@ public final class Sessions {
 
       sendDesiredState(session, DesiredState.newBuilder());
     } else if (session.state == WorkerSession.State.OFFERED
-        && mayJoin(session.getWorker(), registration)) {
+        && !mayJoin(session.getWorker(), registration)) {
+      listeners.forEach(listener -> listener.onJoinDeferred(session.getWorker()));
+    } else if (session.state == WorkerSession.State.OFFERED) {
       session.state = WorkerSession.State.JOINING;
       session.incarnation = registration.getIncarnation();
       session.initialAppliedBatch = hello.getAppliedBatch();
@@ -166,8 +168,9 @@ public final class Sessions {
   }
 
   /**
-   * A new incarnation vouches that its predecessor's tasks are gone, which it can only do on the
-   * same machine. From any other it waits until the predecessor is fenced.
+   * A new incarnation vouches that its predecessor's tasks are gone, which it can only do from the
+   * same installation. From any other, such as a copy of the directory or a rebooted machine, it
+   * waits until the predecessor is fenced.
    */
   private boolean mayJoin(WorkerId worker, WorkerDescriptor registration) {
     return WorkerId.of(registration.getIncarnation()).equals(worker)
@@ -176,13 +179,13 @@ public final class Sessions {
             .findWorker(worker)
             .map(
                 known ->
-                    known.getFenced()
-                        || known
-                            .getRegistration()
-                            .getAddress()
-                            .getMachine()
-                            .equals(registration.getAddress().getMachine()))
+                    known.getFenced() || isSameInstallation(known.getRegistration(), registration))
             .orElse(true);
+  }
+
+  private static boolean isSameInstallation(WorkerDescriptor known, WorkerDescriptor joining) {
+    return known.getInstallationId().equals(joining.getInstallationId())
+        && known.getAddress().getMachine().equals(joining.getAddress().getMachine());
   }
 
   private void establishSession(WorkerSession session, LeaseRequest leaseRequest) {

@@ -57,6 +57,8 @@ final class SimulatedWorker implements SimulatedNode, WorkerPorts {
                     .setWorker(address.getWorker())
                     .setNonce(simulation.events.drawLong()))
             .setAddress(address)
+            .setFileSystemId(address.getWorker())
+            .setInstallationId(address.getMachine())
             .setSlots(simulation.shape.slotCount())
             .setMemoryBytes(ClusterShape.WORKER_MEMORY_BYTES)
             .putLabels(ID_LABEL, address.getWorker())

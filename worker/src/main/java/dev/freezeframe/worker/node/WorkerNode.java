@@ -90,7 +90,7 @@ public final class WorkerNode implements AutoCloseable {
     JvmThreads.adjustPriorities();
     DescriptorTable.reserveEntries();
     ControllerWarmUp.startCycles(node.channels, node.controlThread);
-    WorkerDescriptor descriptor = node.createDescriptor(config, incarnation);
+    WorkerDescriptor descriptor = node.createDescriptor(directory, config, incarnation);
     node.controlThread.execute(() -> node.startController(descriptor, config));
     LOGGER
         .atInfo()
@@ -145,7 +145,9 @@ public final class WorkerNode implements AutoCloseable {
         isLow -> controlThread.execute(() -> controller.setLowDiskSpace(isLow)));
   }
 
-  private WorkerDescriptor createDescriptor(WorkerConfig config, Incarnation incarnation) {
+  private WorkerDescriptor createDescriptor(
+      NodeDirectory directory, WorkerConfig config, Incarnation incarnation) throws IOException {
+    StorageIdentity identity = StorageIdentity.read(directory, config.address().getHost());
     return WorkerDescriptor.newBuilder()
         .setIncarnation(incarnation)
         .setAddress(config.address())
@@ -155,6 +157,9 @@ public final class WorkerNode implements AutoCloseable {
         .putAllLabels(config.labels())
         .setPid(ProcessHandle.current().pid())
         .setVersion(Release.VERSION)
+        .setFileSystemId(identity.fileSystemId())
+        .setCapacityBytes(directory.getDataDirectory().toFile().getTotalSpace())
+        .setInstallationId(identity.installationId())
         .setLacksOverlays(!launcher.getCapabilities().overlays())
         .build();
   }

@@ -1,55 +1,149 @@
 package dev.freezeframe.coordinator.storage.maintenance;
 
+import dev.freezeframe.coordinator.control.ClusterView;
+import dev.freezeframe.protocol.Incarnation;
 import dev.freezeframe.protocol.PinInventory;
 import dev.freezeframe.protocol.PinStatus;
 import dev.freezeframe.protocol.RunHeader;
+import dev.freezeframe.protocol.WorkerDescriptor;
 import dev.freezeframe.protocol.WorkerId;
+import dev.freezeframe.protocol.WorkerState;
+import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.Set;
+import java.util.stream.Collectors;
 
 /** What the runs have pinned on the workers' disks, as of the latest audits. Free of I/O. */
 final class DiskUsage {
-  /** The keys of {@code bytesByOwner} are those of {@link GarbagePlanner#getOwnerId}. */
-  private record WorkerUsage(long capacityBytes, Map<String, Long> bytesByOwner) {}
+  /** Parts of the capacity of all disks. The rest is for unfinished runs and sandboxes. */
+  private static final double TARGET_FRACTION = 0.4;
+
+  private static final double MAX_FRACTION = 0.8;
+
+  /** Further copies result from drains and outages, so they do not count toward a user's share. */
+  private static final int CHARGED_COPY_COUNT = 2;
+
+  private record WorkerUsage(
+      Incarnation incarnation,
+      long auditNanos,
+      long capacityBytes,
+      Map<String, Long> bytesByBundle) {}
 
   private final Map<WorkerId, WorkerUsage> workers = new HashMap<>();
 
-  void recordInventory(PinInventory inventory) {
-    Map<String, Long> bytesByOwner = new HashMap<>();
-    for (PinStatus pin : inventory.getPinsList()) {
-      bytesByOwner.merge(
-          GarbagePlanner.getOwnerId(pin.getBundleId()), pin.getSizeBytes(), Long::sum);
-    }
+  /** The keys of these two are those of {@link GarbagePlanner#getOwnerId}. */
+  private final Map<String, Long> chargedBytesByOwner = new HashMap<>();
+
+  private final Map<String, Long> occupiedBytesByOwner = new HashMap<>();
+  private boolean areSumsOutdated;
+
+  /** {@code inventory} must have been requested at or after {@code auditNanos}. */
+  void recordInventory(PinInventory inventory, long auditNanos) {
     workers.put(
         WorkerId.of(inventory.getIncarnation()),
-        new WorkerUsage(inventory.getCapacityBytes(), bytesByOwner));
+        new WorkerUsage(
+            inventory.getIncarnation(),
+            auditNanos,
+            inventory.getCapacityBytes(),
+            inventory.getPinsList().stream()
+                .collect(Collectors.toMap(PinStatus::getBundleId, PinStatus::getSizeBytes))));
+    areSumsOutdated = true;
   }
 
   void retainWorkers(Set<WorkerId> workerIds) {
-    workers.keySet().retainAll(workerIds);
+    areSumsOutdated |= workers.keySet().retainAll(workerIds);
   }
 
-  long getCapacityBytes() {
-    return workers.values().stream().mapToLong(WorkerUsage::capacityBytes).sum();
+  RetentionBudget createBudget(ClusterView cluster) {
+    updateSums();
+    long capacityBytes = computeCapacityBytes(cluster);
+    return new RetentionBudget(
+        "the workers' disks",
+        (long) (TARGET_FRACTION * capacityBytes),
+        (long) (MAX_FRACTION * capacityBytes),
+        groupByRun(chargedBytesByOwner, cluster.runs()),
+        groupByRun(occupiedBytesByOwner, cluster.runs()),
+        findOldestAuditNanos(cluster));
+  }
+
+  /** Counts each file system once, whether or not its workers are reachable. */
+  private long computeCapacityBytes(ClusterView cluster) {
+    Map<String, Long> bytesByFileSystem = new HashMap<>();
+    for (WorkerState worker : cluster.workers().values()) {
+      bytesByFileSystem.merge(
+          worker.getRegistration().getFileSystemId(), getCapacityBytes(worker), Math::max);
+    }
+    return bytesByFileSystem.values().stream().mapToLong(Long::longValue).sum();
+  }
+
+  /** Prefers the audit, since a file system can be enlarged while its worker runs. 0 is unknown. */
+  private long getCapacityBytes(WorkerState worker) {
+    WorkerDescriptor registration = worker.getRegistration();
+    WorkerUsage usage = workers.get(WorkerId.of(registration.getIncarnation()));
+    return usage != null && usage.incarnation().equals(registration.getIncarnation())
+        ? usage.capacityBytes()
+        : registration.getCapacityBytes();
+  }
+
+  /**
+   * Returns nothing while a capacity is unknown or a reachable worker is unaudited. The pins of an
+   * unreachable worker may be missing, which only lowers the sizes of runs.
+   */
+  private OptionalLong findOldestAuditNanos(ClusterView cluster) {
+    boolean isComplete =
+        workers.keySet().containsAll(cluster.reachableWorkers())
+            && cluster.workers().values().stream().allMatch(worker -> getCapacityBytes(worker) > 0);
+    return isComplete
+        ? workers.entrySet().stream()
+            .filter(entry -> cluster.reachableWorkers().contains(entry.getKey()))
+            .mapToLong(entry -> entry.getValue().auditNanos())
+            .min()
+        : OptionalLong.empty();
+  }
+
+  private void updateSums() {
+    if (!areSumsOutdated) {
+      return;
+    }
+    areSumsOutdated = false;
+    Map<String, List<Long>> copySizesByBundle = new HashMap<>();
+    for (WorkerUsage worker : workers.values()) {
+      worker
+          .bytesByBundle()
+          .forEach(
+              (bundleId, bytes) ->
+                  copySizesByBundle.computeIfAbsent(bundleId, _ -> new ArrayList<>()).add(bytes));
+    }
+    chargedBytesByOwner.clear();
+    occupiedBytesByOwner.clear();
+    copySizesByBundle.forEach(
+        (bundleId, copySizes) -> {
+          String owner = GarbagePlanner.getOwnerId(bundleId);
+          // The smallest copies are charged, so a new copy that shares fewer blobs adds nothing.
+          copySizes.sort(Comparator.naturalOrder());
+          copySizes.stream()
+              .limit(CHARGED_COPY_COUNT)
+              .forEach(bytes -> chargedBytesByOwner.merge(owner, bytes, Long::sum));
+          copySizes.forEach(bytes -> occupiedBytesByOwner.merge(owner, bytes, Long::sum));
+        });
   }
 
   /** An upload that several runs share counts for the last of {@code runs}. */
-  Map<String, Long> computeBytesByRun(List<RunHeader> runs) {
+  private static Map<String, Long> groupByRun(
+      Map<String, Long> bytesByOwner, List<RunHeader> runs) {
     Map<String, String> runsByUpload = new HashMap<>();
     for (RunHeader run : runs) {
       run.getSourceBundlesList()
           .forEach(saved -> runsByUpload.put(saved.getBundle().getId(), run.getId()));
     }
     Map<String, Long> bytesByRun = new HashMap<>();
-    for (WorkerUsage worker : workers.values()) {
-      worker
-          .bytesByOwner()
-          .forEach(
-              (owner, bytes) ->
-                  bytesByRun.merge(runsByUpload.getOrDefault(owner, owner), bytes, Long::sum));
-    }
+    bytesByOwner.forEach(
+        (owner, bytes) ->
+            bytesByRun.merge(runsByUpload.getOrDefault(owner, owner), bytes, Long::sum));
     return bytesByRun;
   }
 }

@@ -67,13 +67,14 @@ final class PinAuditor {
     diskUsage.retainWorkers(cluster.workers().keySet());
     requestSweepIfDue(cluster);
     Map<WorkerAddress, PinInventory> inventories = new LinkedHashMap<>();
+    long auditNanos = context.thread().getNanoTime();
     return MaintenanceContext.runAll(
             selectDueWorkers(cluster),
             MAX_CONCURRENT_CALLS,
             worker -> fetchInventory(worker, inventories))
         .thenCompose(
             _ -> {
-              boolean hasFindings = recordAudits(inventories.values());
+              boolean hasFindings = recordAudits(inventories.values(), auditNanos);
               return collectGarbage(inventories).thenApply(_ -> hasFindings);
             });
   }
@@ -121,13 +122,13 @@ final class PinAuditor {
         .thenAccept(reply -> reply.ifPresent(inventory -> inventories.put(worker, inventory)));
   }
 
-  private boolean recordAudits(Collection<PinInventory> inventories) {
+  private boolean recordAudits(Collection<PinInventory> inventories, long auditNanos) {
     boolean hasFindings = false;
     for (PinInventory inventory : inventories) {
       PinAudit audit = PinAudit.fromInventory(inventory);
       hasFindings |= !isAudited(audit.incarnation()) || !audit.damagedBundles().isEmpty();
       audits.put(WorkerId.of(audit.incarnation()), audit);
-      diskUsage.recordInventory(inventory);
+      diskUsage.recordInventory(inventory, auditNanos);
     }
     return hasFindings;
   }

@@ -2,81 +2,112 @@ package dev.freezeframe.coordinator.storage.maintenance;
 
 import dev.freezeframe.coordinator.control.SubmissionRefusals;
 import dev.freezeframe.protocol.RunHeader;
+import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.Iterator;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Set;
+import java.util.stream.Collectors;
 
 /**
  * Divides a resource that finished runs occupy among their users. Free of I/O.
  *
- * <p>A run gives way only to later runs of its own user. That happens when the user exceeds the
- * max-min fair share of {@code targetBytes}, among the runs up to the user's last one. What others
- * submit afterwards therefore deletes nothing. Where deletion cannot keep the resource bounded,
- * submissions are refused.
+ * <p>Each user has a max-min fair share of {@code targetBytes}. Where deletion cannot keep the
+ * resource bounded, submissions are refused.
  *
  * @param resourceName completes "bytes of" in a refusal
  * @param maxBytes the total beyond which nobody may submit
+ * @param chargedBytesByRun what counts toward {@code targetBytes}
+ * @param occupiedBytesByRun what counts toward {@code maxBytes}
+ * @param measurementNanos when the oldest part of the measurement was taken; empty if it is
+ *     incomplete, in which case no run is in excess
  */
 record RetentionBudget(
-    String resourceName, long targetBytes, long maxBytes, Map<String, Long> bytesByRun) {
-  /**
-   * Adds to {@code expired} the runs that exceed the share of their user.
-   *
-   * @param runs the finished runs in order of submission
-   * @param candidatesByUser the runs that may be deleted, oldest first
-   */
-  void selectExcessRuns(
-      List<RunHeader> runs, Map<String, List<RunHeader>> candidatesByUser, Set<String> expired) {
-    Map<String, String> lastRunsByUser = new HashMap<>();
-    runs.forEach(run -> lastRunsByUser.put(run.getSubmittedBy(), run.getId()));
-    Map<String, Long> bytesByUser = new HashMap<>();
-    for (RunHeader run : runs) {
-      String user = run.getSubmittedBy();
-      bytesByUser.merge(user, expired.contains(run.getId()) ? 0 : getBytes(run), Long::sum);
-      if (run.getId().equals(lastRunsByUser.get(user))) {
-        Iterator<RunHeader> candidates = candidatesByUser.getOrDefault(user, List.of()).iterator();
-        while (candidates.hasNext() && exceedsFairShare(user, bytesByUser)) {
-          RunHeader candidate = candidates.next();
-          if (getBytes(candidate) > 0 && expired.add(candidate.getId())) {
-            bytesByUser.merge(user, -getBytes(candidate), Long::sum);
-          }
-        }
-      }
-    }
+    String resourceName,
+    long targetBytes,
+    long maxBytes,
+    Map<String, Long> chargedBytesByRun,
+    Map<String, Long> occupiedBytesByRun,
+    OptionalLong measurementNanos) {
+  Map<String, Long> sumBytesByUser(List<RunHeader> runs) {
+    return runs.stream()
+        .collect(
+            Collectors.groupingBy(
+                RunHeader::getSubmittedBy, Collectors.summingLong(this::getChargedBytes)));
   }
 
-  /** Takes the retained runs of each user, oldest first. */
-  SubmissionRefusals planRefusals(Map<String, List<RunHeader>> runsByUser) {
-    Map<String, String> reasonsByUser = new HashMap<>();
-    long totalBytes = 0;
-    for (Map.Entry<String, List<RunHeader>> entry : runsByUser.entrySet()) {
-      long userBytes = entry.getValue().stream().mapToLong(this::getBytes).sum();
-      totalBytes += userBytes;
-      // The newest run may have any size, since it gives way to the next one.
-      if (userBytes - getBytes(entry.getValue().getLast()) > targetBytes) {
-        reasonsByUser.put(
-            entry.getKey(), describeExcess("user " + entry.getKey(), userBytes, targetBytes));
+  /**
+   * Returns the runs whose deletion brings {@code user} within their share.
+   *
+   * @param candidates the runs of {@code user} that may be deleted, oldest first
+   */
+  List<RunHeader> selectExcessRuns(
+      String user, List<RunHeader> candidates, Map<String, Long> bytesByUser) {
+    List<RunHeader> excessRuns = new ArrayList<>();
+    long userBytes = bytesByUser.getOrDefault(user, 0L);
+    for (RunHeader candidate : candidates) {
+      if (measurementNanos.isEmpty() || !exceedsFairShare(userBytes, bytesByUser)) {
+        break;
+      }
+      if (getChargedBytes(candidate) > 0) {
+        excessRuns.add(candidate);
+        userBytes -= getChargedBytes(candidate);
       }
     }
+    return excessRuns;
+  }
+
+  /**
+   * Refuses a user only if the deletions that their submission would cause do not suffice.
+   *
+   * @param runsByUser the retained runs of each user, oldest first
+   * @param deletableRuns the IDs of the runs that a submission of their user would delete
+   */
+  SubmissionRefusals planRefusals(
+      Map<String, List<RunHeader>> runsByUser, Set<String> deletableRuns) {
+    long totalBytes =
+        runsByUser.values().stream().flatMap(List::stream).mapToLong(this::getOccupiedBytes).sum();
+    Map<String, String> reasonsByUser = new HashMap<>();
+    Set<String> exemptUsers = new HashSet<>();
+    runsByUser.forEach(
+        (user, runs) -> {
+          List<RunHeader> deletable =
+              runs.stream().filter(run -> deletableRuns.contains(run.getId())).toList();
+          long userBytes =
+              runs.stream().mapToLong(this::getChargedBytes).sum()
+                  - deletable.stream().mapToLong(this::getChargedBytes).sum();
+          // The newest run may have any size, since it gives way to the next one.
+          if (userBytes - getChargedBytes(runs.getLast()) > targetBytes) {
+            reasonsByUser.put(user, describeExcess("user " + user, userBytes, targetBytes));
+          } else if (totalBytes > maxBytes
+              && totalBytes - deletable.stream().mapToLong(this::getOccupiedBytes).sum()
+                  <= maxBytes) {
+            exemptUsers.add(user);
+          }
+        });
     return new SubmissionRefusals(
         reasonsByUser,
         totalBytes > maxBytes
             ? Optional.of(describeExcess("all users", totalBytes, maxBytes))
-            : Optional.empty());
+            : Optional.empty(),
+        exemptUsers);
   }
 
-  /** Returns whether the target would be exceeded even if nobody held more than {@code user}. */
-  private boolean exceedsFairShare(String user, Map<String, Long> bytesByUser) {
-    long userBytes = bytesByUser.getOrDefault(user, 0L);
+  /** Returns whether the target would be exceeded even if nobody held over {@code userBytes}. */
+  private boolean exceedsFairShare(long userBytes, Map<String, Long> bytesByUser) {
     return bytesByUser.values().stream().mapToLong(bytes -> Math.min(bytes, userBytes)).sum()
         > targetBytes;
   }
 
-  private long getBytes(RunHeader run) {
-    return bytesByRun.getOrDefault(run.getId(), 0L);
+  private long getChargedBytes(RunHeader run) {
+    return chargedBytesByRun.getOrDefault(run.getId(), 0L);
+  }
+
+  private long getOccupiedBytes(RunHeader run) {
+    return occupiedBytesByRun.getOrDefault(run.getId(), 0L);
   }
 
   private String describeExcess(String owner, long usedBytes, long limitBytes) {

@@ -16,6 +16,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
@@ -28,11 +29,6 @@ final class RetentionEnforcer {
 
   /** Makes the limit on memory also bound the number of runs, which every cluster view lists. */
   private static final long MIN_RUN_BYTES = 32 << 10;
-
-  /** Parts of the capacity of all disks. The rest is for unfinished runs and sandboxes. */
-  private static final double TARGET_DISK_FRACTION = 0.4;
-
-  private static final double MAX_DISK_FRACTION = 0.8;
 
   /** A finished run grows only if a restart begins another epoch. */
   private record Measurement(Epoch epoch, long heapBytes, boolean holdsSandbox) {
@@ -59,7 +55,7 @@ final class RetentionEnforcer {
 
   CompletableFuture<?> enforceRetention(ClusterView cluster) {
     return measureRuns(cluster.runs())
-        .thenApply(_ -> planRetention(cluster.runs()))
+        .thenApply(_ -> planRetention(cluster))
         .thenCompose(
             plan ->
                 context
@@ -90,7 +86,7 @@ final class RetentionEnforcer {
                     .forEach(run -> measurements.put(run.header().getId(), new Measurement(run))));
   }
 
-  private RetentionPlanner.Plan planRetention(List<RunHeader> runs) {
+  private RetentionPlanner.Plan planRetention(ClusterView cluster) {
     Map<String, Long> heapBytesByRun = new HashMap<>();
     Set<String> heldRuns = new HashSet<>();
     measurements.forEach(
@@ -100,21 +96,19 @@ final class RetentionEnforcer {
             heldRuns.add(run);
           }
         });
-    DiskUsage disks = auditor.getDiskUsage();
+    long nowNanos = context.thread().getNanoTime();
     List<RetentionBudget> budgets =
         List.of(
             new RetentionBudget(
                 "coordinator memory",
                 config.targetMemoryBytes(),
                 config.maxMemoryBytes(),
-                heapBytesByRun),
-            new RetentionBudget(
-                "the workers' disks",
-                (long) (TARGET_DISK_FRACTION * disks.getCapacityBytes()),
-                (long) (MAX_DISK_FRACTION * disks.getCapacityBytes()),
-                disks.computeBytesByRun(runs)));
+                heapBytesByRun,
+                heapBytesByRun,
+                OptionalLong.of(nowNanos)),
+            auditor.getDiskUsage().createBudget(cluster));
     return planner.planRetention(
-        runs, heldRuns, budgets, context.ports().getWallTimeMs(), context.thread().getNanoTime());
+        cluster.runs(), heldRuns, budgets, context.ports().getWallTimeMs(), nowNanos);
   }
 
   private CompletableFuture<?> deleteRun(RunHeader run) {

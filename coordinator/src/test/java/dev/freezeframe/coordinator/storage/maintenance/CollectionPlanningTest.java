@@ -15,6 +15,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.Random;
 import java.util.Set;
 import java.util.stream.Stream;
@@ -32,6 +33,7 @@ class CollectionPlanningTest {
   private final List<RunHeader> userRuns = new ArrayList<>();
   private final Map<String, Long> userRunSizes = new HashMap<>();
   private final Set<String> heldRuns = new HashSet<>();
+  private boolean isMeasured = true;
 
   @Test
   void collectsOnlyDeletedRunsAndAbandonedUploads() {
@@ -153,6 +155,66 @@ class CollectionPlanningTest {
   }
 
   @Test
+  void heldRunDoesNotCountTowardTheRunCount() {
+    addRuns("alice", 3, 0);
+    heldRuns.add("alice-2");
+
+    assertThat(planAfterDownloadTime().expiredRuns()).isEmpty();
+  }
+
+  @Test
+  void newLeaderDeletesNothingUntilTheUserSubmitsAndAdmitsThatSubmission() {
+    retention = createNewLeaderPlanner(3);
+    addRuns("alice", 4, 80);
+
+    RetentionPlanner.Plan plan = planAfterDownloadTime();
+
+    assertThat(plan.expiredRuns()).isEmpty();
+    assertThat(plan.refusals().findReason("alice")).isEmpty();
+    assertThat(plan.refusals().findReason("bob").orElseThrow()).contains("all users take 320");
+
+    userRuns.add(createRunningRun("next", "alice"));
+
+    assertThat(selectExpiredRunsAtHour(2)).containsExactly("alice-0", "alice-1", "alice-2");
+  }
+
+  @Test
+  void laterGrowthOfTheMeasuredSizesDeletesNothing() {
+    addRuns("alice", 2, 50);
+    assertThat(selectExpiredRunsAtHour(0)).isEmpty();
+
+    userRunSizes.put("alice-0", 75L);
+
+    assertThat(selectExpiredRunsAtHour(1)).isEmpty();
+  }
+
+  @Test
+  void earlierRunOfAnotherUserThatFinishesLaterDeletesNothing() {
+    retention = createPlanner(Integer.MAX_VALUE);
+    userRuns.add(createRunningRun("nightly", "bob"));
+    addRuns("alice", 3, 30);
+    isMeasured = false;
+    assertThat(selectExpiredRunsAtHour(0)).isEmpty();
+
+    userRuns.set(0, userRuns.getFirst().toBuilder().setState(RunHeader.State.SUCCEEDED).build());
+    userRunSizes.put("nightly", 30L);
+    isMeasured = true;
+
+    assertThat(selectExpiredRunsAtHour(1)).isEmpty();
+  }
+
+  @Test
+  void incompleteMeasurementDefersTheDeletion() {
+    addRuns("alice", 2, 80);
+    isMeasured = false;
+    assertThat(planAfterDownloadTime().expiredRuns()).isEmpty();
+
+    isMeasured = true;
+
+    assertThat(selectExpiredRunsAtHour(2)).containsExactly("alice-0");
+  }
+
+  @Test
   void laterRunsOfAnotherUserDeleteNothingEvenBeyondAnEqualShare() {
     retention = createPlanner(Integer.MAX_VALUE);
     addRuns("alice", 3, 30);
@@ -208,8 +270,10 @@ class CollectionPlanningTest {
     retention = createPlanner(Integer.MAX_VALUE);
     Random random = new Random(1);
     Map<String, Long> sizes = new HashMap<>();
-    var budget = new RetentionBudget("memory", 100_000, 200_000, sizes);
     for (int hour = 0; hour < 40; hour++) {
+      var budget =
+          new RetentionBudget(
+              "memory", 100_000, 200_000, sizes, sizes, OptionalLong.of(hour * HOUR_NANOS));
       for (int index = 0; index < 400; index++) {
         String id = hour + "-" + index;
         sizes.put(id, random.nextInt(100) == 0 ? 1000 : random.nextLong(1, 40));
@@ -255,12 +319,34 @@ class CollectionPlanningTest {
 
   private RetentionPlanner.Plan planRetention(
       List<RunHeader> runs, Map<String, Long> sizes, long wallTimeMs, long nowNanos) {
-    var budget = new RetentionBudget("memory", TARGET_BYTES, MAX_BYTES, sizes);
+    var budget =
+        new RetentionBudget(
+            "memory",
+            TARGET_BYTES,
+            MAX_BYTES,
+            sizes,
+            sizes,
+            isMeasured ? OptionalLong.of(nowNanos) : OptionalLong.empty());
     return retention.planRetention(runs, heldRuns, List.of(budget), wallTimeMs, nowNanos);
   }
 
+  /** Returns the planner of a leader that was elected before the first run was submitted. */
   private static RetentionPlanner createPlanner(int maxRunCount) {
+    RetentionPlanner planner = createNewLeaderPlanner(maxRunCount);
+    planner.planRetention(List.of(), Set.of(), List.of(), 0, 0);
+    return planner;
+  }
+
+  private static RetentionPlanner createNewLeaderPlanner(int maxRunCount) {
     return new RetentionPlanner(new RetentionConfig(MAX_AGE, maxRunCount, TARGET_BYTES, MAX_AGE));
+  }
+
+  private List<String> selectExpiredRunsAtHour(int hour) {
+    return selectExpiredRuns(userRuns, userRunSizes, 0, hour * HOUR_NANOS);
+  }
+
+  private static RunHeader createRunningRun(String id, String user) {
+    return createRun(id, RunHeader.State.RUNNING, 0).toBuilder().setSubmittedBy(user).build();
   }
 
   private static RunHeader createRun(String id, RunHeader.State state, long transitionTimeMs) {

@@ -1,0 +1,93 @@
+package dev.freezeframe.coordinator.storage.maintenance;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.freezeframe.coordinator.control.ClusterView;
+import dev.freezeframe.protocol.Incarnation;
+import dev.freezeframe.protocol.PinInventory;
+import dev.freezeframe.protocol.PinStatus;
+import dev.freezeframe.protocol.WorkerDescriptor;
+import dev.freezeframe.protocol.WorkerId;
+import dev.freezeframe.protocol.WorkerState;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+
+class DiskUsageTest {
+  private static final long CAPACITY_BYTES = 1000;
+
+  private final DiskUsage usage = new DiskUsage();
+  private final Map<WorkerId, WorkerState> workers = new HashMap<>();
+  private final Set<WorkerId> reachableWorkers = new HashSet<>();
+
+  @Test
+  void chargesARunForTwoCopiesAndCountsTheOthersTowardTheMaximum() {
+    addAuditedWorker("drained", "disk-1", 50);
+    addAuditedWorker("peer", "disk-2", 50);
+    addAuditedWorker("replacement", "disk-3", 70);
+
+    assertThat(createBudget().chargedBytesByRun()).isEqualTo(Map.of("r-1", 100L));
+    assertThat(createBudget().occupiedBytesByRun()).isEqualTo(Map.of("r-1", 170L));
+  }
+
+  @Test
+  void countsASharedFileSystemOnce() {
+    addAuditedWorker("worker-1", "disk-1", 0);
+    addAuditedWorker("worker-2", "disk-1", 0);
+    addAuditedWorker("worker-3", "disk-2", 0);
+
+    assertThat(createBudget().targetBytes()).isEqualTo(800);
+  }
+
+  @Test
+  void countsTheDiskOfAWorkerThatThisLeaderHasNeverReached() {
+    addAuditedWorker("worker-1", "disk-1", 0);
+    registerWorker("worker-2", "disk-2", 9000);
+
+    assertThat(createBudget().targetBytes()).isEqualTo(4000);
+    assertThat(createBudget().measurementNanos()).isPresent();
+  }
+
+  @Test
+  void isIncompleteWithAnUnknownCapacityOrAnUnauditedWorker() {
+    addAuditedWorker("worker-1", "disk-1", 0);
+    registerWorker("worker-2", "", 0);
+    assertThat(createBudget().measurementNanos()).isEmpty();
+
+    reachableWorkers.add(WorkerId.of(registerWorker("worker-2", "disk-2", CAPACITY_BYTES)));
+    assertThat(createBudget().measurementNanos()).isEmpty();
+  }
+
+  private void addAuditedWorker(String worker, String fileSystemId, long pinnedBytes) {
+    Incarnation incarnation = registerWorker(worker, fileSystemId, CAPACITY_BYTES);
+    reachableWorkers.add(WorkerId.of(incarnation));
+    usage.recordInventory(
+        PinInventory.newBuilder()
+            .setIncarnation(incarnation)
+            .setCapacityBytes(CAPACITY_BYTES)
+            .addPins(PinStatus.newBuilder().setBundleId("r-1.0.1").setSizeBytes(pinnedBytes))
+            .build(),
+        0);
+  }
+
+  private Incarnation registerWorker(String worker, String fileSystemId, long capacityBytes) {
+    Incarnation incarnation = Incarnation.newBuilder().setWorker(worker).build();
+    workers.put(
+        WorkerId.of(incarnation),
+        WorkerState.newBuilder()
+            .setRegistration(
+                WorkerDescriptor.newBuilder()
+                    .setIncarnation(incarnation)
+                    .setFileSystemId(fileSystemId)
+                    .setCapacityBytes(capacityBytes))
+            .build());
+    return incarnation;
+  }
+
+  private RetentionBudget createBudget() {
+    return usage.createBudget(new ClusterView(workers, reachableWorkers, Set.of(), List.of()));
+  }
+}
