@@ -8,6 +8,7 @@ import dev.freezeframe.coordinator.state.TaskStates;
 import dev.freezeframe.protocol.AttemptAssigned;
 import dev.freezeframe.protocol.AttemptFinished;
 import dev.freezeframe.protocol.AttemptResult;
+import dev.freezeframe.protocol.AttemptState;
 import dev.freezeframe.protocol.FailurePolicy;
 import dev.freezeframe.protocol.Incarnation;
 import dev.freezeframe.protocol.LocalOutputs;
@@ -27,8 +28,8 @@ public final class AttemptManager {
   /** The first release retried a failure after a freeze this often, and its logs must replay. */
   private static final int MAX_STORED_FREEZE_RETRIES = 5;
 
-  /** Without a bound, a task whose output fits on no disk would be retried forever. */
-  private static final int MAX_FULL_DISK_RETRIES = 10;
+  /** Without a bound, a task that fits on no disk or fails every worker would run forever. */
+  private static final int MAX_LOST_RETRIES = 10;
 
   private final ClusterState cluster;
   private final RunManager runs;
@@ -50,6 +51,9 @@ public final class AttemptManager {
         || !cluster.isLive(assigned.getWorker())) {
       throw new RefusalException(
           RefusalException.Code.CONFLICT, "a dependency was superseded or the worker was lost");
+    }
+    if (cluster.isDrained(WorkerId.of(assigned.getWorker())) && !cluster.isRecordBeforeVersion3()) {
+      throw new RefusalException(RefusalException.Code.CONFLICT, "the worker's machine is drained");
     }
     TaskState.Builder next = run.getTask(task).toBuilder().setPhase(TaskState.Phase.ASSIGNED);
     next.getCurrentBuilder()
@@ -118,8 +122,12 @@ public final class AttemptManager {
   }
 
   void storeSuccess(Run run, int task, AttemptResult result) {
+    boolean isRestored = run.getTask(task).getCurrent().hasResult();
     storeResult(run, task, TaskState.Phase.SUCCEEDED, result);
-    Suspension.compareOutputs(run, task, cluster);
+    boolean hasSameOutputs = Suspension.compareOutputs(run, task, cluster);
+    if (!hasSameOutputs && !isRestored) {
+      DyndepEdges.removeAfterSuccess(run, task, cluster);
+    }
     WriteConflicts.orderAfterOtherWriters(run, task, cluster);
     Suspension.continueDependents(run, task);
   }
@@ -135,6 +143,9 @@ public final class AttemptManager {
 
   private void storeResult(Run run, int task, TaskState.Phase phase, AttemptResult result) {
     TaskState.Builder next = run.getTask(task).toBuilder().setPhase(phase);
+    if (phase == TaskState.Phase.SUCCEEDED) {
+      next.clearLostAttemptCount();
+    }
     if (next.getCurrent().hasResult()) {
       next.getCurrentBuilder().setRestoredAtRunningTimeMs(cluster.getRunningTimeMs(run));
     } else {
@@ -159,7 +170,8 @@ public final class AttemptManager {
           .addKeyValue("cause", result.getTermination().getCause())
           .addKeyValue("message", result.getTermination().getMessage())
           .log("retrying a task");
-      Supersession.supersedeWithConsumers(run, List.of(task), cluster);
+      Supersession.supersedeWithConsumers(
+          run, List.of(task), AttemptState.SupersessionCause.RETRIED, cluster);
       return;
     }
     FailurePolicy policy = run.getHeader().getFailurePolicy();
@@ -180,11 +192,10 @@ public final class AttemptManager {
         .count();
   }
 
-  private static boolean takeRetry(Run run, int task, AttemptResult result) {
+  private boolean takeRetry(Run run, int task, AttemptResult result) {
     TaskState state = run.getTask(task);
     if (result.getTermination().getCause() == Termination.Cause.LOST) {
-      return !result.getTermination().getDiskFull()
-          || countFullDisks(state) < MAX_FULL_DISK_RETRIES;
+      return takeLostRetry(run, task, result.getTermination());
     }
     if (result.getTermination().getCause() == Termination.Cause.DISTURBED
         || (result.getFrozenInMidExecution()
@@ -197,5 +208,17 @@ public final class AttemptManager {
       return true;
     }
     return false;
+  }
+
+  private boolean takeLostRetry(Run run, int task, Termination termination) {
+    TaskState state = run.getTask(task);
+    if (!termination.getDiskFull() && !termination.getWorkerFailed()) {
+      return true;
+    }
+    if (cluster.isRecordBeforeVersion3()) {
+      return countFullDisks(state) < MAX_LOST_RETRIES;
+    }
+    run.setTask(task, state.toBuilder().setLostAttemptCount(state.getLostAttemptCount() + 1));
+    return state.getLostAttemptCount() < MAX_LOST_RETRIES;
   }
 }

@@ -4,6 +4,7 @@ import dev.freezeframe.coordinator.state.ClusterState;
 import dev.freezeframe.coordinator.state.RefusalException;
 import dev.freezeframe.coordinator.state.Run;
 import dev.freezeframe.coordinator.state.RunStates;
+import dev.freezeframe.coordinator.state.TaskGraph;
 import dev.freezeframe.coordinator.state.TaskStates;
 import dev.freezeframe.protocol.AttemptState;
 import dev.freezeframe.protocol.BreakpointHit;
@@ -12,9 +13,12 @@ import dev.freezeframe.protocol.EpochCommand;
 import dev.freezeframe.protocol.EpochEvent;
 import dev.freezeframe.protocol.PauseCommand;
 import dev.freezeframe.protocol.PauseDetails;
+import dev.freezeframe.protocol.Requirements;
 import dev.freezeframe.protocol.RestartCommand;
 import dev.freezeframe.protocol.RunHeader;
 import dev.freezeframe.protocol.TaskState;
+import dev.freezeframe.protocol.WorkflowSettings;
+import java.util.List;
 import java.util.function.Predicate;
 
 /** Applies the records that begin an epoch or settle its freeze. */
@@ -68,14 +72,19 @@ public final class EpochManager {
     }
   }
 
-  private static void pauseRun(Run run, PauseCommand pause, EpochEvent.Builder event) {
+  private void pauseRun(Run run, PauseCommand pause, EpochEvent.Builder event) {
     if (RunStates.isFinished(run.getHeader())) {
       throw run.createStateRefusal("pause");
     }
+    // A pause without a time limit lasts until a resume, whoever pauses the run again.
+    boolean mayExpire =
+        !run.getHeader().hasPause()
+            || run.getHeader().getPause().hasTtlMs()
+            || cluster.isRecordBeforeVersion3();
     if (!RunStates.isPaused(run.getHeader())) {
       beginPausedEpoch(run, event.setKind(EpochEvent.Kind.PAUSE));
     }
-    if (pause.hasTtlMs()) {
+    if (pause.hasTtlMs() && mayExpire) {
       RunHeader header = run.getHeader();
       run.setHeader(
           header.toBuilder()
@@ -120,7 +129,8 @@ public final class EpochManager {
   }
 
   private void restartTask(Run run, RestartCommand restart, EpochEvent.Builder event) {
-    SupersessionPlan plan = RestartManager.planRestart(run, restart);
+    SupersessionPlan plan =
+        RestartManager.planRestart(run, restart, cluster.isRecordBeforeVersion3());
     event
         .setKind(EpochEvent.Kind.RESTART)
         .setTask(restart.getTask())
@@ -150,10 +160,40 @@ public final class EpochManager {
               + run.getGraph().getTask(task).getName()
               + "\": it has finished, lost its worker or waits for a dependency");
     }
+    if (!live && !cluster.isRecordBeforeVersion3()) {
+      checkPoolSlots(run, task);
+    }
     releaseHits(run, hit -> hit.getAttempt().getTask() == task);
     run.beginEpoch(
         run.getHeader().toBuilder().setState(RunHeader.State.STEPPING).setSteppingTask(task),
         event.setKind(EpochEvent.Kind.STEP).setTask(task));
+  }
+
+  /** Frozen attempts keep their slots, so a step that waited for one would never end. */
+  private static void checkPoolSlots(Run run, int task) {
+    TaskGraph graph = run.getGraph();
+    WorkflowSettings settings = graph.getPlan().getSettings();
+    Requirements requirements = graph.getRequirements(task);
+    List<Requirements> assigned =
+        run.getPlacedTasks().stream()
+            .filter(placed -> run.getTask(placed).getPhase() == TaskState.Phase.ASSIGNED)
+            .map(graph::getRequirements)
+            .toList();
+    boolean isPoolFull =
+        requirements.hasPool()
+            && assigned.stream()
+                    .filter(other -> other.getPool().equals(requirements.getPool()))
+                    .count()
+                >= settings.getPoolDepthsOrDefault(requirements.getPool(), Integer.MAX_VALUE);
+    if (isPoolFull
+        || (settings.getMaxJobCount() > 0 && assigned.size() >= settings.getMaxJobCount())) {
+      throw new RefusalException(
+          RefusalException.Code.INVALID_STATE,
+          "cannot step task \"%s\": frozen tasks hold every slot of %s"
+              .formatted(
+                  graph.getTaskName(task),
+                  isPoolFull ? "pool \"" + requirements.getPool() + "\"" : "-j"));
+    }
   }
 
   /** Releases committed hits only. One that is still on its way starts a new pause. */

@@ -7,6 +7,7 @@ import dev.freezeframe.coordinator.state.Run;
 import dev.freezeframe.coordinator.state.RunStates;
 import dev.freezeframe.coordinator.state.TaskStates;
 import dev.freezeframe.protocol.AttemptId;
+import dev.freezeframe.protocol.AttemptState;
 import dev.freezeframe.protocol.ChannelEnds;
 import dev.freezeframe.protocol.CutEvidence;
 import dev.freezeframe.protocol.EpochEvent;
@@ -36,8 +37,12 @@ public final class RestartManager {
     this.cluster = cluster;
   }
 
-  /** Returns what the restart undoes, or refuses it. */
+  /** Returns what a new restart would undo, or refuses it. */
   public static SupersessionPlan planRestart(Run run, RestartCommand restart) {
+    return planRestart(run, restart, /* isBeforeVersion3= */ false);
+  }
+
+  static SupersessionPlan planRestart(Run run, RestartCommand restart, boolean isBeforeVersion3) {
     if (run.getHeader().getState() == RunHeader.State.CANCELLED) {
       throw run.createStateRefusal("restart a task");
     }
@@ -47,8 +52,28 @@ public final class RestartManager {
           RefusalException.Code.CONFLICT,
           "attempts were superseded while the readers of the sources were being computed");
     }
+    if (!isBeforeVersion3) {
+      checkNotDroppedByMerge(run, restart);
+    }
     GraphChanges.checkAcyclic(run.getGraph(), restart.getTask(), restart.getAddedInputs());
-    return SupersessionPlan.forRestart(run, restart, verifyEvidence(run, restart.getCut()));
+    return SupersessionPlan.forRestart(
+        run, restart, verifyEvidence(run, restart.getCut()), isBeforeVersion3);
+  }
+
+  /** The merge of a regenerated manifest starts from the client's files, without overrides. */
+  private static void checkNotDroppedByMerge(Run run, RestartCommand restart) {
+    boolean changesTask =
+        restart.hasSources()
+            || restart.hasAddedInputs()
+            || !restart.getOverride().equals(TaskOverride.getDefaultInstance());
+    if (changesTask
+        && run.getGraph().hasManifestInput(run.getHeader().getSourceOverridesList())
+        && !run.getGraph()
+            .hasManifestInput(restart.getSources().getSaved().getBundle().getEntriesList())) {
+      throw new RefusalException(
+          RefusalException.Code.INVALID_STATE,
+          "an earlier restart has replaced an input of the manifest, and the merge of the regenerated manifest would drop this change. Repeat the command after the merge, or build again");
+    }
   }
 
   /** Returns an event that lists the attempts which {@code plan} undoes. */
@@ -85,10 +110,15 @@ public final class RestartManager {
           restart.getTask(),
           run.getTask(restart.getTask()).toBuilder().mergeOverride(restart.getOverride()));
     }
+    if (run.getTask(restart.getTask()).getLostAttemptCount() > 0) {
+      run.setTask(
+          restart.getTask(), run.getTask(restart.getTask()).toBuilder().clearLostAttemptCount());
+    }
     if (restart.hasSources()) {
       run.setHeader(replaceSources(run.getHeader(), restart.getSources().getSaved()));
     }
     Supersession.applyPlan(run, plan, cluster);
+    DyndepEdges.removeAfterRestart(run, restart, cluster);
     if (restart.hasAddedInputs()) {
       BitSet ancestors = run.getGraph().findAncestors(IntStream.of(restart.getTask()));
       if (!restart.getAddedInputs().getDependenciesList().stream().allMatch(ancestors::get)) {
@@ -97,6 +127,7 @@ public final class RestartManager {
       WriteConflicts.revokeOpposingOrder(run, restart.getTask(), restart.getAddedInputs());
       run.replaceGraph(
           GraphChanges.addInputs(run.getGraph(), restart.getTask(), restart.getAddedInputs()));
+      Supersession.countGraphChange(run, cluster);
     }
   }
 
@@ -129,6 +160,7 @@ public final class RestartManager {
     if (!RunStates.isRunning(run.getHeader())) {
       throw run.createStateRefusal("rerun the producer of lost artifacts");
     }
-    Supersession.supersedeWithConsumers(run, List.of(attempt.getTask()), cluster);
+    Supersession.supersedeWithConsumers(
+        run, List.of(attempt.getTask()), AttemptState.SupersessionCause.ARTIFACTS_LOST, cluster);
   }
 }

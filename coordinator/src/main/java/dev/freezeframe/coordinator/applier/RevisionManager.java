@@ -34,7 +34,7 @@ final class RevisionManager {
     }
     EpochEvent restart = getLastRestart(run, revised);
     TaskGraph graph = PlanRevision.mergePlan(run.getGraph(), staged.build(revised.getSettings()));
-    SupersessionPlan plan = SupersessionPlan.forRevision(run, graph);
+    SupersessionPlan plan = SupersessionPlan.forRevision(run, graph, cluster);
     beginEpoch(
         run,
         restart,

@@ -127,7 +127,7 @@ public final class RunManager {
     }
   }
 
-  private static RunHeader createHeader(RunCreated created, long runNumber, long timeMs) {
+  private RunHeader createHeader(RunCreated created, long runNumber, long timeMs) {
     RunHeader.Builder header =
         RunHeader.newBuilder()
             .setId(formatRunId(runNumber))
@@ -139,6 +139,8 @@ public final class RunManager {
             .setFailurePolicy(created.getFailurePolicy())
             .setOrdersConflictingWrites(
                 created.getOrdersConflictingWrites() && created.getSettings().hasWorkspace())
+            .setHasReusableResults(!cluster.isRecordBeforeVersion3())
+            .setConfirmsOutputs(created.getConfirmsOutputs())
             .setSubmitTimeMs(timeMs)
             .setTransitionTimeMs(timeMs);
     if (created.hasSubmission()) {
@@ -174,9 +176,30 @@ public final class RunManager {
   public void finishIfDone(Run run, long timeMs) {
     if (RunStates.isRunning(run.getHeader())
         && !run.hasUnblockedTasks()
-        && (run.hasFailures() || !hasLostFinalOutput(run))) {
+        && (run.hasFailures() || (!run.getHeader().getConfirmsOutputs() && maySucceed(run)))) {
       finishRun(run, timeMs, "no task can make progress");
     }
+  }
+
+  public void applyOutputsConfirmed(Run run, long supersessionCount, long timeMs) {
+    if (!run.awaitsOutputConfirmation()
+        || supersessionCount != run.getHeader().getSupersessionCount()
+        || !maySucceed(run)) {
+      throw new RefusalException(
+          RefusalException.Code.CONFLICT, "the run or the holders of its outputs have changed");
+    }
+    finishRun(run, timeMs, "the holders of the final outputs have answered");
+  }
+
+  /** A later merge of the manifest revives the run. */
+  public void applyManifestWaitExpired(Run run, Epoch epoch, long timeMs) {
+    if (run.awaitsManifest() && run.getEpoch().equals(epoch)) {
+      run.changeState(RunHeader.State.FAILED, timeMs, "no regenerated manifest was merged");
+    }
+  }
+
+  private boolean maySucceed(Run run) {
+    return !hasLostFinalOutput(run) && (cluster.isRecordBeforeVersion3() || !run.awaitsManifest());
   }
 
   /** Such a run goes on until a holder returns or repair reruns the producer. */
@@ -184,7 +207,7 @@ public final class RunManager {
     for (int task = 0; task < run.getGraph().getTaskCount(); task++) {
       SavedBundle saved = run.getTask(task).getCurrent().getResult().getSaved();
       if (saved.getBundle().getEntriesCount() > 0
-          && saved.getHoldersList().stream().allMatch(this::isFenced)
+          && saved.getHoldersList().stream().allMatch(this::isUnavailable)
           && run.getGraph().hasFinalOutput(task, saved.getBundle().getEntriesList())) {
         return true;
       }
@@ -192,8 +215,11 @@ public final class RunManager {
     return false;
   }
 
-  private boolean isFenced(Incarnation holder) {
-    return cluster.findWorker(WorkerId.of(holder)).map(WorkerState::getFenced).orElse(true);
+  /** A later incarnation may have an empty disk, until repair has recorded its copy. */
+  private boolean isUnavailable(Incarnation holder) {
+    return cluster.isRecordBeforeVersion3()
+        ? cluster.findWorker(WorkerId.of(holder)).map(WorkerState::getFenced).orElse(true)
+        : !cluster.isLive(holder);
   }
 
   /** Fails a running run with a task that failed under a step and has not been restarted. */
@@ -220,6 +246,12 @@ public final class RunManager {
   }
 
   public void applyCancelled(Run run, RunCancelled cancelled, long timeMs) {
+    if (cancelled.hasExpectedEpoch()
+        && cancelled.getExpectedEpoch() != run.getHeader().getEpoch()
+        && run.getHeader().getState() != RunHeader.State.CANCELLED) {
+      throw RefusalException.createStaleEpoch(
+          "expected epoch " + cancelled.getExpectedEpoch(), run.getCurrentEvent());
+    }
     if (!RunStates.isFinished(run.getHeader())) {
       run.beginEpoch(
           run.getHeader().toBuilder()
@@ -239,7 +271,8 @@ public final class RunManager {
       throw run.createStateRefusal("delete");
     }
     if (deleted.hasExpectedEpoch() && deleted.getExpectedEpoch() != run.getHeader().getEpoch()) {
-      throw new RefusalException(RefusalException.Code.STALE_EPOCH, "the run has been restarted");
+      throw RefusalException.createStaleEpoch(
+          "expected epoch " + deleted.getExpectedEpoch(), run.getCurrentEvent());
     }
     for (int task : run.getPlacedTasks()) {
       run.setTask(task, TaskStates.NEW_TASK.toBuilder());

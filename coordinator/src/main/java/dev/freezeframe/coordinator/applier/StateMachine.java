@@ -116,6 +116,12 @@ public final class StateMachine {
       }
       case SUSPENSION_EXPIRED ->
           Suspension.applyExpired(getRun(record), record.getSuspensionExpired(), cluster);
+      case OUTPUTS_CONFIRMED_SUPERSESSION_COUNT ->
+          runs.applyOutputsConfirmed(
+              getRun(record), record.getOutputsConfirmedSupersessionCount(), timeMs);
+      case MANIFEST_WAIT_EXPIRED_EPOCH ->
+          runs.applyManifestWaitExpired(
+              getRun(record), new Epoch(record.getManifestWaitExpiredEpoch()), timeMs);
       case ATTEMPT_REAPED -> restarts.applyReaped(getRun(record), record.getAttemptReaped());
       case ARTIFACTS_LOST -> restarts.applyArtifactsLost(getRun(record), record.getArtifactsLost());
       default -> throw new IllegalStateException("record of unknown kind: " + record);

@@ -19,21 +19,24 @@ import java.util.function.IntPredicate;
 
 /** The one way in which an attempt is undone, whether by restart, retry, loss or cancellation. */
 public final class Supersession {
-  /** Bounds a task's state, and with it how many earlier attempts' logs can be read. */
+  /** Records before format version 3 dropped the oldest attempt beyond this count. */
   private static final int MAX_EARLIER_ATTEMPTS = 20;
 
   private Supersession() {}
 
   /** Supersedes {@code roots} and everything that may have consumed from them. */
   public static void supersedeWithConsumers(
-      Run run, Collection<Integer> roots, ClusterState cluster) {
-    applyPlan(run, SupersessionPlan.forTasks(run, roots), cluster);
+      Run run,
+      Collection<Integer> roots,
+      AttemptState.SupersessionCause cause,
+      ClusterState cluster) {
+    applyPlan(run, SupersessionPlan.forTasks(run, roots, cause, cluster), cluster);
   }
 
   /** Hides the result of {@code task}, which has gained a dependency, until its next verdict. */
   public static void invalidateView(Run run, int task, ClusterState cluster) {
     Suspension.supersedeDescendants(run, task, cluster);
-    applyPlan(run, SupersessionPlan.forChangedView(run, task), cluster);
+    applyPlan(run, SupersessionPlan.forChangedView(run, task, cluster), cluster);
   }
 
   static void applyPlan(Run run, SupersessionPlan plan, ClusterState cluster) {
@@ -51,7 +54,8 @@ public final class Supersession {
                             .setExplanation(
                                 Explanation.newBuilder()
                                     .setReason("it continues if its inputs turn out identical"))));
-    plan.superseded.stream().forEach(task -> replaceAttempt(run, task, cluster));
+    plan.superseded.stream()
+        .forEach(task -> replaceAttempt(run, task, plan.getCause(task), cluster));
     plan.stale.stream().forEach(task -> markStale(run, task));
     if (undoesVisibleAttempt) {
       RunHeader header = run.getHeader();
@@ -63,6 +67,14 @@ public final class Supersession {
                   header.getHitsList().stream()
                       .filter(hit -> !plan.superseded.get(hit.getAttempt().getTask()))
                       .toList()));
+    }
+  }
+
+  /** Outdates the readers that a concurrent restart has computed from the previous graph. */
+  static void countGraphChange(Run run, ClusterState cluster) {
+    if (!cluster.isRecordBeforeVersion3()) {
+      RunHeader header = run.getHeader();
+      run.setHeader(header.toBuilder().setSupersessionCount(header.getSupersessionCount() + 1));
     }
   }
 
@@ -80,7 +92,7 @@ public final class Supersession {
                 }
               });
     }
-    supersedeWithConsumers(run, lostTasks, cluster);
+    supersedeWithConsumers(run, lostTasks, AttemptState.SupersessionCause.WORKER_LOST, cluster);
   }
 
   /** Supersedes every attempt that is still assigned in a run that has ended. */
@@ -89,7 +101,20 @@ public final class Supersession {
         run.getPlacedTasks().stream()
             .filter(task -> run.getTask(task).getPhase() == TaskState.Phase.ASSIGNED)
             .toList();
-    SupersessionPlan plan = SupersessionPlan.forTasks(run, liveTasks);
+    applyPlan(
+        run,
+        cluster.isRecordBeforeVersion3()
+            ? planEndBeforeVersion3(run, liveTasks, cluster)
+            : SupersessionPlan.forEndOfRun(run, liveTasks, cluster),
+        cluster);
+  }
+
+  /** Such a record also undoes the finished consumers, and strips the failed ones. */
+  private static SupersessionPlan planEndBeforeVersion3(
+      Run run, List<Integer> liveTasks, ClusterState cluster) {
+    SupersessionPlan plan =
+        SupersessionPlan.forTasks(
+            run, liveTasks, AttemptState.SupersessionCause.RUN_ENDED, cluster);
     // A failed consumer loses its messages but stays failed, since it explains the end of the run.
     IntPredicate hasFailed = task -> run.getTask(task).getPhase() == TaskState.Phase.FAILED;
     run.getTasksWithDiagnostics()
@@ -101,7 +126,7 @@ public final class Supersession {
                 run.updateAttempt(task, Supersession::removeOutputs);
               }
             });
-    applyPlan(run, plan, cluster);
+    return plan;
   }
 
   private static void markStale(Run run, int task) {
@@ -115,7 +140,8 @@ public final class Supersession {
     run.setTask(task, next);
   }
 
-  private static void replaceAttempt(Run run, int task, ClusterState cluster) {
+  private static void replaceAttempt(
+      Run run, int task, AttemptState.SupersessionCause cause, ClusterState cluster) {
     TaskState state = run.getTask(task);
     AttemptState attempt = TaskStates.getLatestAttempt(state);
     TaskState.Builder next = state.toBuilder().clearRevalidation();
@@ -135,6 +161,10 @@ public final class Supersession {
       if (!attempt.hasResult()) {
         superseded.setEndedAtRunningTimeMs(nowMs);
       }
+      // Replicas must agree whether they have replayed an older record or loaded its snapshot.
+      if (!cluster.isRecordBeforeVersion3()) {
+        superseded.setSupersessionCause(cause);
+      }
       next.setPhase(TaskState.Phase.PENDING)
           .setCurrent(
               AttemptState.newBuilder()
@@ -142,7 +172,7 @@ public final class Supersession {
                   .setCreatedAtRunningTimeMs(nowMs))
           .addEarlier(superseded);
     }
-    if (next.getEarlierCount() > MAX_EARLIER_ATTEMPTS) {
+    if (cluster.isRecordBeforeVersion3() && next.getEarlierCount() > MAX_EARLIER_ATTEMPTS) {
       next.removeEarlier(0);
     }
     if (state.getPhase() == TaskState.Phase.ASSIGNED && cluster.isLive(attempt.getWorker())) {

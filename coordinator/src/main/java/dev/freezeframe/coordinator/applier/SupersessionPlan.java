@@ -1,9 +1,12 @@
 package dev.freezeframe.coordinator.applier;
 
+import dev.freezeframe.coordinator.state.ClusterState;
 import dev.freezeframe.coordinator.state.PlanRevision;
 import dev.freezeframe.coordinator.state.Run;
+import dev.freezeframe.coordinator.state.RunStates;
 import dev.freezeframe.coordinator.state.TaskGraph;
 import dev.freezeframe.coordinator.state.TaskStates;
+import dev.freezeframe.protocol.AttemptState;
 import dev.freezeframe.protocol.RestartCommand;
 import dev.freezeframe.protocol.RunHeader;
 import dev.freezeframe.protocol.TaskState;
@@ -12,6 +15,9 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Collection;
 import java.util.Deque;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
 
 /**
@@ -33,11 +39,13 @@ public final class SupersessionPlan {
   private record Visit(int task, boolean mayKeepResult) {}
 
   private final Run run;
+  private final boolean isBeforeVersion3;
   private final Exemption exemption;
   private final boolean rerunsConsumers;
   private boolean suspendsConsumers;
   private final Deque<Visit> frontier = new ArrayDeque<>();
   private final BitSet traversed = new BitSet();
+  private final Map<Integer, AttemptState.SupersessionCause> causesByRoot = new HashMap<>();
 
   /** The tasks that must execute. */
   final BitSet superseded = new BitSet();
@@ -48,29 +56,50 @@ public final class SupersessionPlan {
   /** The live attempts that become suspended. */
   final BitSet suspended = new BitSet();
 
-  private SupersessionPlan(Run run, Exemption exemption, boolean rerunsConsumers) {
+  private SupersessionPlan(
+      Run run, boolean isBeforeVersion3, Exemption exemption, boolean rerunsConsumers) {
     this.run = run;
+    this.isBeforeVersion3 = isBeforeVersion3;
     this.exemption = exemption;
     this.rerunsConsumers = rerunsConsumers;
   }
 
   /** Plans the supersession of the started tasks among {@code roots}. */
-  static SupersessionPlan forTasks(Run run, Collection<Integer> roots) {
-    SupersessionPlan plan = new SupersessionPlan(run, Exemption.NONE, false);
+  static SupersessionPlan forTasks(
+      Run run,
+      Collection<Integer> roots,
+      AttemptState.SupersessionCause cause,
+      ClusterState cluster) {
+    SupersessionPlan plan =
+        new SupersessionPlan(run, cluster.isRecordBeforeVersion3(), Exemption.NONE, false);
+    roots.forEach(root -> plan.causesByRoot.put(root, cause));
     roots.forEach(root -> plan.addTask(root, false));
     return plan;
   }
 
+  /** Plans the end of a run, which stops the {@code liveTasks} and changes no finished task. */
+  static SupersessionPlan forEndOfRun(Run run, List<Integer> liveTasks, ClusterState cluster) {
+    SupersessionPlan plan =
+        new SupersessionPlan(run, cluster.isRecordBeforeVersion3(), Exemption.NONE, false);
+    for (int task : liveTasks) {
+      plan.superseded.set(task);
+      plan.causesByRoot.put(task, AttemptState.SupersessionCause.RUN_ENDED);
+    }
+    return plan;
+  }
+
   /** Plans a new verdict on {@code task}, which has gained a dependency. */
-  static SupersessionPlan forChangedView(Run run, int task) {
-    SupersessionPlan plan = new SupersessionPlan(run, Exemption.NONE, false);
+  static SupersessionPlan forChangedView(Run run, int task, ClusterState cluster) {
+    SupersessionPlan plan =
+        new SupersessionPlan(run, cluster.isRecordBeforeVersion3(), Exemption.NONE, false);
     plan.addTask(task, true);
     return plan;
   }
 
   /** Plans the change to the {@code revised} graph, in which every task has other files. */
-  static SupersessionPlan forRevision(Run run, TaskGraph revised) {
-    SupersessionPlan plan = new SupersessionPlan(run, Exemption.NONE, false);
+  static SupersessionPlan forRevision(Run run, TaskGraph revised, ClusterState cluster) {
+    SupersessionPlan plan =
+        new SupersessionPlan(run, cluster.isRecordBeforeVersion3(), Exemption.NONE, false);
     for (int task = 0; task < run.getGraph().getTaskCount(); task++) {
       plan.addTask(
           task,
@@ -80,14 +109,51 @@ public final class SupersessionPlan {
     return plan;
   }
 
-  public static SupersessionPlan forRestart(Run run, RestartCommand restart, Exemption exemption) {
-    SupersessionPlan plan = new SupersessionPlan(run, exemption, restart.getRerunConsumers());
+  public static SupersessionPlan forRestart(
+      Run run, RestartCommand restart, Exemption exemption, boolean isBeforeVersion3) {
+    SupersessionPlan plan =
+        new SupersessionPlan(run, isBeforeVersion3, exemption, restart.getRerunConsumers());
     plan.suspendsConsumers =
         restart.getCut().getSuspendsConsumers()
             && run.getHeader().getState() == RunHeader.State.FROZEN;
+    plan.causesByRoot.put(restart.getTask(), AttemptState.SupersessionCause.RESTARTED);
     plan.addTask(restart.getTask(), false);
     restart.getSources().getReadersList().forEach(reader -> plan.addTask(reader, true));
+    if (RunStates.isFinished(run.getHeader()) && !isBeforeVersion3) {
+      plan.addReceiversOfStoppedSenders();
+    }
     return plan;
+  }
+
+  /**
+   * The end of a run keeps the finished receivers of the senders that it stops. Those senders
+   * execute again when the run is revived, and no attempt may stay with an earlier one's messages.
+   */
+  private void addReceiversOfStoppedSenders() {
+    for (int sender = 0; sender < run.getGraph().getTaskCount(); sender++) {
+      if (mayBeStoppedByEndOfRun(run.getTask(sender))) {
+        run.getGraph()
+            .getTask(sender)
+            .getReceiversList()
+            .forEach(receiver -> addTask(receiver, false));
+      }
+    }
+  }
+
+  private static boolean mayBeStoppedByEndOfRun(TaskState state) {
+    if (TaskStates.hasStarted(state) || state.getEarlierCount() == 0) {
+      return false;
+    }
+    AttemptState last = state.getEarlierList().getLast();
+    return switch (last.getSupersessionCause()) {
+      case RUN_ENDED -> true;
+      case UNKNOWN -> !last.hasResult();
+      default -> false;
+    };
+  }
+
+  AttemptState.SupersessionCause getCause(int task) {
+    return causesByRoot.getOrDefault(task, AttemptState.SupersessionCause.UPSTREAM_SUPERSEDED);
   }
 
   /** Returns the tasks that lose a live attempt, or a result that is visible or stale. */
@@ -124,7 +190,11 @@ public final class SupersessionPlan {
       return;
     }
     if (pending && !state.hasRevalidation()) {
-      // The task has nothing to undo, but the results of its consumers may be stale.
+      // Its verdict has extended the graph from a file that may change now.
+      if (TaskStates.extendsGraph(run.getGraph().getTask(task)) && !isBeforeVersion3) {
+        superseded.set(task);
+      }
+      // The task has no attempt to undo, but the results of its consumers may be stale.
       if (rerunsConsumers && !traversed.get(task)) {
         traversed.set(task);
         pushConsumersOfSuperseded(task);
@@ -135,6 +205,7 @@ public final class SupersessionPlan {
         TaskStates.isSuspended(state) || (suspendsConsumers && Suspension.canSuspend(run, task));
     if (!visit.mayKeepResult()
         || rerunsConsumers
+        || !(run.getHeader().getHasReusableResults() || isBeforeVersion3)
         || !(pending || maySuspend || canBecomeStale(task))) {
       superseded.set(task);
       stale.clear(task);

@@ -6,6 +6,7 @@ import dev.freezeframe.coordinator.state.RunStates;
 import dev.freezeframe.coordinator.state.TaskStates;
 import dev.freezeframe.protocol.AttemptId;
 import dev.freezeframe.protocol.AttemptResult;
+import dev.freezeframe.protocol.AttemptState;
 import dev.freezeframe.protocol.Directory;
 import dev.freezeframe.protocol.Explanation;
 import dev.freezeframe.protocol.TaskState;
@@ -43,19 +44,24 @@ final class Suspension {
 
   /**
    * Supersedes the suspended attempts that have seen other outputs of {@code producer}, which has
-   * just succeeded.
+   * just succeeded. Returns whether its outputs are known to equal those that it had before.
    */
-  static void compareOutputs(Run run, int producer, ClusterState cluster) {
+  static boolean compareOutputs(Run run, int producer, ClusterState cluster) {
     TaskState state = run.getTask(producer);
-    if (state.hasSupersededOutputs()) {
-      run.setTask(producer, state.toBuilder().clearSupersededOutputs());
-      if (run.hasSuspendedTasks()
-          && !state
-              .getSupersededOutputs()
-              .equals(normalizeOutputs(state.getCurrent().getResult()))) {
-        supersedeAttempts(run, run.getGraph().findOutputReaders(producer), cluster);
-      }
+    if (!state.hasSupersededOutputs()) {
+      return false;
     }
+    run.setTask(producer, state.toBuilder().clearSupersededOutputs());
+    boolean isIdentical =
+        state.getSupersededOutputs().equals(normalizeOutputs(state.getCurrent().getResult()));
+    if (run.hasSuspendedTasks() && !isIdentical) {
+      supersedeAttempts(
+          run,
+          run.getGraph().findOutputReaders(producer),
+          AttemptState.SupersessionCause.INPUTS_CHANGED,
+          cluster);
+    }
+    return isIdentical;
   }
 
   /** Continues the suspended attempts that have waited only for {@code producer}. */
@@ -80,7 +86,11 @@ final class Suspension {
   /** Supersedes the suspended attempts downstream of {@code task}. */
   static void supersedeDescendants(Run run, int task, ClusterState cluster) {
     if (run.hasSuspendedTasks()) {
-      supersedeAttempts(run, run.getGraph().findDownstreamTasks(task).stream(), cluster);
+      supersedeAttempts(
+          run,
+          run.getGraph().findDownstreamTasks(task).stream(),
+          AttemptState.SupersessionCause.UPSTREAM_SUPERSEDED,
+          cluster);
     }
   }
 
@@ -89,13 +99,19 @@ final class Suspension {
     if (!RunStates.isRunning(run.getHeader())) {
       throw run.createStateRefusal("supersede a suspended attempt");
     }
-    supersedeAttempts(run, IntStream.of(attempt.getTask()), cluster);
+    supersedeAttempts(
+        run,
+        IntStream.of(attempt.getTask()),
+        AttemptState.SupersessionCause.SUSPENSION_EXPIRED,
+        cluster);
   }
 
-  private static void supersedeAttempts(Run run, IntStream tasks, ClusterState cluster) {
+  private static void supersedeAttempts(
+      Run run, IntStream tasks, AttemptState.SupersessionCause cause, ClusterState cluster) {
     Supersession.supersedeWithConsumers(
         run,
         tasks.filter(task -> TaskStates.isSuspended(run.getTask(task))).boxed().toList(),
+        cause,
         cluster);
   }
 }

@@ -5,6 +5,7 @@ import dev.freezeframe.coordinator.state.Run;
 import dev.freezeframe.coordinator.state.TaskGraph;
 import dev.freezeframe.coordinator.state.TaskStates;
 import dev.freezeframe.protocol.AttemptId;
+import dev.freezeframe.protocol.AttemptState;
 import dev.freezeframe.protocol.FileEntry;
 import dev.freezeframe.protocol.LocalOutputs;
 import dev.freezeframe.protocol.TaskState;
@@ -79,7 +80,8 @@ public final class UncommittedInputs {
           run.updateAttempt(
               consumer, attempt -> attempt.removeUncommittedInputs(inputs.indexOf(input)));
         } else {
-          Supersession.supersedeWithConsumers(run, List.of(consumer), cluster);
+          Supersession.supersedeWithConsumers(
+              run, List.of(consumer), AttemptState.SupersessionCause.INPUTS_CHANGED, cluster);
         }
       }
     }

@@ -18,6 +18,7 @@ import dev.freezeframe.protocol.Verdict;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 
 /** Applies the verdicts on tasks that await revalidation. A paused run refuses them. */
 public final class VerdictManager {
@@ -44,6 +45,7 @@ public final class VerdictManager {
     }
     if (verdict.getAddedTasksCount() > 0) {
       run.replaceGraph(GraphChanges.addTasks(run.getGraph(), verdict.getAddedTasksList()));
+      Supersession.countGraphChange(run, cluster);
     }
     switch (verdict.getKindCase()) {
       case DECIDED -> applyDecision(run, task, verdict);
@@ -61,7 +63,7 @@ public final class VerdictManager {
         .filter(verdict -> isApplicable(run, verdict))
         .forEach(
             verdict -> addedByTask.put(verdict.getAttempt().getTask(), verdict.getAddedInputs()));
-    TaskGraph extended = GraphChanges.addInputs(run.getGraph(), addedByTask);
+    TaskGraph extended = extendGraph(run, addedByTask);
     if (addedByTask.keySet().stream().noneMatch(extended::isOnDependencyCycle)) {
       addedByTask.keySet().forEach(task -> Supersession.invalidateView(run, task, cluster));
       run.replaceGraph(extended);
@@ -96,18 +98,26 @@ public final class VerdictManager {
             run, task, TaskStates.getPreviousResult(run.getGraph().getTask(task)));
       }
       case CACHED -> {
-        if (attempts.isDurable(verdict.getCachedResult().getSaved())) {
+        Optional<String> obstacle = findCacheObstacle(run, task, verdict.getCachedResult());
+        if (obstacle.isEmpty()) {
           startAttempt(run, task, explanation);
           attempts.storeSuccess(run, task, verdict.getCachedResult());
         } else {
-          startAttempt(
-              run,
-              task,
-              Explanation.newBuilder().setReason("a copy of the cached result was lost").build());
+          startAttempt(run, task, Explanation.newBuilder().setReason(obstacle.get()).build());
         }
       }
       case UNRECOGNIZED -> throw new IllegalStateException("unknown decision: " + verdict);
     }
+  }
+
+  /** Returns what has invalidated a cache hit since the start of its lookup. */
+  private Optional<String> findCacheObstacle(Run run, int task, AttemptResult cached) {
+    if (!attempts.isDurable(cached.getSaved())) {
+      return Optional.of("a copy of the cached result was lost");
+    }
+    return cluster.isRecordBeforeVersion3()
+        ? Optional.empty()
+        : RunStates.findDebuggerInterest(run.getHeader(), run.getGraph().getTaskName(task));
   }
 
   private void restoreResult(Run run, int task, Explanation explanation) {
@@ -124,7 +134,8 @@ public final class VerdictManager {
   /** Supersedes the stale result, if there is one, and makes the task ready. */
   private void startAttempt(Run run, int task, Explanation explanation) {
     if (TaskStates.isStale(run.getTask(task))) {
-      Supersession.supersedeWithConsumers(run, List.of(task), cluster);
+      Supersession.supersedeWithConsumers(
+          run, List.of(task), AttemptState.SupersessionCause.INPUTS_CHANGED, cluster);
     }
     TaskState.Builder next = run.getTask(task).toBuilder().clearRevalidation();
     next.getCurrentBuilder().setExplanation(explanation);
@@ -140,7 +151,13 @@ public final class VerdictManager {
     }
     Supersession.invalidateView(run, task, cluster);
     WriteConflicts.revokeOpposingOrder(run, task, added);
-    run.replaceGraph(GraphChanges.addInputs(run.getGraph(), task, added));
+    run.replaceGraph(extendGraph(run, Map.of(task, added)));
+  }
+
+  private TaskGraph extendGraph(Run run, Map<Integer, AddedInputs> addedByTask) {
+    return cluster.isRecordBeforeVersion3()
+        ? GraphChanges.addInputs(run.getGraph(), addedByTask)
+        : GraphChanges.addDiscoveredInputs(run.getGraph(), addedByTask);
   }
 
   private void failTask(Run run, int task, String message, long timeMs) {

@@ -96,6 +96,7 @@ final class Leader {
             topology,
             new RevalidationTracker(cluster, proposals, thread, ports::reachVerdicts),
             new SuspensionExpiry(proposals, thread),
+            new ManifestWaitExpiry(proposals, thread),
             new PauseExpiry(proposals, thread))
         .forEach(cluster::addListener);
     List.of(publisher, leases, topology, scheduler, reports).forEach(sessions::addListener);

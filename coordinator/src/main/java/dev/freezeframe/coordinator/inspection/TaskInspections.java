@@ -62,7 +62,7 @@ final class TaskInspections {
             cut.lostTasks().contains(task)),
         attempt.hasWorker() ? attempt.getWorker().getWorker() : null,
         cut.getEpoch().value(),
-        part.isPresent() && !values.hasEpoch(),
+        RunCut.isLive(cut.run()) || (part.isPresent() && !values.hasEpoch()),
         cut.findEndpoint(task).isPresent(),
         findStage(state, part).map(Json::formatEnum).orElse(null),
         state.getOverride().hasCommand() ? state.getOverride().getCommand() : plan.getCommand(),

@@ -4,7 +4,6 @@ import com.google.protobuf.ByteString;
 import dev.freezeframe.coordinator.state.RunStates;
 import dev.freezeframe.coordinator.state.RunView;
 import dev.freezeframe.protocol.Explanation;
-import dev.freezeframe.protocol.RunHeader;
 import dev.freezeframe.protocol.Verdict;
 import dev.freezeframe.protocol.WorkerId;
 import dev.freezeframe.protocol.WorkerState;
@@ -69,16 +68,10 @@ public final class ActionCache {
       return false;
     }
     Optional<String> exclusion =
-        isDebugged(run, task)
-            ? Optional.of("a breakpoint or a step applies to it")
-            : CacheKeys.findExclusion(run, task);
+        RunStates.findDebuggerInterest(run.header(), run.graph().getTaskName(task))
+            .or(() -> CacheKeys.findExclusion(run, task));
     exclusion.ifPresent(reason -> lookup.recordMiss(reason, ""));
     return exclusion.isEmpty();
-  }
-
-  private static boolean isDebugged(RunView run, int task) {
-    return run.header().getState() == RunHeader.State.STEPPING
-        || RunStates.hasBreakpoint(run.header(), run.graph().getTaskName(task));
   }
 
   private void addCandidates(

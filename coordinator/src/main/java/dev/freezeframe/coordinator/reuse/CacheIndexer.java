@@ -125,6 +125,7 @@ final class CacheIndexer {
     TaskState state = run.tasks().get(task);
     AttemptResult result = state.getCurrent().getResult();
     return state.getPhase() == TaskState.Phase.SUCCEEDED
+            && run.header().getHasReusableResults()
             && result.hasPurity()
             && !result.getTouchedByExec()
             && CacheKeys.findExclusion(run, task).isEmpty()

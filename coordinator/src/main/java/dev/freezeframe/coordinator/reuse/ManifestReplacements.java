@@ -24,10 +24,9 @@ public final class ManifestReplacements {
    */
   public static void checkReplacements(
       RunView run, RestartCommand restart, List<String> localCopies) {
-    BuildWorkspace workspace = getWorkspace(run);
-    List<String> paths =
-        listPaths(workspace, restart.getSources().getSaved().getBundle().getEntriesList());
-    if (paths.stream().noneMatch(workspace.getManifestInputsList()::contains)) {
+    BuildWorkspace workspace = run.graph().getPlan().getSettings().getWorkspace();
+    List<FileEntry> sources = restart.getSources().getSaved().getBundle().getEntriesList();
+    if (!run.graph().hasManifestInput(sources)) {
       return;
     }
     if (!workspace.getHasWaitingClient() || RunStates.isFinished(run.header())) {
@@ -39,7 +38,7 @@ public final class ManifestReplacements {
       throw ApiException.createInvalidRequest(
           "a restart that regenerates the manifest takes neither --command nor --env nor --input");
     }
-    for (String path : paths) {
+    for (String path : listPaths(workspace, sources)) {
       if (!localCopies.contains(path)) {
         throw ApiException.createInvalidRequest(
             "the manifest is regenerated from the files of the machine that submitted the build, so edit the file itself there, and pass --source %s=%s"
@@ -49,13 +48,7 @@ public final class ManifestReplacements {
   }
 
   public static boolean hasReplacement(RunView run) {
-    BuildWorkspace workspace = getWorkspace(run);
-    return listPaths(workspace, run.header().getSourceOverridesList()).stream()
-        .anyMatch(workspace.getManifestInputsList()::contains);
-  }
-
-  private static BuildWorkspace getWorkspace(RunView run) {
-    return run.graph().getPlan().getSettings().getWorkspace();
+    return run.graph().hasManifestInput(run.header().getSourceOverridesList());
   }
 
   private static List<String> listPaths(BuildWorkspace workspace, List<FileEntry> sources) {

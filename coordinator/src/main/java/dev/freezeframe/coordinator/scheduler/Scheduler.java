@@ -13,6 +13,7 @@ import dev.freezeframe.protocol.AttemptAssigned;
 import dev.freezeframe.protocol.AttemptFinished;
 import dev.freezeframe.protocol.CoalescedAction;
 import dev.freezeframe.protocol.ControlThread;
+import dev.freezeframe.protocol.Incarnation;
 import dev.freezeframe.protocol.LeaseRequest;
 import dev.freezeframe.protocol.LocalOutputs;
 import dev.freezeframe.protocol.LogRecord;
@@ -55,6 +56,9 @@ public final class Scheduler implements StateListener, SessionListener {
 
   /** Giving back slots visits every attempt, which should not delay the freeze itself. */
   private static final Duration SLOT_RELEASE_DELAY = Duration.ofSeconds(1);
+
+  /** A worker that has lost an attempt to its own error is avoided for this long. */
+  private static final Duration FAILED_WORKER_AVOIDANCE = Duration.ofMinutes(1);
 
   /** A run's queues that may still yield a placement in this pass. */
   private final class Candidate {
@@ -177,6 +181,7 @@ public final class Scheduler implements StateListener, SessionListener {
 
   @Override
   public void onGraphChanged(Run run) {
+    updateSchedule(run, _ -> workers.toolchains.addRun(run));
     updateSchedule(run, RunSchedule::synchronizeGraph);
   }
 
@@ -194,14 +199,22 @@ public final class Scheduler implements StateListener, SessionListener {
     LogRecord.Builder record =
         LogRecord.newBuilder().setRun(run.getId()).setAttemptFinished(finished);
     int task = finished.getAttempt().getTask();
-    if (finished.getResult().getTermination().getToolchainDiffers()
+    Incarnation worker = run.getTask(task).getCurrent().getWorker();
+    Termination termination = finished.getResult().getTermination();
+    if (termination.getToolchainDiffers()
         && !workers.tryExcludeForToolchain(
-            run.getTask(task).getCurrent().getWorker(), run.getGraph().getRequirements(task))) {
+            worker, run.getGraph().getRequirements(task), cluster::isLive)) {
       record
           .getAttemptFinishedBuilder()
           .getResultBuilder()
           .getTerminationBuilder()
-          .setToolchainUnavailable(true);
+          .setCause(Termination.Cause.SETUP_FAILED)
+          .setMessage(termination.getMessage() + "; no other worker has that one, so build again");
+    }
+    if (termination.getWorkerFailed()) {
+      workers.changeRecentFailureCount(WorkerId.of(worker), 1);
+      scheduleBeforePass(
+          FAILED_WORKER_AVOIDANCE, () -> workers.changeRecentFailureCount(WorkerId.of(worker), -1));
     }
     if (run.getGraph().hasQueueableTasks()
         && finished.getResult().getTermination().getCause() == Termination.Cause.SUCCESS

@@ -17,7 +17,7 @@ final class ToolchainExclusions {
 
   private final Map<Long, Entry> entriesByToolchain = new HashMap<>();
 
-  /** The survey of a new run replaces what was known, so a repaired worker is used again. */
+  /** The survey of a new plan replaces what was known, so a repaired worker is used again. */
   void addRun(Run run) {
     run.getGraph()
         .getPlan()
@@ -28,9 +28,10 @@ final class ToolchainExclusions {
               Entry entry =
                   entriesByToolchain.computeIfAbsent(
                       id, _ -> new Entry(new HashSet<>(), new HashSet<>()));
-              entry.runs().add(run);
-              entry.excludedWorkers().clear();
-              entry.excludedWorkers().addAll(toolchain.getExcludedWorkersList());
+              if (entry.runs().add(run)) {
+                entry.excludedWorkers().clear();
+                entry.excludedWorkers().addAll(toolchain.getExcludedWorkersList());
+              }
             });
   }
 

@@ -58,6 +58,8 @@ final class WorkerPool {
     long memoryBytes;
     int savingCount;
     boolean acceptsWork;
+    boolean isLowOnDiskSpace;
+    int recentFailureCount;
 
     /** The requirements of the task for which capacity accumulates. See {@link WorkerClaims}. */
     Optional<Requirements> claim = Optional.empty();
@@ -116,7 +118,9 @@ final class WorkerPool {
   private final SequencedSet<Load> queueing = new LinkedHashSet<>();
   private final SequencedSet<Load> batching = new LinkedHashSet<>();
   private final SequencedSet<Load> increasedLoads = new LinkedHashSet<>();
-  private final SequencedSet<Load> lowOnDiskSpace = new LinkedHashSet<>();
+
+  /** Workers that are low on disk space, or have just lost an attempt to their own error. */
+  private final SequencedSet<Load> impaired = new LinkedHashSet<>();
 
   /** Workers that accept work, but have no committed attempt to start when a slot becomes free. */
   private final Set<Load> withoutSuccessor = new HashSet<>();
@@ -150,29 +154,42 @@ final class WorkerPool {
   /** Returns whether that is a change. */
   boolean setLowDiskSpace(WorkerId worker, boolean isLow) {
     Load load = getLoad(worker);
-    boolean changed = isLow ? lowOnDiskSpace.add(load) : lowOnDiskSpace.remove(load);
+    load.isLowOnDiskSpace = isLow;
+    return updateAvoidance(load);
+  }
+
+  void changeRecentFailureCount(WorkerId worker, int change) {
+    Load load = getLoad(worker);
+    load.recentFailureCount += change;
+    updateAvoidance(load);
+  }
+
+  private boolean updateAvoidance(Load load) {
+    boolean changed =
+        load.isLowOnDiskSpace || load.recentFailureCount > 0
+            ? impaired.add(load)
+            : impaired.remove(load);
     if (changed) {
       reconsiderWorkers(load);
     }
     return changed;
   }
 
-  /** Whether a worker that is low on disk space may take a task depends on the other workers. */
+  /** Whether an impaired worker may take a task depends on the other workers. */
   private void reconsiderWorkers(Load changed) {
     updateAvailability(changed, true);
-    lowOnDiskSpace.forEach(load -> updateAvailability(load, true));
+    impaired.forEach(load -> updateAvailability(load, true));
   }
 
   private boolean isSuitable(Load load, Requirements requirements, Scope scope) {
     return load.hasCapacityFor(requirements, scope) && !isAvoided(load, requirements);
   }
 
-  /** A worker that is low on disk space takes only tasks that no other worker could ever run. */
+  /** An impaired worker takes only tasks that no other worker could ever run. */
   private boolean isAvoided(Load load, Requirements requirements) {
-    return lowOnDiskSpace.contains(load)
+    return impaired.contains(load)
         && accepting.stream()
-            .anyMatch(
-                other -> !lowOnDiskSpace.contains(other) && other.meetsRequirements(requirements));
+            .anyMatch(other -> !impaired.contains(other) && other.meetsRequirements(requirements));
   }
 
   /** Returns whether the worker would take the task if it were idle. */
@@ -269,10 +286,19 @@ final class WorkerPool {
     return !available.isEmpty();
   }
 
-  /** Returns false, and keeps {@code worker} eligible, if it is the last one for such tasks. */
-  boolean tryExcludeForToolchain(Incarnation worker, Requirements requirements) {
+  /**
+   * Returns false, and keeps {@code worker} eligible, if it is the last one for such tasks. A
+   * worker that is drained or reconnecting still counts.
+   */
+  boolean tryExcludeForToolchain(
+      Incarnation worker, Requirements requirements, Predicate<Incarnation> isLive) {
     toolchains.setExcluded(worker, requirements, true);
-    boolean hasAlternative = hasMatchingWorker(requirements);
+    boolean hasAlternative =
+        loads.values().stream()
+            .anyMatch(
+                load ->
+                    isLive.test(load.registration.getIncarnation())
+                        && load.meetsRequirements(requirements));
     toolchains.setExcluded(worker, requirements, hasAlternative);
     return hasAlternative;
   }

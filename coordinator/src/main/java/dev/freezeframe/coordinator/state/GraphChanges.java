@@ -9,7 +9,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 
-/** The ways in which a graph grows during its run. Only the order of writers is ever removed. */
+/**
+ * The ways in which a graph changes during its run. Only the order of writers and the edges from a
+ * dyndep file are ever removed.
+ */
 public final class GraphChanges {
   private GraphChanges() {}
 
@@ -44,8 +47,48 @@ public final class GraphChanges {
     return new TaskGraph(plan.build());
   }
 
+  /**
+   * Like {@link #addInputs} for the inputs of verdicts. New dependencies without an artifact input
+   * come from a dyndep file, and {@link #removeDyndepDependencies} can remove them again.
+   */
+  public static TaskGraph addDiscoveredInputs(
+      TaskGraph graph, Map<Integer, AddedInputs> addedByTask) {
+    WorkflowPlan.Builder plan = graph.getPlan().toBuilder();
+    addedByTask.forEach(
+        (task, added) -> {
+          TaskPlan.Builder extended = extendTask(graph.getTask(task), added);
+          if (added.getArtifactInputsCount() == 0) {
+            extended.addAllDyndepDependencies(
+                findNewElements(
+                    added.getDependenciesList(), graph.getTask(task).getDependenciesList()));
+          }
+          plan.setTasks(task, extended);
+        });
+    return new TaskGraph(plan.build());
+  }
+
+  /** Returns the graph in which {@code tasks} lack the dependencies from their dyndep files. */
+  public static TaskGraph removeDyndepDependencies(TaskGraph graph, List<Integer> tasks) {
+    WorkflowPlan.Builder plan = graph.getPlan().toBuilder();
+    for (int task : tasks) {
+      TaskPlan previous = graph.getTask(task);
+      plan.setTasks(
+          task,
+          previous.toBuilder()
+              .clearDependencies()
+              .addAllDependencies(
+                  findNewElements(
+                      previous.getDependenciesList(), previous.getDyndepDependenciesList()))
+              .clearDyndepDependencies());
+    }
+    return new TaskGraph(plan.build());
+  }
+
   private static TaskPlan.Builder extendTask(TaskPlan plan, AddedInputs added) {
     return plan.toBuilder()
+        .clearDyndepDependencies()
+        .addAllDyndepDependencies(
+            findNewElements(plan.getDyndepDependenciesList(), added.getDependenciesList()))
         .addAllDependencies(
             findNewElements(added.getDependenciesList(), plan.getDependenciesList()))
         .clearEarlierWriters()

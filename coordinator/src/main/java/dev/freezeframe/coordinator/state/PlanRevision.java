@@ -53,7 +53,11 @@ public final class PlanRevision {
 
   private static TaskPlan translateTask(TaskPlan task, int[] indexes) {
     TaskPlan.Builder translated =
-        task.toBuilder().clearDependencies().clearNeeds().clearEarlierWriters();
+        task.toBuilder()
+            .clearDependencies()
+            .clearNeeds()
+            .clearEarlierWriters()
+            .clearDyndepDependencies();
     task.getDependenciesList()
         .forEach(dependency -> translated.addDependencies(indexes[dependency]));
     task.getNeedsList().forEach(needed -> translated.addNeeds(indexes[needed]));

@@ -298,6 +298,20 @@ public final class Run {
     return progress.hasFailures();
   }
 
+  /** Returns whether the run would succeed, but for a restart that has outdated its manifest. */
+  public boolean awaitsManifest() {
+    return isRunningWithoutWork() && graph.hasManifestInput(header.getSourceOverridesList());
+  }
+
+  /** Returns whether the run succeeds once a holder of each final output has answered. */
+  public boolean awaitsOutputConfirmation() {
+    return header.getConfirmsOutputs() && isRunningWithoutWork() && !awaitsManifest();
+  }
+
+  private boolean isRunningWithoutWork() {
+    return RunStates.isRunning(header) && !hasUnblockedTasks() && !hasFailures();
+  }
+
   /** Returns the workers that have a {@link Placement} in this run, as a live view. */
   public Set<WorkerId> getWorkers() {
     return Collections.unmodifiableSet(placementsByWorker.keySet());

@@ -6,6 +6,7 @@ import dev.freezeframe.protocol.RunHeader;
 import dev.freezeframe.protocol.TaskGlob;
 import dev.freezeframe.protocol.TaskState;
 import java.util.Locale;
+import java.util.Optional;
 
 /** Questions about the state of a run and its tasks. */
 public final class RunStates {
@@ -31,6 +32,13 @@ public final class RunStates {
   /** Returns whether the current epoch lets {@code task} start, finish or be retried. */
   public static boolean mayAdvance(RunHeader header, int task) {
     return isRunning(header) || (header.hasSteppingTask() && header.getSteppingTask() == task);
+  }
+
+  /** Returns why the debugger needs the task to execute instead of taking a cached result. */
+  public static Optional<String> findDebuggerInterest(RunHeader header, String taskName) {
+    return header.getState() == RunHeader.State.STEPPING || hasBreakpoint(header, taskName)
+        ? Optional.of("a breakpoint or a step applies to it")
+        : Optional.empty();
   }
 
   /** Returns whether a breakpoint other than one at failure applies to {@code taskName}. */

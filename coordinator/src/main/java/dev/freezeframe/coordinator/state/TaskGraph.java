@@ -3,6 +3,7 @@ package dev.freezeframe.coordinator.state;
 import static java.util.Objects.requireNonNull;
 
 import dev.freezeframe.protocol.ArtifactInput;
+import dev.freezeframe.protocol.BuildWorkspace;
 import dev.freezeframe.protocol.Digraph;
 import dev.freezeframe.protocol.EdgePlan;
 import dev.freezeframe.protocol.FanIn;
@@ -11,6 +12,7 @@ import dev.freezeframe.protocol.Requirements;
 import dev.freezeframe.protocol.TaskPlan;
 import dev.freezeframe.protocol.WorkflowPlan;
 import dev.freezeframe.protocol.WorkflowSettings;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -297,6 +299,14 @@ public final class TaskGraph {
 
   public List<String> listDyndepFiles() {
     return dyndepFiles.get();
+  }
+
+  /** Returns whether the manifest of this Ninja build was generated from one of {@code sources}. */
+  public boolean hasManifestInput(List<FileEntry> sources) {
+    BuildWorkspace workspace = plan.getSettings().getWorkspace();
+    return sources.stream()
+        .map(source -> Path.of(workspace.getBuildDirectory()).resolve(source.getPath()).toString())
+        .anyMatch(workspace.getManifestInputsList()::contains);
   }
 
   public IntStream getDependencies(int task) {

@@ -5,7 +5,6 @@ import dev.freezeframe.coordinator.state.RunView;
 import dev.freezeframe.coordinator.state.TaskGraph;
 import dev.freezeframe.protocol.ArtifactInput;
 import dev.freezeframe.protocol.AttemptSpecification;
-import dev.freezeframe.protocol.AttemptState;
 import dev.freezeframe.protocol.FileEntry;
 import dev.freezeframe.protocol.TaskOverride;
 import dev.freezeframe.protocol.TaskPlan;
@@ -91,11 +90,6 @@ final class SpecificationBuilder {
             .getPlan()
             .getSettings()
             .getToolchainsOrDefault(id, Toolchain.getDefaultInstance());
-    List<AttemptState> earlier = run.tasks().get(task).getEarlierList();
-    specification
-        .setToolchain(toolchain.toBuilder().clearExcludedWorkers())
-        .setAcceptsOtherToolchain(
-            !earlier.isEmpty()
-                && earlier.getLast().getResult().getTermination().getToolchainUnavailable());
+    specification.setToolchain(toolchain.toBuilder().clearExcludedWorkers());
   }
 }

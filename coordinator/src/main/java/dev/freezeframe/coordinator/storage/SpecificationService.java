@@ -27,8 +27,8 @@ import java.util.OptionalInt;
 import java.util.function.Predicate;
 
 /**
- * Tells workers what to execute and where blobs are. It does not confirm leadership: apart from the
- * holders, which are hints, an assigned attempt's specification never changes.
+ * Tells workers what to execute and where blobs are. It does not confirm leadership: the files of
+ * an assigned attempt never change. Their holders and their division into layers can.
  */
 final class SpecificationService {
   private static final int MAX_BATCH_BYTES = 256 << 10;
@@ -120,9 +120,15 @@ final class SpecificationService {
   private LayerContent getLayer(LayerRequest request) throws InterruptedException {
     RecentRunViews.Views views = getViewsOfAssignedAttempt(request.getAttempt());
     int task = request.getAttempt().getTask();
-    LayerContent content =
-        new LayerStack(views.run(), task).describeLayer(request.getLayerIndex(), views.workers());
-    if (request.getLayerIndex() == 0) {
+    LayerStack stack = new LayerStack(views.run(), task);
+    int layerIndex = stack.listKeys().indexOf(request.getLayerKey());
+    if (layerIndex < 0) {
+      throw new RefusalException(
+          RefusalException.Code.CONFLICT,
+          "the graph has changed, and with it the attempt's layers");
+    }
+    LayerContent content = stack.describeLayer(layerIndex, views.workers());
+    if (layerIndex == 0) {
       layerPrefetcher.prefetchForDependents(views, task, content);
     }
     return content;

@@ -21,6 +21,7 @@ import dev.freezeframe.coordinator.epoch.MissingTask;
 import dev.freezeframe.coordinator.state.RefusalException;
 import dev.freezeframe.coordinator.state.RunView;
 import dev.freezeframe.coordinator.state.TaskGraph;
+import dev.freezeframe.coordinator.state.TaskStates;
 import dev.freezeframe.protocol.AttemptId;
 import dev.freezeframe.protocol.CutPart;
 import dev.freezeframe.protocol.CutParts;
@@ -74,6 +75,7 @@ class InspectorTest {
   private final Set<String> workersWithBrokenConnection = ConcurrentHashMap.newKeySet();
   private final AtomicLong epoch = new AtomicLong(2);
   private final Inspector inspector = new Inspector(createService(), new FakeWorkers());
+  private volatile RunHeader.State stateWithoutMissingTasks = RunHeader.State.FROZEN;
   private volatile Runnable onWorkerCalled = () -> {};
 
   @BeforeEach
@@ -115,6 +117,16 @@ class InspectorTest {
     workersWithBrokenConnection.add("worker-1");
 
     assertThat(inspector.inspectTask(RUN, "task-1").complete()).isTrue();
+  }
+
+  @Test
+  void taskWithoutAWorkerIsLiveInARunningRun() throws InterruptedException {
+    tasks.set(1, TaskStates.NEW_TASK);
+    assertThat(inspector.inspectTask(RUN, "task-1").live()).isFalse();
+
+    stateWithoutMissingTasks = RunHeader.State.RUNNING;
+
+    assertThat(inspector.inspectTask(RUN, "task-1").live()).isTrue();
   }
 
   @Test
@@ -218,7 +230,7 @@ class InspectorTest {
 
   private RunView getRun() {
     RunHeader.State state =
-        missingTasks.isEmpty() ? RunHeader.State.FROZEN : RunHeader.State.PARTIALLY_FROZEN;
+        missingTasks.isEmpty() ? stateWithoutMissingTasks : RunHeader.State.PARTIALLY_FROZEN;
     RunHeader header =
         RunHeader.newBuilder().setId(RUN).setEpoch(epoch.get()).setState(state).build();
     EpochEvent event = EpochEvent.newBuilder().setEpoch(header.getEpoch()).build();

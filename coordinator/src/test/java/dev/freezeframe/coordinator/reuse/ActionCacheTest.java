@@ -242,7 +242,12 @@ class ActionCacheTest {
         .setDirectory(Digests.computeDigest(root))
         .setInlineContent(root);
     runCount++;
-    RunHeader header = RunHeader.newBuilder().setId("r" + runCount).setNumber(runCount).build();
+    RunHeader header =
+        RunHeader.newBuilder()
+            .setId("r" + runCount)
+            .setNumber(runCount)
+            .setHasReusableResults(true)
+            .build();
     runs.add(
         new RunView(header, new TaskGraph(plan.build()), List.of(taskState.build()), List.of()));
     return runs.getLast();

@@ -2,6 +2,7 @@ package dev.freezeframe.integration;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.freezeframe.fixture.Polling;
 import dev.freezeframe.fixture.TestCluster;
 import dev.freezeframe.fixture.TestRun;
 import java.io.IOException;
@@ -73,14 +74,35 @@ class ToolchainIT {
   }
 
   @Test
-  void buildGoesOnWithANoticeIfTheProgramChangesOnEveryWorker() throws IOException {
+  void buildFailsIfTheProgramChangesOnEveryWorker() throws IOException {
     TestRun run = project.submitPaused();
     Files.writeString(toolDirectory.resolve("old/translate"), "#!/bin/sh\necho repaired\n");
     run.resumeThroughApi();
 
-    assertThat(project.runNinja("--attach", run.id()).expectSuccess().stderr())
+    assertThat(project.runNinja("--attach", run.id()).expectExitCode(1).stdout())
         .contains("toolchain is not the one with which the run was submitted: translate");
+    assertThat(project.resolveOutput("out0")).doesNotExist();
+    project.runNinja().expectSuccess();
     assertThat(readOutputs()).containsExactly("repaired\n");
+  }
+
+  @Test
+  void tasksWaitForTheOnlyWorkerWithTheirToolchainWhileItIsDrained() throws IOException {
+    TestRun run = project.submitPaused();
+    restartWorker("worker-2", "new");
+    restartWorker("worker-3", "new");
+    cluster.getCli().run("drain", "machine-1").expectSuccess();
+    run.resumeThroughApi();
+    Polling.waitUntil(
+        "a task waits for a matching worker",
+        () ->
+            run.listTasks().values().stream()
+                .anyMatch(task -> task.path("waiting_on").asText().equals("matching_worker")));
+
+    cluster.getCli().run("drain", "machine-1", "--undo").expectSuccess();
+
+    project.runNinja("--attach", run.id()).expectSuccess();
+    assertThat(readOutputs()).containsExactly("old\n");
   }
 
   /** Applies to the client, and to the nodes that start later. */

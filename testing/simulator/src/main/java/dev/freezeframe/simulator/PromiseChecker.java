@@ -1,5 +1,6 @@
 package dev.freezeframe.simulator;
 
+import dev.freezeframe.coordinator.state.RunStates;
 import dev.freezeframe.coordinator.state.TaskStates;
 import dev.freezeframe.protocol.AttemptId;
 import dev.freezeframe.protocol.Epoch;
@@ -140,13 +141,22 @@ final class PromiseChecker {
     } else if (state.isCurrent(attempt.id) && task.getPhase() != TaskState.Phase.FAILED) {
       for (AttemptId consumed : attempt.history.consumedAttempts) {
         Property.P6_SUPERSEDED_OUTPUTS.check(
-            state.isCurrent(attempt.history.revalidatedProducers.getOrDefault(consumed, consumed)),
+            state.isCurrent(attempt.history.revalidatedProducers.getOrDefault(consumed, consumed))
+                || isLastAttemptOfEndedRun(consumed),
             () ->
                 attempt
                     + " is current but consumed the superseded "
                     + Identifiers.toBundleId(consumed));
       }
     }
+  }
+
+  /** Its finished receivers stay current for as long as the run stays finished. */
+  private boolean isLastAttemptOfEndedRun(AttemptId sender) {
+    TaskState task = simulation.state.getTask(sender);
+    return RunStates.isFinished(simulation.state.getRun(sender.getRun()).getHeader())
+        && TransitionChecker.isStoppedByEndOfRun(task)
+        && task.getEarlierList().getLast().getNumber() == sender.getNumber();
   }
 
   /**

@@ -74,6 +74,8 @@ final class TransitionChecker {
         simulation.countEvent("attempts superseded by " + record.getKindCase());
         Property.NO_UNRELATED_RERUN.check(
             findAffectedTasks(record, before, after).get(task)
+                || (RunStates.isFinished(after.getHeader())
+                    && before.getTasks(task).getPhase() == TaskState.Phase.ASSIGNED)
                 || mayEndSuspension(record, before, after, task),
             () -> record.getKindCase() + " superseded " + Identifiers.toBundleId(attempt));
       }
@@ -262,14 +264,19 @@ final class TransitionChecker {
   /** Returns the tasks that the record has a reason to undo, and all that they have a path to. */
   private BitSet findAffectedTasks(LogRecord record, RunSnapshot before, RunSnapshot after) {
     BitSet affected = new BitSet();
+    BitSet receivers = new BitSet();
     for (int task = 0; task < before.getTasksCount(); task++) {
       TaskState state = before.getTasks(task);
       affected.set(
           task,
           state.getPhase() == TaskState.Phase.ASSIGNED
-              && (RunStates.isFinished(after.getHeader())
-                  || !simulation.state.isLive(state.getCurrent().getWorker())));
+              && !simulation.state.isLive(state.getCurrent().getWorker()));
+      if (RunStates.isFinished(before.getHeader()) && isStoppedByEndOfRun(state)) {
+        // The record revives the run, in which this task sends its messages anew.
+        before.getPlan().getTasks(task).getReceiversList().forEach(receivers::set);
+      }
     }
+    affected.or(receivers);
     if (record.getEpochCommand().hasRestart()) {
       affected.set(record.getEpochCommand().getRestart().getTask());
       record.getEpochCommand().getRestart().getSources().getReadersList().forEach(affected::set);
@@ -311,5 +318,15 @@ final class TransitionChecker {
         }
       }
     }
+  }
+
+  /**
+   * Returns whether the end of the run has stopped the task's last attempt, and none has followed.
+   */
+  static boolean isStoppedByEndOfRun(TaskState state) {
+    return state.getPhase() == TaskState.Phase.PENDING
+        && state.getEarlierCount() > 0
+        && state.getEarlierList().getLast().getSupersessionCause()
+            == AttemptState.SupersessionCause.RUN_ENDED;
   }
 }

@@ -1,5 +1,6 @@
 package dev.freezeframe.worker.execution;
 
+import com.google.protobuf.ByteString;
 import com.google.protobuf.Empty;
 import com.google.protobuf.MessageLite;
 import dev.freezeframe.artifact.transfer.StorageMethods;
@@ -64,11 +65,11 @@ final class LeaderClient implements AutoCloseable {
         : callLeader(StorageMethods.GET_SPECIFICATION, attempt);
   }
 
-  LayerContent getLayer(AttemptId attempt, int layerIndex)
+  LayerContent getLayer(AttemptId attempt, ByteString layerKey)
       throws RpcException, InterruptedException {
     return callLeader(
         StorageMethods.GET_LAYER,
-        LayerRequest.newBuilder().setAttempt(attempt).setLayerIndex(layerIndex).build());
+        LayerRequest.newBuilder().setAttempt(attempt).setLayerKey(layerKey).build());
   }
 
   List<WorkerAddress> locateBundle(AttemptId attempt) throws RpcException, InterruptedException {

@@ -57,8 +57,7 @@ final class RootMounts {
       layers.add(
           storage
               .getLayers()
-              .acquireLayer(
-                  key, layout, () -> storage.getLeader().getLayer(attempt, layers.size())));
+              .acquireLayer(key, layout, () -> storage.getLeader().getLayer(attempt, key)));
     }
     outputDirectories = BuildOverlay.listOutputDirectories(overlay, outputs, layers);
     Set<Path> directories = new HashSet<>(List.of(OVERLAY_WORK_DIRECTORY));

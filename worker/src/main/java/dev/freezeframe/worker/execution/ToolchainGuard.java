@@ -33,21 +33,15 @@ public final class ToolchainGuard {
                 .describeFiles(query.getNamesList()));
   }
 
-  /** Notes a difference in {@code log} if no other worker is left, and otherwise refuses it. */
   void checkToolchain(AttemptSpecification specification, TaskLog log) throws IOException {
     Toolchain expected = specification.getToolchain();
     List<String> differences =
         createTools(expected.hasSearchPath(), expected.getSearchPath()).listDifferences(expected);
-    if (differences.isEmpty()) {
-      return;
+    if (!differences.isEmpty()) {
+      throw new MismatchException(
+          "the worker's toolchain is not the one with which the run was submitted: "
+              + String.join(", ", differences));
     }
-    String message =
-        "the worker's toolchain is not the one with which the run was submitted: "
-            + String.join(", ", differences);
-    if (!specification.getAcceptsOtherToolchain()) {
-      throw new MismatchException(message);
-    }
-    log.appendNotice(message + "; no other worker has that one");
   }
 
   private LocalTools createTools(boolean hasSearchPath, String searchPath) {

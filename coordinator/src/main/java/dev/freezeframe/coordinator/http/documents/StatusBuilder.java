@@ -10,10 +10,12 @@ import dev.freezeframe.coordinator.control.RunReport;
 import dev.freezeframe.coordinator.epoch.FreezeTiming;
 import dev.freezeframe.coordinator.epoch.MissingTask;
 import dev.freezeframe.coordinator.inspection.TaskStatuses;
+import dev.freezeframe.coordinator.reuse.ManifestReplacements;
 import dev.freezeframe.coordinator.state.RunView;
 import dev.freezeframe.files.Digests;
 import dev.freezeframe.protocol.AttemptTiming;
 import dev.freezeframe.protocol.BreakpointHit;
+import dev.freezeframe.protocol.EpochEvent;
 import dev.freezeframe.protocol.FileEntry;
 import dev.freezeframe.protocol.PauseDetails;
 import dev.freezeframe.protocol.RunHeader;
@@ -82,8 +84,7 @@ public final class StatusBuilder {
         pause.getReason().isEmpty() ? null : pause.getReason(),
         pause.hasTtlMs() ? pause.getTtlMs() : null,
         header.hasSteppingTask() ? getTaskName(header.getSteppingTask()) : null,
-        listTasksWithDiagnostics(
-            state -> state.getPhase() == TaskState.Phase.FAILED, this::describeFailure),
+        listFailures(),
         listOverrides(),
         listTasksWithDiagnostics(
             state -> state.getExtraRetries() > 0, StatusBuilder::describeExtraRetries),
@@ -143,6 +144,32 @@ public final class StatusBuilder {
                             + ": "
                             + error.getValue())
                 .collect(Collectors.joining("; "));
+  }
+
+  private List<RunStatus.Failure> listFailures() {
+    List<RunStatus.Failure> failures =
+        listTasksWithDiagnostics(
+            state -> state.getPhase() == TaskState.Phase.FAILED, this::describeFailure);
+    if (!failures.isEmpty()
+        || header.getState() != RunHeader.State.FAILED
+        || !ManifestReplacements.hasReplacement(run)) {
+      return failures;
+    }
+    // No task has failed, so the failure is attributed to the one that was restarted last.
+    int task =
+        run.history().reversed().stream()
+            .filter(event -> event.getKind() == EpochEvent.Kind.RESTART)
+            .findFirst()
+            .orElseThrow()
+            .getTask();
+    return List.of(
+        new RunStatus.Failure(
+            getTaskName(task),
+            run.tasks().get(task).getCurrent().getNumber(),
+            Json.formatEnum(Termination.Cause.SETUP_FAILED),
+            null,
+            "a restart has replaced an input of the manifest, but no client has merged a regenerated manifest; build again",
+            ""));
   }
 
   private RunStatus.Failure describeFailure(String name, TaskState state) {

@@ -80,12 +80,22 @@ public final class TaskExplanations {
   }
 
   private static String describeEnd(AttemptState attempt) {
-    if (!attempt.hasResult()) {
-      return "lost its worker, or something upstream ran again";
-    }
-    Termination termination = attempt.getResult().getTermination();
+    return switch (attempt.getSupersessionCause()) {
+      case RESTARTED -> "was restarted";
+      case RETRIED -> describeFailure(attempt.getResult().getTermination());
+      case WORKER_LOST -> "lost its worker";
+      case ARTIFACTS_LOST -> "lost every copy of its result";
+      case RUN_ENDED -> "was stopped because the run ended";
+      case UPSTREAM_SUPERSEDED -> "was superseded because something upstream ran again";
+      case INPUTS_CHANGED -> "was superseded because its inputs changed";
+      case SUSPENSION_EXPIRED -> "was suspended, and held resources that its ancestors needed";
+      case UNKNOWN, UNRECOGNIZED -> describeFailure(attempt.getResult().getTermination());
+    };
+  }
+
+  private static String describeFailure(Termination termination) {
     return switch (termination.getCause()) {
-      case SUCCESS -> "lost its outputs, or something upstream ran again";
+      case SUCCESS -> "was superseded for a cause that was not recorded";
       case DISTURBED -> "was disturbed: " + termination.getMessage();
       case LOST -> "was lost: " + termination.getMessage();
       default -> "failed: " + termination.getMessage();

@@ -1,5 +1,6 @@
 package dev.freezeframe.coordinator.http.routes;
 
+import dev.freezeframe.api.command.EpochCondition;
 import dev.freezeframe.api.run.RunHistory;
 import dev.freezeframe.api.run.WaitCondition;
 import dev.freezeframe.coordinator.blocking.Futures;
@@ -20,6 +21,7 @@ import dev.freezeframe.protocol.User;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Map;
+import java.util.Optional;
 
 /** Reports on one run, and cancels or deletes it. */
 record RunRoutes(CoordinatorService service) implements RouteGroup {
@@ -66,23 +68,29 @@ record RunRoutes(CoordinatorService service) implements RouteGroup {
   }
 
   private void cancelRun(ApiExchange exchange) throws IOException, InterruptedException {
+    RunCancelled.Builder cancelled =
+        RunCancelled.newBuilder().setUser(exchange.getUser().getName());
+    readExpectedEpoch(exchange).ifPresent(cancelled::setExpectedEpoch);
     Futures.await(
         service.commitRecord(
             LogRecord.newBuilder()
                 .setRun(exchange.getPathParameter("run"))
-                .setRunCancelled(RunCancelled.newBuilder().setUser(exchange.getUser().getName()))
+                .setRunCancelled(cancelled)
                 .build()));
     sendStatus(exchange);
   }
 
   private void deleteRun(ApiExchange exchange) throws IOException, InterruptedException {
     String run = exchange.getPathParameter("run");
+    RunDeleted.Builder deleted = RunDeleted.newBuilder();
+    readExpectedEpoch(exchange).ifPresent(deleted::setExpectedEpoch);
     Futures.await(
-        service.commitRecord(
-            LogRecord.newBuilder()
-                .setRun(run)
-                .setRunDeleted(RunDeleted.getDefaultInstance())
-                .build()));
+        service.commitRecord(LogRecord.newBuilder().setRun(run).setRunDeleted(deleted).build()));
     exchange.sendJson(Map.of("deleted", run));
+  }
+
+  private static Optional<Long> readExpectedEpoch(ApiExchange exchange) throws IOException {
+    return Optional.ofNullable(exchange.readJson(EpochCondition.class).expectedEpoch())
+        .map(epoch -> RequestValues.checkRange("expected_epoch", epoch, 0, Long.MAX_VALUE));
   }
 }

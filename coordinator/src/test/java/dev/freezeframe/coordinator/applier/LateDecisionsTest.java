@@ -1,0 +1,114 @@
+package dev.freezeframe.coordinator.applier;
+
+import static dev.freezeframe.coordinator.applier.ScriptedLog.createTask;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.freezeframe.coordinator.state.RefusalException;
+import dev.freezeframe.coordinator.state.Run;
+import dev.freezeframe.protocol.Breakpoint;
+import dev.freezeframe.protocol.BreakpointSet;
+import dev.freezeframe.protocol.EpochCommand;
+import dev.freezeframe.protocol.Explanation;
+import dev.freezeframe.protocol.LogRecord;
+import dev.freezeframe.protocol.MachineDrained;
+import dev.freezeframe.protocol.PauseCommand;
+import dev.freezeframe.protocol.Requirements;
+import dev.freezeframe.protocol.RunCancelled;
+import dev.freezeframe.protocol.RunCreated;
+import dev.freezeframe.protocol.RunHeader;
+import dev.freezeframe.protocol.StepCommand;
+import dev.freezeframe.protocol.Verdict;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Decisions that were made in an earlier state are checked again where they take effect. */
+final class LateDecisionsTest {
+  private final ScriptedLog log = new ScriptedLog();
+
+  @Test
+  void assignmentToADrainedMachineIsRefused() {
+    log.createRun(createTask("task"));
+    log.applyRecord(
+        LogRecord.newBuilder()
+            .setMachineDrained(MachineDrained.newBuilder().setMachine("a").setDrained(true)));
+
+    assertThatThrownBy(() -> log.assignTask(0)).hasMessageContaining("drained");
+  }
+
+  @Test
+  void cacheHitExecutesIfABreakpointWasSetDuringItsLookup() {
+    Run run = log.createRun(createTask("compile").setCacheable(true));
+    Verdict.Builder hit =
+        log.createVerdict(0)
+            .setDecided(Explanation.newBuilder().setDecision(Explanation.Decision.CACHED))
+            .setCachedResult(log.createSuccess("main.o"));
+    log.applyRecord(
+        LogRecord.newBuilder()
+            .setBreakpointSet(
+                BreakpointSet.newBuilder()
+                    .setBreakpoint(Breakpoint.newBuilder().setGlob("compile"))));
+
+    log.applyVerdict(hit);
+
+    assertThat(run.isReady(0)).isTrue();
+  }
+
+  @Test
+  void cancellationInAnotherEpochIsRefused() {
+    Run run = log.createRun(createTask("task"));
+    log.freezeRun();
+
+    assertThatThrownBy(() -> cancelRun(1)).isInstanceOf(RefusalException.class);
+    assertThat(run.getHeader().getState()).isEqualTo(RunHeader.State.FROZEN);
+
+    cancelRun(2);
+    // A retry after a lost reply succeeds too.
+    cancelRun(2);
+    assertThat(run.getHeader().getState()).isEqualTo(RunHeader.State.CANCELLED);
+  }
+
+  @Test
+  void timeLimitDoesNotApplyToAnEarlierPauseWithoutOne() {
+    Run run = log.createRun(createTask("task"));
+    log.freezeRun();
+
+    log.applyCommand(EpochCommand.newBuilder().setPause(PauseCommand.newBuilder().setTtlMs(1)));
+
+    assertThat(run.getHeader().getPause().hasTtlMs()).isFalse();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void stepBeyondAPoolOrTheJobLimitIsRefused(boolean limitsJobs) {
+    RunCreated.Builder created = RunCreated.newBuilder();
+    created
+        .getSettingsBuilder()
+        .putPoolDepths("link", limitsJobs ? 2 : 1)
+        .setMaxJobCount(limitsJobs ? 1 : 0);
+    Requirements pooled = Requirements.newBuilder().setPool("link").build();
+    Run run =
+        log.createRun(
+            created,
+            createTask("first").setRequirements(pooled),
+            createTask("second").setRequirements(pooled));
+    log.assignTask(0);
+    log.freezeRun();
+
+    assertThatThrownBy(() -> stepTask(1)).hasMessageContaining(limitsJobs ? "-j" : "pool \"link\"");
+
+    stepTask(0);
+    assertThat(run.getHeader().getState()).isEqualTo(RunHeader.State.STEPPING);
+  }
+
+  private void stepTask(int task) {
+    log.applyCommand(EpochCommand.newBuilder().setStep(StepCommand.newBuilder().setTask(task)));
+  }
+
+  private void cancelRun(long expectedEpoch) {
+    log.applyRecord(
+        LogRecord.newBuilder()
+            .setRunCancelled(RunCancelled.newBuilder().setExpectedEpoch(expectedEpoch)));
+  }
+}
