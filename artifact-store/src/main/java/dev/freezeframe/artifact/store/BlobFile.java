@@ -1,25 +1,26 @@
 package dev.freezeframe.artifact.store;
 
+import com.google.protobuf.ByteString;
 import dev.freezeframe.files.ChunkHandler;
 import dev.freezeframe.files.Chunks;
 import dev.freezeframe.files.CorruptBlobException;
+import dev.freezeframe.files.Digests;
 import dev.freezeframe.files.LocalFiles;
 import dev.freezeframe.protocol.Digest;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.io.SyncFailedException;
+import java.lang.ref.SoftReference;
 import java.nio.channels.AsynchronousFileChannel;
 import java.nio.channels.FileChannel;
 import java.nio.file.FileSystemException;
 import java.nio.file.Files;
-import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
-import java.nio.file.attribute.PosixFilePermission;
-import java.nio.file.attribute.PosixFilePermissions;
-import java.util.OptionalLong;
-import java.util.Set;
+import java.security.MessageDigest;
+import java.util.ArrayList;
+import java.util.List;
 
 /** A large blob in a file of its own. */
 final class BlobFile implements StoredBlob {
@@ -30,8 +31,8 @@ final class BlobFile implements StoredBlob {
   /** Whether another descriptor may have received the report of a failed write-back. */
   private volatile boolean mayHaveLostWrites;
 
-  /** The {@link BlobChecksum} of the digest's content. After a start, the first read finds it. */
-  private volatile OptionalLong checksum = OptionalLong.empty();
+  /** See {@link #getBlockDigests}. */
+  private volatile SoftReference<List<Digest>> blockDigests = new SoftReference<>(null);
 
   private BlobFile(BlobStore store, Digest digest, boolean mayHaveLostWrites) {
     this.store = store;
@@ -51,14 +52,7 @@ final class BlobFile implements StoredBlob {
     return new BlobFile(store, digest, /* mayHaveLostWrites= */ true);
   }
 
-  OptionalLong findChecksum() {
-    return checksum;
-  }
 
-  BlobFile setChecksum(OptionalLong checksum) {
-    this.checksum = checksum;
-    return this;
-  }
 
   BlobFile moveFrom(TemporaryFile file) throws IOException {
     Files.move(file.path(), store.getBlobFile(digest), StandardCopyOption.ATOMIC_MOVE);
@@ -93,19 +87,50 @@ final class BlobFile implements StoredBlob {
     }
   }
 
-  /** Reads {@code file}, which should have the blob's content, and throws if it does not. */
-  void verifyFile(Path file, ChunkHandler consumer) throws IOException {
-    checksum = OptionalLong.of(new BlobVerifier(digest, checksum).verifyFile(file, consumer));
+  /** Passes the content of {@code file} to {@code consumer}, and throws if it lacks {@code digest}. */
+  static void verifyFile(Path file, Digest digest, ChunkHandler consumer) throws IOException {
+    MessageDigest hash = Digests.createHash();
+    try (FileChannel channel = openFile(file, digest)) {
+      Chunks.processChunks(
+          digest.getSizeBytes(),
+          createReader(channel, 0, digest).andThen(hash::update).andThen(consumer));
+    }
+    if (!Digests.createDigest(hash.digest(), digest.getSizeBytes()).equals(digest)) {
+      throw new CorruptBlobException(digest);
+    }
+  }
+
+  /**
+   * Returns the digest of each block. The first call computes them from the buffers in which it
+   * verifies the whole blob, so they describe the digest's content whatever happens to the file.
+   */
+  List<Digest> getBlockDigests() throws IOException {
+    List<Digest> known = blockDigests.get();
+    if (known != null) {
+      return known;
+    }
+    List<Digest> computed = new ArrayList<>();
+    verifyFile(
+        store.getBlobFile(digest),
+        digest,
+        chunk -> {
+          while (chunk.hasRemaining()) {
+            int length = Math.min(chunk.remaining(), VerifiedBlobStream.BLOCK_BYTES);
+            computed.add(Digests.computeDigest(ByteString.copyFrom(chunk, length)));
+          }
+        });
+    blockDigests = new SoftReference<>(computed);
+    return computed;
   }
 
   @Override
   public void verifyContent() throws IOException {
-    verifyFile(store.getBlobFile(digest), _ -> {});
+    verifyFile(store.getBlobFile(digest), digest, _ -> {});
   }
 
   @Override
   public void copyAndVerify(OutputStream output) throws IOException {
-    verifyFile(store.getBlobFile(digest), Chunks.createWriter(output));
+    verifyFile(store.getBlobFile(digest), digest, Chunks.createWriter(output));
   }
 
   @Override
@@ -121,33 +146,28 @@ final class BlobFile implements StoredBlob {
     return deleted;
   }
 
-  /** See {@link BlobStore#tryLinkBlob}. */
-  boolean tryLink(Path link, boolean executable) throws IOException {
-    Path file = store.getBlobFile(digest);
-    Set<PosixFilePermission> mode =
-        PosixFilePermissions.fromString(executable ? "rwxr-xr-x" : "rw-r--r--");
-    try {
-      if (!Files.getPosixFilePermissions(file).equals(mode)) {
-        if (!Files.getAttribute(file, "unix:nlink").equals(1)) {
-          return false;
-        }
-        Files.setPosixFilePermissions(file, mode);
-      }
-      Files.createLink(link, file);
-      return true;
-    } catch (FileSystemException _) {
-      return false;
-    }
-  }
 
   static FileChannel openFile(Path file, Digest digest) throws IOException {
     try {
-      if (Files.size(file) != digest.getSizeBytes()) {
-        throw new CorruptBlobException(digest);
+      if (Files.size(file) == digest.getSizeBytes()) {
+        return FileChannel.open(file);
       }
-      return FileChannel.open(file);
-    } catch (NoSuchFileException _) {
-      throw new CorruptBlobException(digest);
+    } catch (IOException e) {
+      throw UnreadableBlobException.classifyFailure(e, digest);
     }
+    throw new CorruptBlobException(digest);
+  }
+
+  /** Tells the failures of the reads from those of the handlers that consume the chunks. */
+  static ChunkHandler createReader(FileChannel channel, long offsetBytes, Digest digest)
+      throws IOException {
+    ChunkHandler reader = Chunks.createReader(channel, offsetBytes);
+    return chunk -> {
+      try {
+        reader.handleChunk(chunk);
+      } catch (IOException e) {
+        throw UnreadableBlobException.classifyFailure(e, digest);
+      }
+    };
   }
 }

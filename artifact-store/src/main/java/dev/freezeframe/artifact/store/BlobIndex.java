@@ -58,6 +58,10 @@ final class BlobIndex {
     }
   }
 
+  synchronized boolean isReferenced(Digest digest) {
+    return referenceCounts.containsKey(digest);
+  }
+
   synchronized boolean isEvictable(Digest digest) {
     return evictable.contains(digest);
   }

@@ -12,15 +12,12 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
 import java.nio.ByteBuffer;
-import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
-import java.util.OptionalLong;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
@@ -39,7 +36,6 @@ public final class BlobStore implements BlobSource {
 
   static final int MAX_SMALL_BLOB_BYTES = 64 * 1024;
 
-  private static final int MAX_REMEMBERED_VERIFICATIONS = 4096;
 
   private final StoreLayout layout;
   private final FileAdvisor fileAdvisor;
@@ -51,13 +47,19 @@ public final class BlobStore implements BlobSource {
   /** Serialize changes to one blob without blocking {@link #index}. Taken before its lock. */
   private final List<Object> blobLocks = Stream.generate(Object::new).limit(256).toList();
 
-  private final Map<Digest, Long> verifiedModificationTimes = new ConcurrentHashMap<>();
+  /** Files that the disk failed to read. They are kept, because one may be the last copy. */
+  private final Map<Digest, BlobFile> unreadableFiles = new ConcurrentHashMap<>();
   private final AtomicLong temporaryFileCount = new AtomicLong();
   private volatile Consumer<Digest> corruptionListener = _ -> {};
 
   /** Puts a copy of a blob in place. */
   interface BlobWriter {
     StoredBlob writeBlob() throws IOException;
+  }
+
+  /** Reads one copy of a blob. */
+  interface CopyReader<T> {
+    T readCopy() throws IOException;
   }
 
   private BlobStore(StoreLayout layout, long quotaBytes, FileAdvisor fileAdvisor)
@@ -87,17 +89,6 @@ public final class BlobStore implements BlobSource {
     return sizeBytes <= MAX_SMALL_BLOB_BYTES;
   }
 
-  /** Returns whether {@code file}, which need not be in the store, has the content of a blob. */
-  public boolean verifyFile(Path file, Digest digest) throws IOException {
-    try {
-      findFile(digest)
-          .orElseGet(() -> BlobFile.createForeign(this, digest))
-          .verifyFile(file, _ -> {});
-      return true;
-    } catch (CorruptBlobException _) {
-      return false;
-    }
-  }
 
   public FileAdvisor getFileAdvisor() {
     return fileAdvisor;
@@ -126,7 +117,7 @@ public final class BlobStore implements BlobSource {
   public PendingBlob.InFile createPendingFile(long sizeBytes) throws IOException {
     TemporaryFile file = createTemporaryFile();
     try {
-      return new PendingBlob.InFile(this, file, space.allocateFile(file.path(), 0, sizeBytes));
+      return new PendingBlob.InFile(this, file, space.allocateFile(file.path(), sizeBytes));
     } catch (IOException | RuntimeException e) {
       file.close();
       throw e;
@@ -148,22 +139,18 @@ public final class BlobStore implements BlobSource {
     return layout.getBlobFile(digest);
   }
 
-  /** Returns the {@link BlobChecksum} of a stored blob that is not small, if it is known. */
-  public OptionalLong findChecksum(Digest digest) {
-    return findFile(digest).map(BlobFile::findChecksum).orElse(OptionalLong.empty());
-  }
 
   /**
    * Adds another store's file of a blob as a hard link. Returns false if that file is corrupt, gone
    * or on another file system.
    */
-  public boolean tryImportBlob(Path source, Digest digest, OptionalLong checksum) {
+  public boolean tryImportBlob(Path source, Digest digest) {
     try (TemporaryFile link = createTemporaryFile()) {
       if (!Files.isRegularFile(Files.createLink(link.path(), source), NOFOLLOW_LINKS)) {
         return false;
       }
-      BlobFile imported = BlobFile.createForeign(this, digest).setChecksum(checksum);
-      imported.verifyFile(link.path(), _ -> {});
+      BlobFile imported = BlobFile.createForeign(this, digest);
+      BlobFile.verifyFile(link.path(), digest, _ -> {});
       installFile(link, digest, () -> imported.moveFrom(link));
       return true;
     } catch (IOException e) {
@@ -177,13 +164,6 @@ public final class BlobStore implements BlobSource {
     installFile(file, digest, () -> BlobFile.installFile(this, file, digest));
   }
 
-  /** Also records the {@link BlobChecksum} of the bytes that have {@code digest}. */
-  public void installFile(TemporaryFile file, Digest digest, long checksum) throws IOException {
-    installFile(
-        file,
-        digest,
-        () -> BlobFile.installFile(this, file, digest).setChecksum(OptionalLong.of(checksum)));
-  }
 
   private void installFile(TemporaryFile file, Digest digest, BlobWriter mover) throws IOException {
     if (isSmall(digest.getSizeBytes())) {
@@ -197,6 +177,7 @@ public final class BlobStore implements BlobSource {
     synchronized (getBlobLock(digest)) {
       if (!containsBlob(digest)) {
         index.addBlob(digest, mover.writeBlob());
+ unreadableFiles.remove(digest);
       }
     }
     space.evictBlobs(0);
@@ -209,48 +190,37 @@ public final class BlobStore implements BlobSource {
     return digest;
   }
 
-  /** Throws {@link MissingBlobException} if the blob is absent or turns out to be corrupt. */
+  /** Throws {@link MissingBlobException} if the blob is absent, corrupt or unreadable. */
   @Override
   public void copyBlob(Digest digest, OutputStream output) throws IOException {
     StoredBlob blob = getBlob(digest);
-    try {
-      blob.copyAndVerify(output);
-    } catch (CorruptBlobException _) {
-      throw discardCorruptBlob(digest, blob);
-    }
+    readCopy(
+        digest,
+        blob,
+        () -> {
+          blob.copyAndVerify(output);
+          return blob;
+        });
   }
 
-  /** Like {@link #copyBlob}, for a reader that verifies the content by other means. */
+  /** Like {@link #copyBlob}, but the stream can skip, and returns only bytes that are verified. */
   public InputStream openBlob(Digest digest) throws IOException {
-    if (!(getBlob(digest) instanceof FileRange range)) {
-      return Channels.newInputStream(openBlobFile(digest));
-    }
-    try {
-      return range.readAndVerify().newInput();
-    } catch (CorruptBlobException _) {
-      throw discardCorruptBlob(digest, range);
-    }
-  }
-
-  /** Like {@link #openBlob}, for a blob that is not small. */
-  public FileChannel openBlobFile(Digest digest) throws IOException {
     StoredBlob blob = getBlob(digest);
-    try {
-      return BlobFile.openFile(getBlobFile(digest), digest);
-    } catch (CorruptBlobException _) {
-      throw discardCorruptBlob(digest, blob);
-    }
+    return readCopy(
+        digest,
+        blob,
+        () ->
+            blob instanceof FileRange range
+                ? range.readAndVerify().newInput()
+                : new VerifiedBlobStream(this, digest, (BlobFile) blob));
   }
 
   /**
-   * Creates a hard link to the blob, through which the caller must let nothing write. Returns false
-   * if the file system refuses it, or if the blob is small or has another link with another mode.
+   * Opens a blob that is not small, for a reader that verifies the content by other means and calls
+   * {@link #verifyBlob} after any failure.
    */
-  public boolean tryLinkBlob(Digest digest, Path link, boolean executable) throws IOException {
-    synchronized (getBlobLock(digest)) {
-      return index.findBlob(digest).orElse(null) instanceof BlobFile file
-          && file.tryLink(link, executable);
-    }
+  public FileChannel openBlobFile(Digest digest) throws IOException {
+    return readCopy(digest, getBlob(digest), () -> BlobFile.openFile(getBlobFile(digest), digest));
   }
 
   /** Reads the blob and returns whether it is stored and intact. */
@@ -260,29 +230,61 @@ public final class BlobStore implements BlobSource {
       return false;
     }
     try {
-      blob.get().verifyContent();
-      return true;
-    } catch (CorruptBlobException _) {
-      var _ = discardCorruptBlob(digest, blob.get());
+      return readCopy(
+          digest,
+          blob.get(),
+          () -> {
+            blob.get().verifyContent();
+            return true;
+          });
+    } catch (MissingBlobException _) {
       return false;
     }
   }
 
-  /** Like {@link #verifyBlob}, but cheap enough to precede each read of a range of the blob. */
-  public boolean verifyBlobIfModified(Digest digest) throws IOException {
-    // Zero if the blob has no file.
-    long modifiedMs = getBlobFile(digest).toFile().lastModified();
-    if (Objects.equals(verifiedModificationTimes.get(digest), modifiedMs)) {
-      return true;
-    }
-    boolean intact = verifyBlob(digest);
-    if (intact && modifiedMs != 0) {
-      if (verifiedModificationTimes.size() >= MAX_REMEMBERED_VERIFICATIONS) {
-        verifiedModificationTimes.clear();
+  /** Runs {@code reader}, and removes and reports {@code blob} if that is corrupt or unreadable. */
+  <T> T readCopy(Digest digest, StoredBlob blob, CopyReader<T> reader) throws IOException {
+    try {
+      return reader.readCopy();
+    } catch (CorruptBlobException _) {
+      discardCorruptBlob(digest, blob);
+    } catch (UnreadableBlobException e) {
+      if (blob instanceof BlobFile file) {
+        removeUnreadableFile(digest, file, e);
+      } else {
+        // The durable copy of a small blob is its record in the pin log.
+        discardCorruptBlob(digest, blob);
       }
-      verifiedModificationTimes.put(digest, modifiedMs);
     }
-    return intact;
+    throw new MissingBlobException(digest);
+  }
+
+  /** Adds the unreadable files that now read correctly, and deletes corrupt and unused ones. */
+  void recoverUnreadableFiles() throws IOException {
+    for (Map.Entry<Digest, BlobFile> entry : unreadableFiles.entrySet()) {
+      Digest digest = entry.getKey();
+      boolean isIntact = false;
+      try {
+        if (index.isReferenced(digest)) {
+          entry.getValue().verifyContent();
+          isIntact = true;
+        }
+      } catch (UnreadableBlobException _) {
+        continue;
+      } catch (CorruptBlobException _) {
+        // The file is deleted below.
+      }
+      synchronized (getBlobLock(digest)) {
+        if (!unreadableFiles.remove(digest, entry.getValue())) {
+          continue;
+        }
+        if (isIntact) {
+          index.addBlob(digest, entry.getValue());
+        } else {
+          entry.getValue().beginDeletion().close();
+        }
+      }
+    }
   }
 
   /** Adds {@code content}, which the caller has hashed. */
@@ -333,7 +335,7 @@ public final class BlobStore implements BlobSource {
 
   /** Moves a blob of {@link #addLoggedBlob} to the extent file, so the log can be replaced. */
   void detachFromLog(Digest digest, ByteString content) throws IOException {
-    if (getBlob(digest) instanceof FileRange range && range.isInFile(layout.getPinLog())) {
+    if (index.findBlob(digest).orElse(null) instanceof FileRange range && range.isInFile(layout.getPinLog())) {
       replaceBlob(digest, range, () -> smallBlobs.writeBlob(content, digest));
     }
   }
@@ -369,22 +371,44 @@ public final class BlobStore implements BlobSource {
     return index.findBlob(digest).orElseThrow(() -> new MissingBlobException(digest));
   }
 
-  private Optional<BlobFile> findFile(Digest digest) {
-    return index.findBlob(digest).filter(BlobFile.class::isInstance).map(BlobFile.class::cast);
-  }
 
   private Object getBlobLock(Digest digest) {
     return blobLocks.get(Math.floorMod(digest.getSha256().hashCode(), blobLocks.size()));
   }
 
-  /** Keeps a copy that has replaced {@code corrupt}. Returns the exception for the reader. */
-  private MissingBlobException discardCorruptBlob(Digest digest, StoredBlob corrupt)
-      throws IOException {
-    if (deleteBlobIf(digest, () -> index.findBlob(digest).equals(Optional.of(corrupt)))) {
-      LOGGER.atWarn().addKeyValue("blob", Digests.toHex(digest)).log("discarded a corrupt blob");
-      corruptionListener.accept(digest);
+  /** Keeps a copy that has replaced {@code corrupt}. */
+  private void discardCorruptBlob(Digest digest, StoredBlob corrupt) throws IOException {
+    boolean isCurrent = isCurrentCopy(digest, corrupt);
+    try {
+      deleteBlobIf(digest, () -> isCurrentCopy(digest, corrupt));
+    } finally {
+      // The copy has left the index even if the disk refused to delete its file.
+      if (isCurrent) {
+        LOGGER.atWarn().addKeyValue("blob", Digests.toHex(digest)).log("discarded a corrupt blob");
+        corruptionListener.accept(digest);
+      }
     }
-    return new MissingBlobException(digest);
+  }
+
+  private void removeUnreadableFile(Digest digest, BlobFile file, IOException failure) {
+    synchronized (getBlobLock(digest)) {
+      synchronized (index) {
+        if (!isCurrentCopy(digest, file)) {
+          return;
+        }
+        index.removeBlob(digest);
+      }
+      unreadableFiles.put(digest, file);
+    }
+    LOGGER
+        .atWarn()
+        .addKeyValue("blob", Digests.toHex(digest))
+        .log("cannot read a blob: {}", failure.getMessage());
+    corruptionListener.accept(digest);
+  }
+
+  private boolean isCurrentCopy(Digest digest, StoredBlob blob) {
+    return index.findBlob(digest).equals(Optional.of(blob));
   }
 
   private boolean deleteBlobIf(Digest digest, BooleanSupplier condition) throws IOException {

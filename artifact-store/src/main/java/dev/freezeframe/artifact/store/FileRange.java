@@ -10,7 +10,6 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
-import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 
 /** A small blob inside a larger file. Every read is verified, because the range may be reused. */
@@ -61,8 +60,8 @@ final class FileRange implements StoredBlob {
       int byteCount =
           Channels.newInputStream(channel.position(offset)).readNBytes(content, 0, content.length);
       return UnsafeByteOperations.unsafeWrap(content, 0, byteCount);
-    } catch (NoSuchFileException _) {
-      return ByteString.EMPTY;
+    } catch (IOException e) {
+      throw UnreadableBlobException.classifyFailure(e, digest);
     }
   }
 }

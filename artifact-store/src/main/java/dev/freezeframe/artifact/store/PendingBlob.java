@@ -16,8 +16,8 @@ import java.util.Optional;
 public sealed interface PendingBlob extends ChunkHandler, Closeable {
   Optional<Path> findFile();
 
-  /** Moves the content, which the caller has verified, into the store. See {@link BlobChecksum}. */
-  void installBlob(Digest digest, long checksum) throws IOException;
+  /** Moves the content, which the caller has verified, into the store.  */
+  void installBlob(Digest digest) throws IOException;
 
   /** A small blob. */
   record InMemory(BlobStore store, ByteBuffer content) implements PendingBlob {
@@ -32,7 +32,7 @@ public sealed interface PendingBlob extends ChunkHandler, Closeable {
     }
 
     @Override
-    public void installBlob(Digest digest, long checksum) throws IOException {
+    public void installBlob(Digest digest) throws IOException {
       store.installContent(UnsafeByteOperations.unsafeWrap(content.flip()), digest);
     }
 
@@ -57,6 +57,11 @@ public sealed interface PendingBlob extends ChunkHandler, Closeable {
       return file;
     }
 
+    /** Throws {@link CorruptBlobException} unless the file has the content of {@code digest}. */
+    public void verifyContent(Digest digest) throws IOException {
+      BlobFile.verifyFile(file.path(), digest, _ -> {});
+    }
+
     /** Accounts for bytes that were not written through {@link #handleChunk}. */
     public void recordWrite(long byteCount) {
       claim.recordWrite(byteCount);
@@ -78,10 +83,10 @@ public sealed interface PendingBlob extends ChunkHandler, Closeable {
     }
 
     @Override
-    public void installBlob(Digest digest, long checksum) throws IOException {
-      // A file that is open for writing gets no read lease.
+    public void installBlob(Digest digest) throws IOException {
+      
       closeChannel();
-      store.installFile(file, digest, checksum);
+      store.installFile(file, digest);
     }
 
     @Override

@@ -2,6 +2,7 @@ package dev.freezeframe.artifact.store;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.protobuf.ByteString;
 import dev.freezeframe.files.Digests;
 import dev.freezeframe.files.FileTrees;
 import dev.freezeframe.protocol.Bundle;
@@ -21,6 +22,8 @@ import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
@@ -49,7 +52,9 @@ public final class PinnedBundles implements Closeable {
     final Digest digest;
 
     int pinCount;
-    boolean logged;
+    
+    /** The offset of the record of a small blob. */
+    OptionalLong logOffset = OptionalLong.empty();
 
     /** Set once the synced file is gone. A fetch may bring another, but does not sync it. */
     volatile boolean discarded;
@@ -77,7 +82,7 @@ public final class PinnedBundles implements Closeable {
   /**
    * Restores the pins of {@code store}, which needs no free space.
    *
-   * @param damageListener called when a pin turns out to be damaged; must not block
+   * @param damageListener called when a pin turns out to be damaged, or has been restored; must not block
    */
   public PinnedBundles(BlobStore store, Incarnation incarnation, Runnable damageListener)
       throws IOException {
@@ -88,23 +93,18 @@ public final class PinnedBundles implements Closeable {
     this.log =
         new PinLog(
             store.getLayout().getPinLog(),
-            (record, endOffset) -> {
-              switch (record.getKindCase()) {
-                case BLOB ->
-                    logOffsets.put(
-                        Digests.computeDigest(record.getBlob()),
-                        endOffset - record.getBlob().size());
-                case PIN -> addPin(record.getPin().getBundleId(), record.getPin().getBlobsList());
-                case UNPINNED_BUNDLE_ID -> releasePin(pins.remove(record.getUnpinnedBundleId()));
-                case KIND_NOT_SET ->
-                    throw new IOException("the pin log has a record of an unknown kind");
+            (record, offset, followsDamage) -> {
+              if (record.hasBlob()) {
+                logOffsets.put(Digests.computeDigest(record.getBlob()), offset);
+              } else {
+                replayRecord(record, followsDamage);
               }
             });
     for (PinnedBlob blob : pinnedBlobs.values()) {
       Long logOffset = logOffsets.get(blob.digest);
       if (logOffset != null) {
-        store.addLoggedBlob(blob.digest, logOffset);
-        blob.logged = true;
+        store.addLoggedBlob(blob.digest, logOffset + PinLog.getContentOffset(blob.digest));
+        blob.logOffset = OptionalLong.of(logOffset);
       } else {
         blob.discarded = !store.markSynced(blob.digest);
       }
@@ -118,6 +118,24 @@ public final class PinnedBundles implements Closeable {
             damageListener.run();
           }
         });
+  }
+
+  /**
+   * A record that follows damage may not be a real one, so it only adds to the pins. The leader
+   * collects a pin that comes back.
+   */
+  private void replayRecord(PinRecord record, boolean followsDamage) throws IOException {
+    if (record.hasPin()) {
+      String bundleId = record.getPin().getBundleId();
+      Set<Digest> blobs = new LinkedHashSet<>(followsDamage ? listBlobs(bundleId) : List.of());
+      blobs.addAll(record.getPin().getBlobsList());
+      addPin(bundleId, blobs);
+    } else if (!followsDamage) {
+      if (!record.hasUnpinnedBundleId()) {
+        throw new IOException("the pin log has a record of an unknown kind");
+      }
+      releasePin(pins.remove(record.getUnpinnedBundleId()));
+    }
   }
 
   /**
@@ -165,6 +183,7 @@ public final class PinnedBundles implements Closeable {
   }
 
   public synchronized PinInventory getInventory() {
+log.checkFile();
     PinInventory.Builder inventory =
         PinInventory.newBuilder()
             .setIncarnation(incarnation)
@@ -179,8 +198,7 @@ public final class PinnedBundles implements Closeable {
                     .setSizeBytes(pin.blobs().stream().mapToLong(this::getBytesPerPin).sum())
                     .setAgeMs(TimeUnit.NANOSECONDS.toMillis(nowNanos - pin.pinnedNanos()))
                     .setDamaged(
-                        unsyncedBundles.contains(bundleId)
-                            || !pin.blobs().stream().allMatch(this::isDurable))));
+                        log.isDamaged() || unsyncedBundles.contains(bundleId) || !pin.blobs().stream().allMatch(this::isDurable))));
     return inventory.build();
   }
 
@@ -205,6 +223,79 @@ public final class PinnedBundles implements Closeable {
     log.close();
   }
 
+  /** Returns the large blobs of all pins. */
+  List<Digest> listLargeBlobs() {
+    return pinnedBlobs.keySet().stream().filter(digest -> !isSmall(digest)).toList();
+  }
+
+  long getLogBytes() {
+    return log.getSizeBytes();
+  }
+
+  /** Reads every record. {@link #restoreDamagedPins} then replaces a log with a corrupt one. */
+  void verifyLog() throws IOException {
+    log.verifyRecords();
+  }
+
+  /**
+   * Makes durable again what this worker can restore by itself: the log, a small blob from its
+   * record, and any blob of which the cache has an intact copy.
+   */
+  void restoreDamagedPins() throws IOException {
+    try {
+      restoreLog();
+    } finally {
+      for (PinnedBlob blob : pinnedBlobs.values()) {
+        if (blob.discarded) {
+          restoreBlob(blob);
+        }
+      }
+    }
+  }
+
+  private synchronized void restoreLog() throws IOException {
+    log.checkFile();
+    if (log.isDamaged()) {
+      try {
+        compactLogIfDue();
+      } finally {
+        damageListener.run();
+      }
+    }
+  }
+
+  private void restoreBlob(PinnedBlob blob) throws IOException {
+    if (isSmall(blob.digest)) {
+      Optional<ByteString> content = findLoggedContent(blob);
+      if (content.isEmpty()) {
+        return;
+      }
+      store.installContent(content.get(), blob.digest);
+    } else if (store.verifyBlob(blob.digest)) {
+      store.getSyncer().syncBlobs(List.of(blob.digest));
+    } else {
+      return;
+    }
+    blob.discarded = false;
+    damageListener.run();
+  }
+
+  private synchronized Optional<ByteString> findLoggedContent(PinnedBlob blob) throws IOException {
+    return blob.logOffset.isPresent()
+        ? log.findBlob(blob.logOffset.getAsLong(), blob.digest)
+        : Optional.empty();
+  }
+
+  /** A receipt rests on the record, and not on the unsynced copy that readers get. */
+  private boolean hasIntactRecord(Digest digest) {
+    PinnedBlob blob = pinnedBlobs.get(digest);
+    try {
+      return blob != null && findLoggedContent(blob).isPresent();
+    } catch (IOException _) {
+      return false;
+    }
+  }
+
   private long getBytesPerPin(Digest pinned) {
     return pinned.getSizeBytes() / requireNonNull(pinnedBlobs.get(pinned)).pinCount;
   }
@@ -223,9 +314,17 @@ public final class PinnedBundles implements Closeable {
   private void syncLog(List<String> bundleIds) throws IOException {
     try {
       log.syncLog();
-    } catch (IOException e) {
+checkLog();
+} catch (IOException e) {
       markUnsynced(bundleIds);
       throw e;
+    }
+  }
+
+  private synchronized void checkLog() throws IOException {
+    log.checkFile();
+    if (log.isDamaged()) {
+      throw new IOException("the pin log was deleted or damaged before its sync");
     }
   }
 
@@ -239,7 +338,7 @@ public final class PinnedBundles implements Closeable {
   /** A blob that was found corrupt or missing may since have been fetched into the cache. */
   private boolean isDurable(Digest pinned) {
     PinnedBlob blob = requireNonNull(pinnedBlobs.get(pinned));
-    return store.containsBlob(pinned) && (isSmall(pinned) ? blob.logged : !blob.discarded);
+    return store.containsBlob(pinned) && (isSmall(pinned) ? blob.logOffset.isPresent() : !blob.discarded);
   }
 
   private void syncLargeBlobs(Set<Digest> blobs) throws IOException {
@@ -260,18 +359,22 @@ public final class PinnedBundles implements Closeable {
 
   private synchronized void appendPin(String bundleId, Set<Digest> blobs) throws IOException {
     compactLogIfDue();
+    Map<Digest, Long> logOffsets = new HashMap<>();
     log.appendRecord(
         records -> {
           for (Digest digest : blobs) {
-            PinnedBlob pinned = pinnedBlobs.get(digest);
-            if (isSmall(digest) && (pinned == null || !pinned.logged)) {
-              records.acceptRecord(createBlobRecord(digest));
+            if (isSmall(digest) && !hasIntactRecord(digest)) {
+              logOffsets.put(
+                  digest, records.acceptRecord(createBlobRecord(store.readContent(digest))));
             }
           }
           records.acceptRecord(createPinRecord(bundleId, blobs));
         });
     for (PinnedBlob blob : addPin(bundleId, blobs)) {
-      blob.logged = isSmall(blob.digest);
+      Long logOffset = logOffsets.get(blob.digest);
+      if (logOffset != null) {
+        blob.logOffset = OptionalLong.of(logOffset);
+      }
       blob.discarded = false;
     }
     // A blob that was discarded before it counted as pinned is reported to nobody else.
@@ -340,25 +443,32 @@ public final class PinnedBundles implements Closeable {
   }
 
   private synchronized void compactLogIfDue() throws IOException {
+log.checkFile();
     if (!log.needsRewrite() && log.getSizeBytes() < MIN_COMPACTION_BYTES + 2 * liveLogBytes) {
       return;
     }
+    Map<Digest, Long> logOffsets = new HashMap<>();
     try (TemporaryFile replacement = store.createTemporaryFile()) {
-      log.rewriteLog(this::produceLiveRecords, replacement);
+      log.rewriteLog(records -> produceLiveRecords(records, logOffsets), replacement);
+    }
+    for (PinnedBlob blob : pinnedBlobs.values()) {
+      Long logOffset = logOffsets.get(blob.digest);
+      if (logOffset == null && blob.logOffset.isPresent()) {
+        damageListener.run();
+      }
+      blob.logOffset = logOffset == null ? OptionalLong.empty() : OptionalLong.of(logOffset);
     }
     unsyncedBundles.clear();
   }
 
-  private void produceLiveRecords(PinLog.RecordConsumer records) throws IOException {
+  private void produceLiveRecords(PinLog.RecordConsumer records, Map<Digest, Long> logOffsets)
+      throws IOException {
     for (PinnedBlob blob : pinnedBlobs.values()) {
-      try {
-        if (blob.logged) {
-          PinRecord record = createBlobRecord(blob.digest);
-          store.detachFromLog(blob.digest, record.getBlob());
-          records.acceptRecord(record);
-        }
-      } catch (MissingBlobException _) {
-        blob.logged = false;
+      Optional<ByteString> content =
+          blob.logOffset.isPresent() ? findContent(blob) : Optional.empty();
+      if (content.isPresent()) {
+        store.detachFromLog(blob.digest, content.get());
+        logOffsets.put(blob.digest, records.acceptRecord(createBlobRecord(content.get())));
       }
     }
     for (Map.Entry<String, Pin> pin : pins.entrySet()) {
@@ -366,8 +476,17 @@ public final class PinnedBundles implements Closeable {
     }
   }
 
-  private PinRecord createBlobRecord(Digest digest) throws IOException {
-    return PinRecord.newBuilder().setBlob(store.readContent(digest)).build();
+  /** Throws if the record is needed and unreadable, so that a rewrite drops no last copy. */
+  private Optional<ByteString> findContent(PinnedBlob blob) throws IOException {
+    try {
+      return Optional.of(store.readContent(blob.digest));
+    } catch (MissingBlobException _) {
+      return findLoggedContent(blob);
+    }
+  }
+
+  private static PinRecord createBlobRecord(ByteString content) {
+    return PinRecord.newBuilder().setBlob(content).build();
   }
 
   private static PinRecord createPinRecord(String bundleId, Collection<Digest> blobs) {

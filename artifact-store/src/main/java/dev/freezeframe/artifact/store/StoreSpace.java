@@ -100,21 +100,17 @@ public final class StoreSpace {
   }
 
   /**
-   * Creates {@code file}, or extends it from {@code previousBytes}, for a transfer up to {@code
-   * sizeBytes}. A large file is preallocated, so that other workers on the file system see its
-   * space as taken.
+   * Creates {@code file} for a transfer of {@code sizeBytes}. A large file is preallocated, so that
+   * other workers on the file system see its space as taken.
    */
-  public SpaceClaim allocateFile(Path file, long previousBytes, long sizeBytes) throws IOException {
-    ensureSpace(sizeBytes - previousBytes);
-    if (previousBytes == 0) {
-      Files.write(file, new byte[0]);
-    }
+  SpaceClaim allocateFile(Path file, long sizeBytes) throws IOException {
+    ensureSpace(sizeBytes);
+    Files.write(file, new byte[0]);
     boolean allocated =
         sizeBytes >= MIN_PREALLOCATED_BYTES
             && store.getFileAdvisor().tryPreallocate(file, sizeBytes);
     return new SpaceClaim(
-        sizeBytes - previousBytes,
-        allocated ? List.of(incomingBytes) : List.of(incomingBytes, unallocatedBytes));
+        sizeBytes, allocated ? List.of(incomingBytes) : List.of(incomingBytes, unallocatedBytes));
   }
 
   private boolean needsEviction(long sizeBytes) {

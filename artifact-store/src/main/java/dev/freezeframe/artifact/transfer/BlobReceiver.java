@@ -1,7 +1,6 @@
 package dev.freezeframe.artifact.transfer;
 
 import dev.freezeframe.artifact.store.BlobStore;
-import dev.freezeframe.artifact.store.BlobVerifier;
 import dev.freezeframe.artifact.store.MissingBlobException;
 import dev.freezeframe.artifact.store.PendingBlob;
 import dev.freezeframe.files.CorruptBlobException;
@@ -16,7 +15,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.OptionalLong;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
 import org.slf4j.Logger;
@@ -124,20 +122,22 @@ final class BlobReceiver {
       Digest digest = blob.getKey();
       try (PendingBlob.InFile pending = store.createPendingFile(digest.getSizeBytes())) {
         IncomingBlob incoming = blob.getValue();
-        var file = new StripedFile(pending.getFile().path());
-        file.extendTo(digest.getSizeBytes());
-        incoming.startWriting(file.getPath());
-        var download =
-            new StripedDownload(
+        Path file = pending.getFile().path();
+        incoming.startWriting(file);
+        new StripedDownload(
                 client,
-                file,
+                new StripedFile(file, digest.getSizeBytes()),
                 byteCount -> {
                   pending.recordWrite(byteCount);
                   incoming.addBytes(byteCount);
-                },
-                incoming::setChecksum);
-        download.downloadBlob(digest, sources);
-        pending.installBlob(digest, file.verifyContent(digest, incoming.findChecksum()));
+                })
+            .downloadBlob(digest, sources);
+        pending.verifyContent(digest);
+        pending.installBlob(digest);
+      } catch (CorruptBlobException e) {
+        // Any of the sources may have sent the corrupt stripe.
+        client.reportCorruptBlob(sources.workers(), digest);
+        throw e;
       }
     }
   }
@@ -179,12 +179,10 @@ final class BlobReceiver {
     try (PeerStream stream = client.requestBlobs(source, request.build())) {
       for (Map.Entry<Digest, IncomingBlob> blob : claimed.entrySet()) {
         BlobReply reply = stream.readMessage(BlobReply.parser());
-        OptionalLong checksum =
-            reply.hasChecksum() ? OptionalLong.of(reply.getChecksum()) : OptionalLong.empty();
         switch (reply.getAnswerCase()) {
           case CONTENT_FOLLOWS ->
-              storeContent(source, stream, blob.getKey(), checksum, blob.getValue());
-          case PATH -> store.tryImportBlob(Path.of(reply.getPath()), blob.getKey(), checksum);
+              storeContent(source, stream, blob.getKey(), blob.getValue());
+          case PATH -> store.tryImportBlob(Path.of(reply.getPath()), blob.getKey());
           case ANSWER_NOT_SET -> missing.add(blob.getKey());
           case REDIRECT -> {
             return Optional.of(reply.getRedirect());
@@ -202,19 +200,17 @@ final class BlobReceiver {
       WorkerAddress source,
       PeerStream stream,
       Digest digest,
-      OptionalLong checksum,
+      
       IncomingBlob incoming)
       throws IOException {
     try (PendingBlob pending = store.createPendingBlob(digest.getSizeBytes())) {
-      checksum.ifPresent(incoming::setChecksum);
+      
       pending.findFile().ifPresent(incoming::startWriting);
-      var verifier = new BlobVerifier(digest, checksum);
-      stream.receiveChunks(
-          digest.getSizeBytes(),
-          verifier.andThen(pending).andThen(chunk -> incoming.addBytes(chunk.remaining())));
-      pending.installBlob(digest, verifier.verifyContent());
+      stream.receiveBlob(
+          digest, pending.andThen(chunk -> incoming.addBytes(chunk.remaining())));
+      pending.installBlob(digest);
     } catch (CorruptBlobException e) {
-      client.reportCorruptBlob(source, digest);
+      client.reportCorruptBlob(List.of(source), digest);
       throw e;
     }
     // Those that wait for this blob need not wait for the rest of its batch.

@@ -12,15 +12,12 @@ import dev.freezeframe.protocol.WorkerAddress;
 import dev.freezeframe.transport.rpc.RpcErrorCode;
 import dev.freezeframe.transport.rpc.RpcException;
 import dev.freezeframe.transport.rpc.RpcStream;
-import java.io.EOFException;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
 import java.nio.channels.FileChannel;
-import java.nio.file.NoSuchFileException;
 import java.time.Duration;
 import java.util.Optional;
-import java.util.OptionalLong;
 import java.util.concurrent.Semaphore;
 import java.util.function.BooleanSupplier;
 
@@ -90,7 +87,7 @@ final class BlobSender {
       return;
     }
     boolean countsAsReader =
-        !request.getAwaitsFetch() && !request.getOffered() && !request.getAdditional();
+        !request.getAwaitsFetch() &&  !request.getAdditional();
     if (request.getAwaitsFetch()) {
       awaitFetch(digest, System.nanoTime() + FETCH_START_TIMEOUT.toNanos());
     } else if (countsAsReader && !trees.tryBeginDirectTransfer(digest)) {
@@ -98,14 +95,13 @@ final class BlobSender {
           RpcErrorCode.RESOURCE_EXHAUSTED, "the blob has too many concurrent readers");
     }
     try (RangeSender sender =
-        request.getOffered()
-            ? RangeSender.wrapCompleteSource(
-                fetcher.getClient().getOffers().openSource(digest), digest.getSizeBytes())
-            : RangeSender.openBlob(store, digest, fetcher.findIncoming(digest))) {
-      sender.answerRequests(stream);
-    } catch (NoSuchFileException | EOFException e) {
-      throw new RpcException(
-          RpcErrorCode.FAILED_PRECONDITION, "the blob is missing or truncated", e);
+        RangeSender.openBlob(store, digest, fetcher.findIncoming(digest))) {
+      sender.answerRequests(stream, store, digest);
+    } catch (RpcException e) {
+      throw e;
+    } catch (IOException e) {
+      
+      throw new RpcException(RpcErrorCode.FAILED_PRECONDITION, String.valueOf(e.getMessage()), e);
     } finally {
       if (countsAsReader) {
         trees.endDirectTransfer(digest);
@@ -123,7 +119,7 @@ final class BlobSender {
           awaitFetch(digest, fetchDeadlineNanos);
         }
         if (request.getAcceptsPath() && awaitStored(digest)) {
-          createReply(store.findChecksum(digest))
+          BlobReply.newBuilder()
               .setPath(store.getBlobFile(digest).toAbsolutePath().toString())
               .build()
               .writeDelimitedTo(output);
@@ -191,7 +187,7 @@ final class BlobSender {
       return false;
     }
     try (FileChannel file = partialFile.get()) {
-      announceContent(incoming.orElseThrow().findChecksum(), output);
+      announceContent(output);
       incoming.orElseThrow().copyAsReceived(file, digest.getSizeBytes(), output);
       return true;
     }
@@ -201,13 +197,17 @@ final class BlobSender {
     try {
       if (BlobStore.isSmall(digest.getSizeBytes())) {
         try (InputStream content = store.openBlob(digest)) {
-          announceContent(OptionalLong.empty(), output);
+          announceContent(output);
           output.copyFrom(content, digest.getSizeBytes());
         }
       } else {
         try (FileChannel file = store.openBlobFile(digest)) {
-          announceContent(store.findChecksum(digest), output);
-          output.copyFrom(file, 0, digest.getSizeBytes());
+          announceContent(output);
+          try {
+            output.copyFrom(file, 0, digest.getSizeBytes());
+          } catch (IOException e) {
+            throw checkCopy(store, digest, e);
+          }
         }
       }
       return true;
@@ -216,14 +216,25 @@ final class BlobSender {
     }
   }
 
-  private static void announceContent(OptionalLong checksum, OutputStream output)
+  private static void announceContent(OutputStream output)
       throws IOException {
-    createReply(checksum).setContentFollows(true).build().writeDelimitedTo(output);
+    BlobReply.newBuilder().setContentFollows(true).build().writeDelimitedTo(output);
   }
 
-  private static BlobReply.Builder createReply(OptionalLong checksum) {
-    BlobReply.Builder reply = BlobReply.newBuilder();
-    checksum.ifPresent(reply::setChecksum);
-    return reply;
+
+  /**
+   * Verifies the copy of {@code digest}, which reports its damage, unless {@code failure} came from
+   * the connection. Returns the exception for the requester.
+   */
+  static RpcException checkCopy(BlobStore store, Digest digest, IOException failure)
+      throws IOException {
+    if (failure instanceof RpcException connectionFailure) {
+      return connectionFailure;
+    }
+    store.verifyBlob(digest);
+    return new RpcException(
+        RpcErrorCode.FAILED_PRECONDITION,
+        "cannot read blob " + Digests.toHex(digest) + ": " + failure.getMessage(),
+        failure);
   }
 }

@@ -8,7 +8,6 @@ import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Optional;
-import java.util.OptionalLong;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 
@@ -23,16 +22,8 @@ final class IncomingBlob {
   private Optional<Path> partialFile = Optional.empty();
   private long receivedBytes;
   private boolean ended;
-  private OptionalLong checksum = OptionalLong.empty();
 
-  /** Records the checksum that a source has announced. */
-  synchronized void setChecksum(long announcedChecksum) {
-    checksum = OptionalLong.of(announcedChecksum);
-  }
 
-  synchronized OptionalLong findChecksum() {
-    return checksum;
-  }
 
   /** Readers can open {@code file} from now on. */
   synchronized void startWriting(Path file) {

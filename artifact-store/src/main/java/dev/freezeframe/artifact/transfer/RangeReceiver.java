@@ -7,7 +7,6 @@ import java.nio.channels.FileChannel;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.Optional;
-import java.util.function.LongConsumer;
 
 /** Requests stripes on one route, and writes them to the blob's file. */
 final class RangeReceiver {
@@ -39,19 +38,15 @@ final class RangeReceiver {
   /**
    * Runs until it is interrupted, because it may have to take over the stripes of another route.
    */
-  void receiveStripes(StorageClient client, StripedFile file, LongConsumer checksumListener) {
+  void receiveStripes(StorageClient client, StripedFile file) {
     try (PeerStream stream = client.requestRanges(route);
         FileChannel output = file.openChannel()) {
       while (true) {
         requestRanges(stream.getOutput());
         ByteRange range = requested.getFirst();
         if (range.getLengthBytes() == 0) {
-          ByteRange answer = stream.readMessage(ByteRange.parser());
-          availableBytes = answer.getLengthBytes();
-          if (answer.hasChecksum()) {
-            checksumListener.accept(answer.getChecksum());
-          }
-        } else {
+          availableBytes = stream.readMessage(ByteRange.parser()).getLengthBytes();
+} else {
           file.receiveStripe(stream, range, output);
           schedule.markWritten(range);
         }

@@ -2,6 +2,7 @@ package dev.freezeframe.artifact.transfer;
 
 import dev.freezeframe.artifact.store.BlobStore;
 import dev.freezeframe.files.BlobFrames;
+import dev.freezeframe.files.Chunks;
 import dev.freezeframe.protocol.ByteRange;
 import dev.freezeframe.protocol.Digest;
 import dev.freezeframe.transport.rpc.RpcStream;
@@ -14,10 +15,10 @@ import java.util.Optional;
  * Serves {@link ByteRange}s of one blob, which may still be arriving, to a {@link StripedDownload}.
  */
 final class RangeSender implements Closeable {
-  private final RangeSource source;
+  private final FileChannel source;
   private final IncomingBlob progress;
 
-  private RangeSender(RangeSource source, IncomingBlob progress) {
+  private RangeSender(FileChannel source, IncomingBlob progress) {
     this.source = source;
     this.progress = progress;
   }
@@ -27,34 +28,27 @@ final class RangeSender implements Closeable {
     Optional<FileChannel> partialFile =
         incoming.isPresent() ? incoming.get().openPartialFile() : Optional.empty();
     if (partialFile.isPresent()) {
-      return new RangeSender(RangeSource.wrapChannel(partialFile.get()), incoming.orElseThrow());
+      return new RangeSender(partialFile.get(), incoming.orElseThrow());
     }
-    RangeSender sender =
-        wrapCompleteSource(
-            RangeSource.wrapChannel(FileChannel.open(store.getBlobFile(digest))),
-            digest.getSizeBytes());
-    store.findChecksum(digest).ifPresent(sender.progress::setChecksum);
-    return sender;
-  }
-
-  static RangeSender wrapCompleteSource(RangeSource source, long sizeBytes) {
     var progress = new IncomingBlob();
-    progress.addBytes(sizeBytes);
+    progress.addBytes(digest.getSizeBytes());
     progress.markEnded();
-    return new RangeSender(source, progress);
+    return new RangeSender(store.openBlobFile(digest), progress);
   }
 
   /** Ends with an exception when the requester closes the stream. */
-  void answerRequests(RpcStream stream) throws IOException, InterruptedException {
+  void answerRequests(RpcStream stream, BlobStore store, Digest digest) throws IOException, InterruptedException {
     while (true) {
       ByteRange range = BlobFrames.readMessage(stream.getInputStream(), ByteRange.parser());
       long availableBytes = progress.awaitMoreThan(StripeSchedule.getEndOffset(range) - 1);
       if (range.getLengthBytes() == 0) {
-        ByteRange.Builder answer = ByteRange.newBuilder().setLengthBytes(availableBytes);
-        progress.findChecksum().ifPresent(answer::setChecksum);
-        answer.build().writeDelimitedTo(stream.getOutputStream());
+        ByteRange.newBuilder().setLengthBytes(availableBytes).build().writeDelimitedTo(stream.getOutputStream());
       } else {
-        stream.sendChunks(range.getLengthBytes(), source.createReader(range.getOffsetBytes()));
+        try {
+          stream.sendChunks(range.getLengthBytes(), Chunks.createReader(source, range.getOffsetBytes()));
+        } catch (IOException e) {
+          throw BlobSender.checkCopy(store, digest, e);
+        }
       }
     }
   }

@@ -31,6 +31,7 @@ import dev.freezeframe.transport.rpc.RpcClient;
 import dev.freezeframe.transport.rpc.RpcException;
 import dev.freezeframe.transport.rpc.StreamMethod;
 import java.io.IOException;
+import java.io.InterruptedIOException;
 import java.io.OutputStream;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -39,13 +40,17 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Calls the storage of workers. A dead or cut-off worker fails a call in about six seconds.
  * Thread-safe.
  */
 public final class StorageClient {
-  static final Duration READ_TIMEOUT = Duration.ofMinutes(1);
+  private static final Logger LOGGER = LoggerFactory.getLogger(StorageClient.class);
+
+ static final Duration READ_TIMEOUT = Duration.ofMinutes(1);
 
   /** Covers hashing or syncing a large bundle on a busy disk. */
   private static final Duration DISK_TIMEOUT = Duration.ofMinutes(10);
@@ -55,7 +60,6 @@ public final class StorageClient {
   private static final int MAX_CONCURRENT_HANDSHAKES = 48;
 
   private final PeerMonitor monitor;
-  private final OfferRegistry offers = new OfferRegistry();
 
   public StorageClient(RpcClient rpc) {
     this.monitor = new PeerMonitor(rpc);
@@ -70,9 +74,6 @@ public final class StorageClient {
     return sorted;
   }
 
-  OfferRegistry getOffers() {
-    return offers;
-  }
 
   PeerMonitor getMonitor() {
     return monitor;
@@ -149,7 +150,6 @@ public final class StorageClient {
   public BundleUpload startUpload(WorkerAddress worker) throws RpcException {
     return new BundleUpload(
         openUploadStream(worker, PutRequest.newBuilder().setReportsStorage(true).build()),
-        offers,
         Optional.empty());
   }
 
@@ -167,7 +167,7 @@ public final class StorageClient {
             .toList();
     BlobOffer template =
         BlobOffer.newBuilder().setProducer(producer).addAllForwarders(forwarders).build();
-    return new BundleUpload(stream, offers, Optional.of(template));
+    return new BundleUpload(stream, Optional.of(template));
   }
 
   private PeerStream openUploadStream(WorkerAddress worker, PutRequest request)
@@ -236,9 +236,26 @@ public final class StorageClient {
         READ_TIMEOUT);
   }
 
-  /** Holders do not verify what they send. This makes one verify its copy, and discard it. */
-  void reportCorruptBlob(WorkerAddress holder, Digest digest) throws IOException {
-    findMissing(holder, List.of(digest));
+  /**
+   * Holders do not verify what they send. This makes each of {@code sources} verify its copy, and
+   * discard a corrupt one. A source that misses the report finds the damage when it scrubs.
+   */
+  void reportCorruptBlob(List<WorkerAddress> sources, Digest digest) throws InterruptedIOException {
+    try {
+      ParallelTasks.runAll(
+          sources,
+          sources.size(),
+          source -> {
+            try {
+              findMissing(source, List.of(digest));
+            } catch (IOException e) {
+              LOGGER.atDebug().setCause(e).log("cannot report a corrupt blob");
+            }
+          });
+    } catch (InterruptedException _) {
+      Thread.currentThread().interrupt();
+      throw new InterruptedIOException("the report of a corrupt blob was interrupted");
+    }
   }
 
   private void receiveBlob(
@@ -247,7 +264,7 @@ public final class StorageClient {
     try {
       Digests.copyAndVerify(stream.getInput(), digest, output);
     } catch (CorruptBlobException e) {
-      reportCorruptBlob(holder, digest);
+      reportCorruptBlob(List.of(holder), digest);
       throw e;
     }
   }

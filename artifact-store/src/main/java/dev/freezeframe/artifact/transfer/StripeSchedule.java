@@ -1,6 +1,5 @@
 package dev.freezeframe.artifact.transfer;
 
-import dev.freezeframe.artifact.store.BlobChecksum;
 import dev.freezeframe.protocol.ByteRange;
 import java.io.IOException;
 import java.io.InterruptedIOException;
@@ -11,16 +10,16 @@ import java.util.Optional;
 import java.util.function.LongConsumer;
 
 /**
- * Assigns the missing stripes of one blob in order, and tracks the prefix that is complete.
+ * Assigns the stripes of one blob in order, and tracks the prefix that is complete.
  * Thread-safe.
  */
 final class StripeSchedule {
-  private static final long STRIPE_BYTES = BlobChecksum.STRIPE_BYTES;
+  private static final long STRIPE_BYTES = StripedFile.STRIPE_BYTES;
 
   private final long sizeBytes;
   private final LongConsumer prefixListener;
-  private final BitSet assignedStripes;
-  private final BitSet writtenStripes;
+  private final BitSet assignedStripes = new BitSet();
+  private final BitSet writtenStripes = new BitSet();
   private long receivedBytes;
   private long awaitedBytes;
   private long prefixBytes;
@@ -30,10 +29,6 @@ final class StripeSchedule {
   /** {@code prefixListener} receives the number of bytes by which the prefix has grown. */
   StripeSchedule(StripedFile file, LongConsumer prefixListener) {
     this.sizeBytes = file.getSizeBytes();
-    this.assignedStripes = file.getWrittenStripes();
-    this.writtenStripes = file.getWrittenStripes();
-    this.prefixBytes = computePrefixBytes();
-
     this.prefixListener = prefixListener;
   }
 
@@ -130,7 +125,7 @@ final class StripeSchedule {
     }
   }
 
-  static int getIndex(ByteRange stripe) {
+  private static int getIndex(ByteRange stripe) {
     return (int) (stripe.getOffsetBytes() / STRIPE_BYTES);
   }
 }

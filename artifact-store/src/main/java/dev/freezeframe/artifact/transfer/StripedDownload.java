@@ -43,10 +43,10 @@ public final class StripedDownload {
   private static final Semaphore ROUTE_PERMITS = new Semaphore(12);
 
   private final StorageClient client;
-  private final long missingBytes;
+  
   private final StripedFile file;
   private final StripeSchedule schedule;
-  private final LongConsumer checksumListener;
+  
   private final ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor();
   private final List<RangeReceiver> firstReceivers = new ArrayList<>();
   private final List<RangeRoute> forwardedRoutes = new ArrayList<>();
@@ -56,21 +56,13 @@ public final class StripedDownload {
   private long rateCheckCount;
 
   /**
-   * Prepares to download the missing stripes of {@code file}, which must exist.
+   * Prepares to download every stripe of {@code file}, which must exist.
    *
    * @param prefixListener see {@link StripeSchedule}
-   * @param checksumListener receives the blob's checksum before the stripes of a source that knows
-   *     it
    */
-  StripedDownload(
-      StorageClient client,
-      StripedFile file,
-      LongConsumer prefixListener,
-      LongConsumer checksumListener) {
+  StripedDownload(StorageClient client, StripedFile file, LongConsumer prefixListener) {
     this.client = client;
-    this.missingBytes = file.estimateMissingBytes();
     this.file = file;
-    this.checksumListener = checksumListener;
     this.schedule = new StripeSchedule(file, prefixListener);
   }
 
@@ -79,7 +71,7 @@ public final class StripedDownload {
         new RangeRoute(
             offer.getProducer(),
             0,
-            RangeRequest.newBuilder().setDigest(offer.getToken()).setOffered(true).build());
+            RangeRequest.newBuilder().setDigest(offer.getDigest()).setAdditional(true).build());
     offer.getForwardersList().stream().map(direct::forwardThrough).forEach(forwardedRoutes::add);
     downloadStripes(List.of(direct), observer);
   }
@@ -117,7 +109,7 @@ public final class StripedDownload {
     var receiver = new RangeReceiver(route, schedule);
     executor.execute(
         () -> {
-          receiver.receiveStripes(client, file, checksumListener);
+          receiver.receiveStripes(client, file);
           failedRoutes.add(route);
         });
     return receiver;
@@ -130,7 +122,7 @@ public final class StripedDownload {
     }
     rateCheckCount++;
     releaseFailedForwarders();
-    double remainingNanos = (double) elapsedNanos * (missingBytes - receivedBytes) / receivedBytes;
+    double remainingNanos = (double) elapsedNanos * (file.getSizeBytes() - receivedBytes) / receivedBytes;
     // The first checks would not yet show what the parallel routes achieve.
     if (rateCheckCount > 2 && remainingNanos > MIN_FORWARDING_DURATION.toNanos()) {
       forwardedRoutes.forEach(this::addRoute);

@@ -12,20 +12,20 @@ final class UploadRateMonitor implements ProgressObserver {
   private static final Duration MIN_MEASUREMENT_DURATION = Duration.ofSeconds(4);
 
   private final long sizeBytes;
-  private final long missingBytes;
+  
   private final DoubleSupplier minBytesPerSecond;
   private final LongSupplier clockNanos;
   private final long startNanos;
   private long receivedBytes;
 
-  /** {@code missingBytes} is the part of {@code sizeBytes} that has yet to arrive. */
+  
   UploadRateMonitor(
       long sizeBytes,
-      long missingBytes,
+      
       DoubleSupplier minBytesPerSecond,
       LongSupplier clockNanos) {
     this.sizeBytes = sizeBytes;
-    this.missingBytes = missingBytes;
+    
     this.minBytesPerSecond = minBytesPerSecond;
     this.clockNanos = clockNanos;
     this.startNanos = clockNanos.getAsLong();
@@ -40,7 +40,7 @@ final class UploadRateMonitor implements ProgressObserver {
       return;
     }
     double bytesPerSecond = receivedBytes * 1e9 / elapsedNanos;
-    if ((missingBytes - receivedBytes) * minBytesPerSecond.getAsDouble()
+    if ((sizeBytes - receivedBytes) * minBytesPerSecond.getAsDouble()
         > sizeBytes * bytesPerSecond) {
       throw new RpcException(
           RpcErrorCode.RESOURCE_EXHAUSTED,

@@ -171,6 +171,7 @@ class BlobStoreTest {
     PinInventory garbage = pins.getInventory();
     ByteString content = store.readContent(pinBlob("live", 100));
     Files.delete(store.getLayout().getExtentFile());
+    Files.write(store.getLayout().getPinLog(), new byte[0]);
     // The compaction finds the live blob missing, and leaves it out of the log.
     pins.unpinBundles(garbage);
 

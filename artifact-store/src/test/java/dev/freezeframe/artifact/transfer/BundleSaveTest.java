@@ -3,36 +3,35 @@ package dev.freezeframe.artifact.transfer;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.freezeframe.artifact.store.BlobChecksum;
 import dev.freezeframe.files.BlobFrames;
 import dev.freezeframe.files.Digests;
-import dev.freezeframe.protocol.BlobTrailer;
 import dev.freezeframe.protocol.Bundle;
 import dev.freezeframe.protocol.Digest;
-import dev.freezeframe.protocol.PutFrame;
 import dev.freezeframe.protocol.PutRequest;
 import java.io.OutputStream;
-import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.Future;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class BundleSaveTest extends TransferFixture {
-  @Test
-  void savesOnBothWorkersWithoutCopyingTheFile() throws Exception {
-    Path file = writeFile("file", LARGE_BYTES);
+  @ParameterizedTest
+  @ValueSource(ints = {LARGE_BYTES, (int) BundleWriter.MIN_OFFERED_BYTES})
+  void aLaterWriteToTheFileChangesNeitherCopy(int sizeBytes) throws Exception {
+    Path file = writeFile("file", sizeBytes);
 
     Bundle bundle = holder.saveTree(file, Optional.of(peer));
+    Files.writeString(file, "patched", StandardOpenOption.WRITE);
 
+    assertThat(holder.containsBundle(bundle)).isTrue();
     assertThat(peer.containsBundle(bundle)).isTrue();
     assertThat(peer.pins.listBlobs("bundle")).isEqualTo(holder.pins.listBlobs("bundle")).hasSize(1);
-    assertThat(Files.isSameFile(file, holder.store.getBlobFile(bundle.getEntries(0).getFile())))
-        .isTrue();
   }
 
   @Test
@@ -99,22 +98,16 @@ class BundleSaveTest extends TransferFixture {
 
   @ParameterizedTest
   @CsvSource({"1, 0", "0, 1"})
-  void refusesABlobThatDiffersFromItsTrailer(int checksumError, int sizeError) throws Exception {
+  void refusesABlobThatDiffersFromItsDigest(int contentError, int sizeError) throws Exception {
     byte[] content = Files.readAllBytes(writeFile("file", LARGE_BYTES));
-    var checksum = new BlobChecksum();
-    checksum.handleChunk(ByteBuffer.wrap(content));
     Digest digest =
         Digests.createDigest(Digests.createHash().digest(content), LARGE_BYTES + sizeError);
+    content[StripedFile.STRIPE_BYTES] ^= (byte) contentError;
     try (BundleUpload upload = holder.client.startUpload(peer.address)) {
       OutputStream output = upload.getOutput();
-      PutFrame.newBuilder().setHashedBlobSizeBytes(LARGE_BYTES).build().writeDelimitedTo(output);
+      BlobFrames.writeHeader(LARGE_BYTES, output);
       output.write(content);
-      BlobTrailer.newBuilder()
-          .setDigest(digest)
-          .addAllStripeChecksums(checksum.finishStripes())
-          .setStripeChecksums(1, checksum.finishStripes().get(1) ^ checksumError)
-          .build()
-          .writeDelimitedTo(output);
+      digest.writeDelimitedTo(output);
       output.flush();
 
       assertThatThrownBy(upload::awaitReceipt).hasMessageContaining(Digests.toHex(digest));

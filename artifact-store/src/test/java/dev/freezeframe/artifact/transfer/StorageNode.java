@@ -31,11 +31,9 @@ import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
@@ -64,7 +62,6 @@ final class StorageNode implements RpcServer, Closeable {
   /** Until it completes, this node answers no ping. */
   volatile CompletableFuture<Boolean> pingGate = CompletableFuture.completedFuture(true);
 
-  private final Set<Path> linkedFiles = new HashSet<>();
   private final Transport transport;
   private final Path temporaryDirectory;
 
@@ -104,23 +101,19 @@ final class StorageNode implements RpcServer, Closeable {
 
   Bundle saveTree(Path file, Optional<StorageNode> peer, WorkerAddress... forwarders)
       throws IOException {
-    try (BundleWriter writer =
-        new BundleWriter(
-            store,
-            pins,
-            peer.isPresent()
-                ? Optional.of(
-                    client.startUpload(
-                        peer.get().address, address, List.of(forwarders), putRequest))
-                : Optional.empty(),
-            linkedFiles)) {
-      return writer
-          .pinBundle(
-              Bundle.newBuilder()
-                  .setId("bundle")
-                  .addEntries(new TreeScanner(writer).scanFile(file, "tree"))
-                  .build())
-          .getBundle();
+    try (BundleWriter writer = new BundleWriter(store, pins)) {
+      Bundle bundle =
+          Bundle.newBuilder()
+              .setId("bundle")
+              .addEntries(new TreeScanner(writer).scanFile(file, "tree"))
+              .build();
+      if (peer.isEmpty()) {
+        return writer.pinBundle(bundle).getBundle();
+      }
+      try (BundleUpload upload =
+          client.startUpload(peer.get().address, address, List.of(forwarders), putRequest)) {
+        return writer.pinBundle(bundle, upload).getBundle();
+      }
     }
   }
 

@@ -47,6 +47,21 @@ class StripedDownloadTest extends TransferFixture {
   }
 
   @Test
+  void reportsCorruptStripesToAHolderThatIsNotAskedAgain() throws Exception {
+    Bundle bundle = holder.saveTree(writeFile("file", STRIPED_BYTES), Optional.of(peer));
+    Digest digest = bundle.getEntries(0).getFile();
+    Files.write(peer.store.getBlobFile(digest), new byte[STRIPED_BYTES]);
+    holder.transferGate = new CompletableFuture<>();
+
+    Future<Boolean> fetch = executor.submit(() -> consumer.fetchBundle(bundle, holder, peer));
+    waitUntil(() -> peer.sentBytes.get() > 2 * StripedFile.STRIPE_BYTES);
+    holder.transferGate.complete(true);
+
+    assertThat(fetch.get()).isTrue();
+    assertThat(peer.pins.getInventory().getPins(0).getDamaged()).isTrue();
+  }
+
+  @Test
   void completesAStripedFetchWhoseHolderStops() throws Exception {
     Bundle bundle = holder.saveTree(writeFile("file", STRIPED_BYTES), Optional.of(peer));
     holder.transferGate = new CompletableFuture<>();

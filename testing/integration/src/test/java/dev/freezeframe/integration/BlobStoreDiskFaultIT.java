@@ -19,7 +19,6 @@ import java.io.SyncFailedException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.OptionalLong;
 import java.util.Random;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -95,7 +94,7 @@ class BlobStoreDiskFaultIT {
     Digest digest = Digests.computeDigest(content);
     try (Reservation reservation = store.createReservation()) {
       reservation.addBlob(digest);
-      assertThat(store.tryImportBlob(original, digest, OptionalLong.empty())).isTrue();
+      assertThat(store.tryImportBlob(original, digest)).isTrue();
 
       pins.pinBundle(Bundle.newBuilder().setId("linked").addBlobs(digest).build());
     }

@@ -7,19 +7,16 @@ import dev.freezeframe.worker.sandbox.Sandbox;
 import dev.freezeframe.worker.sandbox.SandboxExit;
 import dev.freezeframe.worker.sandbox.StopListener;
 import java.io.IOException;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
-import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 
 /**
  * Turns the control thread's non-blocking calls into {@link AttemptSteps} on one virtual thread.
  */
 final class AttemptExecution implements TaskExecution {
-  private static final long LEASE_CHECK_INTERVAL_MS = 1000;
 
   private interface Step {
     void runStep() throws InterruptedException;
@@ -193,33 +190,12 @@ final class AttemptExecution implements TaskExecution {
             Terminations.describeException(failure, Termination.Cause.SETUP_FAILED)));
   }
 
-  private Step takeStep() throws InterruptedException {
-    return steps.hasInputLeases()
-        ? Objects.requireNonNullElse(
-            pendingSteps.poll(LEASE_CHECK_INTERVAL_MS, TimeUnit.MILLISECONDS),
-            this::checkInputLeases)
-        : pendingSteps.take();
-  }
 
-  /**
-   * A writer of an input waits until the task is gone. An attempt that has not been launched will
-   * not be.
-   */
-  private void checkInputLeases() {
-    if (!steps.hasInputWriter()) {
-      return;
-    }
-    if (sandbox.isPresent() && !processesGone.isDone()) {
-      killProcesses();
-    } else {
-      steps.removeLeasedInputs();
-    }
-  }
 
   private void runSteps() {
     try {
       while (!isDestroyed()) {
-        takeStep().runStep();
+        pendingSteps.take().runStep();
       }
     } catch (InterruptedException _) {
       // Only destroy interrupts this thread.

@@ -35,8 +35,7 @@ import org.slf4j.LoggerFactory;
 final class AttemptSteps implements FailedSandboxes.AttemptFiles {
   private static final Logger LOGGER = LoggerFactory.getLogger(AttemptSteps.class);
 
-  private static final String INPUT_WRITER_MESSAGE =
-      "another process opened an input's file in the worker's blob store for writing";
+
 
   private static final Set<Termination.Cause> CAUSES_WITH_OUTPUTS =
       Set.of(
@@ -113,7 +112,7 @@ final class AttemptSteps implements FailedSandboxes.AttemptFiles {
         prepareFiles();
         break;
       } catch (IOException e) {
-        removeLeasedInputs();
+        
         if (!Terminations.mentionsFullDisk(e.toString()) || !failedSandboxes.reclaimSpace()) {
           backoff.awaitRetry(e);
         }
@@ -121,7 +120,6 @@ final class AttemptSteps implements FailedSandboxes.AttemptFiles {
     }
     new ToolchainGuard(storage).checkToolchain(specification, log);
     storage.getSaver().prepareConnection(attempt, specification.getOutputUse());
-    storage.getSaver().watchOutputs(attempt, specification, workspace.getPrivateDirectory());
     endpoint.open(
         specification.getSenderNamesMap(),
         specification.getReceiverNamesMap(),
@@ -132,9 +130,6 @@ final class AttemptSteps implements FailedSandboxes.AttemptFiles {
   }
 
   Sandbox launchCommand(Consumer<SandboxExit> exitListener) throws IOException {
-    if (workspace.hasInputWriter()) {
-      throw new IOException(INPUT_WRITER_MESSAGE);
-    }
     launchNanos = System.nanoTime();
     diskUser.recordLaunch();
     storage.getLogs().startLimiting(log);
@@ -162,31 +157,12 @@ final class AttemptSteps implements FailedSandboxes.AttemptFiles {
     touchedByExec = true;
   }
 
-  /** Returns whether {@link #hasInputWriter} has to be polled. */
-  boolean hasInputLeases() {
-    return workspace.hasInputLeases();
-  }
 
-  @Override
-  public boolean hasInputWriter() {
-    return workspace.hasInputWriter();
-  }
 
-  void removeLeasedInputs() {
-    try {
-      workspace.removeLeasedInputs();
-    } catch (IOException e) {
-      LOGGER
-          .atWarn()
-          .addKeyValue("attempt", Identifiers.toBundleId(attempt))
-          .setCause(e)
-          .log("cannot unlink an input");
-    }
-  }
 
   /** Completes the logs once no process is left, and returns how the attempt has really ended. */
   Termination concludeAttempt(Termination reported) {
-    Termination termination = applyFullDisk(applyInputWriter(checkTermination(reported)));
+    Termination termination = applyFullDisk(checkTermination(reported));
     return findRecorder()
         .map(recorder -> Terminations.applyInterference(termination, recorder))
         .orElse(termination);
@@ -201,14 +177,6 @@ final class AttemptSteps implements FailedSandboxes.AttemptFiles {
         : termination;
   }
 
-  /** An attempt whose input may have changed is lost, however it ended. */
-  private Termination applyInputWriter(Termination termination) {
-    if (!workspace.hasInputWriter()) {
-      return termination;
-    }
-    removeLeasedInputs();
-    return Terminations.createFailure(Termination.Cause.LOST, INPUT_WRITER_MESSAGE);
-  }
 
   private Termination checkTermination(Termination reported) {
     try {
@@ -230,11 +198,11 @@ final class AttemptSteps implements FailedSandboxes.AttemptFiles {
     }
   }
 
-  /** Checks the inputs again, because {@code exec} can read them after the command has ended. */
+  
   AttemptResult saveResult(Termination termination) throws InterruptedException {
     AttemptResult result =
         saveFiles(
-            applyInputWriter(termination), CAUSES_WITH_OUTPUTS.contains(termination.getCause()));
+            termination, CAUSES_WITH_OUTPUTS.contains(termination.getCause()));
     if (termination.getCause() != Termination.Cause.LOST) {
       result = result.toBuilder().setTermination(applyFullDisk(result.getTermination())).build();
     }
@@ -289,7 +257,7 @@ final class AttemptSteps implements FailedSandboxes.AttemptFiles {
 
   /** Blocks for as long as the files of a failed attempt are kept. */
   void releaseFiles() {
-    storage.getSaver().stopWatching(attempt);
+    
     storage.getLogs().archiveLog(log);
     failedSandboxes.releaseFiles(attempt, this);
   }

@@ -45,22 +45,21 @@ final class PrivateDirectory {
   private final BlobFetcher fetcher;
   private final InputSpace.Share inputSpace;
 
-  private final boolean supportsOverlays;
+  
   private final Path directory;
-  private final LinkedInputs linkedInputs;
+  
   private List<FileEntry> inputEntries = List.of();
 
   PrivateDirectory(
       Path scratchDirectory,
       WorkerStorage storage,
-      InputSpace.Share inputSpace,
-      boolean supportsOverlays) {
+      InputSpace.Share inputSpace) {
     this.store = storage.getStore();
     this.fetcher = storage.getFetcher();
     this.inputSpace = inputSpace;
-    this.supportsOverlays = supportsOverlays;
+    
     this.directory = scratchDirectory.resolve(PATH);
-    this.linkedInputs = new LinkedInputs(store, directory);
+    
   }
 
   /** Writes the inputs of {@code specification}, and creates the parents of {@code outputs}. */
@@ -70,7 +69,7 @@ final class PrivateDirectory {
     if (specification.getInputsCount() > 0) {
       try (Reservation reservation = store.createReservation()) {
         reservation.readBlobs(
-            () -> writeInputs(fetchInputs(specification, reservation), outputs, writer));
+            () -> writeInputs(fetchInputs(specification, reservation), writer));
       }
     }
     for (String output : outputs) {
@@ -78,9 +77,6 @@ final class PrivateDirectory {
     }
   }
 
-  LinkedInputs getLinkedInputs() {
-    return linkedInputs;
-  }
 
   WorkflowObserver createObserver() {
     return new WorkflowObserver(inputEntries, store);
@@ -103,7 +99,7 @@ final class PrivateDirectory {
           directory.resolve(output).resolveSibling(""),
           parent -> isRealDirectory(parent, directory));
     }
-    linkedInputs.copyUpOutputs(isRealByParent.containsValue(false));
+    
     for (String output : outputs) {
       Path file = directory.resolve(output);
       if (!Files.exists(file, NOFOLLOW_LINKS)) {
@@ -167,25 +163,21 @@ final class PrivateDirectory {
     return inputEntries;
   }
 
-  private void writeInputs(List<FileEntry> inputs, List<String> outputs, TreeWriter writer)
-      throws IOException, InterruptedException {
-    Set<FileEntry> linkable =
-        supportsOverlays ? LinkedInputs.selectInputs(inputs, outputs) : Set.of();
-
+  private void writeInputs(List<FileEntry> inputs, TreeWriter writer) throws IOException, InterruptedException {
     long copiedBytes = 0;
     for (FileEntry input : inputs) {
-      if (!linkable.contains(input) || BlobStore.isSmall(input.getFile().getSizeBytes())) {
-        copiedBytes += estimateCopyBytes(input);
-      }
-    }
-    try (SpaceClaim claim = inputSpace.acquireSpace(copiedBytes)) {
+      copiedBytes += estimateCopyBytes(input);
+}
+try (SpaceClaim claim = inputSpace.acquireSpace(copiedBytes)) {
       store.getSpace().evictBlobs(0);
       BlobSource blobs =
           (digest, output) -> {
             store.copyBlob(digest, output);
             claim.recordWrite(roundUpToBlocks(digest));
           };
-      linkedInputs.linkOrCopyInputs(inputs, linkable, blobs, writer);
+      for (FileEntry input : inputs) {
+ writer.writeTree(input, blobs);
+}
     }
   }
 

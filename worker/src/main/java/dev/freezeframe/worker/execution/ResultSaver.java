@@ -1,6 +1,7 @@
 package dev.freezeframe.worker.execution;
 
 import dev.freezeframe.action.ObservationTables;
+import dev.freezeframe.artifact.transfer.BundleWriter;
 import dev.freezeframe.artifact.transfer.ReplicaSelector;
 import dev.freezeframe.files.BlobSink;
 import dev.freezeframe.files.InvalidTreeException;
@@ -90,10 +91,6 @@ final class ResultSaver {
   /** Retries until a success is on two machines, or a failure on at least one. */
   AttemptResult saveResult(Termination termination, BundleSaver.ReplicaHints hints)
       throws IOException, InterruptedException {
-    if (outputs.isEmpty()) {
-      // The report of a failure must not wait for their transfer.
-      saver.stopWatching(attempt);
-    }
     if (outputs.isEmpty()
         && log.getSizeBytes() == 0
         && endpoint.logFiles().isEmpty()
@@ -103,7 +100,7 @@ final class ResultSaver {
     RetryBackoff backoff = new RetryBackoff(attempt, "save outputs");
     while (true) {
       try {
-        return saveOnce(termination, hints);
+        return saveOnce(termination, hints, backoff);
       } catch (IOException e) {
         backoff.awaitRetry(e);
       }
@@ -116,17 +113,23 @@ final class ResultSaver {
     return result;
   }
 
-  private AttemptResult saveOnce(Termination termination, BundleSaver.ReplicaHints hints)
+  /** Copies the files into the store, and then tries peers until one has stored them too. */
+  private AttemptResult saveOnce(
+      Termination termination, BundleSaver.ReplicaHints hints, RetryBackoff backoff)
       throws IOException, InterruptedException {
     AttemptResult.Builder result = createResult(termination);
-    BundleSaver.BundleContent content = sink -> addBlobs(sink, result);
-    try {
-      return result.setSaved(saver.saveReplicated(content, hints)).build();
-    } catch (RpcException e) {
-      if (Terminations.isSuccess(termination)) {
-        throw e;
+    try (BundleWriter writer = saver.createWriter()) {
+      Bundle bundle = addBlobs(writer, result);
+      while (true) {
+        try {
+          return result.setSaved(saver.saveReplicated(writer, bundle, hints)).build();
+        } catch (RpcException e) {
+          if (!Terminations.isSuccess(termination)) {
+            return result.setSaved(writer.pinBundle(bundle)).build();
+          }
+          backoff.awaitRetry(e);
+        }
       }
-      return result.setSaved(saver.saveLocally(content)).build();
     }
   }
 

@@ -1,7 +1,6 @@
 package dev.freezeframe.worker.execution;
 
 import dev.freezeframe.artifact.store.BlobStore;
-import dev.freezeframe.artifact.store.MissingBlobException;
 import dev.freezeframe.artifact.store.PinnedBundles;
 import dev.freezeframe.artifact.store.TemporaryFile;
 import dev.freezeframe.artifact.transfer.BundleWriter;
@@ -83,7 +82,7 @@ final class TaskLogs implements AutoCloseable {
   void archiveLog(TaskLog log) {
 
     try (TemporaryFile file = new TemporaryFile(log.getFile());
-        BundleWriter writer = new BundleWriter(store, pins, Optional.empty())) {
+        BundleWriter writer = new BundleWriter(store, pins)) {
       completeLog(log);
       if (log.getSizeBytes() > 0) {
         writer.pinBundle(
@@ -136,9 +135,6 @@ final class TaskLogs implements AutoCloseable {
   }
 
   private TaskLogPage readBlobPage(Digest digest, long offsetBytes) throws IOException {
-    if (!store.verifyBlobIfModified(digest)) {
-      throw new MissingBlobException(digest);
-    }
     return readStreamPage(store.openBlob(digest), digest.getSizeBytes(), offsetBytes);
   }
 

@@ -3,8 +3,10 @@ package dev.freezeframe.worker.execution;
 import com.google.protobuf.Empty;
 import dev.freezeframe.action.DigestCache;
 import dev.freezeframe.artifact.store.BlobStore;
+import dev.freezeframe.artifact.store.MissingBlobException;
 import dev.freezeframe.artifact.store.PinnedBundles;
 import dev.freezeframe.artifact.store.Reservation;
+import dev.freezeframe.artifact.store.Scrubber;
 import dev.freezeframe.artifact.transfer.BlobFetcher;
 import dev.freezeframe.artifact.transfer.StorageClient;
 import dev.freezeframe.artifact.transfer.StorageMethods;
@@ -14,6 +16,7 @@ import dev.freezeframe.protocol.Digest;
 import dev.freezeframe.protocol.Incarnation;
 import dev.freezeframe.protocol.Topology;
 import dev.freezeframe.protocol.WorkerAddress;
+import dev.freezeframe.transport.BackgroundLoop;
 import dev.freezeframe.transport.NodeAddress;
 import dev.freezeframe.transport.config.WorkerConfig;
 import dev.freezeframe.transport.rpc.RpcServer;
@@ -36,7 +39,8 @@ import java.util.function.Consumer;
 public final class WorkerStorage implements SavedLogFetcher, Closeable {
   private final BlobStore store;
   private final PinnedBundles pins;
-  private final BlobFetcher fetcher;
+  private final BackgroundLoop scrubber;
+private final BlobFetcher fetcher;
   private final BundleSaver saver;
   private final LeaderClient leader;
   private final TaskLogs logs;
@@ -62,6 +66,9 @@ public final class WorkerStorage implements SavedLogFetcher, Closeable {
     this.layers = new LayerCache(dataDirectory.resolve("layers"), store, fetcher);
     this.scratchDirectories = new ScratchDirectories(dataDirectory.resolve("attempts"));
     this.logs = TaskLogs.start(dataDirectory.resolve("task-logs"), store, pins);
+    this.scrubber =
+        new BackgroundLoop(Thread.ofVirtual().name("scrubber"), new Scrubber(store, pins)::runStep);
+    scrubber.start();
   }
 
   /** Serves the store to other nodes. While {@code isBusy} holds, it forwards no large blobs. */
@@ -102,19 +109,28 @@ public final class WorkerStorage implements SavedLogFetcher, Closeable {
       throws IOException, InterruptedException {
     try (Reservation reservation = store.createReservation()) {
       reservation.addBlob(log);
-      if (!store.verifyBlobIfModified(log)) {
-        try {
-          fetcher.fetchBlobs(Map.of(log, holders), reservation);
-        } catch (IOException _) {
-          fetcher.fetchBlobs(Map.of(log, leader.locateBundle(sender)), reservation);
-        }
+      try {
+        return store.openBlob(log);
+      } catch (MissingBlobException _) {
+        fetchLog(sender, log, holders, reservation);
+        return store.openBlob(log);
       }
-      return store.openBlob(log);
+    }
+  }
+
+  private void fetchLog(
+      AttemptId sender, Digest log, List<WorkerAddress> holders, Reservation reservation)
+      throws IOException, InterruptedException {
+    try {
+      fetcher.fetchBlobs(Map.of(log, holders), reservation);
+    } catch (IOException _) {
+      fetcher.fetchBlobs(Map.of(log, leader.locateBundle(sender)), reservation);
     }
   }
 
   @Override
   public void close() throws IOException {
+    scrubber.close();
     diskMonitor.close();
     logs.close();
     leader.close();

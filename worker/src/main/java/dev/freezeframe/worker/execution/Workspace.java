@@ -14,7 +14,6 @@ import dev.freezeframe.worker.sandbox.OverlayMount;
 import dev.freezeframe.worker.sandbox.SandboxSpecification;
 import java.io.IOException;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -69,7 +68,7 @@ final class Workspace {
     scratch = Optional.of(storage.getScratchDirectories().acquireTree(directories));
     privateDirectory =
         Optional.of(
-            new PrivateDirectory(getScratchDirectory(), storage, inputSpace, supportsOverlays));
+            new PrivateDirectory(getScratchDirectory(), storage, inputSpace));
     privateDirectory.orElseThrow().prepareFiles(specification, privateOutputs);
     if (roots.isPresent()) {
       roots.get().prepareUpperLayer(getScratchDirectory());
@@ -85,9 +84,8 @@ final class Workspace {
       Map<String, String> environment,
       Path logFile,
       ExposedDirectory pythonDirectory) {
-    List<OverlayMount> mounts = new ArrayList<>(findLinkedInputs().orElseThrow().listMounts());
-    roots.ifPresent(present -> mounts.addAll(present.listMounts(getScratchDirectory())));
-    return new SandboxSpecification(
+    List<OverlayMount> mounts = roots.map(present -> present.listMounts(getScratchDirectory())).orElse(List.of());
+return new SandboxSpecification(
         specification.getCommand(),
         roots.isPresent() ? GitRepositories.configureGit(environment) : environment,
         getPrivateDirectory(),
@@ -157,27 +155,12 @@ final class Workspace {
     return scratch.map(ScratchDirectories.Tree::root);
   }
 
-  /** Returns whether a writer of an input would wait for {@link #removeLeasedInputs}. */
-  boolean hasInputLeases() {
-    return findLinkedInputs().filter(LinkedInputs::hasLeases).isPresent();
-  }
 
-  /** Returns whether a process outside the sandbox has asked to write to a leased input. */
-  boolean hasInputWriter() {
-    return findLinkedInputs().filter(LinkedInputs::hasWriter).isPresent();
-  }
 
-  /** Lets such a process write. The task must not be executing. */
-  void removeLeasedInputs() throws IOException {
-    Optional<LinkedInputs> linkedInputs = findLinkedInputs();
-    if (linkedInputs.isPresent()) {
-      linkedInputs.get().unlinkFiles();
-    }
-  }
 
   /** Deletes the attempt's files and returns its directories, once no process is left. */
   void releaseFiles() throws IOException {
-    findLinkedInputs().ifPresent(LinkedInputs::releaseFiles);
+    
     roots.ifPresent(RootMounts::releaseLayers);
     if (scratch.isPresent()) {
       ScratchDirectories.Tree released = scratch.get();
@@ -186,9 +169,6 @@ final class Workspace {
     }
   }
 
-  private Optional<LinkedInputs> findLinkedInputs() {
-    return privateDirectory.map(PrivateDirectory::getLinkedInputs);
-  }
 
   private Path getScratchDirectory() {
     return findScratchDirectory().orElseThrow();

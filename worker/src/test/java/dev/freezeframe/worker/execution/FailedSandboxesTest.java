@@ -87,10 +87,6 @@ class FailedSandboxesTest {
       return sizeBytes;
     }
 
-    @Override
-    public boolean hasInputWriter() {
-      return false;
-    }
 
     @Override
     public boolean isObsolete() {

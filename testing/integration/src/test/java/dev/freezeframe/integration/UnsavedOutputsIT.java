@@ -1,25 +1,20 @@
 package dev.freezeframe.integration;
 
-import static dev.freezeframe.fixture.Polling.waitForValue;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import dev.freezeframe.fixture.ClusterNode;
 import dev.freezeframe.fixture.TaskProbe;
 import dev.freezeframe.fixture.TestCluster;
 import dev.freezeframe.fixture.TestRun;
 import dev.freezeframe.fixture.TestWorkflow;
-import java.io.File;
 import java.io.IOException;
 import java.util.List;
-import java.util.Optional;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 
-/** Large outputs reach a second machine while their command, or its consumer, runs. */
-class EarlyReplicationIT {
+/** Large outputs reach a second machine in their final state, while their consumer may run. */
+class UnsavedOutputsIT {
   private static final int OUTPUT_BYTES = 20_000_000;
 
   @RegisterExtension
@@ -30,17 +25,14 @@ class EarlyReplicationIT {
 
   @BeforeEach
   void createProbe() {
-    assumeTrue(
-        cluster.getDirectory().toFile().getUsableSpace() > 17L << 30,
-        "replicas avoid a disk that has less than twice its headroom free");
     probe = cluster.createProbe();
     blobs = new StoredBlobs(cluster);
   }
 
   @Test
-  void savesWhatTheCommandWroteAfterItsOutputWasReplicated() throws IOException {
+  void savesWhatTheCommandWroteLast() throws IOException {
     TestRun run = submitProducer();
-    waitForEarlyCopy();
+    probe.waitForStart("producer");
 
     probe.openGate("finish");
 
@@ -48,24 +40,15 @@ class EarlyReplicationIT {
   }
 
   @Test
-  void savesOnAnotherPeerIfTheFirstIsKilled() throws IOException {
+  void savesOnAnotherPeerIfOneIsKilled() throws IOException {
     TestRun run = submitProducer();
-    cluster.killNode(waitForEarlyCopy());
+    cluster.killNode(listPeers(run).getFirst());
 
     probe.openGate("finish");
 
     assertIntactCopies(run);
   }
 
-  @Test
-  void deletesTheEarlyCopyOfACancelledTask() {
-    TestRun run = submitProducer();
-    waitForEarlyCopy();
-
-    run.runJson("cancel");
-
-    waitForValue("no worker has an early copy", this::findEarlyCopy, Optional::isEmpty);
-  }
 
   @Test
   void consumerStartsFromTheLocalCopyAndSucceedsAfterItsProducer() throws IOException {
@@ -97,14 +80,8 @@ class EarlyReplicationIT {
 
   /** Returns the workers other than the producer's, which stay suspended. */
   private List<String> executeConsumerWithSuspendedPeers(TestRun run) {
-    waitForEarlyCopy();
-    String producerWorker = run.getTask("producer").path("worker").asText();
-    List<String> peers =
-        blobs.workers().stream()
-            .map(ClusterNode::id)
-            .filter(id -> !id.equals(producerWorker))
-            .toList();
-    peers.forEach(cluster::suspendNode);
+    List<String> peers = listPeers(run);
+peers.forEach(cluster::suspendNode);
     probe.openGate("finish");
     probe.waitForLines("consumed", 1);
     return peers;
@@ -146,23 +123,15 @@ class EarlyReplicationIT {
     assertThat(probe.listStartedAttempts("producer")).containsExactly(1);
   }
 
-  private String waitForEarlyCopy() {
-    return waitForValue("a worker has an early copy", this::findEarlyCopy, Optional::isPresent)
-        .orElseThrow();
-  }
 
-  private Optional<String> findEarlyCopy() {
+
+
+  private List<String> listPeers(TestRun run) {
+    probe.waitForStart("producer");
+    String producerWorker = run.getTask("producer").path("worker").asText();
     return blobs.workers().stream()
         .map(ClusterNode::id)
-        .filter(
-            worker -> containsCopy(blobs.getDataDirectory(worker).resolve("blobs/tmp").toFile()))
-        .findFirst();
-  }
-
-  private static boolean containsCopy(File file) {
-    File[] children = file.listFiles();
-    return children == null
-        ? file.length() == OUTPUT_BYTES
-        : Stream.of(children).anyMatch(EarlyReplicationIT::containsCopy);
+        .filter(id -> !id.equals(producerWorker))
+        .toList();
   }
 }

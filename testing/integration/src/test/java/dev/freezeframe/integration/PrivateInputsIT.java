@@ -1,7 +1,6 @@
 package dev.freezeframe.integration;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.freezeframe.fixture.TaskProbe;
@@ -10,35 +9,30 @@ import dev.freezeframe.fixture.TestRun;
 import dev.freezeframe.fixture.TestWorkflow;
 import java.io.IOException;
 import java.nio.file.Path;
-import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 
-/** A large input shares its file with the blob store, but damage to the store reaches no task. */
-class LinkedInputsIT {
+/** Each input is a file of its own, so neither the store nor another input shows through it. */
+class PrivateInputsIT {
   @RegisterExtension
   static final TestCluster cluster = new TestCluster("--coordinators", 1, "--workers", 3);
 
   private final TaskProbe probe = cluster.createProbe();
 
-  @BeforeAll
-  static void requireOverlays() {
-    assumeTrue(NinjaProject.areNamespacesPermitted(), "mount namespaces are not permitted");
-  }
 
   @Test
-  void aRunningTaskIsRetriedBeforeItsInputChanges() throws IOException {
+  void damageToTheStoreDoesNotReachARunningTask() throws IOException {
     TestRun run = createWorkflow().submit();
     probe.waitForStart("consumer");
 
     corruptInput(run);
 
     expectOneIntactRead(run);
-    assertThat(probe.listStartedAttempts("consumer")).containsExactly(1, 2);
+    assertThat(probe.listStartedAttempts("consumer")).containsExactly(1);
   }
 
   @Test
-  void aFrozenTaskIsRetriedBeforeItsInputChanges() throws IOException {
+  void damageToTheStoreDoesNotReachAFrozenTask() throws IOException {
     TestRun run = createWorkflow().submit();
     probe.waitForStart("consumer");
     run.pause();
@@ -48,7 +42,7 @@ class LinkedInputsIT {
     run.resume();
 
     expectOneIntactRead(run);
-    assertThat(probe.listStartedAttempts("consumer")).containsExactly(1, 2);
+    assertThat(probe.listStartedAttempts("consumer")).containsExactly(1);
   }
 
   @Test
@@ -62,7 +56,7 @@ class LinkedInputsIT {
     run.resume();
 
     expectOneIntactRead(run);
-    assertThat(probe.listStartedAttempts("consumer")).containsExactly(2);
+    assertThat(probe.listStartedAttempts("consumer")).containsExactly(1);
   }
 
   @Test
@@ -75,16 +69,35 @@ class LinkedInputsIT {
 
     corruptInput(run);
 
-    assertThat(cluster.getCli().run("exec", run.id(), "consumer", "--", "ls").stdout())
-        .isEqualToIgnoringNewLines("digest");
+    assertThat(cluster.getCli().run("exec", run.id(), "consumer", "--", "sha256sum", "-c", "digest").stdout())
+.isEqualToIgnoringNewLines("input: OK");
     run.resume();
     run.waitUntilSucceeded();
-    assertThat(probe.listStartedAttempts("consumer")).containsExactly(1, 2);
+    assertThat(probe.listStartedAttempts("consumer")).containsExactly(1);
   }
 
   @Test
-  void anOutputCanBeARenamedDirectoryOfLinkedInputs() throws IOException {
+  void anOutputCanBeARenamedDirectoryOfLargeInputs() throws IOException {
     checkRenamedInputs(cluster);
+  }
+
+  @Test
+  void equalLargeInputsAreSeparateFilesWithOneLinkAndNoSetUserIdBit() {
+    TestWorkflow workflow = cluster.createWorkflow();
+    workflow
+        .addTask("producer", "head -c 9000000 /dev/zero | tee first > second; chmod 4755 first second")
+        .outputs("first", "second");
+    workflow
+        .addTask(
+            "consumer",
+            "(stat --format '%h' first second; find . -perm -4000; stat --format %i first second | uniq | wc -l) > listing")
+        .inputs("first", "second")
+        .outputs("listing");
+    TestRun run = workflow.submit();
+
+    run.waitUntilSucceeded();
+
+    assertThat(run.readArtifact("listing")).isEqualTo("1\n1\n2\n");
   }
 
   private static void checkRenamedInputs(TestCluster cluster) throws IOException {
