@@ -52,8 +52,6 @@ final class BlobFile implements StoredBlob {
     return new BlobFile(store, digest, /* mayHaveLostWrites= */ true);
   }
 
-
-
   BlobFile moveFrom(TemporaryFile file) throws IOException {
     Files.move(file.path(), store.getBlobFile(digest), StandardCopyOption.ATOMIC_MOVE);
     return this;
@@ -87,7 +85,9 @@ final class BlobFile implements StoredBlob {
     }
   }
 
-  /** Passes the content of {@code file} to {@code consumer}, and throws if it lacks {@code digest}. */
+  /**
+   * Passes the content of {@code file} to {@code consumer}, and throws if it lacks {@code digest}.
+   */
   static void verifyFile(Path file, Digest digest, ChunkHandler consumer) throws IOException {
     MessageDigest hash = Digests.createHash();
     try (FileChannel channel = openFile(file, digest)) {
@@ -145,7 +145,6 @@ final class BlobFile implements StoredBlob {
     }
     return deleted;
   }
-
 
   static FileChannel openFile(Path file, Digest digest) throws IOException {
     try {

@@ -36,7 +36,6 @@ public final class BlobStore implements BlobSource {
 
   static final int MAX_SMALL_BLOB_BYTES = 64 * 1024;
 
-
   private final StoreLayout layout;
   private final FileAdvisor fileAdvisor;
   private final ExtentFile smallBlobs;
@@ -49,6 +48,7 @@ public final class BlobStore implements BlobSource {
 
   /** Files that the disk failed to read. They are kept, because one may be the last copy. */
   private final Map<Digest, BlobFile> unreadableFiles = new ConcurrentHashMap<>();
+
   private final AtomicLong temporaryFileCount = new AtomicLong();
   private volatile Consumer<Digest> corruptionListener = _ -> {};
 
@@ -88,7 +88,6 @@ public final class BlobStore implements BlobSource {
   public static boolean isSmall(long sizeBytes) {
     return sizeBytes <= MAX_SMALL_BLOB_BYTES;
   }
-
 
   public FileAdvisor getFileAdvisor() {
     return fileAdvisor;
@@ -139,7 +138,6 @@ public final class BlobStore implements BlobSource {
     return layout.getBlobFile(digest);
   }
 
-
   /**
    * Adds another store's file of a blob as a hard link. Returns false if that file is corrupt, gone
    * or on another file system.
@@ -164,7 +162,6 @@ public final class BlobStore implements BlobSource {
     installFile(file, digest, () -> BlobFile.installFile(this, file, digest));
   }
 
-
   private void installFile(TemporaryFile file, Digest digest, BlobWriter mover) throws IOException {
     if (isSmall(digest.getSizeBytes())) {
       installContent(ByteString.copyFrom(Files.readAllBytes(file.path())), digest);
@@ -177,7 +174,7 @@ public final class BlobStore implements BlobSource {
     synchronized (getBlobLock(digest)) {
       if (!containsBlob(digest)) {
         index.addBlob(digest, mover.writeBlob());
- unreadableFiles.remove(digest);
+        unreadableFiles.remove(digest);
       }
     }
     space.evictBlobs(0);
@@ -335,7 +332,8 @@ public final class BlobStore implements BlobSource {
 
   /** Moves a blob of {@link #addLoggedBlob} to the extent file, so the log can be replaced. */
   void detachFromLog(Digest digest, ByteString content) throws IOException {
-    if (index.findBlob(digest).orElse(null) instanceof FileRange range && range.isInFile(layout.getPinLog())) {
+    if (index.findBlob(digest).orElse(null) instanceof FileRange range
+        && range.isInFile(layout.getPinLog())) {
       replaceBlob(digest, range, () -> smallBlobs.writeBlob(content, digest));
     }
   }
@@ -370,7 +368,6 @@ public final class BlobStore implements BlobSource {
   StoredBlob getBlob(Digest digest) throws MissingBlobException {
     return index.findBlob(digest).orElseThrow(() -> new MissingBlobException(digest));
   }
-
 
   private Object getBlobLock(Digest digest) {
     return blobLocks.get(Math.floorMod(digest.getSha256().hashCode(), blobLocks.size()));

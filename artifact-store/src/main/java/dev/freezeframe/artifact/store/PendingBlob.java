@@ -16,7 +16,7 @@ import java.util.Optional;
 public sealed interface PendingBlob extends ChunkHandler, Closeable {
   Optional<Path> findFile();
 
-  /** Moves the content, which the caller has verified, into the store.  */
+  /** Moves the content, which the caller has verified, into the store. */
   void installBlob(Digest digest) throws IOException;
 
   /** A small blob. */
@@ -84,7 +84,7 @@ public sealed interface PendingBlob extends ChunkHandler, Closeable {
 
     @Override
     public void installBlob(Digest digest) throws IOException {
-      
+
       closeChannel();
       store.installFile(file, digest);
     }

@@ -72,7 +72,8 @@ final class PinLog implements Closeable {
     this.file = new RandomAccessFile(path.toFile(), "rw");
     this.sharedSync = new SharedSync(path, this::syncFile);
     this.fileKey = readFileKey(path);
-    this.sizeBytes = new PinLogReader(file, Long.MAX_VALUE, Digests.CHUNK_BYTES).replayRecords(replay);
+    this.sizeBytes =
+        new PinLogReader(file, Long.MAX_VALUE, Digests.CHUNK_BYTES).replayRecords(replay);
     if (sizeBytes < file.length()) {
       LOGGER
           .atWarn()
@@ -133,7 +134,9 @@ final class PinLog implements Closeable {
     }
   }
 
-  /** Returns the content of the record at {@code offset} if that is intact and has {@code digest}. */
+  /**
+   * Returns the content of the record at {@code offset} if that is intact and has {@code digest}.
+   */
   Optional<ByteString> findBlob(long offset, Digest digest) throws IOException {
     return new PinLogReader(file, sizeBytes, 0)
         .findRecord(offset)
@@ -213,17 +216,15 @@ final class PinLog implements Closeable {
     }
   }
 
-
   private static long writeRecord(RandomAccessFile output, PinRecord record) throws IOException {
     byte[] payload = record.toByteArray();
-long offset = output.getFilePointer();
+    long offset = output.getFilePointer();
     output.write(
         ByteBuffer.allocate(PinLogReader.HEADER_BYTES + payload.length)
             .putInt(payload.length)
             .putInt(PinLogReader.computeChecksum(ByteBuffer.wrap(payload)))
             .put(payload)
             .array());
-return offset;
+    return offset;
   }
-
 }

@@ -52,7 +52,7 @@ public final class PinnedBundles implements Closeable {
     final Digest digest;
 
     int pinCount;
-    
+
     /** The offset of the record of a small blob. */
     OptionalLong logOffset = OptionalLong.empty();
 
@@ -82,7 +82,8 @@ public final class PinnedBundles implements Closeable {
   /**
    * Restores the pins of {@code store}, which needs no free space.
    *
-   * @param damageListener called when a pin turns out to be damaged, or has been restored; must not block
+   * @param damageListener called when a pin turns out to be damaged, or has been restored; must not
+   *     block
    */
   public PinnedBundles(BlobStore store, Incarnation incarnation, Runnable damageListener)
       throws IOException {
@@ -183,7 +184,7 @@ public final class PinnedBundles implements Closeable {
   }
 
   public synchronized PinInventory getInventory() {
-log.checkFile();
+    log.checkFile();
     PinInventory.Builder inventory =
         PinInventory.newBuilder()
             .setIncarnation(incarnation)
@@ -198,7 +199,9 @@ log.checkFile();
                     .setSizeBytes(pin.blobs().stream().mapToLong(this::getBytesPerPin).sum())
                     .setAgeMs(TimeUnit.NANOSECONDS.toMillis(nowNanos - pin.pinnedNanos()))
                     .setDamaged(
-                        log.isDamaged() || unsyncedBundles.contains(bundleId) || !pin.blobs().stream().allMatch(this::isDurable))));
+                        log.isDamaged()
+                            || unsyncedBundles.contains(bundleId)
+                            || !pin.blobs().stream().allMatch(this::isDurable))));
     return inventory.build();
   }
 
@@ -314,8 +317,8 @@ log.checkFile();
   private void syncLog(List<String> bundleIds) throws IOException {
     try {
       log.syncLog();
-checkLog();
-} catch (IOException e) {
+      checkLog();
+    } catch (IOException e) {
       markUnsynced(bundleIds);
       throw e;
     }
@@ -338,7 +341,8 @@ checkLog();
   /** A blob that was found corrupt or missing may since have been fetched into the cache. */
   private boolean isDurable(Digest pinned) {
     PinnedBlob blob = requireNonNull(pinnedBlobs.get(pinned));
-    return store.containsBlob(pinned) && (isSmall(pinned) ? blob.logOffset.isPresent() : !blob.discarded);
+    return store.containsBlob(pinned)
+        && (isSmall(pinned) ? blob.logOffset.isPresent() : !blob.discarded);
   }
 
   private void syncLargeBlobs(Set<Digest> blobs) throws IOException {
@@ -443,7 +447,7 @@ checkLog();
   }
 
   private synchronized void compactLogIfDue() throws IOException {
-log.checkFile();
+    log.checkFile();
     if (!log.needsRewrite() && log.getSizeBytes() < MIN_COMPACTION_BYTES + 2 * liveLogBytes) {
       return;
     }

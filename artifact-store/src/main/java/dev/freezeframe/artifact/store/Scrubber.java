@@ -10,8 +10,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Verifies the pinned copies in the background, so that one which nobody reads is replaced while the
- * other copy still exists. The first pass follows the start of the worker.
+ * Verifies the pinned copies in the background, so that one which nobody reads is replaced while
+ * the other copy still exists. The first pass follows the start of the worker.
  */
 public final class Scrubber {
   private static final Logger LOGGER = LoggerFactory.getLogger(Scrubber.class);

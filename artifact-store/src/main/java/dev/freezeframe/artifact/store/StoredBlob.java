@@ -7,7 +7,8 @@ import java.io.OutputStream;
 
 /**
  * One copy of a blob: a {@link BlobFile}, or a {@link FileRange}. It never equals an earlier or
- * later copy. A read throws {@link CorruptBlobException} if the copy is damaged or gone, and {@link UnreadableBlobException} if the disk fails.
+ * later copy. A read throws {@link CorruptBlobException} if the copy is damaged or gone, and {@link
+ * UnreadableBlobException} if the disk fails.
  */
 interface StoredBlob {
   void copyAndVerify(OutputStream output) throws IOException;

@@ -180,8 +180,7 @@ final class BlobReceiver {
       for (Map.Entry<Digest, IncomingBlob> blob : claimed.entrySet()) {
         BlobReply reply = stream.readMessage(BlobReply.parser());
         switch (reply.getAnswerCase()) {
-          case CONTENT_FOLLOWS ->
-              storeContent(source, stream, blob.getKey(), blob.getValue());
+          case CONTENT_FOLLOWS -> storeContent(source, stream, blob.getKey(), blob.getValue());
           case PATH -> store.tryImportBlob(Path.of(reply.getPath()), blob.getKey());
           case ANSWER_NOT_SET -> missing.add(blob.getKey());
           case REDIRECT -> {
@@ -197,17 +196,12 @@ final class BlobReceiver {
   }
 
   private void storeContent(
-      WorkerAddress source,
-      PeerStream stream,
-      Digest digest,
-      
-      IncomingBlob incoming)
+      WorkerAddress source, PeerStream stream, Digest digest, IncomingBlob incoming)
       throws IOException {
     try (PendingBlob pending = store.createPendingBlob(digest.getSizeBytes())) {
-      
+
       pending.findFile().ifPresent(incoming::startWriting);
-      stream.receiveBlob(
-          digest, pending.andThen(chunk -> incoming.addBytes(chunk.remaining())));
+      stream.receiveBlob(digest, pending.andThen(chunk -> incoming.addBytes(chunk.remaining())));
       pending.installBlob(digest);
     } catch (CorruptBlobException e) {
       client.reportCorruptBlob(List.of(source), digest);

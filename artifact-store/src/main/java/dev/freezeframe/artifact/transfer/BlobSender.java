@@ -86,21 +86,19 @@ final class BlobSender {
       proxy.forwardRanges(request, stream);
       return;
     }
-    boolean countsAsReader =
-        !request.getAwaitsFetch() &&  !request.getAdditional();
+    boolean countsAsReader = !request.getAwaitsFetch() && !request.getAdditional();
     if (request.getAwaitsFetch()) {
       awaitFetch(digest, System.nanoTime() + FETCH_START_TIMEOUT.toNanos());
     } else if (countsAsReader && !trees.tryBeginDirectTransfer(digest)) {
       throw new RpcException(
           RpcErrorCode.RESOURCE_EXHAUSTED, "the blob has too many concurrent readers");
     }
-    try (RangeSender sender =
-        RangeSender.openBlob(store, digest, fetcher.findIncoming(digest))) {
+    try (RangeSender sender = RangeSender.openBlob(store, digest, fetcher.findIncoming(digest))) {
       sender.answerRequests(stream, store, digest);
     } catch (RpcException e) {
       throw e;
     } catch (IOException e) {
-      
+
       throw new RpcException(RpcErrorCode.FAILED_PRECONDITION, String.valueOf(e.getMessage()), e);
     } finally {
       if (countsAsReader) {
@@ -216,11 +214,9 @@ final class BlobSender {
     }
   }
 
-  private static void announceContent(OutputStream output)
-      throws IOException {
+  private static void announceContent(OutputStream output) throws IOException {
     BlobReply.newBuilder().setContentFollows(true).build().writeDelimitedTo(output);
   }
-
 
   /**
    * Verifies the copy of {@code digest}, which reports its damage, unless {@code failure} came from

@@ -30,7 +30,6 @@ final class BundleReceiver {
   private final PutRequest request;
   private final AtomicInteger largeUploadCount;
 
-
   /**
    * {@code largeUploadCount} counts the large blobs that all uploads to this worker are sending.
    */
@@ -65,8 +64,10 @@ final class BundleReceiver {
 
   private void receiveBlob(PutFrame header, Reservation reservation) throws IOException {
     long sizeBytes =
-        header.hasOffer() ? header.getOffer().getDigest().getSizeBytes() : header.getBlobSizeBytes();
-if (sizeBytes < 0) {
+        header.hasOffer()
+            ? header.getOffer().getDigest().getSizeBytes()
+            : header.getBlobSizeBytes();
+    if (sizeBytes < 0) {
       throw new IOException("blob size " + Long.toUnsignedString(sizeBytes) + " is out of range");
     }
     int largeBlobCount = sizeBytes >= ReplicaSelector.MIN_LARGE_UPLOAD_BYTES ? 1 : 0;
@@ -103,7 +104,8 @@ if (sizeBytes < 0) {
     Digest digest = offer.getDigest();
     try (PendingBlob.InFile pending = store.createPendingFile(digest.getSizeBytes())) {
       Path file = pending.getFile().path();
-      new StripedDownload(client, new StripedFile(file, digest.getSizeBytes()), pending::recordWrite)
+      new StripedDownload(
+              client, new StripedFile(file, digest.getSizeBytes()), pending::recordWrite)
           .downloadOffer(offer, createObserver(file, digest.getSizeBytes()));
       pending.verifyContent(digest);
       reservation.addBlob(digest);
@@ -131,7 +133,7 @@ if (sizeBytes < 0) {
             () -> request.getMinBytesPerSecond() / Math.max(1, largeUploadCount.get()),
             System::nanoTime);
     var writeback = new WritebackObserver(store.getFileAdvisor(), file, advice);
-    
+
     return byteCount -> {
       rateMonitor.onWritten(byteCount);
       writeback.onWritten(byteCount);

@@ -66,6 +66,5 @@ public final class BundleUpload implements AutoCloseable {
   @Override
   public void close() {
     stream.close();
-    
   }
 }

@@ -23,8 +23,6 @@ final class IncomingBlob {
   private long receivedBytes;
   private boolean ended;
 
-
-
   /** Readers can open {@code file} from now on. */
   synchronized void startWriting(Path file) {
     partialFile = Optional.of(file);

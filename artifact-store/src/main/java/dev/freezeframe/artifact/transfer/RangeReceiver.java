@@ -46,7 +46,7 @@ final class RangeReceiver {
         ByteRange range = requested.getFirst();
         if (range.getLengthBytes() == 0) {
           availableBytes = stream.readMessage(ByteRange.parser()).getLengthBytes();
-} else {
+        } else {
           file.receiveStripe(stream, range, output);
           schedule.markWritten(range);
         }

@@ -37,15 +37,20 @@ final class RangeSender implements Closeable {
   }
 
   /** Ends with an exception when the requester closes the stream. */
-  void answerRequests(RpcStream stream, BlobStore store, Digest digest) throws IOException, InterruptedException {
+  void answerRequests(RpcStream stream, BlobStore store, Digest digest)
+      throws IOException, InterruptedException {
     while (true) {
       ByteRange range = BlobFrames.readMessage(stream.getInputStream(), ByteRange.parser());
       long availableBytes = progress.awaitMoreThan(StripeSchedule.getEndOffset(range) - 1);
       if (range.getLengthBytes() == 0) {
-        ByteRange.newBuilder().setLengthBytes(availableBytes).build().writeDelimitedTo(stream.getOutputStream());
+        ByteRange.newBuilder()
+            .setLengthBytes(availableBytes)
+            .build()
+            .writeDelimitedTo(stream.getOutputStream());
       } else {
         try {
-          stream.sendChunks(range.getLengthBytes(), Chunks.createReader(source, range.getOffsetBytes()));
+          stream.sendChunks(
+              range.getLengthBytes(), Chunks.createReader(source, range.getOffsetBytes()));
         } catch (IOException e) {
           throw BlobSender.checkCopy(store, digest, e);
         }

@@ -50,7 +50,7 @@ import org.slf4j.LoggerFactory;
 public final class StorageClient {
   private static final Logger LOGGER = LoggerFactory.getLogger(StorageClient.class);
 
- static final Duration READ_TIMEOUT = Duration.ofMinutes(1);
+  static final Duration READ_TIMEOUT = Duration.ofMinutes(1);
 
   /** Covers hashing or syncing a large bundle on a busy disk. */
   private static final Duration DISK_TIMEOUT = Duration.ofMinutes(10);
@@ -73,7 +73,6 @@ public final class StorageClient {
     sorted.addAll(suspects);
     return sorted;
   }
-
 
   PeerMonitor getMonitor() {
     return monitor;

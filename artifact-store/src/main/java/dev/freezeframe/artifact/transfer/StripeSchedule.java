@@ -10,8 +10,7 @@ import java.util.Optional;
 import java.util.function.LongConsumer;
 
 /**
- * Assigns the stripes of one blob in order, and tracks the prefix that is complete.
- * Thread-safe.
+ * Assigns the stripes of one blob in order, and tracks the prefix that is complete. Thread-safe.
  */
 final class StripeSchedule {
   private static final long STRIPE_BYTES = StripedFile.STRIPE_BYTES;

@@ -43,10 +43,10 @@ public final class StripedDownload {
   private static final Semaphore ROUTE_PERMITS = new Semaphore(12);
 
   private final StorageClient client;
-  
+
   private final StripedFile file;
   private final StripeSchedule schedule;
-  
+
   private final ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor();
   private final List<RangeReceiver> firstReceivers = new ArrayList<>();
   private final List<RangeRoute> forwardedRoutes = new ArrayList<>();
@@ -122,7 +122,8 @@ public final class StripedDownload {
     }
     rateCheckCount++;
     releaseFailedForwarders();
-    double remainingNanos = (double) elapsedNanos * (file.getSizeBytes() - receivedBytes) / receivedBytes;
+    double remainingNanos =
+        (double) elapsedNanos * (file.getSizeBytes() - receivedBytes) / receivedBytes;
     // The first checks would not yet show what the parallel routes achieve.
     if (rateCheckCount > 2 && remainingNanos > MIN_FORWARDING_DURATION.toNanos()) {
       forwardedRoutes.forEach(this::addRoute);

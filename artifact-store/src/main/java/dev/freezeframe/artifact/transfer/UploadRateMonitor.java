@@ -12,20 +12,16 @@ final class UploadRateMonitor implements ProgressObserver {
   private static final Duration MIN_MEASUREMENT_DURATION = Duration.ofSeconds(4);
 
   private final long sizeBytes;
-  
+
   private final DoubleSupplier minBytesPerSecond;
   private final LongSupplier clockNanos;
   private final long startNanos;
   private long receivedBytes;
 
-  
-  UploadRateMonitor(
-      long sizeBytes,
-      
-      DoubleSupplier minBytesPerSecond,
-      LongSupplier clockNanos) {
+  UploadRateMonitor(long sizeBytes, DoubleSupplier minBytesPerSecond, LongSupplier clockNanos) {
+
     this.sizeBytes = sizeBytes;
-    
+
     this.minBytesPerSecond = minBytesPerSecond;
     this.clockNanos = clockNanos;
     this.startNanos = clockNanos.getAsLong();

@@ -32,8 +32,7 @@ class UploadRateMonitorTest {
 
   private void receiveBytes(int byteCount, Duration duration, double minBytesPerSecond)
       throws IOException {
-    var monitor =
-        new UploadRateMonitor(SIZE_BYTES, () -> minBytesPerSecond, clockNanos::get);
+    var monitor = new UploadRateMonitor(SIZE_BYTES, () -> minBytesPerSecond, clockNanos::get);
     clockNanos.addAndGet(duration.toNanos());
     monitor.onWritten(byteCount);
   }

@@ -19,7 +19,6 @@ class PrivateInputsIT {
 
   private final TaskProbe probe = cluster.createProbe();
 
-
   @Test
   void damageToTheStoreDoesNotReachARunningTask() throws IOException {
     TestRun run = createWorkflow().submit();
@@ -69,8 +68,12 @@ class PrivateInputsIT {
 
     corruptInput(run);
 
-    assertThat(cluster.getCli().run("exec", run.id(), "consumer", "--", "sha256sum", "-c", "digest").stdout())
-.isEqualToIgnoringNewLines("input: OK");
+    assertThat(
+            cluster
+                .getCli()
+                .run("exec", run.id(), "consumer", "--", "sha256sum", "-c", "digest")
+                .stdout())
+        .isEqualToIgnoringNewLines("input: OK");
     run.resume();
     run.waitUntilSucceeded();
     assertThat(probe.listStartedAttempts("consumer")).containsExactly(1);
@@ -85,7 +88,8 @@ class PrivateInputsIT {
   void equalLargeInputsAreSeparateFilesWithOneLinkAndNoSetUserIdBit() {
     TestWorkflow workflow = cluster.createWorkflow();
     workflow
-        .addTask("producer", "head -c 9000000 /dev/zero | tee first > second; chmod 4755 first second")
+        .addTask(
+            "producer", "head -c 9000000 /dev/zero | tee first > second; chmod 4755 first second")
         .outputs("first", "second");
     workflow
         .addTask(

@@ -49,7 +49,6 @@ class UnsavedOutputsIT {
     assertIntactCopies(run);
   }
 
-
   @Test
   void consumerStartsFromTheLocalCopyAndSucceedsAfterItsProducer() throws IOException {
     TestRun run = submitProducer();
@@ -81,7 +80,7 @@ class UnsavedOutputsIT {
   /** Returns the workers other than the producer's, which stay suspended. */
   private List<String> executeConsumerWithSuspendedPeers(TestRun run) {
     List<String> peers = listPeers(run);
-peers.forEach(cluster::suspendNode);
+    peers.forEach(cluster::suspendNode);
     probe.openGate("finish");
     probe.waitForLines("consumed", 1);
     return peers;
@@ -122,9 +121,6 @@ peers.forEach(cluster::suspendNode);
     assertThat(run.readArtifact("digest")).startsWith(expectedSha256);
     assertThat(probe.listStartedAttempts("producer")).containsExactly(1);
   }
-
-
-
 
   private List<String> listPeers(TestRun run) {
     probe.waitForStart("producer");

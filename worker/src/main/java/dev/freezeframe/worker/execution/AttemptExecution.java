@@ -190,8 +190,6 @@ final class AttemptExecution implements TaskExecution {
             Terminations.describeException(failure, Termination.Cause.SETUP_FAILED)));
   }
 
-
-
   private void runSteps() {
     try {
       while (!isDestroyed()) {

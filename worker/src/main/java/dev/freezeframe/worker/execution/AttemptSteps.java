@@ -35,8 +35,6 @@ import org.slf4j.LoggerFactory;
 final class AttemptSteps implements FailedSandboxes.AttemptFiles {
   private static final Logger LOGGER = LoggerFactory.getLogger(AttemptSteps.class);
 
-
-
   private static final Set<Termination.Cause> CAUSES_WITH_OUTPUTS =
       Set.of(
           Termination.Cause.SUCCESS,
@@ -112,7 +110,7 @@ final class AttemptSteps implements FailedSandboxes.AttemptFiles {
         prepareFiles();
         break;
       } catch (IOException e) {
-        
+
         if (!Terminations.mentionsFullDisk(e.toString()) || !failedSandboxes.reclaimSpace()) {
           backoff.awaitRetry(e);
         }
@@ -157,9 +155,6 @@ final class AttemptSteps implements FailedSandboxes.AttemptFiles {
     touchedByExec = true;
   }
 
-
-
-
   /** Completes the logs once no process is left, and returns how the attempt has really ended. */
   Termination concludeAttempt(Termination reported) {
     Termination termination = applyFullDisk(checkTermination(reported));
@@ -176,7 +171,6 @@ final class AttemptSteps implements FailedSandboxes.AttemptFiles {
             diskUser, termination, inputSpace.getRefusedBytes(), isSender)
         : termination;
   }
-
 
   private Termination checkTermination(Termination reported) {
     try {
@@ -198,11 +192,9 @@ final class AttemptSteps implements FailedSandboxes.AttemptFiles {
     }
   }
 
-  
   AttemptResult saveResult(Termination termination) throws InterruptedException {
     AttemptResult result =
-        saveFiles(
-            termination, CAUSES_WITH_OUTPUTS.contains(termination.getCause()));
+        saveFiles(termination, CAUSES_WITH_OUTPUTS.contains(termination.getCause()));
     if (termination.getCause() != Termination.Cause.LOST) {
       result = result.toBuilder().setTermination(applyFullDisk(result.getTermination())).build();
     }
@@ -257,7 +249,7 @@ final class AttemptSteps implements FailedSandboxes.AttemptFiles {
 
   /** Blocks for as long as the files of a failed attempt are kept. */
   void releaseFiles() {
-    
+
     storage.getLogs().archiveLog(log);
     failedSandboxes.releaseFiles(attempt, this);
   }

@@ -31,7 +31,6 @@ final class BundleSaver {
   /** What decides where the replica of an attempt's bundle goes. */
   record ReplicaHints(AttemptId attempt, OutputUse outputUse, long estimatedBytes) {}
 
-
   private static final Logger LOGGER = LoggerFactory.getLogger(BundleSaver.class);
 
   /** For this long after a large output, further ones are likely enough to connect in advance. */
@@ -80,8 +79,6 @@ final class BundleSaver {
         });
   }
 
-
-
   BundleWriter createWriter() {
     return new BundleWriter(store, pins);
   }
@@ -105,7 +102,11 @@ final class BundleSaver {
   }
 
   private SavedBundle saveOnPeer(
-      BundleWriter writer, Bundle bundle, WorkerAddress peer, ReplicaHints hints, boolean mayAbandon)
+      BundleWriter writer,
+      Bundle bundle,
+      WorkerAddress peer,
+      ReplicaHints hints,
+      boolean mayAbandon)
       throws IOException {
     double minBytesPerSecond = mayAbandon ? selector.getMinBytesPerSecond(peer) : 0;
     PutRequest request =
@@ -165,7 +166,4 @@ final class BundleSaver {
       return Optional.empty();
     }
   }
-
-
-
 }

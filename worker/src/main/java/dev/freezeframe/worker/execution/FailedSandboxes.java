@@ -34,7 +34,6 @@ final class FailedSandboxes {
 
     long measureBytes();
 
-
     /** Returns whether the attempt is known to be superseded, or its run to be deleted. */
     boolean isObsolete() throws InterruptedException;
 
@@ -121,7 +120,7 @@ final class FailedSandboxes {
       evictExcess(
           MAX_SANDBOX_COUNT,
           Math.min(MAX_TOTAL_BYTES, (long) (spareBytes.getAsLong() * MAX_FREE_SPACE_FRACTION)));
-      if ( entry.evicted.await(CHECK_INTERVAL.toMillis(), TimeUnit.MILLISECONDS)) {
+      if (entry.evicted.await(CHECK_INTERVAL.toMillis(), TimeUnit.MILLISECONDS)) {
         return;
       }
     }

@@ -45,21 +45,16 @@ final class PrivateDirectory {
   private final BlobFetcher fetcher;
   private final InputSpace.Share inputSpace;
 
-  
   private final Path directory;
-  
+
   private List<FileEntry> inputEntries = List.of();
 
-  PrivateDirectory(
-      Path scratchDirectory,
-      WorkerStorage storage,
-      InputSpace.Share inputSpace) {
+  PrivateDirectory(Path scratchDirectory, WorkerStorage storage, InputSpace.Share inputSpace) {
     this.store = storage.getStore();
     this.fetcher = storage.getFetcher();
     this.inputSpace = inputSpace;
-    
+
     this.directory = scratchDirectory.resolve(PATH);
-    
   }
 
   /** Writes the inputs of {@code specification}, and creates the parents of {@code outputs}. */
@@ -68,15 +63,13 @@ final class PrivateDirectory {
     TreeWriter writer = new TreeWriter(directory);
     if (specification.getInputsCount() > 0) {
       try (Reservation reservation = store.createReservation()) {
-        reservation.readBlobs(
-            () -> writeInputs(fetchInputs(specification, reservation), writer));
+        reservation.readBlobs(() -> writeInputs(fetchInputs(specification, reservation), writer));
       }
     }
     for (String output : outputs) {
       writer.createParents(output);
     }
   }
-
 
   WorkflowObserver createObserver() {
     return new WorkflowObserver(inputEntries, store);
@@ -99,7 +92,7 @@ final class PrivateDirectory {
           directory.resolve(output).resolveSibling(""),
           parent -> isRealDirectory(parent, directory));
     }
-    
+
     for (String output : outputs) {
       Path file = directory.resolve(output);
       if (!Files.exists(file, NOFOLLOW_LINKS)) {
@@ -163,12 +156,13 @@ final class PrivateDirectory {
     return inputEntries;
   }
 
-  private void writeInputs(List<FileEntry> inputs, TreeWriter writer) throws IOException, InterruptedException {
+  private void writeInputs(List<FileEntry> inputs, TreeWriter writer)
+      throws IOException, InterruptedException {
     long copiedBytes = 0;
     for (FileEntry input : inputs) {
       copiedBytes += estimateCopyBytes(input);
-}
-try (SpaceClaim claim = inputSpace.acquireSpace(copiedBytes)) {
+    }
+    try (SpaceClaim claim = inputSpace.acquireSpace(copiedBytes)) {
       store.getSpace().evictBlobs(0);
       BlobSource blobs =
           (digest, output) -> {
@@ -176,8 +170,8 @@ try (SpaceClaim claim = inputSpace.acquireSpace(copiedBytes)) {
             claim.recordWrite(roundUpToBlocks(digest));
           };
       for (FileEntry input : inputs) {
- writer.writeTree(input, blobs);
-}
+        writer.writeTree(input, blobs);
+      }
     }
   }
 

@@ -40,7 +40,7 @@ public final class WorkerStorage implements SavedLogFetcher, Closeable {
   private final BlobStore store;
   private final PinnedBundles pins;
   private final BackgroundLoop scrubber;
-private final BlobFetcher fetcher;
+  private final BlobFetcher fetcher;
   private final BundleSaver saver;
   private final LeaderClient leader;
   private final TaskLogs logs;

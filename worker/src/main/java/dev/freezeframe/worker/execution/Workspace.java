@@ -67,8 +67,7 @@ final class Workspace {
     }
     scratch = Optional.of(storage.getScratchDirectories().acquireTree(directories));
     privateDirectory =
-        Optional.of(
-            new PrivateDirectory(getScratchDirectory(), storage, inputSpace));
+        Optional.of(new PrivateDirectory(getScratchDirectory(), storage, inputSpace));
     privateDirectory.orElseThrow().prepareFiles(specification, privateOutputs);
     if (roots.isPresent()) {
       roots.get().prepareUpperLayer(getScratchDirectory());
@@ -84,8 +83,9 @@ final class Workspace {
       Map<String, String> environment,
       Path logFile,
       ExposedDirectory pythonDirectory) {
-    List<OverlayMount> mounts = roots.map(present -> present.listMounts(getScratchDirectory())).orElse(List.of());
-return new SandboxSpecification(
+    List<OverlayMount> mounts =
+        roots.map(present -> present.listMounts(getScratchDirectory())).orElse(List.of());
+    return new SandboxSpecification(
         specification.getCommand(),
         roots.isPresent() ? GitRepositories.configureGit(environment) : environment,
         getPrivateDirectory(),
@@ -155,12 +155,9 @@ return new SandboxSpecification(
     return scratch.map(ScratchDirectories.Tree::root);
   }
 
-
-
-
   /** Deletes the attempt's files and returns its directories, once no process is left. */
   void releaseFiles() throws IOException {
-    
+
     roots.ifPresent(RootMounts::releaseLayers);
     if (scratch.isPresent()) {
       ScratchDirectories.Tree released = scratch.get();
@@ -168,7 +165,6 @@ return new SandboxSpecification(
       storage.getScratchDirectories().releaseTree(released);
     }
   }
-
 
   private Path getScratchDirectory() {
     return findScratchDirectory().orElseThrow();

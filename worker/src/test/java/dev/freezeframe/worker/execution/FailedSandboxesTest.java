@@ -87,7 +87,6 @@ class FailedSandboxesTest {
       return sizeBytes;
     }
 
-
     @Override
     public boolean isObsolete() {
       return false;
