@@ -12,7 +12,6 @@ import dev.freezeframe.coordinator.blocking.Futures;
 import dev.freezeframe.coordinator.control.ClusterView;
 import dev.freezeframe.coordinator.control.CoordinatorService;
 import dev.freezeframe.coordinator.reuse.BundleReader;
-import dev.freezeframe.coordinator.state.RefusalException;
 import dev.freezeframe.coordinator.storage.maintenance.GarbagePlanner;
 import dev.freezeframe.coordinator.storage.maintenance.RepairPlanner;
 import dev.freezeframe.files.BlobFrames;
@@ -160,7 +159,7 @@ final class UploadService implements SourceUploads {
         BlobSource blobs = Holders.createBlobSource(client, holders, "the upload");
         layerPrefetcher.prefetchUpload(blobs.readDirectory(manifest), holders, targets);
       }
-    } catch (IOException | InterruptedException | ApiException | RefusalException _) {
+    } catch (IOException | InterruptedException | RuntimeException _) {
       // The first attempt on each worker creates the layer.
     }
   }
@@ -321,14 +320,17 @@ final class UploadService implements SourceUploads {
   }
 
   private boolean areHoldersLive(SavedBundle saved) throws InterruptedException {
-    Map<WorkerId, WorkerState> workers = Futures.await(coordinator.getWorkers());
+    ClusterView cluster = Futures.await(coordinator.getCluster());
     return saved.getHoldersList().stream()
         .allMatch(
             holder -> {
-              WorkerState worker = workers.get(WorkerId.of(holder));
+              WorkerState worker = cluster.workers().get(WorkerId.of(holder));
               return worker != null
                   && !worker.getFenced()
-                  && worker.getRegistration().getIncarnation().equals(holder);
+                  && worker.getRegistration().getIncarnation().equals(holder)
+                  && !cluster
+                      .drainedMachines()
+                      .contains(MachineId.of(worker.getRegistration().getAddress()));
             });
   }
 
