@@ -171,6 +171,17 @@ test("a launch without debugging stops nowhere", async (context) => {
   assert.deepEqual([response.body.breakpoints[0].verified, exit.exitCode], [false, 1]);
 });
 
+test("a launch names the sources that it does not upload", async (context) => {
+  const session = await Session.open(context);
+  fs.writeFileSync(`${session.directory}/include/secret.h`, `fft_${"A".repeat(43)}\n`);
+  fs.writeFileSync(session.workflow, "tasks:\n  only:\n    run: ls\n    inputs: [include]\n");
+  await session.sendStartRequest("launch", { noDebug: true });
+
+  await session.expectEvent("exited", () => session.configurationDoneRequest());
+
+  assert.match(session.consoleText, /include\/secret\.h/);
+});
+
 test("the adapter follows the editor's formats and the protocol's events", async (context) => {
   const session = await Session.open(context, { pathFormat: "uri", columnsStartAt1: false });
   const threadEvents = [];

@@ -108,7 +108,8 @@ final class DebugAdapter implements IDebugProtocolServer {
           SubmitOptions options = new SubmitOptions(true, OnFailure.STOP, null);
           beginSession(
               client,
-              WorkflowSubmitter.submitWorkflow(client, workflow, options),
+              WorkflowSubmitter.submitWorkflow(
+                  client, workflow, options, line -> editor.printLines(List.of(line))),
               Debuggee.Origin.LAUNCHED,
               attributes);
         });

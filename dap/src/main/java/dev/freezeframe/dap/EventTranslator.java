@@ -134,7 +134,7 @@ final class EventTranslator {
   }
 
   private void reportEnd(RunStatus status) {
-    boolean succeeded = status.state() == RunState.SUCCEEDED && downloadOutputs(status.run());
+    boolean succeeded = status.state() == RunState.SUCCEEDED && downloadOutputs(status);
     replaceThreads(List.of());
     ExitedEventArguments exited = new ExitedEventArguments();
     exited.setExitCode(succeeded ? 0 : 1);
@@ -143,14 +143,15 @@ final class EventTranslator {
   }
 
   /** Returns false if a requested download failed. */
-  private boolean downloadOutputs(String run) {
+  private boolean downloadOutputs(RunStatus status) {
     if (outputDirectory.isEmpty()) {
       return true;
     }
     try {
       DownloadResult download =
           new DownloadClient(client.getConnection())
-              .downloadOutputs(run, List.of(), outputDirectory.get());
+              .downloadFinalOutputs(status, outputDirectory.get())
+              .orElseThrow(() -> new IOException("a restart has reopened run " + status.run()));
       editor.printLines(CommandText.formatDownload(download, outputDirectory.get()));
       return true;
     } catch (IOException | ClientException e) {

@@ -17,8 +17,9 @@ final class JsonDocumentParser {
   private static final JsonFactory FACTORY =
       JsonFactory.builder()
           .enable(JsonReadFeature.ALLOW_JAVA_COMMENTS, JsonReadFeature.ALLOW_TRAILING_COMMA)
-          // Task IDs are keys, and each occurs once.
+          // Task IDs are keys, and each occurs once. Similar IDs collide in the table of names.
           .disable(JsonFactory.Feature.INTERN_FIELD_NAMES)
+          .disable(JsonFactory.Feature.FAIL_ON_SYMBOL_HASH_OVERFLOW)
           .build();
 
   private final JsonParser parser;

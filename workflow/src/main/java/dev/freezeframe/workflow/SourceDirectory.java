@@ -9,6 +9,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Stream;
@@ -23,6 +24,7 @@ final class SourceDirectory {
   private final Map<String, List<String>> outputsByAncestor = new HashMap<>();
   private final Map<String, List<String>> existingOutputsByAncestor = new ConcurrentHashMap<>();
   private final Map<String, Boolean> existenceByPath = new ConcurrentHashMap<>();
+  private final Map<String, Optional<Path>> linkTargets = new ConcurrentHashMap<>();
   private @Nullable List<String> children;
 
   SourceDirectory(Path directory, Set<String> outputs) {
@@ -40,6 +42,21 @@ final class SourceDirectory {
   boolean containsPath(String path) {
     return existenceByPath.computeIfAbsent(
         path, _ -> Files.exists(directory.resolve(path), LinkOption.NOFOLLOW_LINKS));
+  }
+
+  Optional<Path> findLinkTarget(String path) {
+    return linkTargets.computeIfAbsent(
+        path,
+        _ -> {
+          Path file = directory.resolve(path);
+          try {
+            return Files.isSymbolicLink(file)
+                ? Optional.of(Files.readSymbolicLink(file))
+                : Optional.empty();
+          } catch (IOException e) {
+            throw new UncheckedIOException(e);
+          }
+        });
   }
 
   /** Returns the declared outputs inside {@code path}. */

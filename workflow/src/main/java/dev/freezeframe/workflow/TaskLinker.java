@@ -1,5 +1,6 @@
 package dev.freezeframe.workflow;
 
+import dev.freezeframe.files.FileTrees;
 import dev.freezeframe.protocol.ArtifactInput;
 import dev.freezeframe.protocol.TaskPlan;
 import java.nio.file.Path;
@@ -8,6 +9,7 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 
 /** Resolves the task IDs and input paths of task definitions to task indexes and source paths. */
@@ -19,6 +21,9 @@ final class TaskLinker {
    * @param sourcePaths the same without nested paths, and with the root replaced by its entries
    */
   record LinkedTask(TaskPlan plan, Set<String> namedSourcePaths, List<String> sourcePaths) {}
+
+  /** The limit of Linux. */
+  private static final int MAX_FOLLOWED_LINK_COUNT = 40;
 
   private final FieldReader reader;
   private final List<TaskDefinition> definitions;
@@ -51,6 +56,7 @@ final class TaskLinker {
       }
     }
     sources.forEach((path, input) -> checkSource(index, path, input, artifactPaths));
+    sources.forEach((path, input) -> checkLinks(index, path, input, sources.keySet()));
 
     TaskPlan.Builder plan = task.plan().toBuilder();
     Set<Integer> dependencies = resolveNames(index, "needs", task.needs());
@@ -83,6 +89,51 @@ final class TaskLinker {
                 .formatted(Diagnostics.quoteValue(path), describeOutput(output)));
       }
     }
+  }
+
+  /**
+   * An input inside another one is uploaded only as a part of that, whose links stay links. Each
+   * link on its way must therefore lead to a path that the task has too.
+   */
+  private void checkLinks(int index, String path, Node.Scalar input, Set<String> sources) {
+    String current = path;
+    for (int linkCount = 0; linkCount < MAX_FOLLOWED_LINK_COUNT; linkCount++) {
+      Optional<String> link = findUploadedLinkAbove(current, sources);
+      if (link.isEmpty()) {
+        return;
+      }
+      current =
+          FileTrees.canonicalizePath(
+              Path.of(link.get())
+                      .resolveSibling(sourceDirectory.findLinkTarget(link.get()).orElseThrow())
+                  + current.substring(link.get().length()));
+      if (current.startsWith("/") || current.startsWith("../") || !isUploaded(current, sources)) {
+        throw createError(
+            index,
+            input,
+            "input %s is behind the symbolic link %s, which is uploaded as a link, and its target %s is no input; list the target by a relative path, or do not list the link or a directory above it"
+                .formatted(
+                    Diagnostics.quoteValue(path),
+                    Diagnostics.quoteValue(link.get()),
+                    Diagnostics.quoteValue(current)));
+      }
+    }
+  }
+
+  /** Returns the outermost one. */
+  private Optional<String> findUploadedLinkAbove(String path, Set<String> sources) {
+    for (int end = path.indexOf('/'); end > 0; end = path.indexOf('/', end + 1)) {
+      String ancestor = path.substring(0, end);
+      if (isUploaded(ancestor, sources) && sourceDirectory.findLinkTarget(ancestor).isPresent()) {
+        return Optional.of(ancestor);
+      }
+    }
+    return Optional.empty();
+  }
+
+  private static boolean isUploaded(String path, Set<String> sources) {
+    return sources.contains(WorkflowPaths.ROOT)
+        || WorkflowPaths.findEnclosing(path, sources).isPresent();
   }
 
   private String describeMissingInput(String path) {

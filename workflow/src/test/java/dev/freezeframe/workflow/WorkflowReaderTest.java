@@ -2,6 +2,7 @@ package dev.freezeframe.workflow;
 
 import static java.nio.charset.StandardCharsets.UTF_16;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.tuple;
 
 import dev.freezeframe.protocol.ArtifactInput;
@@ -12,7 +13,9 @@ import dev.freezeframe.protocol.WorkflowPlan;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Map;
+import java.util.StringJoiner;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -155,6 +158,37 @@ class WorkflowReaderTest {
             tuple("link/app", 10, 17),
             tuple("tést", 18, 22),
             tuple("report", 23, 23));
+  }
+
+  @Test
+  void readsAJsonFileWithManySimilarTaskIds() throws IOException {
+    StringJoiner tasks = new StringJoiner(",", "{\"tasks\": {", "}}");
+    for (int index = 0; index < 30_000; index++) {
+      tasks.add(
+          "\"test/matrix/config%02d/suite%02d/shard%02d/run\": {\"run\": \"true\"}"
+              .formatted(index / 1000, index / 40 % 25, index % 40));
+    }
+
+    assertThat(
+            readPlan(Files.writeString(directory.resolve("w.json"), tasks.toString()))
+                .getTasksCount())
+        .isEqualTo(30_000);
+  }
+
+  @Test
+  void inputBehindAnUploadedLinkNeedsItsTargetAmongTheInputs() throws IOException {
+    Files.createSymbolicLink(directory.resolve("include/relative"), Path.of("../src"));
+    Files.createSymbolicLink(directory.resolve("include/absolute"), directory.resolve("src"));
+    String workflow = "tasks: {a: {run: x, inputs: [%s/main.c]}}";
+
+    for (String inputs :
+        List.of("include/absolute", "include, src, include/relative", "., include/relative")) {
+      assertThat(readPlan(workflow.formatted(inputs)).getTasks(0).getSourcesList()).isNotEmpty();
+    }
+    for (String inputs : List.of("include, include/relative", "., include/absolute")) {
+      assertThatThrownBy(() -> readPlan(workflow.formatted(inputs)))
+          .hasMessageContaining("is behind the symbolic link");
+    }
   }
 
   private WorkflowPlan readPlan(String yaml) throws IOException {

@@ -24,7 +24,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.LinkOption;
 import java.nio.file.Path;
-import java.util.List;
+import java.util.Optional;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -65,20 +65,35 @@ public final class RunCommand extends CliCommand {
               client, workflow, submission.toSubmitOptions(), output::printProgress);
       String run = submitted.run();
       output.printProgress(StatusText.formatSubmission(submitted));
-      RunStatus status = ProgressPrinter.followRun(client, run, output, _ -> {});
-      // Even a download of nothing withdraws the outputs of an earlier run.
-      boolean mayHaveOldOutputs = workflow.hasOutputs() && Files.exists(outputDirectory);
-      if (!downloadDisabled
+      RunStatus status;
+      // A restart can reopen the run between its end and the download.
+      do {
+        status = ProgressPrinter.followRun(client, run, output, _ -> {});
+      } while (!downloadDisabled
+          && workflow.hasOutputs()
           && status.state() != RunState.CANCELLED
-          && (mayHaveOldOutputs || !client.listArtifacts(run).artifacts().isEmpty())) {
-        DownloadResult download =
-            new DownloadClient(client.getConnection())
-                .downloadOutputs(run, List.of(), outputDirectory);
-        CommandText.formatDownload(download, outputDirectory).forEach(output::printProgress);
-      }
-      output.printResult(status, () -> StatusText.formatStatus(status));
+          && !tryDownloadOutputs(client, status, output));
+      RunStatus finalStatus = status;
+      output.printResult(status, () -> StatusText.formatStatus(finalStatus));
       return ExitCode.forState(status.state(), RunState.SUCCEEDED);
     }
+  }
+
+  /** Returns false if the run has left {@code status}. */
+  private boolean tryDownloadOutputs(FreezeframeClient client, RunStatus status, Output output)
+      throws IOException {
+    // Even a download of nothing withdraws the outputs of an earlier run.
+    if (status.state() != RunState.SUCCEEDED
+        && !Files.exists(outputDirectory)
+        && client.listArtifacts(status.run()).artifacts().isEmpty()) {
+      return true;
+    }
+    Optional<DownloadResult> download =
+        new DownloadClient(client.getConnection()).downloadFinalOutputs(status, outputDirectory);
+    download.ifPresent(
+        result ->
+            CommandText.formatDownload(result, outputDirectory).forEach(output::printProgress));
+    return download.isPresent();
   }
 
   /** A temporary cluster is deleted with all outputs if the download at the end fails. */

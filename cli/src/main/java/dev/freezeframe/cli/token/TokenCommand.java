@@ -14,9 +14,7 @@ import dev.freezeframe.client.ClientConfig;
 import dev.freezeframe.client.ClientException;
 import dev.freezeframe.client.FreezeframeClient;
 import dev.freezeframe.client.TokenClient;
-import dev.freezeframe.files.ConfigFiles;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -73,40 +71,41 @@ public final class TokenCommand {
     protected ExitCode executeCommand(CommandContext context) throws IOException {
       String token = Tokens.generateToken();
       try (FreezeframeClient client = context.connectClient()) {
-        new TokenClient(client.getConnection()).registerToken(name, role, token, replace);
-      } catch (ClientException e) {
-        if (e.getKind() == ClientException.Kind.OUTCOME_UNKNOWN) {
+        if (outputFile == null) {
+          registerToken(client, token, context.output());
           printToken(context.output(), token);
+        } else {
+          TokenFiles files =
+              new TokenFiles(outputFile, ClientConfig.load(context.configFile().orElseThrow()));
+          files.checkReplaceable(name);
+          registerToken(client, token, context.output());
+          writeFiles(context.output(), token, files);
         }
-        throw e;
-      }
-      if (outputFile == null) {
-        printToken(context.output(), token);
-      } else {
-        writeConfig(context, token, outputFile);
       }
       return ExitCode.SUCCESS;
     }
 
-    private void writeConfig(CommandContext context, String token, Path file) throws IOException {
-      String certificateName =
-          String.valueOf(file.getFileName()).replaceFirst("\\.json$", "") + "-ca.pem";
-      Path certificateFile = file.resolveSibling(certificateName);
+    private void registerToken(FreezeframeClient client, String token, Output output) {
       try {
-        ClientConfig own = ClientConfig.load(context.configFile().orElseThrow());
-        ConfigFiles.writePublicFile(certificateFile, Files.readString(own.caCertificate()));
-        // With a relative path, the two files work on any machine.
-        ConfigFiles.writePrivateFile(
-            file, new ClientConfig(own.endpoints(), token, Path.of(certificateName)).toJson());
-      } catch (IOException e) {
-        printToken(context.output(), token);
+        new TokenClient(client.getConnection()).registerToken(name, role, token, replace);
+      } catch (ClientException e) {
+        if (e.getKind() == ClientException.Kind.OUTCOME_UNKNOWN) {
+          printToken(output, token);
+        }
         throw e;
       }
-      context
-          .output()
-          .printResult(
-              new Result(name, role, null, file.toString()),
-              () -> List.of("Wrote " + file + " and " + certificateFile));
+    }
+
+    private void writeFiles(Output output, String token, TokenFiles files) throws IOException {
+      try {
+        files.writeFiles(token);
+      } catch (IOException e) {
+        printToken(output, token);
+        throw e;
+      }
+      output.printResult(
+          new Result(name, role, null, files.configFile().toString()),
+          () -> List.of("Wrote " + files.configFile() + " and " + files.getCertificateFile()));
     }
 
     private void printToken(Output output, String token) {

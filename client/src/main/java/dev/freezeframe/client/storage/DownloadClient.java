@@ -2,6 +2,7 @@ package dev.freezeframe.client.storage;
 
 import dev.freezeframe.api.ErrorCode;
 import dev.freezeframe.api.MediaTypes;
+import dev.freezeframe.api.run.RunStatus;
 import dev.freezeframe.api.storage.DownloadRequest;
 import dev.freezeframe.client.ApiCall;
 import dev.freezeframe.client.ClientException;
@@ -16,6 +17,8 @@ import java.io.InputStream;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
+import java.util.function.BooleanSupplier;
 
 /** Downloads the saved outputs of a run's current attempts. */
 public final class DownloadClient {
@@ -52,16 +55,50 @@ public final class DownloadClient {
    */
   public DownloadResult downloadOutputs(String run, List<String> paths, Path outputDirectory)
       throws IOException {
+    return downloadIfCurrent(run, paths, outputDirectory, () -> true).orElseThrow();
+  }
+
+  /**
+   * Like {@link #downloadOutputs}, for all outputs of the finished run in {@code status}. Returns
+   * nothing, and writes nothing, if the run has left that status meanwhile.
+   */
+  public Optional<DownloadResult> downloadFinalOutputs(RunStatus status, Path outputDirectory)
+      throws IOException {
+    BooleanSupplier isCurrent =
+        () -> {
+          RunStatus current =
+              connection.send(ApiCall.get("/v1/runs/{run}", status.run()), RunStatus.class);
+          return current.epoch() == status.epoch() && current.state() == status.state();
+        };
     try {
-      return downloadOutputs(run, paths, outputDirectory, /* clientVerifies= */ true);
-    } catch (CorruptBlobException _) {
-      // The leader now finds the corrupt copy, has it discarded and reads another one.
-      return downloadOutputs(run, paths, outputDirectory, /* clientVerifies= */ false);
+      return downloadIfCurrent(status.run(), List.of(), outputDirectory, isCurrent);
+    } catch (ClientException e) {
+      if (e.getError().hasCode(ErrorCode.CONFLICT) && !isCurrent.getAsBoolean()) {
+        return Optional.empty();
+      }
+      throw e;
     }
   }
 
-  private DownloadResult downloadOutputs(
-      String run, List<String> paths, Path outputDirectory, boolean clientVerifies)
+  private Optional<DownloadResult> downloadIfCurrent(
+      String run, List<String> paths, Path outputDirectory, BooleanSupplier isCurrent)
+      throws IOException {
+    try (OutputDirectory target = new OutputDirectory(outputDirectory, locateRecordDirectory())) {
+      try {
+        return receiveOutputs(run, paths, target, isCurrent, /* clientVerifies= */ true);
+      } catch (CorruptBlobException _) {
+        // The leader now finds the corrupt copy, has it discarded and reads another one.
+        return receiveOutputs(run, paths, target, isCurrent, /* clientVerifies= */ false);
+      }
+    }
+  }
+
+  private Optional<DownloadResult> receiveOutputs(
+      String run,
+      List<String> paths,
+      OutputDirectory target,
+      BooleanSupplier isCurrent,
+      boolean clientVerifies)
       throws IOException {
     boolean defersLargeFiles = clientVerifies && connection.getFollowers().hasFollowers();
     for (int retryCount = 0; ; retryCount++) {
@@ -72,18 +109,21 @@ public final class DownloadClient {
               .withJson(new DownloadRequest(paths))
               .withServerWait(SERVER_WAIT);
       try (InputStream input = connection.openStream(call);
-          StagingDirectory staging = new StagingDirectory(outputDirectory)) {
+          StagingDirectory staging = target.createStagingDirectory()) {
         DownloadReader reader = new DownloadReader(input);
         DownloadFrame lastFrame = reader.readEntries(new TreeWriter(staging.getPath())::writeEntry);
         if (lastFrame.hasDeferred()
             && !reader.tryWriteDeferredFiles(
-                lastFrame.getDeferred(), connection.getFollowers(), staging.getPath())) {
+                lastFrame.getDeferred(), connection.getFollowers()::tryCall, staging.getPath())) {
           defersLargeFiles = false;
           continue;
         }
-        return reader.createResult(
-            new OutputDirectory(outputDirectory, locateRecordDirectory())
-                .publishOutputs(run, staging.getPath(), reader.listOutputPaths(), paths.isEmpty()));
+        if (!isCurrent.getAsBoolean()) {
+          return Optional.empty();
+        }
+        return Optional.of(
+            reader.createResult(
+                target.publishOutputs(run, staging, reader.listOutputPaths(), paths.isEmpty())));
       } catch (ClientException e) {
         if (retryCount >= MAX_RETRIES || !e.getError().hasCode(ErrorCode.NO_LEADER)) {
           throw e;

@@ -34,6 +34,12 @@ import java.util.stream.Collectors;
 
 /** Writes the files of one stream of {@link DownloadFrame}s. */
 final class DownloadReader {
+  /** Like {@link FollowerConnection#tryCall}. */
+  interface FollowerCaller {
+    Optional<DownloadReader> tryCall(
+        ApiCall call, FollowerConnection.ReplyReader<DownloadReader> reader);
+  }
+
   private final InputStream input;
   private final Map<String, FileEntry> entriesByPath = new HashMap<>();
 
@@ -65,9 +71,9 @@ final class DownloadReader {
    * Gets the files that the leader has deferred from followers, and returns whether all arrived.
    */
   boolean tryWriteDeferredFiles(
-      BulkDownloadRequest deferred, FollowerConnection followers, Path directory)
-      throws IOException {
-
+      BulkDownloadRequest deferred, FollowerCaller followers, Path directory) throws IOException {
+    // With overlapping paths the leader may have sent one of them, which a failed part truncates.
+    deferred.getFilesList().forEach(file -> entriesByPath.remove(file.getPath()));
     try {
       TransferParts.transferInParts(
               deferred.getFilesList(),
@@ -86,7 +92,7 @@ final class DownloadReader {
   }
 
   private static Optional<DownloadReader> tryWritePart(
-      BulkDownloadRequest request, FollowerConnection followers, Path directory) {
+      BulkDownloadRequest request, FollowerCaller followers, Path directory) {
     return followers.tryCall(
         ApiCall.post("/v1/bulk/download").withBody(MediaTypes.PROTOBUF, request.toByteArray()),
         reply -> {

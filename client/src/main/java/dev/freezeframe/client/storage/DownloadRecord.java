@@ -4,12 +4,17 @@ import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
 
 import com.google.protobuf.ByteString;
 import dev.freezeframe.api.Json;
+import dev.freezeframe.files.AtomicFiles;
 import dev.freezeframe.files.Digests;
+import dev.freezeframe.files.ScannedBlobs;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.BasicFileAttributes;
+import java.util.HashMap;
 import java.util.Map;
+import java.util.UUID;
+import java.util.stream.Stream;
 
 /**
  * What downloads have written to one output directory, which tells their files from the user's. It
@@ -44,14 +49,49 @@ record DownloadRecord(int formatVersion, Map<String, Output> outputs) {
   static void writeOutputs(Path file, Map<String, Output> outputs) {
     try {
       Files.createDirectories(file.resolveSibling(""));
-      Files.write(file, Json.toBytes(new DownloadRecord(FORMAT_VERSION, outputs)));
+      byte[] content = Json.toBytes(new DownloadRecord(FORMAT_VERSION, outputs));
+      AtomicFiles.replaceFile(file, temporaryFile -> Files.write(temporaryFile, content));
     } catch (IOException _) {
       // A read-only home directory must not fail a download.
     }
   }
 
+  /** Returns the signatures of {@code path} and of every entry in it. */
+  static Map<String, String> readSignatures(Path directory, String path) throws IOException {
+    Map<String, String> signatures = new HashMap<>();
+    try (Stream<Path> entries = Files.walk(directory.resolve(path))) {
+      for (Path entry : entries.toList()) {
+        signatures.put(directory.relativize(entry).toString(), readSignature(entry));
+      }
+    }
+    return signatures;
+  }
+
+  /** Returns whether {@code path} is the recorded entry, whose content may have been edited. */
+  static boolean hasSameStatus(Path path, String signature) throws IOException {
+    String status = readStatus(path);
+    return signature.equals(status) || signature.startsWith(status + " ");
+  }
+
+  /** Returns false for a file whose signature has no digest. */
+  static boolean isUnedited(Path path, String signature) throws IOException {
+    return hasSameStatus(path, signature) && readSignature(path).equals(signature);
+  }
+
   /** Returns a value that survives a rename and changes with an edit. */
-  static String readSignature(Path path) throws IOException {
+  private static String readSignature(Path path) throws IOException {
+    if (!Files.isRegularFile(path, NOFOLLOW_LINKS)) {
+      return readStatus(path);
+    }
+    // An unreadable file equals no version.
+    return readStatus(path)
+        + " "
+        + (Files.isReadable(path)
+            ? Digests.toHex(new ScannedBlobs().addFile(path, Files.size(path)))
+            : UUID.randomUUID());
+  }
+
+  private static String readStatus(Path path) throws IOException {
     BasicFileAttributes attributes =
         Files.readAttributes(path, BasicFileAttributes.class, NOFOLLOW_LINKS);
     return attributes.size() + " " + attributes.lastModifiedTime() + " " + attributes.fileKey();

@@ -4,43 +4,59 @@ import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
 
 import dev.freezeframe.client.storage.DownloadRecord.Output;
 import dev.freezeframe.files.LocalFiles;
+import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Moves staged outputs into an output directory. Everything old leaves before anything new arrives,
- * so an interruption can leave outputs missing but never mixed. Not thread-safe.
+ * Moves staged outputs into an output directory, which it locks until it is closed. Everything old
+ * leaves before anything new arrives, so outputs are never mixed. A failed publication is undone,
+ * and the next instance finishes one whose process was killed. Not thread-safe.
  */
-final class OutputDirectory {
-  private static final String BACKUP_PREFIX = ".freezeframe-replaced-";
-
+final class OutputDirectory implements Closeable {
   /**
    * @param backupDirectory holds the displaced files that the download has not made obsolete
    * @param otherRuns the runs whose outputs remain beside those of a partial download
    */
   record Publication(Optional<Path> backupDirectory, List<String> otherRuns) {}
 
-  private final Path root;
-  private final Path recordFile;
-  private final Map<String, Output> outputs;
+  private final Path directory;
+  private final Path recordDirectory;
+  private Path root;
+  private @Nullable DownloadLock lock;
 
-  /** The signatures of earlier downloads' files whose outputs have new versions. */
-  private final Map<String, String> obsoleteSignatures = new HashMap<>();
+  /** What the publications that this instance has finished for others have displaced. */
+  private final List<Path> inheritedBackups = new ArrayList<>();
 
+  /** Waits for any other download into {@code directory}, which it does not create yet. */
   OutputDirectory(Path directory, Path recordDirectory) throws IOException {
-    root = directory.toRealPath();
-    recordFile = DownloadRecord.locateRecord(recordDirectory, root);
-    outputs = new TreeMap<>(DownloadRecord.readOutputs(recordFile));
+    this.directory = directory;
+    this.recordDirectory = recordDirectory;
+    this.root = directory;
+    if (Files.isDirectory(directory)) {
+      lockDirectory();
+    }
+  }
+
+  StagingDirectory createStagingDirectory() throws IOException {
+    if (lock == null) {
+      lockDirectory();
+    }
+    return StagingDirectory.createDirectory(root);
   }
 
   /**
@@ -49,27 +65,66 @@ final class OutputDirectory {
    * @param paths relative and disjoint
    * @param isComplete whether these are all outputs of {@code run}, so that any other is stale
    */
-  Publication publishOutputs(String run, Path staging, Set<String> paths, boolean isComplete)
+  Publication publishOutputs(
+      String run, StagingDirectory staging, Set<String> paths, boolean isComplete)
       throws IOException {
-    Path backup = Files.createTempDirectory(root, BACKUP_PREFIX);
-    try {
-      withdrawOldOutputs(paths, isComplete, backup);
-      for (String path : paths) {
-        outputs.put(path, new Output(run, readSignatures(staging, path)));
+    Map<String, Output> oldOutputs = DownloadRecord.readOutputs(getRecordFile());
+    Map<String, Output> outputs = new TreeMap<>();
+    Map<String, String> obsoleteSignatures = new HashMap<>();
+    List<String> stalePaths = new ArrayList<>();
+    for (Map.Entry<String, Output> old : oldOutputs.entrySet()) {
+      if (listPrefixes(old.getKey()).anyMatch(paths::contains)) {
+        obsoleteSignatures.putAll(old.getValue().signatures());
+      } else if (!hasUnchangedEntry(old.getValue())) {
+        continue;
+      } else if (isComplete) {
+        stalePaths.add(old.getKey());
+      } else {
+        outputs.put(old.getKey(), old.getValue());
       }
-      DownloadRecord.writeOutputs(recordFile, outputs);
+    }
+    for (String path : paths) {
+      outputs.put(path, new Output(run, DownloadRecord.readSignatures(staging.getPath(), path)));
+    }
+    PendingPublication pending =
+        new PendingPublication(
+            PendingPublication.FORMAT_VERSION,
+            run,
+            paths,
+            isComplete,
+            String.valueOf(Files.createTempDirectory(root, BackupDirectory.PREFIX).getFileName()),
+            obsoleteSignatures);
+    BackupDirectory backup = new BackupDirectory(root, pending);
+    Renames renames = new Renames();
+    CompletableFuture<Void> renamesEnded = new CompletableFuture<>();
+    // SIGINT and SIGTERM end the process only between publications.
+    Thread shutdownHook = new Thread(renamesEnded::join);
+    Runtime.getRuntime().addShutdownHook(shutdownHook);
+    try {
+      staging.writePendingPublication(pending);
+      for (String path : listDisplacedPaths(paths, stalePaths)) {
+        renames.moveEntry(root.resolve(path), backup.getPath().resolve(path));
+      }
+      DownloadRecord.writeOutputs(getRecordFile(), outputs);
       for (String path : paths) {
-        moveEntry(path, staging, root);
+        renames.moveEntry(staging.getPath().resolve(path), root.resolve(path));
       }
     } catch (IOException e) {
-      throw new IOException(
-          "cannot replace the outputs in %s (%s); what was moved out of their way is in %s"
-              .formatted(root, e, backup),
-          e);
+      throw undoPublication(renames, oldOutputs, backup.getPath(), e);
+    } finally {
+      renamesEnded.complete(null);
+      removeShutdownHook(shutdownHook);
     }
-    deleteObsoleteFiles(backup, backup);
+    for (String path : stalePaths) {
+      deleteEmptyParents(path);
+    }
+    backup.deleteObsoleteFiles();
+    while (!inheritedBackups.isEmpty()) {
+      Path inherited = inheritedBackups.removeLast();
+      renames.moveEntry(inherited, backup.getPath().resolve(inherited.getFileName()));
+    }
     return new Publication(
-        Optional.of(backup).filter(Files::exists),
+        Optional.of(backup.getPath()).filter(Files::exists),
         outputs.values().stream()
             .map(Output::run)
             .distinct()
@@ -77,108 +132,125 @@ final class OutputDirectory {
             .toList());
   }
 
-  private void withdrawOldOutputs(Set<String> paths, boolean isComplete, Path backup)
-      throws IOException {
-    for (Map.Entry<String, Output> old : new TreeMap<>(outputs).entrySet()) {
-      String path = old.getKey();
-      Output output = old.getValue();
-      if (listPrefixes(path).anyMatch(paths::contains)) {
-        obsoleteSignatures.putAll(output.signatures());
-        outputs.remove(path);
-      } else if (!hasUnchangedEntry(output)) {
-        outputs.remove(path);
-      } else if (isComplete) {
-        withdrawEntry(path, backup);
-        deleteEmptyParents(path);
-        outputs.remove(path);
-      }
+  @Override
+  public void close() throws IOException {
+    DownloadLock heldLock = lock;
+    lock = null;
+    if (heldLock != null) {
+      heldLock.close();
     }
+  }
+
+  private void lockDirectory() throws IOException {
+    root = Files.createDirectories(directory).toRealPath();
+    lock = new DownloadLock(root);
+    try {
+      for (StagingDirectory abandoned : StagingDirectory.listDirectories(root)) {
+        try (abandoned) {
+          finishPublication(abandoned);
+        }
+      }
+    } catch (IOException | RuntimeException e) {
+      close();
+      throw e;
+    }
+  }
+
+  private Path getRecordFile() {
+    return DownloadRecord.locateRecord(recordDirectory, root);
+  }
+
+  private void finishPublication(StagingDirectory abandoned) throws IOException {
+    PendingPublication pending = abandoned.readPendingPublication().orElse(null);
+    if (pending == null) {
+      return;
+    }
+    Set<String> remainingPaths =
+        pending.paths().stream()
+            .filter(path -> hasEntry(abandoned.getPath(), path))
+            .collect(Collectors.toSet());
+    // Once an output has arrived, all stale ones have left.
+    boolean withdrawsStaleOutputs = pending.isComplete() && remainingPaths.equals(pending.paths());
+    publishOutputs(pending.run(), abandoned, remainingPaths, withdrawsStaleOutputs)
+        .backupDirectory()
+        .ifPresent(inheritedBackups::add);
+    BackupDirectory backup = new BackupDirectory(root, pending);
+    backup.deleteObsoleteFiles();
+    if (Files.exists(backup.getPath())) {
+      inheritedBackups.add(backup.getPath());
+    }
+  }
+
+  private IOException undoPublication(
+      Renames renames, Map<String, Output> oldOutputs, Path backup, IOException cause) {
+    String outcome = "it is unchanged";
+    try {
+      renames.undoAll();
+      DownloadRecord.writeOutputs(getRecordFile(), oldOutputs);
+      Files.delete(backup);
+    } catch (IOException e) {
+      cause.addSuppressed(e);
+      outcome = "what was moved out of their way is in " + backup;
+    }
+    return new IOException(
+        "cannot replace the outputs in %s (%s); %s".formatted(root, cause, outcome), cause);
+  }
+
+  private static void removeShutdownHook(Thread hook) {
+    try {
+      Runtime.getRuntime().removeShutdownHook(hook);
+    } catch (IllegalStateException _) {
+      // The process is exiting.
+    }
+  }
+
+  /** Returns existing paths, none of which is below another. */
+  private List<String> listDisplacedPaths(Set<String> paths, List<String> stalePaths) {
+    Set<String> displaced = new TreeSet<>(stalePaths);
     for (String path : paths) {
-      // Also a file or symbolic link in the place of a parent, since nothing is written through
-      // one.
-      withdrawEntry(
+      // Also a file or symbolic link at the path of a parent, since nothing is written through one.
+      displaced.add(
           listPrefixes(path)
               .filter(prefix -> !Files.isDirectory(root.resolve(prefix), NOFOLLOW_LINKS))
               .findFirst()
-              .orElse(path),
-          backup);
+              .orElse(path));
     }
+    return displaced.stream()
+        .filter(path -> listPrefixes(path).filter(displaced::contains).count() == 1)
+        .filter(path -> hasEntry(root, path))
+        .toList();
   }
 
   private boolean hasUnchangedEntry(Output output) throws IOException {
     for (Map.Entry<String, String> entry : output.signatures().entrySet()) {
-      Path file = root.resolve(entry.getKey());
-      if (Files.exists(file, NOFOLLOW_LINKS)
-          && DownloadRecord.readSignature(file).equals(entry.getValue())) {
+      if (hasEntry(root, entry.getKey())
+          && DownloadRecord.hasSameStatus(root.resolve(entry.getKey()), entry.getValue())) {
         return true;
       }
     }
     return false;
   }
 
-  private void withdrawEntry(String path, Path backup) throws IOException {
-    Path source = root.resolve(path);
-    if (!Files.exists(source, NOFOLLOW_LINKS)) {
-      return;
-    }
-    if (Files.isDirectory(backup.resolve(path), NOFOLLOW_LINKS)) {
-      // A stale output inside this directory has left first.
-      for (Path child : LocalFiles.listChildren(source)) {
-        withdrawEntry(path + "/" + child.getFileName(), backup);
-      }
-      Files.delete(source);
-    } else {
-      moveEntry(path, root, backup);
-    }
-  }
-
   private void deleteEmptyParents(String path) throws IOException {
     for (String prefix : listPrefixes(path).toList().reversed()) {
       Path directory = root.resolve(prefix);
-      if (Files.isDirectory(directory, NOFOLLOW_LINKS)
+      if (!prefix.equals(path)
+          && hasEntry(root, prefix)
+          && Files.isDirectory(directory, NOFOLLOW_LINKS)
           && LocalFiles.listChildren(directory).isEmpty()) {
         Files.delete(directory);
       }
     }
   }
 
-  /** Deletes the superseded outputs and the files that have come back identical. */
-  private void deleteObsoleteFiles(Path path, Path backup) throws IOException {
-    String relativePath = backup.relativize(path).toString();
-    if (Files.isDirectory(path, NOFOLLOW_LINKS)) {
-      for (Path child : LocalFiles.listChildren(path)) {
-        deleteObsoleteFiles(child, backup);
-      }
-      if (LocalFiles.listChildren(path).isEmpty()) {
-        Files.delete(path);
-      }
-    } else if (DownloadRecord.readSignature(path).equals(obsoleteSignatures.get(relativePath))
-        || haveSameContent(path, root.resolve(relativePath))) {
-      Files.delete(path);
-    }
-  }
-
-  private static boolean haveSameContent(Path first, Path second) throws IOException {
-    return Files.isRegularFile(first, NOFOLLOW_LINKS)
-        && Files.isRegularFile(second, NOFOLLOW_LINKS)
-        && Files.isReadable(first)
-        && Files.mismatch(first, second) < 0;
-  }
-
-  private static void moveEntry(String path, Path sourceRoot, Path targetRoot) throws IOException {
-    Path target = targetRoot.resolve(path);
-    Files.createDirectories(target.resolveSibling(""));
-    Files.move(sourceRoot.resolve(path), target, StandardCopyOption.ATOMIC_MOVE);
-  }
-
-  private static Map<String, String> readSignatures(Path staging, String path) throws IOException {
-    Map<String, String> signatures = new HashMap<>();
-    try (Stream<Path> entries = Files.walk(staging.resolve(path))) {
-      for (Path entry : entries.toList()) {
-        signatures.put(staging.relativize(entry).toString(), DownloadRecord.readSignature(entry));
-      }
-    }
-    return signatures;
+  /** Returns false for a path behind a symbolic link. */
+  private static boolean hasEntry(Path directory, String path) {
+    return listPrefixes(path)
+        .allMatch(
+            prefix ->
+                prefix.equals(path)
+                    ? Files.exists(directory.resolve(prefix), NOFOLLOW_LINKS)
+                    : Files.isDirectory(directory.resolve(prefix), NOFOLLOW_LINKS));
   }
 
   /** Returns {@code a}, {@code a/b} and {@code a/b/c} for {@code a/b/c}. */

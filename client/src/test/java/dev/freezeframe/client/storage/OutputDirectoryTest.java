@@ -4,16 +4,24 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.freezeframe.client.storage.OutputDirectory.Publication;
+import dev.freezeframe.files.LocalFiles;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.LinkOption;
 import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.TreeSet;
+import java.util.concurrent.FutureTask;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What a download does to the files that are already in its directory. */
 class OutputDirectoryTest {
@@ -80,13 +88,105 @@ class OutputDirectoryTest {
   }
 
   @Test
-  void failureWhilePublishingLeavesNoOldOutput() throws IOException {
+  void failureWhilePublishingRestoresTheOldOutputs() throws IOException {
     publishAll("r-1", Set.of("a", "b"), "a", "b");
 
-    assertThatThrownBy(() -> publishAll("r-2", Set.of("a", "b"), "a"))
-        .hasMessageContaining(".freezeframe-replaced-");
+    // The second output has left the staging directory with the first.
+    assertThatThrownBy(() -> publishAll("r-2", new TreeSet<>(Set.of("a", "a/x")), "a/x"))
+        .hasMessageContaining("it is unchanged");
 
-    assertThat(listFiles(root)).doesNotContain("a=r-1", "b=r-1");
+    assertThat(listFiles(root)).containsExactly("a=r-1", "b=r-1");
+    assertThat(publishAll("r-3", Set.of("a", "b"), "a", "b").backupDirectory()).isEmpty();
+    assertThat(LocalFiles.listChildren(root)).hasSize(2);
+  }
+
+  /** The publication of a and b has the renames: a leaves, b leaves, a arrives, b arrives. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2, 3, 4})
+  void nextDownloadFinishesAKilledPublication(int renameCount) throws IOException {
+    publishAll("r-1", Set.of("a", "b"), "a", "b");
+    Map<String, String> signatures = new HashMap<>(DownloadRecord.readSignatures(root, "a"));
+    signatures.putAll(DownloadRecord.readSignatures(root, "b"));
+    StagingDirectory staging = StagingDirectory.createDirectory(root);
+    Path backup = Files.createDirectory(root.resolve(BackupDirectory.PREFIX + 1));
+    writeFile(staging.getPath(), "a", "r-2");
+    writeFile(staging.getPath(), "b", "r-2");
+    staging.writePendingPublication(
+        new PendingPublication(
+            1, "r-2", Set.of("a", "b"), true, BackupDirectory.PREFIX + 1, signatures));
+    for (int index = 0; index < renameCount; index++) {
+      String name = index % 2 == 0 ? "a" : "b";
+      Files.move(
+          (index < 2 ? root : staging.getPath()).resolve(name),
+          (index < 2 ? backup : root).resolve(name));
+    }
+
+    new OutputDirectory(root, recordDirectory).close();
+
+    assertThat(listFiles(root)).containsExactly("a=r-2", "b=r-2");
+  }
+
+  @Test
+  void keepsAnEditThatHasPreservedSizeAndTime() throws IOException {
+    publishAll("r-1", Set.of("a"), "a");
+    FileTime time = Files.getLastModifiedTime(root.resolve("a"));
+    Files.setLastModifiedTime(Files.writeString(root.resolve("a"), "own"), time);
+
+    Publication result = publishAll("r-2", Set.of("a"), "a");
+
+    assertThat(listFiles(result.backupDirectory().orElseThrow())).containsExactly("a=own");
+  }
+
+  @Test
+  void movesTheFilesOfARecordWithoutDigestsToTheBackup() throws IOException {
+    publishAll("r-1", Set.of("a", "stale"), "a", "stale");
+    Path record = DownloadRecord.locateRecord(recordDirectory, root.toRealPath());
+    Files.writeString(record, Files.readString(record).replaceAll(" \\p{XDigit}{64}", ""));
+
+    Publication result = publishAll("r-2", Set.of("a"), "a");
+
+    assertThat(listFiles(result.backupDirectory().orElseThrow()))
+        .containsExactly("a=r-1", "stale=r-1");
+  }
+
+  @Test
+  void keepsTheUsersEmptyDirectoriesInTheBackup() throws IOException {
+    publishAll("r-1", Set.of("site"), "site/old/page");
+    Files.createDirectories(root.resolve("site/.git/refs"));
+
+    Path backup = publishAll("r-2", Set.of("site"), "site/page").backupDirectory().orElseThrow();
+
+    assertThat(backup.resolve("site/.git/refs")).isEmptyDirectory();
+    assertThat(backup.resolve("site/old")).doesNotExist();
+  }
+
+  @Test
+  void leavesAStaleOutputBehindASymbolicLink() throws IOException {
+    publishAll("r-1", Set.of("bin/tool"), "bin/tool");
+    Path installed = Files.move(root.resolve("bin"), recordDirectory.resolve("installed"));
+    Files.createSymbolicLink(root.resolve("bin"), installed);
+
+    publishAll("r-2", Set.of("manual"), "manual");
+
+    assertThat(listFiles(installed)).containsExactly("tool=r-1");
+  }
+
+  @Test
+  void secondDownloadWaitsForTheFirst() throws Exception {
+    FutureTask<Publication> second =
+        new FutureTask<>(() -> publishAll("r-2", Set.of("a", "b"), "a", "b"));
+    try (OutputDirectory first = new OutputDirectory(root, recordDirectory);
+        StagingDirectory staging = first.createStagingDirectory()) {
+      writeFile(staging.getPath(), "a", "r-1");
+      Thread thread = Thread.ofPlatform().start(second);
+      while (thread.isAlive() && thread.getState() != Thread.State.WAITING) {
+        Thread.sleep(1);
+      }
+      first.publishOutputs("r-1", staging, Set.of("a"), true);
+    }
+    second.get();
+
+    assertThat(listFiles(root)).containsExactly("a=r-2", "b=r-2");
   }
 
   private Publication publishAll(String run, Set<String> outputs, String... files)
@@ -96,12 +196,12 @@ class OutputDirectoryTest {
 
   private Publication publishOutputs(
       String run, Set<String> outputs, boolean isComplete, String... files) throws IOException {
-    try (StagingDirectory staging = new StagingDirectory(root)) {
+    try (OutputDirectory target = new OutputDirectory(root, recordDirectory);
+        StagingDirectory staging = target.createStagingDirectory()) {
       for (String file : files) {
         writeFile(staging.getPath(), file, run);
       }
-      return new OutputDirectory(root, recordDirectory)
-          .publishOutputs(run, staging.getPath(), outputs, isComplete);
+      return target.publishOutputs(run, staging, outputs, isComplete);
     }
   }
 

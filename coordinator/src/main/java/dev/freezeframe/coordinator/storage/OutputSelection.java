@@ -6,15 +6,12 @@ import dev.freezeframe.coordinator.state.RunView;
 import dev.freezeframe.protocol.AttemptId;
 import dev.freezeframe.protocol.FileEntry;
 import dev.freezeframe.protocol.Incarnation;
-import dev.freezeframe.protocol.SavedBundle;
-import dev.freezeframe.protocol.TaskState;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 
 /**
  * A part of a saved output that a download asks for.
@@ -31,28 +28,26 @@ record OutputSelection(
    */
   static List<OutputSelection> selectOutputs(RunView run, List<String> paths) {
     NavigableMap<String, OutputSelection> outputs = new TreeMap<>();
-    // The directory entries of a Ninja build are empty, and the files in them are outputs of their
-    // own.
     boolean hasSharedWorkspace = run.graph().hasSharedWorkspace();
-    for (int task :
-        run.graph().sortTopologically(IntStream.range(0, run.tasks().size())).toArray()) {
-      TaskState state = run.tasks().get(task);
-      if (state.getPhase() == TaskState.Phase.SUCCEEDED) {
-        SavedBundle saved = state.getCurrent().getResult().getSaved();
-        for (FileEntry entry : saved.getBundle().getEntriesList()) {
-          // A Ninja build has absolute paths outside its build directory, and deletes files.
-          FileEntry output =
-              entry.toBuilder().setPath(normalizePath(entry.getPath(), hasSharedWorkspace)).build();
-          if (output.getDeleted() || (hasSharedWorkspace && output.hasDirectory())) {
-            outputs.remove(output.getPath());
-          } else {
-            outputs.put(
-                output.getPath(),
-                new OutputSelection(
-                    run.getCurrentAttempt(task), saved.getHoldersList(), output, output.getPath()));
-          }
-        }
-      }
+    for (FinalOutputs.Output output : FinalOutputs.listOutputs(run)) {
+      // A Ninja build has absolute paths outside its build directory.
+      String path = normalizePath(output.entry().getPath(), hasSharedWorkspace);
+      outputs.put(
+          path,
+          new OutputSelection(
+              run.getCurrentAttempt(output.task()),
+              run.tasks().get(output.task()).getCurrent().getResult().getSaved().getHoldersList(),
+              output.entry().toBuilder().setPath(path).build(),
+              path));
+    }
+    if (hasSharedWorkspace) {
+      // Its directory entries are empty, and the files in them are outputs of their own.
+      outputs.values().stream()
+          .filter(selection -> selection.output().hasDirectory())
+          .map(OutputSelection::path)
+          .filter(path -> !outputs.subMap(path + "/", path + "0").isEmpty())
+          .toList()
+          .forEach(outputs::remove);
     }
     if (paths.isEmpty()) {
       return List.copyOf(outputs.values());

@@ -102,6 +102,29 @@ class AuthenticationIT {
     cluster.runCommand("list", "--config", configFile).expectExitCode(6);
   }
 
+  @Test
+  void tokenFileReplacesOnlyTheConfigurationOfItsOwnUser() throws IOException {
+    Path directory = cluster.createDirectory("issued");
+    Path configFile = directory.resolve("bob.json");
+    cluster.getCli().run("token", "create", "bob", "--output", configFile).expectSuccess();
+    String firstConfig = Files.readString(configFile);
+    Path notes = Files.writeString(directory.resolve("notes"), "text");
+    Path certificate = Files.writeString(directory.resolve("carol-ca.pem"), "text");
+
+    for (Path file : List.of(configFile, notes, directory.resolve("carol.json"))) {
+      cluster.getCli().run("token", "create", "carol", "--output", file).expectExitCode(2);
+    }
+
+    assertThat(configFile).hasContent(firstConfig);
+    assertThat(List.of(notes, certificate)).allSatisfy(file -> assertThat(file).hasContent("text"));
+    assertThat(cluster.getCli().run("token", "list").stdout()).doesNotContain("carol");
+    cluster
+        .getCli()
+        .run("token", "create", "bob", "--replace", "--output", configFile)
+        .expectSuccess();
+    assertThat(Files.readString(configFile)).isNotEqualTo(firstConfig);
+  }
+
   /** A connection between nodes names its traffic class in one byte before the TLS handshake. */
   @ParameterizedTest
   @ValueSource(chars = {'R', 'C', 'D'})

@@ -94,6 +94,18 @@ class RunControlIT {
   }
 
   @Test
+  void idempotencyKeyOfASubmissionThatMayUseTheCacheIsRefusedWithNoCache() {
+    workflow.addTask("only", "true").cache();
+    workflow.submit("--idempotency-key", "nightly-2");
+
+    CommandResult result =
+        cluster.runCommand(
+            "submit", workflow.writeFile(), "--idempotency-key", "nightly-2", "--no-cache");
+
+    assertThat(result.expectExitCode(2).stderr()).contains("nightly-2");
+  }
+
+  @Test
   void invalidWorkflowIsRefusedWithFileAndLine() {
     Path file = workflow.writeSource("bad.yaml", "tasks:\n  a:\n    run: 'true'\n    retrys: 1\n");
     int runCount = formatRows(cluster.runJson("list").path("runs"), "run").size();

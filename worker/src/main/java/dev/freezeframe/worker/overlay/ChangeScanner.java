@@ -53,9 +53,13 @@ final class ChangeScanner {
             : new TreeScanner(sink).scanFile(status.path(), change.path()).toBuilder();
     if (status.isRegularFile()) {
       entriesByInode.put(inode, entry);
-    } else if (change.kind() == UpperLayer.Kind.MODE) {
-      // Even the default mode has to replace the earlier one.
-      entry.setMode(status.mode() & FileMetadata.PERMISSION_BITS);
+    } else if (status.isDirectory()) {
+      UpperLayer.Kind kind = change.kind();
+      entry.setCreated(kind == UpperLayer.Kind.CONTENT || kind == UpperLayer.Kind.REPLACEMENT);
+      if (kind == UpperLayer.Kind.MODE || kind == UpperLayer.Kind.REPLACEMENT) {
+        // Even the default mode has to replace the earlier one.
+        entry.setMode(status.mode() & FileMetadata.PERMISSION_BITS);
+      }
     }
     return FileMetadata.recordMode(entry, status.mode(), umask)
         .setModifiedTimeNs(status.modifiedTimeNanos());

@@ -26,6 +26,8 @@ public final class UpperLayer {
   public enum Kind {
     /** It has been created, written or deleted. */
     CONTENT,
+    /** The directory has been removed, and a new or a renamed one has its path. */
+    REPLACEMENT,
     /** The directory has another mode than before. */
     MODE,
     /** The directory has kept a mode that it would lose in a layer with changes below it. */
@@ -126,9 +128,10 @@ public final class UpperLayer {
       MergedDirectory originalChild = original.getSubdirectory(name);
       String buildPath = layout.toBuildPath(childPath);
       if (attributes.isDirectory()) {
-        classifyDirectory(file.get(), originalChild)
+        OverlayDirectory currentChild = current.getSubdirectory(name);
+        classifyDirectory(currentChild, originalChild)
             .ifPresent(kind -> changes.add(new Change(buildPath, file, kind)));
-        compareDirectory(childPath, current.getSubdirectory(name), originalChild, changes);
+        compareDirectory(childPath, currentChild, originalChild, changes);
       } else {
         deleteChildren(childPath, originalChild, changes);
         changes.add(new Change(buildPath, file, Kind.CONTENT));
@@ -136,12 +139,15 @@ public final class UpperLayer {
     }
   }
 
-  private Optional<Kind> classifyDirectory(Path subdirectory, MergedDirectory original)
+  private Optional<Kind> classifyDirectory(OverlayDirectory current, MergedDirectory original)
       throws IOException {
     if (original.parts().isEmpty()) {
       return Optional.of(Kind.CONTENT);
     }
-    int mode = FileMetadata.readMode(subdirectory);
+    if (!current.lower().equals(original)) {
+      return Optional.of(Kind.REPLACEMENT);
+    }
+    int mode = FileMetadata.readMode(current.upper());
     if (mode != FileMetadata.readMode(original.parts().getFirst())) {
       return Optional.of(Kind.MODE);
     }

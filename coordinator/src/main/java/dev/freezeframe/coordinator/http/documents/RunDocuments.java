@@ -8,13 +8,13 @@ import dev.freezeframe.api.run.RunState;
 import dev.freezeframe.api.run.RunSummary;
 import dev.freezeframe.coordinator.state.RunStates;
 import dev.freezeframe.coordinator.state.RunView;
+import dev.freezeframe.coordinator.storage.FinalOutputs;
 import dev.freezeframe.files.Digests;
+import dev.freezeframe.protocol.AttemptState;
 import dev.freezeframe.protocol.Digest;
 import dev.freezeframe.protocol.EpochEvent;
 import dev.freezeframe.protocol.FileEntry;
 import dev.freezeframe.protocol.RunHeader;
-import dev.freezeframe.protocol.SavedBundle;
-import dev.freezeframe.protocol.TaskState;
 import dev.freezeframe.protocol.WorkerId;
 import dev.freezeframe.protocol.WorkerState;
 import java.time.Instant;
@@ -74,29 +74,22 @@ public final class RunDocuments {
   /** Lists the outputs of the current attempts that have succeeded. */
   public static ArtifactList listArtifacts(RunView run, Map<WorkerId, WorkerState> workers) {
     List<ArtifactInfo> artifacts = new ArrayList<>();
-    for (int task = 0; task < run.tasks().size(); task++) {
-      TaskState state = run.tasks().get(task);
-      if (state.getPhase() == TaskState.Phase.SUCCEEDED) {
-        SavedBundle saved = state.getCurrent().getResult().getSaved();
-        List<String> machines =
-            saved.getHoldersList().stream()
-                .map(holder -> workers.get(WorkerId.of(holder)))
-                .filter(Objects::nonNull)
-                .map(worker -> worker.getRegistration().getAddress().getMachine())
-                .distinct()
-                .sorted()
-                .toList();
-        for (FileEntry entry : saved.getBundle().getEntriesList()) {
-          if (!entry.getDeleted()) {
-            artifacts.add(
-                describeArtifact(
-                    entry,
-                    run.graph().getTaskName(task),
-                    state.getCurrent().getNumber(),
-                    machines));
-          }
-        }
-      }
+    for (FinalOutputs.Output output : FinalOutputs.listOutputs(run)) {
+      AttemptState attempt = run.tasks().get(output.task()).getCurrent();
+      List<String> machines =
+          attempt.getResult().getSaved().getHoldersList().stream()
+              .map(holder -> workers.get(WorkerId.of(holder)))
+              .filter(Objects::nonNull)
+              .map(worker -> worker.getRegistration().getAddress().getMachine())
+              .distinct()
+              .sorted()
+              .toList();
+      artifacts.add(
+          describeArtifact(
+              output.entry(),
+              run.graph().getTaskName(output.task()),
+              attempt.getNumber(),
+              machines));
     }
     return new ArtifactList(artifacts);
   }

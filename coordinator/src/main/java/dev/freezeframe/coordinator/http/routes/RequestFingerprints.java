@@ -16,7 +16,7 @@ final class RequestFingerprints {
   private RequestFingerprints() {}
 
   /** The plan names its sources by digest, so the ID of their upload is left out. */
-  static ByteString computeFingerprint(WorkflowPlan plan, RunCreated options) {
+  static ByteString computeFingerprint(WorkflowPlan plan, RunCreated options, boolean noCache) {
     MessageDigest hash = Digests.createHash();
     hash.update(
         hashMessage(
@@ -28,6 +28,9 @@ final class RequestFingerprints {
     plan.getTasksList().parallelStream()
         .map(RequestFingerprints::hashMessage)
         .forEachOrdered(hash::update);
+    if (noCache) {
+      hash.update((byte) 1);
+    }
     return ByteString.copyFrom(hash.digest());
   }
 

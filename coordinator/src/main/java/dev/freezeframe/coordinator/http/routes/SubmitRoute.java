@@ -61,7 +61,7 @@ final class SubmitRoute implements RouteGroup {
                             SubmissionIdentity.newBuilder()
                                 .setRequestId(requestId)
                                 .setFingerprint(
-                                    RequestFingerprints.computeFingerprint(plan, options)))
+                                    RequestFingerprints.computeFingerprint(plan, options, noCache)))
                         .build()));
     RunReport report = RunReports.readReport(service, run);
     boolean repeated = report.run().header().getSubmission().getRequestId() != requestId;

@@ -1,0 +1,69 @@
+package dev.freezeframe.client.storage;
+
+import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
+
+import dev.freezeframe.files.LocalFiles;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
+
+/** The entries that one download has moved out of its way, at their paths. */
+final class BackupDirectory {
+  static final String PREFIX = ".freezeframe-replaced-";
+
+  private final Path root;
+  private final Path backup;
+  private final Map<String, String> obsoleteSignatures;
+  private final Set<String> obsoletePrefixes;
+
+  BackupDirectory(Path outputDirectory, PendingPublication publication) {
+    this.root = outputDirectory;
+    this.backup = outputDirectory.resolve(publication.backupName());
+    this.obsoleteSignatures = publication.obsoleteSignatures();
+    this.obsoletePrefixes =
+        obsoleteSignatures.keySet().stream()
+            .flatMap(OutputDirectory::listPrefixes)
+            .collect(Collectors.toSet());
+  }
+
+  Path getPath() {
+    return backup;
+  }
+
+  /** Deletes the superseded outputs and the entries that have come back identical. */
+  void deleteObsoleteFiles() throws IOException {
+    if (Files.isDirectory(backup, NOFOLLOW_LINKS)) {
+      deleteObsoleteFiles(backup, /* hasNewParent= */ true);
+    }
+  }
+
+  /** {@code hasNewParent} says whether the parent is a real directory among the new files too. */
+  private void deleteObsoleteFiles(Path path, boolean hasNewParent) throws IOException {
+    String relativePath = backup.relativize(path).toString();
+    Path newVersion = root.resolve(backup.relativize(path));
+    if (Files.isDirectory(path, NOFOLLOW_LINKS)) {
+      boolean hasNewVersion = hasNewParent && Files.isDirectory(newVersion, NOFOLLOW_LINKS);
+      for (Path child : LocalFiles.listChildren(path)) {
+        deleteObsoleteFiles(child, hasNewVersion);
+      }
+      if ((hasNewVersion || obsoletePrefixes.contains(relativePath))
+          && LocalFiles.listChildren(path).isEmpty()) {
+        Files.delete(path);
+      }
+    } else if (DownloadRecord.isUnedited(path, obsoleteSignatures.getOrDefault(relativePath, ""))
+        || (hasNewParent && haveSameContent(path, newVersion))) {
+      Files.delete(path);
+    }
+  }
+
+  private static boolean haveSameContent(Path first, Path second) throws IOException {
+    return Files.isRegularFile(first, NOFOLLOW_LINKS)
+        && Files.isRegularFile(second, NOFOLLOW_LINKS)
+        && Files.isReadable(first)
+        && Files.isReadable(second)
+        && Files.mismatch(first, second) < 0;
+  }
+}
