@@ -39,6 +39,8 @@ final class Leadership {
   private static final Duration CONFIRMATION_TIMEOUT = Duration.ofSeconds(2);
   private static final long CATCH_UP_CHECK_INTERVAL_MS = 100;
 
+  private static final int MAX_CATCH_UP_MARGIN_ENTRIES = 1000;
+
   private final NodeImpl node;
   private final ReplicaContext context;
   private final AtomicReference<@Nullable Term> activeTerm = new AtomicReference<>();
@@ -48,6 +50,12 @@ final class Leadership {
 
   private volatile long lastStartedTerm;
   private volatile long appliedIndex;
+
+  /** The last index at the start of the latest membership change. */
+  private volatile long catchUpIndex;
+
+  /** False if this replica leads only to complete its own removal, which another term began. */
+  private volatile boolean isMember = true;
 
   private record Term(long number, AtomicInteger pendingCount, AtomicBoolean abandoned) {}
 
@@ -89,6 +97,24 @@ final class Leadership {
     appliedIndex = index;
   }
 
+  /** Takes the new members of each committed change. */
+  void recordMembers(Configuration members) {
+    isMember = members.contains(node.getServerId());
+  }
+
+  /**
+   * Returns how many entries a new member may lack: only those that were appended since the change
+   * began. A margin of 0 might never be met under load.
+   */
+  int getCatchUpMargin() {
+    return Math.clamp(
+        context.storage().getLastDurableIndex() - catchUpIndex, 0, MAX_CATCH_UP_MARGIN_ENTRIES);
+  }
+
+  CompletableFuture<Boolean> proposeEmptyEntry() {
+    return proposeEntry(lastStartedTerm, new byte[0]);
+  }
+
   /** Returns whether the entry was applied. After false, a later leader may still commit it. */
   CompletableFuture<Boolean> proposeEntry(long expectedTerm, byte[] entry) {
     Term term = activeTerm.get();
@@ -121,9 +147,10 @@ final class Leadership {
     return requestReadIndex()
         .thenCompose(
             confirmed -> {
-              // SOFAJRaft's read index ignores the outgoing half of a joint configuration.
+              // SOFAJRaft's read index ignores the outgoing half of a joint configuration, and
+              // counts the leader even if it is not in the other half.
               boolean membershipChanged =
-                  sequence % 2 == 1 || sequence != membershipChangeSequence.get();
+                  !isMember || sequence % 2 == 1 || sequence != membershipChangeSequence.get();
               return membershipChanged
                   ? proposeEntry(expectedTerm, new byte[0])
                   : CompletableFuture.completedFuture(
@@ -137,6 +164,7 @@ final class Leadership {
     if (membershipChangeSequence.get() % 2 == 1) {
       throw new IOException("another membership change is in progress");
     }
+    catchUpIndex = node.getLastLogIndex();
     membershipChangeSequence.incrementAndGet();
     node.changePeers(
         new Configuration(members),
@@ -147,7 +175,7 @@ final class Leadership {
     Status status;
     while ((status = result.poll(CATCH_UP_CHECK_INTERVAL_MS, MILLISECONDS)) == null) {
       // An idle leader can miss that a new member has caught up (sofa-jraft pull request 1283).
-      var _ = proposeEntry(lastStartedTerm, new byte[0]);
+      var _ = proposeEmptyEntry();
     }
     if (!status.isOk()) {
       throw new IOException("the membership change did not complete: " + status.getErrorMsg());

@@ -4,7 +4,7 @@ import dev.freezeframe.protocol.ReplicaStatus;
 import java.util.Comparator;
 
 /** The end of a log, ordered as Raft orders logs in an election. */
-record LogPosition(long term, long index) implements Comparable<LogPosition> {
+public record LogPosition(long term, long index) implements Comparable<LogPosition> {
   static final LogPosition EMPTY = new LogPosition(0, 0);
 
   private static final Comparator<LogPosition> ORDER =

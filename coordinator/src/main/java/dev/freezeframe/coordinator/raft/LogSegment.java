@@ -19,12 +19,17 @@ import java.util.zip.CRC32C;
  * <p>A record's header holds the payload length (4 bytes), the index of the first record of its
  * batch (8), the payload's CRC-32C (4) and the CRC-32C of those fields (4). A batch is synced
  * before the next is written, so an invalid record is a torn write unless a later batch follows it.
+ * After each sync, a header without a payload marks the start of the next batch, which overwrites
+ * it. Damage to the last synced batch is thus detected too.
  */
 final class LogSegment implements Closeable {
   private static final int BATCH_INDEX_OFFSET = 4;
   private static final int PAYLOAD_CHECKSUM_OFFSET = 12;
   private static final int HEADER_CHECKSUM_OFFSET = 16;
   private static final int HEADER_BYTES = 20;
+
+  /** Exceeds every file, so that a marker is never read as a record. */
+  private static final int MARKER_LENGTH = Integer.MAX_VALUE;
 
   private final Path file;
   private final FileChannel channel;
@@ -67,9 +72,9 @@ final class LogSegment implements Closeable {
   void appendBatch(List<byte[]> payloads) throws IOException {
     int startOffset = getSizeBytes();
     long batchIndex = getNextIndex();
-    int writeBytes = payloads.stream().mapToInt(payload -> HEADER_BYTES + payload.length).sum();
+    int batchBytes = payloads.stream().mapToInt(payload -> HEADER_BYTES + payload.length).sum();
 
-    ByteBuffer buffer = ByteBuffer.allocate(writeBytes);
+    ByteBuffer buffer = ByteBuffer.allocate(batchBytes);
     for (byte[] payload : payloads) {
       int headerOffset = buffer.position();
       buffer.putInt(payload.length).putLong(batchIndex);
@@ -77,14 +82,12 @@ final class LogSegment implements Closeable {
       buffer.putInt(computeChecksum(buffer, headerOffset, HEADER_CHECKSUM_OFFSET));
       offsets.add(startOffset + buffer.put(payload).position());
     }
-    buffer.flip();
-    while (buffer.hasRemaining()) {
-      channel.write(buffer, (long) startOffset + buffer.position());
-    }
+    writeBytes(startOffset, buffer.flip());
   }
 
   void syncFile() throws IOException {
     channel.force(false);
+    writeMarker();
   }
 
   byte[] readPayload(long index) throws IOException {
@@ -99,6 +102,7 @@ final class LogSegment implements Closeable {
     offsets.subList((int) (nextIndex - firstIndex) + 1, offsets.size()).clear();
     channel.truncate(getSizeBytes());
     channel.force(true);
+    writeMarker();
   }
 
   @Override
@@ -114,13 +118,32 @@ final class LogSegment implements Closeable {
       offsets.add(getSizeBytes() + HEADER_BYTES + payload.get().length);
       payload = decodePayload(content, getSizeBytes());
     }
-    for (int offset = getSizeBytes(); offset < content.capacity(); offset++) {
+    // A copy of a file that was being written can have the marker, and later batches behind it.
+    boolean endsAtMarker =
+        isValidHeader(content, getSizeBytes()) && content.getInt(getSizeBytes()) == MARKER_LENGTH;
+    for (int offset = getSizeBytes(); !endsAtMarker && offset < content.capacity(); offset++) {
       if (isValidHeader(content, offset)
           && content.getLong(offset + BATCH_INDEX_OFFSET) > getNextIndex()) {
         throw createCorruptionError(getNextIndex());
       }
     }
     truncateFrom(getNextIndex());
+  }
+
+  /** Needs no sync of its own: until it is durable, only the detection of damage is missing. */
+  private void writeMarker() throws IOException {
+    if (getSizeBytes() > 0) {
+      ByteBuffer marker =
+          ByteBuffer.allocate(HEADER_BYTES).putInt(MARKER_LENGTH).putLong(getNextIndex()).putInt(0);
+      marker.putInt(computeChecksum(marker, 0, HEADER_CHECKSUM_OFFSET));
+      writeBytes(getSizeBytes(), marker.flip());
+    }
+  }
+
+  private void writeBytes(long offset, ByteBuffer buffer) throws IOException {
+    while (buffer.hasRemaining()) {
+      channel.write(buffer, offset + buffer.position());
+    }
   }
 
   private ByteBuffer readBytes(long offset, int length) throws IOException {

@@ -1,5 +1,6 @@
 package dev.freezeframe.coordinator.raft;
 
+import java.util.function.IntSupplier;
 import com.alipay.sofa.jraft.option.NodeOptions;
 import com.alipay.sofa.jraft.option.RaftOptions;
 import com.alipay.sofa.jraft.option.ReadOnlyOption;
@@ -20,8 +21,10 @@ final class RaftNodeOptions extends NodeOptions {
 
   private final ReplicaRpcClient client;
   private final VoteFilter voteFilter;
+  private final IntSupplier catchUpMargin;
 
-  RaftNodeOptions(ReplicaStorage storage, ReplicaRpcClient client, VoteFilter voteFilter) {
+  RaftNodeOptions(ReplicaStorage storage, ReplicaRpcClient client, VoteFilter voteFilter, IntSupplier catchUpMargin) {
+    this.catchUpMargin = catchUpMargin;
     this.client = client;
     this.voteFilter = voteFilter;
     setServiceFactory(storage);
@@ -52,6 +55,12 @@ final class RaftNodeOptions extends NodeOptions {
 
   ReplicaRpcClient getClient() {
     return client;
+  }
+
+  /** SOFAJRaft asks again after each election timeout in which a new member has not caught up. */
+  @Override
+  public int getCatchupMargin() {
+    return catchUpMargin.getAsInt();
   }
 
   VoteFilter getVoteFilter() {

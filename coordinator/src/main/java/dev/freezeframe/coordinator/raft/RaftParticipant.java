@@ -1,5 +1,8 @@
 package dev.freezeframe.coordinator.raft;
 
+import com.alipay.sofa.jraft.error.RaftError;
+import org.jspecify.annotations.Nullable;
+import com.alipay.sofa.jraft.storage.snapshot.Snapshot;
 import com.alipay.sofa.jraft.NodeManager;
 import com.alipay.sofa.jraft.Status;
 import com.alipay.sofa.jraft.conf.Configuration;
@@ -41,6 +44,7 @@ final class RaftParticipant {
   private final VoteFilter voteFilter;
   private final NodeImpl node;
   private final Leadership leadership;
+  private final SnapshotRepairer snapshotRepairer;
   private final ExecutorService responseExecutor =
       Executors.newSingleThreadExecutor(
           Thread.ofPlatform().name("raft-response").daemon().factory());
@@ -52,6 +56,7 @@ final class RaftParticipant {
     voteFilter = new VoteFilter(LogPosition.of(statusQuorum.getMostAdvancedStatus()));
     node = new NodeImpl(GROUP_ID, findOwnPeerId(context.options(), statusQuorum));
     leadership = new Leadership(node, context);
+    snapshotRepairer = new SnapshotRepairer(node, leadership, context);
   }
 
   /** Adopts the status quorum's highest term, restores the last snapshot and starts the node. */
@@ -59,7 +64,7 @@ final class RaftParticipant {
     ReplicaStatus mostAdvanced = statusQuorum.getMostAdvancedStatus();
     context.storage().getVotes().abstainInTerm(statusQuorum.getHighestTerm());
     context.client().setMembers(statusQuorum.getMembers());
-    var options = new RaftNodeOptions(context.storage(), context.client(), voteFilter);
+    var options = new RaftNodeOptions(context.storage(), context.client(), voteFilter, leadership::getCatchUpMargin);
     options.setFsm(
         new StateMachineDriver(
             node, leadership, context, statusQuorum.ownStatus().getLastLogIndex()));
@@ -124,7 +129,7 @@ final class RaftParticipant {
           case RequestVoteRequest vote -> handleVoteRequest(vote);
           case TimeoutNowRequest timeout -> node.handleTimeoutNowRequest(timeout, responder);
           case InstallSnapshotRequest install -> node.handleInstallSnapshot(install, responder);
-          case GetFileRequest read -> FileService.getInstance().handleGetFile(read, responder);
+          case GetFileRequest read -> handleFileRequest(read, responder);
           default -> throw new IOException("unexpected request " + request.getClass().getName());
         };
     if (response != null) {
@@ -182,6 +187,20 @@ final class RaftParticipant {
             .setTerm(term)
             .build(),
         ReplicaRpcServer.createResponder(_ -> {}));
+  }
+
+  private @Nullable Message handleFileRequest(GetFileRequest request, RpcRequestClosure responder) {
+    // Each transfer begins with the metadata.
+    if (request.getFilename().equals(Snapshot.JRAFT_SNAPSHOT_META_FILE)) {
+      try {
+        snapshotRepairer.checkBeforeTransfer();
+      } catch (IOException e) {
+        // After any other error, the follower would ask for the same snapshot again.
+        responder.run(new Status(RaftError.ECANCELED, "%s", e.getMessage()));
+        return null;
+      }
+    }
+    return FileService.getInstance().handleGetFile(request, responder);
   }
 
   private Message handleVoteRequest(RequestVoteRequest request) throws IOException {

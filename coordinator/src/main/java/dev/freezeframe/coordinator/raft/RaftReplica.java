@@ -1,5 +1,7 @@
 package dev.freezeframe.coordinator.raft;
 
+import java.util.stream.Stream;
+import com.alipay.sofa.jraft.rpc.RpcRequests.RequestVoteRequest;
 import com.alipay.sofa.jraft.Status;
 import com.alipay.sofa.jraft.error.RaftError;
 import com.alipay.sofa.jraft.rpc.RpcRequestClosure;
@@ -110,6 +112,25 @@ public final class RaftReplica implements Closeable {
     return readMembers().stream().map(context.options()::resolveEndpoint).toList();
   }
 
+  /** Returns the configured replicas, and the members that this replica knows of. */
+  public List<CoordinatorEndpoint> listKnownReplicas() throws IOException {
+    return Stream.of(context.options().cluster().coordinators(), getMembers(), guard.getMembers())
+        .flatMap(List::stream)
+        .map(context.options()::resolveEndpoint)
+        .distinct()
+        .toList();
+  }
+
+  /** Returns the position of the last entry on this replica's disk, committed or not. */
+  public LogPosition readLastPosition() throws IOException {
+    return LogPosition.of(context.storage().readStatus());
+  }
+
+  /** Passes the stored snapshot and all later entries to {@code reader}, committed or not. */
+  public void readStoredLog(StoredLogReader reader) throws IOException {
+    context.storage().readStoredLog(reader);
+  }
+
   /** Explains to an operator why this replica does not vote freely yet, if it does not. */
   public Optional<String> describeStartupWait() throws IOException {
     Optional<RaftParticipant> current = participant;
@@ -214,6 +235,11 @@ public final class RaftReplica implements Closeable {
       }
       current.get().handleRequest(request, responder);
     } else {
+      switch (request) {
+        case AppendEntriesRequest append -> guard.recordSender(append.getServerId());
+        case RequestVoteRequest vote -> guard.recordSender(vote.getServerId());
+        default -> {}
+      }
       responder.run(new Status(RaftError.EHOSTDOWN, "the replica does not take part in Raft"));
     }
   }

@@ -1,5 +1,6 @@
 package dev.freezeframe.coordinator.raft;
 
+import java.util.Optional;
 import static java.util.Objects.requireNonNull;
 
 import com.alipay.sofa.jraft.JRaftServiceFactory;
@@ -33,7 +34,7 @@ final class ReplicaStorage implements JRaftServiceFactory, Closeable {
   private final VoteStore votes;
   private final SegmentedLog log;
   private final Path snapshotDirectory;
-  private final SnapshotStorage snapshots;
+  private final VerifiedSnapshotStorage snapshots;
   private final Consumer<Throwable> failureHandler;
 
   ReplicaStorage(ReplicaOptions options, Consumer<Throwable> failureHandler) throws IOException {
@@ -48,7 +49,7 @@ final class ReplicaStorage implements JRaftServiceFactory, Closeable {
             directory.resolve("replica.properties"), options.cluster().clusterId(), failureHandler);
     log = new SegmentedLog(directory.resolve("log"), options.snapshotIntervalBytes() / 2);
     snapshotDirectory = directory.resolve("snapshots");
-    snapshots = new OpenedSnapshotStorage(snapshotDirectory);
+    snapshots = new VerifiedSnapshotStorage(snapshotDirectory, failureHandler);
     for (Path path = snapshotDirectory;
         path != null && path.startsWith(existingAncestor);
         path = path.getParent()) {
@@ -77,6 +78,10 @@ final class ReplicaStorage implements JRaftServiceFactory, Closeable {
     return log.getLastIndex();
   }
 
+  VerifiedSnapshotStorage getSnapshots() {
+    return snapshots;
+  }
+
   Path getSnapshotDirectory() {
     return snapshotDirectory;
   }
@@ -86,7 +91,7 @@ final class ReplicaStorage implements JRaftServiceFactory, Closeable {
     // The log is read first because it is truncated only after a snapshot has replaced it.
     LogPosition position = log.getLastPosition();
     List<LogEntry> configurations = log.getConfigurationEntries();
-    SnapshotMeta snapshot = readSnapshotMeta();
+    SnapshotMeta snapshot = snapshots.getMetadata();
     var snapshotPosition =
         new LogPosition(snapshot.getLastIncludedTerm(), snapshot.getLastIncludedIndex());
     if (!position.isAtLeast(snapshotPosition)) {
@@ -105,6 +110,19 @@ final class ReplicaStorage implements JRaftServiceFactory, Closeable {
       status.addAllOldMembers(formatPeers(configurations.getLast().getOldPeers()));
     }
     return status.build();
+  }
+
+  /** Throws if the log is truncated meanwhile. */
+  void readStoredLog(StoredLogReader reader) throws IOException {
+    for (long index = snapshots.readSnapshot(reader) + 1; index <= log.getLastIndex(); index++) {
+      Optional<LogEntry> entry = log.readEntry(index);
+      if (entry.isEmpty()) {
+        throw new IOException("log entry " + index + " has been deleted");
+      }
+      if (entry.get().getType() == EntryType.ENTRY_TYPE_DATA) {
+        reader.readEntry(entry.get().getData());
+      }
+    }
   }
 
   @Override
@@ -132,28 +150,7 @@ final class ReplicaStorage implements JRaftServiceFactory, Closeable {
     log.close();
   }
 
-  private SnapshotMeta readSnapshotMeta() throws IOException {
-    try (SnapshotReader reader = snapshots.open()) {
-      return reader == null ? SnapshotMeta.getDefaultInstance() : reader.load();
-    }
-  }
-
   private static List<String> formatPeers(@Nullable List<PeerId> peers) {
     return peers == null ? List.of() : peers.stream().map(PeerId::toString).toList();
-  }
-
-  /** Ignores the Raft node's call of {@code init}, which would pin the last snapshot twice. */
-  private static final class OpenedSnapshotStorage extends LocalSnapshotStorage {
-    OpenedSnapshotStorage(Path directory) throws IOException {
-      super(directory.toString(), "", RaftNodeOptions.createRaftOptions());
-      if (!super.init(null)) {
-        throw new IOException("cannot open the snapshot directory " + directory);
-      }
-    }
-
-    @Override
-    public boolean init(Void unused) {
-      return true;
-    }
   }
 }

@@ -1,5 +1,9 @@
 package dev.freezeframe.coordinator.raft;
 
+import java.io.InputStream;
+import com.alipay.sofa.jraft.storage.snapshot.Snapshot;
+import com.alipay.sofa.jraft.entity.RaftOutter.SnapshotMeta;
+import com.google.protobuf.ByteString;
 import com.alipay.sofa.jraft.entity.LocalFileMetaOutter.LocalFileMeta;
 import com.alipay.sofa.jraft.storage.snapshot.SnapshotReader;
 import com.alipay.sofa.jraft.storage.snapshot.SnapshotWriter;
@@ -14,7 +18,10 @@ import java.nio.file.Path;
 import java.util.zip.CRC32C;
 import java.util.zip.CheckedOutputStream;
 
-/** Writes and reads the one file of a snapshot, whose CRC-32C is in the snapshot's metadata. */
+/**
+ * Writes and reads the one file of a snapshot. Its entry in SOFAJRaft's metadata has the CRC-32C of
+ * the file, and that of the snapshot's index, term and members.
+ */
 final class SnapshotFiles {
   private static final String FILE_NAME = "state";
 
@@ -31,7 +38,11 @@ final class SnapshotFiles {
     }
     Utils.fsync(file.toFile());
     writer.addFile(
-        FILE_NAME, LocalFileMeta.newBuilder().setChecksum(formatChecksum(checksum)).build());
+        FILE_NAME,
+        LocalFileMeta.newBuilder()
+            .setChecksum(formatChecksum(checksum))
+            .setUserMeta(computeMetadataChecksum(writer.getCurrentMeta()))
+            .build());
     return Files.size(file);
   }
 
@@ -41,17 +52,60 @@ final class SnapshotFiles {
     Path file = Path.of(reader.getPath(), FILE_NAME);
     // SOFAJRaft ignores a failed fsync of a snapshot that it has copied from the leader.
     LocalFiles.replaceWithSyncedCopy(file);
-    var checksum = new CRC32C();
-    long sizeBytes =
-        Files.copy(file, new CheckedOutputStream(OutputStream.nullOutputStream(), checksum));
-    if (!(reader.getFileMeta(FILE_NAME) instanceof LocalFileMeta metadata
-        && metadata.getChecksum().equals(formatChecksum(checksum)))) {
-      throw new IOException("snapshot " + file + " does not match its checksum");
-    }
-    try (var input = new BufferedInputStream(Files.newInputStream(file))) {
+    try (InputStream input = openContent(reader)) {
       stateMachine.restoreSnapshot(input);
     }
-    return sizeBytes;
+    return Files.size(file);
+  }
+
+  /** Verifies the snapshot before it opens the file. */
+  static InputStream openContent(SnapshotReader reader) throws IOException {
+    verifyMetadata(reader);
+    verifyContent(reader);
+    return new BufferedInputStream(Files.newInputStream(Path.of(reader.getPath(), FILE_NAME)));
+  }
+
+  /** Returns the index, term and members, if they match the directory's name and their checksum. */
+  static SnapshotMeta verifyMetadata(SnapshotReader reader) throws IOException {
+    SnapshotMeta metadata = reader.load();
+    if (metadata == null
+        || !reader
+            .getPath()
+            .endsWith(Snapshot.JRAFT_SNAPSHOT_PREFIX + metadata.getLastIncludedIndex())) {
+      throw createMismatchError(reader, Snapshot.JRAFT_SNAPSHOT_META_FILE);
+    }
+    verifyMetadata(reader, metadata);
+    return metadata;
+  }
+
+  static void verifyMetadata(Snapshot snapshot, SnapshotMeta metadata) throws IOException {
+    // Snapshots of earlier releases lack this checksum.
+    if (!(snapshot.getFileMeta(FILE_NAME) instanceof LocalFileMeta entry)
+        || (entry.hasUserMeta() && !entry.getUserMeta().equals(computeMetadataChecksum(metadata)))) {
+      throw createMismatchError(snapshot, Snapshot.JRAFT_SNAPSHOT_META_FILE);
+    }
+  }
+
+  static void verifyContent(Snapshot snapshot) throws IOException {
+    var checksum = new CRC32C();
+    Files.copy(
+        Path.of(snapshot.getPath(), FILE_NAME),
+        new CheckedOutputStream(OutputStream.nullOutputStream(), checksum));
+    if (!(snapshot.getFileMeta(FILE_NAME) instanceof LocalFileMeta entry
+        && entry.getChecksum().equals(formatChecksum(checksum)))) {
+      throw createMismatchError(snapshot, FILE_NAME);
+    }
+  }
+
+  private static IOException createMismatchError(Snapshot snapshot, String fileName) {
+    return new IOException(
+        "snapshot " + Path.of(snapshot.getPath(), fileName) + " does not match its checksum");
+  }
+
+  private static ByteString computeMetadataChecksum(SnapshotMeta metadata) {
+    var checksum = new CRC32C();
+    checksum.update(metadata.toByteArray());
+    return ByteString.copyFromUtf8(formatChecksum(checksum));
   }
 
   private static String formatChecksum(CRC32C checksum) {

@@ -1,5 +1,6 @@
 package dev.freezeframe.coordinator.raft;
 
+import java.util.concurrent.ConcurrentHashMap;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import dev.freezeframe.protocol.ReplicaStatus;
@@ -30,6 +31,10 @@ final class StartupGuard {
   private final ReplicaOptions options;
   private final ReplicaRpcClient client;
   private final CountDownLatch cancellation = new CountDownLatch(1);
+
+  /** The replicas that have contacted this one, which may have joined since it was configured. */
+  private final Map<String, CoordinatorEndpoint> senders = new ConcurrentHashMap<>();
+
   private volatile boolean overridden;
   private volatile PeerStatusQuorum statusQuorum;
 
@@ -57,6 +62,11 @@ final class StartupGuard {
     return Optional.empty();
   }
 
+  /** Returns the members according to the most advanced replica that has answered. */
+  List<CoordinatorEndpoint> getMembers() {
+    return statusQuorum.getMembers();
+  }
+
   String describeWait() {
     PeerStatusQuorum current = statusQuorum;
     if (!current.isClusterInitialized()) {
@@ -71,6 +81,12 @@ final class StartupGuard {
         .formatted(options.id(), String.join(", ", current.getUnansweredMembers()), options.id());
   }
 
+  /** Includes the sender of a Raft request in later queries. */
+  void recordSender(String peerId) {
+    CoordinatorEndpoint sender = PeerIds.decodeEndpoint(peerId);
+    senders.put(sender.id(), sender);
+  }
+
   /** Admits the replica on the answers that it can get. */
   void overrideWait() {
     overridden = true;
@@ -83,6 +99,7 @@ final class StartupGuard {
   private void queryPeerStatuses() {
     List<CoordinatorEndpoint> replicas = new ArrayList<>(options.cluster().coordinators());
     replicas.addAll(statusQuorum.getMembers());
+    replicas.addAll(senders.values());
     statusQuorum =
         new PeerStatusQuorum(
             options.id(),

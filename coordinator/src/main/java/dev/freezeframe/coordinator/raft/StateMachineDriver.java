@@ -117,6 +117,7 @@ final class StateMachineDriver extends StateMachineAdapter {
    */
   @Override
   public void onConfigurationCommitted(Configuration configuration) {
+    leadership.recordMembers(configuration);
     try {
       List<CoordinatorEndpoint> members =
           appliedIndex < startupLogIndex

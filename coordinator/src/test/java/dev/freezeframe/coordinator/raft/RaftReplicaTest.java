@@ -1,5 +1,12 @@
 package dev.freezeframe.coordinator.raft;
 
+import static org.awaitility.Awaitility.await;
+import java.time.Duration;
+import com.alipay.sofa.jraft.rpc.RpcRequests.AppendEntriesRequest;
+import com.alipay.sofa.jraft.entity.EnumOutter.EntryType;
+import com.google.protobuf.Message;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.FutureTask;
 import static dev.freezeframe.coordinator.raft.ReplicaGroup.waitUntil;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -150,6 +157,91 @@ final class RaftReplicaTest {
           .hasSize(3)
           .contains(replacement.endpoint)
           .doesNotContain(dead.endpoint);
+    }
+  }
+
+  @Test
+  void replacementFailsIfTheNewReplicaStopsBeforeItHasTheLog() throws IOException {
+    try (var group = ReplicaGroup.startInitialized(directory, 3)) {
+      Member leader = group.awaitLeader();
+      Member removed = group.getOthers(leader).getFirst();
+      // The entries take several requests, but are too few for a snapshot to replace them.
+      leader.replica.proposeEntry(leader.state.leadingTerm.orElseThrow(), new byte[600_000]);
+      leader.replica.proposeEntry(leader.state.leadingTerm.orElseThrow(), new byte[1]);
+      waitUntil(() -> leader.state.getEntries().size() == 12);
+      Member replacement = group.addMember();
+      replacement.start();
+      var entriesWereSent = new AtomicBoolean();
+      leader.transport.requestFilter =
+          (receiver, request) ->
+              !receiver.equals(replacement.id)
+                  || !(request instanceof AppendEntriesRequest append)
+                  || !(append.getEntriesCount() > 0
+                      ? entriesWereSent.getAndSet(true)
+                      : entriesWereSent.get());
+
+      assertThatThrownBy(() -> leader.replica.replaceMember(removed.id, replacement.endpoint))
+          .hasMessageContaining("did not complete");
+      assertThat(leader.replica.getMembers()).contains(removed.endpoint);
+    }
+  }
+
+  @Test
+  void leaderThatCompletesItsOwnRemovalDoesNotCountItselfForReads() throws Exception {
+    try (var group = ReplicaGroup.startInitialized(directory, 1)) {
+      Member removed = group.awaitLeader();
+      Member replacement = group.addMember();
+      replacement.start();
+      removed.transport.requestFilter = (_, request) -> !hasConfiguration(request, true);
+      var change =
+          new FutureTask<>(
+              () -> { removed.replica.replaceMember(removed.id, replacement.endpoint); return true; });
+      Thread.startVirtualThread(change);
+      waitUntil(() -> removed.replica.getMembers().equals(List.of(replacement.endpoint)));
+      removed.crash();
+      waitUntil(change::isDone);
+
+      removed.start(removed.getOptions(), (_, request) -> !hasConfiguration(request, false));
+      waitUntil(() -> !removed.state.startedTerms.isEmpty());
+      removed.transport.requestFilter = (_, _) -> false;
+
+      assertThat(removed.replica.confirmLeadership(removed.state.startedTerms.element()).join())
+          .isFalse();
+    }
+  }
+
+  private static boolean hasConfiguration(Message request, boolean isJoint) {
+    return request instanceof AppendEntriesRequest append
+        && append.getEntriesList().stream()
+            .anyMatch(
+                entry ->
+                    entry.getType() == EntryType.ENTRY_TYPE_CONFIGURATION
+                        && (entry.getOldPeersCount() > 0) == isJoint);
+  }
+
+  @Test
+  void emptyReplicaRejoinsAfterAllItsConfiguredPeersWereReplaced() throws Exception {
+    try (var group = ReplicaGroup.startInitialized(directory, 3)) {
+      Member survivor = group.getMembers().getFirst();
+      ReplicaOptions originalOptions = survivor.getOptions();
+      for (Member removed : group.getOthers(survivor)) {
+        removed.crash();
+        Member replacement = group.addMember();
+        replacement.start();
+        await()
+            .atMost(Duration.ofSeconds(60))
+            .ignoreException(IOException.class)
+            .untilAsserted(
+                () -> group.awaitLeader().replica.replaceMember(removed.id, replacement.endpoint));
+        group.commitEntries(1);
+        group.awaitConvergence();
+      }
+      survivor.crash();
+      survivor.wipeDisk();
+
+      survivor.start(originalOptions, (_, _) -> true);
+
+      group.awaitConvergence();
     }
   }
 

@@ -1,5 +1,7 @@
 package dev.freezeframe.coordinator.raft;
 
+import com.google.protobuf.Message;
+import java.util.function.BiPredicate;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
@@ -149,11 +151,16 @@ final class ReplicaGroup implements AutoCloseable {
     }
 
     void start() throws IOException {
+      start(getOptions(), replica == null ? transport.requestFilter : (_, _) -> true);
+    }
+
+    void start(ReplicaOptions options, BiPredicate<String, Message> requestFilter) throws IOException {
       if (replica != null) {
         listenOnPort(endpoint.nodePort());
       }
+      transport.requestFilter = requestFilter;
       state = new RecordingStateMachine();
-      replica = RaftReplica.open(getOptions(), transport, state);
+      replica = RaftReplica.open(options, transport, state);
       replica.start();
       running = true;
     }

@@ -71,6 +71,10 @@ final class SegmentedLogTest {
   @Test
   void dropsRestOfLastBatchAfterUnwrittenSector() throws IOException {
     corruptEntry(4);
+    byte[] content = Files.readAllBytes(getFirstSegment());
+    // The sync did not return, so nothing follows the batch.
+    Files.write(
+        getFirstSegment(), Arrays.copyOf(content, findPayload(content, 6) + "entry-6".length()));
     try (var log = new SegmentedLog(directory, LARGE_SEGMENT_BYTES)) {
       appendBatch(log, 2, 1);
     }
@@ -84,6 +88,25 @@ final class SegmentedLogTest {
     corruptEntry(3);
     assertThatThrownBy(() -> new SegmentedLog(directory, LARGE_SEGMENT_BYTES))
         .hasMessageContainingAll("log entry 3", "is corrupt");
+  }
+
+  @Test
+  void refusesCorruptionInLastSyncedBatch() throws IOException {
+    corruptEntry(6);
+    assertThatThrownBy(() -> new SegmentedLog(directory, LARGE_SEGMENT_BYTES))
+        .hasMessageContainingAll("log entry 6", "is corrupt");
+  }
+
+  @Test
+  void opensCopyThatWasMadeDuringAnAppend() throws IOException {
+    byte[] earlierContent = writeTwoBatches();
+    byte[] content = writeTwoBatches();
+    System.arraycopy(earlierContent, 0, content, 0, earlierContent.length);
+    Files.write(getFirstSegment(), content);
+
+    try (var log = new SegmentedLog(directory, LARGE_SEGMENT_BYTES)) {
+      assertThat(log.getLastIndex()).isEqualTo(6);
+    }
   }
 
   private void corruptEntry(int index) throws IOException {
