@@ -58,11 +58,16 @@ public final class HaltingControlThread implements ControlThread {
     try {
       action.run();
     } catch (RuntimeException | Error e) {
-      try {
-        LOGGER.error("control thread failed, halting the node", e);
-      } finally {
-        Runtime.getRuntime().halt(EXIT_CODE);
-      }
+      haltNode(Thread.currentThread(), e);
+    }
+  }
+
+  /** Logs that {@code thread} has failed, and ends the process without running shutdown hooks. */
+  public static void haltNode(Thread thread, Throwable cause) {
+    try {
+      LOGGER.error("thread {} failed, halting the node", thread, cause);
+    } finally {
+      Runtime.getRuntime().halt(EXIT_CODE);
     }
   }
 

@@ -1,5 +1,6 @@
 package dev.freezeframe.cli.node;
 
+import dev.freezeframe.transport.HaltingControlThread;
 import dev.freezeframe.cli.command.CliCommand;
 import dev.freezeframe.cli.command.CommandContext;
 import dev.freezeframe.cli.command.CommandException;
@@ -30,10 +31,19 @@ abstract class NodeCommand extends CliCommand {
       throws IOException, InterruptedException {
     NodeDirectory directory = new NodeDirectory(Files.createDirectories(root).toRealPath());
     try (var _ = NodeLock.acquireLock(directory)) {
-      Runtime.getRuntime().addShutdownHook(new Thread(startNode(directory), "shutdown"));
+      // A node must not continue without one of its threads.
+      Thread.setDefaultUncaughtExceptionHandler(HaltingControlThread::haltNode);
+      Runnable stopAction = startNode(directory);
+      Runtime.getRuntime().addShutdownHook(new Thread(() -> stopNode(stopAction), "shutdown"));
       Thread.currentThread().join();
     }
     return ExitCode.SUCCESS;
+  }
+
+  private static void stopNode(Runnable stopAction) {
+    // Threads that use a closed service can fail now, which must not abort the shutdown.
+    Thread.setDefaultUncaughtExceptionHandler(null);
+    stopAction.run();
   }
 
   static NodeCredentials loadCredentials(NodeDirectory directory, NodeIdentity expected)

@@ -58,6 +58,9 @@ public final class RevalidationService implements Revalidator {
             verdicts = findVerdicts(request);
           } catch (InterruptedException _) {
             Thread.currentThread().interrupt();
+          } catch (RuntimeException e) {
+            // The run's files are the input, so a halt would repeat on each new leader.
+            LOGGER.error("cannot reach verdicts in {}", request.run().header().getId(), e);
           } finally {
             onReached.accept(verdicts);
           }

@@ -70,6 +70,9 @@ final class InputPrefetcher implements AutoCloseable {
       } while (runPass(recentViews.getViews(runId, _ -> true), prefetches));
     } catch (RefusalException | InterruptedException _) {
       // The run is deleted, or this replica no longer leads.
+    } catch (RuntimeException e) {
+      // No task depends on a prefetch, and a halt would repeat on each new leader.
+      LOGGER.atError().addKeyValue("run", runId).setCause(e).log("prefetching failed");
     } finally {
       watchedRuns.remove(runId);
     }

@@ -33,12 +33,18 @@ final class FrameWriter {
   /** A large frame with its length prefix, which its sender has copied to direct memory. */
   private record DirectFrame(ByteBuf encoded, Runnable onWriteEnded) implements QueuedFrame {}
 
+  /** Takes the position of a frame that its sender could not copy. */
+  private record FailedFrame(Throwable cause) implements QueuedFrame {}
+
   private final Channel channel;
   private final Runnable writableListener;
   private final Consumer<Throwable> failureListener;
   private final Queue<QueuedFrame> queue = new ConcurrentLinkedQueue<>();
   private final AtomicLong unsentBytes = new AtomicLong();
   private final AtomicBoolean flushScheduled = new AtomicBoolean();
+
+  /** Whether a frame was lost, after which no other may be written. Used on the event loop. */
+  private boolean failed;
 
   FrameWriter(Channel channel, Runnable writableListener, Consumer<Throwable> failureListener) {
     this.channel = channel;
@@ -70,11 +76,15 @@ final class FrameWriter {
 
   void enqueueFrame(byte[] header, ByteBuffer payload) {
     int frameBytes = header.length + payload.remaining();
-    ByteBuf encoded = channel.alloc().directBuffer(Integer.BYTES + frameBytes);
-    addFrame(
-        new DirectFrame(
-            encoded.writeInt(frameBytes).writeBytes(header).writeBytes(payload), () -> {}),
-        frameBytes);
+    try {
+      ByteBuf encoded = channel.alloc().directBuffer(Integer.BYTES + frameBytes);
+      addFrame(
+          new DirectFrame(
+              encoded.writeInt(frameBytes).writeBytes(header).writeBytes(payload), () -> {}),
+          frameBytes);
+    } catch (OutOfMemoryError e) {
+      addFrame(new FailedFrame(e), frameBytes);
+    }
     scheduleFlush();
   }
 
@@ -99,14 +109,41 @@ final class FrameWriter {
   private void flushQueue() {
     flushScheduled.set(false);
     while (!queue.isEmpty()) {
-      if (queue.peek() instanceof DirectFrame(ByteBuf encoded, Runnable onWriteEnded)) {
-        queue.remove();
-        writeBuffer(encoded, onWriteEnded);
+      if (failed) {
+        discardFrame(queue.remove());
       } else {
-        writeBatch();
+        try {
+          writeNextFrames();
+        } catch (RuntimeException | Error e) {
+          // Netty would only log this, and the connection would continue without the frames.
+          fail(e);
+        }
       }
     }
     channel.flush();
+  }
+
+  private void writeNextFrames() {
+    switch (queue.element()) {
+      case DirectFrame(ByteBuf encoded, Runnable onWriteEnded) -> {
+        queue.remove();
+        writeBuffer(encoded, onWriteEnded);
+      }
+      case HeapFrame _ -> writeBatch();
+      case FailedFrame(Throwable cause) -> fail(cause);
+    }
+  }
+
+  private void fail(Throwable cause) {
+    failed = true;
+    failureListener.accept(cause);
+  }
+
+  private static void discardFrame(QueuedFrame frame) {
+    if (frame instanceof DirectFrame(ByteBuf encoded, Runnable onWriteEnded)) {
+      encoded.release();
+      onWriteEnded.run();
+    }
   }
 
   private void writeBatch() {
@@ -132,7 +169,7 @@ final class FrameWriter {
               if (result.isSuccess()) {
                 recordSentBytes(byteCount);
               } else {
-                failureListener.accept(result.cause());
+                fail(result.cause());
               }
             });
   }
