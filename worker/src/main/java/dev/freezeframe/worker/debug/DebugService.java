@@ -26,18 +26,23 @@ public final class DebugService {
 
   private final Function<AttemptId, Optional<Sandbox>> sandboxFinder;
   private final Consumer<AttemptId> execListener;
+  private final Function<AttemptId, Runnable> sandboxHolder;
   private final Semaphore operationPermits = new Semaphore(MAX_OPERATION_COUNT);
 
-  /** {@code execListener} runs before each command of {@code exec}. */
+  /**
+   * {@code execListener} runs before each command of {@code exec}. {@code sandboxHolder} prevents
+   * the eviction of a failed attempt's sandbox until its result has been run.
+   */
   public DebugService(
-      Function<AttemptId, Optional<Sandbox>> sandboxFinder, Consumer<AttemptId> execListener) {
+      Function<AttemptId, Optional<Sandbox>> sandboxFinder, Consumer<AttemptId> execListener, Function<AttemptId, Runnable> sandboxHolder) {
+    this.sandboxHolder = sandboxHolder;
     this.execListener = execListener;
     this.sandboxFinder = sandboxFinder;
   }
 
   public void registerMethods(RpcServer server) {
     server.registerMethod(DebugMethods.BACKTRACE, (_, attempt) -> collectStacks(attempt));
-    server.registerStream(DebugMethods.EXEC, (_, request, stream) -> runSession(request, stream));
+    server.registerStream(DebugMethods.EXEC, (_, request, stream) -> serveExec(request, stream));
   }
 
   private AttemptStacks collectStacks(AttemptId attempt) throws RpcException, InterruptedException {
@@ -49,6 +54,16 @@ public final class DebugService {
             return new StackCollector(sandbox).collectStacks();
           }
         });
+  }
+
+  private void serveExec(ExecRequest request, RpcStream stream)
+      throws RpcException, InterruptedException {
+    Runnable releaseSandbox = sandboxHolder.apply(request.getAttempt());
+    try {
+      runSession(request, stream);
+    } finally {
+      releaseSandbox.run();
+    }
   }
 
   private void runSession(ExecRequest request, RpcStream stream)

@@ -93,6 +93,11 @@ public final class ExecutionService implements AttemptPorts.Factory {
     Optional.ofNullable(executions.get(attempt)).ifPresent(entry -> entry.steps().recordExec());
   }
 
+  /** Keeps the sandbox of {@code attempt}, should it fail or have failed, until the result runs. */
+  public Runnable holdSandbox(AttemptId attempt) {
+    return failedSandboxes.holdSandbox(attempt);
+  }
+
   /** Counts the attempts that have not been destroyed. */
   public int getAttemptCount() {
     return executions.size();

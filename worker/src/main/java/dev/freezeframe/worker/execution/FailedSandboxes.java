@@ -1,5 +1,6 @@
 package dev.freezeframe.worker.execution;
 
+import java.util.Map;
 import dev.freezeframe.protocol.AttemptId;
 import dev.freezeframe.worker.sandbox.Sandbox;
 import java.time.Duration;
@@ -15,7 +16,8 @@ import java.util.function.LongSupplier;
 
 /**
  * Keeps the files of failed attempts for {@code exec}, within a quota, after the attempts have been
- * destroyed. The least recently used are deleted first. Thread-safe.
+ * destroyed. The least recently used are deleted first, but no limit deletes one that is in use.
+ * Thread-safe.
  */
 final class FailedSandboxes {
   static final int MAX_SANDBOX_COUNT = 16;
@@ -58,6 +60,9 @@ final class FailedSandboxes {
   private final LongSupplier spareBytes;
   private final SequencedMap<AttemptId, Entry> entries = new LinkedHashMap<>();
 
+  /** Has one element for each open {@code exec} session. */
+  private final List<AttemptId> attemptsInUse = new ArrayList<>();
+
   /** {@code spareBytes} measures how much can be written before the worker is low on space. */
   FailedSandboxes(LongSupplier spareBytes) {
     this.spareBytes = spareBytes;
@@ -78,13 +83,23 @@ final class FailedSandboxes {
     return Optional.of(entry.sandbox);
   }
 
+  /** Exempts the sandbox of {@code attempt} from the limits until the result has been run. */
+  synchronized Runnable holdSandbox(AttemptId attempt) {
+    attemptsInUse.add(attempt);
+    return () -> {
+      synchronized (this) {
+        attemptsInUse.remove(attempt);
+      }
+    };
+  }
+
   /** Deletes the files of a destroyed attempt. If it has failed, this blocks until its eviction. */
   void releaseFiles(AttemptId attempt, AttemptFiles files) {
     Optional<Entry> entry = findEntry(attempt);
     try {
       if (entry.isPresent()) {
         files.releaseReservations();
-        awaitEviction(entry.get(), files);
+        awaitEviction(attempt, entry.get(), files);
       }
     } catch (InterruptedException _) {
       // The worker is stopping.
@@ -98,7 +113,7 @@ final class FailedSandboxes {
     }
   }
 
-  /** Deletes every kept sandbox, and returns whether there was one. */
+  /** Deletes every kept sandbox that is not in use, and returns whether there was one. */
   boolean reclaimSpace() throws InterruptedException {
     List<Entry> evicted = evictExcess(0, 0);
     for (Entry entry : evicted) {
@@ -107,8 +122,8 @@ final class FailedSandboxes {
     return !evicted.isEmpty();
   }
 
-  private void awaitEviction(Entry entry, AttemptFiles files) throws InterruptedException {
-    for (long checkCount = 0; checkCount < MAX_AGE.dividedBy(CHECK_INTERVAL); checkCount++) {
+  private void awaitEviction(AttemptId attempt, Entry entry, AttemptFiles files) throws InterruptedException {
+    for (long checkCount = 0; checkCount < MAX_AGE.dividedBy(CHECK_INTERVAL) || isInUse(attempt); checkCount++) {
       if (Long.bitCount(checkCount) == 1 || checkCount % MAX_CHECKS_PER_QUERY == 0) {
         if (checkCount == 0 || entry.wasUsed) {
           setSize(entry, files.measureBytes());
@@ -131,11 +146,12 @@ final class FailedSandboxes {
     List<Entry> evicted = new ArrayList<>();
     int keptCount = 0;
     long keptBytes = 0;
-    for (Entry entry : entries.sequencedValues().reversed()) {
+    for (Map.Entry<AttemptId, Entry> mapping : entries.sequencedEntrySet().reversed()) {
+      Entry entry = mapping.getValue();
       if (entry.sizeBytes.isEmpty()) {
         continue;
       }
-      if (keptCount < maxCount && keptBytes + entry.sizeBytes.getAsLong() <= quotaBytes) {
+      if (isInUse(mapping.getKey()) || (keptCount < maxCount && keptBytes + entry.sizeBytes.getAsLong() <= quotaBytes)) {
         keptCount++;
         keptBytes += entry.sizeBytes.getAsLong();
       } else {
@@ -145,6 +161,10 @@ final class FailedSandboxes {
     }
     entries.values().removeAll(evicted);
     return evicted;
+  }
+
+  private synchronized boolean isInUse(AttemptId attempt) {
+    return attemptsInUse.contains(attempt);
   }
 
   private synchronized void setSize(Entry entry, long sizeBytes) {

@@ -53,6 +53,22 @@ class FailedSandboxesTest {
   }
 
   @Test
+  void noLimitEvictsASandboxUntilItsShellHasEnded() throws InterruptedException {
+    failTask(0, 40);
+    Runnable releaseSandbox = sandboxes.holdSandbox(createAttemptId(0));
+    for (int task = 1; task <= FailedSandboxes.MAX_SANDBOX_COUNT; task++) {
+      failTask(task, 0);
+    }
+    spareBytes.set(0);
+    sandboxes.reclaimSpace();
+    assertThat(deletedTasks).doesNotContain(0);
+
+    releaseSandbox.run();
+
+    await().untilAsserted(() -> assertThat(deletedTasks).contains(0));
+  }
+
+  @Test
   void quotaShrinksWithTheFreeSpace() {
     failTask(0, 40);
     spareBytes.set(300);
