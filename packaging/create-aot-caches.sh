@@ -63,7 +63,7 @@ record="-XX:AOTMode=record -XX:AOTConfiguration=aot.conf"
 # Followers and a failover would add minutes on a small machine.
 coordinator_count=$(($(nproc) > 2 ? 3 : 1))
 run_with_options "$record" local start --directory cluster --coordinators "$coordinator_count" \
-  --workers 3 --slots 1 --set min-relayed-worker-count=1
+  --workers 3 --slots 1 --sandbox auto --set min-relayed-worker-count=1
 rm -f aot.conf
 if ((coordinator_count == 1)); then
   # A second name for the coordinator makes the client run its code for several replicas.

@@ -33,7 +33,7 @@ public final class FollowerConnection {
   }
 
   public boolean hasFollowers() {
-    return tracker.getEndpoints().size() > 1;
+    return tracker.getConfiguredEndpoints().size() > 1;
   }
 
   /** Returns nothing if no follower completes {@code call}. */
@@ -53,7 +53,7 @@ public final class FollowerConnection {
 
   private <T> Optional<T> tryFollowers(
       Function<StallMonitor, ApiCall> callFactory, ReplyReader<T> reader) {
-    List<URI> followers = new ArrayList<>(tracker.getEndpoints());
+    List<URI> followers = new ArrayList<>(tracker.getConfiguredEndpoints());
     followers.remove(tracker.getPresumedLeader());
     Collections.rotate(followers, callCount.incrementAndGet());
     for (URI follower : followers) {

@@ -10,6 +10,7 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.locks.LockSupport;
 import org.apache.hc.core5.http.HttpException;
@@ -29,7 +30,11 @@ final class LeaderTracker implements AutoCloseable {
   private static final Duration PROBE_WAIT = Duration.ofSeconds(10);
   private static final Duration PROBE_BACKOFF = Duration.ofMillis(250);
 
-  private final List<URI> endpoints;
+  private final List<URI> configuredEndpoints;
+
+  /** The configured endpoints, followed by those that a replica has named as the leader. */
+  private final CopyOnWriteArrayList<URI> endpoints;
+
   private final ConnectionPool pool;
   private final AtomicReference<URI> presumedLeader;
   private final Map<HttpsConnection, Long> startNanosByConnection = new HashMap<>();
@@ -37,13 +42,22 @@ final class LeaderTracker implements AutoCloseable {
   private boolean monitorRunning;
 
   LeaderTracker(List<URI> endpoints, ConnectionPool pool) {
-    this.endpoints = endpoints;
+    this.configuredEndpoints = endpoints;
+    this.endpoints = new CopyOnWriteArrayList<>(endpoints);
     this.pool = pool;
     this.presumedLeader = new AtomicReference<>(endpoints.getFirst());
   }
 
   List<URI> getEndpoints() {
     return endpoints;
+  }
+
+  List<URI> getConfiguredEndpoints() {
+    return configuredEndpoints;
+  }
+
+  void addEndpoint(URI endpoint) {
+    endpoints.addIfAbsent(endpoint);
   }
 
   URI getPresumedLeader() {

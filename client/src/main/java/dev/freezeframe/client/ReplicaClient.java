@@ -14,6 +14,9 @@ public record ReplicaClient(ClientConfig config) {
   private static final Duration CATCH_UP_WAIT = Duration.ofMinutes(10);
   private static final Duration ENDPOINT_TIMEOUT = Duration.ofSeconds(2);
 
+  /** A replica without a leader asks the others for their tokens. */
+  private static final Duration TOKEN_LOOKUP_WAIT = Duration.ofSeconds(10);
+
   /** Swaps a running {@code replacement} for a member, once it has copied the log. */
   public ReplicaEndpoints replaceReplica(String removedId, ReplicaAddress replacement)
       throws IOException {
@@ -28,7 +31,9 @@ public record ReplicaClient(ClientConfig config) {
 
   /** Tries each endpoint in turn, since only that replica serves the request and none may lead. */
   public ForcedStart forceStart(String replicaId) throws IOException {
-    ApiCall call = ApiCall.post("/v1/replicas/{replica}/force-start", replicaId);
+    ApiCall call =
+        ApiCall.post("/v1/replicas/{replica}/force-start", replicaId)
+            .withServerWait(TOKEN_LOOKUP_WAIT);
     List<String> failures = new ArrayList<>();
     for (URI endpoint : config.endpoints()) {
       try (var client =

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNullElse;
 import dev.freezeframe.api.ApiError;
 import dev.freezeframe.api.ErrorCode;
 import dev.freezeframe.client.ClientException.Kind;
+import java.net.SocketTimeoutException;
 import java.net.URI;
 import java.security.cert.CertificateException;
 import java.time.Duration;
@@ -26,6 +27,15 @@ final class RetryPolicy {
   /** The backoff is this fraction of the outage so far, so it adds little to a short failover. */
   private static final int BACKOFF_DIVISOR = 25;
 
+  /**
+   * A replica that has kept a request for this fraction of the failover timeout was serving it. A
+   * follower, or a leader without a quorum, answers sooner.
+   */
+  private static final int SERVED_TIME_DIVISOR = 5;
+
+  /** Ends a call that makes each leader fail. */
+  private static final int MAX_OUTAGE_COUNT = 8;
+
   private final ApiCall call;
   private final LeaderTracker tracker;
   private final Duration failoverTimeout;
@@ -34,6 +44,8 @@ final class RetryPolicy {
   private final Set<URI> endpointsRefusingToken = new HashSet<>();
   private final Set<URI> untrustedEndpoints = new HashSet<>();
   private Duration outageStart = Duration.ZERO;
+  private Duration attemptStart = Duration.ZERO;
+  private int outageCount;
   private int attemptCount;
   private boolean mayHaveTakenEffect;
   private boolean tokenMayBeValid;
@@ -57,6 +69,9 @@ final class RetryPolicy {
     } else {
       recordFailure(endpoint, requireNonNullElse(failure.getMessage(), failure.toString()));
     }
+    if (requestStarted && !(failure instanceof SocketTimeoutException)) {
+      restartOutageIfServed();
+    }
     tracker.skipEndpoint(endpoint);
     if ((requestStarted && !call.isIdempotent())
         || untrustedEndpoints.containsAll(tracker.getEndpoints())) {
@@ -70,6 +85,7 @@ final class RetryPolicy {
     recordFailure(endpoint, error.message());
     switch (httpStatus) {
       case 307, 503 -> {
+        restartOutageIfServed();
         mayHaveTakenEffect |= error.hasCode(ErrorCode.LEADERSHIP_LOST);
         if (mayHaveTakenEffect && !call.isIdempotent()) {
           throw new ClientException(Kind.OUTCOME_UNKNOWN, error);
@@ -94,19 +110,36 @@ final class RetryPolicy {
     waitForNextAttempt();
   }
 
-  /** Follows a redirect only to a configured endpoint, since the token goes with it. */
+  /**
+   * A replica can name one that has joined since the client was configured. That endpoint is tried
+   * last, because the configuration may have another address for it. Like any other, it gets the
+   * token only after it has shown a certificate of the cluster for its host name.
+   */
   private void followRedirect(URI endpoint, String location) {
-    tracker.getEndpoints().stream()
-        .filter(candidate -> location.startsWith(candidate + "/"))
-        .findFirst()
-        .ifPresentOrElse(
-            leader -> tracker.replaceEndpoint(endpoint, leader),
-            () -> {
-              failuresByEndpoint.put(
-                  endpoint,
-                  "redirects to " + location + ", which is not among the configured endpoints");
-              tracker.skipEndpoint(endpoint);
-            });
+    URI leader;
+    try {
+      // The path can have characters that URI refuses.
+      leader = ClientConfig.toEndpoint(URI.create(location.replaceFirst("(?<=[^/])/(?!/).*", "")));
+    } catch (IllegalArgumentException e) {
+      failuresByEndpoint.put(endpoint, "redirects to an invalid location: " + e.getMessage());
+      tracker.skipEndpoint(endpoint);
+      return;
+    }
+    if (tracker.getConfiguredEndpoints().contains(leader)) {
+      tracker.replaceEndpoint(endpoint, leader);
+    } else {
+      tracker.addEndpoint(leader);
+      tracker.skipEndpoint(endpoint);
+    }
+  }
+
+  /** A leader that fails late in a long request begins an outage, whatever preceded the request. */
+  private void restartOutageIfServed() {
+    Duration elapsed = getElapsed();
+    if (elapsed.minus(attemptStart).compareTo(failoverTimeout.dividedBy(SERVED_TIME_DIVISOR)) >= 0
+        && ++outageCount <= MAX_OUTAGE_COUNT) {
+      outageStart = elapsed;
+    }
   }
 
   private Kind classifyError(int httpStatus, ApiError error) {
@@ -155,6 +188,7 @@ final class RetryPolicy {
       Thread.currentThread().interrupt();
       throw createFailure("the request was interrupted");
     }
+    attemptStart = getElapsed();
   }
 
   private Duration getElapsed() {

@@ -1,6 +1,7 @@
 package dev.freezeframe.client;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatNoException;
 import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
 import dev.freezeframe.api.ApiError;
@@ -10,11 +11,13 @@ import java.net.URI;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 class RetryPolicyTest {
   private static final URI ENDPOINT = URI.create("https://localhost:7401");
+  private static final ApiError NOT_LEADER = ApiError.of(ErrorCode.NOT_LEADER, "not the leader");
 
   @ParameterizedTest
   @CsvSource({"false, UNAUTHORIZED", "true, OUTCOME_UNKNOWN"})
@@ -31,5 +34,29 @@ class RetryPolicyTest {
             () -> policy.onErrorReply(ENDPOINT, 401, error, Optional.empty()));
 
     assertThat(failure.getKind()).isEqualTo(expected);
+  }
+
+  @Test
+  void retriesALongRequestThatBeganWithARedirect() throws InterruptedException {
+    Duration failoverTimeout = Duration.ofSeconds(3);
+    var tracker = new LeaderTracker(List.of(ENDPOINT), /* pool= */ null);
+    var policy = new RetryPolicy(ApiCall.get("/v1/runs"), tracker, failoverTimeout);
+    policy.onErrorReply(ENDPOINT, 307, NOT_LEADER, Optional.of(ENDPOINT + "/v1/runs"));
+    Thread.sleep(failoverTimeout);
+
+    assertThatNoException()
+        .isThrownBy(() -> policy.onConnectionFailure(ENDPOINT, new EOFException(), true));
+  }
+
+  @Test
+  void triesTheConfiguredEndpointsBeforeALearnedOneThatIsUnreachable() {
+    URI tunnel = URI.create("https://localhost:8401");
+    var tracker = new LeaderTracker(List.of(ENDPOINT, tunnel), /* pool= */ null);
+    var policy = new RetryPolicy(ApiCall.get("/v1/runs"), tracker, Duration.ofMinutes(1));
+
+    policy.onErrorReply(ENDPOINT, 307, NOT_LEADER, Optional.of("https://internal:7401/v1/a b"));
+
+    assertThat(tracker.getPresumedLeader()).isEqualTo(tunnel);
+    assertThat(tracker.getEndpoints()).endsWith(URI.create("https://internal:7401"));
   }
 }

@@ -34,7 +34,7 @@ public final class TemporaryCluster implements AutoCloseable {
   }
 
   public void start() throws IOException, InterruptedException {
-    startWith(() -> cluster.start(LocalClusterOptions.DEFAULT));
+    startWith(() -> cluster.start(LocalClusterOptions.TEMPORARY));
   }
 
   /** Holds the lock, so that a cleanup after a signal sees every node that was started. */

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNullElse;
 
 import dev.freezeframe.client.ClientException;
 import dev.freezeframe.files.InvalidTreeException;
+import dev.freezeframe.transport.config.InvalidConfigException;
 import dev.freezeframe.workflow.InvalidWorkflowException;
 import java.io.IOException;
 import java.io.PrintWriter;
@@ -29,6 +30,7 @@ public record Failure(ExitCode exitCode, String message, Object document) {
           create(ExitCode.INVALID_INPUT, "invalid_usage", message);
       case InvalidWorkflowException _ ->
           create(ExitCode.INVALID_INPUT, "invalid_workflow", message);
+      case InvalidConfigException _ -> create(ExitCode.INVALID_INPUT, "invalid_input", message);
       case InvalidTreeException _ -> forInvalidPath(message);
       case UncheckedIOException e -> fromException(requireNonNull(e.getCause()));
       case CompletionException e when e.getCause() instanceof Exception cause ->

@@ -71,7 +71,9 @@ public final class DemoCommand extends CliCommand {
     transcript.beginStep(
         "Start a cluster", "Each coordinator and each worker is a process of its own.");
     String directory = cluster.getDirectory().toString();
-    cluster.startWith(() -> transcript.runCommand("local", "start", "--directory", directory));
+    cluster.startWith(
+        () ->
+            transcript.runCommand("local", "start", "--directory", directory, "--sandbox", "auto"));
     transcript.exportConfig(cluster.getClientConfigFile());
   }
 

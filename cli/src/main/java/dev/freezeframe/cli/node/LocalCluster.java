@@ -122,6 +122,9 @@ public final class LocalCluster {
           }
           waitReason = "waiting for " + String.join(", ", pendingIds);
         } catch (ClientException e) {
+          if (e.getKind() == ClientException.Kind.UNAUTHORIZED) {
+            throw e;
+          }
           waitReason = e.getMessage();
         }
         Thread.sleep(POLL_INTERVAL);

@@ -1,6 +1,7 @@
 package dev.freezeframe.cli.node;
 
 import dev.freezeframe.cli.command.CommandException;
+import dev.freezeframe.transport.config.NodeProperties;
 import java.nio.file.Path;
 import java.util.Map;
 import java.util.Optional;
@@ -24,6 +25,16 @@ public record LocalClusterOptions(
   public static final LocalClusterOptions DEFAULT =
       new LocalClusterOptions(
           3, Optional.empty(), Optional.empty(), Optional.empty(), Map.of(), Map.of());
+
+  /** For a cluster that lasts for one command, so that its credentials protect no other user. */
+  public static final LocalClusterOptions TEMPORARY =
+      new LocalClusterOptions(
+          DEFAULT.coordinatorCount(),
+          Optional.empty(),
+          Optional.empty(),
+          Optional.empty(),
+          Map.of(),
+          Map.of(NodeProperties.SANDBOX, "auto"));
 
   static final int DEFAULT_WORKER_COUNT = 4;
 

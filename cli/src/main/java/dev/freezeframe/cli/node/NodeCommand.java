@@ -1,10 +1,10 @@
 package dev.freezeframe.cli.node;
 
-import dev.freezeframe.transport.HaltingControlThread;
 import dev.freezeframe.cli.command.CliCommand;
 import dev.freezeframe.cli.command.CommandContext;
 import dev.freezeframe.cli.command.CommandException;
 import dev.freezeframe.cli.command.ExitCode;
+import dev.freezeframe.transport.HaltingControlThread;
 import dev.freezeframe.transport.NodeIdentity;
 import dev.freezeframe.transport.config.NodeDirectory;
 import dev.freezeframe.transport.tls.NodeCredentials;

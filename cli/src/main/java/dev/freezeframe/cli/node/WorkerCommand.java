@@ -104,6 +104,9 @@ public final class WorkerCommand extends NodeCommand {
   @Override
   Runnable startNode(NodeDirectory directory) throws IOException, InterruptedException {
     entries.putAll(workerOptions.getEntries());
+    if (tokenFile != null && Files.isRegularFile(tokenFile)) {
+      entries.put(NodeProperties.JOIN_TOKEN_FILE, tokenFile.toRealPath());
+    }
     if (!Files.exists(directory.getConfigFile())) {
       joinCluster(directory);
     }

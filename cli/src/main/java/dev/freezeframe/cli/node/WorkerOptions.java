@@ -50,7 +50,7 @@ final class WorkerOptions {
   @Option(
       names = "--sandbox",
       paramLabel = "MODE",
-      description = "auto (default), namespaces or none.")
+      description = "namespaces (default), none, or auto to fall back to none.")
   void setSandboxMode(String mode) {
     entries.put(NodeProperties.SANDBOX, mode);
   }

@@ -109,13 +109,9 @@ public final class CredentialFilter {
         return CredentialKind.classifyDirectory(path);
       }
       // The files of procfs have size 0, and reading one can block.
-      if (!attributes.isRegularFile()
-          || attributes.size() == 0
-          || attributes.size() > CredentialKind.MAX_FILE_BYTES) {
-        return Optional.empty();
-      }
-      byte[] content = Files.readAllBytes(path);
-      return CredentialKind.classifyContent(content, 0, content.length);
+      return attributes.isRegularFile() && attributes.size() > 0
+          ? CredentialKind.classifyFile(path)
+          : Optional.empty();
     } catch (IOException _) {
       // The scan cannot read the file either, and reports that.
       return Optional.empty();

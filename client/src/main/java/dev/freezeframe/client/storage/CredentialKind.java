@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.freezeframe.api.Json;
 import java.io.IOException;
+import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Optional;
@@ -19,10 +20,18 @@ enum CredentialKind {
   CLUSTER_DIRECTORY("the directory of a cluster"),
   NODE_DIRECTORY("the directory of a node");
 
-  /** Larger files are not examined. The largest credential, a join token, has about 1 KiB. */
-  static final int MAX_FILE_BYTES = 64 << 10;
+  /** A larger file is not parsed as a client configuration, but its token is found. */
+  private static final int MAX_DOCUMENT_BYTES = 64 << 10;
 
-  private static final Pattern USER_TOKEN_FORMAT = Pattern.compile("\\bfft_[\\w-]{43}(?![\\w-])");
+  private static final int CHUNK_BYTES = 256 << 10;
+
+  /** Exceeds what the pattern of a token has to see. */
+  private static final int CHUNK_OVERLAP_BYTES = 4 << 10;
+
+  /** The last character encodes only four bits. */
+  private static final Pattern USER_TOKEN_FORMAT =
+      Pattern.compile("\\bfft_[\\w-]{42}[AEIMQUYcgkosw048](?![\\w-])");
+
   private static final Pattern JOIN_TOKEN_FORMAT = Pattern.compile("ffjoin1\\.[\\w-]{80,}\\.");
 
   /**
@@ -41,23 +50,44 @@ enum CredentialKind {
     return description;
   }
 
-  static Optional<CredentialKind> classifyContent(byte[] buffer, int offset, int length) {
-    if (length > MAX_FILE_BYTES) {
-      return Optional.empty();
+  static Optional<CredentialKind> classifyFile(Path file) throws IOException {
+    try (InputStream input = Files.newInputStream(file)) {
+      byte[] chunk = input.readNBytes(CHUNK_BYTES);
+      if (chunk.length < CHUNK_BYTES) {
+        return classifyContent(chunk, 0, chunk.length);
+      }
+      int length = CHUNK_BYTES;
+      Optional<CredentialKind> kind = findToken(new String(chunk, ISO_8859_1));
+      while (kind.isEmpty() && length == CHUNK_BYTES) {
+        System.arraycopy(chunk, length - CHUNK_OVERLAP_BYTES, chunk, 0, CHUNK_OVERLAP_BYTES);
+        length =
+            CHUNK_OVERLAP_BYTES
+                + input.readNBytes(chunk, CHUNK_OVERLAP_BYTES, CHUNK_BYTES - CHUNK_OVERLAP_BYTES);
+        kind = findToken(new String(chunk, 0, length, ISO_8859_1));
+      }
+      return kind;
     }
+  }
+
+  static Optional<CredentialKind> classifyContent(byte[] buffer, int offset, int length) {
     // A substring search is vectorized, so each slower test has one before it.
     String text = new String(buffer, offset, length, ISO_8859_1);
-    if (text.contains("\"ca_certificate\"") && isClientConfiguration(buffer, offset, length)) {
+    if (length <= MAX_DOCUMENT_BYTES
+        && text.contains("\"ca_certificate\"")
+        && isClientConfiguration(buffer, offset, length)) {
       return Optional.of(CLIENT_CONFIGURATION);
-    }
-    if (text.contains("fft_") && containsUserToken(text)) {
-      return Optional.of(USER_TOKEN);
-    }
-    if (text.contains("ffjoin1.") && JOIN_TOKEN_FORMAT.matcher(text).find()) {
-      return Optional.of(JOIN_TOKEN);
     }
     return text.stripLeading().startsWith("-----BEGIN") && text.contains(PRIVATE_KEY_PREFIX)
         ? Optional.of(PRIVATE_KEY)
+        : findToken(text);
+  }
+
+  private static Optional<CredentialKind> findToken(String text) {
+    if (text.contains("fft_") && containsUserToken(text)) {
+      return Optional.of(USER_TOKEN);
+    }
+    return text.contains("ffjoin1.") && JOIN_TOKEN_FORMAT.matcher(text).find()
+        ? Optional.of(JOIN_TOKEN)
         : Optional.empty();
   }
 

@@ -10,6 +10,7 @@ import dev.freezeframe.api.Json;
 import dev.freezeframe.api.MediaTypes;
 import dev.freezeframe.coordinator.blocking.ApiException;
 import dev.freezeframe.protocol.User;
+import java.io.FilterInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
@@ -18,6 +19,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.function.BooleanSupplier;
 import org.eclipse.jetty.http.HttpHeader;
 import org.eclipse.jetty.io.Content;
 import org.eclipse.jetty.server.Request;
@@ -33,10 +35,16 @@ public final class ApiExchange {
   private final Response response;
   private final Map<String, String> pathParameters;
   private final Optional<User> user;
+  private final BooleanSupplier isRevoked;
   private final Fields queryParameters;
 
   ApiExchange(
-      Request request, Response response, Map<String, String> pathParameters, Optional<User> user) {
+      Request request,
+      Response response,
+      Map<String, String> pathParameters,
+      Optional<User> user,
+      BooleanSupplier isRevoked) {
+    this.isRevoked = isRevoked;
     this.request = request;
     this.response = response;
     this.pathParameters = pathParameters;
@@ -136,10 +144,24 @@ public final class ApiExchange {
 
   /**
    * Returns the body, with no limit on its size. Call it once. It may be read while the reply is
-   * written.
+   * written. Reads fail once the request's token has been revoked.
    */
   public InputStream getRequestStream() {
-    return Content.Source.asInputStream(request);
+    return new FilterInputStream(Content.Source.asInputStream(request)) {
+      @Override
+      public int read() throws IOException {
+        int value = in.read();
+        checkToken();
+        return value;
+      }
+
+      @Override
+      public int read(byte[] buffer, int offset, int length) throws IOException {
+        int byteCount = in.read(buffer, offset, length);
+        checkToken();
+        return byteCount;
+      }
+    };
   }
 
   public void setHeader(String name, String value) {
@@ -158,6 +180,7 @@ public final class ApiExchange {
   /**
    * Sends the headers of a 200 reply and returns its unbuffered body. Closing the stream does
    * nothing, so an exception that passes through a try-with-resources still aborts the reply.
+   * Writes fail once the request's token has been revoked.
    */
   public OutputStream startResponse(String mediaType) throws IOException {
     response.getHeaders().put(HttpHeader.CONTENT_TYPE, mediaType);
@@ -174,9 +197,16 @@ public final class ApiExchange {
 
       @Override
       public void write(byte[] buffer, int offset, int length) throws IOException {
+        checkToken();
         Content.Sink.write(response, false, ByteBuffer.wrap(buffer, offset, length));
       }
     };
+  }
+
+  private void checkToken() throws IOException {
+    if (isRevoked.getAsBoolean()) {
+      throw new IOException("the token of user " + getUser().getName() + " has been revoked");
+    }
   }
 
   /** Lets the client stay silent indefinitely, as the user of a terminal may. */

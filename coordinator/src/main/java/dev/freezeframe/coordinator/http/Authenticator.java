@@ -10,6 +10,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.function.BooleanSupplier;
 
 /** Finds the user that a token belongs to. Thread-safe. */
 public final class Authenticator {
@@ -49,6 +50,23 @@ public final class Authenticator {
   /** Looks up a token's hash, so the time that this takes reveals nothing about valid tokens. */
   public Optional<User> findUser(String tokenHash) {
     return Optional.ofNullable(getIndex().usersByTokenHash().get(tokenHash));
+  }
+
+  /** Like {@link #findUser(String)}, with {@code replicatedUsers} for those that are applied. */
+  Optional<User> findUser(String tokenHash, Map<String, User> replicatedUsers) {
+    return Optional.ofNullable(createIndex(replicatedUsers).usersByTokenHash().get(tokenHash));
+  }
+
+  /**
+   * Returns a test of whether the token of {@code user} has been revoked or replaced since this
+   * call. A follower may not have applied the token's creation yet, which does not count.
+   */
+  BooleanSupplier watchRevocation(User user) {
+    User initialState = getUsers().get(user.getName());
+    return () -> {
+      User state = getUsers().get(user.getName());
+      return !user.equals(state) && !Objects.equals(state, initialState);
+    };
   }
 
   private Index getIndex() {

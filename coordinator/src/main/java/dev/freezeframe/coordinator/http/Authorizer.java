@@ -15,7 +15,7 @@ import java.util.Optional;
  */
 record Authorizer(Authenticator authenticator, ReplicaDirectory replicas) {
   User authorizeToken(String token, User.Role requiredRole, Route.Consistency consistency)
-      throws InterruptedException {
+      throws IOException, InterruptedException {
     String tokenHash = Tokens.hashToken(token);
     Optional<User> localUser =
         authenticator.findUser(tokenHash).filter(user -> hasRole(user, requiredRole));
@@ -32,9 +32,14 @@ record Authorizer(Authenticator authenticator, ReplicaDirectory replicas) {
       }
       // Monitoring and recovery must work without a quorum. Before its log is replayed, a replica
       // knows only the tokens of its snapshot, which may have been revoked long ago.
-      return localUser
-          .filter(_ -> consistency != Route.Consistency.DELEGATED)
-          .filter(_ -> consistency == Route.Consistency.RECOVERY || replicas.hasAppliedLog())
+      Optional<User> lastKnownUser =
+          switch (consistency) {
+            case RECOVERY -> authenticator.findUser(tokenHash, replicas.fetchStoredUsers());
+            case DELEGATED -> Optional.empty();
+            default -> localUser.filter(_ -> replicas.hasAppliedLog());
+          };
+      return lastKnownUser
+          .filter(user -> hasRole(user, requiredRole))
           .orElseThrow(
               () ->
                   new ApiException(

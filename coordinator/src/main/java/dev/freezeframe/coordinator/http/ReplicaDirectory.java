@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.net.URI;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 
 /** What the HTTP API needs to know about the coordinator replicas. Thread-safe. */
@@ -26,6 +27,9 @@ public interface ReplicaDirectory {
    * @throws IOException if no such leader answers promptly
    */
   Optional<User> fetchConfirmedUser(String tokenHash) throws IOException, InterruptedException;
+
+  /** Returns the users by name, from the most advanced log among the replicas that answer. */
+  Map<String, User> fetchStoredUsers() throws IOException;
 
   /** Returns when this replica may have become the leader, and after {@code timeout} at most. */
   void waitForLeadership(Duration timeout) throws InterruptedException;

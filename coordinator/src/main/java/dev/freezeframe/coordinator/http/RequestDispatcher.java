@@ -77,7 +77,8 @@ final class RequestDispatcher extends Handler.Abstract {
       route
           .handler()
           .handleRequest(
-              new ApiExchange(request, response, match.pathParameters(), Optional.empty()));
+              new ApiExchange(
+                  request, response, match.pathParameters(), Optional.empty(), () -> false));
       return;
     }
     // Read first, because a replica's users are current only once it leads.
@@ -89,13 +90,20 @@ final class RequestDispatcher extends Handler.Abstract {
     limiter.admitRequest(user.getName());
     try {
       callHandler(
-          route, new ApiExchange(request, response, match.pathParameters(), Optional.of(user)));
+          route,
+          new ApiExchange(
+              request,
+              response,
+              match.pathParameters(),
+              Optional.of(user),
+              services.authenticator().watchRevocation(user)));
     } finally {
       limiter.finishRequest(user.getName());
     }
   }
 
-  private User authorizeRequest(Request request, Route route) throws InterruptedException {
+  private User authorizeRequest(Request request, Route route)
+      throws IOException, InterruptedException {
     String header = request.getHeaders().get(HttpHeader.AUTHORIZATION);
     if (header == null
         || !header.regionMatches(true, 0, BEARER_PREFIX, 0, BEARER_PREFIX.length())) {

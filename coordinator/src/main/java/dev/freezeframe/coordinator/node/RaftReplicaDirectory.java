@@ -39,6 +39,7 @@ final class RaftReplicaDirectory implements ReplicaDirectory {
   private final RaftReplica replica;
   private final RpcClient rpcClient;
   private final ConfirmedUserLookup confirmedUsers;
+  private final StoredUserLookup storedUsers;
 
   RaftReplicaDirectory(
       ReplicatedCoordinator coordinator, Authenticator authenticator, Transport transport) {
@@ -47,8 +48,14 @@ final class RaftReplicaDirectory implements ReplicaDirectory {
     this.ownId = transport.getIdentity().nodeId();
     this.coordinator = coordinator;
     this.replica = coordinator.getReplica();
+    this.storedUsers = new StoredUserLookup(replica, transport);
     this.rpcClient = transport.getRpcClient();
     transport.getRpcServer().registerMethod(DESCRIBE, (_, _) -> describeOwnReplica());
+  }
+
+  @Override
+  public Map<String, User> fetchStoredUsers() throws IOException {
+    return storedUsers.fetchUsers();
   }
 
   @Override

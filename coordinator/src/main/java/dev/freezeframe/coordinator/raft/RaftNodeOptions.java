@@ -1,9 +1,9 @@
 package dev.freezeframe.coordinator.raft;
 
-import java.util.function.IntSupplier;
 import com.alipay.sofa.jraft.option.NodeOptions;
 import com.alipay.sofa.jraft.option.RaftOptions;
 import com.alipay.sofa.jraft.option.ReadOnlyOption;
+import java.util.function.IntSupplier;
 
 /** SOFAJRaft's settings. They also carry the replica's client to {@link TransportRpcFactory}. */
 final class RaftNodeOptions extends NodeOptions {
@@ -23,7 +23,11 @@ final class RaftNodeOptions extends NodeOptions {
   private final VoteFilter voteFilter;
   private final IntSupplier catchUpMargin;
 
-  RaftNodeOptions(ReplicaStorage storage, ReplicaRpcClient client, VoteFilter voteFilter, IntSupplier catchUpMargin) {
+  RaftNodeOptions(
+      ReplicaStorage storage,
+      ReplicaRpcClient client,
+      VoteFilter voteFilter,
+      IntSupplier catchUpMargin) {
     this.catchUpMargin = catchUpMargin;
     this.client = client;
     this.voteFilter = voteFilter;

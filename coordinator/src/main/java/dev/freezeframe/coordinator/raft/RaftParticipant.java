@@ -1,14 +1,12 @@
 package dev.freezeframe.coordinator.raft;
 
-import com.alipay.sofa.jraft.error.RaftError;
-import org.jspecify.annotations.Nullable;
-import com.alipay.sofa.jraft.storage.snapshot.Snapshot;
 import com.alipay.sofa.jraft.NodeManager;
 import com.alipay.sofa.jraft.Status;
 import com.alipay.sofa.jraft.conf.Configuration;
 import com.alipay.sofa.jraft.core.NodeImpl;
 import com.alipay.sofa.jraft.core.State;
 import com.alipay.sofa.jraft.entity.PeerId;
+import com.alipay.sofa.jraft.error.RaftError;
 import com.alipay.sofa.jraft.rpc.RpcRequestClosure;
 import com.alipay.sofa.jraft.rpc.RpcRequests.AppendEntriesRequest;
 import com.alipay.sofa.jraft.rpc.RpcRequests.GetFileRequest;
@@ -17,6 +15,7 @@ import com.alipay.sofa.jraft.rpc.RpcRequests.RequestVoteRequest;
 import com.alipay.sofa.jraft.rpc.RpcRequests.RequestVoteResponse;
 import com.alipay.sofa.jraft.rpc.RpcRequests.TimeoutNowRequest;
 import com.alipay.sofa.jraft.storage.FileService;
+import com.alipay.sofa.jraft.storage.snapshot.Snapshot;
 import com.alipay.sofa.jraft.util.concurrent.DefaultFixedThreadsExecutorGroupFactory;
 import com.google.protobuf.Message;
 import dev.freezeframe.protocol.ReplicaStatus;
@@ -29,6 +28,7 @@ import java.util.Optional;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -64,7 +64,9 @@ final class RaftParticipant {
     ReplicaStatus mostAdvanced = statusQuorum.getMostAdvancedStatus();
     context.storage().getVotes().abstainInTerm(statusQuorum.getHighestTerm());
     context.client().setMembers(statusQuorum.getMembers());
-    var options = new RaftNodeOptions(context.storage(), context.client(), voteFilter, leadership::getCatchUpMargin);
+    var options =
+        new RaftNodeOptions(
+            context.storage(), context.client(), voteFilter, leadership::getCatchUpMargin);
     options.setFsm(
         new StateMachineDriver(
             node, leadership, context, statusQuorum.ownStatus().getLastLogIndex()));

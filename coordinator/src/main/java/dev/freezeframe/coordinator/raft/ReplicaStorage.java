@@ -1,6 +1,5 @@
 package dev.freezeframe.coordinator.raft;
 
-import java.util.Optional;
 import static java.util.Objects.requireNonNull;
 
 import com.alipay.sofa.jraft.JRaftServiceFactory;
@@ -16,8 +15,6 @@ import com.alipay.sofa.jraft.option.RaftOptions;
 import com.alipay.sofa.jraft.storage.LogStorage;
 import com.alipay.sofa.jraft.storage.RaftMetaStorage;
 import com.alipay.sofa.jraft.storage.SnapshotStorage;
-import com.alipay.sofa.jraft.storage.snapshot.SnapshotReader;
-import com.alipay.sofa.jraft.storage.snapshot.local.LocalSnapshotStorage;
 import com.alipay.sofa.jraft.util.Utils;
 import dev.freezeframe.protocol.ReplicaStatus;
 import dev.freezeframe.transport.config.CoordinatorEndpoint;
@@ -26,6 +23,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 

@@ -1,17 +1,17 @@
 package dev.freezeframe.coordinator.raft;
 
-import java.io.InputStream;
-import com.alipay.sofa.jraft.storage.snapshot.Snapshot;
-import com.alipay.sofa.jraft.entity.RaftOutter.SnapshotMeta;
-import com.google.protobuf.ByteString;
 import com.alipay.sofa.jraft.entity.LocalFileMetaOutter.LocalFileMeta;
+import com.alipay.sofa.jraft.entity.RaftOutter.SnapshotMeta;
+import com.alipay.sofa.jraft.storage.snapshot.Snapshot;
 import com.alipay.sofa.jraft.storage.snapshot.SnapshotReader;
 import com.alipay.sofa.jraft.storage.snapshot.SnapshotWriter;
 import com.alipay.sofa.jraft.util.Utils;
+import com.google.protobuf.ByteString;
 import dev.freezeframe.files.LocalFiles;
 import java.io.BufferedInputStream;
 import java.io.BufferedOutputStream;
 import java.io.IOException;
+import java.io.InputStream;
 import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -81,7 +81,8 @@ final class SnapshotFiles {
   static void verifyMetadata(Snapshot snapshot, SnapshotMeta metadata) throws IOException {
     // Snapshots of earlier releases lack this checksum.
     if (!(snapshot.getFileMeta(FILE_NAME) instanceof LocalFileMeta entry)
-        || (entry.hasUserMeta() && !entry.getUserMeta().equals(computeMetadataChecksum(metadata)))) {
+        || (entry.hasUserMeta()
+            && !entry.getUserMeta().equals(computeMetadataChecksum(metadata)))) {
       throw createMismatchError(snapshot, Snapshot.JRAFT_SNAPSHOT_META_FILE);
     }
   }

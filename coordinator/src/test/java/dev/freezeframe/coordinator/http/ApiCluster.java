@@ -90,6 +90,9 @@ final class ApiCluster implements AutoCloseable {
   private final ScriptedWorker worker =
       new ScriptedWorker(WORKER, new ScriptedWorker.Script() {}, this::sendToLeader);
 
+  /** The host in a redirect. The certificate is for 127.0.0.1 only. */
+  volatile String leaderHost = "127.0.0.1";
+
   /** While false, the worker confirms no directive and reaps no attempt. */
   volatile boolean isWorkerResponsive = true;
 
@@ -300,6 +303,11 @@ final class ApiCluster implements AutoCloseable {
     }
 
     @Override
+    public Map<String, User> fetchStoredUsers() {
+      return coordinator.getService().getUsers();
+    }
+
+    @Override
     public boolean hasAppliedLog() {
       return !isLagging;
     }
@@ -322,7 +330,9 @@ final class ApiCluster implements AutoCloseable {
     public Optional<URI> findLeaderUri() {
       return Optional.of(knownLeaderIndex)
           .filter(known -> known != NO_LEADER)
-          .map(known -> getProxy(known).getUri());
+          .map(
+              known ->
+                  URI.create("https://" + leaderHost + ":" + getProxy(known).getUri().getPort()));
     }
 
     @Override

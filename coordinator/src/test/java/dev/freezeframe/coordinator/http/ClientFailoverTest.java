@@ -196,16 +196,24 @@ class ClientFailoverTest {
   }
 
   @Test
-  void redirectOutsideTheConfiguredEndpointsIsNotFollowed() {
+  void redirectToAnUnconfiguredReplicaIsFollowed() {
+    ClientConfig config = cluster.createConfig(ADMIN_TOKEN);
+    FreezeframeClient followerClient =
+        cluster.connect(config.withEndpoints(List.of(cluster.getProxy(1).getUri())), TIMEOUT);
+
+    assertThat(followerClient.listRuns().runs()).isEqualTo(client.listRuns().runs());
+  }
+
+  @Test
+  void redirectToAHostOutsideTheCertificateGetsNoToken() {
+    cluster.leaderHost = "localhost";
     ClientConfig config = cluster.createConfig(ADMIN_TOKEN);
     FreezeframeClient followerClient =
         cluster.connect(
-            new ClientConfig(
-                List.of(cluster.getProxy(1).getUri()), ADMIN_TOKEN, config.caCertificate()),
-            Duration.ofSeconds(2));
+            config.withEndpoints(List.of(cluster.getProxy(1).getUri())), Duration.ofSeconds(10));
 
     assertThat(catchFailure(Kind.UNREACHABLE, followerClient::listRuns))
-        .hasMessageContaining("not among the configured endpoints");
+        .hasMessageContaining("its certificate does not match its host name");
   }
 
   @Test

@@ -1,24 +1,24 @@
 package dev.freezeframe.coordinator.raft;
 
-import static org.awaitility.Awaitility.await;
-import java.time.Duration;
-import com.alipay.sofa.jraft.rpc.RpcRequests.AppendEntriesRequest;
-import com.alipay.sofa.jraft.entity.EnumOutter.EntryType;
-import com.google.protobuf.Message;
-import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.concurrent.FutureTask;
 import static dev.freezeframe.coordinator.raft.ReplicaGroup.waitUntil;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
 
+import com.alipay.sofa.jraft.entity.EnumOutter.EntryType;
+import com.alipay.sofa.jraft.rpc.RpcRequests.AppendEntriesRequest;
+import com.google.protobuf.Message;
 import dev.freezeframe.coordinator.raft.ReplicaGroup.Member;
 import dev.freezeframe.transport.config.CoordinatorEndpoint;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.FutureTask;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -195,7 +195,10 @@ final class RaftReplicaTest {
       removed.transport.requestFilter = (_, request) -> !hasConfiguration(request, true);
       var change =
           new FutureTask<>(
-              () -> { removed.replica.replaceMember(removed.id, replacement.endpoint); return true; });
+              () -> {
+                removed.replica.replaceMember(removed.id, replacement.endpoint);
+                return true;
+              });
       Thread.startVirtualThread(change);
       waitUntil(() -> removed.replica.getMembers().equals(List.of(replacement.endpoint)));
       removed.crash();

@@ -1,11 +1,10 @@
 package dev.freezeframe.coordinator.raft;
 
-import com.google.protobuf.Message;
-import java.util.function.BiPredicate;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import com.google.protobuf.Message;
 import dev.freezeframe.transport.NodeIdentity;
 import dev.freezeframe.transport.config.ClusterConfig;
 import dev.freezeframe.transport.config.ClusterTimeouts;
@@ -26,6 +25,7 @@ import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.Callable;
+import java.util.function.BiPredicate;
 import org.apache.commons.io.FileUtils;
 
 /** Replicas in one process, with real TLS connections on loopback and real directories. */
@@ -154,7 +154,8 @@ final class ReplicaGroup implements AutoCloseable {
       start(getOptions(), replica == null ? transport.requestFilter : (_, _) -> true);
     }
 
-    void start(ReplicaOptions options, BiPredicate<String, Message> requestFilter) throws IOException {
+    void start(ReplicaOptions options, BiPredicate<String, Message> requestFilter)
+        throws IOException {
       if (replica != null) {
         listenOnPort(endpoint.nodePort());
       }

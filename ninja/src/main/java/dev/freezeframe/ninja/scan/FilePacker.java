@@ -105,7 +105,12 @@ final class FilePacker {
 
   private void addLargeFile(FileStatus file) {
     try {
-      addEntry(file, digests.getDigest(file));
+      Digest digest = digests.getDigest(file);
+      // A record as a pack of one file shows that this content has passed the filter.
+      if (digests.findPackDigest(List.of(digest)).isPresent() || filter.acceptEntry(file.path())) {
+        digests.recordPackDigest(List.of(digest), digest);
+        addEntry(file, digest);
+      }
     } catch (NoSuchFileException _) {
       // A temporary file has been deleted since its directory was listed.
     } catch (IOException e) {

@@ -12,6 +12,9 @@ import dev.freezeframe.fixture.TestCluster;
 import dev.freezeframe.fixture.TestRun;
 import dev.freezeframe.fixture.TestWorkflow;
 import java.io.IOException;
+import java.io.PrintStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
 import org.awaitility.Awaitility;
 import org.junit.jupiter.api.Test;
@@ -59,6 +62,35 @@ class BacktraceAndExecIT {
                 .stdout())
         .isEqualTo("012");
     assertThat(run.getState()).isEqualTo("frozen");
+  }
+
+  @Test
+  void revocationEndsAnOpenShell() throws Exception {
+    TestWorkflow workflow = cluster.createWorkflow();
+    workflow.addTask("link", "exit 1");
+    TestRun run = workflow.submit("--on-failure", "hold");
+    run.waitUntilFailed();
+    Path config = cluster.createDirectory("alice").resolve("alice.json");
+    cluster.getCli().run("token", "create", "alice", "--output", config).expectSuccess();
+    Path marker = config.resolveSibling("marker");
+    Process shell =
+        cluster
+            .getCli()
+            .createProcessBuilder("exec", "--config", config, run.id(), "link", "--", "sh")
+            .start();
+    try (PrintStream input = new PrintStream(shell.getOutputStream(), true, UTF_8)) {
+      input.println("touch " + marker);
+      Polling.waitUntil("the shell has executed a command", () -> Files.deleteIfExists(marker));
+
+      cluster.getCli().run("token", "revoke", "alice").expectSuccess();
+      input.println("touch " + marker + "; exit 0");
+
+      Polling.waitUntil("the shell has ended", () -> !shell.isAlive());
+      assertThat(marker).doesNotExist();
+      assertThat(shell.exitValue()).isNotZero();
+    } finally {
+      shell.destroyForcibly();
+    }
   }
 
   @Test

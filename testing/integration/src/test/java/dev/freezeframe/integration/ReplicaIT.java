@@ -2,7 +2,9 @@ package dev.freezeframe.integration;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.freezeframe.files.LocalFiles;
 import dev.freezeframe.fixture.ClusterNode;
+import dev.freezeframe.fixture.CommandResult;
 import dev.freezeframe.fixture.Polling;
 import dev.freezeframe.fixture.TestCluster;
 import dev.freezeframe.fixture.TestWorkflow;
@@ -17,6 +19,8 @@ import java.util.Properties;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ReplicaIT {
   @RegisterExtension final TestCluster cluster = new TestCluster("--workers", 2);
@@ -97,6 +101,33 @@ class ReplicaIT {
                 .stdout())
         .contains("Overrode");
     runWorkflow();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void forcedStartAcceptsOnlyTheCurrentAdmin(boolean isDiskEmpty) throws IOException {
+    Path config = cluster.createDirectory("alice").resolve("alice.json");
+    cluster
+        .getCli()
+        .run("token", "create", "alice", "--role", "admin", "--output", config)
+        .expectSuccess();
+    // With one replica down, the revocation is on the disks of both others.
+    cluster.killNode("coordinator-3");
+    cluster.getCli().run("token", "revoke", "admin", "--config", config).expectSuccess();
+    cluster.killNode("coordinator-2");
+    if (isDiskEmpty) {
+      LocalFiles.deleteRecursively(cluster.getDirectory().resolve("coordinator-2/data"));
+    }
+    Path logFile = startCoordinator("coordinator-2");
+    Polling.waitUntil(
+        "the replica explains its wait",
+        () -> Files.readString(logFile).contains("waits for coordinator-3 to confirm"));
+
+    cluster.getCli().run("replica", "force-start", "coordinator-2").expectExitCode(5);
+    CommandResult result =
+        cluster.getCli().run("replica", "force-start", "coordinator-2", "--config", config);
+
+    assertThat(result.expectSuccess().stdout()).contains("Overrode");
   }
 
   private void runWorkflow() {

@@ -86,6 +86,11 @@ class UploadedCredentialsIT {
     Files.writeString(
         files.resolve("environment"),
         "TOKEN=" + ClientConfig.load(cluster.getClientConfigFile()).token());
+    String token = ClientConfig.load(cluster.getClientConfigFile()).token();
+    Files.writeString(files.resolve("history"), "make\n".repeat(14_000) + token);
+    // This token spans the end of the first 256 KiB.
+    Files.writeString(
+        files.resolve("trace"), " ".repeat((256 << 10) - 20) + token + " ".repeat(1 << 20));
     Files.copy(source.resolve("join-token"), files.resolve("joining"));
     Files.copy(source.resolve("coordinator-1/ca-key.pem"), files.resolve("signing"));
     Files.copy(source.resolve("client.json"), directory.resolve("client.json"));

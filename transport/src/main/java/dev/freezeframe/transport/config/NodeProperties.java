@@ -8,6 +8,7 @@ import dev.freezeframe.transport.NodeIdentity;
 import java.io.IOException;
 import java.io.StringReader;
 import java.io.StringWriter;
+import java.nio.charset.CharacterCodingException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -34,6 +35,7 @@ public record NodeProperties(Map<String, String> entries) {
   public static final String DISK_QUOTA_BYTES = "disk-quota-bytes";
   public static final String CGROUP_DIRECTORY = "cgroup-directory";
   public static final String SANDBOX = "sandbox";
+  public static final String JOIN_TOKEN_FILE = "join-token-file";
   public static final String HIDDEN_SIBLINGS = "hidden-siblings";
   public static final String LABEL_PREFIX = "label.";
 
@@ -48,7 +50,7 @@ public record NodeProperties(Map<String, String> entries) {
   private static final String HTTPS_PORT = "https-port";
 
   private static final String ALL_INTERFACES = "0.0.0.0";
-  private static final List<String> SANDBOX_MODES = List.of("auto", "namespaces", "none");
+  private static final List<String> SANDBOX_MODES = List.of("namespaces", "auto", "none");
   private static final int MAX_SLOTS = 100_000;
   private static final long MAX_BYTES = 1L << 59;
   private static final Duration MAX_TIMEOUT = Duration.ofDays(1);
@@ -72,8 +74,14 @@ public record NodeProperties(Map<String, String> entries) {
 
   public static NodeProperties load(NodeDirectory directory) throws IOException {
     Properties properties = new Properties();
-    String text = Files.readString(directory.getConfigFile());
-    properties.load(new StringReader(text.replaceFirst("^\uFEFF", "")));
+    Path file = directory.getConfigFile();
+    try {
+      properties.load(new StringReader(Files.readString(file).replaceFirst("^\uFEFF", "")));
+    } catch (CharacterCodingException e) {
+      throw new InvalidConfigException(file + " is not valid UTF-8", e);
+    } catch (IllegalArgumentException e) {
+      throw new InvalidConfigException(file + ": " + e.getMessage(), e);
+    }
     Map<String, String> entries = new TreeMap<>();
     properties.forEach((key, value) -> entries.put(key.toString(), value.toString()));
     return new NodeProperties(entries);
@@ -149,7 +157,7 @@ public record NodeProperties(Map<String, String> entries) {
         reader.takeOptional(BIND_HOST).orElse(ALL_INTERFACES),
         reader.takePort(BIND_PORT, endpoint.nodePort()),
         reader.takePort("bind-https-port", endpoint.httpsPort()),
-        reader.takeString(ADMIN_TOKEN_SHA256),
+        reader.takeSha256(ADMIN_TOKEN_SHA256),
         reader.takeString(JOIN_TOKEN_ID),
         reader.takeOptionalCount("relay-group-size"),
         reader.takeOptionalCount("min-relayed-worker-count"),
@@ -198,6 +206,7 @@ public record NodeProperties(Map<String, String> entries) {
         reader.takeOptional(CGROUP_DIRECTORY).map(Path::of),
         sandboxMode,
         reader.takeOptionalGlob(HIDDEN_SIBLINGS),
+        reader.takeOptional(JOIN_TOKEN_FILE).map(Path::of),
         reader.takeNumber(DISK_QUOTA_BYTES, 1, MAX_BYTES));
   }
 

@@ -29,6 +29,15 @@ final class PropertyReader {
         .orElseThrow(() -> new IllegalArgumentException("'" + key + "' is missing"));
   }
 
+  /** The error omits the value, which may be a token that was pasted in place of its hash. */
+  String takeSha256(String key) {
+    String text = takeString(key);
+    if (!text.matches("\\p{XDigit}{64}")) {
+      throw new IllegalArgumentException("'" + key + "' must be 64 hexadecimal digits");
+    }
+    return text;
+  }
+
   long takeNumber(String key, long minimum, long maximum) {
     String text = takeString(key);
     if (text.matches("[0-9]{1,18}")) {

@@ -18,6 +18,7 @@ import java.util.OptionalInt;
  * @param cgroupDirectory a delegated cgroup v2 directory
  * @param sandboxMode {@code auto}, {@code namespaces} or {@code none}
  * @param hiddenSiblingGlob the names beside the node's directory that tasks cannot read
+ * @param joinTokenFile the token with which the worker joined, which tasks cannot read
  * @param diskQuotaBytes the size above which the blob store evicts cached blobs
  */
 public record WorkerConfig(
@@ -32,6 +33,7 @@ public record WorkerConfig(
     Optional<Path> cgroupDirectory,
     String sandboxMode,
     Optional<String> hiddenSiblingGlob,
+    Optional<Path> joinTokenFile,
     long diskQuotaBytes) {
   public WorkerConfig {
     labels = Map.copyOf(labels);

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -12,6 +13,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class NodePropertiesTest {
   private static final ClusterConfig CLUSTER =
@@ -36,6 +38,32 @@ class NodePropertiesTest {
                   "Zürich"));
 
   @Test
+  void workerRequiresNamespacesByDefault() {
+    assertThat(WORKER.toWorkerConfig().sandboxMode()).isEqualTo("namespaces");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"id=\\uZZ", "# Zürich"})
+  void refusesFileThatCannotBeDecoded(String line, @TempDir Path root) throws IOException {
+    NodeDirectory directory = new NodeDirectory(root);
+    Files.writeString(directory.getConfigFile(), line, StandardCharsets.ISO_8859_1);
+
+    assertThatThrownBy(() -> NodeProperties.load(directory))
+        .isInstanceOf(InvalidConfigException.class)
+        .hasMessageContaining("node.properties");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"zz", "abcd"})
+  void refusesInvalidTokenHash(String hash) {
+    NodeProperties properties =
+        NodeProperties.ofCluster(CLUSTER)
+            .withEntries(Map.of("id", "a", "admin-token-sha256", hash, "join-token-id", "1"));
+
+    assertThatThrownBy(properties::toCoordinatorConfig).hasMessageContaining("64 hexadecimal");
+  }
+
+  @Test
   void readsFileWithByteOrderMarkAndCrlf(@TempDir Path root) throws IOException {
     NodeDirectory directory = new NodeDirectory(root);
     WORKER.save(directory);
@@ -55,7 +83,14 @@ class NodePropertiesTest {
         NodeProperties.ofCluster(CLUSTER)
             .withEntries(
                 Map.of(
-                    "id", "a", "admin-token-sha256", "00", "join-token-id", "j", "bind-port", 9000))
+                    "id",
+                    "a",
+                    "admin-token-sha256",
+                    "00".repeat(32),
+                    "join-token-id",
+                    "j",
+                    "bind-port",
+                    9000))
             .toCoordinatorConfig();
 
     assertThat(config.bindNodePort()).isEqualTo(9000);
@@ -71,7 +106,7 @@ class NodePropertiesTest {
           slot           | 4      | unknown key 'slot'
           port           | 70000  | expected an integer from 1 to 65535
           machine        | ' '    | is missing
-          sandbox        | docker | expected one of [auto, namespaces, none]
+          sandbox        | docker | expected one of [namespaces, auto, none]
           format-version | 2      | is 2, expected 1
           """)
   void namesTheInvalidEntry(String key, String value, String expectedMessage) {

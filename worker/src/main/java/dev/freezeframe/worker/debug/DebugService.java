@@ -34,7 +34,9 @@ public final class DebugService {
    * the eviction of a failed attempt's sandbox until its result has been run.
    */
   public DebugService(
-      Function<AttemptId, Optional<Sandbox>> sandboxFinder, Consumer<AttemptId> execListener, Function<AttemptId, Runnable> sandboxHolder) {
+      Function<AttemptId, Optional<Sandbox>> sandboxFinder,
+      Consumer<AttemptId> execListener,
+      Function<AttemptId, Runnable> sandboxHolder) {
     this.sandboxHolder = sandboxHolder;
     this.execListener = execListener;
     this.sandboxFinder = sandboxFinder;

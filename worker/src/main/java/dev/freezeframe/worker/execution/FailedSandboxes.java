@@ -1,12 +1,12 @@
 package dev.freezeframe.worker.execution;
 
-import java.util.Map;
 import dev.freezeframe.protocol.AttemptId;
 import dev.freezeframe.worker.sandbox.Sandbox;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.SequencedMap;
@@ -122,8 +122,11 @@ final class FailedSandboxes {
     return !evicted.isEmpty();
   }
 
-  private void awaitEviction(AttemptId attempt, Entry entry, AttemptFiles files) throws InterruptedException {
-    for (long checkCount = 0; checkCount < MAX_AGE.dividedBy(CHECK_INTERVAL) || isInUse(attempt); checkCount++) {
+  private void awaitEviction(AttemptId attempt, Entry entry, AttemptFiles files)
+      throws InterruptedException {
+    for (long checkCount = 0;
+        checkCount < MAX_AGE.dividedBy(CHECK_INTERVAL) || isInUse(attempt);
+        checkCount++) {
       if (Long.bitCount(checkCount) == 1 || checkCount % MAX_CHECKS_PER_QUERY == 0) {
         if (checkCount == 0 || entry.wasUsed) {
           setSize(entry, files.measureBytes());
@@ -151,7 +154,8 @@ final class FailedSandboxes {
       if (entry.sizeBytes.isEmpty()) {
         continue;
       }
-      if (isInUse(mapping.getKey()) || (keptCount < maxCount && keptBytes + entry.sizeBytes.getAsLong() <= quotaBytes)) {
+      if (isInUse(mapping.getKey())
+          || (keptCount < maxCount && keptBytes + entry.sizeBytes.getAsLong() <= quotaBytes)) {
         keptCount++;
         keptBytes += entry.sizeBytes.getAsLong();
       } else {

@@ -74,7 +74,7 @@ public final class WorkerNode implements AutoCloseable {
     new MetricsService(execution, storage.getStore(), config.diskQuotaBytes())
         .registerMethods(transport.getRpcServer());
     new ToolchainGuard(storage).registerMethods(transport.getRpcServer());
-    new DebugService(execution::findSandbox, execution::recordExec)
+    new DebugService(execution::findSandbox, execution::recordExec, execution::holdSandbox)
         .registerMethods(transport.getRpcServer());
   }
 
@@ -168,7 +168,7 @@ public final class WorkerNode implements AutoCloseable {
       NodeDirectory directory, WorkerConfig config) {
     return new LauncherOptions(
         directory.getDataDirectory(),
-        PrivateFiles.create(directory.root(), config.hiddenSiblingGlob()),
+        PrivateFiles.create(directory.root(), config.hiddenSiblingGlob(), config.joinTokenFile()),
         config.cgroupDirectory(),
         SandboxMode.valueOf(config.sandboxMode().toUpperCase(Locale.ROOT)));
   }

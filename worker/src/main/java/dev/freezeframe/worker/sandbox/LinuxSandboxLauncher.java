@@ -203,7 +203,11 @@ public final class LinuxSandboxLauncher implements SandboxLauncher {
           throw createInconclusiveProbeException("namespaces", e);
         }
         if (options.mode() == SandboxMode.NAMESPACES) {
-          throw new IOException("this machine does not permit namespaces: " + e.getMessage(), e);
+          throw new IOException(
+              ("this machine does not permit namespaces: %s. With --sandbox none, tasks run without"
+                      + " them and can read the keys and tokens of the worker's user")
+                  .formatted(e.getMessage()),
+              e);
         }
         LOGGER.warn(
             "Tasks run without namespaces, so they can read the worker's files. {}",
