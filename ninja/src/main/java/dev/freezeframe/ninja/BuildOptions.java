@@ -15,6 +15,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 
 /**
  * What to build, and how.
@@ -57,8 +58,21 @@ public record BuildOptions(
         buildDirectory.toString(),
         manifestName,
         targets.size() + String.join("\0", targets),
-        new TreeMap<>(environment).toString(),
-        new TreeMap<>(labels).toString());
+        createTaskKey());
+  }
+
+  /** Returns a text that two commands share if their tasks have the same variables and labels. */
+  public String createTaskKey() {
+    return Stream.of(environment, labels)
+        .flatMap(
+            values ->
+                Stream.concat(
+                    Stream.of(Integer.toString(values.size())),
+                    new TreeMap<>(values)
+                        .entrySet().stream()
+                            .flatMap(entry -> Stream.of(entry.getKey(), entry.getValue()))))
+        .map(field -> field.length() + ":" + field)
+        .collect(joining());
   }
 
   /** Returns whether there is a run even if every edge is up to date. */
@@ -72,8 +86,7 @@ public record BuildOptions(
         List.of(
             manifestPath,
             String.join("\0", targets),
-            new TreeMap<>(environment),
-            new TreeMap<>(labels),
+            createTaskKey(),
             rebuild,
             testPattern,
             maxJobCount,

@@ -186,7 +186,13 @@ public final class NinjaCommand extends CliCommand {
           build.collectInterruptedRun(access.getConfigured().getClient(), interrupted.get());
           continue;
         }
-        Optional<PlannedRun> run = build.planRun();
+        Optional<PlannedRun> run =
+            build.planRun(
+                () ->
+                    context
+                        .configFile()
+                        .filter(_ -> !dryRun)
+                        .map(_ -> access.getConfigured().getClient()));
         if (run.isEmpty()) {
           return reportUpToDate(output);
         }
@@ -210,12 +216,20 @@ public final class NinjaCommand extends CliCommand {
         RunStatus status = outcome.status();
         breakpoints = status.breakpoints();
 
-        if (status.state() == RunState.CANCELLED
-            || runCount >= MAX_RUN_COUNT
-            || !outcome.plan().needsAnotherRun()) {
+        boolean hasNewEdges = outcome.plan().needsAnotherRun();
+        if (status.state() == RunState.CANCELLED || !(hasNewEdges || build.hasUnconfirmedRun())) {
           return reportStatus(status, output);
         }
-        output.printProgress("A dyndep file names further edges, so the build continues");
+        if (runCount >= MAX_RUN_COUNT) {
+          throw new IOException(
+              "the build is incomplete, because dyndep files still name further edges after %d runs"
+                  .formatted(MAX_RUN_COUNT));
+        }
+        output.printProgress(
+            hasNewEdges
+                ? "A dyndep file names further edges, so the build continues"
+                : "Run %s may have read outdated host files, so the build continues"
+                    .formatted(status.run()));
       }
     }
   }

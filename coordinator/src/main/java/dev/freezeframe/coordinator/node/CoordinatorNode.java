@@ -1,5 +1,6 @@
 package dev.freezeframe.coordinator.node;
 
+import dev.freezeframe.artifact.transfer.StorageClient;
 import dev.freezeframe.coordinator.control.CoordinatorService;
 import dev.freezeframe.coordinator.control.CoordinatorSettings;
 import dev.freezeframe.coordinator.http.ApiServer;
@@ -10,12 +11,14 @@ import dev.freezeframe.coordinator.http.metrics.ApiMetrics;
 import dev.freezeframe.coordinator.http.metrics.WorkerMetricsRoute;
 import dev.freezeframe.coordinator.http.routes.CoreRoutes;
 import dev.freezeframe.coordinator.http.routes.DebugRoutes;
+import dev.freezeframe.coordinator.http.routes.HostFileRoute;
 import dev.freezeframe.coordinator.http.routes.PauseWarmUp;
 import dev.freezeframe.coordinator.http.routes.ToolchainRoute;
 import dev.freezeframe.coordinator.inspection.InspectionRoutes;
 import dev.freezeframe.coordinator.inspection.Inspector;
 import dev.freezeframe.coordinator.raft.RaftReplica;
 import dev.freezeframe.coordinator.raft.ReplicaOptions;
+import dev.freezeframe.coordinator.storage.RpcCachePorts;
 import dev.freezeframe.coordinator.storage.StorageService;
 import dev.freezeframe.protocol.MachineId;
 import dev.freezeframe.transport.config.ClusterTimeouts;
@@ -107,6 +110,9 @@ public final class CoordinatorNode implements AutoCloseable {
     routes.add(new CoreRoutes(api, storage.getSourceUploads(), inspector));
     routes.add(new DebugRoutes(service, transport.getRpcClient()));
     routes.add(new ToolchainRoute(service, transport.getRpcClient()));
+    routes.add(
+        new HostFileRoute(
+            service, new RpcCachePorts(service, new StorageClient(transport.getRpcClient()))));
     routes.add(new ReplicaRoutes(config.id(), coordinator.getReplica()));
     routes.add(new InspectionRoutes(inspector));
 

@@ -32,13 +32,19 @@ public final class ActionCache {
     this.indexer = new CacheIndexer(ports, index);
   }
 
-  /** Returns {@code verdicts} with the hits, and with the reasons for the misses. */
+  /**
+   * Returns {@code verdicts} after the comparison of host files, with the hits, and with the
+   * reasons for the misses.
+   */
   public List<Verdict> reviseVerdicts(
       RunFiles files, Map<WorkerId, WorkerState> workers, Collection<Verdict> verdicts)
       throws InterruptedException {
     RunView run = files.getRun();
     List<CacheLookup> lookups =
-        verdicts.stream().map(verdict -> new CacheLookup(run, verdict)).toList();
+        new HostRevalidator(files, new HostComparer(workers, ports))
+            .reviseVerdicts(verdicts).stream()
+                .map(verdict -> new CacheLookup(run, verdict))
+                .toList();
     List<CacheLookup> open = lookups.stream().filter(lookup -> admitLookup(run, lookup)).toList();
     if (!open.isEmpty()) {
       indexer.updateIndex(run.header());

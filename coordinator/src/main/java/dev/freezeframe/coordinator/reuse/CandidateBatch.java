@@ -5,37 +5,30 @@ import dev.freezeframe.action.Difference;
 import dev.freezeframe.action.Observations;
 import dev.freezeframe.artifact.store.MissingBlobException;
 import dev.freezeframe.artifact.store.ParallelTasks;
-import dev.freezeframe.coordinator.scheduler.MemoryPacking;
+import dev.freezeframe.coordinator.reuse.HostComparer.HostAnswer;
 import dev.freezeframe.files.BlobSource;
 import dev.freezeframe.protocol.Bundle;
 import dev.freezeframe.protocol.Digest;
-import dev.freezeframe.protocol.HostComparison;
-import dev.freezeframe.protocol.HostComparisonRequest;
 import dev.freezeframe.protocol.Observation;
 import dev.freezeframe.protocol.ObservationSet;
 import dev.freezeframe.protocol.Requirements;
 import dev.freezeframe.protocol.SharedPinReceipt;
 import dev.freezeframe.protocol.SharedPinRequest;
 import dev.freezeframe.protocol.TaskPlan;
-import dev.freezeframe.protocol.Toolchain;
 import dev.freezeframe.protocol.WorkerAddress;
-import dev.freezeframe.protocol.WorkerDescriptor;
 import dev.freezeframe.protocol.WorkerId;
 import dev.freezeframe.protocol.WorkerState;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
-import java.util.stream.Stream;
 
 /**
  * The second phase of many lookups, for one candidate each. Every step makes at most one call to a
@@ -45,9 +38,6 @@ final class CandidateBatch {
   /** As many as a durable result has. */
   private static final int HOLDER_COUNT = 2;
 
-  /** The machines, among those that could run a task, whose files must all match. */
-  private static final int MAX_COMPARED_MACHINES = 4;
-
   private static final int MAX_CONCURRENT_CALLS = 32;
   private static final String LOST_COPY = "a copy is lost, corrupt or unreachable";
 
@@ -56,12 +46,10 @@ final class CandidateBatch {
     T callWorker(WorkerAddress worker, List<Candidate> candidates) throws IOException;
   }
 
-  /** How one worker's machine differs from what the candidates have observed. */
-  private record HostAnswer(long searchPathHash, Map<Observation, Observation> differences) {}
-
   private final RunFiles files;
   private final Map<WorkerId, WorkerState> workers;
   private final CachePorts ports;
+  private final HostComparer hostComparer;
   private final List<Candidate> candidates;
   private final Map<Requirements, List<WorkerAddress>> hostsByRequirements = new HashMap<>();
 
@@ -73,6 +61,7 @@ final class CandidateBatch {
     this.files = files;
     this.workers = workers;
     this.ports = ports;
+    this.hostComparer = new HostComparer(workers, ports);
     this.candidates = new ArrayList<>(candidates);
   }
 
@@ -93,7 +82,7 @@ final class CandidateBatch {
       candidate.markRejected(candidate.result.getPurity().getObjection());
     } else if (bundle.getEntriesCount() + bundle.getBlobsCount() > 0) {
       candidate.holders =
-          selectMachines(
+          hostComparer.selectMachines(
               candidate.result.getSaved().getHoldersList().stream()
                   .map(holder -> workers.get(WorkerId.of(holder)))
                   .filter(Objects::nonNull),
@@ -179,39 +168,17 @@ final class CandidateBatch {
     return hostsByRequirements.computeIfAbsent(
         getPlan(candidate).getRequirements(),
         requirements ->
-            selectMachines(
-                workers.values().stream()
-                    .filter(worker -> canRun(worker.getRegistration(), requirements)),
-                MAX_COMPARED_MACHINES));
-  }
-
-  private boolean canRun(WorkerDescriptor worker, Requirements requirements) {
-    Toolchain toolchain =
-        files
-            .getRun()
-            .graph()
-            .getPlan()
-            .getSettings()
-            .getToolchainsOrDefault(requirements.getToolchainId(), Toolchain.getDefaultInstance());
-    return MemoryPacking.meetsRequirements(worker, requirements)
-        && !toolchain.getExcludedWorkersList().contains(worker.getIncarnation())
-        && !(requirements.getOverlays() && worker.getLacksOverlays());
+            hostComparer.listHosts(
+                requirements, HostComparer.getToolchain(files.getRun(), requirements)));
   }
 
   private HostAnswer askHost(WorkerAddress host, List<Candidate> asked) throws IOException {
-    List<Observation> observations =
+    return hostComparer.askHost(
+        host,
         asked.stream()
             .flatMap(candidate -> candidate.hostObservations.stream())
             .distinct()
-            .toList();
-    HostComparison comparison =
-        ports.compareHostFiles(
-            host, HostComparisonRequest.newBuilder().addAllObservations(observations).build());
-    Map<Observation, Observation> differences = new HashMap<>();
-    comparison
-        .getDifferencesMap()
-        .forEach((index, actual) -> differences.put(observations.get(index), actual));
-    return new HostAnswer(comparison.getSearchPathHash(), differences);
+            .toList());
   }
 
   private void compareHost(Candidate candidate, WorkerAddress host, HostAnswer answer) {
@@ -257,17 +224,6 @@ final class CandidateBatch {
 
   private TaskPlan getPlan(Candidate candidate) {
     return files.getRun().graph().getTask(candidate.lookup.getTask());
-  }
-
-  /** Returns one responsive worker of each of the first {@code maxCount} machines. */
-  private List<WorkerAddress> selectMachines(Stream<WorkerState> eligible, int maxCount) {
-    Set<String> machines = new HashSet<>();
-    return eligible
-        .filter(worker -> !worker.getFenced())
-        .map(worker -> worker.getRegistration().getAddress())
-        .filter(address -> !ports.isSuspect(address) && machines.add(address.getMachine()))
-        .limit(maxCount)
-        .toList();
   }
 
   /** Calls each worker once, with the candidates that list it. The result lacks failed calls. */

@@ -8,6 +8,7 @@ import dev.freezeframe.protocol.TaskPlan;
 import dev.freezeframe.workflow.InvalidWorkflowException;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -33,7 +34,8 @@ final class DyndepResolver {
   /**
    * Returns the producers of the implicit inputs of {@code task} that are not its dependencies yet.
    *
-   * @throws InvalidWorkflowException if its dyndep file is missing or malformed
+   * @throws InvalidWorkflowException if its dyndep file is missing or malformed, or names a missing
+   *     input without a producer
    */
   List<Integer> findMissingDependencies(int task, BuildView view) throws IOException {
     TaskGraph graph = files.getRun().graph();
@@ -54,21 +56,44 @@ final class DyndepResolver {
                         "dyndep file \"%s\" does not mention \"%s\""
                             .formatted(path, plan.getName())));
     Set<Integer> missing = new TreeSet<>();
+    List<String> sources = new ArrayList<>();
     for (String input : dyndeps.implicitInputs()) {
-      findProducer(input, file, view).ifPresent(missing::add);
+      findProducer(input, file, view).ifPresentOrElse(missing::add, () -> sources.add(input));
     }
     missing.remove(task);
     plan.getDependenciesList().forEach(missing::remove);
+    if (missing.isEmpty()) {
+      checkSourcesExist(sources, plan, view);
+    }
     return List.copyOf(missing);
   }
 
-  /** An input is declared in the manifest, or is an implicit output in any visible dyndep file. */
+  private void checkSourcesExist(List<String> sources, TaskPlan plan, BuildView view)
+      throws IOException {
+    for (String source : sources) {
+      String path =
+          view.resolveLinks(Path.of(files.getBuildDirectory()).resolve(source)).toString();
+      if (view.covers(path) && view.findEntry(path).isEmpty()) {
+        throw new InvalidWorkflowException(
+            "\"%s\", an input of \"%s\" in dyndep file \"%s\", does not exist and no task produces it"
+                .formatted(source, plan.getName(), plan.getEdge().getDyndep()));
+      }
+    }
+  }
+
+  /**
+   * An input is a declared output, the name of a phony task, or an implicit output in any visible
+   * dyndep file.
+   */
   private OptionalInt findProducer(String input, DyndepFile ownFile, BuildView view)
       throws IOException {
     TaskGraph graph = files.getRun().graph();
     OptionalInt producer = graph.findProducer(ownFile.producers().getOrDefault(input, input));
     if (producer.isPresent()) {
       return producer;
+    }
+    if (graph.hasTask(input) && graph.getTask(graph.getTaskIndex(input)).getEdge().getPhony()) {
+      return OptionalInt.of(graph.getTaskIndex(input));
     }
     for (String path : graph.listDyndepFiles()) {
       Optional<String> output = loadFile(path, view).map(file -> file.producers().get(input));

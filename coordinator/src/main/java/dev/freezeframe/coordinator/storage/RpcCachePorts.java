@@ -23,7 +23,8 @@ import java.util.Optional;
 import java.util.concurrent.Future;
 
 /** Connects the action cache to this replica and to the workers. */
-record RpcCachePorts(CoordinatorService coordinator, StorageClient client) implements CachePorts {
+public record RpcCachePorts(CoordinatorService coordinator, StorageClient client)
+    implements CachePorts {
   @Override
   public Optional<List<RunHeader>> listRuns() throws InterruptedException {
     return awaitUnlessRefused(coordinator.getCluster()).map(ClusterView::runs);

@@ -19,6 +19,7 @@ import java.util.function.Function;
 public final class BuildGraph {
   private final Path buildDirectory;
   private final String manifestPath;
+  private final Path logFile;
   private final Map<String, Integer> poolDepths;
   private final List<String> defaultTargets;
   private final Map<Path, FileStatus> manifestFiles;
@@ -32,6 +33,7 @@ public final class BuildGraph {
   private BuildGraph(Path buildDirectory, String manifestName, NinjaManifest manifest) {
     this.buildDirectory = buildDirectory;
     this.manifestPath = unifyPath(manifestName);
+    this.logFile = buildDirectory.resolve(manifest.logDirectory()).resolve(".ninja_log");
     this.poolDepths = manifest.poolDepths();
     this.defaultTargets = unifyPaths(manifest.defaultTargets());
     this.manifestFiles = manifest.files();
@@ -55,6 +57,11 @@ public final class BuildGraph {
 
   public List<String> listDyndepFiles() {
     return edges.stream().flatMap(edge -> edge.dyndep().stream()).distinct().toList();
+  }
+
+  /** Returns the file in which {@code ninja} records the commands that it has run. */
+  public Path getLogFile() {
+    return logFile;
   }
 
   public String getManifestPath() {

@@ -1,9 +1,12 @@
 package dev.freezeframe.ninja.manifest;
 
 import java.nio.file.Path;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 
 /** Parses a dyndep file, in which a command names further inputs and outputs of other edges. */
 public final class DyndepParser {
@@ -32,6 +35,10 @@ public final class DyndepParser {
     return new DyndepParser(buildDirectory, new ManifestLexer(file, text)).parseFile();
   }
 
+  public static String describeDuplicateOutput(String output) {
+    return "more than one edge produces \"" + output + "\"";
+  }
+
   private Map<String, Dyndeps> parseFile() {
     ManifestLocation versionLocation = lexer.getLocation();
     String version = readVariable(VERSION_VARIABLE);
@@ -45,6 +52,7 @@ public final class DyndepParser {
               + " is supported");
     }
     Map<String, Dyndeps> statements = new LinkedHashMap<>();
+    Set<String> implicitOutputs = new HashSet<>();
     while (!lexer.isAtEnd()) {
       ManifestLocation location = lexer.getLocation();
       lexer.expectName("build");
@@ -52,8 +60,14 @@ public final class DyndepParser {
       if (outputs.size() != 1) {
         throw location.createError("expected one explicit output, found " + outputs.size());
       }
-      if (statements.put(outputs.getFirst(), parseDyndeps()) != null) {
+      Dyndeps dyndeps = parseDyndeps();
+      if (statements.put(outputs.getFirst(), dyndeps) != null) {
         throw location.createError("\"" + outputs.getFirst() + "\" has more than one statement");
+      }
+      for (String output : new LinkedHashSet<>(dyndeps.implicitOutputs())) {
+        if (!implicitOutputs.add(output)) {
+          throw location.createError(describeDuplicateOutput(output));
+        }
       }
     }
     return statements;

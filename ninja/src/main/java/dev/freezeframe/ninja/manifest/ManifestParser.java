@@ -67,7 +67,8 @@ final class ManifestParser {
         parser.defaultTargets,
         parser.poolDepths,
         parser.files,
-        parser.directoryInputs);
+        parser.directoryInputs,
+        scope.getVariable("builddir"));
   }
 
   private void parseFile(String name, FileScope scope, int depth) throws IOException {

@@ -19,4 +19,5 @@ record NinjaManifest(
     List<String> defaultTargets,
     Map<String, Integer> poolDepths,
     Map<Path, FileStatus> files,
-    Set<String> directoryInputs) {}
+    Set<String> directoryInputs,
+    String logDirectory) {}

@@ -12,34 +12,84 @@ import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Collectors;
 
 /** The dyndep files that the build directory holds at one time, up to date or not. Immutable. */
-final class DyndepFiles {
+public final class DyndepFiles {
   private final BuildGraph graph;
-  private final Map<String, List<String>> inputsByEdge = new HashMap<>();
+  private final Map<String, DyndepParser.Dyndeps> statementsByEdge = new HashMap<>();
   private final Map<String, String> edgesByImplicitOutput = new HashMap<>();
 
-  DyndepFiles(BuildGraph graph) {
+  public DyndepFiles(BuildGraph graph) {
     this.graph = graph;
-    graph.listDyndepFiles().forEach(file -> readFile(file).forEach(this::addStatement));
+    for (String file : graph.listDyndepFiles()) {
+      readFile(file).forEach((output, dyndeps) -> addStatement(file, output, dyndeps));
+    }
   }
 
   /** Returns the names of the edges that produce the implicit inputs of {@code edge}. */
   List<String> listProducers(BuildEdge edge) {
-    return inputsByEdge.getOrDefault(edge.getName(), List.of()).stream()
+    return getStatement(edge).implicitInputs().stream()
         .map(input -> edgesByImplicitOutput.getOrDefault(input, input))
         .flatMap(output -> graph.findProducer(output).stream())
         .map(BuildEdge::getName)
         .toList();
   }
 
-  private void addStatement(String output, DyndepParser.Dyndeps dyndeps) {
+  /** Returns an edge that is not among {@code edges}, but produces an implicit input of one. */
+  public Optional<String> findOmittedProducer(List<BuildEdge> edges) {
+    Set<String> names = edges.stream().map(BuildEdge::getName).collect(Collectors.toSet());
+    return edges.stream()
+        .flatMap(edge -> listProducers(edge).stream())
+        .filter(name -> !names.contains(name))
+        .filter(name -> !graph.isManifestProducer(graph.findProducer(name).orElseThrow()))
+        .findFirst();
+  }
+
+  /** Throws if an implicit output of one of {@code edges} is also an output of another edge. */
+  public void checkOutputsDistinct(List<BuildEdge> edges) {
+    Map<String, String> producers = new HashMap<>();
+    for (BuildEdge edge : edges) {
+      for (String output : getStatement(edge).implicitOutputs()) {
+        String producer =
+            graph.isGenerated(output)
+                ? graph.findProducer(output).orElseThrow().getName()
+                : producers.computeIfAbsent(output, _ -> edge.getName());
+        if (!producer.equals(edge.getName())) {
+          throw edge.statement()
+              .getLocation()
+              .createError(DyndepParser.describeDuplicateOutput(output));
+        }
+      }
+    }
+  }
+
+  boolean hasStatement(BuildEdge edge) {
+    return statementsByEdge.containsKey(edge.getName());
+  }
+
+  /** Returns the implicit inputs of {@code edge} that are no implicit outputs. */
+  List<String> listOrdinaryInputs(BuildEdge edge) {
+    return getStatement(edge).implicitInputs().stream()
+        .filter(input -> !edgesByImplicitOutput.containsKey(input))
+        .toList();
+  }
+
+  private DyndepParser.Dyndeps getStatement(BuildEdge edge) {
+    return statementsByEdge.getOrDefault(
+        edge.getName(), new DyndepParser.Dyndeps(List.of(), List.of()));
+  }
+
+  private void addStatement(String file, String output, DyndepParser.Dyndeps dyndeps) {
     graph
         .findProducer(output)
+        .filter(edge -> edge.dyndep().equals(Optional.of(file)))
         .map(BuildEdge::getName)
         .ifPresent(
             name -> {
-              inputsByEdge.put(name, dyndeps.implicitInputs());
+              statementsByEdge.put(name, dyndeps);
               dyndeps.implicitOutputs().forEach(path -> edgesByImplicitOutput.put(path, name));
             });
   }

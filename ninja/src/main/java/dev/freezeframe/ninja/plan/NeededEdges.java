@@ -6,10 +6,13 @@ import dev.freezeframe.action.Difference;
 import dev.freezeframe.ninja.manifest.BuildEdge;
 import dev.freezeframe.ninja.manifest.BuildGraph;
 import dev.freezeframe.ninja.manifest.EdgeSorter;
+import dev.freezeframe.ninja.state.AncestryHashes;
 import dev.freezeframe.ninja.state.BuildHistory;
 import dev.freezeframe.ninja.state.HistoryCheck;
 import dev.freezeframe.protocol.EdgeRecord;
+import dev.freezeframe.protocol.Observation;
 import dev.freezeframe.protocol.ObservationSet;
+import dev.freezeframe.protocol.Substitute;
 import java.nio.file.Files;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -40,6 +43,11 @@ public final class NeededEdges {
   private final RecipeHashes recipes;
   private final boolean rebuild;
   private final DyndepFiles dyndepFiles;
+  private final AncestryHashes ancestries;
+
+  /** Overwritten versions of files that outdated edges have read, which must be written again. */
+  private final Set<Observation> requiredVersions = new HashSet<>();
+
   private final List<BuildEdge> edges = new ArrayList<>();
   private final Map<Integer, Verdict> verdictsByEdge = new HashMap<>();
   private final Map<String, Boolean> existenceByPath = new HashMap<>();
@@ -62,10 +70,17 @@ public final class NeededEdges {
     this.recipes = recipes;
     this.rebuild = rebuild;
     this.dyndepFiles = new DyndepFiles(graph);
-    EdgeSorter sorter = new EdgeSorter(graph, this::discoverInputs, this::addEdge);
-    for (List<String> pending = targets; !pending.isEmpty(); pending = listPossibleProducers()) {
-      sorter.addTargets(pending);
-    }
+    this.ancestries = new AncestryHashes(graph, history::findRecord);
+    do {
+      edges.clear();
+      verdictsByEdge.clear();
+      alwaysDirtyPaths.clear();
+      EdgeSorter sorter = new EdgeSorter(graph, this::discoverInputs, this::addEdge);
+      for (List<String> pending = targets; !pending.isEmpty(); pending = listPossibleProducers()) {
+        sorter.addTargets(pending);
+      }
+    } while (addRequiredVersions());
+    dyndepFiles.checkOutputsDistinct(edges.stream().filter(this::hasCurrentDyndep).toList());
   }
 
   /** Returns the edges, each after the producers of its prerequisites. */
@@ -106,6 +121,46 @@ public final class NeededEdges {
         .anyMatch(producer -> !isNeeded(producer));
   }
 
+  /**
+   * Returns the final answers that stand for recorded ones, by the latter. They hold only while the
+   * ancestors of {@code edge} and their outputs are the same, since an ancestor's write is an
+   * input.
+   */
+  public Map<Observation, Observation> findSubstitutes(BuildEdge edge) {
+    EdgeRecord record = history.findRecord(edge.getName()).orElseThrow();
+    if (record.getSubstitutesCount() == 0
+        || !record.getAncestryHash().equals(ancestries.getHash(edge))) {
+      return Map.of();
+    }
+    Map<Observation, Observation> substitutes = new HashMap<>();
+    for (Substitute substitute : record.getSubstitutesList()) {
+      if (!requiredVersions.contains(substitute.getRecorded())) {
+        substitutes.put(substitute.getRecorded(), substitute.getCurrent());
+      }
+    }
+    return substitutes;
+  }
+
+  /** Returns whether the verdicts must be reached again. */
+  private boolean addRequiredVersions() {
+    Set<Observation> overwritten = new HashSet<>();
+    edges.stream()
+        .filter(edge -> hasCommand(edge) && isValid(edge))
+        .flatMap(edge -> findSubstitutes(edge).keySet().stream())
+        .filter(recorded -> recorded.getType() != Observation.Type.ABSENT)
+        .filter(recorded -> recorded.getType() != Observation.Type.DIRECTORY)
+        .forEach(overwritten::add);
+    return !overwritten.isEmpty()
+        && requiredVersions.addAll(
+            listOutdatedEdges().stream()
+                .flatMap(edge -> history.findRecord(edge.getName()).stream())
+                .filter(EdgeRecord::hasObservations)
+                .flatMap(record -> check.listDifferences(record).stream())
+                .map(Difference::recorded)
+                .filter(overwritten::contains)
+                .toList());
+  }
+
   /** A dyndep file that is about to change could form a cycle, so the coordinator reads it. */
   private List<String> discoverInputs(BuildEdge edge) {
     List<String> inputs = new ArrayList<>();
@@ -114,7 +169,7 @@ public final class NeededEdges {
           .findRecord(edge.getName())
           .ifPresent(record -> inputs.addAll(record.getGeneratedInputsList()));
     }
-    if (edge.dyndep().filter(this::isUpToDate).isPresent()) {
+    if (hasCurrentDyndep(edge)) {
       inputs.addAll(dyndepFiles.listProducers(edge));
     }
     return inputs;
@@ -156,6 +211,9 @@ public final class NeededEdges {
     } else if (verdict instanceof Verdict.Unconfirmed) {
       checkSourcesExist(edge, edge.inputs());
     }
+    if (hasValidAncestors) {
+      checkSourcesExist(edge, dyndepFiles.listOrdinaryInputs(edge));
+    }
     alwaysDirtyPaths.addAll(listAlwaysDirtyOutputs(edge));
   }
 
@@ -173,13 +231,21 @@ public final class NeededEdges {
     if (!record.get().getRecipeHash().equals(recipes.getHash(edge))) {
       return new Verdict.Dirty("its command, declared files, environment or labels have changed");
     }
+    if (hasCurrentDyndep(edge) && !dyndepFiles.hasStatement(edge)) {
+      return new Verdict.Dirty("its dyndep file is missing, is malformed or does not mention it");
+    }
     for (String input : edge.inputs()) {
       if (alwaysDirtyPaths.contains(input)) {
         return new Verdict.Dirty("its input " + input + " is always out of date");
       }
     }
-    // An ancestor may restore a file of the build, but not one of this machine.
+    Map<Observation, Observation> substitutes = findSubstitutes(edge);
     for (Difference difference : check.listDifferences(record.get())) {
+      Observation substitute = substitutes.get(difference.recorded());
+      if (substitute != null && check.isCurrent(substitute)) {
+        continue;
+      }
+      // An ancestor may restore a file of the build, but not a host file.
       if (hasValidAncestors || isHostPath.test(difference.recorded().getPath())) {
         return new Verdict.Dirty(difference.describe());
       }
@@ -227,6 +293,10 @@ public final class NeededEdges {
 
   private boolean isValid(BuildEdge edge) {
     return getVerdict(edge) instanceof Verdict.Valid;
+  }
+
+  private boolean hasCurrentDyndep(BuildEdge edge) {
+    return edge.dyndep().filter(this::isUpToDate).isPresent();
   }
 
   private boolean isUpToDate(String path) {

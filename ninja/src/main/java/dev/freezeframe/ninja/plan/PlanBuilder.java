@@ -29,7 +29,8 @@ import java.util.function.Consumer;
  * to date.
  *
  * <p>A phony edge passes its dependencies on to its consumers. If it has many it becomes a task
- * without a command instead, so the plan stays proportional to the manifest.
+ * without a command instead, so the plan stays proportional to the manifest. In a build with a
+ * dyndep file, which can name any of them, each one does.
  */
 public final class PlanBuilder {
   private static final int MAX_INLINED_DEPENDENCIES = 16;
@@ -54,6 +55,7 @@ public final class PlanBuilder {
   private final RecipeHashes recipes;
   private final FileDigests digests;
   private final BuildOptions options;
+  private final boolean hasDyndep;
   private final WorkflowPlan.Builder plan = WorkflowPlan.newBuilder();
   private final Map<Integer, Integer> tasksByEdge = new HashMap<>();
   private final Map<Integer, Prerequisites> inlinedByEdge = new HashMap<>();
@@ -71,6 +73,7 @@ public final class PlanBuilder {
     this.recipes = recipes;
     this.digests = digests;
     this.options = options;
+    this.hasDyndep = neededEdges.getEdges().stream().anyMatch(edge -> edge.dyndep().isPresent());
   }
 
   /** {@code laterInputs} are the paths for which the caller will call {@link #getDependencies}. */
@@ -104,7 +107,7 @@ public final class PlanBuilder {
         path -> graph.findProducer(path).ifPresent(producer -> relevant.set(producer.index()));
     laterInputs.forEach(addProducer);
     for (BuildEdge edge : neededEdges.getEdges().reversed()) {
-      if (neededEdges.hasCommand(edge) || relevant.get(edge.index())) {
+      if (neededEdges.hasCommand(edge) || isDyndepAlias(edge) || relevant.get(edge.index())) {
         relevant.set(edge.index());
         edge.listPrerequisites().forEach(addProducer);
       }
@@ -115,6 +118,7 @@ public final class PlanBuilder {
   private void addEdge(BuildEdge edge, Optional<TaskPlan.Builder> command) {
     Prerequisites prerequisites = collectPrerequisites(edge);
     if (command.isEmpty()
+        && !isDyndepAlias(edge)
         && Math.max(prerequisites.dependencies().size(), prerequisites.inputs().size())
             <= MAX_INLINED_DEPENDENCIES) {
       inlinedByEdge.put(edge.index(), prerequisites);
@@ -136,6 +140,20 @@ public final class PlanBuilder {
     plan.addTasks(
         task.addAllDependencies(prerequisites.dependencies())
             .addAllArtifactInputs(prerequisites.inputs()));
+    if (isDyndepAlias(edge)) {
+      TaskPlan first = plan.getTasks(plan.getTasksCount() - 1);
+      edge.outputs().stream()
+          .skip(1)
+          .filter(output -> graph.findProducer(output).orElseThrow().index() == edge.index())
+          .forEach(output -> plan.addTasks(first.toBuilder().setName(output)));
+    }
+  }
+
+  /** The coordinator finds such an edge by a task that is named after its output. */
+  private boolean isDyndepAlias(BuildEdge edge) {
+    return hasDyndep
+        && edge.isPhony()
+        && graph.findProducer(edge.getName()).orElseThrow().index() == edge.index();
   }
 
   private Prerequisites collectPrerequisites(BuildEdge edge) {

@@ -6,7 +6,6 @@ import dev.freezeframe.ninja.BuildOptions;
 import dev.freezeframe.ninja.manifest.BuildEdge;
 import dev.freezeframe.ninja.manifest.NinjaEdge;
 import java.util.Map;
-import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 
 /** Identifies the action of each edge, apart from the files that it reads. Thread-safe. */
@@ -17,7 +16,7 @@ public final class RecipeHashes {
   private final Map<Integer, ByteString> hashesByEdge = new ConcurrentHashMap<>();
 
   public RecipeHashes(BuildOptions options) {
-    this.optionText = new TreeMap<>(options.environment()) + "\0" + new TreeMap<>(options.labels());
+    this.optionText = options.createTaskKey();
   }
 
   public ByteString getHash(BuildEdge edge) {

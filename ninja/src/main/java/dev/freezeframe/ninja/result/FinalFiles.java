@@ -21,6 +21,7 @@ public final class FinalFiles {
   private final Path buildDirectory;
   private final ChangedView roots;
   private final BuildView view;
+  private final BuildView submitted;
 
   /** Every version of a path that a task has written, as an observation of its entry. */
   private final Set<Observation> writtenVersions = new HashSet<>();
@@ -36,6 +37,7 @@ public final class FinalFiles {
       List<StagedResult> results)
       throws IOException {
     this.buildDirectory = buildDirectory;
+    this.submitted = submitted;
     this.roots = new ChangedView(submitted.roots());
     this.view = new BuildView(roots, submitted.host());
     sourceOverrides.forEach(source -> roots.applyChange(makeAbsolute(source)));
@@ -51,6 +53,10 @@ public final class FinalFiles {
         }
       }
     }
+  }
+
+  BuildView getSubmittedView() {
+    return submitted;
   }
 
   BuildView getView() {

@@ -1,23 +1,37 @@
 package dev.freezeframe.ninja.result;
 
+import static java.util.Objects.requireNonNull;
+
+import com.google.protobuf.ByteString;
+import dev.freezeframe.action.ChangedView;
+import dev.freezeframe.action.DigestCache;
+import dev.freezeframe.action.FileView;
+import dev.freezeframe.action.LocalFileView;
 import dev.freezeframe.action.Observations;
 import dev.freezeframe.action.PathResolver;
+import dev.freezeframe.action.TreeView;
+import dev.freezeframe.files.Digests;
+import dev.freezeframe.files.ScannedBlobs;
 import dev.freezeframe.ninja.manifest.BuildEdge;
 import dev.freezeframe.ninja.manifest.BuildGraph;
 import dev.freezeframe.ninja.scan.BuildView;
+import dev.freezeframe.ninja.state.AncestryHashes;
 import dev.freezeframe.ninja.state.BuildHistory;
 import dev.freezeframe.ninja.state.HistoryCheck;
 import dev.freezeframe.protocol.EdgeRecord;
 import dev.freezeframe.protocol.EdgeResult;
 import dev.freezeframe.protocol.FileEntry;
 import dev.freezeframe.protocol.Observation;
+import dev.freezeframe.protocol.ObservationTable;
+import dev.freezeframe.protocol.Substitute;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.time.Instant;
+import java.nio.file.Path;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -28,40 +42,40 @@ import java.util.concurrent.ConcurrentHashMap;
 /**
  * Turns the results of a run into the records that the next build checks. Thread-safe.
  *
- * <p>The next build sees the final files, which differ from what a task has observed wherever it or
- * a task that is not its ancestor has written. An observation <em>follows the build</em>, and takes
- * its answer from the final files, if a clean build could give the task the answer that it got: for
- * its own outputs, an absent path, a listing, or a version that another task wrote in this run. Any
- * other keeps its answer, so a task that read an outdated file executes again.
+ * <p>A record has the answers that its task got, and for the task's own outputs those that it left.
+ * The next build sees the final files, in which tasks that are not its ancestors may have changed
+ * those answers. The final answer becomes a {@link Substitute} if a clean build could give the task
+ * the recorded one: for its own outputs, an absent path, a listing, or a version that another task
+ * wrote in this run. Any other has none, so a task that read an outdated file executes again.
  */
 public final class ResultRecorder {
-  /** The observations of one record. */
-  private record Selection(Set<Observation> following, List<Observation> fixed) {
+  private static final FileView NO_FILES = new TreeView(List.of(), new ScannedBlobs());
+
+  /** The observations of one record, and the substitutes by recorded observation. */
+  private record Selection(
+      Set<Observation> outputs, List<Observation> reads, Map<Observation, Substitute> substitutes) {
     Selection() {
-      this(new LinkedHashSet<>(), new ArrayList<>());
+      this(new LinkedHashSet<>(), new ArrayList<>(), new LinkedHashMap<>());
     }
   }
 
   private final BuildGraph graph;
   private final BuildHistory history;
   private final FinalFiles files;
-  private final HostObservations hostObservations;
   private final HistoryCheck check;
-  private final Map<Observation, Optional<List<Observation>>> keptObservations =
-      new ConcurrentHashMap<>();
+  private final Map<Observation, Boolean> changesByObservation = new ConcurrentHashMap<>();
   private final Map<String, List<Observation>> declaredObservations = new ConcurrentHashMap<>();
 
-  public ResultRecorder(
-      BuildGraph graph, BuildHistory history, FinalFiles files, Instant submissionTime) {
+  public ResultRecorder(BuildGraph graph, BuildHistory history, FinalFiles files) {
     this.graph = graph;
     this.history = history;
     this.files = files;
-    this.hostObservations = new HostObservations(files.getView(), submissionTime);
     this.check = new HistoryCheck(history, files.getView().roots());
   }
 
   /** Returns the records that are new or have changed, by edge name. */
-  public Map<String, BuildHistory.NewRecord> createRecords(List<StagedResult> results) {
+  public Map<String, BuildHistory.NewRecord> createRecords(List<StagedResult> results)
+      throws IOException {
     Map<String, BuildHistory.NewRecord> records = new ConcurrentHashMap<>();
     results.parallelStream()
         .filter(staged -> graph.isGenerated(staged.result().getTaskName()))
@@ -78,15 +92,66 @@ public final class ResultRecorder {
                 throw new UncheckedIOException(e);
               }
             });
+    addAncestryHashes(records);
     return records;
+  }
+
+  private void addAncestryHashes(Map<String, BuildHistory.NewRecord> records) throws IOException {
+    List<String> names =
+        records.entrySet().stream()
+            .filter(entry -> entry.getValue().record().getSubstitutesCount() > 0)
+            .map(Map.Entry::getKey)
+            .toList();
+    if (names.isEmpty() || !isGraphOfRun()) {
+      return;
+    }
+    AncestryHashes hashes =
+        new AncestryHashes(
+            graph,
+            name ->
+                Optional.ofNullable(records.get(name))
+                    .map(BuildHistory.NewRecord::record)
+                    .or(() -> history.findRecord(name)));
+    for (String name : names) {
+      BuildHistory.NewRecord added = requireNonNull(records.get(name));
+      ByteString hash = hashes.getHash(graph.findProducer(name).orElseThrow());
+      records.put(
+          name,
+          new BuildHistory.NewRecord(
+              added.record().toBuilder().setAncestryHash(hash).build(), added.observations()));
+    }
+  }
+
+  /** The manifest of a detached or interrupted run can have changed since its submission. */
+  private boolean isGraphOfRun() throws IOException {
+    FileView submitted = files.getSubmittedView();
+    FileView current = new LocalFileView(new DigestCache());
+    for (Path file : graph.getManifestFiles()) {
+      for (String step : PathResolver.tracePath(current, file)) {
+        Observation entry = Observations.observePath(current, step, Observation.Kind.ENTRY);
+        if (Observations.findDifference(List.of(entry), submitted).isPresent()) {
+          return false;
+        }
+      }
+    }
+    return true;
   }
 
   private BuildHistory.NewRecord recordExecution(BuildEdge edge, StagedResult staged)
       throws IOException {
     EdgeResult result = staged.result();
+    List<FileEntry> outputs = files.listOutputs(staged);
+    ChangedView ownFiles = new ChangedView(NO_FILES);
+    outputs.forEach(ownFiles::applyChange);
+    Selection selection = new Selection();
+    for (FileEntry output : outputs) {
+      addOwnAnswer(ownFiles, output.getPath(), Observation.Kind.ENTRY, selection);
+    }
     EdgeRecord.Builder record =
         history.findRecord(edge.getName()).orElse(EdgeRecord.getDefaultInstance()).toBuilder()
-            .clearExecutionReason();
+            .clearExecutionReason()
+            .clearSubstitutes()
+            .setOutputsHash(hashObservations(selection.outputs()));
     if (!result.getFailed()) {
       record
           .setRecipeHash(result.getEdge().getRecipeHash())
@@ -99,46 +164,55 @@ public final class ResultRecorder {
       record.setExecutionReason(reason.orElse("the reads of its last execution are unknown"));
       return new BuildHistory.NewRecord(record.build(), List.of());
     }
-    return finishRecord(edge, record.clearObservations(), selectObservations(edge, staged));
+    selectReads(staged.observations().orElseThrow(), outputs, ownFiles, selection);
+    selectDeclaredPaths(edge, ownFiles, selection);
+    return finishRecord(edge, record, selection);
   }
 
-  private Selection selectObservations(BuildEdge edge, StagedResult staged) throws IOException {
-    Selection selection = new Selection();
+  private void selectReads(
+      List<Observation> reads, List<FileEntry> outputs, FileView ownFiles, Selection selection)
+      throws IOException {
     Set<String> replacedPaths = new HashSet<>();
-    for (FileEntry output : files.listOutputs(staged)) {
-      followBuild(createQuestion(output.getPath(), Observation.Kind.ENTRY), selection);
-      if (!output.hasDirectory()) {
-        replacedPaths.add(output.getPath());
-      }
-    }
-    for (Observation observation : staged.observations().orElseThrow()) {
-      Optional<List<Observation>> unchanged = keepIfUnchanged(observation);
-      if (unchanged.isPresent()) {
-        selection.fixed().addAll(unchanged.get());
+    outputs.stream()
+        .filter(output -> !output.hasDirectory())
+        .forEach(output -> replacedPaths.add(output.getPath()));
+    for (Observation read : reads) {
+      String path = read.getPath();
+      if (!hasChangedInRun(read)) {
+        selection.reads().add(read);
+      } else if (isWithinAny(path, replacedPaths)) {
+        addOwnAnswer(ownFiles, path, read.getKind(), selection);
+      } else if (read.getType() == Observation.Type.ABSENT
+          && ownFiles.findEntry(path).isPresent()) {
+        // The task has created the directory, so all of its entries were the task's own.
+        addOwnAnswer(ownFiles, path, read.getKind(), selection);
+        addOwnAnswer(ownFiles, path, Observation.Kind.LISTING, selection);
       } else {
-        addDifference(observation, isWithinAny(observation.getPath(), replacedPaths), selection);
+        addChangedRead(read, selection);
       }
     }
-    for (String path : listDeclaredPaths(edge)) {
-      selection.fixed().addAll(observeDeclaredPath(path));
-    }
-    return selection;
   }
 
-  /** Returns nothing if the run has changed the answer, and otherwise at most one observation. */
-  private Optional<List<Observation>> keepIfUnchanged(Observation observation) throws IOException {
-    Optional<List<Observation>> kept = keptObservations.get(observation);
-    if (kept == null) {
-      if (files.getView().isHostPath(observation.getPath())) {
-        kept = Optional.of(hostObservations.translateObservation(observation).stream().toList());
-      } else {
-        boolean differs =
-            Observations.findDifference(List.of(observation), files.getView()).isPresent();
-        kept = differs ? Optional.empty() : Optional.of(List.of(observation));
+  private void selectDeclaredPaths(BuildEdge edge, FileView ownFiles, Selection selection)
+      throws IOException {
+    for (String output : edge.outputs()) {
+      List<Observation> steps = observeDeclaredPath(output);
+      for (Observation step : steps) {
+        if (!step.equals(steps.getLast())
+            || Observations.findDifference(List.of(step), files.getSubmittedView().roots())
+                .isEmpty()) {
+          selection.reads().add(step);
+        } else if (ownFiles.findEntry(step.getPath()).isPresent()) {
+          addOwnAnswer(ownFiles, step.getPath(), Observation.Kind.ENTRY, selection);
+        } else {
+          // Another task has written it, and it is not known which version this one left.
+          addOutput(createQuestion(step.getPath(), Observation.Kind.ENTRY), selection);
+        }
       }
-      keptObservations.put(observation, kept);
     }
-    return kept;
+    for (String input : listPhonyInputs(edge)) {
+      selection.reads().addAll(observeDeclaredPath(input));
+    }
   }
 
   /** The outputs of other tasks can change the answers of a result that has been reused. */
@@ -149,52 +223,82 @@ public final class ResultRecorder {
             .findRecord(edge.getName())
             .filter(EdgeRecord::hasObservations)
             .filter(found -> found.getObservations().equals(result.getObservations()));
-    Set<Observation> changed = new HashSet<>();
-    record.stream()
-        .flatMap(found -> check.listDifferences(found).stream())
-        .forEach(difference -> changed.add(difference.recorded()));
-    if (changed.isEmpty()) {
+    if (record.isEmpty()
+        || (record.get().getSubstitutesCount() == 0
+            && check.listDifferences(record.get()).isEmpty())) {
       return Optional.empty();
     }
+    Set<Observation> substituted = new HashSet<>();
+    record.get().getSubstitutesList().forEach(earlier -> substituted.add(earlier.getRecorded()));
     Selection selection = new Selection();
     int position = 0;
-    for (Observation observation : history.listObservations(record.orElseThrow())) {
-      boolean follows = position++ < record.orElseThrow().getFollowingCount();
-      if (!changed.contains(observation)) {
-        (follows ? selection.following() : selection.fixed()).add(observation);
+    for (Observation observation : history.listObservations(record.get())) {
+      if (position++ < record.get().getOutputObservationCount()) {
+        addOutput(observation, selection);
+      } else if (!hasChangedInRun(observation)) {
+        selection.reads().add(observation);
       } else {
-        addDifference(observation, follows, selection);
+        addChangedRead(observation, selection);
+        if (substituted.contains(observation)) {
+          addSubstitute(observation, selection);
+        }
       }
     }
-    return Optional.of(
-        finishRecord(edge, record.orElseThrow().toBuilder().clearObservations(), selection));
+    return Optional.of(finishRecord(edge, record.get().toBuilder(), selection));
   }
 
-  private void addDifference(Observation observation, boolean isOutput, Selection selection)
+  /** No task changes a host file for the next build. */
+  private boolean hasChangedInRun(Observation observation) throws IOException {
+    Boolean hasChanged = changesByObservation.get(observation);
+    if (hasChanged == null) {
+      hasChanged =
+          Observations.findDifference(List.of(observation), files.getView().roots()).isPresent();
+      changesByObservation.put(observation, hasChanged);
+    }
+    return hasChanged;
+  }
+
+  private void addOwnAnswer(
+      FileView ownFiles, String path, Observation.Kind kind, Selection selection)
       throws IOException {
-    boolean wasAbsent = observation.getType() == Observation.Type.ABSENT;
-    boolean isListing =
-        observation.getKind() == Observation.Kind.LISTING
-            && observation.getType() == Observation.Type.DIRECTORY;
-    if (!isOutput && !wasAbsent && !isListing && !files.isWrittenVersion(observation)) {
-      selection.fixed().add(observation);
-      return;
-    }
-    followBuild(observation, selection);
-    if (wasAbsent && !isOutput) {
-      // A compiler that finds an include directory absent looks for no header in it.
-      followBuild(createQuestion(observation.getPath(), Observation.Kind.LISTING), selection);
+    Observation answer = Observations.observePath(ownFiles, path, kind);
+    // Otherwise the path is below a link, which is an output too.
+    if (answer.getType() != Observation.Type.UNKNOWN) {
+      addOutput(answer, selection);
     }
   }
 
-  private void followBuild(Observation observation, Selection selection) throws IOException {
-    Observation unknown = createQuestion(observation.getPath(), observation.getKind());
-    selection
-        .following()
-        .add(
-            files.isIrregular(observation.getPath())
-                ? unknown
-                : files.getView().repeatObservation(observation).orElse(unknown));
+  private void addOutput(Observation output, Selection selection) throws IOException {
+    selection.outputs().add(output);
+    if (hasChangedInRun(output)) {
+      addSubstitute(output, selection);
+    }
+  }
+
+  private void addChangedRead(Observation read, Selection selection) throws IOException {
+    selection.reads().add(read);
+    boolean wasAbsent = read.getType() == Observation.Type.ABSENT;
+    boolean isListing =
+        read.getKind() == Observation.Kind.LISTING && read.getType() == Observation.Type.DIRECTORY;
+    if (wasAbsent || isListing || files.isWrittenVersion(read)) {
+      addSubstitute(read, selection);
+    }
+  }
+
+  private void addSubstitute(Observation recorded, Selection selection) throws IOException {
+    // A compiler that finds an include directory absent looks for no header in it.
+    Observation question =
+        recorded.getType() == Observation.Type.ABSENT
+            ? createQuestion(recorded.getPath(), Observation.Kind.LISTING)
+            : recorded;
+    Optional<Observation> current = files.getView().repeatObservation(question);
+    if (current.isPresent() && !files.isIrregular(recorded.getPath())) {
+      selection
+          .substitutes()
+          .put(
+              recorded,
+              Substitute.newBuilder().setRecorded(recorded).setCurrent(current.get()).build());
+    }
   }
 
   private BuildHistory.NewRecord finishRecord(
@@ -206,16 +310,27 @@ public final class ResultRecorder {
         record.addMissingOutputs(output).setExecutionReason("its output " + output + " is missing");
       }
     }
-    List<Observation> observations = new ArrayList<>(selection.following());
-    selection.fixed().removeAll(selection.following());
-    observations.addAll(selection.fixed());
-    return new BuildHistory.NewRecord(
-        record.setFollowingCount(selection.following().size()).build(), observations);
+    List<Observation> observations = new ArrayList<>(selection.outputs());
+    selection.reads().removeAll(selection.outputs());
+    observations.addAll(selection.reads());
+    record
+        .clearObservations()
+        .clearAncestryHash()
+        .clearSubstitutes()
+        .addAllSubstitutes(selection.substitutes().values())
+        .setOutputObservationCount(selection.outputs().size());
+    return new BuildHistory.NewRecord(record.build(), observations);
   }
 
-  /** Returns the outputs, and the inputs that a worker does not know because of a phony edge. */
-  private Set<String> listDeclaredPaths(BuildEdge edge) {
-    Set<String> paths = new LinkedHashSet<>(edge.outputs());
+  private static ByteString hashObservations(Set<Observation> observations) {
+    return Digests.computeDigest(
+            ObservationTable.newBuilder().addAllObservations(observations).build().toByteString())
+        .getSha256();
+  }
+
+  /** Returns the inputs that a worker does not know because of a phony edge. */
+  private Set<String> listPhonyInputs(BuildEdge edge) {
+    Set<String> paths = new LinkedHashSet<>();
     Deque<String> pending = new ArrayDeque<>(edge.inputs());
     while (!pending.isEmpty()) {
       for (String input :

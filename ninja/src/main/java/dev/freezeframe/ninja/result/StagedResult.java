@@ -48,7 +48,7 @@ public record StagedResult(
     }
     files.stageFile(getFileName(result, "log"));
     Optional<List<Observation>> observations = Optional.empty();
-    if (edge.isPresent() && result.hasObservations()) {
+    if (!result.getSkipped() && result.hasObservations()) {
       BlobSource table =
           (_, output) -> files.readFile(getFileName(result, "observations")).writeTo(output);
       observations = Optional.of(reader.loadObservations(result.getObservations(), table));

@@ -35,18 +35,21 @@ final class ManifestRegenerator {
   /** {@code hasRunCommands} tells whether files may have changed while the graph was loaded. */
   record Result(BuildGraph graph, boolean hasRunCommands) {}
 
+  private final StateDirectory stateDirectory;
   private final BuildGraph graph;
   private final Consumer<String> printLine;
   private final boolean dryRun;
   private boolean hasOutdatedEdge;
   private boolean hasRunCommand;
   private boolean hasRunProducer;
-  private GeneratorStart producerStart = GeneratorStart.NONE;
+  private GeneratorStart generatorStart = GeneratorStart.NONE;
 
   /** The outputs of the phony edges that have inputs, with the time of the newest. */
   private final Map<String, Long> phonyTimesNanos = new HashMap<>();
 
-  private ManifestRegenerator(BuildGraph graph, boolean dryRun, Consumer<String> printLine) {
+  private ManifestRegenerator(
+      StateDirectory stateDirectory, BuildGraph graph, boolean dryRun, Consumer<String> printLine) {
+    this.stateDirectory = stateDirectory;
     this.dryRun = dryRun;
     this.graph = graph;
     this.printLine = printLine;
@@ -63,19 +66,27 @@ final class ManifestRegenerator {
     Path buildDirectory = stateDirectory.getPath().resolveSibling("");
     ManifestStamp stamp = stateDirectory.readManifestStamp();
     GeneratorStart lastStart = GeneratorStart.NONE;
+    Set<String> earlierOutputs = new HashSet<>(stamp.getOutputsList());
     for (int count = 0; count < MAX_REGENERATION_COUNT; count++) {
       BuildGraph graph =
           count == 0 ? firstGraph : BuildGraph.loadGraph(buildDirectory, manifestName);
-      ManifestRegenerator regenerator = new ManifestRegenerator(graph, dryRun, printLine);
+      var regenerator = new ManifestRegenerator(stateDirectory, graph, dryRun, printLine);
       List<Optional<Long>> loadedTimes = regenerator.listManifestTimes();
-      regenerator.updateManifest(count == 0 && ManifestStamps.hasChangedInput(stamp, graph));
+      Set<String> outdatedEdges =
+          count == 0 ? regenerator.listOutdatedEdges(stamp) : new HashSet<>();
+      if (!dryRun && !ManifestStamps.describesManifest(stamp, graph)) {
+        regenerator.deleteDeadOutputs(earlierOutputs, outdatedEdges);
+      }
+      regenerator.updateManifest(outdatedEdges);
       if (regenerator.hasRunProducer) {
-        lastStart = regenerator.producerStart;
+        lastStart = regenerator.generatorStart;
       }
       if (!regenerator.hasRunCommand || regenerator.listManifestTimes().equals(loadedTimes)) {
         if (!dryRun
             && (regenerator.hasRunProducer || !ManifestStamps.describesManifest(stamp, graph))) {
           stateDirectory.writeManifestStamp(ManifestStamps.createStamp(graph, stamp, lastStart));
+        } else if (count > 0 || regenerator.hasRunCommand) {
+          stateDirectory.writeManifestStamp(stamp.toBuilder().clearUnfinishedEdges().build());
         }
         return new Result(graph, count > 0 || regenerator.hasRunCommand);
       }
@@ -88,9 +99,8 @@ final class ManifestRegenerator {
   /** Returns whether the next build would load {@code graph} without running a command. */
   static boolean isManifestCurrent(StateDirectory stateDirectory, BuildGraph graph)
       throws IOException, InterruptedException {
-    ManifestRegenerator regenerator = new ManifestRegenerator(graph, /* dryRun= */ true, _ -> {});
-    regenerator.updateManifest(
-        ManifestStamps.hasChangedInput(stateDirectory.readManifestStamp(), graph));
+    var regenerator = new ManifestRegenerator(stateDirectory, graph, /* dryRun= */ true, _ -> {});
+    regenerator.updateManifest(regenerator.listOutdatedEdges(stateDirectory.readManifestStamp()));
     return !regenerator.hasOutdatedEdge;
   }
 
@@ -108,18 +118,19 @@ final class ManifestRegenerator {
 
   /** Returns the real paths of the manifest's files and of those from which it is generated. */
   static Set<String> listManifestInputs(BuildGraph graph) throws IOException {
-    Set<String> realPaths = listGeneratorInputs(graph);
-    realPaths.addAll(listRealPaths(graph.getManifestFiles()));
-    return realPaths;
+    Set<Path> files = new HashSet<>(graph.getManifestFiles());
+    listGeneratorInputs(graph)
+        .forEach(input -> files.add(graph.getBuildDirectory().resolve(input)));
+    return listRealPaths(files);
   }
 
-  /** Returns the real paths of the files from which the manifest is generated. */
+  /** Returns the files from which the manifest is generated, as it names them. */
   static Set<String> listGeneratorInputs(BuildGraph graph) throws IOException {
-    Set<Path> files = new HashSet<>();
+    Set<String> inputs = new HashSet<>();
     for (BuildEdge edge : EdgeSorter.sortEdges(graph, List.of(graph.getManifestPath()))) {
-      listInputs(graph, edge).forEach(input -> files.add(graph.getBuildDirectory().resolve(input)));
+      inputs.addAll(listInputs(graph, edge));
     }
-    return listRealPaths(files);
+    return inputs;
   }
 
   private static Set<String> listRealPaths(Collection<Path> files) throws IOException {
@@ -140,14 +151,64 @@ final class ManifestRegenerator {
     return times;
   }
 
-  private void updateManifest(boolean hasChangedInput) throws IOException, InterruptedException {
+  /** Returns the names of the edges that must run whatever the modification times say. */
+  private Set<String> listOutdatedEdges(ManifestStamp stamp) throws IOException {
+    Set<String> changedPaths = new HashSet<>(ManifestStamps.listChangedInputs(stamp, graph));
+    Set<String> names = new HashSet<>();
+    for (BuildEdge edge : EdgeSorter.sortEdges(graph, List.of(graph.getManifestPath()))) {
+      if (listInputs(graph, edge).stream().anyMatch(changedPaths::contains)
+          || stamp.getUnfinishedEdgesList().contains(edge.getName())
+          || (graph.isManifestProducer(edge) && !changedPaths.isEmpty())
+          || lacksFile(edge)) {
+        names.add(edge.getName());
+        changedPaths.addAll(edge.outputs());
+      }
+    }
+    return names;
+  }
+
+  /** Without its depfile, which {@code ninja} may have deleted, an edge's inputs are unknown. */
+  private boolean lacksFile(BuildEdge edge) throws IOException {
+    return !edge.isPhony()
+        && (readDepfile(graph, edge).isEmpty()
+            || (graph.isManifestProducer(edge)
+                && !edge.outputs().stream()
+                    .map(graph.getBuildDirectory()::resolve)
+                    .allMatch(Files::exists)));
+  }
+
+  /** The generator then runs again, because it may now write one of those files itself. */
+  private void deleteDeadOutputs(Set<String> earlierOutputs, Set<String> outdatedEdges)
+      throws IOException {
+    Optional<BuildEdge> producer = graph.findProducer(graph.getManifestPath());
+    Set<String> deadOutputs = DeadOutputs.selectDeadOutputs(earlierOutputs, graph);
+    if (producer.isPresent() && !deadOutputs.isEmpty()) {
+      markUnfinished(producer.get());
+      outdatedEdges.add(producer.get().getName());
+      earlierOutputs.removeAll(deadOutputs);
+      for (String output : deadOutputs) {
+        Files.deleteIfExists(graph.getBuildDirectory().resolve(output));
+      }
+    }
+  }
+
+  /** A command that fails or is killed can leave part of an output, with a new time. */
+  private void markUnfinished(BuildEdge edge) throws IOException {
+    ManifestStamp stamp = stateDirectory.readManifestStamp();
+    if (!stamp.getUnfinishedEdgesList().contains(edge.getName())) {
+      stateDirectory.writeManifestStamp(
+          stamp.toBuilder().addUnfinishedEdges(edge.getName()).build());
+    }
+  }
+
+  private void updateManifest(Set<String> outdatedEdges) throws IOException, InterruptedException {
     String manifest = graph.getManifestPath();
     for (BuildEdge edge : EdgeSorter.sortEdges(graph, List.of(manifest))) {
       long newestInputNanos = Long.MIN_VALUE;
       for (String input : listInputs(graph, edge)) {
         newestInputNanos = Math.max(newestInputNanos, getInputTimeNanos(input));
       }
-      if (hasChangedInput && graph.isManifestProducer(edge) && !edge.isPhony()) {
+      if (outdatedEdges.contains(edge.getName()) && !edge.isPhony()) {
         runEdge(edge);
       } else if (!edge.isPhony()) {
         // CMake lists further outputs, which it leaves untouched if their content is unchanged.
@@ -164,11 +225,17 @@ final class ManifestRegenerator {
   }
 
   private static List<String> listInputs(BuildGraph graph, BuildEdge edge) throws IOException {
-    Path depfile =
-        graph.getBuildDirectory().resolve(edge.statement().expandPathVariable("depfile"));
     List<String> inputs = new ArrayList<>(edge.inputs());
-    inputs.addAll(Depfiles.readInputs(depfile, edge, graph));
+    readDepfile(graph, edge).ifPresent(inputs::addAll);
     return inputs;
+  }
+
+  private static Optional<List<String>> readDepfile(BuildGraph graph, BuildEdge edge)
+      throws IOException {
+    String depfile = edge.statement().expandPathVariable("depfile");
+    return depfile.isEmpty()
+        ? Optional.of(List.of())
+        : Depfiles.readInputs(graph.getBuildDirectory().resolve(depfile), edge, graph);
   }
 
   /** A missing input is newer than any output. A missing directory is as old as its parent. */
@@ -220,10 +287,9 @@ final class ManifestRegenerator {
           buildDirectory.resolve(recipe.responseFile()), recipe.responseFileContent());
     }
     hasRunCommand = true;
-    if (graph.isManifestProducer(edge)) {
-      hasRunProducer = true;
-      producerStart = ManifestStamps.recordStart(graph);
-    }
+    hasRunProducer |= graph.isManifestProducer(edge);
+    generatorStart = ManifestStamps.recordStart(graph, generatorStart);
+    markUnfinished(edge);
     printLine.accept("Updating " + edge.getName() + " on this machine");
     Process process =
         new ProcessBuilder("/bin/sh", "-c", recipe.command())

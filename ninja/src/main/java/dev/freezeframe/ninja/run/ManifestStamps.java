@@ -1,5 +1,6 @@
 package dev.freezeframe.ninja.run;
 
+import dev.freezeframe.files.FileMetadata;
 import dev.freezeframe.files.FileStatus;
 import dev.freezeframe.files.ScannedBlobs;
 import dev.freezeframe.ninja.manifest.BuildGraph;
@@ -8,10 +9,9 @@ import dev.freezeframe.protocol.ManifestStamp;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Instant;
-import java.time.temporal.ChronoUnit;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
 
 /**
@@ -22,38 +22,46 @@ final class ManifestStamps {
   /** Stands for an input that was edited while the generator ran. */
   private static final Digest UNKNOWN_VERSION = Digest.getDefaultInstance();
 
-  /** The manifest's inputs when its generator started. */
+  /**
+   * The manifest's sources when a regeneration began, and its generated inputs when the last
+   * command started.
+   */
   record GeneratorStart(long timeNanos, Map<String, Digest> digests) {
     /** For a generator that has not run. */
     static final GeneratorStart NONE = new GeneratorStart(Long.MAX_VALUE, Map.of());
 
-    boolean hasInputChanged(String input, Digest currentDigest) throws IOException {
+    boolean hasInputChanged(String input, Path file, Digest currentDigest) throws IOException {
       return digests.containsKey(input)
           ? !currentDigest.equals(digests.get(input))
-          : FileStatus.readStatus(Path.of(input)).changeTimeNanos() >= timeNanos;
+          : FileStatus.readStatus(file.toRealPath()).changeTimeNanos() >= timeNanos;
     }
   }
 
   private ManifestStamps() {}
 
-  static GeneratorStart recordStart(BuildGraph graph) throws IOException {
-    return new GeneratorStart(
-        ChronoUnit.NANOS.between(Instant.EPOCH, Instant.now()), hashInputs(graph));
+  /** {@code earlier} belongs to the previous command of the same regeneration, if there is one. */
+  static GeneratorStart recordStart(BuildGraph graph, GeneratorStart earlier) throws IOException {
+    long timeNanos = Math.min(earlier.timeNanos(), FileMetadata.getCurrentTimeNanos());
+    Map<String, Digest> digests = hashInputs(graph);
+    earlier
+        .digests()
+        .forEach(
+            (input, digest) -> {
+              if (!graph.isGenerated(input)) {
+                digests.put(input, digest);
+              }
+            });
+    return new GeneratorStart(timeNanos, digests);
   }
 
-  static boolean hasChangedInput(ManifestStamp stamp, BuildGraph graph) throws IOException {
+  /** Returns the inputs whose content is not known to be that from which the manifest was made. */
+  static Set<String> listChangedInputs(ManifestStamp stamp, BuildGraph graph) throws IOException {
     if (!describesManifest(stamp, graph)) {
-      return false;
+      return Set.of();
     }
-    for (Map.Entry<String, Digest> input : stamp.getInputsMap().entrySet()) {
-      Path file = Path.of(input.getKey());
-      if (Files.isRegularFile(file)
-          && FileStatus.readStatus(file).changeTimeNanos() >= stamp.getManifestTimeNs()
-          && !hashFile(file).equals(input.getValue())) {
-        return true;
-      }
-    }
-    return stamp.getInputsMap().containsValue(UNKNOWN_VERSION);
+    Map<String, Digest> digests = hashInputs(graph);
+    digests.entrySet().removeAll(stamp.getInputsMap().entrySet());
+    return digests.keySet();
   }
 
   static boolean describesManifest(ManifestStamp stamp, BuildGraph graph) throws IOException {
@@ -64,26 +72,29 @@ final class ManifestStamps {
       throws IOException {
     Map<String, Digest> digests = hashInputs(graph);
     for (Map.Entry<String, Digest> input : digests.entrySet()) {
+      Path file = graph.getBuildDirectory().resolve(input.getKey());
       // A generator writes some of its own inputs in the build directory, such as CMakeCache.txt.
       // A file there that changes during two consecutive generations counts as one of those.
       boolean isGeneratorOutput =
-          Path.of(input.getKey()).startsWith(graph.getBuildDirectory())
+          file.startsWith(graph.getBuildDirectory())
               && Objects.equals(previous.getInputsMap().get(input.getKey()), UNKNOWN_VERSION);
-      if (!isGeneratorOutput && start.hasInputChanged(input.getKey(), input.getValue())) {
+      if (!isGeneratorOutput && start.hasInputChanged(input.getKey(), file, input.getValue())) {
         input.setValue(UNKNOWN_VERSION);
       }
     }
     return ManifestStamp.newBuilder()
         .setManifestTimeNs(readManifestTimeNanos(graph))
         .putAllInputs(digests)
+        .addAllOutputs(DeadOutputs.listOutputs(graph))
         .build();
   }
 
   private static Map<String, Digest> hashInputs(BuildGraph graph) throws IOException {
     Map<String, Digest> digests = new TreeMap<>();
     for (String input : ManifestRegenerator.listGeneratorInputs(graph)) {
-      if (Files.isRegularFile(Path.of(input))) {
-        digests.put(input, hashFile(Path.of(input)));
+      Path file = graph.getBuildDirectory().resolve(input);
+      if (Files.isRegularFile(file)) {
+        digests.put(input, hashFile(file));
       }
     }
     return digests;

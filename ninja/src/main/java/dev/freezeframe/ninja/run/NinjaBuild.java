@@ -12,9 +12,12 @@ import dev.freezeframe.client.FreezeframeClient;
 import dev.freezeframe.client.storage.DownloadClient;
 import dev.freezeframe.files.FileMetadata;
 import dev.freezeframe.ninja.BuildOptions;
+import dev.freezeframe.ninja.manifest.BuildEdge;
 import dev.freezeframe.ninja.manifest.BuildGraph;
+import dev.freezeframe.ninja.plan.DyndepFiles;
 import dev.freezeframe.ninja.result.FinalFiles;
 import dev.freezeframe.ninja.result.HostDigestPrefetcher;
+import dev.freezeframe.ninja.result.NinjaLog;
 import dev.freezeframe.ninja.result.OutputPublisher;
 import dev.freezeframe.ninja.result.ResultRecorder;
 import dev.freezeframe.ninja.result.StagedResult;
@@ -34,7 +37,6 @@ import dev.freezeframe.workflow.InvalidWorkflowException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
-import java.time.Instant;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
@@ -42,6 +44,7 @@ import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 
 /**
  * One use of a build directory: plans a run, submits it and collects its outputs. Not thread-safe.
@@ -62,6 +65,9 @@ public final class NinjaBuild {
 
   /** The fields of the state that describe the last submission. */
   private BuildState submission = BuildState.getDefaultInstance();
+
+  /** The run is that of an interrupted command, and may have read host files that differ now. */
+  private boolean hasUnconfirmedRun;
 
   NinjaBuild(
       StateDirectory stateDirectory,
@@ -112,9 +118,13 @@ public final class NinjaBuild {
   /**
    * Returns nothing if the targets are up to date and no tests are requested. It must follow {@link
    * BuildLoader#loadForNewRun}.
+   *
+   * @param findClient is called only if a host file of this machine differs from the one that an
+   *     edge has read. Without a client, that edge is outdated.
    */
-  public Optional<PlannedRun> planRun() throws IOException, InterruptedException {
-    return planner.orElseThrow().planRun(graph, printLine);
+  public Optional<PlannedRun> planRun(Supplier<Optional<FreezeframeClient>> findClient)
+      throws IOException, InterruptedException {
+    return planner.orElseThrow().planRun(graph, findClient, printLine);
   }
 
   /** Submits a run that only {@code --attach} collects, and returns its status. */
@@ -227,8 +237,17 @@ public final class NinjaBuild {
             && state.getPending().getCommandDigest().equals(computeCommandDigest(options));
     if (isSameRun) {
       submission = extractSubmission(state);
+      hasUnconfirmedRun = true;
     }
     return isSameRun;
+  }
+
+  /**
+   * Returns whether the collected run is that of an interrupted command, and its outcome can come
+   * from a host file that has changed before this command.
+   */
+  public boolean hasUnconfirmedRun() {
+    return hasUnconfirmedRun;
   }
 
   /**
@@ -284,7 +303,37 @@ public final class NinjaBuild {
         submittedFiles,
         hostDigests::awaitPrefetches);
     checkManifestCurrent(status);
+    if (status.state() == RunState.SUCCEEDED) {
+      checkDyndepFiles(run, downloader.listResults());
+      hasUnconfirmedRun =
+          hasUnconfirmedRun
+              && !new HostFileCheck(
+                      submittedFiles,
+                      planner.orElseThrow().getOptions().labels(),
+                      () -> Optional.of(client))
+                  .areResultsCurrent(
+                      downloader.listResults(),
+                      history,
+                      new LocalFileView(digests::getCurrentDigest));
+    }
     return status;
+  }
+
+  /** Throws for what the coordinator cannot find in the dyndep files that one task sees. */
+  private void checkDyndepFiles(String run, List<StagedResult> results) throws IOException {
+    List<BuildEdge> edges =
+        results.stream()
+            .flatMap(staged -> graph.findProducer(staged.result().getTaskName()).stream())
+            .toList();
+    DyndepFiles dyndepFiles = new DyndepFiles(graph);
+    dyndepFiles.checkOutputsDistinct(edges);
+    // A command with targets of its own continues with another run.
+    Optional<String> omitted = dyndepFiles.findOmittedProducer(edges);
+    if (planner.isEmpty() && omitted.isPresent()) {
+      throw new IOException(
+          "a dyndep file names an output of \"%s\", which is not part of run %s, so that run is incomplete. Repeat the build's own command, which reuses the results"
+              .formatted(omitted.get(), run));
+    }
   }
 
   /** Throws if a run has succeeded with the commands of an outdated manifest. */
@@ -406,7 +455,16 @@ public final class NinjaBuild {
   private void publishFiles(
       OutputPublisher publisher, List<StagedResult> results, List<FileEntry> sourceOverrides)
       throws IOException {
+    // The log is revised first, in case this process is killed, unless that would be a conflict.
+    NinjaLog log = new NinjaLog(graph);
+    boolean isLogAnOutput = log.isOutputOf(results);
+    if (!isLogAnOutput) {
+      log.invalidateOutputs(results);
+    }
     publisher.writeChanges();
+    if (isLogAnOutput) {
+      log.invalidateOutputs(results);
+    }
     // The local file stays as it is, so the next build finds that it has changed.
     sourceOverrides.forEach(source -> digests.replaceDigest(resolvePath(source), source.getFile()));
     results.parallelStream()
@@ -428,9 +486,7 @@ public final class NinjaBuild {
             new BuildView(submittedFiles, new LocalFileView(digests)),
             sourceOverrides,
             results);
-    ResultRecorder recorder =
-        new ResultRecorder(
-            graph, history, files, Instant.ofEpochMilli(submission.getSubmissionTimeMs()));
+    ResultRecorder recorder = new ResultRecorder(graph, history, files);
     history.updateRecords(recorder.createRecords(results), graph);
   }
 

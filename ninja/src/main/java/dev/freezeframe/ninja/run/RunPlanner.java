@@ -2,6 +2,7 @@ package dev.freezeframe.ninja.run;
 
 import dev.freezeframe.action.LocalFileView;
 import dev.freezeframe.action.TreeView;
+import dev.freezeframe.client.FreezeframeClient;
 import dev.freezeframe.client.toolchain.ToolchainPlanner;
 import dev.freezeframe.ninja.BuildOptions;
 import dev.freezeframe.ninja.manifest.BuildEdge;
@@ -35,6 +36,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 
 /** Decides whether a build directory needs a run, and describes that run. Not thread-safe. */
 final class RunPlanner {
@@ -109,8 +111,11 @@ final class RunPlanner {
     return digests;
   }
 
-  /** Returns nothing if the targets are up to date and no tests are requested. */
-  Optional<PlannedRun> planRun(BuildGraph graph, Consumer<String> printLine)
+  /** See {@link NinjaBuild#planRun}. */
+  Optional<PlannedRun> planRun(
+      BuildGraph graph,
+      Supplier<Optional<FreezeframeClient>> findClient,
+      Consumer<String> printLine)
       throws IOException, InterruptedException {
     List<String> targets =
         new ArrayList<>(
@@ -135,7 +140,7 @@ final class RunPlanner {
     WorkspaceScanner.Scan scan = scanner.scanRoots(roots);
     BuildView view = new BuildView(new TreeView(scan.roots(), scan.blobs()), localFiles);
     NeededEdges edges =
-        selectEdges(graph, targets, new HistoryCheck(history, view), view::isHostPath);
+        selectEdges(graph, targets, checkHistory(view, findClient), view::isHostPath);
     List<BuildEdge> outdatedEdges = edges.listOutdatedEdges();
     if (tests.isEmpty()
         && outdatedEdges.isEmpty()
@@ -197,6 +202,15 @@ final class RunPlanner {
     if (!state.hasPending() && !options.modes().contains(BuildOptions.Mode.DRY_RUN)) {
       stateDirectory.writeSummary(createSummary(graph).orElse(BuildSummary.getDefaultInstance()));
     }
+  }
+
+  /** Where this machine has another host file than a task has read, the workers decide. */
+  private HistoryCheck checkHistory(
+      BuildView view, Supplier<Optional<FreezeframeClient>> findClient) throws IOException {
+    HistoryCheck check = new HistoryCheck(history, view);
+    return check.confirmObservations(
+        new HostFileCheck(view.roots(), options.labels(), findClient)
+            .confirmOnWorkers(check.listChangedObservations()));
   }
 
   private void hashRecipes(BuildGraph graph) {

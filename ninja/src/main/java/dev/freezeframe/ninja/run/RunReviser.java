@@ -8,6 +8,7 @@ import dev.freezeframe.client.FreezeframeClient;
 import dev.freezeframe.ninja.BuildOptions;
 import dev.freezeframe.workflow.InvalidWorkflowException;
 import java.io.IOException;
+import java.util.Optional;
 import java.util.function.Consumer;
 
 /**
@@ -93,7 +94,7 @@ public final class RunReviser {
     PlannedRun nextPlan;
     try {
       nextBuild = loader.reloadBuild(options).orElseThrow();
-      nextPlan = nextBuild.planRun().orElseThrow();
+      nextPlan = nextBuild.planRun(() -> Optional.of(client)).orElseThrow();
     } catch (IOException | InvalidWorkflowException e) {
       printLine.accept(
           "Run %s keeps its old tasks until another restart corrects this: %s"

@@ -96,9 +96,18 @@ final class SummaryBuilder {
         return false;
       }
     }
-    observations.addAll(
-        history.collectObservations(
-            edges.getEdges().stream().filter(edges::hasCommand).map(BuildEdge::getName).toList()));
+    List<String> namesWithoutSubstitutes = new ArrayList<>();
+    for (BuildEdge edge : edges.getEdges().stream().filter(edges::hasCommand).toList()) {
+      Map<Observation, Observation> substitutes = edges.findSubstitutes(edge);
+      if (substitutes.isEmpty()) {
+        namesWithoutSubstitutes.add(edge.getName());
+      } else {
+        history
+            .listObservations(history.findRecord(edge.getName()).orElseThrow())
+            .forEach(recorded -> observations.add(substitutes.getOrDefault(recorded, recorded)));
+      }
+    }
+    observations.addAll(history.collectObservations(namesWithoutSubstitutes));
     return true;
   }
 

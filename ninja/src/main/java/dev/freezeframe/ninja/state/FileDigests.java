@@ -28,7 +28,7 @@ import java.util.concurrent.ConcurrentHashMap;
  */
 public final class FileDigests implements DigestSource {
   /** A cached pack is not read again, so this changes with the rules of what a pack may hold. */
-  private static final byte PACK_KEY_VERSION = 2;
+  private static final byte PACK_KEY_VERSION = 3;
 
   private final BuildState previous;
   private final Map<String, HashedFile> files;
@@ -183,13 +183,13 @@ public final class FileDigests implements DigestSource {
   }
 
   /**
-   * A file that was edited during the last run, or that a restart replaced, is older than the
-   * outputs that were made from another version. A nested {@code make} would keep those.
+   * A file that was edited or created during the last run, or that a restart replaced, is older
+   * than the outputs that were made without this version. A nested {@code make} would keep those.
    */
   private long selectMinModifiedTime(FileStatus file, Digest digest) {
     HashedFile seen =
         previous.getFilesOrDefault(file.path().toString(), HashedFile.getDefaultInstance());
-    if (!seen.hasDigest() || seen.getDigest().equals(digest)) {
+    if (seen.getDigest().equals(digest)) {
       return seen.getMinModifiedTimeNs();
     }
     return file.changeTimeNanos() <= previous.getPublicationTimeNs()

@@ -5,6 +5,7 @@ import dev.freezeframe.action.FileView;
 import dev.freezeframe.action.Observations;
 import dev.freezeframe.protocol.Digest;
 import dev.freezeframe.protocol.EdgeRecord;
+import dev.freezeframe.protocol.Observation;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
@@ -13,6 +14,8 @@ import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 
 /**
@@ -22,32 +25,62 @@ import java.util.concurrent.ConcurrentHashMap;
 public final class HistoryCheck {
   private final BuildHistory history;
 
+  /** Empty if every observation is assumed to hold. */
+  private final Optional<FileView> view;
+
   /** {@code indexes} are the keys of {@code byIndex}, and faster to search. */
   private record TableDifferences(BitSet indexes, Map<Integer, Difference> byIndex) {}
 
   /** Has only the tables with a difference. */
   private final Map<Digest, TableDifferences> differencesByTable = new HashMap<>();
 
-  private HistoryCheck(BuildHistory history) {
+  private HistoryCheck(BuildHistory history, Optional<FileView> view) {
     this.history = history;
+    this.view = view;
   }
 
   public HistoryCheck(BuildHistory history, FileView view) {
-    this(history);
+    this(history, Optional.of(view));
     for (Digest table : history.getTableDigests()) {
-      Map<Integer, Difference> differences =
-          findDifferences(history.getTable(table), history.getUsedIndexes(table), view);
-      if (!differences.isEmpty()) {
-        BitSet indexes = new BitSet();
-        differences.keySet().forEach(indexes::set);
-        differencesByTable.put(table, new TableDifferences(indexes, differences));
-      }
+      addDifferences(
+          table, findDifferences(history.getTable(table), history.getUsedIndexes(table), view));
     }
   }
 
   /** Returns the check with a view in which every observation holds. */
   public static HistoryCheck assumeNoDifferences(BuildHistory history) {
-    return new HistoryCheck(history);
+    return new HistoryCheck(history, Optional.empty());
+  }
+
+  /** Returns the recorded observations that have another answer in the view. */
+  public List<Observation> listChangedObservations() {
+    return differencesByTable.values().stream()
+        .flatMap(differences -> differences.byIndex().values().stream())
+        .map(Difference::recorded)
+        .distinct()
+        .toList();
+  }
+
+  /** Returns a check in which the {@code confirmed} observations hold. */
+  public HistoryCheck confirmObservations(Set<Observation> confirmed) {
+    HistoryCheck check = new HistoryCheck(history, view);
+    differencesByTable.forEach(
+        (table, differences) -> {
+          Map<Integer, Difference> remaining = new HashMap<>(differences.byIndex());
+          remaining.values().removeIf(difference -> confirmed.contains(difference.recorded()));
+          check.addDifferences(table, remaining);
+        });
+    return check;
+  }
+
+  /** Returns whether the view gives the answer of {@code observation}. */
+  public boolean isCurrent(Observation observation) {
+    try {
+      return view.isEmpty()
+          || Observations.findDifference(List.of(observation), view.get()).isEmpty();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 
   public boolean hasDifferences() {
@@ -68,6 +101,14 @@ public final class HistoryCheck {
       }
     }
     return selected;
+  }
+
+  private void addDifferences(Digest table, Map<Integer, Difference> differences) {
+    if (!differences.isEmpty()) {
+      BitSet indexes = new BitSet();
+      differences.keySet().forEach(indexes::set);
+      differencesByTable.put(table, new TableDifferences(indexes, differences));
+    }
   }
 
   private static Map<Integer, Difference> findDifferences(

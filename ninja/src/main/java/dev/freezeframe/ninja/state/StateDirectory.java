@@ -54,14 +54,17 @@ public final class StateDirectory implements BlobSource, Closeable {
   }
 
   /**
-   * A state that is missing, damaged or of a later version counts as empty, which costs one full
-   * build.
+   * A state that is missing, damaged, of a later version or of another build directory counts as
+   * empty, which costs one full build.
    */
   public BuildState readState() throws IOException {
     try {
       BuildState state = BuildState.parseFrom(Files.readAllBytes(path.resolve("state")));
       int version = state.getFormatVersion();
-      if (version < OLDEST_FORMAT_VERSION || version > FORMAT_VERSION) {
+      // Observations have absolute paths, so a copy of the state would describe the original files.
+      if (version < OLDEST_FORMAT_VERSION
+          || version > FORMAT_VERSION
+          || !state.getWorkspace().getBuildDirectory().equals(path.resolveSibling("").toString())) {
         return BuildState.getDefaultInstance();
       }
       return version == FORMAT_VERSION
@@ -111,7 +114,10 @@ public final class StateDirectory implements BlobSource, Closeable {
   }
 
   public void writeManifestStamp(ManifestStamp stamp) throws IOException {
-    Files.write(path.resolve("manifest-stamp"), stamp.toByteArray());
+    Files.move(
+        Files.write(path.resolve("manifest-stamp.tmp"), stamp.toByteArray()),
+        path.resolve("manifest-stamp"),
+        StandardCopyOption.ATOMIC_MOVE);
   }
 
   /** Stores a blob that the next state refers to. */

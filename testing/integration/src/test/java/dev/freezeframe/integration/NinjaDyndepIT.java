@@ -2,12 +2,16 @@ package dev.freezeframe.integration;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.freezeframe.fixture.CommandResult;
 import dev.freezeframe.fixture.TestCluster;
 import java.io.IOException;
 import java.nio.file.Files;
+import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledIf;
 import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Dependencies that commands discover during the build. */
 @EnabledIf("dev.freezeframe.integration.NinjaProject#areNamespacesPermitted")
@@ -86,5 +90,96 @@ class NinjaDyndepIT {
     project.buildTargets();
     assertThat(project.runProgram("app")).isEqualTo("2\n");
     assertThat(project.buildTargets()).isEmpty();
+  }
+
+  @Test
+  void attachFailsIfADyndepFileNamesAnEdgeOutsideTheRun() throws IOException {
+    writeTableProject("table");
+    project.buildTargets("table");
+    project.writeFile("input", "new");
+    String run =
+        project.runNinja("--detach", "result").expectSuccess().parseJson().path("run").asText();
+
+    CommandResult result = project.runNinja("--attach", run);
+
+    assertThat(result.exitCode()).isNotZero();
+    assertThat(result.stdout() + result.stderr()).contains("is incomplete");
+    project.buildTargets("result");
+    assertThat(project.resolveOutput("result")).hasContent("new");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"tables", "other-tables"})
+  void dyndepFileCanNameAPhonyEdge(String alias) throws IOException {
+    writeTableProject(alias);
+    project.buildTargets("tables");
+    project.buildTargets();
+    project.writeFile("input", "new");
+
+    assertThat(project.buildTargets()).containsExactlyInAnyOrder("table", "result.dd", "result");
+    assertThat(project.resolveOutput("result")).hasContent("new");
+  }
+
+  @Test
+  void missingDyndepInputFailsTheBuild() throws IOException {
+    writeTableProject("../part");
+    project.buildTargets("table");
+    CommandResult first = project.runNinja();
+    assertThat(first.exitCode()).isNotZero();
+    assertThat(first.stdout() + first.stderr()).contains("does not exist");
+
+    Path part = project.writeFile("part", "");
+    project.buildTargets();
+    Files.delete(part);
+
+    assertThat(project.runNinja().exitCode()).isNotZero();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"a.dd", "b.dd"})
+  void twoEdgesWithOneImplicitOutputFailEveryBuild(String secondFile) throws IOException {
+    String version = "ninja_dyndep_version = 1\n";
+    String statement = "build %s | shared.mod: dyndep\n";
+    String first = secondFile.equals("a.dd") ? statement.formatted("a") : "";
+    project.writeFile("a.dd.in", version + statement.formatted("a"));
+    project.writeFile("b.dd.in", version);
+    project.writeFile(secondFile + ".in", version + first + statement.formatted("b"));
+    project.writeManifest(
+        """
+        build a.dd: sh ../a.dd.in
+          c = cp ../a.dd.in a.dd
+        build b.dd: sh ../b.dd.in
+          c = cp ../b.dd.in b.dd
+        build a: sh || a.dd
+          c = touch a shared.mod
+          dyndep = a.dd
+        build b: sh || %1$s
+          c = touch b shared.mod
+          dyndep = %1$s
+        """
+            .formatted(secondFile));
+
+    for (int buildIndex = 0; buildIndex < 2; buildIndex++) {
+      CommandResult result = project.runNinja();
+      assertThat(result.exitCode()).isNotZero();
+      assertThat(result.stdout() + result.stderr()).contains("more than one edge produces");
+    }
+  }
+
+  private void writeTableProject(String dyndepInput) throws IOException {
+    Files.createDirectory(project.directory().resolve(".git"));
+    project.writeFile("input", "old");
+    project.writeManifest(
+        """
+        build table: sh ../input
+          c = cp ../input table
+        build tables other-tables: phony table
+        build result.dd: sh ../input
+          c = (echo ninja_dyndep_version = 1; echo 'build result: dyndep | %s') > result.dd
+        build result: sh || result.dd
+          c = cp table result
+          dyndep = result.dd
+        """
+            .formatted(dyndepInput));
   }
 }

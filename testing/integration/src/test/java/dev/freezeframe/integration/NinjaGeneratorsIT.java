@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import dev.freezeframe.api.run.RunState;
 import dev.freezeframe.fixture.CommandResult;
 import dev.freezeframe.fixture.TestCluster;
 import dev.freezeframe.fixture.TestRun;
@@ -14,7 +13,6 @@ import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.time.Duration;
 import java.util.List;
-import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -93,7 +91,7 @@ class NinjaGeneratorsIT {
     Path lists = project.directory().resolve("my source/CMakeLists.txt");
     CompletableFuture<Set<String>> build =
         CompletableFuture.supplyAsync(() -> project.buildTargets("--paused", "--no-cache"));
-    TestRun run = waitForFrozenRun();
+    TestRun run = project.waitForFrozenRun();
     run.runJson("break", "app");
     run.resumeThroughApi();
     run.waitUntilFrozen();
@@ -310,20 +308,6 @@ class NinjaGeneratorsIT {
         }
         """
             .formatted(String.join("\\n  ", testNames)));
-  }
-
-  private TestRun waitForFrozenRun() {
-    String name = project.getBuildDirectory().toString();
-    return await()
-        .atMost(TIMEOUT)
-        .until(
-            () ->
-                cluster.getClient().listRuns().runs().stream()
-                    .filter(run -> run.name().equals(name) && run.state() == RunState.FROZEN)
-                    .map(run -> new TestRun(cluster, run.run()))
-                    .findFirst(),
-            Optional::isPresent)
-        .orElseThrow();
   }
 
   private void configureWithCmake(String lists) throws IOException {

@@ -12,6 +12,7 @@ import dev.freezeframe.ninja.run.NinjaBuild;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.util.List;
+import java.util.Optional;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledIf;
 import org.junit.jupiter.api.extension.RegisterExtension;
@@ -244,7 +245,10 @@ class NinjaOptionsIT {
       NinjaBuild build = loader.loadForNewRun(options).orElseThrow();
       String runId =
           build
-              .submitRun(cluster.getClient(), build.planRun().orElseThrow(), SubmitOptions.DEFAULT)
+              .submitRun(
+                  cluster.getClient(),
+                  build.planRun(Optional::empty).orElseThrow(),
+                  SubmitOptions.DEFAULT)
               .run();
       return new TestRun(cluster, runId);
     }

@@ -1,11 +1,14 @@
 package dev.freezeframe.integration;
 
+import static org.awaitility.Awaitility.await;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import dev.freezeframe.api.run.RunState;
 import dev.freezeframe.client.storage.DownloadClient;
 import dev.freezeframe.fixture.CommandResult;
 import dev.freezeframe.fixture.CommandRunner;
+import dev.freezeframe.fixture.Polling;
 import dev.freezeframe.fixture.TestCluster;
 import dev.freezeframe.fixture.TestRun;
 import dev.freezeframe.ninja.BuildOptions;
@@ -123,6 +126,20 @@ record NinjaProject(TestCluster cluster, Path directory) {
     run.resumeThroughApi();
     run.waitUntilFrozen();
     return run;
+  }
+
+  TestRun waitForFrozenRun() {
+    String name = getBuildDirectory().toString();
+    return await()
+        .atMost(Polling.TIMEOUT)
+        .until(
+            () ->
+                cluster.getClient().listRuns().runs().stream()
+                    .filter(run -> run.name().equals(name) && run.state() == RunState.FROZEN)
+                    .map(run -> new TestRun(cluster, run.run()))
+                    .findFirst(),
+            Optional::isPresent)
+        .orElseThrow();
   }
 
   void resumeAndAttach(TestRun run) {

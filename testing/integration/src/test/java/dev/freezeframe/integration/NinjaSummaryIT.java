@@ -11,6 +11,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
 import java.util.List;
+import java.util.Optional;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledIf;
@@ -64,7 +65,7 @@ class NinjaSummaryIT {
     try (var loader = new BuildLoader(project.getBuildDirectory(), "build.ninja", _ -> {})) {
       NinjaBuild build = loader.loadForNewRun(options).orElseThrow();
       project.runScript("mv current previous && mv next current");
-      assertThat(build.planRun()).isEmpty();
+      assertThat(build.planRun(Optional::empty)).isEmpty();
     }
 
     assertThat(project.buildTargets("out")).containsExactly("out");

@@ -285,6 +285,11 @@ operations:
     summary: Groups the workers by their versions of some programs.
     request: {application/x-protobuf: {schema: {description: A ToolchainQuery.}}}
     reply: {application/x-protobuf: {schema: {description: A ToolchainSurvey.}}}
+  POST /v1/host-files:
+    id: confirmHostFiles
+    summary: Says which observations of host files still hold on the workers.
+    request: {application/x-protobuf: {schema: {description: A HostFileQuery.}}}
+    reply: {application/x-protobuf: {schema: {description: A HostFileReply.}}}
   GET /v1/nodes:
     id: listNodes
     summary: Lists the replicas and the workers.

@@ -1,0 +1,74 @@
+package dev.freezeframe.ninja.result;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.freezeframe.ninja.manifest.BuildGraph;
+import dev.freezeframe.protocol.EdgeResult;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/**
+ * The log in which {@code ninja} keeps the command that built each output. A line has a start time,
+ * an end time, a modification time, the output and the hash of its command, separated by tabs.
+ */
+public record NinjaLog(BuildGraph graph) {
+  private static final int FIELD_COUNT = 5;
+  private static final int OUTPUT_FIELD = 3;
+  private static final int HASH_FIELD = 4;
+
+  /** Returns whether a task, such as a nested {@code ninja}, has written the log itself. */
+  public boolean isOutputOf(List<StagedResult> results) {
+    String path = graph.unifyPath(graph.getLogFile().toString());
+    return results.stream()
+        .flatMap(staged -> staged.result().getOutputsList().stream())
+        .anyMatch(output -> output.getPath().equals(path));
+  }
+
+  /** Makes {@code ninja} build again what {@code results} replace, which no longer is its own. */
+  public void invalidateOutputs(List<StagedResult> results) throws IOException {
+    Path log = graph.getLogFile();
+    if (!Files.isRegularFile(log)) {
+      return;
+    }
+    Set<String> paths = new HashSet<>();
+    for (StagedResult staged : results) {
+      EdgeResult result = staged.result();
+      result.getOutputsList().forEach(output -> paths.add(output.getPath()));
+      if (!result.getSkipped()) {
+        graph.findProducer(result.getTaskName()).ifPresent(edge -> paths.addAll(edge.outputs()));
+      }
+    }
+    // This encoding keeps the bytes of any line.
+    String text = Files.readString(log, ISO_8859_1);
+    String revised =
+        Stream.of(text.split("\n", -1))
+            .map(line -> invalidateLine(line, paths))
+            .collect(Collectors.joining("\n"));
+    if (!revised.equals(text)) {
+      Files.move(
+          Files.writeString(log.resolveSibling(".ninja_log.freezeframe"), revised, ISO_8859_1),
+          log,
+          StandardCopyOption.ATOMIC_MOVE);
+    }
+  }
+
+  private String invalidateLine(String line, Set<String> paths) {
+    String[] fields = line.split("\t", -1);
+    if (fields.length != FIELD_COUNT || fields[OUTPUT_FIELD].isEmpty()) {
+      return line;
+    }
+    String output = new String(fields[OUTPUT_FIELD].getBytes(ISO_8859_1), UTF_8);
+    if (paths.contains(graph.unifyPath(output))) {
+      fields[HASH_FIELD] = "0";
+    }
+    return String.join("\t", fields);
+  }
+}

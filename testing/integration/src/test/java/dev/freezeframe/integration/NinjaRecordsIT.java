@@ -1,0 +1,294 @@
+package dev.freezeframe.integration;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.freezeframe.api.run.OnFailure;
+import dev.freezeframe.api.run.SubmitOptions;
+import dev.freezeframe.fixture.Polling;
+import dev.freezeframe.fixture.TestCluster;
+import dev.freezeframe.fixture.TestRun;
+import dev.freezeframe.ninja.run.BuildLoader;
+import dev.freezeframe.ninja.run.NinjaBuild;
+import dev.freezeframe.ninja.run.PlannedRun;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledIf;
+import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** An incremental build reuses a result only if the answers that its task got still hold. */
+@EnabledIf("dev.freezeframe.integration.NinjaProject#areNamespacesPermitted")
+class NinjaRecordsIT {
+  private static final String VARIANTS =
+      """
+      build first.stamp: sh ../first.config
+        c = cp ../first.config config && touch first.stamp
+      build first: sh first.stamp ../main
+        c = cat config ../main > first
+      build second.stamp: sh ../second.config first
+        c = cp ../second.config config && touch second.stamp
+      """;
+
+  @RegisterExtension
+  static final TestCluster cluster = new TestCluster("--workers", 2, "--slots", 2);
+
+  private final NinjaProject project = new NinjaProject(cluster);
+
+  @BeforeEach
+  void markProjectDirectory() throws IOException {
+    Files.createDirectory(project.directory().resolve(".git"));
+  }
+
+  @Test
+  void copyOfABuiltProjectChecksItsOwnFiles() throws IOException {
+    project.writeFile("input", "old");
+    project.writeManifest("build copy: sh\n  c = cp ../input copy\n");
+    project.buildTargets();
+    NinjaProject copy = new NinjaProject(cluster);
+    project.runScript("cp -a . " + copy.directory());
+    copy.writeFile("input", "new");
+
+    copy.buildTargets();
+
+    assertThat(copy.resolveOutput("copy")).hasContent("new");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void readerOfAnOverwrittenFileFollowsItsAncestor(boolean buildsAncestorAlone) throws IOException {
+    buildVariants();
+    project.writeFile("first.config", "2");
+    if (buildsAncestorAlone) {
+      project.buildTargets("first.stamp");
+    }
+
+    project.buildTargets();
+
+    assertThat(project.resolveOutput("first")).hasContent("2a");
+  }
+
+  @Test
+  void overwrittenFileIsWrittenAgainForAnOutdatedReader() throws IOException {
+    buildVariants();
+    project.writeFile("main", "b");
+
+    project.buildTargets();
+
+    assertThat(project.resolveOutput("first")).hasContent("1b");
+    assertThat(project.resolveOutput("config")).hasContent("2");
+    assertThat(project.buildTargets()).isEmpty();
+  }
+
+  @Test
+  void addedDependencyEndsTheAbsenceOfItsOutput() throws IOException {
+    String manifest =
+        """
+        build feature: sh
+          c = echo enabled > feature
+        build app: sh || %s
+          c = (cat feature || echo disabled) > app
+        """;
+    project.writeManifest(manifest.formatted(""));
+    project.buildTargets();
+    assertThat(project.buildTargets()).isEmpty();
+    project.writeManifest(manifest.formatted("feature"));
+
+    project.buildTargets();
+
+    assertThat(project.resolveOutput("app")).hasContent("enabled");
+  }
+
+  @Test
+  void skippedEdgeDoesNotAdoptAnOverwriteOfItsOutput() throws IOException {
+    String manifest =
+        """
+        build header: sh ../input
+          c = head -n 1 ../input > header
+        build config: sh header
+          c = cp header config
+        build report: sh config
+          c = %s touch report
+        """;
+    String input = "release\n";
+    for (String overwrite : List.of("", "echo debug > config;", "")) {
+      input += "comment\n";
+      project.writeFile("input", input);
+      project.writeManifest(manifest.formatted(overwrite));
+      project.buildTargets();
+    }
+
+    assertThat(project.resolveOutput("config")).hasContent("release");
+  }
+
+  @Test
+  void variablesThatPrintAlikeAreDistinguished() throws IOException {
+    project.writeManifest("build arch: sh\n  c = printenv ARCH > arch\n");
+    project.buildTargets("--env", "ARCH=arm, MODE=release");
+
+    project.buildTargets("--env", "ARCH=arm", "--env", "MODE=release");
+
+    assertThat(project.resolveOutput("arch")).hasContent("arm");
+  }
+
+  @Test
+  void nestedMakeSeesAFileThatWasAddedDuringTheBuild() throws IOException {
+    NinjaProject.assumeInstalled("make");
+    project.writeFile("parts/1", "first ");
+    project.writeFile("Makefile", "all: $(sort $(wildcard ../parts/*))\n\tcat $^ > $@\n");
+    project.writeManifest("build always: phony\nbuild all: sh always\n  c = make -f ../Makefile\n");
+    TestRun run = project.submitPaused();
+    project.writeFile("parts/2", "second");
+    project.resumeAndAttach(run);
+
+    project.buildTargets();
+
+    assertThat(project.resolveOutput("all")).hasContent("first second");
+  }
+
+  @Test
+  void ninjaRebuildsAnOutputThatAnotherCommandHasWritten() throws IOException {
+    NinjaProject.assumeInstalled("ninja");
+    String manifest = "builddir = logs\nbuild mode: sh\n  c = echo %s > mode\n";
+    project.writeManifest(manifest.formatted("release"));
+    project.runScript("ninja -C build");
+    project.writeManifest(manifest.formatted("debug"));
+    project.buildTargets();
+    project.writeManifest(manifest.formatted("release"));
+
+    project.runScript("ninja -C build");
+
+    assertThat(project.resolveOutput("mode")).hasContent("release");
+  }
+
+  @Test
+  void restartExecutesAStaleReaderOfAChangedHostFile() throws IOException {
+    Path header = writeHostReader();
+    TestRun run = project.runUntilTask("last");
+    Files.writeString(header, "new");
+
+    run.restartThroughApi("first");
+    project.resumeAndAttach(run);
+
+    assertThat(project.resolveOutput("last")).hasContent("new");
+  }
+
+  @Test
+  void adoptedRunThatHasReadAnOldHostFileIsNotTheResult() throws Exception {
+    Path header = writeHostReader();
+    TestRun run;
+    try (var loader = new BuildLoader(project.getBuildDirectory(), "build.ninja", _ -> {})) {
+      NinjaBuild build =
+          loader.loadForNewRun(NinjaProject.createBuildOptions(List.of())).orElseThrow();
+      var options = new SubmitOptions(true, OnFailure.STOP, null, false);
+      PlannedRun plan = build.planRun(Optional::empty).orElseThrow();
+      run = new TestRun(cluster, build.submitRun(cluster.getClient(), plan, options).run());
+    }
+    run.runJson("break", "last", "--once");
+    run.resumeThroughApi();
+    run.waitUntilFrozen();
+    Files.writeString(header, "new");
+
+    Path log = cluster.createDirectory("log").resolve("stderr");
+    Process command =
+        cluster
+            .getCli()
+            .createProcessBuilder("ninja", "-C", project.getBuildDirectory(), "--paused")
+            .redirectOutput(ProcessBuilder.Redirect.DISCARD)
+            .redirectError(log.toFile())
+            .start();
+    try {
+      Polling.waitUntil(
+          "the adoption", () -> Files.readString(log).contains("Continuing with run " + run.id()));
+      run.resumeThroughApi();
+      assertThat(command.waitFor(Polling.TIMEOUT)).isTrue();
+      assertThat(command.exitValue()).isZero();
+    } finally {
+      command.destroyForcibly();
+    }
+
+    assertThat(project.resolveOutput("last")).hasContent("new");
+  }
+
+  @Test
+  void mergedManifestDoesNotHideAChangedHostFile() throws Exception {
+    Path header = writeHostReader();
+    Path manifest = project.resolveOutput("build.ninja");
+    var failure = "build failure: sh last\n  c = false\n";
+    Files.writeString(manifest, failure, StandardOpenOption.APPEND);
+    CompletableFuture<Set<String>> build =
+        CompletableFuture.supplyAsync(() -> project.buildTargets("--on-failure", "freeze"));
+    TestRun run = project.waitForFrozenRun();
+    Files.writeString(header, "new");
+    Files.writeString(
+        manifest,
+        Files.readString(manifest).replace(failure, "build added: sh\n  c = touch added\n"));
+
+    run.runJson("restart", "failure", "--source", manifest + "=" + manifest);
+    Polling.waitUntil("the merge", () -> run.listTasks().containsKey("added"));
+    run.resumeThroughApi();
+    build.get(Polling.TIMEOUT.toSeconds(), TimeUnit.SECONDS);
+
+    assertThat(project.resolveOutput("last")).hasContent("new");
+  }
+
+  @Test
+  void workersDecideWhereTheirHostFileDiffersFromThatOfTheClient() throws IOException {
+    Path header = writeHostReader();
+    Path sdk = header.resolveSibling("");
+    Path workerSdk = cluster.createDirectory("worker-sdk");
+    Path workerHeader = Files.writeString(workerSdk.resolve("header"), "worker");
+    // Only the nodes, which "local start" starts, get the mount.
+    String script =
+        "case \" $* \" in *' local start '*) mount --bind %s %s || exit;; esac; exec \"$@\""
+            .formatted(workerSdk, sdk);
+    try (TestCluster otherCluster =
+        new TestCluster("--coordinators", 1, "--workers", 2)
+            .withWrapper("unshare", "--map-root-user", "--mount", "sh", "-c", script, "sh")) {
+      NinjaProject other = new NinjaProject(otherCluster.start(), project.directory());
+      other.buildTargets();
+      assertThat(other.resolveOutput("last")).hasContent("worker");
+      assertThat(other.runNinja().expectSuccess().parseJson().has("run")).isFalse();
+
+      Files.writeString(workerHeader, "updated");
+      other.buildTargets();
+      assertThat(other.resolveOutput("last")).hasContent("updated");
+
+      other.buildTargets("--source-directory", project.directory(), "--source-directory", sdk);
+      assertThat(other.resolveOutput("last")).hasContent("old");
+    }
+  }
+
+  private Path writeHostReader() throws IOException {
+    Path header = Files.writeString(cluster.createDirectory("sdk").resolve("header"), "old");
+    project.writeManifest(
+        """
+        build first: sh
+          c = touch first
+        build reader: sh first
+          c = cp %s reader
+        build last: sh reader
+          c = cp reader last
+        """
+            .formatted(header));
+    return header;
+  }
+
+  private void buildVariants() throws IOException {
+    project.writeFile("first.config", "1");
+    project.writeFile("second.config", "2");
+    project.writeFile("main", "a");
+    project.writeManifest(VARIANTS);
+    project.buildTargets();
+    assertThat(project.buildTargets()).isEmpty();
+  }
+}
