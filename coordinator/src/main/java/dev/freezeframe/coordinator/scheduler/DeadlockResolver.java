@@ -180,13 +180,15 @@ final class DeadlockResolver {
    */
   private void resolveDeadlock(List<Demand> demands, List<Receiver> receivers) {
     List<WorkerDescriptor> workers = pool.getAcceptingWorkers();
+    // A task that fits on a drained or reconnecting worker waits for that one.
+    List<WorkerDescriptor> unfencedWorkers = pool.listUnfencedWorkers();
     List<Demand> blocked = new ArrayList<>(demands);
     List<Receiver> holders = new ArrayList<>(receivers);
     holders.removeIf(
         receiver -> receiver.getMemoryBytes() == 0 && !receiver.getRequirements().hasPool());
     do {
       var holdings = new Holdings(holders.stream());
-      blocked.removeIf(demand -> holdings.leaveRoomFor(demand, workers));
+      blocked.removeIf(demand -> holdings.leaveRoomFor(demand, workers) || holdings.leaveRoomFor(demand, unfencedWorkers));
     } while (!blocked.isEmpty() && removeIndependentReceivers(holders, blocked));
     if (blocked.isEmpty()) {
       return;

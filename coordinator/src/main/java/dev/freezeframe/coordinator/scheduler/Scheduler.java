@@ -1,5 +1,6 @@
 package dev.freezeframe.coordinator.scheduler;
 
+import dev.freezeframe.protocol.WorkerDescriptor;
 import dev.freezeframe.coordinator.membership.SessionListener;
 import dev.freezeframe.coordinator.membership.Sessions;
 import dev.freezeframe.coordinator.membership.WorkerSession;
@@ -120,6 +121,8 @@ public final class Scheduler implements StateListener, SessionListener {
         new DeadlockResolver(
             schedules.values(), workers, proposals, thread, pass, this::placeBeyondPools);
     this.claims = new WorkerClaims(schedules.values(), workers, thread, pass);
+    // A worker that has yet to reconnect must not count as absent.
+    cluster.getWorkers().keySet().forEach(this::onWorkerChanged);
   }
 
   @Override
@@ -235,9 +238,19 @@ public final class Scheduler implements StateListener, SessionListener {
 
   @Override
   public void onWorkerChanged(WorkerId worker) {
-    workers.updateWorker(
-        cluster.getRegistration(worker),
-        sessions.findEstablished(worker).isPresent() && !cluster.isDrained(worker));
+    WorkerDescriptor registration = cluster.getRegistration(worker);
+    WorkerPool.Presence presence;
+    if (!cluster.isLive(registration.getIncarnation())) {
+      presence = WorkerPool.Presence.FENCED;
+    } else if (cluster.isDrained(worker)) {
+      presence = WorkerPool.Presence.DRAINED;
+    } else {
+      presence =
+          sessions.findEstablished(worker).isPresent()
+              ? WorkerPool.Presence.CONNECTED
+              : WorkerPool.Presence.RECONNECTING;
+    }
+    workers.updateWorker(registration, presence);
     pass.request();
   }
 

@@ -49,6 +49,14 @@ final class WorkerPool {
     OVERCOMMITTED
   }
 
+  /** Only a connected worker accepts work, and only a fenced one counts as absent. */
+  enum Presence {
+    CONNECTED,
+    RECONNECTING,
+    DRAINED,
+    FENCED
+  }
+
   private final class Load {
     final WorkerId worker;
     WorkerDescriptor registration = WorkerDescriptor.getDefaultInstance();
@@ -57,6 +65,7 @@ final class WorkerPool {
     long uncommittedQueuedMilliCpus;
     long memoryBytes;
     int savingCount;
+    Presence presence = Presence.FENCED;
     boolean acceptsWork;
     boolean isLowOnDiskSpace;
     int recentFailureCount;
@@ -131,7 +140,7 @@ final class WorkerPool {
   private boolean hasNewWorkers;
   private long totalExcessMilliCpus;
 
-  void updateWorker(WorkerDescriptor registration, boolean acceptsWork) {
+  void updateWorker(WorkerDescriptor registration, Presence presence) {
     Load load = getLoad(WorkerId.of(registration.getIncarnation()));
     load.registration = registration;
     workersByMachine
@@ -142,8 +151,9 @@ final class WorkerPool {
     } else if (withOverlays.remove(load)) {
       markAllCapacitiesIncreased();
     }
-    load.acceptsWork = acceptsWork;
-    if (acceptsWork) {
+    load.presence = presence;
+    load.acceptsWork = presence == Presence.CONNECTED;
+    if (load.acceptsWork) {
       hasNewWorkers |= accepting.add(load);
     } else {
       accepting.remove(load);
@@ -188,7 +198,8 @@ final class WorkerPool {
   /** An impaired worker takes only tasks that no other worker could ever run. */
   private boolean isAvoided(Load load, Requirements requirements) {
     return impaired.contains(load)
-        && accepting.stream()
+        && loads.values().stream()
+            .filter(other -> other.acceptsWork || other.presence == Presence.RECONNECTING)
             .anyMatch(other -> !impaired.contains(other) && other.meetsRequirements(requirements));
   }
 
@@ -338,6 +349,13 @@ final class WorkerPool {
 
   List<WorkerDescriptor> getAcceptingWorkers() {
     return accepting.stream().map(load -> load.registration).toList();
+  }
+
+  List<WorkerDescriptor> listUnfencedWorkers() {
+    return loads.values().stream()
+        .filter(load -> load.presence != Presence.FENCED)
+        .map(load -> load.registration)
+        .toList();
   }
 
   MachineId getMachine(WorkerId worker) {

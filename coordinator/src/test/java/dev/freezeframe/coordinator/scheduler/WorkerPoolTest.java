@@ -1,5 +1,7 @@
 package dev.freezeframe.coordinator.scheduler;
 
+import static dev.freezeframe.coordinator.scheduler.WorkerPool.Presence.DRAINED;
+import static dev.freezeframe.coordinator.scheduler.WorkerPool.Presence.CONNECTED;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.freezeframe.protocol.Incarnation;
@@ -20,8 +22,8 @@ class WorkerPoolTest {
 
   @BeforeEach
   void addWorkers() {
-    pool.updateWorker(describeWorker(FULL), true);
-    pool.updateWorker(describeWorker(BUSY), true);
+    pool.updateWorker(describeWorker(FULL), CONNECTED);
+    pool.updateWorker(describeWorker(BUSY), CONNECTED);
     pool.setLowDiskSpace(FULL, true);
     pool.changeUsage(BUSY, WorkerPool.Usage.NONE, new WorkerPool.Usage(1000, 0, 0));
     pool.clearCapacityChanges();
@@ -45,6 +47,15 @@ class WorkerPoolTest {
   }
 
   @Test
+  void skipsItWhileAnotherWorkerReconnects() {
+    pool.updateWorker(describeWorker(BUSY), WorkerPool.Presence.RECONNECTING);
+    assertThat(pool.canTake(FULL, ONE_CPU)).isFalse();
+
+    pool.updateWorker(describeWorker(BUSY), WorkerPool.Presence.FENCED);
+    assertThat(pool.canTake(FULL, ONE_CPU)).isTrue();
+  }
+
+  @Test
   void usesItForATaskThatNoOtherWorkerMatches() {
     assertThat(pool.canTake(FULL, ONE_CPU.toBuilder().putLabels("name", "full").build())).isTrue();
   }
@@ -54,18 +65,17 @@ class WorkerPoolTest {
     pool.updateWorker(
         describeWorker(new WorkerId("remote")).toBuilder()
             .setAddress(WorkerAddress.newBuilder().setMachine("other"))
-            .build(),
-        true);
+            .build(), CONNECTED);
     assertThat(pool.findWorkerOn(pool.getMachine(BUSY), ONE_CPU)).isEmpty();
 
-    pool.updateWorker(describeWorker(LOCAL), true);
+    pool.updateWorker(describeWorker(LOCAL), CONNECTED);
 
     assertThat(pool.findWorkerOn(pool.getMachine(BUSY), ONE_CPU)).contains(LOCAL);
   }
 
   @Test
   void countsAQueuedAttemptAsASuccessorOnceItIsCommitted() {
-    pool.updateWorker(describeWorker(FULL), false);
+    pool.updateWorker(describeWorker(FULL), DRAINED);
     pool.changeUsage(BUSY, WorkerPool.Usage.NONE, new WorkerPool.Usage(1000, 0, 0));
     pool.changeUncommittedQueue(BUSY, 1000);
     assertThat(pool.hasSuccessorOnEveryWorker()).isFalse();
@@ -80,7 +90,7 @@ class WorkerPoolTest {
   @Test
   void neverOvercommitsAWorkerWithoutSlots() {
     pool.updateWorker(
-        describeWorker(new WorkerId("storage")).toBuilder().setSlots(0).build(), true);
+        describeWorker(new WorkerId("storage")).toBuilder().setSlots(0).build(), CONNECTED);
     Requirements requirements = ONE_CPU.toBuilder().putLabels("name", "storage").build();
 
     assertThat(pool.findWorker(requirements, WorkerPool.Scope.OVERCOMMITTED)).isEmpty();
@@ -89,7 +99,7 @@ class WorkerPoolTest {
 
   @Test
   void fillsTheSlotsWithAsManyEdgesAsTheWorkerHasNinjaJobs() {
-    pool.updateWorker(describeWorker(LOCAL).toBuilder().setSlots(4).setNinjaJobs(3).build(), true);
+    pool.updateWorker(describeWorker(LOCAL).toBuilder().setSlots(4).setNinjaJobs(3).build(), CONNECTED);
     var edge = new WorkerPool.Usage(pool.scaleEdgeMilliCpus(LOCAL, 1000), 0, 0);
     for (int edgeCount = 0; edgeCount < 3; edgeCount++) {
       assertThat(pool.canTake(LOCAL, ONE_CPU)).isTrue();

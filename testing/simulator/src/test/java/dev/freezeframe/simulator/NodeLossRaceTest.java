@@ -1,5 +1,7 @@
 package dev.freezeframe.simulator;
 
+import dev.freezeframe.protocol.LogRecord;
+import java.util.stream.IntStream;
 import static dev.freezeframe.simulator.Scenario.BEYOND_FENCE_TIMEOUT;
 import static dev.freezeframe.simulator.Scenario.computeFor;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -54,6 +56,42 @@ final class NodeLossRaceTest {
     simulation.log.deposeLeader(Duration.ofMinutes(1));
     assertThat(simulation.runUntil(() -> !first.task.isExecuting(), ClusterShape.FENCE_TIMEOUT))
         .isTrue();
+  }
+
+  @Test
+  void newLeaderWaitsForTheWorkerWithOverlaysToReconnect() {
+    Interceptor lackOverlays =
+        new Interceptor() {
+          @Override
+          public LogRecord interceptProposal(LogRecord record) {
+            LogRecord.Builder changed = record.toBuilder();
+            if (record.hasWorkerJoined()) {
+              changed
+                  .getWorkerJoinedBuilder()
+                  .setLacksOverlays(
+                      !record.getWorkerJoined().getIncarnation().getWorker().equals(getFirstWorkerId()));
+            }
+            return changed.build();
+          }
+        };
+    var mixed = new Scenario(new ClusterShape(2, 2, 1, false), lackOverlays);
+    int taskCount = 12;
+    for (int task = 0; task < taskCount; task++) {
+      mixed.addTask(computeFor(10)).getRequirementsBuilder().setOverlays(true);
+    }
+    mixed.startRun();
+
+    mixed.holdReports(mixed.simulation.getWorker(getFirstWorkerId()));
+    mixed.simulation.log.deposeLeader(Duration.ZERO);
+    mixed.simulation.runFor(ClusterShape.LEASE_DURATION);
+    mixed.finishRun();
+
+    assertThat(IntStream.range(0, taskCount).mapToObj(task -> mixed.getWorkerOf(task).getId()))
+        .containsOnly(getFirstWorkerId());
+  }
+
+  private String getFirstWorkerId() {
+    return simulation.getWorkers().getFirst().getId();
   }
 
   @Test

@@ -44,7 +44,9 @@ record DrainRoutes(ApiServices services) implements RouteGroup {
     String id = exchange.getPathParameter("machine");
     List<NodeInfo> replicas = services.replicas().listReplicas();
     ClusterView cluster = Futures.await(services.coordinator().getCluster());
-    if (replicas.stream().noneMatch(replica -> replica.machine().equals(id))
+    // A drain outlasts the removal of the machine's workers.
+    if (!cluster.drainedMachines().contains(new MachineId(id))
+        && replicas.stream().noneMatch(replica -> replica.machine().equals(id))
         && cluster.workers().values().stream()
             .noneMatch(worker -> worker.getRegistration().getAddress().getMachine().equals(id))) {
       throw new RefusalException(

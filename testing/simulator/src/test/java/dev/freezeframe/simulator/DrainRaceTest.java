@@ -1,0 +1,54 @@
+package dev.freezeframe.simulator;
+
+import java.util.List;
+import static dev.freezeframe.simulator.Scenario.CONNECT;
+import static dev.freezeframe.simulator.Scenario.DRAIN;
+import static dev.freezeframe.simulator.Scenario.computeFor;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.freezeframe.protocol.Incarnation;
+import dev.freezeframe.protocol.LogRecord;
+import dev.freezeframe.protocol.MachineDrained;
+import dev.freezeframe.protocol.TaskPlan;
+import dev.freezeframe.protocol.TaskState;
+import java.time.Duration;
+import org.junit.jupiter.api.Test;
+
+final class DrainRaceTest {
+  @Test
+  void receiverIsNotRestartedForASenderThatFitsOnADrainedMachine() {
+    var scenario = new Scenario(new ClusterShape(3, 3, 8, false), Interceptor.NONE);
+    List<SimulatedWorker> workers = List.copyOf(scenario.simulation.getWorkers());
+    requireWorker(scenario.addTask(computeFor(5)), workers.get(0));
+    TaskPlan.Builder sender = scenario.addTask(CONNECT).addDependencies(0);
+    sender.getRequirementsBuilder().setMemoryBytes(3L << 30);
+    for (int index = 0; index < 2; index++) {
+      TaskPlan.Builder receiver = scenario.addTask(CONNECT, DRAIN);
+      receiver.getRequirementsBuilder().setMemoryBytes(3L << 30);
+      requireWorker(receiver, workers.get(index));
+      sender.addReceivers(2 + index);
+    }
+    scenario.startRun();
+
+    setDrained(scenario, workers.get(2), true);
+    scenario.simulation.runFor(Duration.ofSeconds(30));
+    setDrained(scenario, workers.get(2), false);
+
+    assertThat(scenario.finishRun()).containsOnly(1);
+  }
+
+  private static void requireWorker(TaskPlan.Builder task, SimulatedWorker worker) {
+    task.getRequirementsBuilder().putLabels(SimulatedWorker.ID_LABEL, worker.getId());
+  }
+
+  private static void setDrained(Scenario scenario, SimulatedWorker worker, boolean drained) {
+    PendingReply<Long> reply =
+        scenario.simulation.client.commitRecord(
+            LogRecord.newBuilder()
+                .setMachineDrained(
+                    MachineDrained.newBuilder()
+                        .setMachine(worker.getRegistration().getAddress().getMachine())
+                        .setDrained(drained)));
+    scenario.waitUntil(reply::isDone);
+  }
+}
