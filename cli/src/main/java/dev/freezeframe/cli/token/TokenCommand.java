@@ -1,5 +1,7 @@
 package dev.freezeframe.cli.token;
 
+import static java.util.Objects.requireNonNullElse;
+
 import dev.freezeframe.api.cluster.TokenInfo;
 import dev.freezeframe.api.cluster.TokenList;
 import dev.freezeframe.api.cluster.Tokens;
@@ -51,7 +53,9 @@ public final class TokenCommand {
     @Option(
         names = "--role",
         paramLabel = "viewer|engineer|admin",
-        description = "Default: engineer.")
+        description = "Default: engineer, or with --replace the user's current role.")
+    private @Nullable UserRole requestedRole;
+
     private UserRole role = UserRole.ENGINEER;
 
     @Option(names = "--replace", description = "Replace the user's current token.")
@@ -71,6 +75,7 @@ public final class TokenCommand {
     protected ExitCode executeCommand(CommandContext context) throws IOException {
       String token = Tokens.generateToken();
       try (FreezeframeClient client = context.connectClient()) {
+        role = selectRole(client);
         if (outputFile == null) {
           registerToken(client, token, context.output());
           printToken(context.output(), token);
@@ -83,6 +88,18 @@ public final class TokenCommand {
         }
       }
       return ExitCode.SUCCESS;
+    }
+
+    private UserRole selectRole(FreezeframeClient client) {
+      if (requestedRole != null || !replace) {
+        return requireNonNullElse(requestedRole, UserRole.ENGINEER);
+      }
+      return new TokenClient(client.getConnection())
+          .listTokens().tokens().stream()
+              .filter(existing -> existing.name().equals(name))
+              .map(TokenInfo::role)
+              .findFirst()
+              .orElse(UserRole.ENGINEER);
     }
 
     private void registerToken(FreezeframeClient client, String token, Output output) {

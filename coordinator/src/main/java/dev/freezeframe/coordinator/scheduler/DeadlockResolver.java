@@ -188,7 +188,10 @@ final class DeadlockResolver {
         receiver -> receiver.getMemoryBytes() == 0 && !receiver.getRequirements().hasPool());
     do {
       var holdings = new Holdings(holders.stream());
-      blocked.removeIf(demand -> holdings.leaveRoomFor(demand, workers) || holdings.leaveRoomFor(demand, unfencedWorkers));
+      blocked.removeIf(
+          demand ->
+              holdings.leaveRoomFor(demand, workers)
+                  || holdings.leaveRoomFor(demand, unfencedWorkers));
     } while (!blocked.isEmpty() && removeIndependentReceivers(holders, blocked));
     if (blocked.isEmpty()) {
       return;

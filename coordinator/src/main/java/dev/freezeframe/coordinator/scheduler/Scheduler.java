@@ -1,6 +1,5 @@
 package dev.freezeframe.coordinator.scheduler;
 
-import dev.freezeframe.protocol.WorkerDescriptor;
 import dev.freezeframe.coordinator.membership.SessionListener;
 import dev.freezeframe.coordinator.membership.Sessions;
 import dev.freezeframe.coordinator.membership.WorkerSession;
@@ -24,6 +23,7 @@ import dev.freezeframe.protocol.RunHeader;
 import dev.freezeframe.protocol.TaskState;
 import dev.freezeframe.protocol.Termination;
 import dev.freezeframe.protocol.WorkerAddress;
+import dev.freezeframe.protocol.WorkerDescriptor;
 import dev.freezeframe.protocol.WorkerId;
 import java.time.Duration;
 import java.util.ArrayDeque;

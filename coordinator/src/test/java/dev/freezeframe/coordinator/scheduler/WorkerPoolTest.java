@@ -1,7 +1,7 @@
 package dev.freezeframe.coordinator.scheduler;
 
-import static dev.freezeframe.coordinator.scheduler.WorkerPool.Presence.DRAINED;
 import static dev.freezeframe.coordinator.scheduler.WorkerPool.Presence.CONNECTED;
+import static dev.freezeframe.coordinator.scheduler.WorkerPool.Presence.DRAINED;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.freezeframe.protocol.Incarnation;
@@ -65,7 +65,8 @@ class WorkerPoolTest {
     pool.updateWorker(
         describeWorker(new WorkerId("remote")).toBuilder()
             .setAddress(WorkerAddress.newBuilder().setMachine("other"))
-            .build(), CONNECTED);
+            .build(),
+        CONNECTED);
     assertThat(pool.findWorkerOn(pool.getMachine(BUSY), ONE_CPU)).isEmpty();
 
     pool.updateWorker(describeWorker(LOCAL), CONNECTED);
@@ -99,7 +100,8 @@ class WorkerPoolTest {
 
   @Test
   void fillsTheSlotsWithAsManyEdgesAsTheWorkerHasNinjaJobs() {
-    pool.updateWorker(describeWorker(LOCAL).toBuilder().setSlots(4).setNinjaJobs(3).build(), CONNECTED);
+    pool.updateWorker(
+        describeWorker(LOCAL).toBuilder().setSlots(4).setNinjaJobs(3).build(), CONNECTED);
     var edge = new WorkerPool.Usage(pool.scaleEdgeMilliCpus(LOCAL, 1000), 0, 0);
     for (int edgeCount = 0; edgeCount < 3; edgeCount++) {
       assertThat(pool.canTake(LOCAL, ONE_CPU)).isTrue();

@@ -58,6 +58,16 @@ class SecretsIT {
     assertThat(runTask(command)).isEqualTo("a user's file");
   }
 
+  @Test
+  void rotatedTokenKeepsItsRole() {
+    cluster.getCli().run("token", "create", "prometheus", "--role", "viewer").expectSuccess();
+
+    cluster.getCli().run("token", "create", "prometheus", "--replace").expectSuccess();
+
+    assertThat(cluster.getCli().run("token", "list").expectSuccess().stdout())
+        .containsPattern("prometheus +viewer");
+  }
+
   private static String runTask(String command) {
     TestWorkflow workflow = cluster.createWorkflow();
     workflow.addTask("task", command + " > out").outputs("out");

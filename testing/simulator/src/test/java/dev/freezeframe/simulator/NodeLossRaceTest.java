@@ -1,12 +1,11 @@
 package dev.freezeframe.simulator;
 
-import dev.freezeframe.protocol.LogRecord;
-import java.util.stream.IntStream;
 import static dev.freezeframe.simulator.Scenario.BEYOND_FENCE_TIMEOUT;
 import static dev.freezeframe.simulator.Scenario.computeFor;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.freezeframe.protocol.AttemptResult;
+import dev.freezeframe.protocol.LogRecord;
 import dev.freezeframe.protocol.RunHeader;
 import dev.freezeframe.protocol.TaskState;
 import dev.freezeframe.protocol.Termination;
@@ -14,6 +13,7 @@ import dev.freezeframe.worker.attempt.TaskExecution;
 import dev.freezeframe.worker.channel.endpoint.Request;
 import java.time.Duration;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 final class NodeLossRaceTest {
@@ -69,7 +69,11 @@ final class NodeLossRaceTest {
               changed
                   .getWorkerJoinedBuilder()
                   .setLacksOverlays(
-                      !record.getWorkerJoined().getIncarnation().getWorker().equals(getFirstWorkerId()));
+                      !record
+                          .getWorkerJoined()
+                          .getIncarnation()
+                          .getWorker()
+                          .equals(getFirstWorkerId()));
             }
             return changed.build();
           }
