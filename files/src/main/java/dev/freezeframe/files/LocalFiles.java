@@ -19,13 +19,17 @@ import java.nio.file.attribute.PosixFilePermissions;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import java.util.UUID;
 
 /** File operations that {@link Files} lacks. */
 public final class LocalFiles {
   private static final Set<PosixFilePermission> OWNER_ACCESS =
       PosixFilePermissions.fromString("rwx------");
 
-  private static final int COPY_BUFFER_BYTES = 1 << 18;
+  /** With three bytes for each character and two more names, this is below {@code PATH_MAX}. */
+private static final int MAX_DELETED_PATH_LENGTH = 1000;
+
+private static final int COPY_BUFFER_BYTES = 1 << 18;
 
   private LocalFiles() {}
 
@@ -44,21 +48,37 @@ public final class LocalFiles {
    * symbolic link.
    */
   public static void deleteRecursively(Path path) throws IOException {
+    while (!tryDeleteTree(path, path, 0)) {
+      // Each pass deletes what the previous one has moved up.
+    }
+  }
+
+  /**
+   * Returns false if it has moved a directory to {@code root} instead of deleting it, so that no
+   * path exceeds {@code PATH_MAX} however deep the tree is.
+   */
+  private static boolean tryDeleteTree(Path path, Path root, int depth) throws IOException {
     PosixFileAttributes attributes;
     try {
       attributes = Files.readAttributes(path, PosixFileAttributes.class, NOFOLLOW_LINKS);
-    } catch (NoSuchFileException _) {
-      return;
-    }
+    } catch (NoSuchFileException _) { return true; }
+boolean isComplete = true;
     if (attributes.isDirectory()) {
       if (!attributes.permissions().containsAll(OWNER_ACCESS)) {
         Files.setPosixFilePermissions(path, OWNER_ACCESS);
       }
+      if (depth > 1 && path.toString().length() > MAX_DELETED_PATH_LENGTH) {
+        Files.move(path, root.resolve(UUID.randomUUID().toString()), StandardCopyOption.ATOMIC_MOVE);
+        return false;
+      }
       for (Path child : listChildren(path)) {
-        deleteRecursively(child);
+        isComplete &= tryDeleteTree(child, root, depth + 1);
       }
     }
-    Files.deleteIfExists(path);
+    if (isComplete || depth > 0) {
+      Files.deleteIfExists(path);
+    }
+    return isComplete;
   }
 
   /** Replaces whatever is at {@code path} with an empty directory, and returns {@code path}. */

@@ -19,13 +19,18 @@ import java.util.function.Predicate;
 
 /** Turns files into Merkle trees. Symbolic links are recorded and not followed. Not thread-safe. */
 public final class TreeScanner {
-  private final BlobSink sink;
+  /** Writing, sending and comparing trees recurses, and would overflow the stack from about 1,500. */
+static final int MAX_DEPTH = 512;
+
+private final BlobSink sink;
   private final Predicate<Path> filter;
 
   /** A file that is named by itself and again through its directory is read once. */
   private final Map<Path, FileEntry> scannedEntries = new HashMap<>();
 
-  public TreeScanner(BlobSink sink) {
+  private int depth;
+
+public TreeScanner(BlobSink sink) {
     this(sink, _ -> true);
   }
 
@@ -72,15 +77,26 @@ public final class TreeScanner {
           .setExecutable(attributes.permissions().contains(PosixFilePermission.OWNER_EXECUTE))
           .setFile(sink.addFile(file, attributes.size()));
     } else if (attributes.isDirectory()) {
-      Directory directory =
-          Directory.newBuilder().addAllEntries(scanPaths(file, listNames(file))).build();
-      entry.setDirectory(sink.addContent(directory.toByteString()));
+      entry.setDirectory(sink.addContent(scanDirectory(file).toByteString()));
     } else if (attributes.isSymbolicLink()) {
       entry.setSymlinkTarget(decodePath(Files.readSymbolicLink(file), file));
     } else {
       throw new InvalidTreeException(file + " is not a regular file, directory or symbolic link");
     }
     return entry.build();
+  }
+
+  private Directory scanDirectory(Path directory) throws IOException {
+    if (depth == MAX_DEPTH) {
+      throw new InvalidTreeException(
+          "directories are nested more than %d levels deep in %.300s".formatted(MAX_DEPTH, directory));
+    }
+    depth++;
+    try {
+      return Directory.newBuilder().addAllEntries(scanPaths(directory, listNames(directory))).build();
+    } finally {
+      depth--;
+    }
   }
 
   private static List<String> listNames(Path directory) throws IOException {

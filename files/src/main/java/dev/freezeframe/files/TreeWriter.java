@@ -63,7 +63,7 @@ public final class TreeWriter {
       }
       case DIRECTORY -> createDirectory(entry.getPath());
       case SYMLINK_TARGET ->
-          Files.createSymbolicLink(clearPath(entry.getPath()), parsePath(entry.getSymlinkTarget()));
+          SymbolicLinks.createLink(clearPath(entry.getPath()), entry.getSymlinkTarget(), parsePath(entry.getSymlinkTarget()));
       case DELETED -> clearPath(entry.getPath());
       case CONTENT_NOT_SET ->
           throw new InvalidTreeException("entry \"" + entry.getPath() + "\" has no content");

@@ -30,7 +30,7 @@ final class TaskReader {
       switch (field.key()) {
         case "run" ->
             plan.setCommand(FieldReader.isNull(field.value()) ? "" : reader.readText(field));
-        case "outputs" -> plan.addAllOutputs(readOutputs(field));
+        case "outputs" -> readOutputs(field, plan);
         case "env" -> plan.putAllEnvironment(reader.readTextMapping(field));
         case "timeout" -> readMs(field).ifPresent(plan::setTimeoutMs);
         case "estimated_duration" -> readMs(field).ifPresent(plan::setEstimatedDurationMs);
@@ -53,12 +53,14 @@ final class TaskReader {
         readList(fields.get("sends_to")));
   }
 
-  private List<String> readOutputs(Field field) {
+  private void readOutputs(Field field, TaskPlan.Builder plan) {
     Set<String> outputs = new LinkedHashSet<>();
     for (Node.Scalar item : reader.readList(field)) {
       outputs.add(reader.readPath(item));
     }
-    return WorkflowPaths.removeNested(outputs);
+    plan.addAllOutputs(WorkflowPaths.removeNested(outputs));
+plan.getOutputsList().forEach(outputs::remove);
+plan.addAllNestedOutputs(outputs);
   }
 
   private Requirements readRequirements(Field resources) {

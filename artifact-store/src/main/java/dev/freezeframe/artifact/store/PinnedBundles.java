@@ -183,16 +183,37 @@ public final class PinnedBundles implements Closeable {
     return pin == null ? List.of() : pin.blobs();
   }
 
+  /** Returns the inventory of {@code bundleIds}, after opening the file of each large blob. */
+  public PinInventory checkPins(List<String> bundleIds) throws IOException {
+    for (String bundleId : bundleIds) {
+      for (Digest digest : listBlobs(bundleId)) {
+        try {
+          if (!isSmall(digest)) {
+            store.openBlobFile(digest).close();
+          }
+        } catch (MissingBlobException _) {
+          // The inventory lists the pin as damaged.
+        }
+      }
+    }
+    return getInventory(Set.copyOf(bundleIds));
+  }
+
   public synchronized PinInventory getInventory() {
+    return getInventory(pins.keySet());
+  }
+
+  private synchronized PinInventory getInventory(Set<String> bundleIds) {
     log.checkFile();
     PinInventory.Builder inventory =
         PinInventory.newBuilder()
             .setIncarnation(incarnation)
             .setCapacityBytes(store.getSpace().getCapacityBytes());
     long nowNanos = System.nanoTime();
-    pins.forEach(
-        (bundleId, pin) ->
-            inventory.addPins(
+    for (String bundleId : bundleIds) {
+Pin pin = pins.get(bundleId);
+if (pin != null) {
+inventory.addPins(
                 PinStatus.newBuilder()
                     .setBundleId(bundleId)
                     .setRevision(pin.revision())
@@ -201,7 +222,9 @@ public final class PinnedBundles implements Closeable {
                     .setDamaged(
                         log.isDamaged()
                             || unsyncedBundles.contains(bundleId)
-                            || !pin.blobs().stream().allMatch(this::isDurable))));
+                            || !pin.blobs().stream().allMatch(this::isDurable)));
+}
+}
     return inventory.build();
   }
 

@@ -3,14 +3,17 @@ package dev.freezeframe.artifact.transfer;
 import static java.util.Objects.requireNonNull;
 
 import dev.freezeframe.artifact.store.BlobStore;
+import dev.freezeframe.artifact.store.MissingBlobException;
 import dev.freezeframe.artifact.store.ParallelTasks;
 import dev.freezeframe.artifact.store.Reservation;
+import dev.freezeframe.files.CorruptBlobException;
 import dev.freezeframe.files.Digests;
 import dev.freezeframe.files.FileTrees;
 import dev.freezeframe.protocol.Digest;
 import dev.freezeframe.protocol.FileEntry;
 import dev.freezeframe.protocol.WorkerAddress;
 import dev.freezeframe.transport.rpc.RpcException;
+import java.io.EOFException;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -20,10 +23,12 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicReference;
-import java.util.function.Consumer;
+import java.util.function.BiConsumer;
 
 /** Brings blobs from their holders into the local store. Thread-safe. */
 public final class BlobFetcher {
@@ -94,8 +99,7 @@ public final class BlobFetcher {
   }
 
   /**
-   * Reserves the blobs and fetches those that are not stored. Each holder is tried once, and what
-   * has been fetched stays after a failure.
+   * Reserves the blobs and fetches those that are not stored. Each holder is tried once, and what has been fetched stays after a failure. That is a {@link BlobUnavailableException} unless this worker is at fault.
    */
   public void fetchBlobs(Map<Digest, List<WorkerAddress>> holdersByBlob, Reservation reservation)
       throws IOException, InterruptedException {
@@ -150,24 +154,43 @@ public final class BlobFetcher {
           batch ->
               Thread.startVirtualThread(
                   () -> BlobProxy.prepareConnections(client, batch, holderByBlob)));
-      receiveBatches(batches, _ -> {});
+      receiveBatches(batches, (_, _) -> {});
     }
   }
 
   private void receiveFromSources(Map<Digest, List<FetchSource>> untriedSources)
       throws IOException, InterruptedException {
     AtomicReference<String> lastFailure = new AtomicReference<>("no other worker holds it");
+    Queue<IOException> localFailures = new ConcurrentLinkedQueue<>();
     while (!untriedSources.isEmpty()) {
       List<FetchBatch> batches = planBatches(untriedSources);
       if (batches.isEmpty()) {
-        throw new IOException(
-            "cannot fetch blob %s: %s"
+        if (!localFailures.isEmpty()) {
+          throw localFailures.remove();
+        }
+        throw new BlobUnavailableException("cannot fetch blob %s: %s"
                 .formatted(
                     Digests.toHex(untriedSources.keySet().iterator().next()), lastFailure.get()));
       }
-      receiveBatches(batches, lastFailure::set);
+      receiveBatches(
+          batches,
+          (source, failure) -> {
+            lastFailure.set(
+                "the transfer from " + source.getWorker() + " failed: " + failure.getMessage());
+            if (!isCausedBySource(failure)) {
+              localFailures.add(failure);
+            }
+          });
       untriedSources.keySet().removeIf(store::containsBlob);
     }
+  }
+
+  private static boolean isCausedBySource(IOException failure) {
+    return failure instanceof RpcException
+        || failure instanceof BlobUnavailableException
+        || failure instanceof MissingBlobException
+        || failure instanceof CorruptBlobException
+        || failure instanceof EOFException;
   }
 
   StorageClient getClient() {
@@ -231,7 +254,7 @@ public final class BlobFetcher {
     return batches;
   }
 
-  private void receiveBatches(List<FetchBatch> batches, Consumer<String> onFailure)
+  private void receiveBatches(List<FetchBatch> batches, BiConsumer<WorkerAddress, IOException> onFailure)
       throws InterruptedException {
     Set<WorkerAddress> unreachableWorkers = ConcurrentHashMap.newKeySet();
     ParallelTasks.runAll(
@@ -247,8 +270,7 @@ public final class BlobFetcher {
             if (e instanceof RpcException) {
               unreachableWorkers.add(worker);
             }
-            onFailure.accept(
-                "the transfer from " + worker.getWorker() + " failed: " + e.getMessage());
+            onFailure.accept(worker, e);
           }
         });
   }

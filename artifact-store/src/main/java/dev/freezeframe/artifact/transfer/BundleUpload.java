@@ -7,6 +7,7 @@ import dev.freezeframe.protocol.Bundle;
 import dev.freezeframe.protocol.Digest;
 import dev.freezeframe.protocol.Incarnation;
 import dev.freezeframe.protocol.PutFrame;
+import dev.freezeframe.transport.rpc.RpcException;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.util.Optional;
@@ -28,7 +29,11 @@ public final class BundleUpload implements AutoCloseable {
     if (offerTemplate.isPresent() && digest.getSizeBytes() >= BundleWriter.MIN_OFFERED_BYTES) {
       sendFrame(PutFrame.newBuilder().setOffer(offerTemplate.get().toBuilder().setDigest(digest)));
     } else {
-      BlobFrames.writeBlob(digest, store, getOutput());
+      try {
+        BlobFrames.writeBlob(digest, store, getOutput());
+      } catch (RpcException e) {
+        throw stream.recordFailure(e);
+      }
     }
   }
 

@@ -83,6 +83,10 @@ public final class BundleWriter implements BlobSink, AutoCloseable {
     return digest;
   }
 
+  public long getTotalBytes() {
+    return FetchBatch.sumSizes(blobs);
+  }
+
   /** Pins {@code bundle}, all of whose blobs have been added, on this worker only. */
   public SavedBundle pinBundle(Bundle bundle) throws IOException {
     return SavedBundle.newBuilder().setBundle(bundle).addHolders(pins.pinBundle(bundle)).build();

@@ -11,6 +11,7 @@ import dev.freezeframe.transport.rpc.RpcException;
 import dev.freezeframe.transport.rpc.StreamMethod;
 import java.time.Duration;
 import java.util.Collection;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -32,7 +33,9 @@ final class PeerMonitor {
 
   private static final Duration SUSPECT_DURATION = Duration.ofSeconds(20);
 
-  private record Contact(long timeNanos, int consecutiveFailures, StorageStatus status) {
+  private static final Duration STALL_SUSPECT_DURATION = Duration.ofMinutes(2);
+
+private record Contact(long timeNanos, int consecutiveFailures, StorageStatus status) {
     boolean isWithin(Duration duration) {
       return System.nanoTime() - timeNanos < duration.toNanos();
     }
@@ -41,7 +44,9 @@ final class PeerMonitor {
   private final RpcClient rpc;
   private final Map<String, Contact> lastContacts = new ConcurrentHashMap<>();
 
-  private final Map<WorkerAddress, CompletableFuture<Void>> refreshes = new ConcurrentHashMap<>();
+  private final Map<String, Long> stallNanos = new ConcurrentHashMap<>();
+
+private final Map<WorkerAddress, CompletableFuture<Void>> refreshes = new ConcurrentHashMap<>();
 
   PeerMonitor(RpcClient rpc) {
     this.rpc = rpc;
@@ -140,8 +145,23 @@ final class PeerMonitor {
     return last == null ? StorageStatus.getDefaultInstance() : last.status();
   }
 
+  void recordStall(WorkerAddress peer) {
+    stallNanos.put(peer.getWorker(), System.nanoTime());
+  }
+
   boolean isSuspect(WorkerAddress peer) {
-    Contact last = lastContacts.get(peer.getWorker());
+    Long lastStallNanos = stallNanos.get(peer.getWorker());
+    return isUnreachable(peer.getWorker())
+        || (lastStallNanos != null
+            && System.nanoTime() - lastStallNanos < STALL_SUSPECT_DURATION.toNanos());
+  }
+
+  List<String> listUnreachablePeers() {
+    return lastContacts.keySet().stream().filter(this::isUnreachable).toList();
+  }
+
+  private boolean isUnreachable(String peer) {
+    Contact last = lastContacts.get(peer);
     return last != null && last.consecutiveFailures() > 0 && last.isWithin(SUSPECT_DURATION);
   }
 

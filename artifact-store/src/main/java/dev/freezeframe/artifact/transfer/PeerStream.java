@@ -7,6 +7,7 @@ import dev.freezeframe.files.CorruptBlobException;
 import dev.freezeframe.files.Digests;
 import dev.freezeframe.protocol.Digest;
 import dev.freezeframe.protocol.WorkerAddress;
+import dev.freezeframe.transport.rpc.RpcErrorCode;
 import dev.freezeframe.transport.rpc.RpcException;
 import dev.freezeframe.transport.rpc.RpcStream;
 import java.io.BufferedOutputStream;
@@ -69,7 +70,11 @@ final class PeerStream implements AutoCloseable {
   }
 
   <T> T readMessage(Parser<T> parser) throws IOException {
-    return BlobFrames.readMessage(input, parser);
+    try {
+      return BlobFrames.readMessage(input, parser);
+    } catch (RpcException e) {
+      throw recordFailure(e);
+    }
   }
 
   /** See {@link RpcStream#receiveChunks}. */
@@ -84,6 +89,14 @@ final class PeerStream implements AutoCloseable {
     if (!Digests.createDigest(hash.digest(), digest.getSizeBytes()).equals(digest)) {
       throw new CorruptBlobException(digest);
     }
+  }
+
+  /** A peer that lets a stream time out although it answers pings probably has a stalled disk. */
+  RpcException recordFailure(RpcException failure) {
+    if (failure.getCode() == RpcErrorCode.TIMEOUT) {
+      monitor.recordStall(peer);
+    }
+    return failure;
   }
 
   @Override

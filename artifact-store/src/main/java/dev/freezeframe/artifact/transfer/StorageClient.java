@@ -12,6 +12,7 @@ import dev.freezeframe.protocol.BlobOffer;
 import dev.freezeframe.protocol.BlobReply;
 import dev.freezeframe.protocol.BlobRequest;
 import dev.freezeframe.protocol.Bundle;
+import dev.freezeframe.protocol.BundleIdList;
 import dev.freezeframe.protocol.Digest;
 import dev.freezeframe.protocol.DigestList;
 import dev.freezeframe.protocol.HostComparison;
@@ -55,7 +56,14 @@ public final class StorageClient {
   /** Covers hashing or syncing a large bundle on a busy disk. */
   private static final Duration DISK_TIMEOUT = Duration.ofMinutes(10);
 
-  private static final Duration REPLICATION_TIMEOUT = Duration.ofHours(1);
+  /** After this time without progress, the client's retry goes to other workers. */
+private static final Duration SOURCE_UPLOAD_TIMEOUT = Duration.ofMinutes(2);
+
+private static final Duration REPLICATION_TIMEOUT = Duration.ofHours(1);
+
+  private static final Duration MIN_STALL_TIMEOUT = Duration.ofSeconds(15);
+  private static final long MIN_BYTES_PER_SECOND = 2 << 20;
+  private static final int MAX_STALL_TIMEOUT_DOUBLINGS = 8;
 
   private static final int MAX_CONCURRENT_HANDSHAKES = 48;
 
@@ -63,6 +71,15 @@ public final class StorageClient {
 
   public StorageClient(RpcClient rpc) {
     this.monitor = new PeerMonitor(rpc);
+  }
+
+  /**
+   * Returns for how long a worker that answers pings may seem to do nothing with {@code sizeBytes},
+   * before another one is tried. It doubles with each retry, so a disk that is merely slow succeeds.
+   */
+  public static Duration computeStallTimeout(long sizeBytes, int retryCount) {
+    long seconds = MIN_STALL_TIMEOUT.toSeconds() + sizeBytes / MIN_BYTES_PER_SECOND;
+    return Duration.ofSeconds(seconds << Math.min(retryCount, MAX_STALL_TIMEOUT_DOUBLINGS));
   }
 
   /** Returns {@code workers} in their order, except that those that recently failed come last. */
@@ -86,7 +103,13 @@ public final class StorageClient {
         monitor::tryPingPeer);
   }
 
-  /** Returns whether {@code worker} has recently failed a ping. */
+
+  /** Returns the IDs of the workers that have recently failed a ping. */
+  public List<String> listUnreachableWorkers() {
+    return monitor.listUnreachablePeers();
+  }
+
+  /** Returns whether {@code worker} has recently failed a ping or stalled. */
   public boolean isSuspect(WorkerAddress worker) {
     return monitor.isSuspect(worker);
   }
@@ -148,8 +171,7 @@ public final class StorageClient {
 
   public BundleUpload startUpload(WorkerAddress worker) throws RpcException {
     return new BundleUpload(
-        openUploadStream(worker, PutRequest.newBuilder().setReportsStorage(true).build()),
-        Optional.empty());
+        openUploadStream(worker, PutRequest.newBuilder().setReportsStorage(true).build(), SOURCE_UPLOAD_TIMEOUT), Optional.empty());
   }
 
   /**
@@ -157,9 +179,8 @@ public final class StorageClient {
    * BlobOffer}.
    */
   public BundleUpload startUpload(
-      WorkerAddress worker, WorkerAddress producer, List<WorkerAddress> peers, PutRequest request)
-      throws RpcException {
-    PeerStream stream = openUploadStream(worker, request);
+      WorkerAddress worker, WorkerAddress producer, List<WorkerAddress> peers, PutRequest request, Duration idleTimeout) throws RpcException {
+    PeerStream stream = openUploadStream(worker, request, idleTimeout);
     List<WorkerAddress> forwarders =
         peers.stream()
             .filter(peer -> !peer.getMachine().equals(worker.getMachine()) && !isSuspect(peer))
@@ -169,9 +190,8 @@ public final class StorageClient {
     return new BundleUpload(stream, Optional.of(template));
   }
 
-  private PeerStream openUploadStream(WorkerAddress worker, PutRequest request)
-      throws RpcException {
-    return monitor.openStream(worker, StorageMethods.PUT_BLOBS, request, REPLICATION_TIMEOUT);
+  private PeerStream openUploadStream(WorkerAddress worker, PutRequest request, Duration idleTimeout) throws RpcException {
+    return monitor.openStream(worker, StorageMethods.PUT_BLOBS, request, idleTimeout);
   }
 
   /** Makes {@code worker} create an overlay layer. */
@@ -212,6 +232,11 @@ public final class StorageClient {
         Empty.getDefaultInstance(),
         PinInventory.parser(),
         READ_TIMEOUT);
+  }
+
+  public PinInventory checkPins(WorkerAddress worker, List<String> bundleIds) throws IOException {
+    BundleIdList request = BundleIdList.newBuilder().addAllBundleIds(bundleIds).build();
+    return call(worker, StorageMethods.CHECK_PINS, request, PinInventory.parser(), READ_TIMEOUT);
   }
 
   public void unpinBundles(WorkerAddress worker, PinInventory garbage) throws IOException {

@@ -7,6 +7,7 @@ import com.google.protobuf.Empty;
 import dev.freezeframe.protocol.AttemptId;
 import dev.freezeframe.protocol.AttemptSpecification;
 import dev.freezeframe.protocol.BlobRequest;
+import dev.freezeframe.protocol.BundleIdList;
 import dev.freezeframe.protocol.ConsumerRequest;
 import dev.freezeframe.protocol.DigestList;
 import dev.freezeframe.protocol.HostComparisonRequest;
@@ -24,6 +25,7 @@ import dev.freezeframe.protocol.SpecificationBatchRequest;
 import dev.freezeframe.protocol.StorageStatus;
 import dev.freezeframe.protocol.TaskLogRequest;
 import dev.freezeframe.protocol.WorkerAddressList;
+import dev.freezeframe.protocol.WorkerIdList;
 import dev.freezeframe.transport.rpc.RpcMethod;
 import dev.freezeframe.transport.rpc.StreamMethod;
 
@@ -72,6 +74,10 @@ public final class StorageMethods {
   public static final StreamMethod<Empty> LIST_PINS =
       StreamMethod.of("storage.listPins", Empty.parser(), COORDINATOR);
 
+  /** Replies with a {@link PinInventory} of those bundles, after looking for their files. */
+  static final StreamMethod<BundleIdList> CHECK_PINS =
+      StreamMethod.of("storage.checkPins", BundleIdList.parser(), COORDINATOR);
+
   static final StreamMethod<PinInventory> UNPIN =
       StreamMethod.of("storage.unpin", PinInventory.parser(), COORDINATOR);
 
@@ -110,6 +116,10 @@ public final class StorageMethods {
   /** Asks the leader to audit the caller's pins, because one is damaged. */
   public static final RpcMethod<Empty, Empty> REPORT_DAMAGE =
       RpcMethod.of("storage.reportDamage", Empty.parser(), Empty.parser(), WORKER);
+
+  /** Asks the leader to audit workers that do not answer the caller. */
+  public static final RpcMethod<WorkerIdList, Empty> REPORT_UNREACHABLE =
+      RpcMethod.of("storage.reportUnreachable", WorkerIdList.parser(), Empty.parser(), WORKER);
 
   private StorageMethods() {}
 }

@@ -105,7 +105,7 @@ final class StripeSchedule {
   synchronized long awaitProgress(long minBytes, Duration timeout) throws IOException {
     if (receivedBytes < minBytes && !isComplete()) {
       if (sourceCount == 0) {
-        throw new IOException(lastFailure);
+        throw new BlobUnavailableException(lastFailure);
       }
       awaitedBytes = minBytes;
       awaitChange(timeout);

@@ -8,11 +8,13 @@ import dev.freezeframe.files.Digests;
 import dev.freezeframe.protocol.Bundle;
 import dev.freezeframe.protocol.Digest;
 import dev.freezeframe.protocol.PutRequest;
+import dev.freezeframe.transport.rpc.RpcException;
 import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.time.Duration;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.Future;
 import org.junit.jupiter.api.Test;
@@ -32,6 +34,22 @@ class BundleSaveTest extends TransferFixture {
     assertThat(holder.containsBundle(bundle)).isTrue();
     assertThat(peer.containsBundle(bundle)).isTrue();
     assertThat(peer.pins.listBlobs("bundle")).isEqualTo(holder.pins.listBlobs("bundle")).hasSize(1);
+  }
+
+  @Test
+  void givesUpOnAPeerThatAnswersPingsButNeverPinsAndThenPrefersAnother() throws Exception {
+    Path file = writeFile("file", 100);
+    holder.uploadTimeout = Duration.ofSeconds(2);
+
+    // The lock stands in for a stalled fsync.
+    synchronized (peer.pins) {
+      assertThatThrownBy(() -> holder.saveTree(file, Optional.of(peer)))
+          .isInstanceOf(RpcException.class);
+    }
+
+    assertThat(holder.client.sortByHealth(List.of(peer.address, consumer.address)))
+        .containsExactly(consumer.address, peer.address);
+    
   }
 
   @Test

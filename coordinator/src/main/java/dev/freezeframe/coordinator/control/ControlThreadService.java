@@ -165,6 +165,11 @@ final class ControlThreadService implements CoordinatorService {
   }
 
   @Override
+  public CompletableFuture<List<RunView>> takeUnconfirmedRuns() {
+    return awaitLeader(leader -> leader.unconfirmedRuns.takeRuns());
+  }
+
+  @Override
   public CompletableFuture<ClusterView> getCluster() {
     return callLeader(
         leader ->

@@ -90,6 +90,12 @@ public interface CoordinatorService {
   /** Returns, newest first, up to {@code limit} matching runs that have a success. */
   CompletableFuture<List<RunView>> findLatestRuns(Predicate<TaskGraph> filter, int limit);
 
+  /**
+   * Waits for runs that succeed once the holders of their final outputs have answered. A run is
+   * returned again each second for as long as it waits.
+   */
+  CompletableFuture<List<RunView>> takeUnconfirmedRuns();
+
   CompletableFuture<ClusterView> getCluster();
 
   /** Returns the registered workers by ID, which is cheaper than a cluster view. */

@@ -30,6 +30,7 @@ final class Leader {
   final DirectiveTracker directives = new DirectiveTracker();
   final FreezeTracker freezes;
   final RunWaiters waiters;
+final UnconfirmedRuns unconfirmedRuns;
   final Submissions submissions;
   final Scheduler scheduler;
 
@@ -54,7 +55,8 @@ final class Leader {
     sessions = new Sessions(term, cluster, proposals, ports::sendToWorker);
     freezes = new FreezeTracker(cluster, proposals, thread);
     waiters = new RunWaiters(cluster, thread);
-    submissions = new Submissions(cluster, proposals, settings.maxUnfinishedPlanBytes());
+    unconfirmedRuns = new UnconfirmedRuns(thread);
+submissions = new Submissions(cluster, proposals, settings.maxUnfinishedPlanBytes());
     scheduler = new Scheduler(cluster, proposals, sessions, thread);
     var publisher =
         new DesiredStatePublisher(cluster, sessions, thread, settings.pacedFramesPerInterval());
@@ -90,8 +92,7 @@ final class Leader {
             publisher,
             directives,
             freezes,
-            waiters,
-            scheduler,
+            waiters, unconfirmedRuns, scheduler,
             leases,
             topology,
             new RevalidationTracker(cluster, proposals, thread, ports::reachVerdicts),
@@ -134,5 +135,6 @@ final class Leader {
     cluster.removeListeners();
     proposals.abandonAll();
     waiters.abandonAll();
+unconfirmedRuns.abandonAll();
   }
 }

@@ -131,6 +131,8 @@ final class RunChanges {
       saved.setState(
           result.getEndpoint().getOutboundList().stream()
               .filter(outbound -> outbound.getReceiver() == channel.getReceiver())
+              // A lost sender has counters, but no log from which its messages could be read.
+              .filter(outbound -> outbound.hasLog() || outbound.getSentCount() == 0)
               .findFirst()
               .orElse(OutboundState.newBuilder().setReceiver(channel.getReceiver()).build()));
       result

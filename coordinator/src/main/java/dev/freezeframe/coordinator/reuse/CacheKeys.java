@@ -47,7 +47,7 @@ final class CacheKeys {
                 plan.getCommand(),
                 joinMap(plan.getEnvironmentMap()),
                 joinMap(plan.getRequirements().getLabelsMap()),
-                joinFields(plan.getOutputsList().stream()),
+                joinFields(Stream.concat(plan.getOutputsList().stream(), plan.getNestedOutputsList().stream())),
                 joinFields(plan.getSourcesList().stream().map(CacheKeys::describeSource)),
                 joinFields(plan.getArtifactInputsList().stream().map(ArtifactInput::getPath)),
                 workspace.getBuildDirectory(),

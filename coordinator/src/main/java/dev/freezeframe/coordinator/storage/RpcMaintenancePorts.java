@@ -23,7 +23,12 @@ record RpcMaintenancePorts(StorageClient client) implements MaintenancePorts {
   }
 
   @Override
-  public CompletableFuture<?> unpinBundles(WorkerAddress worker, PinInventory garbage) {
+  public CompletableFuture<PinInventory> checkPins(WorkerAddress worker, List<String> bundleIds) {
+return startCall(() -> client.checkPins(worker, bundleIds));
+}
+
+@Override
+public CompletableFuture<?> unpinBundles(WorkerAddress worker, PinInventory garbage) {
     return startCall(
         () -> {
           client.unpinBundles(worker, garbage);

@@ -1,5 +1,6 @@
 package dev.freezeframe.coordinator.storage;
 
+import com.google.protobuf.Empty;
 import dev.freezeframe.artifact.transfer.StorageClient;
 import dev.freezeframe.artifact.transfer.StorageMethods;
 import dev.freezeframe.coordinator.control.CoordinatorService;
@@ -75,6 +76,14 @@ public final class StorageService implements AutoCloseable {
             (worker, request) -> {
               service.maintenance.requestAudit(new WorkerId(worker.nodeId()));
               return request;
+            });
+    transport
+        .getRpcServer()
+        .registerMethod(
+            StorageMethods.REPORT_UNREACHABLE,
+            (_, request) -> {
+              request.getWorkersList().stream().map(WorkerId::new).forEach(service.maintenance::requestAudit);
+              return Empty.getDefaultInstance();
             });
     service.maintenance.start();
     return service;

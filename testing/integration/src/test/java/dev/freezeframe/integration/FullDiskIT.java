@@ -104,7 +104,11 @@ class FullDiskIT {
         .sendsTo("receiver");
     workflow.addTask("receiver", "true").needs("sender");
 
-    assertThat(workflow.submit().waitUntilFailed().toString()).contains("disk is full");
+    TestRun run = workflow.submit();
+
+    assertThat(run.waitUntilFailed().toString()).contains("disk is full");
+    assertThat(run.readResource("channels").path("channels").path(0).path("sent").asLong())
+        .isPositive();
   }
 
   @Test

@@ -28,7 +28,12 @@ record SimulatedStorageCalls(Simulation simulation, SimulatedCoordinator caller)
   }
 
   @Override
-  public CompletableFuture<?> unpinBundles(WorkerAddress worker, PinInventory garbage) {
+  public CompletableFuture<PinInventory> checkPins(WorkerAddress worker, List<String> bundleIds) {
+return listPins(worker);
+}
+
+@Override
+public CompletableFuture<?> unpinBundles(WorkerAddress worker, PinInventory garbage) {
     return callWorker(
         worker,
         (_, disk) -> {

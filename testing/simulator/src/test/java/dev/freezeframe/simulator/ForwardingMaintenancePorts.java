@@ -22,7 +22,12 @@ class ForwardingMaintenancePorts implements MaintenancePorts {
   }
 
   @Override
-  public CompletableFuture<?> unpinBundles(WorkerAddress worker, PinInventory garbage) {
+  public CompletableFuture<PinInventory> checkPins(WorkerAddress worker, List<String> bundleIds) {
+return delegate.checkPins(worker, bundleIds);
+}
+
+@Override
+public CompletableFuture<?> unpinBundles(WorkerAddress worker, PinInventory garbage) {
     return delegate.unpinBundles(worker, garbage);
   }
 

@@ -53,6 +53,9 @@ public interface AttemptEndpoint {
    */
   Sealed seal() throws IOException;
 
+  /** Returns the final counters and variables, whether or not {@link #seal} has succeeded. */
+  EndpointState sealCounters();
+
   /**
    * Sets an action for each failed write of a channel log, on another thread. Sends then block, and
    * {@link #seal} throws that failure, so the attempt should be ended.

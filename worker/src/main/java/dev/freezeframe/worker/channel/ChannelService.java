@@ -2,6 +2,7 @@ package dev.freezeframe.worker.channel;
 
 import dev.freezeframe.files.LocalFiles;
 import dev.freezeframe.protocol.AttemptId;
+import dev.freezeframe.protocol.EndpointState;
 import dev.freezeframe.protocol.OutboundState;
 import dev.freezeframe.protocol.Topology;
 import dev.freezeframe.transport.rpc.Transport;
@@ -150,6 +151,11 @@ public final class ChannelService implements AttemptEndpoint.Factory, AutoClosea
         releaseIfDestroyed();
       }
       return new Sealed(finalState.state(), logFiles);
+    }
+
+    @Override
+    public EndpointState sealCounters() {
+      return endpoint.sealLogs().state();
     }
 
     @Override

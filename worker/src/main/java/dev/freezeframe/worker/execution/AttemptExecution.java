@@ -53,8 +53,7 @@ final class AttemptExecution implements TaskExecution {
         () -> {
           try {
             steps.prepareAttempt();
-            onPrepared.run();
-          } catch (IOException | RuntimeException e) {
+            onPrepared.run(); } catch (IOException | RuntimeException | StackOverflowError e) {
             reportSetupFailure(e);
           }
         });
@@ -184,7 +183,7 @@ final class AttemptExecution implements TaskExecution {
         });
   }
 
-  private void reportSetupFailure(Exception failure) {
+  private void reportSetupFailure(Throwable failure) {
     listener.onTerminated(
         steps.concludeAttempt(
             Terminations.describeException(failure, Termination.Cause.SETUP_FAILED)));

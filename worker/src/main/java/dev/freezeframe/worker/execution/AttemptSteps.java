@@ -1,6 +1,7 @@
 package dev.freezeframe.worker.execution;
 
 import dev.freezeframe.action.LocalTools;
+import dev.freezeframe.artifact.transfer.BlobUnavailableException;
 import dev.freezeframe.files.LocalFiles;
 import dev.freezeframe.protocol.AttemptId;
 import dev.freezeframe.protocol.AttemptResult;
@@ -58,6 +59,7 @@ final class AttemptSteps implements FailedSandboxes.AttemptFiles {
   private final Workspace workspace;
   private boolean isSender;
   private boolean hasFailed;
+private boolean resultDescribesLog;
   private long launchNanos = System.nanoTime();
   private AttemptSpecification specification = AttemptSpecification.getDefaultInstance();
 
@@ -111,12 +113,15 @@ final class AttemptSteps implements FailedSandboxes.AttemptFiles {
         break;
       } catch (IOException e) {
 
+        if (e instanceof BlobUnavailableException) {
+          storage.reportUnreachableWorkers();
+        }
         if (!Terminations.mentionsFullDisk(e.toString()) || !failedSandboxes.reclaimSpace()) {
           backoff.awaitRetry(e);
         }
       }
     }
-    new ToolchainGuard(storage).checkToolchain(specification, log);
+    new ToolchainGuard(storage).checkToolchain(specification);
     storage.getSaver().prepareConnection(attempt, specification.getOutputUse());
     endpoint.open(
         specification.getSenderNamesMap(),
@@ -130,7 +135,7 @@ final class AttemptSteps implements FailedSandboxes.AttemptFiles {
   Sandbox launchCommand(Consumer<SandboxExit> exitListener) throws IOException {
     launchNanos = System.nanoTime();
     diskUser.recordLaunch();
-    storage.getLogs().startLimiting(log);
+    
     Sandbox sandbox =
         launcher.createSandbox(
             workspace.describeSandbox(
@@ -175,19 +180,19 @@ final class AttemptSteps implements FailedSandboxes.AttemptFiles {
   private Termination checkTermination(Termination reported) {
     try {
       endpoint.seal();
-      storage.getLogs().completeLog(log);
+      
       Termination termination = addLogExcerpt(reported);
       if (isCausedByFullDisk(termination)) {
         return termination.toBuilder()
             .setCause(Termination.Cause.LOST)
-            .setMessage("No space left on device")
+            .clearWorkerFailed().setMessage("No space left on device")
             .build();
       }
       if (Terminations.isSuccess(termination)) {
         workspace.checkOutputs();
       }
       return termination;
-    } catch (IOException | RuntimeException e) {
+    } catch (IOException | RuntimeException | StackOverflowError e) {
       return describeOutputFailure(e, reported);
     }
   }
@@ -198,8 +203,8 @@ final class AttemptSteps implements FailedSandboxes.AttemptFiles {
     if (termination.getCause() != Termination.Cause.LOST) {
       result = result.toBuilder().setTermination(applyFullDisk(result.getTermination())).build();
     }
-    if (Terminations.isSuccess(result.getTermination())) {
-      diskContention.forgetShortages(attempt);
+    resultDescribesLog = result.getTermination().getCause() != Termination.Cause.LOST;
+if (Terminations.isSuccess(result.getTermination())) { diskContention.forgetShortages(attempt);
     } else if (result.getTermination().getCause() != Termination.Cause.LOST
         && !result.getTermination().getDiskFull()) {
       hasFailed = true;
@@ -214,7 +219,11 @@ final class AttemptSteps implements FailedSandboxes.AttemptFiles {
   private AttemptResult saveFiles(Termination termination, boolean withOutputs)
       throws InterruptedException {
     if (termination.getCause() == Termination.Cause.LOST || termination.getDiskFull()) {
-      return AttemptResult.newBuilder().setTermination(termination).build();
+      // The leader may make this result final, and receivers may have its messages.
+      return AttemptResult.newBuilder()
+          .setTermination(termination)
+          .setEndpoint(endpoint.sealCounters())
+          .build();
     }
 
     try {
@@ -236,7 +245,7 @@ final class AttemptSteps implements FailedSandboxes.AttemptFiles {
                   new BundleSaver.ReplicaHints(
                       attempt, specification.getOutputUse(), workspace.estimateOutputBytes()));
       return ResultPurity.addPurity(result, specification, findRecorder(), storage.getStore());
-    } catch (IOException | RuntimeException e) {
+    } catch (IOException | RuntimeException | StackOverflowError e) {
       if (Terminations.isSuccess(termination)) {
         return saveFiles(describeOutputFailure(e, termination), /* withOutputs= */ false);
       }
@@ -250,7 +259,7 @@ final class AttemptSteps implements FailedSandboxes.AttemptFiles {
   /** Blocks for as long as the files of a failed attempt are kept. */
   void releaseFiles() {
 
-    storage.getLogs().archiveLog(log);
+    storage.getLogs().archiveLog(log, /* archivesEmptyLog= */ !resultDescribesLog);
     failedSandboxes.releaseFiles(attempt, this);
   }
 
@@ -360,7 +369,7 @@ final class AttemptSteps implements FailedSandboxes.AttemptFiles {
             && (attempt.getNumber() == 1 || monitor.wasBelowHeadroomSince(launchNanos)));
   }
 
-  private Termination describeOutputFailure(Exception failure, Termination exit) {
+  private Termination describeOutputFailure(Throwable failure, Termination exit) {
     return addLogExcerpt(
         exit.toBuilder()
             .mergeFrom(Terminations.describeException(failure, Termination.Cause.BAD_OUTPUT))

@@ -83,19 +83,26 @@ final class BundleSaver {
     return new BundleWriter(store, pins);
   }
 
-  /** Tries each peer once, and throws {@link RpcException} if none stores the bundle. */
-  SavedBundle saveReplicated(BundleWriter writer, Bundle bundle, ReplicaHints hints)
+  /**
+   * Tries each peer once, and throws {@link RpcException} if none stores the bundle. That has a
+   * code of {@code TIMEOUT} if a peer stalled, and {@code stallCount} counts such earlier calls.
+   */
+  SavedBundle saveReplicated(BundleWriter writer, Bundle bundle, ReplicaHints hints, int stallCount)
       throws IOException, InterruptedException {
     RpcException failure =
         new RpcException(RpcErrorCode.UNAVAILABLE, "no worker on a second machine is available");
-    List<WorkerAddress> candidates = rankCandidates(hints);
+    Duration timeout = StorageClient.computeStallTimeout(writer.getTotalBytes(), stallCount);
+List<WorkerAddress> candidates = rankCandidates(hints);
     for (WorkerAddress peer : candidates) {
       // Only one upload may be abandoned, because this worker may be the slow end.
       boolean mayAbandon = peer.equals(candidates.getFirst()) && hasAlternative(candidates);
       try {
-        return saveOnPeer(writer, bundle, peer, hints, mayAbandon);
+        return saveOnPeer(writer, bundle, peer, hints, mayAbandon, timeout);
       } catch (RpcException e) {
-        failure = logFailure(peer, e);
+        logFailure(peer, e);
+if (failure.getCode() != RpcErrorCode.TIMEOUT) {
+failure = e;
+}
       }
     }
     throw failure;
@@ -106,7 +113,7 @@ final class BundleSaver {
       Bundle bundle,
       WorkerAddress peer,
       ReplicaHints hints,
-      boolean mayAbandon)
+      boolean mayAbandon, Duration timeout)
       throws IOException {
     double minBytesPerSecond = mayAbandon ? selector.getMinBytesPerSecond(peer) : 0;
     PutRequest request =
@@ -114,7 +121,7 @@ final class BundleSaver {
             .setKeepsPages(hints.outputUse() != OutputUse.OUTPUT_USE_FINAL)
             .setMinBytesPerSecond(minBytesPerSecond)
             .build();
-    try (BundleUpload upload = client.startUpload(peer, self, peers, request)) {
+    try (BundleUpload upload = client.startUpload(peer, self, peers, request, timeout)) {
       long startNanos = System.nanoTime();
       SavedBundle saved = writer.pinBundle(bundle, upload);
       selector.recordUpload(
@@ -132,12 +139,11 @@ final class BundleSaver {
     return candidates.size() > 1 && !client.isSuspect(candidates.get(1));
   }
 
-  private static RpcException logFailure(WorkerAddress peer, RpcException failure) {
+  private static void logFailure(WorkerAddress peer, RpcException failure) {
     LOGGER
         .atInfo()
         .addKeyValue("peer", peer.getWorker())
         .log("cannot store a replica: {}", failure.getMessage());
-    return failure;
   }
 
   private List<WorkerAddress> rankCandidates(ReplicaHints hints) throws InterruptedException {

@@ -10,6 +10,7 @@ import dev.freezeframe.protocol.ConsumerRequest;
 import dev.freezeframe.protocol.LayerContent;
 import dev.freezeframe.protocol.LayerRequest;
 import dev.freezeframe.protocol.WorkerAddress;
+import dev.freezeframe.protocol.WorkerIdList;
 import dev.freezeframe.transport.NodeAddress;
 import dev.freezeframe.transport.rpc.RpcClient;
 import dev.freezeframe.transport.rpc.RpcErrorCode;
@@ -34,7 +35,8 @@ final class LeaderClient implements AutoCloseable {
   private final ExecutorService reportExecutor = Executors.newVirtualThreadPerTaskExecutor();
 
   private final AtomicBoolean damageUnreported = new AtomicBoolean();
-  private final SpecificationBatcher specifications =
+  private final AtomicBoolean reportingWorkers = new AtomicBoolean();
+private final SpecificationBatcher specifications =
       new SpecificationBatcher(request -> callLeader(StorageMethods.GET_SPECIFICATIONS, request));
   private Optional<NodeAddress> leader = Optional.empty();
 
@@ -87,6 +89,25 @@ final class LeaderClient implements AutoCloseable {
   void reportDamage() {
     if (!damageUnreported.getAndSet(true)) {
       reportExecutor.execute(this::sendDamageReport);
+    }
+  }
+
+  /** Asks the leader, in the background and at most once a second, to audit {@code workers}. */
+  void reportUnreachableWorkers(List<String> workers) {
+    if (!workers.isEmpty() && !reportingWorkers.getAndSet(true)) {
+      reportExecutor.execute(
+          () -> sendWorkerReport(WorkerIdList.newBuilder().addAllWorkers(workers).build()));
+    }
+  }
+
+  private void sendWorkerReport(WorkerIdList workers) {
+    try {
+      callLeader(StorageMethods.REPORT_UNREACHABLE, workers);
+      Thread.sleep(REPORT_RETRY_DELAY);
+    } catch (RpcException | InterruptedException _) {
+      // The next failed fetch reports them again.
+    } finally {
+      reportingWorkers.set(false);
     }
   }
 

@@ -29,6 +29,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * A directory with private copies of the declared inputs, from which the declared outputs are
@@ -48,6 +49,7 @@ final class PrivateDirectory {
   private final Path directory;
 
   private List<FileEntry> inputEntries = List.of();
+private List<String> nestedOutputs = List.of();
 
   PrivateDirectory(Path scratchDirectory, WorkerStorage storage, InputSpace.Share inputSpace) {
     this.store = storage.getStore();
@@ -66,8 +68,8 @@ final class PrivateDirectory {
         reservation.readBlobs(() -> writeInputs(fetchInputs(specification, reservation), writer));
       }
     }
-    for (String output : outputs) {
-      writer.createParents(output);
+    nestedOutputs = specification.getNestedOutputsList();
+for (String output : listRequiredPaths(outputs)) { writer.createParents(output);
     }
   }
 
@@ -84,7 +86,12 @@ final class PrivateDirectory {
         .collect(Collectors.toSet());
   }
 
-  void checkOutputs(List<String> outputs) throws IOException {
+  private List<String> listRequiredPaths(List<String> outputs) {
+    return Stream.concat(outputs.stream(), nestedOutputs.stream()).toList();
+  }
+
+  void checkOutputs(List<String> outermostOutputs) throws IOException {
+    List<String> outputs = listRequiredPaths(outermostOutputs);
 
     Map<Path, Boolean> isRealByParent = new HashMap<>();
     for (String output : outputs) {
@@ -170,7 +177,11 @@ final class PrivateDirectory {
             claim.recordWrite(roundUpToBlocks(digest));
           };
       for (FileEntry input : inputs) {
-        writer.writeTree(input, blobs);
+        // Directories would merge, and an input replaces what a source directory has at its path.
+if (input.hasDirectory()) {
+writer.clearPath(input.getPath());
+}
+writer.writeTree(input, blobs);
       }
     }
   }

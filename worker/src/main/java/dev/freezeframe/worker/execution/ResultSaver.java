@@ -18,6 +18,7 @@ import dev.freezeframe.protocol.ObservationSet;
 import dev.freezeframe.protocol.OutboundState;
 import dev.freezeframe.protocol.OutputUse;
 import dev.freezeframe.protocol.Termination;
+import dev.freezeframe.transport.rpc.RpcErrorCode;
 import dev.freezeframe.transport.rpc.RpcException;
 import dev.freezeframe.worker.attempt.TaskExecution;
 import dev.freezeframe.worker.channel.AttemptEndpoint;
@@ -120,20 +121,22 @@ final class ResultSaver {
     AttemptResult.Builder result = createResult(termination);
     try (BundleWriter writer = saver.createWriter()) {
       Bundle bundle = addBlobs(writer, result);
+int stallCount = 0;
       while (true) {
         try {
-          return result.setSaved(saver.saveReplicated(writer, bundle, hints)).build();
+          return result.setSaved(saver.saveReplicated(writer, bundle, hints, stallCount)).build();
         } catch (RpcException e) {
           if (!Terminations.isSuccess(termination)) {
             return result.setSaved(writer.pinBundle(bundle)).build();
           }
-          backoff.awaitRetry(e);
-        }
-      }
-    }
-  }
+          stallCount += e.getCode() == RpcErrorCode.TIMEOUT ? 1 : 0;
+backoff.awaitRetry(e);
+}
+}
+}
+}
 
-  /** Also records the digests of the logs in {@code result}. */
+/** Also records the digests of the logs in {@code result}. */
   private Bundle addBlobs(BlobSink sink, AttemptResult.Builder result) throws IOException {
     Bundle.Builder bundle = Bundle.newBuilder().setId(Identifiers.toBundleId(attempt));
     if (outputs.isPresent()) {

@@ -1,25 +1,30 @@
 package dev.freezeframe.worker.execution;
 
+import dev.freezeframe.artifact.transfer.BlobUnavailableException;
 import dev.freezeframe.protocol.AttemptId;
+import dev.freezeframe.transport.rpc.RpcErrorCode;
 import dev.freezeframe.transport.rpc.RpcException;
 import java.io.IOException;
 import java.io.SyncFailedException;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Decides after each failure of one step of an attempt whether to repeat the step, and when. */
+/**
+ * Decides after each failure of one step of an attempt whether to repeat the step, and when. Only a
+ * wait that another node's recovery ends is unlimited.
+ */
 final class RetryBackoff {
   private static final Logger LOGGER = LoggerFactory.getLogger(RetryBackoff.class);
   private static final long MIN_DELAY_MS = 20;
   private static final long MAX_DELAY_MS = 1000;
 
   /** After this time the attempt is given up, so that another worker can run it. */
-  private static final long FULL_DISK_TIMEOUT_MS = 5000;
+  private static final long ERROR_TIMEOUT_MS = 5000;
 
   private final AttemptId attempt;
   private final String stepName;
   private long delayMs = MIN_DELAY_MS;
-  private long fullDiskMs;
+  private long errorMs;
   private int failureCount;
 
   RetryBackoff(AttemptId attempt, String stepName) {
@@ -29,13 +34,13 @@ final class RetryBackoff {
 
   /** Returns when the next try is due, or throws {@code failure}. */
   void awaitRetry(IOException failure) throws IOException, InterruptedException {
-    if (!(failure instanceof RpcException) && Terminations.mentionsFullDisk(failure.toString())) {
-      fullDiskMs += delayMs;
+    if (!awaitsOtherNode(failure)) {
+      errorMs += delayMs;
     }
     // After a failed fsync, the files of the sandbox may no longer read as they were written.
     if (failure instanceof SyncFailedException
         || Terminations.isPermanent(failure)
-        || fullDiskMs > FULL_DISK_TIMEOUT_MS) {
+        || errorMs > ERROR_TIMEOUT_MS) {
       throw failure;
     }
     Thread.sleep(delayMs);
@@ -49,5 +54,10 @@ final class RetryBackoff {
           .addKeyValue("failures", failureCount)
           .log("retrying to {}: {}", stepName, failure.getMessage());
     }
+  }
+
+  private static boolean awaitsOtherNode(IOException failure) {
+    return failure instanceof BlobUnavailableException
+        || (failure instanceof RpcException remote && remote.getCode() != RpcErrorCode.INTERNAL);
   }
 }

@@ -1,5 +1,6 @@
 package dev.freezeframe.worker.execution;
 
+import com.google.protobuf.ByteString;
 import dev.freezeframe.artifact.store.BlobStore;
 import dev.freezeframe.artifact.store.PinnedBundles;
 import dev.freezeframe.artifact.store.TemporaryFile;
@@ -9,19 +10,21 @@ import dev.freezeframe.protocol.AttemptId;
 import dev.freezeframe.protocol.Bundle;
 import dev.freezeframe.protocol.Digest;
 import dev.freezeframe.protocol.Identifiers;
+import dev.freezeframe.protocol.Incarnation;
 import dev.freezeframe.protocol.TaskLogPage;
 import dev.freezeframe.protocol.TaskLogRequest;
-import dev.freezeframe.transport.BackgroundLoop;
+import dev.freezeframe.worker.sandbox.LogTail;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
-import java.time.Duration;
-import java.util.HashMap;
+import java.nio.file.StandardOpenOption;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -30,66 +33,75 @@ import org.slf4j.LoggerFactory;
  * bundle of its own, so it stays readable even if the attempt's result was never committed.
  * Thread-safe.
  */
-final class TaskLogs implements AutoCloseable {
+final class TaskLogs  {
   private static final Logger LOGGER = LoggerFactory.getLogger(TaskLogs.class);
-  private static final Duration LIMIT_CHECK_INTERVAL = Duration.ofSeconds(1);
   private static final int PAGE_BYTES = 512 << 10;
 
   private final Path directory;
   private final BlobStore store;
   private final PinnedBundles pins;
 
-  private final Map<Path, TaskLog> growingLogs = new HashMap<>();
-  private final BackgroundLoop limiter =
-      new BackgroundLoop(Thread.ofVirtual().name("log-limiter"), this::enforceLimits);
+  private final Incarnation incarnation;
+  private final Map<Path, TaskLog> liveLogs = new ConcurrentHashMap<>();
 
-  private TaskLogs(Path directory, BlobStore store, PinnedBundles pins) {
+  /** The archive IDs of the logs that this incarnation has failed to store. */
+  private final Set<String> lostArchives = ConcurrentHashMap.newKeySet();
+
+  private TaskLogs(Path directory, BlobStore store, PinnedBundles pins, Incarnation incarnation) {
     this.directory = directory;
     this.store = store;
     this.pins = pins;
+    this.incarnation = incarnation;
   }
 
   /** Archives the logs that the previous incarnation left in {@code directory}. */
-  static TaskLogs start(Path directory, BlobStore store, PinnedBundles pins) throws IOException {
-    TaskLogs logs = new TaskLogs(Files.createDirectories(directory), store, pins);
-    LocalFiles.listChildren(directory).forEach(file -> logs.archiveLog(new TaskLog(file)));
-    logs.limiter.start();
+  static TaskLogs start(Path directory, BlobStore store, PinnedBundles pins, Incarnation incarnation)
+      throws IOException {
+    TaskLogs logs = new TaskLogs(Files.createDirectories(directory), store, pins, incarnation);
+    for (Path file : LocalFiles.listChildren(directory)) {
+      markLostTail(file);
+      logs.archiveLog(new TaskLog(file), /* archivesEmptyLog= */ true);
+    }
     return logs;
   }
 
-  TaskLog createLog(AttemptId attempt) {
-    return new TaskLog(getLiveFile(attempt));
-  }
-
-  synchronized void startLimiting(TaskLog log) {
-    growingLogs.put(log.getFile(), log);
-    notifyAll();
-  }
-
-  /**
-   * Gives the log its final content. Only the first call after {@link #startLimiting} has an
-   * effect.
-   */
-  void completeLog(TaskLog log) throws IOException {
-    synchronized (this) {
-      if (!growingLogs.remove(log.getFile(), log)) {
-        return;
+  /** The previous incarnation had the output beyond the head only in its memory. */
+  private static void markLostTail(Path file) {
+    try {
+      if (Files.size(file) == LogTail.MAX_HEAD_BYTES) {
+        Files.writeString(
+            file,
+            "\n[freezeframe: the worker stopped, and any output from here on is lost]\n",
+            StandardOpenOption.APPEND);
       }
+    } catch (IOException e) {
+      LOGGER.atWarn().addKeyValue("file", file).setCause(e).log("cannot complete a task log");
     }
-    log.appendTail();
   }
 
-  void archiveLog(TaskLog log) {
+  /** {@link #archiveLog} must follow. */
+  TaskLog createLog(AttemptId attempt) {
+    TaskLog log = new TaskLog(getLiveFile(attempt));
+    liveLogs.put(log.getFile(), log);
+    return log;
+  }
 
+  /** With {@code archivesEmptyLog}, a later incarnation can tell an empty log from a lost one. */
+  void archiveLog(TaskLog log, boolean archivesEmptyLog) {
+    String archiveId = getArchiveId(log.getFile());
+    long sizeBytes = log.getSizeBytes();
     try (TemporaryFile file = new TemporaryFile(log.getFile());
         BundleWriter writer = new BundleWriter(store, pins)) {
-      completeLog(log);
-      if (log.getSizeBytes() > 0) {
-        writer.pinBundle(
-            Bundle.newBuilder()
-                .setId(getArchiveId(file.path()))
-                .addBlobs(writer.addFile(file.path(), log.getSizeBytes()))
-                .build());
+      if (sizeBytes > 0) {
+        lostArchives.add(archiveId);
+      }
+      if (sizeBytes > 0 || archivesEmptyLog) {
+        Digest digest =
+            sizeBytes > 0
+                ? writer.addFile(file.path(), sizeBytes)
+                : writer.addContent(ByteString.EMPTY);
+        writer.pinBundle(Bundle.newBuilder().setId(archiveId).addBlobs(digest).build());
+        lostArchives.remove(archiveId);
       }
     } catch (IOException e) {
       LOGGER
@@ -97,6 +109,8 @@ final class TaskLogs implements AutoCloseable {
           .addKeyValue("file", log.getFile())
           .setCause(e)
           .log("cannot archive a task log");
+    } finally {
+      liveLogs.remove(log.getFile(), log);
     }
   }
 
@@ -105,25 +119,29 @@ final class TaskLogs implements AutoCloseable {
       return readBlobPage(request.getSaved(), request.getOffsetBytes());
     }
     Path liveFile = getLiveFile(request.getAttempt());
-    findGrowingLog(liveFile).ifPresent(TaskLog::flush);
+    Optional.ofNullable(liveLogs.get(liveFile)).ifPresent(TaskLog::flush);
     try {
-      long sizeBytes = Math.min(Files.size(liveFile), TaskLog.MAX_HEAD_BYTES);
+      long sizeBytes = Files.size(liveFile);
       return readStreamPage(Files.newInputStream(liveFile), sizeBytes, request.getOffsetBytes());
     } catch (NoSuchFileException _) {
-      List<Digest> archived = pins.listBlobs(getArchiveId(liveFile));
-      return archived.isEmpty()
-          ? TaskLogPage.getDefaultInstance()
-          : readBlobPage(archived.getFirst(), request.getOffsetBytes());
+      return readArchivePage(getArchiveId(liveFile), request);
     }
   }
 
-  @Override
-  public void close() {
-    limiter.close();
-  }
-
-  private synchronized Optional<TaskLog> findGrowingLog(Path file) {
-    return Optional.ofNullable(growingLogs.get(file));
+  /** Only the incarnation that ran an attempt knows that no archive means no output. */
+  private TaskLogPage readArchivePage(String archiveId, TaskLogRequest request) throws IOException {
+    List<Digest> archived = pins.listBlobs(archiveId);
+    if (!archived.isEmpty()) {
+      return readBlobPage(archived.getFirst(), request.getOffsetBytes());
+    }
+    if (lostArchives.contains(archiveId)) {
+      throw new IOException("the log is lost, because the worker could not store it");
+    }
+    if (!request.getWriter().equals(incarnation)) {
+      throw new IOException(
+          "the worker has restarted and has no record of the log, so any output is lost");
+    }
+    return TaskLogPage.getDefaultInstance();
   }
 
   private Path getLiveFile(AttemptId attempt) {
@@ -149,25 +167,5 @@ final class TaskLogs implements AutoCloseable {
         .build();
   }
 
-  private void enforceLimits() throws InterruptedException {
-    Thread.sleep(LIMIT_CHECK_INTERVAL);
-    for (TaskLog log : awaitGrowingLogs()) {
-      try {
-        log.enforceLimit();
-      } catch (IOException e) {
-        LOGGER
-            .atWarn()
-            .addKeyValue("file", log.getFile())
-            .setCause(e)
-            .log("cannot truncate a task log");
-      }
-    }
-  }
 
-  private synchronized List<TaskLog> awaitGrowingLogs() throws InterruptedException {
-    while (growingLogs.isEmpty()) {
-      wait();
-    }
-    return List.copyOf(growingLogs.values());
-  }
 }

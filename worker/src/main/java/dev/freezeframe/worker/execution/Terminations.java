@@ -37,21 +37,18 @@ final class Terminations {
                       + servers
                       + " running; end it, as with \"server & trap 'kill $!' EXIT\", or redirect its standard output and standard error")
               : Termination.newBuilder().setExitCode(0).build();
-      case SandboxExit.LogFailed(String message) -> createFailure(Termination.Cause.LOST, message);
+      case SandboxExit.LogFailed(String message) -> createWorkerFailure(message);
       case SandboxExit.KilledByWatchdog() ->
           createFailure(Termination.Cause.LOST, "killed because the worker's lease had expired");
       case SandboxExit.SetupFailed(String message) ->
-          createFailure(
-              mentionsFullDisk(message)
-                      || mentionsAny(message, "Too many open files", "Input/output error")
-                  ? Termination.Cause.LOST
-                  : Termination.Cause.SETUP_FAILED,
-              message);
+          mentionsFullDisk(message) || mentionsAny(message, "Too many open files", "Input/output error")
+              ? createWorkerFailure(message)
+              : createFailure(Termination.Cause.SETUP_FAILED, message);
     };
   }
 
   /** Reports a task failure with {@code cause} if it would fail in the same way on any worker. */
-  static Termination describeException(Exception exception, Termination.Cause cause) {
+  static Termination describeException(Throwable exception, Termination.Cause cause) {
     if (exception instanceof InputSpace.InsufficientSpaceException refusal) {
       return createFailure(Termination.Cause.LOST, String.valueOf(refusal.getMessage())).toBuilder()
           .setDiskFull(refusal.exceedsDisk)
@@ -68,7 +65,16 @@ final class Terminations {
         exception instanceof InvalidTreeException
             ? String.valueOf(exception.getMessage())
             : exception.toString();
-    return createFailure(workerAtFault ? Termination.Cause.LOST : cause, message);
+    return workerAtFault || cause == Termination.Cause.LOST
+        ? createWorkerFailure(message)
+        : createFailure(cause, message);
+  }
+
+  /** The leader bounds such retries. {@link DiskContention} bounds those for a full disk. */
+  private static Termination createWorkerFailure(String message) {
+    return createFailure(Termination.Cause.LOST, message).toBuilder()
+        .setWorkerFailed(!mentionsFullDisk(message))
+        .build();
   }
 
   /** A lost attempt runs again in any case. */

@@ -33,7 +33,7 @@ public final class ToolchainGuard {
                 .describeFiles(query.getNamesList()));
   }
 
-  void checkToolchain(AttemptSpecification specification, TaskLog log) throws IOException {
+  void checkToolchain(AttemptSpecification specification) throws IOException {
     Toolchain expected = specification.getToolchain();
     List<String> differences =
         createTools(expected.hasSearchPath(), expected.getSearchPath()).listDifferences(expected);

@@ -37,7 +37,8 @@ import java.util.function.Consumer;
 
 /** One worker's blob store, connected to its peers and to the leader. */
 public final class WorkerStorage implements SavedLogFetcher, Closeable {
-  private final BlobStore store;
+  private final StorageClient client;
+private final BlobStore store;
   private final PinnedBundles pins;
   private final BackgroundLoop scrubber;
   private final BlobFetcher fetcher;
@@ -54,7 +55,7 @@ public final class WorkerStorage implements SavedLogFetcher, Closeable {
   public WorkerStorage(
       Transport transport, WorkerConfig config, Incarnation incarnation, Path dataDirectory)
       throws IOException {
-    StorageClient client = new StorageClient(transport.getRpcClient());
+    this.client = new StorageClient(transport.getRpcClient());
     this.leader = new LeaderClient(transport.getRpcClient());
     this.store =
         BlobStore.open(
@@ -65,7 +66,7 @@ public final class WorkerStorage implements SavedLogFetcher, Closeable {
     this.saver = new BundleSaver(store, pins, client, leader, config.address());
     this.layers = new LayerCache(dataDirectory.resolve("layers"), store, fetcher);
     this.scratchDirectories = new ScratchDirectories(dataDirectory.resolve("attempts"));
-    this.logs = TaskLogs.start(dataDirectory.resolve("task-logs"), store, pins);
+    this.logs = TaskLogs.start(dataDirectory.resolve("task-logs"), store, pins, incarnation);
     this.scrubber =
         new BackgroundLoop(Thread.ofVirtual().name("scrubber"), new Scrubber(store, pins)::runStep);
     scrubber.start();
@@ -124,7 +125,8 @@ public final class WorkerStorage implements SavedLogFetcher, Closeable {
     try {
       fetcher.fetchBlobs(Map.of(log, holders), reservation);
     } catch (IOException _) {
-      fetcher.fetchBlobs(Map.of(log, leader.locateBundle(sender)), reservation);
+reportUnreachableWorkers();
+fetcher.fetchBlobs(Map.of(log, leader.locateBundle(sender)), reservation);
     }
   }
 
@@ -132,9 +134,14 @@ public final class WorkerStorage implements SavedLogFetcher, Closeable {
   public void close() throws IOException {
     scrubber.close();
     diskMonitor.close();
-    logs.close();
+    
     leader.close();
     pins.close();
+  }
+
+  /** A holder that nobody can connect to may still have its session, so the leader is told. */
+  void reportUnreachableWorkers() {
+    leader.reportUnreachableWorkers(client.listUnreachableWorkers());
   }
 
   DiskMonitor getDiskMonitor() {

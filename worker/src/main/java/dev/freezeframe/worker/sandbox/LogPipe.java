@@ -14,13 +14,14 @@ import java.util.function.Consumer;
 /**
  * Copies a sandbox's standard output and standard error from a pipe to its log file, which is
  * created for the first byte. With the file itself as those streams, {@code >/dev/stderr} would
- * truncate it. Thread-safe.
+ * truncate it. Beyond the limit of {@link LogTail}, output reaches the file only at the end. Thread-safe.
  */
 final class LogPipe {
   private final EventLoop loop;
   private final Descriptor readEnd;
   private final Path logFile;
-  private Optional<Descriptor> file = Optional.empty();
+  private final LogTail tail = new LogTail();
+private Optional<Descriptor> file = Optional.empty();
   private Optional<ErrnoException> failure = Optional.empty();
   private boolean closed;
 
@@ -87,7 +88,8 @@ final class LogPipe {
 
   private synchronized SandboxExit flushAndClose(SandboxExit exit) {
     flush();
-    requestClose();
+appendTail();
+requestClose();
     return failure
         .<SandboxExit>map(
             cause -> new SandboxExit.LogFailed("cannot write the log: " + cause.getMessage()))
@@ -114,7 +116,19 @@ final class LogPipe {
     if (file.isEmpty()) {
       file = Optional.of(Descriptor.openFile(logFile, Descriptor.Access.APPEND));
     }
-    file.get().writeFully(bytes);
+    file.get().writeFully(tail.splitHead(bytes));
+  }
+
+  private void appendTail() {
+    byte[] bytes = tail.formatTail();
+    if (bytes.length > 0 && failure.isEmpty()) {
+      // The end of the pipe has usually closed the first descriptor.
+      try (Descriptor log = Descriptor.openFile(logFile, Descriptor.Access.APPEND)) {
+        log.writeFully(bytes);
+      } catch (ErrnoException e) {
+        failure = Optional.of(e);
+      }
+    }
   }
 
   private synchronized void close() throws ErrnoException {

@@ -1,19 +1,19 @@
 package dev.freezeframe.worker.execution;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.freezeframe.artifact.store.BlobStore;
 import dev.freezeframe.artifact.store.PinnedBundles;
+import dev.freezeframe.files.LocalFiles;
 import dev.freezeframe.protocol.AttemptId;
 import dev.freezeframe.protocol.Identifiers;
 import dev.freezeframe.protocol.Incarnation;
 import dev.freezeframe.protocol.TaskLogPage;
 import dev.freezeframe.protocol.TaskLogRequest;
 import java.io.IOException;
-import java.io.RandomAccessFile;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardOpenOption;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -22,20 +22,24 @@ import org.junit.jupiter.api.io.TempDir;
 class TaskLogsTest {
   private static final AttemptId ATTEMPT = Identifiers.createAttemptId("r-1", 0, 1);
 
-  @TempDir Path directory;
+  private static final Incarnation WRITER = Incarnation.newBuilder().setNonce(1).build();
+
+@TempDir Path directory;
   private PinnedBundles pins;
   private TaskLogs logs;
+private Incarnation incarnation = WRITER;
 
   @BeforeEach
   void startLogs() throws IOException {
     BlobStore store = BlobStore.open(directory.resolve("blobs"), Long.MAX_VALUE);
     pins = new PinnedBundles(store, Incarnation.getDefaultInstance(), () -> {});
-    logs = TaskLogs.start(directory.resolve("logs"), store, pins);
+    logs = TaskLogs.start(directory.resolve("logs"), store, pins, incarnation);
   }
 
   @AfterEach
   void stopLogs() throws IOException {
-    logs.close();
+incarnation = incarnation.toBuilder().setNonce(incarnation.getNonce() + 1).build();
+    
     pins.close();
   }
 
@@ -45,9 +49,9 @@ class TaskLogsTest {
     Files.writeString(log.getFile(), "first\nsecond\n");
     TaskLogPage live = readPage(6);
 
-    logs.archiveLog(log);
+    logs.archiveLog(log, /* archivesEmptyLog= */ false);
 
-    assertThat(log.getFile()).doesNotExist();
+assertThat(log.getFile()).doesNotExist();
     assertThat(live.getData().toStringUtf8()).isEqualTo("second\n");
     assertThat(readPage(-7)).isEqualTo(live);
   }
@@ -64,32 +68,38 @@ class TaskLogsTest {
   }
 
   @Test
-  void keepsTheHeadAndTheTailOfAnOversizedLog() throws IOException {
+  void reportsALogThatALaterIncarnationLacksAsLost() throws IOException {
+    assertThat(readPage(0).getSizeBytes()).isZero();
+
+    stopLogs();
+    startLogs();
+
+    assertThatThrownBy(() -> readPage(0)).hasMessageContaining("is lost");
+  }
+
+  @Test
+  void keepsAnEmptyLogAcrossARestart() throws IOException {
+    logs.archiveLog(logs.createLog(ATTEMPT), /* archivesEmptyLog= */ true);
+
+    stopLogs();
+    startLogs();
+
+    assertThat(readPage(0).getSizeBytes()).isZero();
+  }
+
+  @Test
+  void reportsALogThatCouldNotBeArchivedAsLost() throws IOException {
     TaskLog log = logs.createLog(ATTEMPT);
-    try (RandomAccessFile file = new RandomAccessFile(log.getFile().toFile(), "rw")) {
-      file.writeBytes("head");
-      file.seek(2 * TaskLog.MAX_HEAD_BYTES);
-      file.writeBytes("\nerror: ");
-    }
-    logs.startLimiting(log);
+    Files.writeString(log.getFile(), "output");
+    LocalFiles.deleteRecursively(directory.resolve("blobs"));
 
-    log.enforceLimit();
-    assertThat(log.getSizeBytes()).isEqualTo(TaskLog.MAX_HEAD_BYTES);
-    Files.writeString(log.getFile(), "undefined symbol\n", StandardOpenOption.APPEND);
-    logs.completeLog(log);
-    // The limiter may still hold the log in its copy of the growing logs.
-    log.enforceLimit();
-    assertThat(log.readExcerpt()).isEqualTo("error: undefined symbol\n");
-    logs.archiveLog(log);
+    logs.archiveLog(log, /* archivesEmptyLog= */ true);
 
-    assertThat(readPage(0).getData().toStringUtf8()).startsWith("head");
-    assertThat(readPage(TaskLog.MAX_HEAD_BYTES).getData().toStringUtf8())
-        .contains("bytes are omitted")
-        .endsWith("undefined symbol\n");
+    assertThatThrownBy(() -> readPage(0)).hasMessageContaining("is lost");
   }
 
   private TaskLogPage readPage(long offsetBytes) throws IOException {
     return logs.readPage(
-        TaskLogRequest.newBuilder().setAttempt(ATTEMPT).setOffsetBytes(offsetBytes).build());
+        TaskLogRequest.newBuilder().setAttempt(ATTEMPT).setWriter(WRITER).setOffsetBytes(offsetBytes).build());
   }
 }

@@ -77,6 +77,14 @@ public record BundleReference(RunView run, Optional<AttemptId> attempt, SavedBun
         && (hasNeededOutput(task) || hasNeededChannelLog(task));
   }
 
+  /** Returns whether this is the bundle of a current attempt, and has an output that no task reads. */
+  boolean hasFinalOutput() {
+    return attempt.isPresent()
+        && saved.getBundle().getEntriesCount() > 0
+        && run.getCurrentAttempt(attempt.get().getTask()).equals(attempt.get())
+        && run.graph().hasFinalOutput(attempt.get().getTask(), saved.getBundle().getEntriesList());
+  }
+
   private boolean hasNeededOutput(int producer) {
     return run.graph().hasFinalOutput(producer, saved.getBundle().getEntriesList())
         || Arrays.stream(run.graph().getDependents(producer))

@@ -18,6 +18,7 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -38,7 +39,8 @@ final class BundleRepairer {
 
   private final MaintenanceContext context;
   private final PinAuditor auditor;
-  private final GraceTimers<AttemptId> unavailabilityTimers;
+  private final RepairTransfers transfers;
+private final GraceTimers<AttemptId> unavailabilityTimers;
 
   /**
    * Finished runs whose bundles were all healthy. They are scanned again after a change of workers.
@@ -51,6 +53,7 @@ final class BundleRepairer {
   BundleRepairer(MaintenanceContext context, PinAuditor auditor, Duration lossGracePeriod) {
     this.context = context;
     this.auditor = auditor;
+this.transfers = new RepairTransfers(context.thread()::getNanoTime);
     this.unavailabilityTimers = new GraceTimers<>(lossGracePeriod);
   }
 
@@ -63,11 +66,25 @@ final class BundleRepairer {
   }
 
   private CompletableFuture<Boolean> repairRuns(List<RunView> runs, ClusterView cluster) {
-    RepairPlanner planner = new RepairPlanner(cluster, auditor.getAudits(), round++);
+    recordCluster(cluster);
+    Set<WorkerId> unresponsiveWorkers = listUnresponsiveWorkers(cluster);
+    Set<WorkerId> readableWorkers = new LinkedHashSet<>(cluster.reachableWorkers());
+    readableWorkers.removeAll(unresponsiveWorkers);
+    RepairPlanner planner =
+        new RepairPlanner(
+            new ClusterView(
+                cluster.workers(), readableWorkers, cluster.drainedMachines(), cluster.runs()),
+            auditor.getAudits(),
+            transfers,
+            round++);
     List<BundleReference> unhealthy = new ArrayList<>();
     for (RunView run : runs) {
       List<BundleReference> bundles =
-          BundleReference.listBundles(run, saved -> !planner.isHealthy(saved));
+          BundleReference.listBundles(run, saved ->
+                  !planner.isHealthy(saved)
+                      || saved.getHoldersList().stream()
+                          .map(WorkerId::of)
+                          .allMatch(unresponsiveWorkers::contains));
       unhealthy.addAll(bundles);
       if (bundles.isEmpty() && RunStates.isFinished(run.header())) {
         healthyRuns.add(run.header());
@@ -75,6 +92,13 @@ final class BundleRepairer {
     }
     return MaintenanceContext.runAll(selectLosses(unhealthy, planner), 1, this::reportLoss)
         .thenCompose(_ -> executePlans(unhealthy, planner));
+  }
+
+  /** If no worker answers, this leader may be the one that is cut off, and nothing is known. */
+  private Set<WorkerId> listUnresponsiveWorkers(ClusterView cluster) {
+    return auditor.getUnresponsiveWorkers().containsAll(cluster.reachableWorkers())
+        ? Set.of()
+        : auditor.getUnresponsiveWorkers();
   }
 
   private CompletableFuture<Boolean> executePlans(
@@ -107,17 +131,24 @@ final class BundleRepairer {
 
   /** Returns unfinished runs first. */
   private List<RunHeader> selectRunsToScan(ClusterView cluster, boolean auditsHaveFindings) {
-    if (auditsHaveFindings
-        || !cluster.workers().equals(previousCluster.workers())
-        || !cluster.drainedMachines().equals(previousCluster.drainedMachines())) {
-      healthyRuns.clear();
-    }
-    previousCluster = cluster;
-    healthyRuns.retainAll(new HashSet<>(cluster.runs()));
+    if (auditsHaveFindings) {
+healthyRuns.clear();
+}
+recordCluster(cluster);
+healthyRuns.retainAll(new HashSet<>(cluster.runs()));
     return cluster.runs().stream()
         .filter(run -> !healthyRuns.contains(run))
         .sorted(Comparator.comparing(RunStates::isFinished))
         .toList();
+  }
+
+  /** A run is healthy only for the workers and drains with which it was scanned. */
+  private void recordCluster(ClusterView cluster) {
+    if (!cluster.workers().equals(previousCluster.workers())
+        || !cluster.drainedMachines().equals(previousCluster.drainedMachines())) {
+      healthyRuns.clear();
+    }
+    previousCluster = cluster;
   }
 
   private List<AttemptId> selectLosses(List<BundleReference> unhealthy, RepairPlanner planner) {
@@ -156,17 +187,29 @@ final class BundleRepairer {
       case RepairAction.UpdateHolders update ->
           context.tryCommit(bundle.createHoldersRecord(update.added(), update.removed()));
       case RepairAction.Replicate(WorkerAddress target, List<WorkerAddress> sources) ->
-          context
-              .awaitWorker(
-                  target,
-                  "replicate bundle " + bundle.getBundleId(),
-                  context.ports().replicateBundle(target, bundle.saved().getBundle(), sources))
-              .thenCompose(
-                  reply ->
-                      reply
-                          .map(receipt -> recordReceipt(bundle, receipt))
-                          .orElseGet(() -> completedFuture(false)));
+          context.limitWait(replicateBundle(bundle, target, sources), false);
     };
+  }
+
+  private CompletableFuture<Boolean> replicateBundle(
+      BundleReference bundle, WorkerAddress target, List<WorkerAddress> sources) {
+    RepairTransfers.Transfer transfer =
+        transfers.addTransfer(bundle.getBundleId(), WorkerId.of(target));
+    return context
+        .awaitWorker(
+            target,
+            "replicate bundle " + bundle.getBundleId(),
+            context.ports().replicateBundle(target, bundle.saved().getBundle(), sources))
+        .thenCompose(
+            reply -> {
+              if (reply.isPresent()) {
+                return recordReceipt(bundle, reply.get());
+              }
+              // A source may be at fault, although it has a session.
+              sources.stream().map(WorkerId::of).forEach(auditor::requestAudit);
+              return completedFuture(false);
+            })
+        .whenComplete((_, _) -> transfers.removeTransfer(transfer));
   }
 
   private CompletableFuture<Boolean> recordReceipt(BundleReference bundle, Incarnation receipt) {

@@ -11,6 +11,7 @@ import dev.freezeframe.protocol.ControlThread;
 import dev.freezeframe.protocol.LogRecord;
 import dev.freezeframe.protocol.RunHeader;
 import dev.freezeframe.protocol.WorkerAddress;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Iterator;
@@ -29,7 +30,9 @@ record MaintenanceContext(
     CoordinatorService coordinator, MaintenancePorts ports, ControlThread thread) {
   private static final Logger LOGGER = LoggerFactory.getLogger(MaintenanceContext.class);
 
-  CompletableFuture<ClusterView> readCluster() {
+  static final Duration MAX_STEP_WAIT = Duration.ofSeconds(2);
+
+CompletableFuture<ClusterView> readCluster() {
     return transferResult(coordinator.getCluster());
   }
 
@@ -48,6 +51,39 @@ record MaintenanceContext(
                 tryRequest(coordinator.getRun(header.getId()))
                     .thenAccept(run -> run.ifPresent(runs::add)))
         .thenApply(_ -> runs);
+  }
+
+  CompletableFuture<List<RunView>> takeUnconfirmedRuns() {
+    return transferResult(coordinator.takeUnconfirmedRuns());
+  }
+
+  /**
+   * Completes with {@code step}, or with {@code fallback} after {@link #MAX_STEP_WAIT}. The step
+   * then goes on by itself, so that a worker with a stalled disk holds up no pass.
+   */
+  <T> CompletableFuture<T> limitWait(CompletableFuture<T> step, T fallback) {
+    CompletableFuture<T> result = step.copy();
+    if (!step.isDone()) {
+      thread.schedule(
+          MAX_STEP_WAIT,
+          () -> {
+            if (result.complete(fallback)) {
+              detachStep(step);
+            }
+          });
+    }
+    return result;
+  }
+
+  /** Reports an unexpected failure of a step for which no pass waits. */
+  void detachStep(CompletableFuture<?> step) {
+    var _ =
+        step.whenComplete(
+            (_, failure) -> {
+              if (failure != null && !(unwrapFailure(failure) instanceof RefusalException)) {
+                ports.reportFailure(unwrapFailure(failure));
+              }
+            });
   }
 
   /** Returns false after a refusal, which means that state has changed since the plan was made. */

@@ -14,6 +14,9 @@ import java.util.concurrent.CompletableFuture;
 public interface MaintenancePorts {
   CompletableFuture<PinInventory> listPins(WorkerAddress worker);
 
+  /** Like {@link #listPins}, but the answer need not list other bundles than {@code bundleIds}. */
+  CompletableFuture<PinInventory> checkPins(WorkerAddress worker, List<String> bundleIds);
+
   CompletableFuture<?> unpinBundles(WorkerAddress worker, PinInventory garbage);
 
   /** Makes {@code target} pin the bundle, fetching what it lacks, and returns its receipt. */

@@ -10,7 +10,6 @@ import dev.freezeframe.protocol.WorkerAddress;
 import dev.freezeframe.protocol.WorkerDescriptor;
 import dev.freezeframe.protocol.WorkerId;
 import java.time.Duration;
-import java.util.Collection;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -33,10 +32,18 @@ final class PinAuditor {
   /** Such a sweep only measures the use of the disks, so it can wait longer than a deletion's. */
   private static final Duration MIN_SWEEP_INTERVAL_AFTER_FINISH = Duration.ofSeconds(10);
 
-  private final MaintenanceContext context;
+  private record Answer(PinInventory inventory, long requestNanos) {}
+
+private final MaintenanceContext context;
   private final MaintenanceSettings settings;
   private final Set<WorkerId> requestedWorkers = new HashSet<>();
   private final Map<WorkerId, PinAudit> audits = new LinkedHashMap<>();
+  private final Set<WorkerId> calledWorkers = new HashSet<>();
+  private final Set<WorkerId> unresponsiveWorkers = new HashSet<>();
+
+  /** The answers that no pass has recorded yet, with the times of their requests. */
+  private final Map<WorkerAddress, Answer> answers = new LinkedHashMap<>();
+
   private final DiskUsage diskUsage = new DiskUsage();
   private final Set<String> runsSinceSweep = new HashSet<>();
   private long lastSweepNanos;
@@ -50,6 +57,11 @@ final class PinAuditor {
 
   Map<WorkerId, PinAudit> getAudits() {
     return Collections.unmodifiableMap(audits);
+  }
+
+  /** Returns the workers that have a session, but whose storage failed the last audit. */
+  Set<WorkerId> getUnresponsiveWorkers() {
+    return Collections.unmodifiableSet(unresponsiveWorkers);
   }
 
   DiskUsage getDiskUsage() {
@@ -66,15 +78,17 @@ final class PinAuditor {
     requestedWorkers.retainAll(cluster.workers().keySet());
     diskUsage.retainWorkers(cluster.workers().keySet());
     requestSweepIfDue(cluster);
-    Map<WorkerAddress, PinInventory> inventories = new LinkedHashMap<>();
-    long auditNanos = context.thread().getNanoTime();
+    unresponsiveWorkers.retainAll(cluster.reachableWorkers());
     return MaintenanceContext.runAll(
             selectDueWorkers(cluster),
             MAX_CONCURRENT_CALLS,
-            worker -> fetchInventory(worker, inventories))
+            worker -> context.limitWait(fetchInventory(worker), false))
         .thenCompose(
             _ -> {
-              boolean hasFindings = recordAudits(inventories.values(), auditNanos);
+              boolean hasFindings = recordAudits();
+              Map<WorkerAddress, PinInventory> inventories = new LinkedHashMap<>();
+              answers.forEach((worker, answer) -> inventories.put(worker, answer.inventory()));
+              answers.clear();
               return collectGarbage(inventories).thenApply(_ -> hasFindings);
             });
   }
@@ -86,7 +100,7 @@ final class PinAuditor {
                 worker ->
                     !isAudited(worker.getIncarnation())
                         || requestedWorkers.contains(WorkerId.of(worker.getAddress())))
-            .map(WorkerDescriptor::getAddress)
+            .map(WorkerDescriptor::getAddress).filter(worker -> !calledWorkers.contains(WorkerId.of(worker)))
             .toList();
     return context.ports().sortByHealth(due).stream().limit(MAX_WORKERS_PER_PASS).toList();
   }
@@ -115,20 +129,27 @@ final class PinAuditor {
     }
   }
 
-  private CompletableFuture<?> fetchInventory(
-      WorkerAddress worker, Map<WorkerAddress, PinInventory> inventories) {
-    requestedWorkers.remove(WorkerId.of(worker));
+  private CompletableFuture<Boolean> fetchInventory(WorkerAddress worker) {
+    WorkerId id = WorkerId.of(worker);
+    long requestNanos = context.thread().getNanoTime();
+    requestedWorkers.remove(id);
+    calledWorkers.add(id);
     return callWorker(worker, "list pins", context.ports().listPins(worker))
-        .thenAccept(reply -> reply.ifPresent(inventory -> inventories.put(worker, inventory)));
+        .thenApply(
+            reply -> {
+              calledWorkers.remove(id);
+              reply.ifPresent(inventory -> answers.put(worker, new Answer(inventory, requestNanos)));
+              return reply.isPresent() ? unresponsiveWorkers.remove(id) : unresponsiveWorkers.add(id);
+            });
   }
 
-  private boolean recordAudits(Collection<PinInventory> inventories, long auditNanos) {
+  private boolean recordAudits() {
     boolean hasFindings = false;
-    for (PinInventory inventory : inventories) {
-      PinAudit audit = PinAudit.fromInventory(inventory);
+    for (Answer answer : answers.values()) {
+PinAudit audit = PinAudit.fromInventory(answer.inventory());
       hasFindings |= !isAudited(audit.incarnation()) || !audit.damagedBundles().isEmpty();
       audits.put(WorkerId.of(audit.incarnation()), audit);
-      diskUsage.recordInventory(inventory, auditNanos);
+      diskUsage.recordInventory(answer.inventory(), answer.requestNanos());
     }
     return hasFindings;
   }
@@ -152,7 +173,7 @@ final class PinAuditor {
   private CompletableFuture<?> unpinBundles(WorkerAddress worker, PinInventory garbage) {
     return garbage.getPinsCount() == 0
         ? completedFuture(true)
-        : callWorker(worker, "unpin bundles", context.ports().unpinBundles(worker, garbage));
+        : context.limitWait(callWorker(worker, "unpin bundles", context.ports().unpinBundles(worker, garbage)), Optional.empty());
   }
 
   /** Repeats the audit in the next pass if the call fails. */

@@ -41,12 +41,14 @@ public final class RepairPlanner {
   private final ClusterView cluster;
   private final Map<WorkerId, PinAudit> audits;
   private final List<WorkerAddress> targets;
-  private final long round;
+  private final RepairTransfers transfers;
+private final long round;
 
   /**
    * Each {@code round} chooses other targets, so a worker that cannot store a copy blocks nothing.
    */
-  RepairPlanner(ClusterView cluster, Map<WorkerId, PinAudit> audits, long round) {
+  RepairPlanner(ClusterView cluster, Map<WorkerId, PinAudit> audits, RepairTransfers transfers, long round) {
+this.transfers = transfers;
     this.cluster = cluster;
     this.audits = audits;
     this.targets = listTargets(cluster);
@@ -76,9 +78,9 @@ public final class RepairPlanner {
         && listMachines(lasting).size() >= REQUIRED_MACHINE_COUNT;
   }
 
-  /** Returns whether a reachable holder has an intact copy. */
+  /** Returns whether a reachable holder has a copy that is not known to be absent or damaged. */
   boolean isAvailable(SavedBundle saved) {
-    return selectHolders(saved, CopyState.INTACT, CopyState.SURVIVED_RESTART).stream()
+    return selectHolders(saved, CopyState.INTACT, CopyState.UNAUDITED, CopyState.SURVIVED_RESTART).stream()
         .anyMatch(this::isReachable);
   }
 
@@ -117,7 +119,8 @@ public final class RepairPlanner {
   private Optional<WorkerAddress> chooseTarget(SavedBundle saved, Set<MachineId> excludedMachines) {
     return targets.stream()
         .filter(target -> !excludedMachines.contains(MachineId.of(target)))
-        .min(createTargetOrder(saved));
+        .filter(target -> transfers.permitsTransfer(saved.getBundle(), WorkerId.of(target)))
+.min(createTargetOrder(saved));
   }
 
   /** Looks for an unrecorded copy, or for damaged copies that may complete each other. */
@@ -131,11 +134,12 @@ public final class RepairPlanner {
             .filter(this::isReachable);
     return Stream.concat(unrecorded, damaged.size() > 1 ? damaged.stream() : Stream.empty())
         .map(this::getAddress)
-        .min(createTargetOrder(saved));
+        .filter(target -> transfers.permitsTransfer(saved.getBundle(), WorkerId.of(target)))
+.min(createTargetOrder(saved));
   }
 
   private Comparator<WorkerAddress> createTargetOrder(SavedBundle saved) {
-    return RendezvousOrder.createComparator(saved.getBundle().getId() + "/" + round);
+    return Comparator.<WorkerAddress, Boolean>comparing(target -> transfers.isSlow(WorkerId.of(target))).thenComparing(RendezvousOrder.createComparator(saved.getBundle().getId() + "/" + round));
   }
 
   /** Returns the holders of intact copies on machines that are not drained. */

@@ -11,11 +11,13 @@ import dev.freezeframe.protocol.WorkerAddress;
 import dev.freezeframe.protocol.WorkerDescriptor;
 import dev.freezeframe.protocol.WorkerId;
 import dev.freezeframe.protocol.WorkerState;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -30,6 +32,8 @@ class RepairPlannerTest {
   private final Map<WorkerId, WorkerState> workers = new HashMap<>();
   private final Set<WorkerId> reachableWorkers = new HashSet<>();
   private final Set<MachineId> drainedMachines = new HashSet<>();
+  private final AtomicLong clockNanos = new AtomicLong();
+  private final RepairTransfers transfers = new RepairTransfers(clockNanos::get);
   private final Map<WorkerId, PinAudit> audits = new HashMap<>();
 
   @BeforeEach
@@ -103,6 +107,31 @@ class RepairPlannerTest {
     assertThat(planTarget()).isEqualTo("c");
   }
 
+  @Test
+  void repeatsAStalledReplicationOnAnotherTarget() {
+    fenceWorker("b");
+    registerWorker(createIncarnation(new WorkerId("d"), 1));
+    String stalled = planTarget();
+    transfers.addTransfer("bundle", new WorkerId(stalled));
+    assertThat(createPlanner().planRepair(SAVED)).isEmpty();
+
+    clockNanos.addAndGet(Duration.ofMinutes(1).toNanos());
+
+    assertThat(planTarget()).isNotEqualTo(stalled);
+  }
+
+  @Test
+  void avoidsATargetWhoseReplicationOfAnotherBundleIsSlow() {
+    fenceWorker("b");
+    registerWorker(createIncarnation(new WorkerId("d"), 1));
+    String stalled = planTarget();
+    transfers.addTransfer("other", new WorkerId(stalled));
+
+    clockNanos.addAndGet(MaintenanceContext.MAX_STEP_WAIT.toNanos());
+
+    assertThat(planTarget()).isNotEqualTo(stalled);
+  }
+
   private String planTarget() {
     return ((RepairAction.Replicate) createPlanner().planRepair(SAVED).orElseThrow())
         .target()
@@ -111,7 +140,7 @@ class RepairPlannerTest {
 
   private RepairPlanner createPlanner() {
     return new RepairPlanner(
-        new ClusterView(workers, reachableWorkers, drainedMachines, List.of()), audits, 0);
+        new ClusterView(workers, reachableWorkers, drainedMachines, List.of()), audits, transfers, 0);
   }
 
   /** The first letter of a worker's ID is its machine. */

@@ -1,0 +1,60 @@
+package dev.freezeframe.integration;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.freezeframe.files.LocalFiles;
+import dev.freezeframe.fixture.TaskProbe;
+import dev.freezeframe.fixture.TestCluster;
+import dev.freezeframe.fixture.TestRun;
+import dev.freezeframe.fixture.TestWorkflow;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
+
+/** A worker whose store has failed neither keeps a task nor lets a run succeed without an output. */
+class BrokenStoreIT {
+  @RegisterExtension
+  final TestCluster cluster =
+      new TestCluster(
+          "--coordinators", 1, "--workers", 3, "--slots", 1, "--set", "cluster.artifact-loss-grace-ms=5000");
+
+  @Test
+  void aTaskMovesOffAWorkerThatCannotWriteToItsStore() throws IOException {
+    TaskProbe probe = cluster.createProbe();
+    TestWorkflow workflow = cluster.createWorkflow();
+    workflow
+        .addTask("task", probe.createCommand("wait_for_gate write; echo content > output"))
+        .outputs("output");
+    TestRun run = workflow.submit();
+    probe.waitForStart("task");
+    String worker = run.getTask("task").path("worker").asText();
+
+    LocalFiles.deleteRecursively(
+        new StoredBlobs(cluster).getDataDirectory(worker).resolve("blobs/tmp"));
+    probe.openGate("write");
+
+    run.waitUntilSucceeded();
+    assertThat(run.getTask("task").path("worker").asText()).isNotEqualTo(worker);
+    assertThat(run.readArtifact("output")).isEqualTo("content\n");
+  }
+
+  @Test
+  void aFinalOutputThatWasLostJustBeforeTheEndIsRebuilt() throws IOException {
+    TaskProbe probe = cluster.createProbe();
+    TestWorkflow workflow = cluster.createWorkflow();
+    workflow.addTask("final", "yes $FREEZEFRAME_ATTEMPT | head -c 100000 > data").outputs("data");
+    workflow.addTask("last", probe.createCommand("wait_for_gate finish"));
+    TestRun run = workflow.submit();
+    run.waitForTaskState("final", "succeeded");
+
+    for (Path file : new StoredBlobs(cluster).listFiles("")) {
+      Files.delete(file);
+    }
+    probe.openGate("finish");
+
+    run.waitUntilSucceeded();
+    assertThat(run.readArtifact("data")).startsWith("2\n");
+  }
+}

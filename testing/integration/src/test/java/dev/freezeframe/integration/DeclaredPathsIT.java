@@ -1,0 +1,51 @@
+package dev.freezeframe.integration;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.freezeframe.fixture.TestCluster;
+import dev.freezeframe.fixture.TestRun;
+import dev.freezeframe.fixture.TestWorkflow;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
+
+/** A task gets exactly its declared inputs, and succeeds only with all of its declared outputs. */
+class DeclaredPathsIT {
+  @RegisterExtension
+  static final TestCluster cluster = new TestCluster("--coordinators", 1, "--workers", 2);
+
+  @Test
+  void anArtifactReplacesTheLocalDirectoryAtItsPath() {
+    TestWorkflow workflow = cluster.createWorkflow();
+    workflow.writeSource("project/source", "");
+    workflow.writeSource("project/dist/removed", "");
+    workflow.addTask("producer", "mkdir project/dist; touch project/dist/new").outputs("project/dist");
+    workflow
+        .addTask("consumer", "find project -type f | sort > listing")
+        .inputs("project", "project/dist")
+        .outputs("listing");
+    TestRun run = workflow.submit();
+
+    run.waitUntilSucceeded();
+
+    assertThat(run.readArtifact("listing")).isEqualTo("project/dist/new\nproject/source\n");
+  }
+
+  @Test
+  void anOutputInsideAnotherIsRequiredAndHasItsParents() {
+    TestWorkflow complete = cluster.createWorkflow();
+    complete.addTask("link", "touch dist/bin/app").outputs("dist", "dist/bin/app");
+    TestWorkflow incomplete = cluster.createWorkflow();
+    incomplete.addTask("link", "mkdir -p dist; touch dist/app.map").outputs("dist", "dist/app");
+
+    complete.submit().waitUntilSucceeded();
+    assertThat(incomplete.submit().waitUntilFailed().toString()).contains("dist/app");
+  }
+
+  @Test
+  void anOutputThatIsNestedTooDeeplyFailsItsTask() {
+    TestWorkflow workflow = cluster.createWorkflow();
+    workflow.addTask("generate", "mkdir -p " + "a/".repeat(1900)).outputs("a");
+
+    assertThat(workflow.submit().waitUntilFailed().toString()).contains("more than 512 levels");
+  }
+}
