@@ -27,9 +27,9 @@ public final class LocalFiles {
       PosixFilePermissions.fromString("rwx------");
 
   /** With three bytes for each character and two more names, this is below {@code PATH_MAX}. */
-private static final int MAX_DELETED_PATH_LENGTH = 1000;
+  private static final int MAX_DELETED_PATH_LENGTH = 1000;
 
-private static final int COPY_BUFFER_BYTES = 1 << 18;
+  private static final int COPY_BUFFER_BYTES = 1 << 18;
 
   private LocalFiles() {}
 
@@ -61,14 +61,17 @@ private static final int COPY_BUFFER_BYTES = 1 << 18;
     PosixFileAttributes attributes;
     try {
       attributes = Files.readAttributes(path, PosixFileAttributes.class, NOFOLLOW_LINKS);
-    } catch (NoSuchFileException _) { return true; }
-boolean isComplete = true;
+    } catch (NoSuchFileException _) {
+      return true;
+    }
+    boolean isComplete = true;
     if (attributes.isDirectory()) {
       if (!attributes.permissions().containsAll(OWNER_ACCESS)) {
         Files.setPosixFilePermissions(path, OWNER_ACCESS);
       }
       if (depth > 1 && path.toString().length() > MAX_DELETED_PATH_LENGTH) {
-        Files.move(path, root.resolve(UUID.randomUUID().toString()), StandardCopyOption.ATOMIC_MOVE);
+        Files.move(
+            path, root.resolve(UUID.randomUUID().toString()), StandardCopyOption.ATOMIC_MOVE);
         return false;
       }
       for (Path child : listChildren(path)) {

@@ -11,7 +11,9 @@ import java.nio.charset.Charset;
 import java.nio.file.Files;
 import java.nio.file.Path;
 
-/** Creates symbolic links with exactly their target, from which a {@link Path} would drop slashes. */
+/**
+ * Creates symbolic links with exactly their target, from which a {@link Path} would drop slashes.
+ */
 final class SymbolicLinks {
   private SymbolicLinks() {}
 

@@ -19,10 +19,12 @@ import java.util.function.Predicate;
 
 /** Turns files into Merkle trees. Symbolic links are recorded and not followed. Not thread-safe. */
 public final class TreeScanner {
-  /** Writing, sending and comparing trees recurses, and would overflow the stack from about 1,500. */
-static final int MAX_DEPTH = 512;
+  /**
+   * Writing, sending and comparing trees recurses, and would overflow the stack from about 1,500.
+   */
+  static final int MAX_DEPTH = 512;
 
-private final BlobSink sink;
+  private final BlobSink sink;
   private final Predicate<Path> filter;
 
   /** A file that is named by itself and again through its directory is read once. */
@@ -30,7 +32,7 @@ private final BlobSink sink;
 
   private int depth;
 
-public TreeScanner(BlobSink sink) {
+  public TreeScanner(BlobSink sink) {
     this(sink, _ -> true);
   }
 
@@ -89,11 +91,14 @@ public TreeScanner(BlobSink sink) {
   private Directory scanDirectory(Path directory) throws IOException {
     if (depth == MAX_DEPTH) {
       throw new InvalidTreeException(
-          "directories are nested more than %d levels deep in %.300s".formatted(MAX_DEPTH, directory));
+          "directories are nested more than %d levels deep in %.300s"
+              .formatted(MAX_DEPTH, directory));
     }
     depth++;
     try {
-      return Directory.newBuilder().addAllEntries(scanPaths(directory, listNames(directory))).build();
+      return Directory.newBuilder()
+          .addAllEntries(scanPaths(directory, listNames(directory)))
+          .build();
     } finally {
       depth--;
     }

@@ -63,7 +63,10 @@ public final class TreeWriter {
       }
       case DIRECTORY -> createDirectory(entry.getPath());
       case SYMLINK_TARGET ->
-          SymbolicLinks.createLink(clearPath(entry.getPath()), entry.getSymlinkTarget(), parsePath(entry.getSymlinkTarget()));
+          SymbolicLinks.createLink(
+              clearPath(entry.getPath()),
+              entry.getSymlinkTarget(),
+              parsePath(entry.getSymlinkTarget()));
       case DELETED -> clearPath(entry.getPath());
       case CONTENT_NOT_SET ->
           throw new InvalidTreeException("entry \"" + entry.getPath() + "\" has no content");

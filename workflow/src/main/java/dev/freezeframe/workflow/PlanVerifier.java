@@ -115,7 +115,8 @@ public final class PlanVerifier {
     checkKey(index, "sends_to", task -> checkIndexes("a receiver index", task.getReceiversList()));
     if (!plan.getSettings().hasWorkspace()) {
       checkKey(index, "outputs", task -> task.getOutputsList().forEach(PlanVerifier::checkPath));
-checkKey(index, "outputs", task -> task.getNestedOutputsList().forEach(PlanVerifier::checkPath));
+      checkKey(
+          index, "outputs", task -> task.getNestedOutputsList().forEach(PlanVerifier::checkPath));
     }
   }
 

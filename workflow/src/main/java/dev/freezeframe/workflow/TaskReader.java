@@ -59,8 +59,8 @@ final class TaskReader {
       outputs.add(reader.readPath(item));
     }
     plan.addAllOutputs(WorkflowPaths.removeNested(outputs));
-plan.getOutputsList().forEach(outputs::remove);
-plan.addAllNestedOutputs(outputs);
+    plan.getOutputsList().forEach(outputs::remove);
+    plan.addAllNestedOutputs(outputs);
   }
 
   private Requirements readRequirements(Field resources) {

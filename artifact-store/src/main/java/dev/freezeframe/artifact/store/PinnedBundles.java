@@ -211,20 +211,20 @@ public final class PinnedBundles implements Closeable {
             .setCapacityBytes(store.getSpace().getCapacityBytes());
     long nowNanos = System.nanoTime();
     for (String bundleId : bundleIds) {
-Pin pin = pins.get(bundleId);
-if (pin != null) {
-inventory.addPins(
-                PinStatus.newBuilder()
-                    .setBundleId(bundleId)
-                    .setRevision(pin.revision())
-                    .setSizeBytes(pin.blobs().stream().mapToLong(this::getBytesPerPin).sum())
-                    .setAgeMs(TimeUnit.NANOSECONDS.toMillis(nowNanos - pin.pinnedNanos()))
-                    .setDamaged(
-                        log.isDamaged()
-                            || unsyncedBundles.contains(bundleId)
-                            || !pin.blobs().stream().allMatch(this::isDurable)));
-}
-}
+      Pin pin = pins.get(bundleId);
+      if (pin != null) {
+        inventory.addPins(
+            PinStatus.newBuilder()
+                .setBundleId(bundleId)
+                .setRevision(pin.revision())
+                .setSizeBytes(pin.blobs().stream().mapToLong(this::getBytesPerPin).sum())
+                .setAgeMs(TimeUnit.NANOSECONDS.toMillis(nowNanos - pin.pinnedNanos()))
+                .setDamaged(
+                    log.isDamaged()
+                        || unsyncedBundles.contains(bundleId)
+                        || !pin.blobs().stream().allMatch(this::isDurable)));
+      }
+    }
     return inventory.build();
   }
 

@@ -99,7 +99,9 @@ public final class BlobFetcher {
   }
 
   /**
-   * Reserves the blobs and fetches those that are not stored. Each holder is tried once, and what has been fetched stays after a failure. That is a {@link BlobUnavailableException} unless this worker is at fault.
+   * Reserves the blobs and fetches those that are not stored. Each holder is tried once, and what
+   * has been fetched stays after a failure. That is a {@link BlobUnavailableException} unless this
+   * worker is at fault.
    */
   public void fetchBlobs(Map<Digest, List<WorkerAddress>> holdersByBlob, Reservation reservation)
       throws IOException, InterruptedException {
@@ -168,7 +170,8 @@ public final class BlobFetcher {
         if (!localFailures.isEmpty()) {
           throw localFailures.remove();
         }
-        throw new BlobUnavailableException("cannot fetch blob %s: %s"
+        throw new BlobUnavailableException(
+            "cannot fetch blob %s: %s"
                 .formatted(
                     Digests.toHex(untriedSources.keySet().iterator().next()), lastFailure.get()));
       }
@@ -254,7 +257,8 @@ public final class BlobFetcher {
     return batches;
   }
 
-  private void receiveBatches(List<FetchBatch> batches, BiConsumer<WorkerAddress, IOException> onFailure)
+  private void receiveBatches(
+      List<FetchBatch> batches, BiConsumer<WorkerAddress, IOException> onFailure)
       throws InterruptedException {
     Set<WorkerAddress> unreachableWorkers = ConcurrentHashMap.newKeySet();
     ParallelTasks.runAll(

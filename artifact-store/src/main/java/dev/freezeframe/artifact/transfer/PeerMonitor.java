@@ -35,7 +35,7 @@ final class PeerMonitor {
 
   private static final Duration STALL_SUSPECT_DURATION = Duration.ofMinutes(2);
 
-private record Contact(long timeNanos, int consecutiveFailures, StorageStatus status) {
+  private record Contact(long timeNanos, int consecutiveFailures, StorageStatus status) {
     boolean isWithin(Duration duration) {
       return System.nanoTime() - timeNanos < duration.toNanos();
     }
@@ -46,7 +46,7 @@ private record Contact(long timeNanos, int consecutiveFailures, StorageStatus st
 
   private final Map<String, Long> stallNanos = new ConcurrentHashMap<>();
 
-private final Map<WorkerAddress, CompletableFuture<Void>> refreshes = new ConcurrentHashMap<>();
+  private final Map<WorkerAddress, CompletableFuture<Void>> refreshes = new ConcurrentHashMap<>();
 
   PeerMonitor(RpcClient rpc) {
     this.rpc = rpc;

@@ -57,9 +57,9 @@ public final class StorageClient {
   private static final Duration DISK_TIMEOUT = Duration.ofMinutes(10);
 
   /** After this time without progress, the client's retry goes to other workers. */
-private static final Duration SOURCE_UPLOAD_TIMEOUT = Duration.ofMinutes(2);
+  private static final Duration SOURCE_UPLOAD_TIMEOUT = Duration.ofMinutes(2);
 
-private static final Duration REPLICATION_TIMEOUT = Duration.ofHours(1);
+  private static final Duration REPLICATION_TIMEOUT = Duration.ofHours(1);
 
   private static final Duration MIN_STALL_TIMEOUT = Duration.ofSeconds(15);
   private static final long MIN_BYTES_PER_SECOND = 2 << 20;
@@ -75,7 +75,8 @@ private static final Duration REPLICATION_TIMEOUT = Duration.ofHours(1);
 
   /**
    * Returns for how long a worker that answers pings may seem to do nothing with {@code sizeBytes},
-   * before another one is tried. It doubles with each retry, so a disk that is merely slow succeeds.
+   * before another one is tried. It doubles with each retry, so a disk that is merely slow
+   * succeeds.
    */
   public static Duration computeStallTimeout(long sizeBytes, int retryCount) {
     long seconds = MIN_STALL_TIMEOUT.toSeconds() + sizeBytes / MIN_BYTES_PER_SECOND;
@@ -102,7 +103,6 @@ private static final Duration REPLICATION_TIMEOUT = Duration.ofHours(1);
         MAX_CONCURRENT_HANDSHAKES,
         monitor::tryPingPeer);
   }
-
 
   /** Returns the IDs of the workers that have recently failed a ping. */
   public List<String> listUnreachableWorkers() {
@@ -171,7 +171,9 @@ private static final Duration REPLICATION_TIMEOUT = Duration.ofHours(1);
 
   public BundleUpload startUpload(WorkerAddress worker) throws RpcException {
     return new BundleUpload(
-        openUploadStream(worker, PutRequest.newBuilder().setReportsStorage(true).build(), SOURCE_UPLOAD_TIMEOUT), Optional.empty());
+        openUploadStream(
+            worker, PutRequest.newBuilder().setReportsStorage(true).build(), SOURCE_UPLOAD_TIMEOUT),
+        Optional.empty());
   }
 
   /**
@@ -179,7 +181,12 @@ private static final Duration REPLICATION_TIMEOUT = Duration.ofHours(1);
    * BlobOffer}.
    */
   public BundleUpload startUpload(
-      WorkerAddress worker, WorkerAddress producer, List<WorkerAddress> peers, PutRequest request, Duration idleTimeout) throws RpcException {
+      WorkerAddress worker,
+      WorkerAddress producer,
+      List<WorkerAddress> peers,
+      PutRequest request,
+      Duration idleTimeout)
+      throws RpcException {
     PeerStream stream = openUploadStream(worker, request, idleTimeout);
     List<WorkerAddress> forwarders =
         peers.stream()
@@ -190,7 +197,8 @@ private static final Duration REPLICATION_TIMEOUT = Duration.ofHours(1);
     return new BundleUpload(stream, Optional.of(template));
   }
 
-  private PeerStream openUploadStream(WorkerAddress worker, PutRequest request, Duration idleTimeout) throws RpcException {
+  private PeerStream openUploadStream(
+      WorkerAddress worker, PutRequest request, Duration idleTimeout) throws RpcException {
     return monitor.openStream(worker, StorageMethods.PUT_BLOBS, request, idleTimeout);
   }
 

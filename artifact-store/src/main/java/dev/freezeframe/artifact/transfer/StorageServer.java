@@ -79,7 +79,10 @@ public final class StorageServer {
     registerHandler(server, StorageMethods.REPLICATE, (request, _) -> replicateBundle(request));
     registerHandler(server, StorageMethods.SHARE_PINS, (request, _) -> pins.sharePins(request));
     registerHandler(server, StorageMethods.LIST_PINS, (_, _) -> pins.getInventory());
-registerHandler(server, StorageMethods.CHECK_PINS, (request, _) -> pins.checkPins(request.getBundleIdsList()));
+    registerHandler(
+        server,
+        StorageMethods.CHECK_PINS,
+        (request, _) -> pins.checkPins(request.getBundleIdsList()));
     registerHandler(
         server,
         StorageMethods.UNPIN,

@@ -49,7 +49,6 @@ class BundleSaveTest extends TransferFixture {
 
     assertThat(holder.client.sortByHealth(List.of(peer.address, consumer.address)))
         .containsExactly(consumer.address, peer.address);
-    
   }
 
   @Test

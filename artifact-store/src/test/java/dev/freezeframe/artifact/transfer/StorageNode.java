@@ -51,7 +51,7 @@ final class StorageNode implements RpcServer, Closeable {
   final AtomicInteger forwardingRequestCount = new AtomicInteger();
   final AtomicLong sentBytes = new AtomicLong();
   volatile boolean busy;
-volatile Duration uploadTimeout = Duration.ofMinutes(1);
+  volatile Duration uploadTimeout = Duration.ofMinutes(1);
   volatile PutRequest putRequest = PutRequest.getDefaultInstance();
 
   /** Until it completes, each stream that this node serves stalls after its first large chunk. */
@@ -112,7 +112,8 @@ volatile Duration uploadTimeout = Duration.ofMinutes(1);
         return writer.pinBundle(bundle).getBundle();
       }
       try (BundleUpload upload =
-          client.startUpload(peer.get().address, address, List.of(forwarders), putRequest, uploadTimeout)) {
+          client.startUpload(
+              peer.get().address, address, List.of(forwarders), putRequest, uploadTimeout)) {
         return writer.pinBundle(bundle, upload).getBundle();
       }
     }

@@ -30,7 +30,7 @@ final class Leader {
   final DirectiveTracker directives = new DirectiveTracker();
   final FreezeTracker freezes;
   final RunWaiters waiters;
-final UnconfirmedRuns unconfirmedRuns;
+  final UnconfirmedRuns unconfirmedRuns;
   final Submissions submissions;
   final Scheduler scheduler;
 
@@ -56,7 +56,7 @@ final UnconfirmedRuns unconfirmedRuns;
     freezes = new FreezeTracker(cluster, proposals, thread);
     waiters = new RunWaiters(cluster, thread);
     unconfirmedRuns = new UnconfirmedRuns(thread);
-submissions = new Submissions(cluster, proposals, settings.maxUnfinishedPlanBytes());
+    submissions = new Submissions(cluster, proposals, settings.maxUnfinishedPlanBytes());
     scheduler = new Scheduler(cluster, proposals, sessions, thread);
     var publisher =
         new DesiredStatePublisher(cluster, sessions, thread, settings.pacedFramesPerInterval());
@@ -92,7 +92,9 @@ submissions = new Submissions(cluster, proposals, settings.maxUnfinishedPlanByte
             publisher,
             directives,
             freezes,
-            waiters, unconfirmedRuns, scheduler,
+            waiters,
+            unconfirmedRuns,
+            scheduler,
             leases,
             topology,
             new RevalidationTracker(cluster, proposals, thread, ports::reachVerdicts),
@@ -135,6 +137,6 @@ submissions = new Submissions(cluster, proposals, settings.maxUnfinishedPlanByte
     cluster.removeListeners();
     proposals.abandonAll();
     waiters.abandonAll();
-unconfirmedRuns.abandonAll();
+    unconfirmedRuns.abandonAll();
   }
 }

@@ -47,7 +47,9 @@ final class CacheKeys {
                 plan.getCommand(),
                 joinMap(plan.getEnvironmentMap()),
                 joinMap(plan.getRequirements().getLabelsMap()),
-                joinFields(Stream.concat(plan.getOutputsList().stream(), plan.getNestedOutputsList().stream())),
+                joinFields(
+                    Stream.concat(
+                        plan.getOutputsList().stream(), plan.getNestedOutputsList().stream())),
                 joinFields(plan.getSourcesList().stream().map(CacheKeys::describeSource)),
                 joinFields(plan.getArtifactInputsList().stream().map(ArtifactInput::getPath)),
                 workspace.getBuildDirectory(),

@@ -55,7 +55,11 @@ final class LogService {
     } else if (attempt.hasWorker()
         && (!attempt.hasResult()
             || attempt.getResult().getTermination().getCause() == Termination.Cause.LOST)) {
-      page = fetchPage(request.setWriter(attempt.getWorker()).build(), List.of(attempt.getWorker()), taskName);
+      page =
+          fetchPage(
+              request.setWriter(attempt.getWorker()).build(),
+              List.of(attempt.getWorker()),
+              taskName);
     }
     long nextOffset = page.getOffsetBytes() + page.getData().size();
     // The state was read before the page, so nothing can have been appended after an end seen here.

@@ -24,11 +24,11 @@ record RpcMaintenancePorts(StorageClient client) implements MaintenancePorts {
 
   @Override
   public CompletableFuture<PinInventory> checkPins(WorkerAddress worker, List<String> bundleIds) {
-return startCall(() -> client.checkPins(worker, bundleIds));
-}
+    return startCall(() -> client.checkPins(worker, bundleIds));
+  }
 
-@Override
-public CompletableFuture<?> unpinBundles(WorkerAddress worker, PinInventory garbage) {
+  @Override
+  public CompletableFuture<?> unpinBundles(WorkerAddress worker, PinInventory garbage) {
     return startCall(
         () -> {
           client.unpinBundles(worker, garbage);

@@ -48,7 +48,8 @@ final class SpecificationBuilder {
         .setCommand(override.hasCommand() ? override.getCommand() : plan.getCommand())
         .putAllEnvironment(plan.getEnvironmentMap())
         .putAllEnvironment(override.getEnvironmentMap())
-        .addAllOutputs(plan.getOutputsList()).addAllNestedOutputs(plan.getNestedOutputsList());
+        .addAllOutputs(plan.getOutputsList())
+        .addAllNestedOutputs(plan.getNestedOutputsList());
     for (int sender : graph.getSenders(task)) {
       specification.putSenderNames(sender, graph.getTaskName(sender));
     }

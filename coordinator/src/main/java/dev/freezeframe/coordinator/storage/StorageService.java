@@ -82,7 +82,9 @@ public final class StorageService implements AutoCloseable {
         .registerMethod(
             StorageMethods.REPORT_UNREACHABLE,
             (_, request) -> {
-              request.getWorkersList().stream().map(WorkerId::new).forEach(service.maintenance::requestAudit);
+              request.getWorkersList().stream()
+                  .map(WorkerId::new)
+                  .forEach(service.maintenance::requestAudit);
               return Empty.getDefaultInstance();
             });
     service.maintenance.start();

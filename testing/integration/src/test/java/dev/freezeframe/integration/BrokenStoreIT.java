@@ -13,12 +13,21 @@ import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 
-/** A worker whose store has failed neither keeps a task nor lets a run succeed without an output. */
+/**
+ * A worker whose store has failed neither keeps a task nor lets a run succeed without an output.
+ */
 class BrokenStoreIT {
   @RegisterExtension
   final TestCluster cluster =
       new TestCluster(
-          "--coordinators", 1, "--workers", 3, "--slots", 1, "--set", "cluster.artifact-loss-grace-ms=5000");
+          "--coordinators",
+          1,
+          "--workers",
+          3,
+          "--slots",
+          1,
+          "--set",
+          "cluster.artifact-loss-grace-ms=5000");
 
   @Test
   void aTaskMovesOffAWorkerThatCannotWriteToItsStore() throws IOException {

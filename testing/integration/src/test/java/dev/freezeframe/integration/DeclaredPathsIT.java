@@ -18,7 +18,9 @@ class DeclaredPathsIT {
     TestWorkflow workflow = cluster.createWorkflow();
     workflow.writeSource("project/source", "");
     workflow.writeSource("project/dist/removed", "");
-    workflow.addTask("producer", "mkdir project/dist; touch project/dist/new").outputs("project/dist");
+    workflow
+        .addTask("producer", "mkdir project/dist; touch project/dist/new")
+        .outputs("project/dist");
     workflow
         .addTask("consumer", "find project -type f | sort > listing")
         .inputs("project", "project/dist")

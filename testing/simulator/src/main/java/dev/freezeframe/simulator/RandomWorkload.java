@@ -74,7 +74,8 @@ final class RandomWorkload {
     RunCreated options =
         RunCreated.newBuilder()
             .setFailurePolicyValue(events.drawInt(0, FailurePolicy.FAILURE_POLICY_FREEZE_VALUE))
-            .setConfirmsOutputs(true).setPaused(events.drawBoolean(0.1))
+            .setConfirmsOutputs(true)
+            .setPaused(events.drawBoolean(0.1))
             .build();
     return new Workload(
         generator.tasks.stream().map(TaskPlan.Builder::build).toList(),

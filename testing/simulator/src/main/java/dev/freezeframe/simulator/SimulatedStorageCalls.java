@@ -29,11 +29,11 @@ record SimulatedStorageCalls(Simulation simulation, SimulatedCoordinator caller)
 
   @Override
   public CompletableFuture<PinInventory> checkPins(WorkerAddress worker, List<String> bundleIds) {
-return listPins(worker);
-}
+    return listPins(worker);
+  }
 
-@Override
-public CompletableFuture<?> unpinBundles(WorkerAddress worker, PinInventory garbage) {
+  @Override
+  public CompletableFuture<?> unpinBundles(WorkerAddress worker, PinInventory garbage) {
     return callWorker(
         worker,
         (_, disk) -> {

@@ -23,11 +23,11 @@ class ForwardingMaintenancePorts implements MaintenancePorts {
 
   @Override
   public CompletableFuture<PinInventory> checkPins(WorkerAddress worker, List<String> bundleIds) {
-return delegate.checkPins(worker, bundleIds);
-}
+    return delegate.checkPins(worker, bundleIds);
+  }
 
-@Override
-public CompletableFuture<?> unpinBundles(WorkerAddress worker, PinInventory garbage) {
+  @Override
+  public CompletableFuture<?> unpinBundles(WorkerAddress worker, PinInventory garbage) {
     return delegate.unpinBundles(worker, garbage);
   }
 

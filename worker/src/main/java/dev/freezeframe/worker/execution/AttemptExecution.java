@@ -53,7 +53,8 @@ final class AttemptExecution implements TaskExecution {
         () -> {
           try {
             steps.prepareAttempt();
-            onPrepared.run(); } catch (IOException | RuntimeException | StackOverflowError e) {
+            onPrepared.run();
+          } catch (IOException | RuntimeException | StackOverflowError e) {
             reportSetupFailure(e);
           }
         });

@@ -59,7 +59,7 @@ final class AttemptSteps implements FailedSandboxes.AttemptFiles {
   private final Workspace workspace;
   private boolean isSender;
   private boolean hasFailed;
-private boolean resultDescribesLog;
+  private boolean resultDescribesLog;
   private long launchNanos = System.nanoTime();
   private AttemptSpecification specification = AttemptSpecification.getDefaultInstance();
 
@@ -135,7 +135,7 @@ private boolean resultDescribesLog;
   Sandbox launchCommand(Consumer<SandboxExit> exitListener) throws IOException {
     launchNanos = System.nanoTime();
     diskUser.recordLaunch();
-    
+
     Sandbox sandbox =
         launcher.createSandbox(
             workspace.describeSandbox(
@@ -180,12 +180,13 @@ private boolean resultDescribesLog;
   private Termination checkTermination(Termination reported) {
     try {
       endpoint.seal();
-      
+
       Termination termination = addLogExcerpt(reported);
       if (isCausedByFullDisk(termination)) {
         return termination.toBuilder()
             .setCause(Termination.Cause.LOST)
-            .clearWorkerFailed().setMessage("No space left on device")
+            .clearWorkerFailed()
+            .setMessage("No space left on device")
             .build();
       }
       if (Terminations.isSuccess(termination)) {
@@ -204,7 +205,8 @@ private boolean resultDescribesLog;
       result = result.toBuilder().setTermination(applyFullDisk(result.getTermination())).build();
     }
     resultDescribesLog = result.getTermination().getCause() != Termination.Cause.LOST;
-if (Terminations.isSuccess(result.getTermination())) { diskContention.forgetShortages(attempt);
+    if (Terminations.isSuccess(result.getTermination())) {
+      diskContention.forgetShortages(attempt);
     } else if (result.getTermination().getCause() != Termination.Cause.LOST
         && !result.getTermination().getDiskFull()) {
       hasFailed = true;

@@ -92,7 +92,7 @@ final class BundleSaver {
     RpcException failure =
         new RpcException(RpcErrorCode.UNAVAILABLE, "no worker on a second machine is available");
     Duration timeout = StorageClient.computeStallTimeout(writer.getTotalBytes(), stallCount);
-List<WorkerAddress> candidates = rankCandidates(hints);
+    List<WorkerAddress> candidates = rankCandidates(hints);
     for (WorkerAddress peer : candidates) {
       // Only one upload may be abandoned, because this worker may be the slow end.
       boolean mayAbandon = peer.equals(candidates.getFirst()) && hasAlternative(candidates);
@@ -100,9 +100,9 @@ List<WorkerAddress> candidates = rankCandidates(hints);
         return saveOnPeer(writer, bundle, peer, hints, mayAbandon, timeout);
       } catch (RpcException e) {
         logFailure(peer, e);
-if (failure.getCode() != RpcErrorCode.TIMEOUT) {
-failure = e;
-}
+        if (failure.getCode() != RpcErrorCode.TIMEOUT) {
+          failure = e;
+        }
       }
     }
     throw failure;
@@ -113,7 +113,8 @@ failure = e;
       Bundle bundle,
       WorkerAddress peer,
       ReplicaHints hints,
-      boolean mayAbandon, Duration timeout)
+      boolean mayAbandon,
+      Duration timeout)
       throws IOException {
     double minBytesPerSecond = mayAbandon ? selector.getMinBytesPerSecond(peer) : 0;
     PutRequest request =

@@ -36,7 +36,7 @@ final class LeaderClient implements AutoCloseable {
 
   private final AtomicBoolean damageUnreported = new AtomicBoolean();
   private final AtomicBoolean reportingWorkers = new AtomicBoolean();
-private final SpecificationBatcher specifications =
+  private final SpecificationBatcher specifications =
       new SpecificationBatcher(request -> callLeader(StorageMethods.GET_SPECIFICATIONS, request));
   private Optional<NodeAddress> leader = Optional.empty();
 

@@ -49,7 +49,7 @@ final class PrivateDirectory {
   private final Path directory;
 
   private List<FileEntry> inputEntries = List.of();
-private List<String> nestedOutputs = List.of();
+  private List<String> nestedOutputs = List.of();
 
   PrivateDirectory(Path scratchDirectory, WorkerStorage storage, InputSpace.Share inputSpace) {
     this.store = storage.getStore();
@@ -69,7 +69,8 @@ private List<String> nestedOutputs = List.of();
       }
     }
     nestedOutputs = specification.getNestedOutputsList();
-for (String output : listRequiredPaths(outputs)) { writer.createParents(output);
+    for (String output : listRequiredPaths(outputs)) {
+      writer.createParents(output);
     }
   }
 
@@ -178,10 +179,10 @@ for (String output : listRequiredPaths(outputs)) { writer.createParents(output);
           };
       for (FileEntry input : inputs) {
         // Directories would merge, and an input replaces what a source directory has at its path.
-if (input.hasDirectory()) {
-writer.clearPath(input.getPath());
-}
-writer.writeTree(input, blobs);
+        if (input.hasDirectory()) {
+          writer.clearPath(input.getPath());
+        }
+        writer.writeTree(input, blobs);
       }
     }
   }

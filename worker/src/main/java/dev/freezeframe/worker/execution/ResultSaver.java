@@ -121,7 +121,7 @@ final class ResultSaver {
     AttemptResult.Builder result = createResult(termination);
     try (BundleWriter writer = saver.createWriter()) {
       Bundle bundle = addBlobs(writer, result);
-int stallCount = 0;
+      int stallCount = 0;
       while (true) {
         try {
           return result.setSaved(saver.saveReplicated(writer, bundle, hints, stallCount)).build();
@@ -130,13 +130,13 @@ int stallCount = 0;
             return result.setSaved(writer.pinBundle(bundle)).build();
           }
           stallCount += e.getCode() == RpcErrorCode.TIMEOUT ? 1 : 0;
-backoff.awaitRetry(e);
-}
-}
-}
-}
+          backoff.awaitRetry(e);
+        }
+      }
+    }
+  }
 
-/** Also records the digests of the logs in {@code result}. */
+  /** Also records the digests of the logs in {@code result}. */
   private Bundle addBlobs(BlobSink sink, AttemptResult.Builder result) throws IOException {
     Bundle.Builder bundle = Bundle.newBuilder().setId(Identifiers.toBundleId(attempt));
     if (outputs.isPresent()) {

@@ -8,7 +8,7 @@ import java.nio.file.Path;
 
 /** The file to which one attempt's output is appended. */
 final class TaskLog {
-private static final int EXCERPT_BYTES = 2048;
+  private static final int EXCERPT_BYTES = 2048;
 
   private final Path file;
   private volatile Runnable flusher = () -> {};
@@ -33,11 +33,8 @@ private static final int EXCERPT_BYTES = 2048;
 
   /** Returns 0 if the file does not exist. */
   long getSizeBytes() {
-    return  file.toFile().length();
+    return file.toFile().length();
   }
-
-
-
 
   /** Returns the last lines, for the report of a failure. */
   String readExcerpt() throws IOException {

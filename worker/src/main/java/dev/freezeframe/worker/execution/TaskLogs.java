@@ -33,7 +33,7 @@ import org.slf4j.LoggerFactory;
  * bundle of its own, so it stays readable even if the attempt's result was never committed.
  * Thread-safe.
  */
-final class TaskLogs  {
+final class TaskLogs {
   private static final Logger LOGGER = LoggerFactory.getLogger(TaskLogs.class);
   private static final int PAGE_BYTES = 512 << 10;
 
@@ -55,7 +55,8 @@ final class TaskLogs  {
   }
 
   /** Archives the logs that the previous incarnation left in {@code directory}. */
-  static TaskLogs start(Path directory, BlobStore store, PinnedBundles pins, Incarnation incarnation)
+  static TaskLogs start(
+      Path directory, BlobStore store, PinnedBundles pins, Incarnation incarnation)
       throws IOException {
     TaskLogs logs = new TaskLogs(Files.createDirectories(directory), store, pins, incarnation);
     for (Path file : LocalFiles.listChildren(directory)) {
@@ -166,6 +167,4 @@ final class TaskLogs  {
         .setData(TaskLog.readRange(log, startBytes, Math.min(sizeBytes, startBytes + PAGE_BYTES)))
         .build();
   }
-
-
 }

@@ -41,7 +41,8 @@ final class Terminations {
       case SandboxExit.KilledByWatchdog() ->
           createFailure(Termination.Cause.LOST, "killed because the worker's lease had expired");
       case SandboxExit.SetupFailed(String message) ->
-          mentionsFullDisk(message) || mentionsAny(message, "Too many open files", "Input/output error")
+          mentionsFullDisk(message)
+                  || mentionsAny(message, "Too many open files", "Input/output error")
               ? createWorkerFailure(message)
               : createFailure(Termination.Cause.SETUP_FAILED, message);
     };

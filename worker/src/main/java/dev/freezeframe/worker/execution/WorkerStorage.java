@@ -38,7 +38,7 @@ import java.util.function.Consumer;
 /** One worker's blob store, connected to its peers and to the leader. */
 public final class WorkerStorage implements SavedLogFetcher, Closeable {
   private final StorageClient client;
-private final BlobStore store;
+  private final BlobStore store;
   private final PinnedBundles pins;
   private final BackgroundLoop scrubber;
   private final BlobFetcher fetcher;
@@ -125,8 +125,8 @@ private final BlobStore store;
     try {
       fetcher.fetchBlobs(Map.of(log, holders), reservation);
     } catch (IOException _) {
-reportUnreachableWorkers();
-fetcher.fetchBlobs(Map.of(log, leader.locateBundle(sender)), reservation);
+      reportUnreachableWorkers();
+      fetcher.fetchBlobs(Map.of(log, leader.locateBundle(sender)), reservation);
     }
   }
 
@@ -134,7 +134,7 @@ fetcher.fetchBlobs(Map.of(log, leader.locateBundle(sender)), reservation);
   public void close() throws IOException {
     scrubber.close();
     diskMonitor.close();
-    
+
     leader.close();
     pins.close();
   }

@@ -14,14 +14,15 @@ import java.util.function.Consumer;
 /**
  * Copies a sandbox's standard output and standard error from a pipe to its log file, which is
  * created for the first byte. With the file itself as those streams, {@code >/dev/stderr} would
- * truncate it. Beyond the limit of {@link LogTail}, output reaches the file only at the end. Thread-safe.
+ * truncate it. Beyond the limit of {@link LogTail}, output reaches the file only at the end.
+ * Thread-safe.
  */
 final class LogPipe {
   private final EventLoop loop;
   private final Descriptor readEnd;
   private final Path logFile;
   private final LogTail tail = new LogTail();
-private Optional<Descriptor> file = Optional.empty();
+  private Optional<Descriptor> file = Optional.empty();
   private Optional<ErrnoException> failure = Optional.empty();
   private boolean closed;
 
@@ -88,8 +89,8 @@ private Optional<Descriptor> file = Optional.empty();
 
   private synchronized SandboxExit flushAndClose(SandboxExit exit) {
     flush();
-appendTail();
-requestClose();
+    appendTail();
+    requestClose();
     return failure
         .<SandboxExit>map(
             cause -> new SandboxExit.LogFailed("cannot write the log: " + cause.getMessage()))

@@ -5,7 +5,7 @@ import java.util.Arrays;
 
 /** Keeps the last bytes of the output that does not fit in the head of a log. Not thread-safe. */
 public final class LogTail {
-public static final long MAX_HEAD_BYTES = 64 << 20;
+  public static final long MAX_HEAD_BYTES = 64 << 20;
   static final int MAX_TAIL_BYTES = 64 << 10;
 
   private byte[] tail = new byte[0];

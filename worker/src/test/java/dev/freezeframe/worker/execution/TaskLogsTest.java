@@ -24,10 +24,10 @@ class TaskLogsTest {
 
   private static final Incarnation WRITER = Incarnation.newBuilder().setNonce(1).build();
 
-@TempDir Path directory;
+  @TempDir Path directory;
   private PinnedBundles pins;
   private TaskLogs logs;
-private Incarnation incarnation = WRITER;
+  private Incarnation incarnation = WRITER;
 
   @BeforeEach
   void startLogs() throws IOException {
@@ -38,8 +38,8 @@ private Incarnation incarnation = WRITER;
 
   @AfterEach
   void stopLogs() throws IOException {
-incarnation = incarnation.toBuilder().setNonce(incarnation.getNonce() + 1).build();
-    
+    incarnation = incarnation.toBuilder().setNonce(incarnation.getNonce() + 1).build();
+
     pins.close();
   }
 
@@ -51,7 +51,7 @@ incarnation = incarnation.toBuilder().setNonce(incarnation.getNonce() + 1).build
 
     logs.archiveLog(log, /* archivesEmptyLog= */ false);
 
-assertThat(log.getFile()).doesNotExist();
+    assertThat(log.getFile()).doesNotExist();
     assertThat(live.getData().toStringUtf8()).isEqualTo("second\n");
     assertThat(readPage(-7)).isEqualTo(live);
   }
@@ -100,6 +100,10 @@ assertThat(log.getFile()).doesNotExist();
 
   private TaskLogPage readPage(long offsetBytes) throws IOException {
     return logs.readPage(
-        TaskLogRequest.newBuilder().setAttempt(ATTEMPT).setWriter(WRITER).setOffsetBytes(offsetBytes).build());
+        TaskLogRequest.newBuilder()
+            .setAttempt(ATTEMPT)
+            .setWriter(WRITER)
+            .setOffsetBytes(offsetBytes)
+            .build());
   }
 }

@@ -24,7 +24,9 @@ class LogLimitTest {
     String notice =
         omittedBytes == 0
             ? ""
-            : "\n[freezeframe: the log exceeds 64 MiB; " + omittedBytes + " bytes are omitted here]\n";
+            : "\n[freezeframe: the log exceeds 64 MiB; "
+                + omittedBytes
+                + " bytes are omitted here]\n";
 
     try (var fixture = new LauncherFixture(directory, LauncherKind.SUBREAPER_SIGNAL)) {
       String log =

@@ -117,6 +117,7 @@ final class SubmitRoute implements RouteGroup {
     RunCreated.Builder options =
         RunCreated.newBuilder()
             .setOrdersConflictingWrites(true)
+            .setConfirmsOutputs(true)
             .setUser(exchange.getUser().getName())
             .setPaused(exchange.getBooleanParameter("paused"))
             .setFailurePolicy(

@@ -77,7 +77,9 @@ public record BundleReference(RunView run, Optional<AttemptId> attempt, SavedBun
         && (hasNeededOutput(task) || hasNeededChannelLog(task));
   }
 
-  /** Returns whether this is the bundle of a current attempt, and has an output that no task reads. */
+  /**
+   * Returns whether this is the bundle of a current attempt, and has an output that no task reads.
+   */
   boolean hasFinalOutput() {
     return attempt.isPresent()
         && saved.getBundle().getEntriesCount() > 0

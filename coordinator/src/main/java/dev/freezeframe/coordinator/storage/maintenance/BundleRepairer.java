@@ -40,7 +40,7 @@ final class BundleRepairer {
   private final MaintenanceContext context;
   private final PinAuditor auditor;
   private final RepairTransfers transfers;
-private final GraceTimers<AttemptId> unavailabilityTimers;
+  private final GraceTimers<AttemptId> unavailabilityTimers;
 
   /**
    * Finished runs whose bundles were all healthy. They are scanned again after a change of workers.
@@ -53,7 +53,7 @@ private final GraceTimers<AttemptId> unavailabilityTimers;
   BundleRepairer(MaintenanceContext context, PinAuditor auditor, Duration lossGracePeriod) {
     this.context = context;
     this.auditor = auditor;
-this.transfers = new RepairTransfers(context.thread()::getNanoTime);
+    this.transfers = new RepairTransfers(context.thread()::getNanoTime);
     this.unavailabilityTimers = new GraceTimers<>(lossGracePeriod);
   }
 
@@ -80,7 +80,9 @@ this.transfers = new RepairTransfers(context.thread()::getNanoTime);
     List<BundleReference> unhealthy = new ArrayList<>();
     for (RunView run : runs) {
       List<BundleReference> bundles =
-          BundleReference.listBundles(run, saved ->
+          BundleReference.listBundles(
+              run,
+              saved ->
                   !planner.isHealthy(saved)
                       || saved.getHoldersList().stream()
                           .map(WorkerId::of)
@@ -132,10 +134,10 @@ this.transfers = new RepairTransfers(context.thread()::getNanoTime);
   /** Returns unfinished runs first. */
   private List<RunHeader> selectRunsToScan(ClusterView cluster, boolean auditsHaveFindings) {
     if (auditsHaveFindings) {
-healthyRuns.clear();
-}
-recordCluster(cluster);
-healthyRuns.retainAll(new HashSet<>(cluster.runs()));
+      healthyRuns.clear();
+    }
+    recordCluster(cluster);
+    healthyRuns.retainAll(new HashSet<>(cluster.runs()));
     return cluster.runs().stream()
         .filter(run -> !healthyRuns.contains(run))
         .sorted(Comparator.comparing(RunStates::isFinished))

@@ -32,7 +32,7 @@ record MaintenanceContext(
 
   static final Duration MAX_STEP_WAIT = Duration.ofSeconds(2);
 
-CompletableFuture<ClusterView> readCluster() {
+  CompletableFuture<ClusterView> readCluster() {
     return transferResult(coordinator.getCluster());
   }
 

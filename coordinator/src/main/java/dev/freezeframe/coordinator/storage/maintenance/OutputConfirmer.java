@@ -77,7 +77,8 @@ final class OutputConfirmer {
             .map(WorkerId::of)
             .filter(cluster.reachableWorkers()::contains)
             .forEach(
-                holder -> bundlesByHolder.computeIfAbsent(holder, _ -> new ArrayList<>()).add(bundle));
+                holder ->
+                    bundlesByHolder.computeIfAbsent(holder, _ -> new ArrayList<>()).add(bundle));
       }
     }
     CompletableFuture<Boolean> result = new CompletableFuture<>();
@@ -98,7 +99,10 @@ final class OutputConfirmer {
   private CompletableFuture<?> askHolder(
       WorkerAddress holder, List<BundleReference> bundles, Set<String> unconfirmedIds) {
     List<String> bundleIds =
-        bundles.stream().map(BundleReference::getBundleId).filter(unconfirmedIds::contains).toList();
+        bundles.stream()
+            .map(BundleReference::getBundleId)
+            .filter(unconfirmedIds::contains)
+            .toList();
     if (bundleIds.isEmpty()) {
       return completedFuture(true);
     }

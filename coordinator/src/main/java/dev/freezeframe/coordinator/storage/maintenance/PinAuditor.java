@@ -34,7 +34,7 @@ final class PinAuditor {
 
   private record Answer(PinInventory inventory, long requestNanos) {}
 
-private final MaintenanceContext context;
+  private final MaintenanceContext context;
   private final MaintenanceSettings settings;
   private final Set<WorkerId> requestedWorkers = new HashSet<>();
   private final Map<WorkerId, PinAudit> audits = new LinkedHashMap<>();
@@ -100,7 +100,8 @@ private final MaintenanceContext context;
                 worker ->
                     !isAudited(worker.getIncarnation())
                         || requestedWorkers.contains(WorkerId.of(worker.getAddress())))
-            .map(WorkerDescriptor::getAddress).filter(worker -> !calledWorkers.contains(WorkerId.of(worker)))
+            .map(WorkerDescriptor::getAddress)
+            .filter(worker -> !calledWorkers.contains(WorkerId.of(worker)))
             .toList();
     return context.ports().sortByHealth(due).stream().limit(MAX_WORKERS_PER_PASS).toList();
   }
@@ -138,15 +139,18 @@ private final MaintenanceContext context;
         .thenApply(
             reply -> {
               calledWorkers.remove(id);
-              reply.ifPresent(inventory -> answers.put(worker, new Answer(inventory, requestNanos)));
-              return reply.isPresent() ? unresponsiveWorkers.remove(id) : unresponsiveWorkers.add(id);
+              reply.ifPresent(
+                  inventory -> answers.put(worker, new Answer(inventory, requestNanos)));
+              return reply.isPresent()
+                  ? unresponsiveWorkers.remove(id)
+                  : unresponsiveWorkers.add(id);
             });
   }
 
   private boolean recordAudits() {
     boolean hasFindings = false;
     for (Answer answer : answers.values()) {
-PinAudit audit = PinAudit.fromInventory(answer.inventory());
+      PinAudit audit = PinAudit.fromInventory(answer.inventory());
       hasFindings |= !isAudited(audit.incarnation()) || !audit.damagedBundles().isEmpty();
       audits.put(WorkerId.of(audit.incarnation()), audit);
       diskUsage.recordInventory(answer.inventory(), answer.requestNanos());
@@ -173,7 +177,9 @@ PinAudit audit = PinAudit.fromInventory(answer.inventory());
   private CompletableFuture<?> unpinBundles(WorkerAddress worker, PinInventory garbage) {
     return garbage.getPinsCount() == 0
         ? completedFuture(true)
-        : context.limitWait(callWorker(worker, "unpin bundles", context.ports().unpinBundles(worker, garbage)), Optional.empty());
+        : context.limitWait(
+            callWorker(worker, "unpin bundles", context.ports().unpinBundles(worker, garbage)),
+            Optional.empty());
   }
 
   /** Repeats the audit in the next pass if the call fails. */

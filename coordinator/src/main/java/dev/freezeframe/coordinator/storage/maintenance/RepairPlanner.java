@@ -42,13 +42,14 @@ public final class RepairPlanner {
   private final Map<WorkerId, PinAudit> audits;
   private final List<WorkerAddress> targets;
   private final RepairTransfers transfers;
-private final long round;
+  private final long round;
 
   /**
    * Each {@code round} chooses other targets, so a worker that cannot store a copy blocks nothing.
    */
-  RepairPlanner(ClusterView cluster, Map<WorkerId, PinAudit> audits, RepairTransfers transfers, long round) {
-this.transfers = transfers;
+  RepairPlanner(
+      ClusterView cluster, Map<WorkerId, PinAudit> audits, RepairTransfers transfers, long round) {
+    this.transfers = transfers;
     this.cluster = cluster;
     this.audits = audits;
     this.targets = listTargets(cluster);
@@ -80,7 +81,8 @@ this.transfers = transfers;
 
   /** Returns whether a reachable holder has a copy that is not known to be absent or damaged. */
   boolean isAvailable(SavedBundle saved) {
-    return selectHolders(saved, CopyState.INTACT, CopyState.UNAUDITED, CopyState.SURVIVED_RESTART).stream()
+    return selectHolders(saved, CopyState.INTACT, CopyState.UNAUDITED, CopyState.SURVIVED_RESTART)
+        .stream()
         .anyMatch(this::isReachable);
   }
 
@@ -120,7 +122,7 @@ this.transfers = transfers;
     return targets.stream()
         .filter(target -> !excludedMachines.contains(MachineId.of(target)))
         .filter(target -> transfers.permitsTransfer(saved.getBundle(), WorkerId.of(target)))
-.min(createTargetOrder(saved));
+        .min(createTargetOrder(saved));
   }
 
   /** Looks for an unrecorded copy, or for damaged copies that may complete each other. */
@@ -135,11 +137,13 @@ this.transfers = transfers;
     return Stream.concat(unrecorded, damaged.size() > 1 ? damaged.stream() : Stream.empty())
         .map(this::getAddress)
         .filter(target -> transfers.permitsTransfer(saved.getBundle(), WorkerId.of(target)))
-.min(createTargetOrder(saved));
+        .min(createTargetOrder(saved));
   }
 
   private Comparator<WorkerAddress> createTargetOrder(SavedBundle saved) {
-    return Comparator.<WorkerAddress, Boolean>comparing(target -> transfers.isSlow(WorkerId.of(target))).thenComparing(RendezvousOrder.createComparator(saved.getBundle().getId() + "/" + round));
+    return Comparator.<WorkerAddress, Boolean>comparing(
+            target -> transfers.isSlow(WorkerId.of(target)))
+        .thenComparing(RendezvousOrder.createComparator(saved.getBundle().getId() + "/" + round));
   }
 
   /** Returns the holders of intact copies on machines that are not drained. */

@@ -10,8 +10,9 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 
 /**
- * Runs retention, audits, repair and the confirmation of outputs in passes, for as long as this replica leads. All of it runs on
- * one thread and never blocks, so the simulator runs the same classes.
+ * Runs retention, audits, repair and the confirmation of outputs in passes, for as long as this
+ * replica leads. All of it runs on one thread and never blocks, so the simulator runs the same
+ * classes.
  */
 public final class StorageMaintenance {
   private static final Duration PASS_INTERVAL = Duration.ofSeconds(1);
@@ -23,13 +24,17 @@ public final class StorageMaintenance {
 
   /** Audits and grace periods start afresh whenever this replica begins to lead. */
   private record Services(
-      PinAuditor auditor, BundleRepairer repairer, RetentionEnforcer retention, OutputConfirmer confirmer) {
+      PinAuditor auditor,
+      BundleRepairer repairer,
+      RetentionEnforcer retention,
+      OutputConfirmer confirmer) {
     static Services create(MaintenanceContext context, MaintenanceSettings settings) {
       var auditor = new PinAuditor(context, settings);
       return new Services(
           auditor,
           new BundleRepairer(context, auditor, settings.lossGracePeriod()),
-          new RetentionEnforcer(context, auditor, settings.retention()), new OutputConfirmer(context, auditor));
+          new RetentionEnforcer(context, auditor, settings.retention()),
+          new OutputConfirmer(context, auditor));
     }
   }
 
@@ -50,7 +55,8 @@ public final class StorageMaintenance {
   public void start() {
     schedulePass(PASS_INTERVAL, this::runRetentionPass);
     schedulePass(PASS_INTERVAL, this::runRepairPass);
-schedulePass(PASS_INTERVAL, _ -> services.confirmer().confirmNextRuns().thenApply(_ -> Duration.ZERO));
+    schedulePass(
+        PASS_INTERVAL, _ -> services.confirmer().confirmNextRuns().thenApply(_ -> Duration.ZERO));
   }
 
   /** Thread-safe. */

@@ -140,7 +140,10 @@ class RepairPlannerTest {
 
   private RepairPlanner createPlanner() {
     return new RepairPlanner(
-        new ClusterView(workers, reachableWorkers, drainedMachines, List.of()), audits, transfers, 0);
+        new ClusterView(workers, reachableWorkers, drainedMachines, List.of()),
+        audits,
+        transfers,
+        0);
   }
 
   /** The first letter of a worker's ID is its machine. */

@@ -149,7 +149,9 @@ class StorageMaintenanceTest {
     reachableWorkers.remove(new WorkerId(id));
   }
 
-  /** Records what is committed, and applies nothing. A commit is refused, so passes do not speed up. */
+  /**
+   * Records what is committed, and applies nothing. A commit is refused, so passes do not speed up.
+   */
   private CoordinatorService createCoordinator() {
     Queue<CompletableFuture<List<RunView>>> requests = new ArrayDeque<>(List.of(unconfirmedRuns));
     InvocationHandler handler =
