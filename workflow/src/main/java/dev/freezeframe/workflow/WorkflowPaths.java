@@ -40,7 +40,7 @@ public final class WorkflowPaths {
   }
 
   /** Returns the member of {@code paths} that is {@code path} or its nearest ancestor. */
-  static Optional<String> findEnclosing(String path, Set<String> paths) {
+  public static Optional<String> findEnclosing(String path, Set<String> paths) {
     for (String current = path; !current.equals(ROOT); current = getParent(current)) {
       if (paths.contains(current)) {
         return Optional.of(current);

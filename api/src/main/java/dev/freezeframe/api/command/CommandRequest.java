@@ -22,6 +22,8 @@ import org.jspecify.annotations.Nullable;
  * @param localCopies restart only: the real paths of the client's files that have the content of
  *     {@code sources}
  * @param inputs restart only: sources or other tasks' outputs that are added to the task's inputs
+ * @param uploadedInputs restart only: the entries of {@code sources} that replace nothing, and are
+ *     only {@code inputs}. They may be directories.
  * @param rerunConsumers restart only: consumers execute even if their inputs are identical
  * @param dryRun restart only: reports what would be superseded and changes nothing
  */
@@ -38,6 +40,7 @@ public record CommandRequest(
     @Nullable String sources,
     @Nullable List<String> localCopies,
     @Nullable List<String> inputs,
+    @Nullable List<String> uploadedInputs,
     @Nullable Boolean rerunConsumers,
     @Nullable Boolean dryRun) {
   public static final Duration DEFAULT_PAUSE_TIMEOUT = Duration.ofSeconds(1);
@@ -61,6 +64,7 @@ public record CommandRequest(
     private @Nullable String sources;
     private @Nullable List<String> localCopies;
     private @Nullable List<String> inputs;
+    private @Nullable List<String> uploadedInputs;
     private @Nullable Boolean rerunConsumers;
     private @Nullable Boolean dryRun;
 
@@ -121,6 +125,11 @@ public record CommandRequest(
       return this;
     }
 
+    public Builder setUploadedInputs(List<String> paths) {
+      this.uploadedInputs = paths.isEmpty() ? null : List.copyOf(paths);
+      return this;
+    }
+
     public Builder setRerunConsumers(boolean rerunConsumers) {
       this.rerunConsumers = rerunConsumers ? true : null;
       return this;
@@ -144,6 +153,7 @@ public record CommandRequest(
           sources,
           localCopies,
           inputs,
+          uploadedInputs,
           rerunConsumers,
           dryRun);
     }

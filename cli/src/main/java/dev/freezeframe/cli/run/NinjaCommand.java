@@ -220,6 +220,11 @@ public final class NinjaCommand extends CliCommand {
         if (status.state() == RunState.CANCELLED || !(hasNewEdges || build.hasUnconfirmedRun())) {
           return reportStatus(status, output);
         }
+        if (!status.overrides().isEmpty()) {
+          throw new IOException(
+              "the build needs another run, which would drop the changes of the restarts of %s. Apply them to the local files and build again"
+                  .formatted(status.run()));
+        }
         if (runCount >= MAX_RUN_COUNT) {
           throw new IOException(
               "the build is incomplete, because dyndep files still name further edges after %d runs"

@@ -18,7 +18,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.stream.Stream;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -59,17 +59,22 @@ public record TaskRestart(
         .setInputs(inputs)
         .setRerunConsumers(rerunConsumers)
         .setDryRun(dryRun);
-    Map<String, Path> files = new LinkedHashMap<>(sources);
+    Map<String, Path> files = new LinkedHashMap<>();
+    sources.forEach((path, file) -> files.put(FileTrees.canonicalizePath(path), file));
+    List<String> uploadedInputs = new ArrayList<>();
     for (String input : inputs) {
-      if (Files.exists(Path.of(input)) && !hasInput(client, run, input)) {
-        try (Stream<Path> tree = Files.walk(Path.of(input))) {
-          tree.filter(Files::isRegularFile)
-              .forEach(file -> files.putIfAbsent(file.toString(), file));
-        }
+      String path = FileTrees.canonicalizePath(input);
+      if (Files.exists(Path.of(input))
+          && !hasInput(client, run, input)
+          && files.putIfAbsent(path, Path.of(input)) == null) {
+        uploadedInputs.add(path);
       }
     }
     if (!files.isEmpty()) {
-      request.setSources(uploadSources(client, files)).setLocalCopies(listLocalCopies());
+      request
+          .setSources(uploadSources(client, files))
+          .setUploadedInputs(uploadedInputs)
+          .setLocalCopies(listLocalCopies());
     }
     return client.restartTask(run, request.build());
   }
@@ -104,6 +109,11 @@ public record TaskRestart(
       if (e.getError().hasCode(ErrorCode.NOT_FOUND)) {
         return false;
       }
+      // The restart's other inputs may make this one valid. Otherwise it is refused in the same
+      // way.
+      if (e.getError().hasCode(ErrorCode.INVALID_REQUEST)) {
+        return true;
+      }
       throw e;
     }
   }
@@ -117,9 +127,13 @@ public record TaskRestart(
     List<FileEntry> entries = new ArrayList<>();
     for (Map.Entry<String, Path> source : files.entrySet()) {
       filter.checkNamedPath(source.getValue());
+      Path file = source.getValue().toRealPath();
+      long timeNanos =
+          Math.max(
+              Files.getLastModifiedTime(file).to(TimeUnit.NANOSECONDS),
+              TimeUnit.MILLISECONDS.toNanos(System.currentTimeMillis()));
       entries.add(
-          scanner.scanFile(
-              source.getValue().toRealPath(), FileTrees.canonicalizePath(source.getKey())));
+          scanner.scanFile(file, source.getKey()).toBuilder().setModifiedTimeNs(timeNanos).build());
     }
     return new UploadClient(client.getConnection()).uploadSources(entries, blobs, directory);
   }

@@ -12,6 +12,7 @@ import dev.freezeframe.protocol.AttemptState;
 import dev.freezeframe.protocol.FailurePolicy;
 import dev.freezeframe.protocol.Incarnation;
 import dev.freezeframe.protocol.LocalOutputs;
+import dev.freezeframe.protocol.Revalidation;
 import dev.freezeframe.protocol.SavedBundle;
 import dev.freezeframe.protocol.TaskState;
 import dev.freezeframe.protocol.Termination;
@@ -81,7 +82,11 @@ public final class AttemptManager {
     if (result.getTermination().getCause() != Termination.Cause.SUCCESS) {
       storeFailure(run, task, retainLiveHolders(result), timeMs);
     } else if (isDurable(result.getSaved())) {
-      storeSuccess(run, task, result);
+      if (needsReadCheck(run, task, result)) {
+        storeUncheckedSuccess(run, task, result);
+      } else {
+        storeSuccess(run, task, result);
+      }
     } else {
       run.updateAttempt(
           task,
@@ -121,9 +126,38 @@ public final class AttemptManager {
             >= REQUIRED_MACHINE_COUNT;
   }
 
+  /** The manifest orders a task only after what its original command reads. */
+  private static boolean needsReadCheck(Run run, int task, AttemptResult result) {
+    return run.getHeader().getHasReusableResults()
+        && run.getGraph().hasSharedWorkspace()
+        && run.getTask(task).hasOverride()
+        && result.hasObservations();
+  }
+
+  private void storeUncheckedSuccess(Run run, int task, AttemptResult result) {
+    TaskState state = run.getTask(task);
+    run.setTask(
+        task,
+        state.toBuilder()
+            .setPhase(TaskState.Phase.PENDING)
+            .setViewVersion(state.getViewVersion() + 1)
+            .setCurrent(AttemptState.newBuilder().setNumber(state.getCurrent().getNumber()))
+            .setRevalidation(
+                Revalidation.newBuilder()
+                    .setChecksReads(true)
+                    .setStale(
+                        state.getCurrent().toBuilder()
+                            .setResult(result)
+                            .setEndedAtRunningTimeMs(cluster.getRunningTimeMs(run)))));
+  }
+
   void storeSuccess(Run run, int task, AttemptResult result) {
-    boolean isRestored = run.getTask(task).getCurrent().hasResult();
-    storeResult(run, task, TaskState.Phase.SUCCEEDED, result);
+    storeSuccess(run, task, result, /* isRestored= */ false);
+  }
+
+  /** {@code isRestored} means that {@code result} has been visible before. */
+  void storeSuccess(Run run, int task, AttemptResult result, boolean isRestored) {
+    storeResult(run, task, TaskState.Phase.SUCCEEDED, result, isRestored);
     boolean hasSameOutputs = Suspension.compareOutputs(run, task, cluster);
     if (!hasSameOutputs && !isRestored) {
       DyndepEdges.removeAfterSuccess(run, task, cluster);
@@ -133,7 +167,7 @@ public final class AttemptManager {
   }
 
   void storeFailure(Run run, int task, AttemptResult result, long timeMs) {
-    storeResult(run, task, TaskState.Phase.FAILED, result);
+    storeResult(run, task, TaskState.Phase.FAILED, result, /* isRestored= */ false);
     if (result.getTermination().getCause() == Termination.Cause.LOST) {
       // The retry may need the disk space that suspended attempts hold.
       Suspension.supersedeDescendants(run, task, cluster);
@@ -141,12 +175,13 @@ public final class AttemptManager {
     retryOrFail(run, task, result, timeMs);
   }
 
-  private void storeResult(Run run, int task, TaskState.Phase phase, AttemptResult result) {
+  private void storeResult(
+      Run run, int task, TaskState.Phase phase, AttemptResult result, boolean isRestored) {
     TaskState.Builder next = run.getTask(task).toBuilder().setPhase(phase);
     if (phase == TaskState.Phase.SUCCEEDED) {
       next.clearLostAttemptCount();
     }
-    if (next.getCurrent().hasResult()) {
+    if (isRestored) {
       next.getCurrentBuilder().setRestoredAtRunningTimeMs(cluster.getRunningTimeMs(run));
     } else {
       next.getCurrentBuilder().setEndedAtRunningTimeMs(cluster.getRunningTimeMs(run));

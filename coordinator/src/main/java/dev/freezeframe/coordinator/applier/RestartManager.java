@@ -15,7 +15,7 @@ import dev.freezeframe.protocol.FileEntry;
 import dev.freezeframe.protocol.Identifiers;
 import dev.freezeframe.protocol.RestartCommand;
 import dev.freezeframe.protocol.RunHeader;
-import dev.freezeframe.protocol.SavedBundle;
+import dev.freezeframe.protocol.SourceReplacement;
 import dev.freezeframe.protocol.TaskOverride;
 import dev.freezeframe.protocol.TaskState;
 import java.util.BitSet;
@@ -115,7 +115,7 @@ public final class RestartManager {
           restart.getTask(), run.getTask(restart.getTask()).toBuilder().clearLostAttemptCount());
     }
     if (restart.hasSources()) {
-      run.setHeader(replaceSources(run.getHeader(), restart.getSources().getSaved()));
+      run.setHeader(replaceSources(run.getHeader(), restart.getSources()));
     }
     Supersession.applyPlan(run, plan, cluster);
     DyndepEdges.removeAfterRestart(run, restart, cluster);
@@ -132,12 +132,14 @@ public final class RestartManager {
   }
 
   /** Returns {@code header} with the files of {@code sources} in place of those at their paths. */
-  public static RunHeader.Builder replaceSources(RunHeader header, SavedBundle sources) {
+  public static RunHeader.Builder replaceSources(RunHeader header, SourceReplacement sources) {
     Map<String, FileEntry> overrides = new LinkedHashMap<>();
     header.getSourceOverridesList().forEach(entry -> overrides.put(entry.getPath(), entry));
-    sources.getBundle().getEntriesList().forEach(entry -> overrides.put(entry.getPath(), entry));
+    sources.getSaved().getBundle().getEntriesList().stream()
+        .filter(entry -> !sources.getInputPathsList().contains(entry.getPath()))
+        .forEach(entry -> overrides.put(entry.getPath(), entry));
     return header.toBuilder()
-        .addSourceBundles(sources)
+        .addSourceBundles(sources.getSaved())
         .clearSourceOverrides()
         .addAllSourceOverrides(overrides.values());
   }

@@ -103,8 +103,12 @@ public final class StateMachine {
           attempts.applyAssigned(getRun(record), record.getAttemptAssigned(), timeMs);
       case ATTEMPT_FINISHED -> {
         attempts.applyFinished(getRun(record), record.getAttemptFinished(), timeMs);
-        epochs.applyStepEnded(
-            getRun(record), new Epoch(record.getAttemptFinished().getEpoch()), timeMs);
+        int task = record.getAttemptFinished().getAttempt().getTask();
+        // The step of a result that is still being checked ends with its verdict.
+        if (!getRun(record).getTask(task).getRevalidation().getChecksReads()) {
+          epochs.applyStepEnded(
+              getRun(record), new Epoch(record.getAttemptFinished().getEpoch()), timeMs);
+        }
       }
       case VERDICT -> {
         verdicts.applyVerdict(getRun(record), record.getVerdict(), timeMs);

@@ -155,6 +155,7 @@ public final class Supersession {
           removeOutputs(
               attempt.toBuilder().clearSandboxRetained().clearUncommittedInputs().clearSuspended());
       if (run.hasSuspendedTasks()
+          && !state.getRevalidation().getChecksReads()
           && (state.getPhase() == TaskState.Phase.SUCCEEDED || TaskStates.isStale(state))) {
         next.setSupersededOutputs(Suspension.normalizeOutputs(attempt.getResult()));
       }

@@ -123,12 +123,14 @@ public final class VerdictManager {
   private void restoreResult(Run run, int task, Explanation explanation) {
     TaskState state = run.getTask(task);
     AttemptState stale = state.getRevalidation().getStale();
+    boolean isRestored = !state.getRevalidation().getChecksReads();
     run.setTask(
         task,
         state.toBuilder()
             .clearRevalidation()
-            .setCurrent(stale.toBuilder().setExplanation(explanation)));
-    attempts.storeSuccess(run, task, stale.getResult());
+            .setCurrent(
+                isRestored ? stale.toBuilder().setExplanation(explanation).build() : stale));
+    attempts.storeSuccess(run, task, stale.getResult(), isRestored);
   }
 
   /** Supersedes the stale result, if there is one, and makes the task ready. */

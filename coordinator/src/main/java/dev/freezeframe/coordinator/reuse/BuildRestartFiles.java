@@ -6,17 +6,23 @@ import dev.freezeframe.artifact.store.ParallelTasks;
 import dev.freezeframe.coordinator.applier.RestartManager;
 import dev.freezeframe.coordinator.blocking.ApiException;
 import dev.freezeframe.coordinator.state.RunView;
+import dev.freezeframe.coordinator.state.TaskStates;
+import dev.freezeframe.files.FileMetadata;
 import dev.freezeframe.ninja.manifest.NinjaPaths;
 import dev.freezeframe.protocol.AddedInputs;
 import dev.freezeframe.protocol.AttemptResult;
 import dev.freezeframe.protocol.BuildWorkspace;
+import dev.freezeframe.protocol.EdgePlan;
 import dev.freezeframe.protocol.FileEntry;
 import dev.freezeframe.protocol.Observation;
 import dev.freezeframe.protocol.PathList;
 import dev.freezeframe.protocol.SavedBundle;
+import dev.freezeframe.protocol.SourceReplacement;
 import dev.freezeframe.protocol.TaskState;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashSet;
@@ -66,38 +72,98 @@ final class BuildRestartFiles implements RestartFiles {
   }
 
   @Override
-  public List<Integer> findReaders(SavedBundle replacements, AddedInputs added)
+  public List<Integer> findReaders(SourceReplacement replacement, AddedInputs added)
       throws InterruptedException {
     RunView replaced =
         new RunView(
-            RestartManager.replaceSources(run.header(), replacements).build(),
+            RestartManager.replaceSources(run.header(), replacement).build(),
             run.graph(),
             run.tasks(),
             run.history());
     RunFiles files = new RunFiles(replaced, bundles);
-    Set<String> affectedPaths = listAffectedPaths(replacements);
+    Set<String> affectedPaths = listAffectedPaths(replacement.getSaved());
     Queue<Integer> readers = new ConcurrentLinkedQueue<>();
     ParallelTasks.runAll(
         IntStream.range(0, run.tasks().size()).boxed().toList(),
         RevalidationService.MAX_CONCURRENT_TASKS,
         task -> {
-          if (!hasValidResult(files, task, affectedPaths)) {
+          if (!hasValidResult(files, task, affectedPaths)
+              || extendsGraphFrom(task, affectedPaths)) {
             readers.add(task);
           }
         });
     return readers.stream().sorted().toList();
   }
 
+  /** The leader reads a dyndep file, so that file is not among the task's observations. */
+  private boolean extendsGraphFrom(int task, Set<String> affectedPaths) {
+    EdgePlan edge = run.graph().getTask(task).getEdge();
+    return edge.hasDyndep()
+        && affectedPaths.contains(
+            Path.of(workspace.getBuildDirectory())
+                .resolve(edge.getDyndep())
+                .normalize()
+                .toString());
+  }
+
   @Override
-  public AddedInputs resolveSource(int task, String path, List<FileEntry> replacements)
-      throws IOException {
+  public boolean hasPrivateInputs() {
+    return false;
+  }
+
+  /**
+   * A replacement is newer than every file of the run, as an edit would be, and has the same time
+   * on every worker. It arrives with the time of the client's clock, which has dated the sources.
+   */
+  @Override
+  public List<FileEntry> stampReplacements(List<FileEntry> replacements) {
+    Instant now = Instant.now();
+    long maxTimeNanos =
+        ChronoUnit.NANOS.between(Instant.EPOCH, now.plus(FileMetadata.MAX_CLOCK_SKEW));
+    Stream<FileEntry> outputs =
+        run.tasks().stream()
+            .flatMap(
+                task ->
+                    TaskStates.getLatestAttempt(task)
+                        .getResult()
+                        .getSaved()
+                        .getBundle()
+                        .getEntriesList()
+                        .stream());
+    long newestTimeNanos =
+        Stream.of(replacements.stream(), run.header().getSourceOverridesList().stream(), outputs)
+            .flatMap(entries -> entries)
+            .mapToLong(FileEntry::getModifiedTimeNs)
+            .filter(timeNanos -> timeNanos <= maxTimeNanos)
+            .reduce(ChronoUnit.NANOS.between(Instant.EPOCH, now), Math::max);
+    return replacements.stream()
+        .map(entry -> entry.toBuilder().setModifiedTimeNs(newestTimeNanos + 1).build())
+        .toList();
+  }
+
+  /** An existing file in the build directory may be an undeclared output of the previous build. */
+  @Override
+  public void checkAddedInputs(int task, AddedInputs added, SavedBundle upload) {
+    for (FileEntry source : added.getSourcesList()) {
+      if (!source.getPath().startsWith("/")
+          && upload.getBundle().getEntriesList().stream()
+              .noneMatch(entry -> entry.getPath().equals(source.getPath()))) {
+        throw ApiException.createInvalidRequest(
+            "\"%s\" is in the build directory, but no finished task has written it. If it is generated, add a declared output of its task instead. Every task sees the sources without --input"
+                .formatted(source.getPath()));
+      }
+    }
+  }
+
+  @Override
+  public AddedInputs resolveSource(int task, String path, SavedBundle upload) throws IOException {
 
     String source =
         findSource(path)
             .map(found -> unifyPath(found.toString()))
             .or(
                 () ->
-                    replacements.stream()
+                    upload.getBundle().getEntriesList().stream()
                         .map(FileEntry::getPath)
                         .filter(unifyPath(path)::equals)
                         .findFirst())

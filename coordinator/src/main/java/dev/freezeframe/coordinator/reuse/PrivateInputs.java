@@ -7,7 +7,9 @@ import dev.freezeframe.coordinator.state.RunView;
 import dev.freezeframe.files.FileTrees;
 import dev.freezeframe.protocol.ArtifactInput;
 import dev.freezeframe.protocol.FileEntry;
+import dev.freezeframe.protocol.SavedBundle;
 import dev.freezeframe.protocol.TaskPlan;
+import dev.freezeframe.workflow.WorkflowPaths;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -15,6 +17,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
 
 /** The files in a task's private directory: those declared inputs that are in no shared root. */
 public final class PrivateInputs implements FileView {
@@ -32,18 +35,7 @@ public final class PrivateInputs implements FileView {
    */
   public static List<SavedEntry> listInputs(RunView run, int task) {
     TaskPlan plan = run.graph().getPrivateInputs(task);
-    List<SavedEntry> overrides =
-        SavedEntry.listOverrides(run.header()).stream()
-            .filter(override -> readsSource(plan, override.path()))
-            .toList();
-    List<SavedEntry> inputs = new ArrayList<>();
-    for (FileEntry source : plan.getSourcesList()) {
-      // A source that a restart has added need not be in the submitted bundle.
-      if (overrides.stream().noneMatch(override -> override.path().equals(source.getPath()))) {
-        inputs.add(SavedEntry.of(source, run.header().getSourceBundles(0)));
-      }
-    }
-    inputs.addAll(overrides);
+    List<SavedEntry> inputs = listSources(run, plan);
     var artifacts = new ArtifactIndex(run, task);
     for (ArtifactInput input : plan.getArtifactInputsList()) {
       inputs.add(
@@ -55,6 +47,28 @@ public final class PrivateInputs implements FileView {
                           "task " + input.getProducer() + " has no output " + input.getPath())));
     }
     return inputs;
+  }
+
+  /**
+   * Returns the sources of {@code plan} with their replacements, each after those that enclose it.
+   */
+  static List<SavedEntry> listSources(RunView run, TaskPlan plan) {
+    Map<String, SavedEntry> sourcesByPath = new TreeMap<>();
+    for (FileEntry source : plan.getSourcesList()) {
+      String bundleId = plan.getSourceBundleIdsOrDefault(source.getPath(), "");
+      SavedBundle saved =
+          run.header().getSourceBundlesList().stream()
+              .filter(bundle -> bundleId.isEmpty() || bundle.getBundle().getId().equals(bundleId))
+              .findFirst()
+              .orElseThrow();
+      sourcesByPath.put(source.getPath(), SavedEntry.of(source, saved));
+    }
+    for (SavedEntry override : SavedEntry.listOverrides(run.header())) {
+      if (WorkflowPaths.findEnclosing(override.path(), sourcesByPath.keySet()).isPresent()) {
+        sourcesByPath.put(override.path(), override);
+      }
+    }
+    return new ArrayList<>(sourcesByPath.values());
   }
 
   /** Returns whether {@code path} is one of the task's sources or lies inside one. */

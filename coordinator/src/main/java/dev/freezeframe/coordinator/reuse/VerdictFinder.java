@@ -44,6 +44,20 @@ public final class VerdictFinder {
               .build();
         }
       }
+      if (run.tasks().get(task).getRevalidation().getChecksReads()) {
+        try {
+          AddedInputs missing = UnorderedReads.findMissingInputs(files, task);
+          if (missing.getDependenciesCount() > 0) {
+            return verdict.setAddedInputs(missing).build();
+          }
+        } catch (IOException e) {
+          return verdict
+              .setDecided(
+                  Explanation.newBuilder()
+                      .setReason("its reads could not be checked: " + e.getMessage()))
+              .build();
+        }
+      }
       if (edge.hasExpansion()) {
         verdict.addAllAddedTasks(TaskExpander.expandTask(files, task, files.createBuildView(task)));
       }

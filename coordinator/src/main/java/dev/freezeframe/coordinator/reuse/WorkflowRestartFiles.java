@@ -5,45 +5,99 @@ import dev.freezeframe.coordinator.blocking.ApiException;
 import dev.freezeframe.coordinator.state.RunView;
 import dev.freezeframe.files.FileTrees;
 import dev.freezeframe.protocol.AddedInputs;
+import dev.freezeframe.protocol.ArtifactInput;
 import dev.freezeframe.protocol.FileEntry;
 import dev.freezeframe.protocol.SavedBundle;
+import dev.freezeframe.protocol.SourceReplacement;
+import dev.freezeframe.protocol.TaskPlan;
 import dev.freezeframe.workflow.WorkflowPaths;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.Set;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** In a workflow, the declared inputs say exactly which tasks read a file. */
-record WorkflowRestartFiles(RunView run, BundleReader bundles) implements RestartFiles {
-  @Override
-  public String locateSource(String path) {
+final class WorkflowRestartFiles implements RestartFiles {
+  private final RunView run;
+  private final BundleReader bundles;
 
+  /** The present version of every source of every task, and of every replaced file. */
+  private final NavigableMap<String, SavedEntry> sourcesByPath = new TreeMap<>();
+
+  WorkflowRestartFiles(RunView run, BundleReader bundles) {
+    this.run = run;
+    this.bundles = bundles;
+    TaskPlan.Builder union = TaskPlan.newBuilder();
+    for (TaskPlan plan : run.graph().getPlan().getTasksList()) {
+      union
+          .addAllSources(plan.getSourcesList())
+          .putAllSourceBundleIds(plan.getSourceBundleIdsMap());
+    }
+    PrivateInputs.listSources(run, union.build())
+        .forEach(source -> sourcesByPath.put(source.path(), source));
+  }
+
+  @Override
+  public String locateSource(String path) throws IOException {
     // The task of such a source is no reader of the path, so it would keep the old file.
-    Optional<FileEntry> inner =
-        listSources().filter(source -> source.getPath().startsWith(path + "/")).findFirst();
+    Optional<SavedEntry> inner = listSourcesBelow(path).findFirst();
     if (inner.isPresent()) {
       throw ApiException.createInvalidRequest(
           "\"%s\" is a directory; replace a file in it, such as \"%s\""
-              .formatted(path, inner.get().getPath()));
+              .formatted(path, inner.get().path()));
+    }
+    checkParents(path);
+    if (findSource(path).filter(source -> !source.entry().hasFile()).isPresent()) {
+      throw ApiException.createInvalidRequest(
+          "\"%s\" is a directory or a symbolic link; name the regular file to replace"
+              .formatted(path));
     }
     return path;
   }
 
+  /** Writing {@code path} would replace a parent that is a file or a link with a directory. */
+  private void checkParents(String path) throws IOException {
+    for (int end = path.indexOf('/'); end > 0; end = path.indexOf('/', end + 1)) {
+      String parent = path.substring(0, end);
+      if (findSource(parent).filter(source -> !source.entry().hasDirectory()).isPresent()) {
+        throw ApiException.createInvalidRequest(
+            "\"%s\" is below \"%s\", which is a file or a symbolic link; name its real path"
+                .formatted(path, parent));
+      }
+    }
+  }
+
   @Override
-  public List<Integer> findReaders(SavedBundle replacements, AddedInputs added) {
+  public List<FileEntry> stampReplacements(List<FileEntry> replacements) {
+    return replacements.stream()
+        .map(entry -> entry.toBuilder().clearModifiedTimeNs().build())
+        .toList();
+  }
+
+  @Override
+  public List<Integer> findReaders(SourceReplacement replacement, AddedInputs added) {
     Set<Integer> readers = new LinkedHashSet<>();
-    for (FileEntry source : replacements.getBundle().getEntriesList()) {
+    for (FileEntry source : replacement.getSaved().getBundle().getEntriesList()) {
+      if (replacement.getInputPathsList().contains(source.getPath())) {
+        continue;
+      }
       List<Integer> sourceReaders =
           IntStream.range(0, run.tasks().size())
               .filter(
                   task -> PrivateInputs.readsSource(run.graph().getTask(task), source.getPath()))
               .boxed()
               .toList();
-      if (sourceReaders.isEmpty() && !added.getSourcesList().contains(source)) {
+      if (sourceReaders.isEmpty()
+          && added.getSourcesList().stream()
+              .noneMatch(input -> FileTrees.isWithin(source.getPath(), input.getPath()))) {
         throw ApiException.createInvalidRequest(
             "no task of the run has the source \"" + source.getPath() + "\"");
       }
@@ -53,22 +107,74 @@ record WorkflowRestartFiles(RunView run, BundleReader bundles) implements Restar
   }
 
   @Override
-  public AddedInputs resolveSource(int task, String givenPath, List<FileEntry> replacements)
+  public boolean hasPrivateInputs() {
+    return true;
+  }
+
+  @Override
+  public AddedInputs resolveSource(int task, String givenPath, SavedBundle upload)
       throws IOException {
     String path = unifyPath(givenPath);
+    if (path.equals(".")) {
+      throw ApiException.createInvalidRequest(
+          "an added input must name a file or directory inside the workflow's directory");
+    }
+    checkParents(path);
+    SavedEntry source =
+        findSource(path)
+            .or(
+                () ->
+                    upload.getBundle().getEntriesList().stream()
+                        .filter(entry -> entry.getPath().equals(path))
+                        .findFirst()
+                        .map(entry -> SavedEntry.of(entry, upload)))
+            .orElseThrow(() -> RestartFiles.createInputRefusal(path));
+    // The versions that the run has of files in a directory take precedence over uploaded ones.
+    List<SavedEntry> sources = new ArrayList<>(List.of(source));
+    listSourcesBelow(path).forEach(sources::add);
+    Set<String> ownPaths =
+        run.graph().getTask(task).getSourcesList().stream()
+            .map(FileEntry::getPath)
+            .collect(Collectors.toSet());
+    AddedInputs.Builder added = AddedInputs.newBuilder();
+    for (SavedEntry saved : sources) {
+      if (!ownPaths.contains(saved.path())) {
+        added.addSources(saved.entry());
+        String bundleId = saved.saved().getBundle().getId();
+        if (saved.saved().equals(upload)
+            || !saved.saved().equals(run.header().getSourceBundles(0))) {
+          added.putSourceBundleIds(saved.path(), bundleId);
+        }
+      }
+    }
+    return added.build();
+  }
 
-    if (PrivateInputs.readsSource(run.graph().getTask(task), path)) {
-      return AddedInputs.getDefaultInstance();
+  /** Refuses, as a submission does, a directory with a local copy of an unlisted output. */
+  @Override
+  public void checkAddedInputs(int task, AddedInputs added, SavedBundle upload) throws IOException {
+    Set<String> artifactPaths =
+        Stream.concat(
+                run.graph().getTask(task).getArtifactInputsList().stream(),
+                added.getArtifactInputsList().stream())
+            .map(ArtifactInput::getPath)
+            .collect(Collectors.toSet());
+    for (FileEntry directory :
+        added.getSourcesList().stream().filter(FileEntry::hasDirectory).toList()) {
+      SavedBundle saved = findSource(directory.getPath()).map(SavedEntry::saved).orElse(upload);
+      TreeView tree = new TreeView(List.of(directory), bundles.openBundle(saved));
+      for (int producer = 0; producer < run.graph().getTaskCount(); producer++) {
+        for (String output : run.graph().getTask(producer).getOutputsList()) {
+          if (producer != task
+              && !artifactPaths.contains(output)
+              && tree.findEntry(output).isPresent()) {
+            throw ApiException.createInvalidRequest(
+                "input directory \"%s\" contains an old copy of output \"%s\" of task \"%s\"; add that output as an input too"
+                    .formatted(directory.getPath(), output, run.graph().getTaskName(producer)));
+          }
+        }
+      }
     }
-    List<FileEntry> sources =
-        Stream.concat(replacements.stream(), run.header().getSourceOverridesList().stream())
-            .filter(source -> FileTrees.isWithin(source.getPath(), path))
-            .toList();
-    Optional<FileEntry> submitted = findSubmittedSource(path);
-    if (submitted.isEmpty() && sources.isEmpty()) {
-      throw RestartFiles.createInputRefusal(path);
-    }
-    return AddedInputs.newBuilder().addAllSources(submitted.map(List::of).orElse(sources)).build();
   }
 
   /** A workflow's commands often name scratch files, which must not turn into inputs. */
@@ -77,19 +183,23 @@ record WorkflowRestartFiles(RunView run, BundleReader bundles) implements Restar
     return AddedInputs.getDefaultInstance();
   }
 
-  private Optional<FileEntry> findSubmittedSource(String path) throws IOException {
-    List<FileEntry> enclosing =
-        listSources().filter(source -> FileTrees.isWithin(path, source.getPath())).toList();
-    return enclosing.isEmpty()
-        ? Optional.empty()
-        : new TreeView(enclosing, bundles.openBundle(run.header().getSourceBundles(0)))
+  /** Returns the entry at exactly {@code path} in the innermost source that encloses it. */
+  private Optional<SavedEntry> findSource(String path) throws IOException {
+    for (int end = path.length(); end > 0; end = path.lastIndexOf('/', end - 1)) {
+      SavedEntry enclosing = sourcesByPath.get(path.substring(0, end));
+      if (enclosing != null) {
+        return new TreeView(List.of(enclosing.entry()), bundles.openBundle(enclosing.saved()))
             .findEntry(path)
-            .filter(entry -> entry.getPath().equals(path));
+            .filter(entry -> entry.getPath().equals(path))
+            .map(entry -> SavedEntry.of(entry, enclosing.saved()));
+      }
+    }
+    return Optional.empty();
   }
 
-  private Stream<FileEntry> listSources() {
-    return run.graph().getPlan().getTasksList().stream()
-        .flatMap(plan -> plan.getSourcesList().stream());
+  private Stream<SavedEntry> listSourcesBelow(String path) {
+    return sourcesByPath.tailMap(path + "/").values().stream()
+        .takeWhile(source -> source.path().startsWith(path + "/"));
   }
 
   @Override

@@ -96,7 +96,8 @@ public final class GraphChanges {
             findNewElements(plan.getEarlierWritersList(), added.getDependenciesList()))
         .addAllArtifactInputs(
             findNewElements(added.getArtifactInputsList(), plan.getArtifactInputsList()))
-        .addAllSources(findNewElements(added.getSourcesList(), plan.getSourcesList()));
+        .addAllSources(findNewElements(added.getSourcesList(), plan.getSourcesList()))
+        .putAllSourceBundleIds(added.getSourceBundleIdsMap());
   }
 
   /**

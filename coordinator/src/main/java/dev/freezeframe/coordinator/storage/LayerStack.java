@@ -3,6 +3,7 @@ package dev.freezeframe.coordinator.storage;
 import com.google.protobuf.ByteString;
 import dev.freezeframe.coordinator.reuse.RunFiles;
 import dev.freezeframe.coordinator.reuse.SavedEntry;
+import dev.freezeframe.coordinator.state.RefusalException;
 import dev.freezeframe.coordinator.state.RunView;
 import dev.freezeframe.coordinator.state.TaskGraph;
 import dev.freezeframe.files.Digests;
@@ -92,7 +93,14 @@ final class LayerStack {
     return Digests.toHex(Digests.computeDigest(roots.toByteString()));
   }
 
-  LayerContent describeLayer(int layerIndex, Map<WorkerId, WorkerState> workers) {
+  /** Refuses a {@code key} from an earlier graph, whose ancestors were divided differently. */
+  LayerContent describeLayer(ByteString key, Map<WorkerId, WorkerState> workers) {
+    int layerIndex = listKeys().indexOf(key);
+    if (layerIndex < 0) {
+      throw new RefusalException(
+          RefusalException.Code.CONFLICT,
+          "the graph has changed, and with it the attempt's layers");
+    }
     InputHandles handles = new InputHandles(workers);
     LayerContent.Builder content = LayerContent.newBuilder();
     layers.get(layerIndex).listInputs().apply(handles).forEachOrdered(content::addInputs);

@@ -121,14 +121,8 @@ final class SpecificationService {
     RecentRunViews.Views views = getViewsOfAssignedAttempt(request.getAttempt());
     int task = request.getAttempt().getTask();
     LayerStack stack = new LayerStack(views.run(), task);
-    int layerIndex = stack.listKeys().indexOf(request.getLayerKey());
-    if (layerIndex < 0) {
-      throw new RefusalException(
-          RefusalException.Code.CONFLICT,
-          "the graph has changed, and with it the attempt's layers");
-    }
-    LayerContent content = stack.describeLayer(layerIndex, views.workers());
-    if (layerIndex == 0) {
+    LayerContent content = stack.describeLayer(request.getLayerKey(), views.workers());
+    if (request.getLayerKey().equals(stack.listKeys().getFirst())) {
       layerPrefetcher.prefetchForDependents(views, task, content);
     }
     return content;

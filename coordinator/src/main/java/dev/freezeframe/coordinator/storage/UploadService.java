@@ -193,7 +193,6 @@ final class UploadService implements SourceUploads {
         Holders.createBlobSource(client, holders, "the upload")
             .readDirectory(manifest)
             .getEntriesList();
-    entries.forEach(UploadService::checkRegularFile);
     saved.getBundleBuilder().clearEntries().addAllEntries(entries).addBlobs(manifest);
     return saved.build();
   }
@@ -201,13 +200,6 @@ final class UploadService implements SourceUploads {
   @Override
   public BundleReader createBundleReader() throws InterruptedException {
     return Holders.createBundleReader(client, Futures.await(coordinator.getWorkers()));
-  }
-
-  private static void checkRegularFile(FileEntry replacement) {
-    if (!replacement.hasFile()) {
-      throw ApiException.createInvalidRequest(
-          "the replacement of \"" + replacement.getPath() + "\" must be a regular file");
-    }
   }
 
   /** Returns the digest of the manifest, which the last frame names. */

@@ -263,6 +263,7 @@ class ClientFailoverTest {
             null,
             null,
             null,
+            null,
             null);
     CompletableFuture<ClientException> failure =
         CompletableFuture.supplyAsync(

@@ -178,7 +178,12 @@ final class ReuseScenario implements SeededScenario, Interceptor {
             : List.of();
     try {
       RestartFiles.resolveFiles(
-          run, simulation.observations, replacements, inputs, command.getRestartBuilder());
+          run,
+          simulation.observations,
+          replacements,
+          inputs,
+          List.of(),
+          command.getRestartBuilder());
     } catch (IOException | InterruptedException e) {
       throw new IllegalStateException(e);
     }

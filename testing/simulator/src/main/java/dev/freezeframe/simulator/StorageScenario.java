@@ -151,6 +151,7 @@ final class StorageScenario implements SeededScenario {
                 simulation.observations,
                 Optional.of(saved),
                 List.of(),
+                List.of(),
                 command.getRestartBuilder());
           } catch (IOException | InterruptedException e) {
             throw new IllegalStateException(

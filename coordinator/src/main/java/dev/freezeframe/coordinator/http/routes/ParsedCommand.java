@@ -71,6 +71,7 @@ record ParsedCommand(String run, String user, EpochCommand.KindCase kind, Comman
     checkFieldApplies("sources", request.sources(), restart);
     checkFieldApplies("local_copies", request.localCopies(), restart);
     checkFieldApplies("inputs", request.inputs(), restart);
+    checkFieldApplies("uploaded_inputs", request.uploadedInputs(), restart);
     checkFieldApplies("rerun_consumers", request.rerunConsumers(), restart);
     checkFieldApplies("dry_run", request.dryRun(), restart);
   }

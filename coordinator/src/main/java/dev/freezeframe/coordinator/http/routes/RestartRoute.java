@@ -28,6 +28,7 @@ import dev.freezeframe.protocol.AttemptState;
 import dev.freezeframe.protocol.Epoch;
 import dev.freezeframe.protocol.EpochCommand;
 import dev.freezeframe.protocol.EpochEvent;
+import dev.freezeframe.protocol.FileEntry;
 import dev.freezeframe.protocol.Identifiers;
 import dev.freezeframe.protocol.RestartCommand;
 import dev.freezeframe.protocol.RunHeader;
@@ -121,7 +122,13 @@ record RestartRoute(
         uploadId == null ? Optional.empty() : Optional.of(uploads.getReplacements(uploadId));
     long fingerprint = computeFingerprint(parsed, restart.build(), replacements, inputs);
     try {
-      RestartFiles.resolveFiles(run, uploads.createBundleReader(), replacements, inputs, restart);
+      RestartFiles.resolveFiles(
+          run,
+          uploads.createBundleReader(),
+          replacements,
+          inputs,
+          Objects.requireNonNullElse(parsed.request().uploadedInputs(), List.of()),
+          restart);
     } catch (IOException e) {
       throw new ApiException(ErrorCode.WORKER_UNAVAILABLE, String.valueOf(e.getMessage()));
     } catch (InvalidPathException e) {
@@ -144,6 +151,7 @@ record RestartRoute(
       List<String> inputs) {
     AddedInputs.Builder files = AddedInputs.newBuilder();
     replacements.ifPresent(saved -> files.addAllSources(saved.getBundle().getEntriesList()));
+    files.getSourcesBuilderList().forEach(FileEntry.Builder::clearModifiedTimeNs);
     inputs.forEach(input -> files.addArtifactInputsBuilder().setPath(input));
     return RequestFingerprints.computeCommandFingerprint(
         parsed.createCommand().setRestart(restart.toBuilder().setAddedInputs(files)).build());

@@ -56,6 +56,7 @@ operations:
   POST /v1/runs/{run}/cancel:
     id: cancelRun
     summary: Cancels a run, unless it has finished.
+    request: command.EpochCondition
     reply: run.RunStatus
   GET /v1/runs/{run}/wait:
     id: waitForRun

@@ -1,0 +1,7 @@
+# An acknowledged `--input` was missing
+
+- **Found by** a model tester, at 897d5b6f.
+- **How it showed:** New files below a source directory, links and empty directories never reached the task.
+- **Cause:** `--input` uploaded each regular file of a directory as a replacement for the whole run, and took any overlap with known files for the whole input.
+- **Fix:** The client uploads one tree, which only the restarted task gets. Files in it that the run has keep their version.
+- **Test:** `RestartInputsIT#uploadsNewFilesLinksAndEmptyDirectories`

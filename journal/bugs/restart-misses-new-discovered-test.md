@@ -1,0 +1,7 @@
+# A restart missed a newly discovered test
+
+- **Found by** a model tester, at 897d5b6f.
+- **How it showed:** The run succeeded without a task for the new, failing test.
+- **Cause:** A pending task that had had its verdict was skipped by every supersession, so its dyndep file or test list was not read again.
+- **Fix:** Such a task needs a new verdict whenever a supersession reaches it.
+- **Test:** `SupersessionTest#readyTaskGetsAnotherVerdictAfterItsGraphFileIsSuperseded`

@@ -1,0 +1,161 @@
+package dev.freezeframe.integration;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.freezeframe.fixture.CommandResult;
+import dev.freezeframe.fixture.Polling;
+import dev.freezeframe.fixture.TestCluster;
+import dev.freezeframe.fixture.TestRun;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledIf;
+import org.junit.jupiter.api.extension.RegisterExtension;
+
+/** An override in a Ninja build takes full effect, or the command or the build fails. */
+@EnabledIf("dev.freezeframe.integration.NinjaProject#areNamespacesPermitted")
+class NinjaRestartIT {
+  @RegisterExtension
+  final TestCluster cluster = new TestCluster("--coordinators", 1, "--workers", 2, "--slots", 2);
+
+  @Test
+  void newCommandFollowsTheProducerOfAnOutputThatItDoesNotName() throws IOException {
+    NinjaProject project = new NinjaProject(cluster);
+    project.writeManifest(
+        """
+        build library: sh ../library.c
+          c = cp ../library.c library
+        build app: sh ../main.c
+          c = cp ../main.c app
+        """);
+    project.writeFile("library.c", "version-1");
+    project.writeFile("main.c", "");
+    project.buildTargets();
+    project.writeFile("library.c", "version-2");
+    TestRun run = project.submitPaused();
+
+    run.runJson("restart", "app", "--command", "name=lib; cp ${name}rary app");
+    project.resumeAndAttach(run);
+
+    assertThat(project.resolveOutput("app")).hasContent("version-2");
+  }
+
+  @Test
+  void undeclaredOutputOfAnUnfinishedTaskIsNotTakenForASource() throws IOException {
+    NinjaProject project = new NinjaProject(cluster);
+    project.writeManifest(
+        """
+        build parser.c: sh ../parser.y
+          c = cp ../parser.y parser.c && cp ../parser.y parser.h
+        build lexer.o: sh
+          c = touch lexer.o
+        """);
+    project.writeFile("parser.y", "tokens-1");
+    project.buildTargets();
+    project.writeFile("parser.y", "tokens-2");
+    TestRun run = project.submitPaused();
+
+    CommandResult refusal = run.runCommand("restart", "lexer.o", "--input", "parser.h");
+
+    assertThat(refusal.expectExitCode(2).stdout()).contains("no finished task has written it");
+  }
+
+  @Test
+  void replacementHasOneTimeThatIsLaterThanAllOtherFiles() throws IOException {
+    NinjaProject project = new NinjaProject(cluster);
+    project.writeManifest(
+        """
+        build time: sh ../source ../other
+          c = cat ../other > /dev/null && stat -c %y ../source > time
+        build newer: sh ../source
+          c = cat ../source > /dev/null; find ../source -newer ../old > newer
+        """);
+    project.writeFile("source", "old");
+    project.writeFile("other", "");
+    project.writeFile("old", "");
+    Path fix = project.writeFile("fix", "fixed");
+    // The client's clock is ten minutes ahead.
+    project.runScript("touch -d '+600 seconds' old fix");
+    TestRun run = project.submitPaused();
+    run.runJson("restart", "time", "--source", "source=" + fix);
+    run.resumeThroughApi();
+    run.waitUntilSucceeded();
+    String time = run.readArtifact("time");
+    assertThat(run.readArtifact("newer")).isEqualTo("../source\n");
+
+    run.runJson("restart", "time", "--source", "other=" + fix);
+
+    run.waitUntilSucceeded();
+    assertThat(run.readArtifact("time")).isEqualTo(time);
+  }
+
+  @Test
+  void buildFailsInsteadOfDroppingAnOverrideInAFurtherRun() throws IOException {
+    NinjaProject project = new NinjaProject(cluster);
+    project.writeManifest(
+        """
+        build app.dd: sh
+          c = printf 'ninja_dyndep_version = 1\\nbuild app: dyndep | extra.h\\n' > app.dd
+        build extra.h: sh
+          c = touch extra.h
+        build main.o: sh ../main.c
+          c = cp ../main.c main.o
+        build app: sh main.o || app.dd
+          c = cp main.o app
+          dyndep = app.dd
+        default app
+        """);
+    project.writeFile("main.c", "broken");
+    Path fix = project.writeFile("fix", "fixed");
+    var build = CompletableFuture.supplyAsync(() -> project.runNinja("--paused"));
+    TestRun run = waitForRun();
+
+    run.runJson("restart", "main.o", "--source", "main.c=" + fix);
+    run.resumeThroughApi();
+
+    assertThat(build.join().expectExitCode(1).stdout()).contains("would drop the changes");
+  }
+
+  @Test
+  void taskFailsIfAProgramOfAMergedManifestChangesOnEveryWorker() throws IOException {
+    NinjaProject project = new NinjaProject(cluster);
+    Path tool = cluster.createDirectory("tools").resolve("translate");
+    assertThat(Files.writeString(tool, "#!/bin/sh\necho 1").toFile().setExecutable(true)).isTrue();
+    String manifest =
+        """
+        rule generate
+          command = cp ../manifest.in build.ninja
+          generator = 1
+        build build.ninja: generate ../manifest.in
+        rule run
+          command = %s > $out
+        build app: run
+        """;
+    project.writeFile("manifest.in", manifest.formatted("echo"));
+    project.writeFile("build/build.ninja", manifest.formatted("echo"));
+    var build =
+        CompletableFuture.supplyAsync(
+            () -> project.runNinja("--paused", "--source-directory", project.directory()));
+    TestRun run = waitForRun();
+    Path input = project.writeFile("manifest.in", manifest.formatted(tool));
+    run.runJson("restart", "app", "--source", input + "=" + input);
+    Polling.waitUntil(
+        "the manifest is merged",
+        () -> run.readResource("history").toString().contains("regenerated"));
+    Files.writeString(tool, "#!/bin/sh\necho 2");
+
+    run.resumeThroughApi();
+
+    assertThat(run.waitUntilFailed().at("/failures/0/message").asText()).contains("toolchain");
+    build.join().expectExitCode(1);
+  }
+
+  private TestRun waitForRun() {
+    Polling.waitUntil(
+        "the run is submitted",
+        () -> !cluster.runCommand("list").parseJson().path("runs").isEmpty());
+    return new TestRun(cluster, "r-1");
+  }
+}
