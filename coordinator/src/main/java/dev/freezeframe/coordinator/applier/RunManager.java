@@ -174,6 +174,9 @@ public final class RunManager {
 
   /** Ends a running run in which every task has finished or waits for a failed one. */
   public void finishIfDone(Run run, long timeMs) {
+    if (RunStates.isRunning(run.getHeader()) && run.hasFailures() && !run.hasUnblockedTasks()) {
+      WriteConflicts.repeatFailedWriters(run, cluster);
+    }
     if (RunStates.isRunning(run.getHeader())
         && !run.hasUnblockedTasks()
         && (run.hasFailures() || (!run.getHeader().getConfirmsOutputs() && maySucceed(run)))) {

@@ -5,7 +5,11 @@ import dev.freezeframe.coordinator.state.GraphChanges;
 import dev.freezeframe.coordinator.state.Run;
 import dev.freezeframe.coordinator.state.TaskGraph;
 import dev.freezeframe.protocol.AddedInputs;
+import dev.freezeframe.protocol.AttemptState;
+import dev.freezeframe.protocol.TaskState;
 import java.util.BitSet;
+import java.util.List;
+import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -24,15 +28,15 @@ public final class WriteConflicts {
    * result becomes stale, so it executes again only if it has observed something that they changed.
    */
   public static void orderAfterOtherWriters(Run run, int task, ClusterState cluster) {
-    BitSet writers = run.findOtherWriters(task);
+    BitSet writers =
+        cluster.isRecordBeforeVersion3()
+            ? run.findOtherWriters(task)
+            : run.findOverlappingWriters(task);
     if (writers.isEmpty()) {
       return;
     }
     TaskGraph graph = run.getGraph();
-    writers.andNot(graph.findAncestors(IntStream.of(task)));
-    writers.andNot(graph.findDownstreamTasks(task));
-    // Depending on the last of a chain is enough, and keeps the number of edges linear.
-    writers.andNot(graph.findAncestors(writers.stream()));
+    retainUnorderedWriters(writers, task, graph);
     if (!writers.isEmpty()) {
       LOGGER
           .atInfo()
@@ -44,6 +48,42 @@ public final class WriteConflicts {
       run.replaceGraph(
           GraphChanges.addEarlierWriters(graph, task, writers.stream().boxed().toList()));
     }
+  }
+
+  /**
+   * Executes each failed task again that has not seen the other writers of its files, since no task
+   * may follow it instead. Call it once no other task can make progress, so that one rerun
+   * suffices.
+   */
+  static void repeatFailedWriters(Run run, ClusterState cluster) {
+    if (cluster.isRecordBeforeVersion3() || !run.getHeader().getOrdersConflictingWrites()) {
+      return;
+    }
+    IntPredicate hasFailed = task -> run.getTask(task).getPhase() == TaskState.Phase.FAILED;
+    for (int task : run.getTasksWithDiagnostics().filter(hasFailed).toArray()) {
+      BitSet writers = new BitSet();
+      run.findOverlappingWriters(task).stream()
+          .filter(writer -> run.getTask(writer).getPhase() == TaskState.Phase.SUCCEEDED)
+          .forEach(writers::set);
+      if (!writers.isEmpty()) {
+        retainUnorderedWriters(writers, task, run.getGraph());
+      }
+      if (!writers.isEmpty()) {
+        Supersession.supersedeWithConsumers(
+            run, List.of(task), AttemptState.SupersessionCause.INPUTS_CHANGED, cluster);
+        Supersession.invalidateView(run, task, cluster);
+        run.replaceGraph(
+            GraphChanges.addEarlierWriters(
+                run.getGraph(), task, writers.stream().boxed().toList()));
+      }
+    }
+  }
+
+  private static void retainUnorderedWriters(BitSet writers, int task, TaskGraph graph) {
+    writers.andNot(graph.findAncestors(IntStream.of(task)));
+    writers.andNot(graph.findDownstreamTasks(task));
+    // Depending on the last of a chain is enough, and keeps the number of edges linear.
+    writers.andNot(graph.findAncestors(writers.stream()));
   }
 
   /**

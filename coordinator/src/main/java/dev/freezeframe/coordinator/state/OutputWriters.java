@@ -4,14 +4,14 @@ import dev.freezeframe.protocol.FileEntry;
 import dev.freezeframe.protocol.TaskState;
 import java.util.ArrayList;
 import java.util.BitSet;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
 import java.util.stream.Stream;
 
 /** An index of the tasks by the paths that their successful results, stale or not, change. */
 final class OutputWriters {
-  private final Map<String, List<Integer>> writersByPath = new HashMap<>();
+  private final NavigableMap<String, List<Integer>> writersByPath = new TreeMap<>();
 
   void updateTask(int task, TaskState previous, TaskState state) {
     List<FileEntry> removed = getOutputs(previous);
@@ -39,10 +39,32 @@ final class OutputWriters {
     return writers;
   }
 
+  /**
+   * Also returns the writers above and below the paths of {@code task}, which may have failed. A
+   * deletion or a file covers everything below its path.
+   */
+  BitSet findOverlappingWriters(int task, TaskState state) {
+    BitSet writers = new BitSet();
+    for (String path : listPaths(getEntries(state)).toList()) {
+      for (int end = path.length(); end > 0; end = path.lastIndexOf('/', end - 1)) {
+        writersByPath.getOrDefault(path.substring(0, end), List.of()).forEach(writers::set);
+      }
+      // '0' follows '/', so this range is everything below the path.
+      writersByPath
+          .subMap(path + "/", path + "0")
+          .values()
+          .forEach(below -> below.forEach(writers::set));
+    }
+    writers.clear(task);
+    return writers;
+  }
+
   private static List<FileEntry> getOutputs(TaskState state) {
-    return state.getPhase() == TaskState.Phase.FAILED
-        ? List.of()
-        : TaskStates.getLatestAttempt(state).getResult().getSaved().getBundle().getEntriesList();
+    return state.getPhase() == TaskState.Phase.FAILED ? List.of() : getEntries(state);
+  }
+
+  private static List<FileEntry> getEntries(TaskState state) {
+    return TaskStates.getLatestAttempt(state).getResult().getSaved().getBundle().getEntriesList();
   }
 
   /** Any number of tasks may create one directory. */

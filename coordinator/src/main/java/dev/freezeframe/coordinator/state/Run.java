@@ -284,6 +284,11 @@ public final class Run {
     return outputWriters.findOtherWriters(task, getTask(task));
   }
 
+  /** Like {@link #findOtherWriters}, for a failed task too, and with nested paths. */
+  public BitSet findOverlappingWriters(int task) {
+    return outputWriters.findOverlappingWriters(task, getTask(task));
+  }
+
   /** Returns whether some task can still finish without a failed one being restarted. */
   public boolean hasUnblockedTasks() {
     return progress.hasUnblockedTasks();
