@@ -81,7 +81,7 @@ public final class AttemptManager {
     AttemptResult result = finished.getResult();
     if (result.getTermination().getCause() != Termination.Cause.SUCCESS) {
       storeFailure(run, task, retainLiveHolders(result), timeMs);
-    } else if (isDurable(result.getSaved())) {
+    } else if (isDurable(result.getSaved()) && !usesDrainedPeer(run, task, result.getSaved())) {
       if (needsReadCheck(run, task, result)) {
         storeUncheckedSuccess(run, task, result);
       } else {
@@ -149,6 +149,19 @@ public final class AttemptManager {
                         state.getCurrent().toBuilder()
                             .setResult(result)
                             .setEndedAtRunningTimeMs(cluster.getRunningTimeMs(run)))));
+  }
+
+  /** The drain of the producer's own machine waits for the attempt, but that of a peer does not. */
+  private boolean usesDrainedPeer(Run run, int task, SavedBundle saved) {
+    String producerMachine = getMachine(run.getTask(task).getCurrent().getWorker());
+    return !cluster.isRecordBeforeVersion3()
+        && saved.getHoldersList().stream()
+            .filter(holder -> cluster.isLive(holder) && cluster.isDrained(WorkerId.of(holder)))
+            .anyMatch(holder -> !getMachine(holder).equals(producerMachine));
+  }
+
+  private String getMachine(Incarnation worker) {
+    return cluster.getRegistration(WorkerId.of(worker)).getAddress().getMachine();
   }
 
   void storeSuccess(Run run, int task, AttemptResult result) {

@@ -9,6 +9,7 @@ import dev.freezeframe.protocol.Identifiers;
 import dev.freezeframe.protocol.LogRecord;
 import dev.freezeframe.protocol.RunHeader;
 import dev.freezeframe.protocol.RunSnapshot;
+import dev.freezeframe.protocol.TaskPlan;
 import dev.freezeframe.protocol.TaskState;
 import java.util.BitSet;
 import java.util.HashMap;
@@ -56,12 +57,15 @@ final class PromiseChecker {
       recordRevalidation(record.getVerdict().getAttempt());
     }
     for (int task = 0; task < before.getTasksCount(); task++) {
-      if (record.hasPlanRevised()) {
-        List<Integer> retained = after.getPlan().getTasks(task).getDependenciesList();
-        before.getPlan().getTasks(task).getDependenciesList().stream()
-            .filter(dependency -> !retained.contains(dependency))
-            .forEach(
-                getHistory(simulation.state.getCurrentAttempt(run, task)).removedDependencies::add);
+      TaskPlan plan = before.getPlan().getTasks(task);
+      List<Integer> retained = after.getPlan().getTasks(task).getDependenciesList();
+      for (int dependency :
+          record.hasPlanRevised() ? plan.getDependenciesList() : plan.getDyndepDependenciesList()) {
+        if (!retained.contains(dependency)) {
+          getHistory(simulation.state.getCurrentAttempt(run, task))
+              .removedDependencies
+              .add(dependency);
+        }
       }
       if (TaskStates.isSuspended(before.getTasks(task))
           && !TaskStates.isSuspended(after.getTasks(task))) {
@@ -102,7 +106,7 @@ final class PromiseChecker {
   /**
    * {@link SimulatedFiles} has checked that the current producers wrote what it had read. An
    * earlier writer whose order has been revoked is no longer one of them, nor is a dependency that
-   * a revision has removed.
+   * a revision or a new dyndep file has removed.
    */
   private void recordRevalidation(AttemptId restored) {
     AttemptHistory history = getHistory(restored);
