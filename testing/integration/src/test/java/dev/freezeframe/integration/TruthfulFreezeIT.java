@@ -17,12 +17,16 @@ import dev.freezeframe.fixture.TaskProbe;
 import dev.freezeframe.fixture.TestCluster;
 import dev.freezeframe.fixture.TestRun;
 import dev.freezeframe.fixture.TestWorkflow;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.api.io.TempDir;
 
 /** P1: a run is reported frozen only when every live task is stopped. */
 class TruthfulFreezeIT {
@@ -117,19 +121,49 @@ class TruthfulFreezeIT {
   }
 
   @Test
-  void taskThatSomethingElseContinuesIsStoppedAgainOrReportedMissing() throws Exception {
+  void foreignContinueSignalLetsNoTaskExecute() throws Exception {
     TestRun run = submitHeartbeatTasks();
-    String worker = run.getTask("a").path("worker").asText();
     run.pauseThroughApi();
+    var expectedCounts = probe.countHeartbeats(TASK_IDS);
 
-    Object[] pids = cluster.getProcess(worker).descendants().map(ProcessHandle::pid).toArray();
-    CommandRunner.forProgram("/bin/sh", "-c", "kill -CONT \"$@\"", "kill").run(pids);
+    continueProcessesOnWorker(run, "a");
+
+    probe.expectNoHeartbeats(TASK_IDS);
+    assertThat(probe.countHeartbeats(TASK_IDS)).isEqualTo(expectedCounts);
+    assertThat(run.getState()).isEqualTo("frozen");
+    run.resume();
+    finishWithoutReruns(run);
+  }
+
+  /** The worker does not trace a task in which {@code exec} is open. */
+  @Test
+  void taskThatSomethingElseContinuesIsStoppedAgainOrReportedMissing(@TempDir Path directory)
+      throws Exception {
+    TestRun run = submitHeartbeatTasks();
+    run.pauseThroughApi();
+    Path marker = directory.resolve("open");
+    String script = ": >\"$0\"; while [ -e \"$0\" ]; do sleep 0.1; done";
+    var session =
+        CompletableFuture.supplyAsync(
+            () -> run.runCommand("exec", "a", "--", "sh", "-c", script, marker),
+            Thread::startVirtualThread);
+    waitUntil("exec has started", () -> Files.exists(marker));
+
+    continueProcessesOnWorker(run, "a");
 
     waitUntil(
         "the run is no longer reported frozen",
         () -> cluster.getClient().getStatus(run.id()).state() == RunState.PARTIALLY_FROZEN);
+    Files.delete(marker);
+    session.join().expectExitCode(0);
     run.resume();
     finishWithoutReruns(run);
+  }
+
+  private static void continueProcessesOnWorker(TestRun run, String taskId) {
+    String worker = run.getTask(taskId).path("worker").asText();
+    Object[] pids = cluster.getProcess(worker).descendants().map(ProcessHandle::pid).toArray();
+    CommandRunner.forProgram("/bin/sh", "-c", "kill -CONT \"$@\"", "kill").run(pids);
   }
 
   private TestRun submitHeartbeatTasks() {

@@ -73,7 +73,8 @@ final class ExecSession implements AutoCloseable {
             inputPipe.readEnd(),
             outputPipe.writeEnd(),
             outputPipes.getOrDefault(ExecFrame.Type.ERROR, outputPipe).writeEnd());
-    try (AttachedCommand command = sandbox.attachCommand(buildShellCommand(), streams)) {
+    try (var _ = sandbox.permitDebuggers();
+        AttachedCommand command = sandbox.attachCommand(buildShellCommand(), streams)) {
       List.of(streams.input(), streams.output(), streams.error()).forEach(Descriptor::close);
       KEEPALIVE.writeTo(clientOutput);
       startTransfer(command, this::copyInput);

@@ -3,6 +3,7 @@ package dev.freezeframe.worker.debug;
 import dev.freezeframe.protocol.AttemptStacks;
 import dev.freezeframe.protocol.ProcessStacks;
 import dev.freezeframe.transport.rpc.DebugMethods;
+import dev.freezeframe.worker.freezer.UntraceableProcessException;
 import dev.freezeframe.worker.linux.Descriptor;
 import dev.freezeframe.worker.linux.ProcessTable;
 import dev.freezeframe.worker.linux.ReadBuffer;
@@ -106,6 +107,8 @@ final class StackCollector {
                   + status.getExitCode()
                   + ": "
                   + buffer.readText(errors, 0).strip());
+    } catch (UntraceableProcessException e) {
+      return describeFailure(String.valueOf(e.getMessage()));
     }
   }
 

@@ -13,6 +13,7 @@ import java.util.Optional;
  *
  * <ul>
  *   <li>a process has noticed a stop of any length ({@link StopObservers});
+ *   <li>a stop can have changed the result of a system call ({@link #recordInterruption});
  *   <li>one stop exceeded the tolerance, and a process can read a clock ({@link ClockReaders});
  *   <li>a kernel timer has counted stopped time and then expired ({@link AdvancedTimers});
  *   <li>it fails, and a process that can read a clock was found during a shorter stop.
@@ -138,6 +139,11 @@ public final class DisturbanceDetector {
     return findings.observer().filter(Observer::mayHang).isEmpty();
   }
 
+  /** Records that a stop has interrupted a system call that the tracer could not complete. */
+  public void recordInterruption(String description) {
+    message = message.or(() -> Optional.of(describeAllStops(description)));
+  }
+
   /**
    * Notes the advanced timers that have ended without expiring, and returns whether any is left to
    * watch. One that ends after the last call before its expiry counts as expired.
@@ -174,7 +180,7 @@ public final class DisturbanceDetector {
 
   private static String describeStops(int count, Duration length, String cause) {
     String seconds = String.format(Locale.ROOT, "%.3f s", length.toMillis() / 1000.0);
-    return count == 1
+    return count <= 1
         ? "stopped for %s, and %s".formatted(seconds, cause)
         : "stopped %d times for %s in total, and %s".formatted(count, seconds, cause);
   }

@@ -37,7 +37,7 @@ public record Inspection(
             .map(pid -> new StoppedProcess(pid, table, stopNanos))
             .filter(StoppedProcess::isAlive)
             .toList();
-    Optional<Observer> observer = new StopObservers(processes).findObserver(signaled);
+    Optional<Observer> observer = new StopObservers(command, processes).findObserver(signaled);
     return new Findings(
         this,
         observer,

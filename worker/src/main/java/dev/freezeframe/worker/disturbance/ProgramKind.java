@@ -44,7 +44,9 @@ enum ProgramKind {
 
   JVM(".*/bin/java"),
 
-  /** It reads clocks, but repeats interrupted calls and ignores the stop of a child. */
+  /**
+   * It reads clocks, but repeats an interrupted {@code epoll_wait} and ignores the stop of a child.
+   */
   EVENT_LOOP(".*/(node|nodejs|ctest|cargo)"),
 
   OTHER(".*");

@@ -7,7 +7,9 @@ import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** Searches the text of a script for its use of clocks. A false match costs only a rerun. */
+/**
+ * Searches the text of a script for its use of clocks and traps. A false match costs only a rerun.
+ */
 final class ScriptText {
   private static final Pattern COMMENT_LINE = Pattern.compile("(?m)^[ \\t]*#.*$");
 
@@ -45,6 +47,12 @@ final class ScriptText {
           "(?<!receive\\()\\btimeout *=|settimeout|defaulttimeout|\\.wait\\( *[^) ]"
               + "|\\.communicate\\([^)]*,|__import__|\\b(exec|eval)\\(");
 
+  private static final Pattern TRAP_COMMAND = Pattern.compile("\\btrap\\s");
+
+  /** The name can be far from its {@code trap}, after a long action or in a variable. */
+  private static final Pattern CHILD_SIGNAL =
+      Pattern.compile("(?i:\\b(SIG)?CHLD\\b)|(\\btrap\\s[^\\n]{0,200}|['\"][\\w ]{0,80}) 17\\b");
+
   private static final Pattern PYTHON_IMPORT =
       Pattern.compile("\\bfrom +([\\w.]+) +import\\b|\\bimport +([\\w., ]+)");
 
@@ -79,6 +87,12 @@ final class ScriptText {
 
   ClockUse findPythonClockUse() {
     return PYTHON_SEARCH.apply(source);
+  }
+
+  boolean mayTrapChildSignal() {
+    return source.contains("trap")
+        && findMatch(TRAP_COMMAND).isPresent()
+        && findMatch(CHILD_SIGNAL).isPresent();
   }
 
   private ClockUse searchShellScript() {

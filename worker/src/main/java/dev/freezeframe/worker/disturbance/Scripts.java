@@ -37,24 +37,26 @@ final class Scripts {
     if (findParent(shell).filter(parent -> isSubshell(shell, parent)).isPresent()) {
       return ClockUse.NONE;
     }
-    Optional<String> mainScript = readShellScript(shell);
-    List<Optional<String>> scripts = new ArrayList<>(List.of(mainScript));
+    return listShellScripts(shell).stream()
+        .map(script -> script.map(ScriptText::findShellClockUse).orElse(UNREADABLE))
+        .filter(use -> !use.equals(ClockUse.NONE))
+        .findFirst()
+        .orElse(ClockUse.NONE);
+  }
+
+  /** Returns the shell's script and those that it sources. An unreadable one is empty. */
+  List<Optional<ScriptText>> listShellScripts(StoppedProcess shell) {
+    List<Optional<ScriptText>> scripts = new ArrayList<>();
+    scripts.add(readShellScript(shell).map(ScriptText::new));
     Set<String> sourcedPaths = new HashSet<>();
     for (int index = 0; index < scripts.size(); index++) {
-      if (scripts.get(index).isEmpty()) {
-        return UNREADABLE;
-      }
-      var text = new ScriptText(scripts.get(index).get());
-      ClockUse use = text.findShellClockUse();
-      if (!use.equals(ClockUse.NONE)) {
-        return use;
-      }
-      text.listMatches(SOURCE_COMMAND)
+      scripts.get(index).stream()
+          .flatMap(script -> script.listMatches(SOURCE_COMMAND))
           .map(match -> expandWord(match.group(1), shell))
           .filter(sourcedPaths::add)
-          .forEach(path -> scripts.add(shell.readScript(path)));
+          .forEach(path -> scripts.add(shell.readScript(path).map(ScriptText::new)));
     }
-    return ClockUse.NONE;
+    return scripts;
   }
 
   ClockUse findPythonClockUse(StoppedProcess python) {

@@ -1,6 +1,5 @@
 package dev.freezeframe.worker.disturbance;
 
-import dev.freezeframe.worker.disturbance.ThreadWait.Resumption;
 import dev.freezeframe.worker.linux.BlockingCall;
 import dev.freezeframe.worker.linux.ProcessSummary;
 import dev.freezeframe.worker.linux.ProcessTable;
@@ -8,7 +7,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 
-/** Finds the processes that notice a stop of any length, without reading a clock. */
+/** Finds the processes that notice the signals of a stop of any length. */
 final class StopObservers {
   private static final int SIGCHLD = 17;
   private static final int SIGCONT = 18;
@@ -21,36 +20,35 @@ final class StopObservers {
   record Observer(String description, boolean mayHang) {}
 
   private final List<StoppedProcess> processes;
+  private final Scripts scripts;
 
-  StopObservers(List<StoppedProcess> processes) {
+  StopObservers(String command, List<StoppedProcess> processes) {
+    scripts = new Scripts(command, processes);
     this.processes = processes;
   }
 
   /**
-   * Returns false only for a process that no rule of {@link #findObserver} can match. That spares
-   * most short stops the inspection, which opens procfs files on another thread.
+   * Returns false only for a process that no rule of {@link #findObserver} can match, given that
+   * only the worker traces it. That spares most short stops the inspection, which opens procfs
+   * files on another thread.
    */
   static boolean mayBeObserver(ProcessSummary process) {
-    if (!process.inGroupStop() || (process.caughtSignals() >>> (SIGCONT - 1) & 1) == 1) {
+    if ((process.caughtSignals() >>> (SIGCONT - 1) & 1) == 1) {
       return true;
     }
-    boolean mayBeInterrupted =
-        process.systemCalls().stream().anyMatch(WaitDecoder::mayBeInterrupted);
-    if (!mayBeInterrupted && !process.isParent()) {
+    if (!process.isParent()) {
       return false;
     }
     ProgramKind kind =
         ProgramKind.classifyExecutable(StoppedProcess.readLink(process.pid(), "exe"));
-    return kind == ProgramKind.OTHER || (kind == ProgramKind.PYTHON && process.isParent());
+    return kind == ProgramKind.OTHER || kind == ProgramKind.PYTHON || kind == ProgramKind.SHELL;
   }
 
   /** A stop through a cgroup is not {@code signaled}, unless a debugger has joined it. */
   Optional<Observer> findObserver(boolean signaled) {
     return processes.stream()
-        .flatMap(
-            process ->
-                (signaled ? findSignalObserver(process) : Optional.<Observer>empty())
-                    .or(() -> findInterruptedCall(process)).stream())
+        .filter(_ -> signaled)
+        .flatMap(process -> findSignalObserver(process).stream())
         .max(Comparator.comparing(Observer::mayHang));
   }
 
@@ -62,6 +60,9 @@ final class StopObservers {
     if (mayWatchChildren(process) && isNotifiedOfChildStop(process) && !process.isGoProgram()) {
       return describeObserver(
           process, "is notified when a child stops or continues", /* mayHang= */ true);
+    }
+    if (mayRunChildTrap(process)) {
+      return describeObserver(process, "may have a trap for SIGCHLD", /* mayHang= */ false);
     }
     if (process.hasSignal("SigCgt", SIGCONT) && !process.getKind().ignoresTime()) {
       return describeObserver(process, "handles SIGCONT", /* mayHang= */ false);
@@ -80,7 +81,32 @@ final class StopObservers {
   /** The known programs, and Go's runtime, act only on the exit of a child. */
   private boolean mayWatchChildren(StoppedProcess process) {
     return (process.getKind() == ProgramKind.OTHER || process.getKind() == ProgramKind.PYTHON)
-        && processes.stream().anyMatch(child -> child.getParentPid() == process.getPid());
+        && hasChild(process);
+  }
+
+  /**
+   * bash runs a CHLD trap only for a child that has exited, but dash for every SIGCHLD, which then
+   * also ends its {@code wait}. dash handles that signal with or without a trap, so only its script
+   * can tell.
+   */
+  private boolean mayRunChildTrap(StoppedProcess process) {
+    return process.getKind() == ProgramKind.SHELL
+        && !process.getExecutablePath().endsWith("/bash")
+        && hasChild(process)
+        && scripts.listShellScripts(process).stream()
+            .anyMatch(
+                script ->
+                    script
+                        .map(ScriptText::mayTrapChildSignal)
+                        .orElseGet(() -> isInCall(process, BlockingCall.RT_SIGSUSPEND)));
+  }
+
+  private boolean hasChild(StoppedProcess process) {
+    return processes.stream().anyMatch(child -> child.getParentPid() == process.getPid());
+  }
+
+  private static boolean isInCall(StoppedProcess process, BlockingCall call) {
+    return process.getWaits().stream().anyMatch(wait -> wait.callName().equals(call.getName()));
   }
 
   /**
@@ -92,26 +118,13 @@ final class StopObservers {
     return (process.hasSignal("SigCgt", SIGCHLD)
             && (pending || process.hasSignal("SigBlk", SIGCHLD)))
         || (pending && acceptsBlockedSignals(process))
-        || process.findEndedWait(Resumption.REPORTS_CHILD).isPresent();
+        || process.getWaits().stream().anyMatch(ThreadWait::reportsContinuedChild);
   }
 
   /** Others block SIGCHLD only briefly, as while they spawn a child, and then discard it. */
   private static boolean acceptsBlockedSignals(StoppedProcess process) {
     return !process.listDescriptors("anon_inode:[signalfd]").isEmpty()
-        || process.getWaits().stream()
-            .anyMatch(wait -> wait.callName().equals(BlockingCall.RT_SIGTIMEDWAIT.getName()));
-  }
-
-  /** The known programs, and Go's runtime, repeat an interrupted call. */
-  private static Optional<Observer> findInterruptedCall(StoppedProcess process) {
-    if (process.getKind() != ProgramKind.OTHER) {
-      return Optional.empty();
-    }
-    return process
-        .findEndedWait(Resumption.INTERRUPTED)
-        .filter(_ -> !process.isGoProgram())
-        .map(wait -> "was in " + wait.callName() + ", which a stop interrupts")
-        .flatMap(mechanism -> describeObserver(process, mechanism, /* mayHang= */ false));
+        || isInCall(process, BlockingCall.RT_SIGTIMEDWAIT);
   }
 
   private static Optional<Observer> describeObserver(

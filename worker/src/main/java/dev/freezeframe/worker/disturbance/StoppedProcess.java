@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import dev.freezeframe.worker.linux.ProcessTable;
 import dev.freezeframe.worker.linux.SocketProperties;
+import dev.freezeframe.worker.linux.ThreadStatus;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
@@ -34,7 +35,7 @@ final class StoppedProcess {
   private final Path directory;
   private final String executablePath;
   private final ProgramKind kind;
-  private final String status;
+  private final ThreadStatus status;
   private final long stopNanos;
   private final Map<Integer, String> descriptorTargets = new HashMap<>();
   private final Map<Integer, SocketProperties> sockets = new HashMap<>();
@@ -47,7 +48,7 @@ final class StoppedProcess {
     directory = Path.of("/proc/" + pid);
     executablePath = readLink(pid, "exe");
     kind = ProgramKind.classifyExecutable(executablePath);
-    status = "\n" + readText("status");
+    status = new ThreadStatus(readText("status"));
     this.stopNanos = stopNanos;
   }
 
@@ -83,38 +84,25 @@ final class StoppedProcess {
     return waits;
   }
 
-  /** Returns a wait that the thaw will end with {@code resumption} instead of restarting it. */
-  Optional<ThreadWait> findEndedWait(ThreadWait.Resumption resumption) {
-    return (waits != null ? waits : new WaitDecoder(this, stopNanos).decodeInterruptibleCalls())
-        .stream().filter(wait -> wait.resumption() == resumption).findFirst();
-  }
-
   /** A process whose main thread has exited is alive while it has other threads. */
   boolean isAlive() {
-    String state = getStatusField("State");
+    String state = status.getField("State");
     return !state.isEmpty() && !(state.startsWith("Z") && getStatusNumber("Threads") == 1);
   }
 
   /** Returns the program's name and PID, as the process lists of the debugger show them. */
   String describeProcess() {
-    return "%s (PID %d)".formatted(getStatusField("Name"), pid);
+    return "%s (PID %d)".formatted(status.getField("Name"), pid);
   }
 
   /** Returns the decimal field {@code name} of the {@code status} file, or 0. */
   int getStatusNumber(String name) {
-    return Integer.parseInt("0" + getStatusField(name));
+    return status.getNumber(name);
   }
 
   /** Returns whether the mask {@code name} of the {@code status} file contains {@code signal}. */
   boolean hasSignal(String name, int signal) {
-    return (Long.parseUnsignedLong("0" + getStatusField(name), 16) >>> (signal - 1) & 1) == 1;
-  }
-
-  private String getStatusField(String name) {
-    int start = status.indexOf("\n" + name + ":\t");
-    return start < 0
-        ? ""
-        : status.substring(start + name.length() + 3, status.indexOf('\n', start + 1));
+    return status.hasSignal(name, signal);
   }
 
   List<String> readArguments() {

@@ -8,9 +8,14 @@ import java.util.Optional;
  *
  * @param callName the system call, for messages
  * @param timeout present for {@code SLEEPING} and {@code TIMED}
+ * @param reportsContinuedChild whether it has {@code WCONTINUED}, so that a thaw by SIGCONT ends it
  */
 record ThreadWait(
-    int threadId, Kind kind, String callName, Optional<Timeout> timeout, Resumption resumption) {
+    int threadId,
+    Kind kind,
+    String callName,
+    Optional<Timeout> timeout,
+    boolean reportsContinuedChild) {
   enum Kind {
     /** It executes, or waits for something that proceeds by itself, such as a disk. */
     ACTIVE,
@@ -24,15 +29,6 @@ record ThreadWait(
     TIMED,
     /** The worker may not read its system call. */
     UNKNOWN
-  }
-
-  /** What the system call does at the thaw. */
-  enum Resumption {
-    RESTARTED,
-    /** It returns {@code EINTR} or a short count. */
-    INTERRUPTED,
-    /** It has {@code WCONTINUED}, so it returns a child that SIGCONT has continued. */
-    REPORTS_CHILD
   }
 
   /**

@@ -1,11 +1,6 @@
 package dev.freezeframe.worker.disturbance;
 
-import static dev.freezeframe.worker.disturbance.ThreadWait.Resumption.INTERRUPTED;
-import static dev.freezeframe.worker.disturbance.ThreadWait.Resumption.REPORTS_CHILD;
-import static dev.freezeframe.worker.disturbance.ThreadWait.Resumption.RESTARTED;
-
 import dev.freezeframe.worker.disturbance.ThreadWait.Kind;
-import dev.freezeframe.worker.disturbance.ThreadWait.Resumption;
 import dev.freezeframe.worker.disturbance.ThreadWait.Timeout;
 import dev.freezeframe.worker.linux.BlockingCall;
 import dev.freezeframe.worker.linux.ProcessTable;
@@ -14,16 +9,13 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.time.Instant;
-import java.util.EnumSet;
 import java.util.List;
 import java.util.Optional;
-import java.util.Set;
 import java.util.regex.Pattern;
 
 /**
  * Decodes the {@code syscall} files of a process's threads. A stopped thread still shows the number
- * and the arguments of the call that the stop has interrupted. signal(7) lists the calls that fail
- * with {@code EINTR} after a stop.
+ * and the arguments of the call that the stop has interrupted.
  */
 final class WaitDecoder {
   /** The names of HotSpot's own threads, which the kernel cuts to 15 bytes. */
@@ -33,20 +25,8 @@ final class WaitDecoder {
               + "|Monitor Deflati|Common-Cleaner|Reference Handl|Finalizer|Signal Dispatch"
               + "|Notification Th|Attach Listener|Str(ing)?Dedup");
 
-  private static final Set<BlockingCall> RESTARTED_CALLS =
-      EnumSet.of(
-          BlockingCall.NANOSLEEP,
-          BlockingCall.CLOCK_NANOSLEEP,
-          BlockingCall.POLL,
-          BlockingCall.PPOLL,
-          BlockingCall.SELECT,
-          BlockingCall.PSELECT6,
-          BlockingCall.FUTEX,
-          BlockingCall.RESTART_SYSCALL);
-
   private static final long WORKER_PID = ProcessHandle.current().pid();
   private static final int WCONTINUED = 8;
-  private static final int PIPE_BUF = 4096;
   private static final int POLL_ENTRY_BYTES = 8;
   private static final int MAX_TASK_CONNECTION_COUNT = 64;
   private static final int MAX_CLOCK_ID = 15;
@@ -68,23 +48,11 @@ final class WaitDecoder {
   }
 
   List<ThreadWait> decodeThreads() {
-    return decodeThreads(Set.of());
-  }
-
-  /** Reports a thread in a call that is always restarted as active, which saves most reads. */
-  List<ThreadWait> decodeInterruptibleCalls() {
-    return decodeThreads(RESTARTED_CALLS);
-  }
-
-  private List<ThreadWait> decodeThreads(Set<BlockingCall> ignoredCalls) {
     List<Integer> threadIds =
         process.getStatusNumber("Threads") == 1
             ? List.of(process.getPid())
             : ProcessTable.listThreadIds(process.getPid());
-    return threadIds.stream()
-        .filter(id -> !isJvmThread(id))
-        .map(id -> decodeThread(id, ignoredCalls))
-        .toList();
+    return threadIds.stream().filter(id -> !isJvmThread(id)).map(this::decodeThread).toList();
   }
 
   private boolean isJvmThread(int threadId) {
@@ -92,14 +60,14 @@ final class WaitDecoder {
         && JVM_THREAD_NAME.matcher(process.readText("task/" + threadId + "/comm")).lookingAt();
   }
 
-  private ThreadWait decodeThread(int threadId, Set<BlockingCall> ignoredCalls) {
+  private ThreadWait decodeThread(int threadId) {
     String line = process.readText("task/" + threadId + "/syscall").strip();
     if (line.isEmpty()) {
       return createWait(threadId, Kind.UNKNOWN);
     }
     List<String> fields = List.of(line.split(" ", -1));
     Optional<BlockingCall> call = findCall(line);
-    if (call.isEmpty() || ignoredCalls.contains(call.get())) {
+    if (call.isEmpty()) {
       return createWait(threadId, Kind.ACTIVE);
     }
     long[] arguments =
@@ -114,11 +82,6 @@ final class WaitDecoder {
     }
   }
 
-  /** Judges the content of a {@code syscall} file by the call alone, without its arguments. */
-  static boolean mayBeInterrupted(String line) {
-    return findCall(line).filter(call -> !RESTARTED_CALLS.contains(call)).isPresent();
-  }
-
   /** The line has no arguments if the thread is running. */
   private static Optional<BlockingCall> findCall(String line) {
     int end = line.indexOf(' ');
@@ -126,7 +89,7 @@ final class WaitDecoder {
   }
 
   private static ThreadWait createWait(int threadId, Kind kind) {
-    return new ThreadWait(threadId, kind, "", Optional.empty(), RESTARTED);
+    return new ThreadWait(threadId, kind, "", Optional.empty(), /* reportsContinuedChild= */ false);
   }
 
   /**
@@ -165,10 +128,19 @@ final class WaitDecoder {
         case WAIT4 -> decodeChildWait(arguments[2]);
         case WAITID -> decodeChildWait(arguments[3]);
         case VFORK, PAUSE, RT_SIGSUSPEND -> createResult(Kind.BLOCKED);
-        case READ, READV, RECVFROM, RECVMSG, RECVMMSG, ACCEPT, ACCEPT4, CONNECT, SENDMSG, WRITEV ->
-            decodeTransfer(RESTARTED);
-        // A larger write that is blocked returns the number of bytes written so far.
-        case WRITE, SENDTO -> decodeTransfer(arguments[2] > PIPE_BUF ? INTERRUPTED : RESTARTED);
+        case READ,
+            READV,
+            RECVFROM,
+            RECVMSG,
+            RECVMMSG,
+            ACCEPT,
+            ACCEPT4,
+            CONNECT,
+            SENDMSG,
+            SENDTO,
+            WRITE,
+            WRITEV ->
+            decodeTransfer();
         case NANOSLEEP -> createSleep(readRelativeSleep(arguments[0], arguments[1]));
         case CLOCK_NANOSLEEP ->
             createSleep(
@@ -180,38 +152,38 @@ final class WaitDecoder {
         case SELECT -> decodeSelect(/* fractionNanos= */ 1000);
         case PSELECT6 -> decodeSelect(/* fractionNanos= */ 1);
         case FUTEX -> decodeFutex();
-        case EPOLL_WAIT, EPOLL_PWAIT -> createEventWait(convertMillis(arguments[3]), INTERRUPTED);
-        case EPOLL_PWAIT2, SEMTIMEDOP -> createEventWait(readTimeout(arguments[3]), INTERRUPTED);
-        case RT_SIGTIMEDWAIT -> createEventWait(readTimeout(arguments[2]), INTERRUPTED);
-        case IO_GETEVENTS, IO_PGETEVENTS -> createEventWait(readTimeout(arguments[4]), INTERRUPTED);
-        case SEMOP -> createEventWait(Optional.empty(), INTERRUPTED);
-        case IO_URING_ENTER -> createEventWait(Optional.of(Timeout.createUnknown()), INTERRUPTED);
+        case EPOLL_WAIT, EPOLL_PWAIT -> createEventWait(convertMillis(arguments[3]));
+        case EPOLL_PWAIT2, SEMTIMEDOP -> createEventWait(readTimeout(arguments[3]));
+        case RT_SIGTIMEDWAIT -> createEventWait(readTimeout(arguments[2]));
+        case IO_GETEVENTS, IO_PGETEVENTS -> createEventWait(readTimeout(arguments[4]));
+        case SEMOP -> createEventWait(Optional.empty());
+        case IO_URING_ENTER -> createEventWait(Optional.of(Timeout.createUnknown()));
         case FUTEX_WAIT, FUTEX_WAITV, MQ_TIMEDRECEIVE, MQ_TIMEDSEND, RESTART_SYSCALL ->
-            createEventWait(Optional.of(Timeout.createUnknown()), RESTARTED);
+            createEventWait(Optional.of(Timeout.createUnknown()));
       };
     }
 
     private ThreadWait decodeChildWait(long options) {
-      return createEventWait(
-          Optional.empty(), (options & WCONTINUED) == 0 ? RESTARTED : REPORTS_CHILD);
+      return new ThreadWait(
+          threadId, Kind.BLOCKED, call.getName(), Optional.empty(), (options & WCONTINUED) != 0);
     }
 
-    private ThreadWait decodeTransfer(Resumption resumption) throws IOException {
+    private ThreadWait decodeTransfer() throws IOException {
       int descriptorNumber = (int) arguments[0];
       String target = process.readDescriptorTarget(descriptorNumber);
       if (target.startsWith("pipe:")) {
-        return createEventWait(Optional.empty(), resumption);
+        return createEventWait(Optional.empty());
       }
       if (!target.startsWith("socket:")) {
         return createResult(Kind.ACTIVE);
       }
       SocketProperties socket = process.readSocket(descriptorNumber);
       if (socket.timeout().isPositive()) {
-        return createEventWait(Optional.of(boundTimeout(socket.timeout())), INTERRUPTED);
+        return createEventWait(Optional.of(boundTimeout(socket.timeout())));
       }
       return socket.peerPid() == WORKER_PID
           ? createResult(Kind.IN_TASK_CALL)
-          : createEventWait(Optional.empty(), resumption);
+          : createEventWait(Optional.empty());
     }
 
     private ThreadWait decodePoll(Optional<Timeout> timeout) throws IOException {
@@ -220,7 +192,7 @@ final class WaitDecoder {
       }
       return timeout.map(Timeout::isPollingInterval).orElse(true) && pollsOnlyTaskConnections()
           ? createResult(Kind.IN_TASK_CALL)
-          : createEventWait(timeout, RESTARTED);
+          : createEventWait(timeout);
     }
 
     private boolean pollsOnlyTaskConnections() throws IOException {
@@ -248,15 +220,13 @@ final class WaitDecoder {
         return createResult(Kind.BLOCKED);
       }
       Timeout timeout = Timeout.startingAt(stopNanos, readDuration(arguments[4], fractionNanos));
-      return arguments[0] == 0
-          ? createSleep(timeout)
-          : createEventWait(Optional.of(timeout), RESTARTED);
+      return arguments[0] == 0 ? createSleep(timeout) : createEventWait(Optional.of(timeout));
     }
 
     private ThreadWait decodeFutex() throws IOException {
       long command = arguments[1] & FUTEX_COMMAND_MASK;
       if (command == FUTEX_WAIT) {
-        return createEventWait(readTimeout(arguments[3]), RESTARTED);
+        return createEventWait(readTimeout(arguments[3]));
       }
       if (!ABSOLUTE_FUTEX_COMMANDS.contains(command)) {
         return createResult(Kind.ACTIVE);
@@ -264,21 +234,27 @@ final class WaitDecoder {
       boolean wallClock = (arguments[1] & FUTEX_CLOCK_REALTIME) != 0;
       return arguments[3] == 0
           ? createResult(Kind.BLOCKED)
-          : createEventWait(Optional.of(readDeadline(arguments[3], wallClock)), RESTARTED);
+          : createEventWait(Optional.of(readDeadline(arguments[3], wallClock)));
     }
 
     private ThreadWait createResult(Kind kind) {
-      return new ThreadWait(threadId, kind, call.getName(), Optional.empty(), RESTARTED);
+      return new ThreadWait(
+          threadId, kind, call.getName(), Optional.empty(), /* reportsContinuedChild= */ false);
     }
 
     private ThreadWait createSleep(Timeout timeout) {
       return new ThreadWait(
-          threadId, Kind.SLEEPING, call.getName(), Optional.of(timeout), RESTARTED);
+          threadId,
+          Kind.SLEEPING,
+          call.getName(),
+          Optional.of(timeout),
+          /* reportsContinuedChild= */ false);
     }
 
-    private ThreadWait createEventWait(Optional<Timeout> timeout, Resumption resumption) {
+    private ThreadWait createEventWait(Optional<Timeout> timeout) {
       Kind kind = timeout.isPresent() ? Kind.TIMED : Kind.BLOCKED;
-      return new ThreadWait(threadId, kind, call.getName(), timeout, resumption);
+      return new ThreadWait(
+          threadId, kind, call.getName(), timeout, /* reportsContinuedChild= */ false);
     }
   }
 

@@ -4,18 +4,23 @@ import dev.freezeframe.worker.linux.Descriptor;
 import dev.freezeframe.worker.linux.ProcessTable;
 import dev.freezeframe.worker.linux.ReadBuffer;
 import dev.freezeframe.worker.linux.Signal;
+import dev.freezeframe.worker.linux.ThreadStatus;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.locks.LockSupport;
 
 /** Stops a sandbox with {@code cgroup.freeze}, which its processes cannot observe or undo. */
 public final class CgroupFreezer implements Freezer {
   private static final String PROCESS_LIST = "cgroup.procs";
+  private static final Duration SIGNAL_STOP_TIMEOUT = Duration.ofSeconds(10);
+  private static final Duration POLL_INTERVAL = Duration.ofMillis(1);
 
   private final Path directory;
   private final Path thawedDirectory;
@@ -100,28 +105,53 @@ public final class CgroupFreezer implements Freezer {
   /** A debugger waits forever for a frozen process, so a signal stop holds it in the meantime. */
   @Override
   public Closeable permitTracing(int pid) throws IOException {
-    boolean stoppedByTask =
-        new ProcessTable().readStatus(pid).filter(status -> status.state() == 'T').isPresent();
+    boolean stoppedByTask = isInSignalStop(pid);
     // With one signal for the process, the other threads would run until a thread handled it.
     for (int threadId : ProcessTable.listThreadIds(pid)) {
       Signal.STOP.sendToThread(pid, threadId);
     }
-    Closeable signalStop =
+    Closeable permission =
         () -> {
+          Files.writeString(getProcessListFile(), Integer.toString(pid));
           if (!stoppedByTask) {
             Signal.CONTINUE.sendToPid(pid);
           }
         };
     try {
       Files.writeString(thawedDirectory.resolve(PROCESS_LIST), Integer.toString(pid));
-    } catch (IOException e) {
-      signalStop.close();
+      waitForSignalStop(pid);
+    } catch (IOException | RuntimeException e) {
+      permission.close();
       throw e;
     }
-    return () -> {
-      Files.writeString(getProcessListFile(), Integer.toString(pid));
-      signalStop.close();
-    };
+    return permission;
+  }
+
+  /** A debugger would take a SIGSTOP that is still pending for its own, and discard it. */
+  private static void waitForSignalStop(int pid) throws UntraceableProcessException {
+    List<PriorityBoost> boosts =
+        ProcessTable.listThreadIds(pid).stream().map(PriorityBoost::raisePriority).toList();
+    long deadlineNanos = System.nanoTime() + SIGNAL_STOP_TIMEOUT.toNanos();
+    try {
+      while (!isInSignalStop(pid)) {
+        if (System.nanoTime() >= deadlineNanos) {
+          throw new UntraceableProcessException(
+              "the process has not acted on SIGSTOP within "
+                  + SIGNAL_STOP_TIMEOUT.toSeconds()
+                  + " s");
+        }
+        LockSupport.parkNanos(POLL_INTERVAL.toNanos());
+      }
+    } finally {
+      boosts.forEach(PriorityBoost::restorePriority);
+    }
+  }
+
+  private static boolean isInSignalStop(int pid) {
+    var table = new ProcessTable();
+    return ProcessTable.listThreadIds(pid).stream()
+        .map(threadId -> ThreadStatus.readStatus(table, pid, threadId))
+        .allMatch(status -> status.hasState('T') || status.hasExited());
   }
 
   @Override

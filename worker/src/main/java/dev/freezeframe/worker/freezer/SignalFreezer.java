@@ -17,7 +17,6 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.SequencedMap;
-import java.util.SequencedSet;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -52,7 +51,12 @@ public final class SignalFreezer implements Freezer {
   /** In order of discovery, which puts parents before their children. */
   private final SequencedMap<Integer, TrackedProcess> processes = new LinkedHashMap<>();
 
-  private final SequencedSet<Integer> signaledGroupIds = new LinkedHashSet<>();
+  private final Set<Integer> signaledGroupIds = new HashSet<>();
+
+  /** The groups of the processes that the task had stopped before the first signal to a group. */
+  private final Set<Integer> excludedGroupIds = new HashSet<>();
+
+  private boolean confirmed;
   private List<Integer> confirmedPids = List.of();
   private int failedWalkCount;
 
@@ -148,8 +152,11 @@ public final class SignalFreezer implements Freezer {
       }
       groupIds.add(ProcessTable.readGroupId(pid));
     }
-    signaledGroupIds.addAll(groupIds);
-    groupIds.forEach(Signal.STOP::sendToGroup);
+    for (int groupId : groupIds) {
+      if (!tryStopGroup(groupId)) {
+        return Optional.empty();
+      }
+    }
     return Optional.of(threadIds);
   }
 
@@ -158,15 +165,11 @@ public final class SignalFreezer implements Freezer {
    * returns whether those children and its group may be signaled too.
    */
   private boolean signalThreads(int pid, List<Integer> threadIds, List<Integer> pids)
-      throws ErrnoException {
-    TrackedProcess process = trackProcess(pid);
-    if (process.isStoppedByTask() && !signaledGroupIds.contains(ProcessTable.readGroupId(pid))) {
-      // The thaw of its group would continue it.
-      return false;
-    }
+      throws IOException {
+    TrackedProcess process = trackProcessToStop(pid);
     boolean stopped = process.advanceStop().stopped();
     for (int threadId : ProcessTable.listThreadIds(pid)) {
-      if (!stopped && !Signal.STOP.sendToThread(pid, threadId)) {
+      if (!stopped && !process.sendStopToThread(threadId)) {
         return false;
       }
       threadIds.add(threadId);
@@ -184,7 +187,8 @@ public final class SignalFreezer implements Freezer {
   @Override
   public boolean verifyStop() throws IOException {
     List<Integer> pids = new ArrayList<>();
-    return walkTrees(pids) && pids.equals(confirmedPids);
+    confirmed = walkTrees(pids) && pids.equals(confirmedPids);
+    return confirmed;
   }
 
   @Override
@@ -203,11 +207,12 @@ public final class SignalFreezer implements Freezer {
   private boolean walkTrees(List<Integer> pids) throws IOException {
     pids.addAll(rootSource.listRootPids());
     awaitedProcess = null;
+    confirmed = false;
     boolean allStopped = true;
     for (int index = 0; index < pids.size(); index++) {
       int pid = pids.get(index);
       try {
-        TrackedProcess process = trackProcess(pid);
+        TrackedProcess process = trackProcessToStop(pid);
         TrackedProcess.Observation observation = process.advanceStop();
         if (!observation.stopped()) {
           allStopped = false;
@@ -226,14 +231,52 @@ public final class SignalFreezer implements Freezer {
     return allStopped;
   }
 
+  private TrackedProcess trackProcessToStop(int pid) throws IOException {
+    if (failedWalkCount >= WALKS_BEFORE_GROUP_STOP && !processes.containsKey(pid)) {
+      tryStopGroup(ProcessTable.readGroupId(pid));
+    }
+    TrackedProcess process = trackProcess(pid);
+    // Its current group proves nothing, because a signaled process can complete a call of setpgid.
+    if (!signaledGroupIds.isEmpty()) {
+      process.recordGroupSignal();
+    }
+    return process;
+  }
+
+  /**
+   * Returns false for a group with a process that the task has stopped, which a thaw could
+   * continue.
+   */
+  private boolean tryStopGroup(int groupId) throws IOException {
+    if (signaledGroupIds.isEmpty()) {
+      for (int pid : listAllPids()) {
+        try {
+          if (trackProcess(pid).isStoppedByTask()) {
+            excludedGroupIds.add(ProcessTable.readGroupId(pid));
+          }
+        } catch (ErrnoException e) {
+          if (!e.isProcessGone()) {
+            throw e;
+          }
+          forgetProcess(pid);
+        }
+      }
+    }
+    if (excludedGroupIds.contains(groupId)) {
+      return false;
+    }
+    signaledGroupIds.add(groupId);
+    Signal.STOP.sendToGroup(groupId);
+    return true;
+  }
+
+  private List<Integer> listAllPids() throws IOException {
+    return new ProcessTable().listTrees(rootSource.listRootPids());
+  }
+
   private TrackedProcess trackProcess(int pid) throws ErrnoException {
     TrackedProcess process = processes.get(pid);
     if (process == null) {
-      if (failedWalkCount >= WALKS_BEFORE_GROUP_STOP) {
-        int groupId = ProcessTable.readGroupId(pid);
-        signaledGroupIds.add(groupId);
-        Signal.STOP.sendToGroup(groupId);
-      }
       process = new TrackedProcess(pid, buffer);
       processes.put(pid, process);
     }
@@ -250,12 +293,38 @@ public final class SignalFreezer implements Freezer {
   }
 
   @Override
-  public void thaw() {
-    signaledGroupIds.reversed().forEach(Signal.CONTINUE::sendToGroup);
+  public void thaw() throws IOException {
+    // A confirmed stop has recorded every process that its signals have reached.
+    Set<Integer> groupIds = new HashSet<>(confirmed ? Set.of() : signaledGroupIds);
     signaledGroupIds.clear();
+    excludedGroupIds.clear();
+    confirmed = false;
     awaitedProcess = null;
     failedWalkCount = 0;
-    processes.sequencedValues().reversed().forEach(TrackedProcess::thaw);
+    try {
+      if (!groupIds.isEmpty()) {
+        List<Integer> pids = listAllPids();
+        // The ID of a group that has ended can belong to another task by now.
+        groupIds.retainAll(pids.stream().map(ProcessTable::readGroupId).toList());
+        recordGroupSignal(pids);
+      }
+    } finally {
+      processes.sequencedValues().reversed().forEach(TrackedProcess::thaw);
+      // Only a signal to a group reaches the child of a fork in progress.
+      groupIds.forEach(Signal.CONTINUE::sendToGroup);
+    }
+  }
+
+  private void recordGroupSignal(List<Integer> pids) throws ErrnoException {
+    for (int pid : pids) {
+      try {
+        trackProcess(pid).recordGroupSignal();
+      } catch (ErrnoException e) {
+        if (!e.isProcessGone()) {
+          throw e;
+        }
+      }
+    }
   }
 
   /** A process in a signal stop can be traced as it is, and stays stopped after the detach. */

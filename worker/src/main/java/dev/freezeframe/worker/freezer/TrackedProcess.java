@@ -10,7 +10,6 @@ import dev.freezeframe.worker.linux.ReadBuffer;
 import dev.freezeframe.worker.linux.Signal;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -50,7 +49,12 @@ final class TrackedProcess implements AutoCloseable {
   private final Descriptor directory;
   private final TrackedThread mainThread;
   private final Map<Integer, TrackedThread> otherThreads = new HashMap<>();
+
+  /** Whether this stop has sent SIGSTOP, which the thaw must undo. */
   private boolean signaled;
+
+  /** Whether this stop has found the process stopped, which a tracer's hold would later hide. */
+  private boolean foundStopped;
 
   /** Read just before the first signal, which makes the process runnable. */
   private ChildWait childWait = ChildWait.UNKNOWN;
@@ -78,8 +82,24 @@ final class TrackedProcess implements AutoCloseable {
       // The walk that follows handles the error.
       return false;
     }
-    Signal.STOP.sendToProcess(directory);
+    sendStop();
     return true;
+  }
+
+  private void sendStop() {
+    signaled = true;
+    Signal.STOP.sendToProcess(directory);
+  }
+
+  /** Returns false if the thread is gone or the signal is not permitted. */
+  boolean sendStopToThread(int threadId) {
+    signaled = true;
+    return Signal.STOP.sendToThread(pid, threadId);
+  }
+
+  /** Records that a SIGSTOP to a process group may have reached this process. */
+  void recordGroupSignal() {
+    signaled |= !foundStopped;
   }
 
   /** Observes every thread and sends SIGSTOP if one can still run. */
@@ -100,10 +120,10 @@ final class TrackedProcess implements AutoCloseable {
                 ? mainThread.readChildWait()
                 : ChildWait.UNKNOWN;
       }
-      signaled = true;
-      Signal.STOP.sendToProcess(directory);
-      mainThread.raisePriority();
+      sendStop();
     }
+    // A stopped thread also needs a CPU, to enter the tracer's hold.
+    mainThread.raisePriority();
     if (progress != Progress.RUNNING && !singleThreaded) {
       progress = progress.selectEarlier(advanceOtherThreads(status.threadCount(), children));
     }
@@ -123,10 +143,9 @@ final class TrackedProcess implements AutoCloseable {
         Progress progress = readProgress(thread, thread.readStatus());
         if (progress != Progress.STOPPED) {
           // The kernel may have left the process's signal to a thread that waits in vfork.
-          signaled = true;
-          Signal.STOP.sendToThread(pid, thread.getThreadId());
-          thread.raisePriority();
+          sendStopToThread(thread.getThreadId());
         }
+        thread.raisePriority();
         result = result.selectEarlier(progress);
         if (result != Progress.RUNNING) {
           children.addAll(thread.readChildren());
@@ -154,8 +173,12 @@ final class TrackedProcess implements AutoCloseable {
 
   /** A vfork parent needs a pending SIGSTOP, in case its child calls exec before it stops. */
   private Progress readProgress(TrackedThread thread, ProcessStatus status) throws ErrnoException {
+    foundStopped |= !signaled && status.state() == 'T';
     if (status.isStoppedOrDead()) {
-      return Progress.STOPPED;
+      // A tracer's stop ends when that tracer detaches, so the thread needs a SIGSTOP too.
+      return status.state() == 't' && !signaled && !foundStopped
+          ? Progress.RUNNING
+          : Progress.STOPPED;
     }
     if (!signaled || !status.isUninterruptible()) {
       return Progress.RUNNING;
@@ -164,7 +187,7 @@ final class TrackedProcess implements AutoCloseable {
       return Progress.STOPPED;
     }
     // The state counts only if it was read after a signal to this very thread.
-    return Signal.STOP.sendToThread(pid, thread.getThreadId())
+    return sendStopToThread(thread.getThreadId())
             && thread.readStatusWithoutBlocking().isUninterruptible()
         ? Progress.BLOCKED
         : Progress.RUNNING;
@@ -172,18 +195,7 @@ final class TrackedProcess implements AutoCloseable {
 
   /** Describes the process as the last walk has found it, which must have been stopped. */
   ProcessSummary summarizeStop(boolean isParent) {
-    List<TrackedThread> threads = new ArrayList<>(List.of(mainThread));
-    if (mainThread.getLastStatus().threadCount() > 1) {
-      threads.addAll(otherThreads.values());
-    }
-    boolean inGroupStop = true;
-    List<String> systemCalls = new ArrayList<>();
-    for (TrackedThread thread : threads) {
-      inGroupStop &= thread.getLastStatus().state() == 'T';
-      systemCalls.add(thread.readSystemCall());
-    }
-    return new ProcessSummary(
-        pid, inGroupStop, mainThread.getLastStatus().caughtSignals(), isParent, systemCalls);
+    return new ProcessSummary(pid, mainThread.getLastStatus().caughtSignals(), isParent);
   }
 
   int getParentPid() {
@@ -191,7 +203,8 @@ final class TrackedProcess implements AutoCloseable {
   }
 
   boolean isStoppedByTask() throws ErrnoException {
-    return !signaled && mainThread.readStatus().state() == 'T';
+    foundStopped |= !signaled && mainThread.readStatusWithoutBlocking().state() == 'T';
+    return !signaled && foundStopped;
   }
 
   /**
@@ -211,6 +224,7 @@ final class TrackedProcess implements AutoCloseable {
   void thaw() {
     mainThread.restorePriority();
     otherThreads.values().forEach(TrackedThread::restorePriority);
+    foundStopped = false;
     if (signaled) {
       signaled = false;
       childWait = ChildWait.UNKNOWN;

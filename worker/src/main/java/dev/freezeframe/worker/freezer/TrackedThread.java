@@ -59,15 +59,6 @@ final class TrackedThread implements AutoCloseable {
     return requireNonNull(lastStatus);
   }
 
-  /** Returns an empty string without ptrace access. */
-  String readSystemCall() {
-    try {
-      return systemCallFile.readContent(file -> buffer.readText(file, 0));
-    } catch (ErrnoException _) {
-      return "";
-    }
-  }
-
   /** Must follow the stop signal, after which the thread starts no fork that would inherit it. */
   void raisePriority() {
     if (boost == null) {

@@ -13,10 +13,16 @@ import java.time.Duration;
  * @param networkConnection whether it is an IP socket that does not listen
  * @param peerPid the process at the other end of a Unix socket, or 0
  * @param timeout the greater of {@code SO_RCVTIMEO} and {@code SO_SNDTIMEO}, which is zero for none
+ * @param stream whether its type is {@code SOCK_STREAM}
+ * @param minReceiveBytes its {@code SO_RCVLOWAT}
  */
-public record SocketProperties(boolean networkConnection, int peerPid, Duration timeout) {
+public record SocketProperties(
+    boolean networkConnection, int peerPid, Duration timeout, boolean stream, int minReceiveBytes) {
   private static final int SOL_SOCKET = 1;
+  private static final int SOCK_STREAM = 1;
+  private static final int SO_TYPE = 3;
   private static final int SO_PEERCRED = 17;
+  private static final int SO_RCVLOWAT = 18;
   private static final int SO_RCVTIMEO = 20;
   private static final int SO_SNDTIMEO = 21;
   private static final int SO_ACCEPTCONN = 30;
@@ -40,7 +46,9 @@ public record SocketProperties(boolean networkConnection, int peerPid, Duration 
           Duration.ofMillis(
               Math.max(
                   toMillis(readOption(socket, SO_RCVTIMEO, arena)),
-                  toMillis(readOption(socket, SO_SNDTIMEO, arena)))));
+                  toMillis(readOption(socket, SO_SNDTIMEO, arena)))),
+          readOption(socket, SO_TYPE, arena).get(JAVA_INT, 0) == SOCK_STREAM,
+          readOption(socket, SO_RCVLOWAT, arena).get(JAVA_INT, 0));
     }
   }
 

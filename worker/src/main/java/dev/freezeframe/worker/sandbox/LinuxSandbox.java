@@ -1,10 +1,11 @@
 package dev.freezeframe.worker.sandbox;
 
 import dev.freezeframe.worker.disturbance.Disturbance;
+import dev.freezeframe.worker.disturbance.EventLoopRuntimes;
 import dev.freezeframe.worker.freezer.CgroupFreezer;
-import dev.freezeframe.worker.freezer.Freezer;
 import dev.freezeframe.worker.freezer.KernelWaits;
 import dev.freezeframe.worker.freezer.SignalFreezer;
+import dev.freezeframe.worker.freezer.TracingFreezer;
 import dev.freezeframe.worker.linux.ChildProcess;
 import dev.freezeframe.worker.linux.ParentThread;
 import dev.freezeframe.worker.linux.ProcessSummary;
@@ -59,7 +60,7 @@ final class LinuxSandbox implements Sandbox {
   private final long tag;
   private final SandboxSetup setup;
   private final SchedulingPolicy policy;
-  private final Freezer freezer;
+  private final TracingFreezer freezer;
   private final TracingHold tracingHold;
   private final StopInspector inspector;
   private final Consumer<SandboxExit> exitListener;
@@ -99,10 +100,14 @@ final class LinuxSandbox implements Sandbox {
     this.exitListener = exitListener;
     ReadBuffer buffer = supervisor.getBuffer();
     freezer =
-        cgroupFreezer.isPresent()
-            ? cgroupFreezer.get()
-            : supervisor.coverUntaggedOrphans(
-                new SignalFreezer(() -> listRootPids(buffer), buffer));
+        new TracingFreezer(
+            cgroupFreezer.isPresent()
+                ? cgroupFreezer.get()
+                : supervisor.coverUntaggedOrphans(
+                    new SignalFreezer(() -> listRootPids(buffer), buffer)),
+            () -> listPids(new ProcessTable()),
+            /* usesSignals= */ cgroupFreezer.isEmpty(),
+            EventLoopRuntimes::repeatsEventWait);
     tracingHold = new TracingHold(this, freezer, supervisor.getLoop());
     inspector =
         new StopInspector(
@@ -191,6 +196,11 @@ final class LinuxSandbox implements Sandbox {
     return tracingHold.acquireHold(pid);
   }
 
+  @Override
+  public Closeable permitDebuggers() throws IOException {
+    return freezer.releaseProcesses(_ -> true);
+  }
+
   void watchSetup() throws IOException {
     // The watchdog may have logged the previous holder of the tag after its exit.
     supervisor.getWatchdog().takeKillRecord(tag);
@@ -207,7 +217,9 @@ final class LinuxSandbox implements Sandbox {
     if (!waiting
         || stopRequest.isPresent()
         || tracingHold.isHeld()
-        || !inspector.tryCompleteInspection()) {
+        || !inspector.tryCompleteInspection()
+        || (phase == Phase.STARTED
+            && !freezer.tryPrepareThaw(supervisor.getLoop(), this::executeIfPermitted))) {
       return;
     }
     if (!supervisor.getWatchdog().tryArm(tag)) {
@@ -462,6 +474,7 @@ final class LinuxSandbox implements Sandbox {
     if (main.isPresent()) {
       beginExit();
       processes.get().scope().killProcesses(main.get(), stopped);
+      freezer.stopTracing();
     } else {
       killRemainingProcesses(killedExit);
     }
@@ -509,6 +522,7 @@ final class LinuxSandbox implements Sandbox {
               current.parent().close();
               finishExit(current.scope(), exit);
             });
+    freezer.stopTracing();
   }
 
   private void finishExit(ProcessScope scope, SandboxExit exit) throws IOException {
@@ -524,6 +538,7 @@ final class LinuxSandbox implements Sandbox {
     boolean killedByWatchdog = supervisor.getWatchdog().takeKillRecord(tag);
     supervisor.getTags().releaseTag(tag);
     supervisor.removeSandbox(this);
+    freezer.findInterruption().ifPresent(inspector::recordInterruption);
     disturbance = inspector.findDisturbance();
     outputFiles
         .log()

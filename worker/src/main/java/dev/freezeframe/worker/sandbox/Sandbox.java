@@ -59,4 +59,10 @@ public interface Sandbox {
    * @throws IOException if the sandbox is not confirmed stopped, or is being traced already
    */
   Closeable permitTracing(int pid) throws IOException;
+
+  /**
+   * Until the result is closed, the worker does not trace stopped processes, so that an attached
+   * command can. No stop is confirmed while such a tracer can undo it. This blocks.
+   */
+  Closeable permitDebuggers() throws IOException;
 }

@@ -79,6 +79,10 @@ final class StopInspector {
     detector.discardFindings();
   }
 
+  void recordInterruption(String description) {
+    detector.recordInterruption(description);
+  }
+
   void confirmStop() {
     detector.confirmStop();
     scheduleInspection(++confirmationCount, System.nanoTime(), 0);

@@ -1,6 +1,7 @@
 package dev.freezeframe.worker.debug;
 
 import static dev.freezeframe.worker.sandbox.LauncherFixture.HEARTBEAT_LOOP;
+import static dev.freezeframe.worker.sandbox.LauncherFixture.waitUntil;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -11,9 +12,12 @@ import dev.freezeframe.protocol.ExecFrame;
 import dev.freezeframe.protocol.ExecRequest;
 import dev.freezeframe.protocol.ProcessStacks;
 import dev.freezeframe.protocol.TerminalSettings;
+import dev.freezeframe.worker.disturbance.Disturbance;
+import dev.freezeframe.worker.linux.ProcessTable;
 import dev.freezeframe.worker.sandbox.LauncherFixture;
 import dev.freezeframe.worker.sandbox.LauncherKind;
 import dev.freezeframe.worker.sandbox.RecordingListener;
+import dev.freezeframe.worker.sandbox.TestPrograms;
 import dev.freezeframe.worker.sandbox.TestTask;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
@@ -21,6 +25,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -33,6 +38,9 @@ import org.junit.jupiter.params.provider.EnumSource;
 @ParameterizedClass
 @EnumSource(LauncherKind.class)
 class DebugTest {
+  /** Starts no child, so that the task is one process. */
+  private static final String BUSY_LOOP = "while :; do echo >>heartbeat; done";
+
   @Parameter LauncherKind kind;
   @AutoClose private LauncherFixture fixture;
 
@@ -45,11 +53,7 @@ class DebugTest {
 
   @Test
   void collectsEveryThreadsStackWithoutTheTaskAdvancing() throws Exception {
-    assumeTrue(Files.exists(Path.of("/usr/bin/gdb")), "gdb is not installed");
-    Path yamaScope = Path.of("/proc/sys/kernel/yama/ptrace_scope");
-    assumeTrue(
-        kind.namespaces || !Files.exists(yamaScope) || Files.readAllLines(yamaScope).contains("0"),
-        "Yama forbids tracing");
+    assumeDebuggerCanAttach();
     TestTask task =
         fixture.launchTask(
             """
@@ -59,7 +63,7 @@ class DebugTest {
         for _ in range(2): threading.Thread(target=write_heartbeats).start()
         open("started", "w")'; true
         """);
-    LauncherFixture.waitUntil(() -> Files.exists(task.directory().resolve("started")));
+    waitUntil(() -> Files.exists(task.directory().resolve("started")));
     assertThatThrownBy(new StackCollector(task.sandbox())::collectStacks)
         .hasMessageContaining("not frozen");
     var listener = new RecordingListener();
@@ -80,6 +84,162 @@ class DebugTest {
     assertThat(listener.events).isEmpty();
     task.sandbox().thaw();
     task.waitForHeartbeat();
+  }
+
+  @Test
+  void backtraceLeavesJobSuspendedThatTheTaskHasSuspended() throws Exception {
+    assumeDebuggerCanAttach();
+    TestTask task =
+        fixture.launchTask(
+            """
+            exec bash -mc '(%s) & until [ -s heartbeat ]; do sleep 0.01; done; kill -TSTP $!
+            sh -c "kill -STOP \\$\\$; echo >>heartbeat" & mkfifo gate; read <>gate'
+            """
+                .formatted(BUSY_LOOP));
+    waitUntil(() -> countProcessesInState(task, 'T') == 2 && countProcessesInState(task, 'S') == 1);
+    waitUntil(
+        () ->
+            Files.exists(task.directory().resolve("gate"))
+                && task.sandbox().listProcesses().size() == 3);
+    task.stopSandbox();
+    long heartbeatCount = task.getHeartbeatCount();
+
+    AttemptStacks stacks = new StackCollector(task.sandbox()).collectStacks();
+    task.sandbox().thaw();
+
+    assertThat(stacks.getProcessesList())
+        .as(stacks.toString())
+        .extracting(ProcessStacks::getThreadsCount)
+        .containsExactly(1, 0, 1);
+    assertThat(stacks.getProcesses(1).getError()).contains("job control");
+    waitUntil(() -> countProcessesInState(task, 'T') == 2 && countProcessesInState(task, 'S') == 1);
+    assertThat(task.getHeartbeatCount()).isEqualTo(heartbeatCount);
+  }
+
+  @Test
+  void debuggerMayAttachOnlyOnceEveryThreadHasActedOnItsStop() throws Exception {
+    TestTask task = fixture.launchTask(BUSY_LOOP);
+    task.waitForHeartbeat();
+    task.stopSandbox();
+    int pid = task.sandbox().listProcesses().getFirst().pid();
+    var table = new ProcessTable();
+
+    for (int cycle = 0; cycle < 50; cycle++) {
+      try (var _ = task.sandbox().permitTracing(pid)) {
+        assertThat(table.readStatus(pid).orElseThrow().state()).isEqualTo('T');
+      }
+    }
+  }
+
+  @Test
+  void backtraceDoesNotPreventTheCompletionOfACall(@TempDir Path directory) throws Exception {
+    assumeDebuggerCanAttach();
+    Path program = TestPrograms.compileProgram(directory, "transfer_bytes");
+    TestTask task = fixture.launchTask("exec " + program + " write");
+
+    for (int gate = 1; gate <= 3; gate++) {
+      long heartbeatCount = gate;
+      waitUntil(() -> task.getHeartbeatCount() == heartbeatCount);
+      task.stopSandbox();
+      if (gate == 2) {
+        assertThat(new StackCollector(task.sandbox()).collectStacks().getProcesses(0).toString())
+            .contains("write");
+      }
+      task.sandbox().thaw();
+      Files.createFile(task.directory().resolve("gate-" + gate));
+    }
+
+    assertThat(task.waitForOutput()).isEmpty();
+    assertThat(
+            task.sandbox()
+                .findDisturbance()
+                .filter(Disturbance::affectsSuccess)
+                .map(Disturbance::message)
+                .orElse(""))
+        .doesNotContain("interrupts");
+  }
+
+  @Test
+  void stopOutlastsATracerFromExec() throws Exception {
+    assumeDebuggerCanAttach();
+    TestTask task = fixture.launchTask("echo $$ >pid; " + BUSY_LOOP);
+    task.waitForHeartbeat();
+    CompletableFuture<SessionResult> session = attachTracer(task);
+    waitUntil(() -> countProcessesInState(task, 't') == 1);
+    var listener = new RecordingListener();
+    long heartbeatCount = task.getHeartbeatCount();
+
+    task.sandbox().requestStop(listener);
+    waitUntil(() -> !listener.events.isEmpty() || !listener.delayReasons.isEmpty());
+    assertThat(kind.cgroup || listener.events.isEmpty())
+        .as("a tracer can undo a signal stop")
+        .isTrue();
+    detachTracer(task, session);
+
+    assertThat(listener.takeEvent()).isEqualTo("stopped");
+    assertThat(task.getHeartbeatCount()).isEqualTo(heartbeatCount);
+    task.sandbox().thaw();
+    task.waitForHeartbeat();
+  }
+
+  @Test
+  void thawContinuesProcessToWhichATracerHasAttachedDuringTheStop() throws Exception {
+    assumeDebuggerCanAttach();
+    TestTask task = fixture.launchTask("echo $$ >pid; " + BUSY_LOOP);
+    task.waitForHeartbeat();
+    task.stopSandbox();
+    long heartbeatCount = task.getHeartbeatCount();
+
+    detachTracer(task, attachTracer(task));
+
+    assertThat(task.getHeartbeatCount()).isEqualTo(heartbeatCount);
+    task.sandbox().thaw();
+    task.waitForHeartbeat();
+  }
+
+  /** Like gdb, the tracer uses PTRACE_ATTACH and discards the SIGSTOP that this causes. */
+  private static CompletableFuture<SessionResult> attachTracer(TestTask task) {
+    String script =
+        """
+        import ctypes, os, time
+        pid = int(open("pid").read())
+        assert ctypes.CDLL(None).ptrace(16, pid, None, None) == 0
+        open("attached", "w")
+        while not os.path.exists("detach"): time.sleep(0.005)
+        os.waitpid(pid, os.WNOHANG)
+        """;
+    var session = new CompletableFuture<SessionResult>();
+    Thread.ofPlatform()
+        .start(
+            () -> {
+              try {
+                session.complete(runSession(task, createRequest("python3", "-c", script)));
+              } catch (Exception e) {
+                session.completeExceptionally(e);
+              }
+            });
+    waitUntil(() -> Files.exists(task.directory().resolve("attached")) || session.isDone());
+    return session;
+  }
+
+  private static void detachTracer(TestTask task, CompletableFuture<SessionResult> session)
+      throws IOException {
+    Files.createFile(task.directory().resolve("detach"));
+    assertThat(session.join()).isEqualTo(new SessionResult(0, "", ""));
+  }
+
+  private static long countProcessesInState(TestTask task, char state) {
+    return task.sandbox().listProcesses().stream()
+        .filter(process -> process.state() == state)
+        .count();
+  }
+
+  private void assumeDebuggerCanAttach() throws IOException {
+    assumeTrue(Files.exists(Path.of("/usr/bin/gdb")), "gdb is not installed");
+    Path yamaScope = Path.of("/proc/sys/kernel/yama/ptrace_scope");
+    assumeTrue(
+        kind.namespaces || !Files.exists(yamaScope) || Files.readAllLines(yamaScope).contains("0"),
+        "Yama forbids tracing");
   }
 
   @Test

@@ -135,11 +135,29 @@ class DisturbanceTest {
     addSignalCase("sh -c 'trap : CONT; sleep 600; :'", ".* handles SIGCONT");
     addCase("plain epoll", ".* was in epoll_p?wait, which a stop interrupts");
     addCase("plain receive_timeout", ".* was in read, which a stop interrupts");
-    addCase("plain large_write", ".* was in write, which a stop interrupts");
+    addCase("plain low_water_mark", ".* was in read, which a stop interrupts");
+    addSignalCase("sh -c 'trap : CHLD; sleep 600 & wait; :'", ".* may have a trap for SIGCHLD");
 
     waitUntilBlocked();
     stopAndThaw(Duration.ZERO);
 
+    assertConclusions();
+  }
+
+  @Test
+  void callThatIsRestartedOrCompletedStillWaitsAfterTheThaw() throws Exception {
+    List<TestTask> tasks =
+        List.of(
+            addCase("plain untimed_epoll; echo >ended", UNDISTURBED),
+            addCase("plain large_write; echo >ended", UNDISTURBED));
+
+    for (int cycle = 0; cycle < 2; cycle++) {
+      waitUntilBlocked();
+      stopAndThaw(Duration.ZERO);
+    }
+    waitUntilBlocked();
+
+    assertThat(tasks).noneMatch(task -> Files.exists(task.directory().resolve("ended")));
     assertConclusions();
   }
 

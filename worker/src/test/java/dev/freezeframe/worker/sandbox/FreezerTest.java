@@ -185,10 +185,73 @@ class FreezerTest {
     task.waitForHeartbeat();
     var listener = new RecordingListener();
     task.stopSandbox(listener);
+    // Only the signal stop holds a process that is left to a debugger.
+    try (var _ = task.sandbox().permitDebuggers()) {
+      LauncherFixture.sendSignal("CONT", task.listPids().getFirst());
+      assertThat(listener.takeEvent()).isEqualTo("continued");
+      assertThat(listener.takeEvent()).isEqualTo("stopped");
+      task.assertNoHeartbeat();
+    }
+  }
+
+  @Test
+  void foreignContinueSignalLetsNothingExecute() throws Exception {
+    fixture.policy = SchedulingPolicy.NORMAL;
+    TestTask task = fixture.launchTask("while :; do echo >>heartbeat; done");
+    task.waitForHeartbeat();
+    var listener = new RecordingListener();
+    task.stopSandbox(listener);
+    long expectedCount = task.getHeartbeatCount();
+
     LauncherFixture.sendSignal("CONT", task.listPids().getFirst());
-    assertThat(listener.takeEvent()).isEqualTo("continued");
-    assertThat(listener.takeEvent()).isEqualTo("stopped");
     task.assertNoHeartbeat();
+    try (var _ = task.sandbox().permitDebuggers()) {
+      task.assertNoHeartbeat();
+    }
+
+    assertThat(task.getHeartbeatCount()).isEqualTo(expectedCount);
+    assertThat(listener.events).isEmpty();
+    task.sandbox().thaw();
+    task.waitForHeartbeat();
+  }
+
+  @Test
+  void hidesStopOfProcessGroupsFromJobControlShell() throws Exception {
+    // Each level of the tree costs the first stop a walk, so that it comes to signal the group.
+    TestTask task =
+        fixture.launchTask(
+            """
+            echo '[ $1 = 0 ] && { : >nested; exec sleep 600; }; sh nest.sh $(($1 - 1)) & wait' >nest.sh
+            bash -c 'set -m; sh -c "%s"; echo >ended' &
+            sleep 1.2; sh nest.sh 40
+            """
+                .formatted(HEARTBEAT_LOOP));
+    waitUntil(() -> Files.exists(task.directory().resolve("nested")));
+
+    for (int cycle = 0; cycle < 3; cycle++) {
+      task.stopSandbox();
+      task.sandbox().thaw();
+      task.waitForHeartbeat();
+    }
+
+    assertThat(task.directory().resolve("ended")).doesNotExist();
+  }
+
+  @Test
+  void thawContinuesProcessThatWasInExecFromAnotherThread(@TempDir Path directory)
+      throws Exception {
+    Path program = TestPrograms.compileProgram(directory, "execute_from_thread");
+    fixture.policy = SchedulingPolicy.NORMAL;
+    TestTask task = fixture.launchTask("for i in 1 2 3 4; do " + program + " & done; wait");
+
+    for (int cycle = 0; cycle < 200; cycle++) {
+      task.waitForHeartbeat();
+      task.stopSandbox();
+      task.sandbox().thaw();
+    }
+    Files.createFile(task.directory().resolve("end"));
+
+    assertThat(task.waitForOutput()).isEmpty();
   }
 
   @Test

@@ -8,7 +8,7 @@ public enum LauncherKind {
   SUBREAPER_CGROUP(false, true);
 
   public final boolean namespaces;
-  final boolean cgroup;
+  public final boolean cgroup;
 
   LauncherKind(boolean namespaces, boolean cgroup) {
     this.namespaces = namespaces;

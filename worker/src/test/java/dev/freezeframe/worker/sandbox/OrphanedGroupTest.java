@@ -14,7 +14,6 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -62,7 +61,7 @@ class OrphanedGroupTest {
       throws Exception {
     // Skips the test if the machine lacks a feature.
     new LauncherFixture(directory, kind).close();
-    List<String> commands = listCommands(kind);
+    List<String> commands = listCommands();
     Process worker = startWorker(directory, kind, commands);
     List<Descriptor> livenessPipes = new ArrayList<>();
     try {
@@ -132,24 +131,17 @@ class OrphanedGroupTest {
   }
 
   /** The commands differ in their process groups: {@code timeout} creates one for itself. */
-  private static List<String> listCommands(LauncherKind kind) {
-    List<String> commands = new ArrayList<>();
-    Collections.addAll(
-        commands,
+  private static List<String> listCommands() {
+    return List.of(
         LOOP,
         "(" + LOOP + ") & wait",
         "(while kill -0 $$; do sleep 0.01; done; " + LOOP + ") &",
         "( (" + LOOP + ") & ); sleep 600",
         "exec " + TIMEOUT_COMMAND,
-        "setsid sh -c \"" + LOOP + "\" & wait");
-    if (kind.namespaces) {
-      Collections.addAll(
-          commands,
-          TIMEOUT_COMMAND + "; true",
-          "(" + TIMEOUT_COMMAND + " &); sleep 600",
-          NEW_SESSION_COMMAND);
-    }
-    return commands;
+        "setsid sh -c \"" + LOOP + "\" & wait",
+        TIMEOUT_COMMAND + "; true",
+        "(" + TIMEOUT_COMMAND + " &); sleep 600",
+        NEW_SESSION_COMMAND);
   }
 
   private static Process startWorker(Path directory, LauncherKind kind, List<String> commands)

@@ -11,9 +11,9 @@ public final class RecordingListener implements StopListener {
   public final BlockingQueue<String> events = new LinkedBlockingQueue<>();
 
   /** Kept apart from the events, because any stop can be delayed on a loaded machine. */
-  final List<DelayReason> delayReasons = new CopyOnWriteArrayList<>();
+  public final List<DelayReason> delayReasons = new CopyOnWriteArrayList<>();
 
-  String takeEvent() throws InterruptedException {
+  public String takeEvent() throws InterruptedException {
     return events.poll(LauncherFixture.TIMEOUT.toSeconds(), TimeUnit.SECONDS);
   }
 

@@ -42,6 +42,13 @@ public record TestTask(Sandbox sandbox, Path directory, CompletableFuture<Sandbo
         .isEqualTo("stopped");
   }
 
+  /** Returns once the stop is confirmed or the sandbox has exited. */
+  void tryStopSandbox() {
+    var listener = new RecordingListener();
+    sandbox.requestStop(listener);
+    LauncherFixture.waitUntil(() -> !listener.events.isEmpty() || exit.isDone());
+  }
+
   public long getHeartbeatCount() {
     return directory.resolve("heartbeat").toFile().length();
   }

@@ -61,6 +61,7 @@ class UnprivilegedUserTest {
       strings = {
         "sandbox.FreezerTest",
         "sandbox.DisturbanceTest",
+        "sandbox.InterruptedCallTest",
         "sandbox.WatchdogTest",
         "sandbox.SandboxTest",
         "sandbox.BackgroundProcessTest",

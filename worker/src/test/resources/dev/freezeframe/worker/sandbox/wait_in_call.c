@@ -29,13 +29,18 @@ int main(int argument_count, char **arguments) {
   if (strcmp(mode, "poll") == 0) {
     poll(&(struct pollfd){.fd = pipe_ends[0], .events = POLLIN}, 1, TIMEOUT_SECONDS * 1000);
   } else if (strcmp(mode, "epoll") == 0) {
-    epoll_wait(epoll_create1(0), &(struct epoll_event){0}, 1, -1);
+    epoll_wait(epoll_create1(0), &(struct epoll_event){0}, 1, TIMEOUT_SECONDS * 1000);
+  } else if (strcmp(mode, "untimed_epoll") == 0) {
+    return epoll_wait(epoll_create1(0), &(struct epoll_event){0}, 1, -1) < 0;
   } else if (strcmp(mode, "receive_timeout") == 0) {
     struct timeval timeout = {.tv_sec = TIMEOUT_SECONDS};
     setsockopt(sockets[0], SOL_SOCKET, SO_RCVTIMEO, &timeout, sizeof timeout);
     return read(sockets[0], buffer, 1) < 0;
   } else if (strcmp(mode, "large_write") == 0) {
     return write(pipe_ends[1], buffer, sizeof buffer) < 0;
+  } else if (strcmp(mode, "low_water_mark") == 0) {
+    setsockopt(sockets[0], SOL_SOCKET, SO_RCVLOWAT, &(int){2}, sizeof(int));
+    return write(sockets[1], buffer, 1) < 0 || read(sockets[0], buffer, 2) < 0;
   } else if (strcmp(mode, "trace") == 0) {
     start_child(1);
     wait(NULL);

@@ -1,0 +1,239 @@
+package dev.freezeframe.worker.tracer;
+
+import dev.freezeframe.worker.linux.ThreadPriority;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.IntPredicate;
+import java.util.function.Supplier;
+
+/**
+ * The thread that traces one sandbox, from its first stop. The kernel accepts ptrace requests only
+ * from the thread that has attached, and attaching can block. Requests take effect in call order.
+ * Thread-safe.
+ */
+public final class TaskTracer implements AutoCloseable {
+  private static final Duration MIN_POLL_DELAY = Duration.ofNanos(50_000);
+  private static final Duration MAX_POLL_DELAY = Duration.ofMillis(10);
+
+  /** Held threads have no event but their death. */
+  private static final Duration HELD_POLL_DELAY = Duration.ofMillis(100);
+
+  private static final long STOPPING = -1;
+
+  private final Supplier<TraceeSet> traceeSetFactory;
+  private final BlockingQueue<Runnable> requests = new LinkedBlockingQueue<>();
+  private final AtomicInteger pendingRequestCount = new AtomicInteger();
+  private final CompletableFuture<String> interruption = new CompletableFuture<>();
+  private final AtomicLong thawCount = new AtomicLong();
+
+  /** {@link #STOPPING}, or else the number of the thaw that is in effect. */
+  private volatile long currentThaw;
+
+  private volatile boolean closed;
+  private Optional<TraceeSet> tracees = Optional.empty();
+
+  /** One filter of PIDs for each debugger that may attach. Only the tracer thread uses these. */
+  private final List<IntPredicate> debuggerFilters = new ArrayList<>();
+
+  private boolean debuggerUsed;
+  private boolean holding;
+
+  /**
+   * @param pidSource lists the sandbox's processes, on any thread
+   * @param usesSignals whether the freezer stops them with SIGSTOP
+   * @param repeatsEventWait whether the process with a given PID is known to repeat an {@code
+   *     epoll_wait} that fails with {@code EINTR}
+   */
+  public TaskTracer(
+      Supplier<List<Integer>> pidSource, boolean usesSignals, IntPredicate repeatsEventWait) {
+    traceeSetFactory =
+        () -> new TraceeSet(pidSource, usesSignals, repeatsEventWait, this::recordInterruption);
+  }
+
+  /** Suspends the completion of calls. Must precede the freezer's first signal. */
+  public void beginStop() {
+    currentThaw = STOPPING;
+    wakeThread();
+  }
+
+  /**
+   * Holds the threads of a stop that the freezer has confirmed, except for those that are left to a
+   * debugger. The result is whether all are held.
+   */
+  public CompletableFuture<Boolean> holdThreads() {
+    return submitRequest(
+        false,
+        () -> {
+          holding = true;
+          return applyHold();
+        });
+  }
+
+  /** Says why a debugger cannot attach to the stopped process {@code pid} without continuing it. */
+  public CompletableFuture<Optional<String>> findAttachmentObstacle(int pid) {
+    return submitRequest(Optional.empty(), () -> getTracees().findAttachmentObstacle(pid));
+  }
+
+  /** Leaves the processes that match {@code pidFilter} untraced during stops. */
+  public CompletableFuture<Boolean> addDebugger(IntPredicate pidFilter) {
+    return submitRequest(
+        false,
+        () -> {
+          debuggerUsed = true;
+          debuggerFilters.add(pidFilter);
+          return holding && applyHold();
+        });
+  }
+
+  /** Undoes {@link #addDebugger}. Both have the result of {@link #holdThreads}. */
+  public CompletableFuture<Boolean> removeDebugger(IntPredicate pidFilter) {
+    return submitRequest(false, () -> debuggerFilters.remove(pidFilter) && holding && applyHold());
+  }
+
+  /** Must complete before each thaw. A failure counts as an interruption. */
+  public CompletableFuture<Boolean> examineCalls(boolean stopConfirmed) {
+    return submitRequest(
+            false,
+            () -> {
+              holding = false;
+              if (debuggerUsed) {
+                getTracees().discardAttachmentSignals();
+              }
+              getTracees().examineCalls(stopConfirmed);
+              return true;
+            })
+        .exceptionally(
+            failure -> {
+              recordFailure(failure);
+              return false;
+            });
+  }
+
+  /** Completes the shortened calls. Must follow the freezer's thaw. */
+  public void endStop() {
+    currentThaw = thawCount.incrementAndGet();
+    wakeThread();
+  }
+
+  /** Returns whether a request is in progress, during which stopped threads can look runnable. */
+  public boolean isBusy() {
+    return pendingRequestCount.get() > 0;
+  }
+
+  /** Describes the first call that a stop can have changed. It is set before that call returns. */
+  public Optional<String> findInterruption() {
+    return interruption.isDone() ? Optional.of(interruption.join()) : Optional.empty();
+  }
+
+  /** Ends the thread, and thereby kills its tracees and passes them to their parents. */
+  @Override
+  public synchronized void close() {
+    closed = true;
+    wakeThread();
+  }
+
+  private boolean applyHold() {
+    boolean complete = getTracees().holdThreads(() -> closed);
+    if (debuggerFilters.isEmpty()) {
+      return complete;
+    }
+    getTracees()
+        .releaseProcesses(pid -> debuggerFilters.stream().anyMatch(filter -> filter.test(pid)));
+    return false;
+  }
+
+  private synchronized TraceeSet getTracees() {
+    return tracees.orElseThrow();
+  }
+
+  private synchronized void wakeThread() {
+    if (tracees.isPresent()) {
+      requests.add(() -> {});
+    }
+  }
+
+  /** Once the tracer is closed, the result is {@code closedResult}. */
+  private synchronized <T> CompletableFuture<T> submitRequest(T closedResult, Supplier<T> action) {
+    if (closed) {
+      return CompletableFuture.completedFuture(closedResult);
+    }
+    if (tracees.isEmpty()) {
+      TraceeSet newTracees = traceeSetFactory.get();
+      try {
+        ThreadPriority.FREEZE_PATH
+            .createThreadFactory("sandbox-tracer")
+            .newThread(() -> runThread(newTracees))
+            .start();
+      } catch (OutOfMemoryError e) {
+        // The JVM reports a limit on processes in this way.
+        return CompletableFuture.failedFuture(e);
+      }
+      tracees = Optional.of(newTracees);
+    }
+    pendingRequestCount.incrementAndGet();
+    return CompletableFuture.supplyAsync(() -> closed ? closedResult : action.get(), requests::add)
+        .whenComplete((_, _) -> pendingRequestCount.decrementAndGet());
+  }
+
+  private void runThread(TraceeSet ownTracees) {
+    long delayNanos = Long.MAX_VALUE;
+    try {
+      while (!closed) {
+        Runnable request = requests.poll(delayNanos, TimeUnit.NANOSECONDS);
+        if (request != null) {
+          request.run();
+        }
+        boolean active = advanceTracees(ownTracees) || request != null;
+        if (ownTracees.isEmpty()) {
+          delayNanos = Long.MAX_VALUE;
+        } else if (currentThaw == STOPPING && ownTracees.areAllHeld()) {
+          delayNanos = HELD_POLL_DELAY.toNanos();
+        } else {
+          delayNanos =
+              active
+                  ? MIN_POLL_DELAY.toNanos()
+                  : Math.min(delayNanos, MAX_POLL_DELAY.toNanos() / 2) * 2;
+        }
+      }
+    } catch (InterruptedException e) {
+      recordFailure(e);
+    } finally {
+      close();
+      requests.forEach(Runnable::run);
+    }
+  }
+
+  /** Returns whether a tracee has had an event. */
+  private boolean advanceTracees(TraceeSet ownTracees) {
+    try {
+      boolean active = ownTracees.pollEvents();
+      long thaw = currentThaw;
+      if (thaw == STOPPING) {
+        ownTracees.suspendCompletions();
+      } else {
+        ownTracees.resumeThreads(thaw);
+      }
+      return active;
+    } catch (RuntimeException e) {
+      // The next poll tries again, for example once descriptors are available.
+      recordFailure(e);
+      return false;
+    }
+  }
+
+  private void recordFailure(Throwable failure) {
+    recordInterruption("the worker could not examine its system calls: " + failure);
+  }
+
+  private void recordInterruption(String description) {
+    interruption.complete(description);
+  }
+}

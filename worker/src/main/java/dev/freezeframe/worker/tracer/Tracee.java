@@ -1,0 +1,227 @@
+package dev.freezeframe.worker.tracer;
+
+import dev.freezeframe.worker.linux.ProcessTable;
+import dev.freezeframe.worker.linux.Ptrace;
+import dev.freezeframe.worker.linux.Ptrace.Trap;
+import dev.freezeframe.worker.linux.Registers;
+import dev.freezeframe.worker.linux.Signal;
+import java.util.Optional;
+import java.util.function.BiConsumer;
+
+/**
+ * A seized thread, which executes no instruction of its program before it is detached.
+ *
+ * <p>To complete a shortened call, it executes the same {@code syscall} instruction with the
+ * remainder as its arguments. Whenever it is held, its own registers are back in place, with the
+ * sum of the counts as the result. So a signal, a debugger or another stop can follow at any time.
+ */
+final class Tracee {
+  /** What the tracees of one {@link TaskTracer} share. */
+  record Context(
+      Ptrace ptrace,
+      ProcessTable table,
+      CallJudge judge,
+      BiConsumer<TaskThread, String> interruptionListener) {}
+
+  private static final long EAGAIN = -11;
+  private static final long EPIPE = -32;
+  private static final int SIGCHLD = 17;
+  private static final int CLD_STOPPED = 5;
+  private static final int CLD_CONTINUED = 6;
+
+  private sealed interface State {}
+
+  /** It traps once it has a CPU and its call has returned. */
+  private record Interrupting() implements State {}
+
+  /** It is where the kernel delivers signals. */
+  private record Held(Trap trap) implements State {}
+
+  /** It executes the remainder of a call, and has {@code entered} it after the first trap. */
+  private record Completing(String callName, Registers original, boolean entered)
+      implements State {}
+
+  /** It has been detached, or has exited. */
+  private record Released() implements State {}
+
+  private final TaskThread thread;
+  private final int threadId;
+  private final Context context;
+  private final Ptrace ptrace;
+  private State state = new Interrupting();
+
+  /** The last thaw after which the thread was resumed. A trap from before a thaw is outdated. */
+  private long resumedThawCount = -1;
+
+  /** Whether the remainder has shown that the call would have ended here in any case. */
+  private boolean transferEnded;
+
+  /** {@code thread} must have been seized. */
+  Tracee(TaskThread thread, Context context) {
+    this.thread = thread;
+    this.context = context;
+    threadId = thread.threadId();
+    ptrace = context.ptrace();
+    ptrace.interruptThread(threadId);
+  }
+
+  TaskThread getThread() {
+    return thread;
+  }
+
+  boolean isHeld() {
+    return state instanceof Held;
+  }
+
+  boolean isCompleting() {
+    return state instanceof Completing;
+  }
+
+  boolean isReleased() {
+    return state instanceof Released;
+  }
+
+  /** Returns whether a stop signal was in effect when the thread trapped. */
+  boolean isInGroupStop() {
+    return state instanceof Held(Trap trap) && trap.isGroupStop();
+  }
+
+  /** Returns whether that signal was SIGTSTP, SIGTTIN or SIGTTOU. */
+  boolean isSuspendedByJobControl() {
+    return state instanceof Held(Trap trap)
+        && trap.isGroupStop()
+        && trap.signal() != Signal.STOP.getNumber();
+  }
+
+  /** Ends the remainder of a call early, so that the thread becomes held. */
+  void suspendCompletion() {
+    if (isCompleting()) {
+      ptrace.interruptThread(threadId);
+    }
+  }
+
+  /** Handles a new trap or the thread's exit, and returns whether there was one. */
+  boolean pollEvent() {
+    Optional<Trap> trap = isHeld() ? Optional.empty() : ptrace.readTrap(threadId);
+    if (trap.isPresent()) {
+      handleTrap(trap.get());
+      return true;
+    }
+    if (ptrace.tryReap(thread.pid(), threadId)) {
+      state = new Released();
+    }
+    return isReleased();
+  }
+
+  private void handleTrap(Trap trap) {
+    if (!(state instanceof Completing(String callName, Registers original, boolean entered))) {
+      state = new Held(trap);
+    } else if (!trap.isSystemCall()) {
+      ptrace.writeRegisters(threadId, original);
+      state = new Held(trap);
+    } else if (!entered) {
+      state = new Completing(callName, original, /* entered= */ true);
+      ptrace.resumeThread(threadId, 0);
+    } else {
+      long result = ptrace.readRegisters(threadId).map(Registers::getResult).orElse(0L);
+      ptrace.writeRegisters(
+          threadId, original.withResult(original.getResult() + Math.max(result, 0)));
+      transferEnded = result <= 0 && result != CallJudge.EINTR && !CallJudge.isRestartCode(result);
+      // A socket reports some errors only once, and the program has now missed this one.
+      if (transferEnded && result != 0 && result != EAGAIN && result != EPIPE) {
+        reportInterruption(callName);
+      }
+      trapAgain(0);
+    }
+  }
+
+  /** Returns the registers of a held thread. */
+  Optional<Registers> readRegisters() {
+    return isHeld() && Ptrace.supportsRegisters()
+        ? ptrace.readRegisters(threadId)
+        : Optional.empty();
+  }
+
+  /** Judges the call of a held thread, and changes nothing. */
+  CallOutcome findOutcome() {
+    if (!Ptrace.supportsRegisters()) {
+      return context.judge().judgeWithoutRegisters(thread);
+    }
+    return readRegisters()
+        .filter(_ -> !transferEnded)
+        .map(registers -> context.judge().judgeRegisters(thread, registers))
+        .orElse(CallOutcome.UNAFFECTED);
+  }
+
+  /** Restarts or reports the call of a held thread, or else returns it if it needs completion. */
+  Optional<CallOutcome.Shortened> resolveCall() {
+    switch (findOutcome()) {
+      case CallOutcome.Unaffected() -> {}
+      case CallOutcome.Restartable() ->
+          readRegisters()
+              .map(registers -> registers.withResult(CallJudge.ERESTARTNOHAND))
+              .ifPresent(registers -> ptrace.writeRegisters(threadId, registers));
+      case CallOutcome.Interrupted(String callName) -> reportInterruption(callName);
+      case CallOutcome.Shortened shortened -> {
+        return Optional.of(shortened);
+      }
+    }
+    return Optional.empty();
+  }
+
+  /** Lets a held thread continue after the thaw with the number {@code thawCount}. */
+  void resume(long thawCount) {
+    if (!(state instanceof Held(Trap trap))) {
+      return;
+    }
+    Optional<CallOutcome.Shortened> call = resolveCall();
+    Optional<Registers> original = readRegisters();
+    int signal = trap.getDequeuedSignal();
+    if (call.isEmpty() || original.isEmpty()) {
+      detach();
+    } else if (signal != 0 && thread.readStatus(context.table()).hasSignal("SigCgt", signal)) {
+      // The handler ends the call, as it would have without the stop unless that has sent its
+      // signal.
+      if (isCausedByStop(trap)) {
+        reportInterruption(call.get().callName());
+      }
+      detach();
+    } else if (signal != 0 || resumedThawCount != thawCount) {
+      resumedThawCount = thawCount;
+      trapAgain(signal);
+    } else if (trap.isGroupStop()) {
+      // The task has stopped the process itself.
+      detach();
+    } else {
+      state = new Completing(call.get().callName(), original.get(), /* entered= */ false);
+      ptrace.writeRegisters(threadId, call.get().remainder());
+      ptrace.resumeThread(threadId, 0);
+    }
+  }
+
+  /** Releases a held thread. */
+  void detach() {
+    if (state instanceof Held(Trap trap)) {
+      state =
+          ptrace.tryDetach(threadId, trap.getDequeuedSignal())
+              ? new Released()
+              : new Interrupting();
+    }
+  }
+
+  private void trapAgain(int signal) {
+    state = new Interrupting();
+    ptrace.interruptThread(threadId);
+    ptrace.resumeThread(threadId, signal);
+  }
+
+  private static boolean isCausedByStop(Trap trap) {
+    return trap.signal() == Signal.CONTINUE.getNumber()
+        || (trap.signal() == SIGCHLD
+            && (trap.code() == CLD_STOPPED || trap.code() == CLD_CONTINUED));
+  }
+
+  private void reportInterruption(String callName) {
+    context.interruptionListener().accept(thread, callName);
+  }
+}

@@ -1,0 +1,45 @@
+package dev.freezeframe.worker.tracer;
+
+import java.util.Arrays;
+import java.util.Locale;
+import java.util.Optional;
+
+/** The x86-64 system calls whose result is a byte count that {@link Transfer} can judge. */
+enum TransferCall {
+  COPY_FILE_RANGE(326),
+  GETRANDOM(318),
+  PREAD64(17),
+  PREADV(295),
+  PREADV2(327),
+  PWRITE64(18),
+  PWRITEV(296),
+  PWRITEV2(328),
+  READ(0),
+  READV(19),
+  RECVFROM(45),
+  RECVMSG(47),
+  SENDFILE(40),
+  SENDMSG(46),
+  SENDTO(44),
+  SPLICE(275),
+  WRITE(1),
+  WRITEV(20);
+
+  private final int number;
+
+  TransferCall(int number) {
+    this.number = number;
+  }
+
+  static Optional<TransferCall> findCall(int callNumber) {
+    return Arrays.stream(values()).filter(call -> call.number == callNumber).findFirst();
+  }
+
+  int getNumber() {
+    return number;
+  }
+
+  String getName() {
+    return name().toLowerCase(Locale.ROOT);
+  }
+}

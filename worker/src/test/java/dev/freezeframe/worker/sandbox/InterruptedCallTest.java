@@ -1,0 +1,202 @@
+package dev.freezeframe.worker.sandbox;
+
+import static dev.freezeframe.worker.sandbox.LauncherFixture.sendSignal;
+import static dev.freezeframe.worker.sandbox.LauncherFixture.waitUntil;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.freezeframe.worker.linux.ProcessTable;
+import dev.freezeframe.worker.linux.SchedulingPolicy;
+import dev.freezeframe.worker.linux.ThreadStatus;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.Parameter;
+import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A system call that a stop has shortened is completed, or else disturbs the command. */
+@ParameterizedClass
+@EnumSource(names = {"NAMESPACES_SIGNAL", "SUBREAPER_SIGNAL", "NAMESPACES_CGROUP"})
+class InterruptedCallTest {
+  private static final int GATE_COUNT = 3;
+
+  private static Path program;
+
+  @Parameter LauncherKind kind;
+  @AutoClose private LauncherFixture fixture;
+
+  @BeforeAll
+  static void compileProgram(@TempDir Path directory) throws Exception {
+    program = TestPrograms.compileProgram(directory, "transfer_bytes");
+  }
+
+  @BeforeEach
+  void createLauncher(@TempDir Path directory) throws IOException {
+    fixture = new LauncherFixture(directory, kind);
+    fixture.policy = SchedulingPolicy.NORMAL;
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "write",
+        "write_fifo",
+        "write_terminal",
+        "write_thread",
+        "writev",
+        "send",
+        "sendmsg",
+        "sendfile_socket",
+        "recv_waitall"
+      })
+  void blockedTransferReturnsItsFullCountAfterSeveralStops(String mode) throws Exception {
+    TestTask task = launchBlockedTransfer(mode);
+
+    for (int gate = 1; gate <= GATE_COUNT; gate++) {
+      task.stopSandbox();
+      task.sandbox().thaw();
+      openGate(task, gate);
+    }
+
+    assertUndisturbedSuccess(task);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"read_zero", "read_urandom", "getrandom", "sendfile", "copy_file_range"})
+  void longTransferReturnsItsFullCount(String mode) throws Exception {
+    TestTask task = fixture.launchTask("exec " + program + " repeat " + mode);
+
+    for (int cycle = 0; cycle < 10; cycle++) {
+      waitForHeartbeatOrExit(task, task.getHeartbeatCount() + 1);
+      task.tryStopSandbox();
+      task.sandbox().thaw();
+    }
+    Files.createFile(task.directory().resolve("gate-" + GATE_COUNT));
+
+    assertUndisturbedSuccess(task);
+  }
+
+  @Test
+  void thawBeforeTheConfirmationCompletesTheCallToo() throws Exception {
+    TestTask task = launchBlockedTransfer("write");
+
+    for (int gate = 1; gate <= GATE_COUNT; gate++) {
+      task.sandbox().requestStop(new RecordingListener());
+      task.sandbox().thaw();
+      openGate(task, gate);
+    }
+
+    assertUndisturbedSuccess(task);
+  }
+
+  @Test
+  void orphanIsNotTakenForExitedWhileItsCallIsCompleted() throws Exception {
+    TestTask task = fixture.launchTask("(" + program + " write && echo complete) &");
+    waitForHeartbeatOrExit(task, 1);
+
+    for (int gate = 1; gate <= GATE_COUNT; gate++) {
+      task.stopSandbox();
+      task.sandbox().thaw();
+      openGate(task, gate);
+    }
+
+    assertThat(task.waitForOutput()).endsWith("complete\n");
+  }
+
+  @Test
+  void transferThatCannotBeCompletedDisturbs() throws Exception {
+    TestTask task = launchBlockedTransfer("recvmsg_waitall");
+
+    task.stopSandbox();
+    task.sandbox().thaw();
+    Files.createFile(task.directory().resolve("gate-1"));
+
+    task.waitForExit();
+    assertThat(task.sandbox().findDisturbance().orElseThrow().message())
+        .endsWith("was in recvmsg, which a stop interrupts");
+  }
+
+  @Test
+  void ignoredSignalDoesNotEndTheCompletion() throws Exception {
+    TestTask task = launchCompletingWrite();
+
+    sendSignal("WINCH", task.listPids().getFirst());
+    openGate(task, 2);
+    openGate(task, 3);
+
+    assertUndisturbedSuccess(task);
+  }
+
+  @Test
+  void handledSignalEndsTheCompletionWithTheSumOfTheCounts() throws Exception {
+    TestTask task = launchCompletingWrite();
+
+    sendSignal("USR1", task.listPids().getFirst());
+
+    waitUntil(() -> task.readLog().endsWith("\n"));
+    long byteCount = Long.parseLong(task.readLog().split(" ", -1)[2]);
+    assertThat(byteCount).isBetween(2L << 20, 3L << 20);
+  }
+
+  @Test
+  void killEndsATaskWhoseCallIsBeingCompleted() throws Exception {
+    TestTask task = launchCompletingWrite();
+
+    task.sandbox().kill();
+
+    assertThat(task.waitForExit()).isEqualTo(new SandboxExit.Signaled(9));
+  }
+
+  @Test
+  void processThatIsKilledDuringTheCompletionIsPassedToItsParent() throws Exception {
+    TestTask task = fixture.launchTask(program + " write_thread >/dev/null 2>&1; echo status $?");
+    waitForHeartbeatOrExit(task, 1);
+    task.stopSandbox();
+    task.sandbox().thaw();
+    openGate(task, 1);
+
+    sendSignal("KILL", task.listPids().get(1));
+
+    assertThat(task.waitForOutput()).endsWith("status 137\n");
+  }
+
+  private TestTask launchCompletingWrite() throws Exception {
+    TestTask task = launchBlockedTransfer("write");
+    task.stopSandbox();
+    task.sandbox().thaw();
+    openGate(task, 1);
+    int pid = task.listPids().getFirst();
+    assertThat(ThreadStatus.readStatus(new ProcessTable(), pid, pid).getNumber("TracerPid"))
+        .isPositive();
+    return task;
+  }
+
+  /** The peer's first heartbeat shows that the call has transferred a part of its bytes. */
+  private TestTask launchBlockedTransfer(String mode) throws IOException {
+    TestTask task = fixture.launchTask("exec " + program + " " + mode);
+    waitForHeartbeatOrExit(task, 1);
+    return task;
+  }
+
+  private static void openGate(TestTask task, int number) throws IOException {
+    Files.createFile(task.directory().resolve("gate-" + number));
+    waitForHeartbeatOrExit(task, number + 1);
+    assertThat(task.readLog()).doesNotContain("instead of");
+  }
+
+  private static void waitForHeartbeatOrExit(TestTask task, long heartbeatCount) {
+    waitUntil(() -> task.getHeartbeatCount() >= heartbeatCount || task.exit().isDone());
+  }
+
+  private static void assertUndisturbedSuccess(TestTask task) throws Exception {
+    assertThat(task.waitForOutput()).isEmpty();
+    assertThat(task.sandbox().findDisturbance()).isEmpty();
+  }
+}
