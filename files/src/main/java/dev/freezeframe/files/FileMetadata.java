@@ -17,9 +17,10 @@ public final class FileMetadata {
   /** A time that is further ahead of a machine's clock has been set explicitly, and is kept. */
   public static final Duration MAX_CLOCK_SKEW = Duration.ofHours(1);
 
-  /** The set-user-ID bit is excluded, because the file would belong to the worker's user. */
-  public static final int PERMISSION_BITS = 0777;
+  /** The set-ID bits are excluded, because the file would belong to the worker's user. */
+  public static final int PERMISSION_BITS = 01777;
 
+  private static final int ACCESS_BITS = 0777;
   private static final int READ_WRITE_BITS = 0666;
 
   private FileMetadata() {}
@@ -31,8 +32,7 @@ public final class FileMetadata {
   /** Records {@code mode} unless a new file or directory would get it under {@code umask}. */
   public static FileEntry.Builder recordMode(FileEntry.Builder entry, int mode, int umask) {
     int defaultMode =
-        (entry.hasDirectory() || entry.getExecutable() ? PERMISSION_BITS : READ_WRITE_BITS)
-            & ~umask;
+        (entry.hasDirectory() || entry.getExecutable() ? ACCESS_BITS : READ_WRITE_BITS) & ~umask;
     return entry.hasSymlinkTarget() || (mode & PERMISSION_BITS) == defaultMode
         ? entry
         : entry.setMode(mode & PERMISSION_BITS);

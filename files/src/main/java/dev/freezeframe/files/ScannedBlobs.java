@@ -33,6 +33,11 @@ public final class ScannedBlobs implements BlobSink, BlobSource {
     sources.putIfAbsent(digest, (_, output) -> copyFile(file, digest, output));
   }
 
+  /** Adds a blob whose {@code source} cannot change, and prefers that to any file. */
+  public void addSource(Digest digest, BlobSource source) {
+    sources.put(digest, source);
+  }
+
   /** Adds a blob that is the concatenation of {@code parts}, which must have been added. */
   public void addConcatenation(Digest digest, List<Digest> parts) {
     sources.putIfAbsent(
@@ -72,6 +77,6 @@ public final class ScannedBlobs implements BlobSink, BlobSource {
   }
 
   public static InvalidTreeException createChangedException(Path file) {
-    return new InvalidTreeException(file + " changed while it was being read");
+    return new ChangedFileException(file);
   }
 }

@@ -75,12 +75,12 @@ final class OutputDirectory implements Closeable {
     for (Map.Entry<String, Output> old : oldOutputs.entrySet()) {
       if (listPrefixes(old.getKey()).anyMatch(paths::contains)) {
         obsoleteSignatures.putAll(old.getValue().signatures());
-      } else if (!hasUnchangedEntry(old.getValue())) {
-        continue;
-      } else if (isComplete) {
-        stalePaths.add(old.getKey());
-      } else {
-        outputs.put(old.getKey(), old.getValue());
+      } else if (hasUnchangedEntry(old.getValue())) {
+        if (isComplete) {
+          stalePaths.add(old.getKey());
+        } else {
+          outputs.put(old.getKey(), old.getValue());
+        }
       }
     }
     for (String path : paths) {

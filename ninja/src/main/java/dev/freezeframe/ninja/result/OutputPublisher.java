@@ -12,8 +12,11 @@ import dev.freezeframe.protocol.FileEntry;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.Comparator;
+import java.util.Deque;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -41,6 +44,7 @@ public final class OutputPublisher {
   private final LocalChanges acceptedChanges = new LocalChanges();
   private final Set<String> conflicts = new TreeSet<>();
   private final Set<String> execDependentPaths = new TreeSet<>();
+  private final Set<String> unorderedPaths = new TreeSet<>();
   private final Set<String> changedOverrides = new TreeSet<>();
 
   /**
@@ -118,6 +122,11 @@ public final class OutputPublisher {
           "These files were left as they are, because their changes may come from exec: "
               + formatPaths(execDependentPaths));
     }
+    if (!unorderedPaths.isEmpty()) {
+      printLine.accept(
+          "These files lack the changes of a failed task, because an independent task has written them too: "
+              + formatPaths(unorderedPaths));
+    }
     if (!changedOverrides.isEmpty()) {
       printLine.accept(
           "These files were left as they are, because the tasks changed a restart's replacement: "
@@ -139,12 +148,21 @@ public final class OutputPublisher {
     LocalChanges changes = new LocalChanges();
     // The tasks in whose sandboxes exec has run, and their descendants.
     BitSet execDependentTasks = new BitSet();
-    for (StagedResult staged : results) {
+    Map<Integer, EdgeResult> resultsByTask =
+        results.stream()
+            .map(StagedResult::result)
+            .collect(Collectors.toMap(EdgeResult::getTask, result -> result));
+    // No result depends on a failed one.
+    for (StagedResult staged :
+        results.stream()
+            .sorted(Comparator.comparing(staged -> staged.result().getFailed()))
+            .toList()) {
       EdgeResult result = staged.result();
       boolean dependsOnExec =
           result.getTouchedByExec()
               || result.getDependenciesList().stream().anyMatch(execDependentTasks::get);
       execDependentTasks.set(result.getTask(), dependsOnExec);
+      BitSet ancestors = result.getFailed() ? findAncestors(result, resultsByTask) : new BitSet();
       for (int index = 0; index < result.getOutputsCount(); index++) {
         FileEntry output = result.getOutputs(index);
         String path = resolvePath(output);
@@ -159,6 +177,14 @@ public final class OutputPublisher {
           changedOverrides.add(path);
         } else if (dependsOnExec && mayChangeSource(output)) {
           execDependentPaths.add(path);
+        } else if (result.getFailed()
+            && changes
+                .findChange(path)
+                .filter(earlier -> isUnseenVersion(earlier, result, ancestors))
+                .isPresent()) {
+          if (!changes.findChange(path).orElseThrow().entry().getFile().equals(output.getFile())) {
+            unorderedPaths.add(path);
+          }
         } else {
           FileEntry.Builder entry = output.toBuilder().setPath(path);
           if (output.hasDirectory()) {
@@ -171,6 +197,29 @@ public final class OutputPublisher {
       }
     }
     return changes;
+  }
+
+  private static BitSet findAncestors(EdgeResult result, Map<Integer, EdgeResult> resultsByTask) {
+    BitSet ancestors = new BitSet();
+    Deque<Integer> pending = new ArrayDeque<>(result.getDependenciesList());
+    while (!pending.isEmpty()) {
+      int task = pending.remove();
+      if (!ancestors.get(task)) {
+        ancestors.set(task);
+        pending.addAll(
+            resultsByTask
+                .getOrDefault(task, EdgeResult.getDefaultInstance())
+                .getDependenciesList());
+      }
+    }
+    return ancestors;
+  }
+
+  /** The leader cannot order two failed writers, or one whose failure has ended the run. */
+  private static boolean isUnseenVersion(LocalChange earlier, EdgeResult result, BitSet ancestors) {
+    return earlier.isFileOrLink()
+        && earlier.task() != result.getTask()
+        && !ancestors.get(earlier.task());
   }
 
   /** {@code stagingDirectory} has the mode that this machine gives a new directory. */

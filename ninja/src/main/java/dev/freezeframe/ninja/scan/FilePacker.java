@@ -3,6 +3,7 @@ package dev.freezeframe.ninja.scan;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import dev.freezeframe.client.storage.CredentialFilter;
+import dev.freezeframe.files.ChangedFileException;
 import dev.freezeframe.files.Digests;
 import dev.freezeframe.files.FileStatus;
 import dev.freezeframe.files.ScannedBlobs;
@@ -44,10 +45,13 @@ final class FilePacker {
   private final FileDigests digests;
   private final CredentialFilter filter;
   private final ScannedBlobs blobs;
+  private final FileSnapshots snapshots;
   private final AtomicLong readBytes = new AtomicLong();
   private final Map<Path, FileEntry.Builder> entries = new ConcurrentHashMap<>();
 
-  FilePacker(FileDigests digests, CredentialFilter filter, ScannedBlobs blobs) {
+  FilePacker(
+      FileDigests digests, CredentialFilter filter, ScannedBlobs blobs, FileSnapshots snapshots) {
+    this.snapshots = snapshots;
     this.filter = filter;
     this.digests = digests;
     this.blobs = blobs;
@@ -58,8 +62,8 @@ final class FilePacker {
     groupFiles(files).parallelStream()
         .forEach(
             group -> {
-              if (isLarge(group.getFirst())) {
-                addLargeFile(group.getFirst());
+              if (hasOwnBlob(group.getFirst())) {
+                addUnpackedFile(group.getFirst(), snapshots.isChanging(group.getFirst()));
               } else if (!tryAddCachedPack(group)) {
                 readPack(group);
               }
@@ -72,15 +76,15 @@ final class FilePacker {
   }
 
   /**
-   * Returns the files of each pack, and each large file by itself. A hash of the path decides where
+   * Returns the files of each pack, and each other file by itself. A hash of the path decides where
    * a pack ends, so that a new, deleted or longer file does not shift the later packs.
    */
-  private static List<List<FileStatus>> groupFiles(List<FileStatus> files) {
+  private List<List<FileStatus>> groupFiles(List<FileStatus> files) {
     List<List<FileStatus>> groups = new ArrayList<>();
     List<FileStatus> pack = new ArrayList<>();
     long packWeight = 0;
     for (FileStatus file : files) {
-      if (isLarge(file)) {
+      if (hasOwnBlob(file)) {
         groups.add(List.of(file));
         continue;
       }
@@ -99,23 +103,33 @@ final class FilePacker {
     return groups;
   }
 
-  private static boolean isLarge(FileStatus file) {
-    return file.sizeBytes() > MAX_PACKED_FILE_BYTES;
+  private boolean hasOwnBlob(FileStatus file) {
+    return file.sizeBytes() > MAX_PACKED_FILE_BYTES || snapshots.isChanging(file);
   }
 
-  private void addLargeFile(FileStatus file) {
+  private void addUnpackedFile(FileStatus file, boolean isChanging) {
     try {
-      Digest digest = digests.getDigest(file);
+      Digest digest = isChanging ? takeSnapshot(file) : digests.getDigest(file);
       // A record as a pack of one file shows that this content has passed the filter.
       if (digests.findPackDigest(List.of(digest)).isPresent() || filter.acceptEntry(file.path())) {
         digests.recordPackDigest(List.of(digest), digest);
         addEntry(file, digest);
       }
+    } catch (ChangedFileException _) {
+      addUnpackedFile(file, /* isChanging= */ true);
     } catch (NoSuchFileException _) {
       // A temporary file has been deleted since its directory was listed.
     } catch (IOException e) {
       throw RootScanner.createReadError(file.path(), e);
     }
+  }
+
+  private Digest takeSnapshot(FileStatus file) throws IOException {
+    Digest digest = snapshots.addFile(file.path());
+    if (!digests.recordDigest(file, digest).equals(digest)) {
+      digests.replaceDigest(file.path(), digest);
+    }
+    return digest;
   }
 
   private boolean tryAddCachedPack(List<FileStatus> files) {
@@ -146,6 +160,8 @@ final class FilePacker {
           existingFiles.add(file);
           length += (int) file.sizeBytes();
         }
+      } catch (ChangedFileException _) {
+        addUnpackedFile(file, /* isChanging= */ true);
       } catch (NoSuchFileException _) {
         // A temporary file has been deleted since its directory was listed.
       } catch (IOException e) {

@@ -51,11 +51,15 @@ final class RootScanner {
   private final Set<Digest> directoryBlobs = ConcurrentHashMap.newKeySet();
 
   RootScanner(
-      FileDigests digests, Set<Path> excludedPaths, CredentialFilter filter, ScannedBlobs blobs) {
+      FileDigests digests,
+      Set<Path> excludedPaths,
+      CredentialFilter filter,
+      ScannedBlobs blobs,
+      FileSnapshots snapshots) {
     this.filter = filter;
     this.excludedPaths = excludedPaths;
     this.blobs = blobs;
-    this.packer = new FilePacker(digests, filter, blobs);
+    this.packer = new FilePacker(digests, filter, blobs, snapshots);
   }
 
   static InvalidWorkflowException createReadError(Path file, IOException cause) {
@@ -99,7 +103,8 @@ final class RootScanner {
   }
 
   private Optional<Node> readNode(Path file) {
-    if (excludedPaths.contains(file)) {
+    // Another build directory may be in use.
+    if (excludedPaths.contains(file) || file.endsWith(".freezeframe-ninja")) {
       return Optional.empty();
     }
     try {

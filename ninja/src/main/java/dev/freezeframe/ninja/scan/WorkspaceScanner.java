@@ -14,6 +14,7 @@ import dev.freezeframe.workflow.InvalidWorkflowException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -54,6 +55,9 @@ public final class WorkspaceScanner {
   }
 
   private record EarlyScan(SourceRoots roots, CompletableFuture<Scan> result) {}
+
+  /** It precedes the first of a command's scans, so a repeated scan knows what has changed. */
+  private static final Instant COMMAND_START_TIME = Instant.now();
 
   private final StateDirectory stateDirectory;
   private final BuildOptions options;
@@ -126,7 +130,13 @@ public final class WorkspaceScanner {
     excludedPaths.addAll(listExcludedPaths(stateDirectory, options));
     ScannedBlobs blobs = new ScannedBlobs();
     CredentialFilter filter = new CredentialFilter(getBuildDirectory());
-    RootScanner scanner = new RootScanner(digests, excludedPaths, filter, blobs);
+    RootScanner scanner =
+        new RootScanner(
+            digests,
+            excludedPaths,
+            filter,
+            blobs,
+            new FileSnapshots(stateDirectory.getPath(), COMMAND_START_TIME, blobs));
     List<FileEntry> entries = new ArrayList<>();
     for (Path root : roots.roots()) {
       filter.checkNamedPath(root);

@@ -16,6 +16,8 @@ import dev.freezeframe.protocol.HashedFile;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
 import java.util.HashSet;
 import java.util.Map;
 import java.util.Random;
@@ -33,6 +35,7 @@ class RootScannerTest {
   private final Random random = new Random(1);
   private final BuildState.Builder state = BuildState.newBuilder();
   private ScannedBlobs blobs = new ScannedBlobs();
+  private Instant commandStartTime = Instant.now().plus(Duration.ofDays(1));
 
   @BeforeEach
   void writeFiles() throws IOException {
@@ -85,6 +88,25 @@ class RootScannerTest {
     assertThat(digests.getSubmittedTimeNanos(unchanged)).isEqualTo(unchanged.modifiedTimeNanos());
   }
 
+  @Test
+  void filesThatHaveChangedSinceTheCommandStartedAreUploadedAsScanned() throws IOException {
+    commandStartTime = Instant.EPOCH;
+    writeFile("build.log", 1_000_000);
+    Set<Digest> scanned = scanBlobs();
+
+    writeFile("build.log", 1_000_100);
+    Files.delete(root.resolve("d0/f0"));
+
+    readAndVerifyBlobs(scanned);
+  }
+
+  @Test
+  void omitsTheStateOfEveryBuildDirectory() throws IOException {
+    writeFile("other/.freezeframe-ninja/state", 300_000);
+
+    assertThat(scanBlobs()).extracting(Digest::getSizeBytes).doesNotContain(300_000L);
+  }
+
   private void readAndVerifyBlobs(Set<Digest> digests) throws IOException {
     for (Digest digest : digests) {
       assertThat(Digests.computeDigest(blobs.readContent(digest))).isEqualTo(digest);
@@ -103,7 +125,13 @@ class RootScannerTest {
   private Set<Digest> scanBlobs() throws IOException {
     FileDigests digests = FileDigests.forNewRun(state.build());
     blobs = new ScannedBlobs();
-    RootScanner scanner = new RootScanner(digests, Set.of(), new CredentialFilter(root), blobs);
+    RootScanner scanner =
+        new RootScanner(
+            digests,
+            Set.of(),
+            new CredentialFilter(root),
+            blobs,
+            new FileSnapshots(root, commandStartTime, blobs));
     Bundle bundle = Bundle.newBuilder().addEntries(scanner.scanRoot(root)).build();
     state.clear().mergeFrom(digests.serializeState());
     assertThat(scanner.getReferencedBlobs()).isEqualTo(FileTrees.listBlobs(bundle, blobs));

@@ -31,6 +31,9 @@ class NinjaPublicationIT {
       strings = {
         "git init -q .",
         "git init -q --object-format=sha256 . && git config index.version 4",
+        "git init -q . && git config core.splitIndex true",
+        "git init -q . && git config core.splitIndex true && git config index.version 4"
+            + " && git config splitIndex.maxPercentChange 100",
         "git init -q $0.main && %s -C $0.main commit -qm root --allow-empty"
             + " && git -C $0.main worktree add -q $0"
       })

@@ -7,7 +7,7 @@ import dev.freezeframe.protocol.Observation;
 import dev.freezeframe.worker.linux.SchedulingPolicy;
 import dev.freezeframe.worker.observation.AccessRecorder;
 import dev.freezeframe.worker.observation.WorkflowObserver;
-import dev.freezeframe.worker.overlay.GitRepositories;
+import dev.freezeframe.worker.overlay.BuildEnvironment;
 import dev.freezeframe.worker.overlay.ScratchDirectories;
 import dev.freezeframe.worker.sandbox.ExposedDirectory;
 import dev.freezeframe.worker.sandbox.OverlayMount;
@@ -87,7 +87,7 @@ final class Workspace {
         roots.map(present -> present.listMounts(getScratchDirectory())).orElse(List.of());
     return new SandboxSpecification(
         specification.getCommand(),
-        roots.isPresent() ? GitRepositories.configureGit(environment) : environment,
+        roots.isPresent() ? BuildEnvironment.addVariables(environment) : environment,
         getPrivateDirectory(),
         logFile,
         List.of(getSocketDirectory(), pythonDirectory),

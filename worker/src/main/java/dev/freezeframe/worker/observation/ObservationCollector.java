@@ -210,7 +210,7 @@ final class ObservationCollector {
     boolean isFile =
         answer.getType() == Observation.Type.FILE
             || answer.getType() == Observation.Type.EXECUTABLE;
-    if (isFile && files.getScope().observesTimestamps() && !files.isHostPath(path)) {
+    if (isFile && files.getScope().observesTimestamps() && evidence.dependsOnAnswer()) {
       answers.add(Observations.observePath(files.selectView(path), path, TIMESTAMP));
     }
   }

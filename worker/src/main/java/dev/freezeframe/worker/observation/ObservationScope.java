@@ -17,7 +17,7 @@ import java.util.stream.Stream;
  * @param preparedDirectories the directories that the worker creates if they are missing
  * @param isOmitted selects the paths that yield no observation
  * @param declaredInputs count as read, with everything below them
- * @param observesTimestamps whether the modification times of the files in {@code roots} count
+ * @param observesTimestamps whether the modification times of the files that it reads count
  */
 public record ObservationScope(
     FileView roots,

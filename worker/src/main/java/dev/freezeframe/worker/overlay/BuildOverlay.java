@@ -1,5 +1,7 @@
 package dev.freezeframe.worker.overlay;
 
+import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
+
 import dev.freezeframe.action.ScratchPaths;
 import dev.freezeframe.files.BlobSink;
 import dev.freezeframe.files.FileMetadata;
@@ -90,16 +92,23 @@ public final class BuildOverlay {
     ScratchPaths scratchPaths = new ScratchPaths(specification.getWorkspace());
     Set<Path> unchangedFiles = copies.listUnchangedFiles();
     List<UpperLayer.Change> outputs = new ArrayList<>();
+    UpperLayer.Change removal = null;
     for (UpperLayer.Change change : upper.listChanges().reversed()) {
       if (change.kind() == UpperLayer.Kind.PARENT
           && (outputs.isEmpty() || !isBelow(outputs.getLast(), change))) {
         continue;
       }
+      // A scratch file that stayed would keep its directory from being deleted or replaced.
+      boolean hasRemovedParent = removal != null && isBelow(change, removal);
       if (!(succeeded && change.path().equals(specification.getEdge().getResponseFile()))
-          && !scratchPaths.containsPath(change.path())
+          && (!scratchPaths.containsPath(change.path()) || hasRemovedParent)
           && change.file().filter(unchangedFiles::contains).isEmpty()
           && !GitRepositories.isSideEffect(change, upper)) {
         outputs.add(change);
+        if (!hasRemovedParent
+            && change.file().filter(file -> Files.isDirectory(file, NOFOLLOW_LINKS)).isEmpty()) {
+          removal = change;
+        }
       }
     }
     return outputs.reversed();
@@ -132,7 +141,7 @@ public final class BuildOverlay {
               .orElseThrow(
                   () ->
                       new InvalidTreeException(
-                          "the response file \"%s\" is behind a symbolic link or outside the source and build directories"
+                          "the response file \"%s\" is outside the source and build directories"
                               .formatted(edge.getResponseFile())));
       Files.writeString(
           upperDirectory.resolve(parent).resolve(Path.of(edge.getResponseFile()).getFileName()),

@@ -1,16 +1,14 @@
 package dev.freezeframe.worker.overlay;
 
 import java.io.IOException;
-import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.Map;
-import java.util.Optional;
 
 /**
  * Makes Git work on a copy of a work tree. Its index caches the inode number, owner and ctime of
  * each file, of which a layer has other ones.
  */
-public final class GitRepositories {
+final class GitRepositories {
   /** In the format in which {@code git -c} passes its options to child processes. */
   private static final String CONFIGURATION = "'core.checkStat=minimal' 'core.trustctime=false'";
 
@@ -20,7 +18,7 @@ public final class GitRepositories {
    * Returns an environment in which Git compares only sizes and modification times, which layers
    * preserve.
    */
-  public static Map<String, String> configureGit(Map<String, String> environment) {
+  static Map<String, String> configureGit(Map<String, String> environment) {
     Map<String, String> configured = new HashMap<>(environment);
     configured.merge(
         "GIT_CONFIG_PARAMETERS", CONFIGURATION, (own, added) -> (added + " " + own).strip());
@@ -33,13 +31,14 @@ public final class GitRepositories {
    */
   static boolean isSideEffect(UpperLayer.Change change, UpperLayer upper) throws IOException {
     String path = "/" + change.path();
-    if (change.file().isEmpty()) {
-      return false;
+    String name = path.substring(path.lastIndexOf('/') + 1);
+    String directory = change.path().substring(0, change.path().length() - name.length());
+    // A refresh of a split index also touches, writes and deletes its shared parts.
+    if (name.equals("index") || name.startsWith(GitIndex.SHARED_INDEX_PREFIX)) {
+      return GitIndex.stageSameContent(
+          file -> upper.findOriginal(directory + file),
+          file -> upper.findCurrent(directory + file));
     }
-    if (path.endsWith("/index")) {
-      Optional<Path> original = upper.findOriginal(change.path());
-      return original.isPresent() && GitIndex.stageSameContent(original.get(), change.file().get());
-    }
-    return path.endsWith(".lock") && path.contains("/.git/");
+    return change.file().isPresent() && path.endsWith(".lock") && path.contains("/.git/");
   }
 }

@@ -8,7 +8,9 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.BasicFileAttributes;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Deque;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -34,6 +36,9 @@ public final class UpperLayer {
     PARENT
   }
 
+  /** The limit of Linux. */
+  private static final int MAX_FOLLOWED_LINK_COUNT = 40;
+
   private final Path directory;
   private final LayerLayout layout;
   private final MergedDirectory lowerRoot;
@@ -46,26 +51,37 @@ public final class UpperLayer {
   }
 
   /**
-   * Returns the directory of {@code path}, relative to a layer. Returns nothing for a path outside
-   * the roots, or behind a symbolic link of {@code lowerLayers}, which a directory above them would
-   * hide.
+   * Returns the directory of {@code path}, relative to a layer, after following the symbolic links
+   * of {@code lowerLayers}. Returns nothing if it is outside the roots.
    */
   static Optional<Path> findParent(String path, LayerLayout layout, List<Path> lowerLayers)
       throws IOException {
-    Path parent = layout.findLayerPath(path).map(Path::getParent).orElse(null);
-    if (parent == null) {
-      return Optional.empty();
-    }
-    MergedDirectory lower = new MergedDirectory(lowerLayers);
-    for (Path name : parent) {
-      MergedDirectory subdirectory = lower.getSubdirectory(name);
-      if (subdirectory.parts().isEmpty()
-          && lower.findChild(name).filter(Files::isSymbolicLink).isPresent()) {
+    MergedDirectory lowerRoot = new MergedDirectory(lowerLayers);
+    Path file = layout.getBuildDirectory().resolve(path).normalize();
+    Deque<Path> names = new ArrayDeque<>();
+    file.resolveSibling("").forEach(names::add);
+    Path resolved = file.getRoot();
+    int linkCount = 0;
+    while (!names.isEmpty()) {
+      Path next = resolved.resolve(names.remove()).normalize();
+      Optional<Path> layerPath = layout.findLayerPath(next.toString());
+      Optional<Path> link =
+          layerPath.isEmpty()
+              ? layerPath
+              : lowerRoot.findDescendant(layerPath.get()).filter(Files::isSymbolicLink);
+      if (link.isEmpty()) {
+        resolved = next;
+      } else if (++linkCount > MAX_FOLLOWED_LINK_COUNT) {
         return Optional.empty();
+      } else {
+        Path target = Files.readSymbolicLink(link.get());
+        for (int index = target.getNameCount() - 1; index >= 0; index--) {
+          names.push(target.getName(index));
+        }
+        resolved = target.isAbsolute() ? target.getRoot() : resolved;
       }
-      lower = subdirectory;
     }
-    return Optional.of(parent);
+    return layout.findLayerPath(resolved.toString());
   }
 
   /**
@@ -88,6 +104,22 @@ public final class UpperLayer {
   /** Returns the lower file that the task found at {@code path}. */
   Optional<Path> findOriginal(String path) throws IOException {
     return lowerRoot.findDescendant(layout.findLayerPath(path).orElseThrow());
+  }
+
+  /** Returns the file that the task has left at {@code path}. */
+  Optional<Path> findCurrent(String path) throws IOException {
+    Path layerPath = layout.findLayerPath(path).orElseThrow();
+    OverlayDirectory parent = OverlayDirectory.openRoot(directory, lowerRoot);
+    for (Path name : layerPath.resolveSibling("")) {
+      Path child = parent.upper().resolve(name);
+      if (Files.exists(child, NOFOLLOW_LINKS) && !Files.isDirectory(child, NOFOLLOW_LINKS)) {
+        return Optional.empty();
+      }
+      parent = parent.getSubdirectory(name);
+    }
+    List<Path> parts = new ArrayList<>(List.of(parent.upper()));
+    parts.addAll(parent.lower().parts());
+    return new MergedDirectory(parts).findChild(layerPath.getFileName());
   }
 
   /** Lists the changes in the order in which to apply them. Each deleted descendant is listed. */
