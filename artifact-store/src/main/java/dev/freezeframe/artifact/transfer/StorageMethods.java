@@ -24,6 +24,7 @@ import dev.freezeframe.protocol.SpecificationBatch;
 import dev.freezeframe.protocol.SpecificationBatchRequest;
 import dev.freezeframe.protocol.StorageStatus;
 import dev.freezeframe.protocol.TaskLogRequest;
+import dev.freezeframe.protocol.WorkerAddress;
 import dev.freezeframe.protocol.WorkerAddressList;
 import dev.freezeframe.protocol.WorkerIdList;
 import dev.freezeframe.transport.rpc.RpcMethod;
@@ -112,6 +113,10 @@ public final class StorageMethods {
   public static final RpcMethod<ConsumerRequest, WorkerAddressList> LOCATE_CONSUMER =
       RpcMethod.of(
           "storage.locateConsumer", ConsumerRequest.parser(), WorkerAddressList.parser(), WORKER);
+
+  /** Asks the leader for a few random workers that may store a copy for the given one. */
+  public static final RpcMethod<WorkerAddress, WorkerAddressList> SAMPLE_PEERS =
+      RpcMethod.of("storage.samplePeers", WorkerAddress.parser(), WorkerAddressList.parser(), WORKER);
 
   /** Asks the leader to audit the caller's pins, because one is damaged. */
   public static final RpcMethod<Empty, Empty> REPORT_DAMAGE =

@@ -6,6 +6,7 @@ import dev.freezeframe.coordinator.control.CoordinatorService;
 import dev.freezeframe.coordinator.state.RefusalException;
 import dev.freezeframe.coordinator.state.RunView;
 import dev.freezeframe.coordinator.state.TaskStates;
+import dev.freezeframe.coordinator.storage.maintenance.RepairPlanner;
 import dev.freezeframe.protocol.AttemptId;
 import dev.freezeframe.protocol.AttemptSpecification;
 import dev.freezeframe.protocol.ConsumerRequest;
@@ -16,12 +17,16 @@ import dev.freezeframe.protocol.SavedBundle;
 import dev.freezeframe.protocol.SpecificationBatch;
 import dev.freezeframe.protocol.SpecificationBatchRequest;
 import dev.freezeframe.protocol.TaskState;
+import dev.freezeframe.protocol.WorkerAddress;
 import dev.freezeframe.protocol.WorkerAddressList;
 import dev.freezeframe.protocol.WorkerId;
 import dev.freezeframe.protocol.WorkerState;
 import dev.freezeframe.transport.rpc.RpcErrorCode;
 import dev.freezeframe.transport.rpc.RpcException;
 import dev.freezeframe.transport.rpc.RpcServer;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
 import java.util.Map;
 import java.util.OptionalInt;
 import java.util.function.Predicate;
@@ -31,6 +36,7 @@ import java.util.function.Predicate;
  * an assigned attempt never change. Their holders and their division into layers can.
  */
 final class SpecificationService {
+  private static final int SAMPLED_PEER_COUNT = 4;
   private static final int MAX_BATCH_BYTES = 256 << 10;
 
   private final CoordinatorService coordinator;
@@ -63,6 +69,18 @@ final class SpecificationService {
         StorageMethods.LOCATE_BUNDLE, translateRefusals((_, attempt) -> locateBundle(attempt)));
     server.registerMethod(
         StorageMethods.LOCATE_CONSUMER, translateRefusals((_, request) -> locateConsumer(request)));
+    server.registerMethod(
+        StorageMethods.SAMPLE_PEERS, translateRefusals((_, worker) -> samplePeers(worker)));
+  }
+
+  private WorkerAddressList samplePeers(WorkerAddress worker) throws InterruptedException {
+    List<WorkerAddress> peers =
+        new ArrayList<>(RepairPlanner.listTargets(Futures.await(coordinator.getCluster())));
+    peers.removeIf(peer -> peer.getMachine().equals(worker.getMachine()));
+    Collections.shuffle(peers);
+    return WorkerAddressList.newBuilder()
+        .addAllWorkers(peers.subList(0, Math.min(peers.size(), SAMPLED_PEER_COUNT)))
+        .build();
   }
 
   private SpecificationBatch getSpecifications(SpecificationBatchRequest request)

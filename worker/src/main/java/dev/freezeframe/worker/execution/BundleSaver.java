@@ -18,6 +18,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -36,14 +37,19 @@ final class BundleSaver {
   /** For this long after a large output, further ones are likely enough to connect in advance. */
   private static final Duration EARLY_CONNECTION_DURATION = Duration.ofMinutes(2);
 
-  private final BlobStore store;
+  private static final Duration SPARE_PEERS_INTERVAL = Duration.ofSeconds(2);
+private static final Duration MAX_SPARE_PEERS_AGE = Duration.ofSeconds(10);
+
+private final BlobStore store;
   private final PinnedBundles pins;
   private final StorageClient client;
   private final LeaderClient leader;
   private final WorkerAddress self;
   private final ReplicaSelector selector;
   private volatile List<WorkerAddress> peers = List.of();
-  private volatile long earlyConnectionExpiryNanos = System.nanoTime();
+  private volatile List<WorkerAddress> sparePeers = List.of();
+private final AtomicLong sparePeersNanos = new AtomicLong(System.nanoTime());
+private volatile long earlyConnectionExpiryNanos = System.nanoTime();
 
   BundleSaver(
       BlobStore store,
@@ -61,6 +67,7 @@ final class BundleSaver {
 
   void setPeers(List<WorkerAddress> peers) {
     this.peers = peers;
+
   }
 
   /** Connects, in the background, to the worker that would get the replica of a large output. */
@@ -92,7 +99,7 @@ final class BundleSaver {
     RpcException failure =
         new RpcException(RpcErrorCode.UNAVAILABLE, "no worker on a second machine is available");
     Duration timeout = StorageClient.computeStallTimeout(writer.getTotalBytes(), stallCount);
-    List<WorkerAddress> candidates = rankCandidates(hints);
+    List<WorkerAddress> candidates = Stream.concat(rankCandidates(hints).stream(), listSparePeers().stream()).distinct().toList();
     for (WorkerAddress peer : candidates) {
       // Only one upload may be abandoned, because this worker may be the slow end.
       boolean mayAbandon = peer.equals(candidates.getFirst()) && hasAlternative(candidates);
@@ -105,8 +112,32 @@ final class BundleSaver {
         }
       }
     }
+    if (!candidates.isEmpty()) {
+      refreshSparePeers();
+    }
     throw failure;
   }
+
+  /** An old sample may have workers that have since been drained. */
+  private List<WorkerAddress> listSparePeers() {
+    return System.nanoTime() - sparePeersNanos.get() < MAX_SPARE_PEERS_AGE.toNanos()
+        ? client.sortByHealth(sparePeers)
+        : List.of();
+  }
+
+  /** All peers may be on one full or cut-off machine, so the next try also has other workers. */
+  private void refreshSparePeers() throws InterruptedException {
+    long nowNanos = System.nanoTime();
+    long lastNanos = sparePeersNanos.get();
+    if (nowNanos - lastNanos >= SPARE_PEERS_INTERVAL.toNanos()
+        && sparePeersNanos.compareAndSet(lastNanos, nowNanos)) {
+      try {
+        sparePeers = leader.samplePeers(self);
+      } catch (RpcException _) {
+sparePeers = List.of();
+}
+}
+}
 
   private SavedBundle saveOnPeer(
       BundleWriter writer,

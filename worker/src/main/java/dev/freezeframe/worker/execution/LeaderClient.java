@@ -85,6 +85,10 @@ final class LeaderClient implements AutoCloseable {
         .getWorkersList();
   }
 
+  List<WorkerAddress> samplePeers(WorkerAddress self) throws RpcException, InterruptedException {
+    return callLeader(StorageMethods.SAMPLE_PEERS, self).getWorkersList();
+  }
+
   /** Tells the leader, in the background and until it answers, that a pin is damaged. */
   void reportDamage() {
     if (!damageUnreported.getAndSet(true)) {

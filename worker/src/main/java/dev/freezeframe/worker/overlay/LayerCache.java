@@ -11,6 +11,7 @@ import dev.freezeframe.protocol.InputHandle;
 import dev.freezeframe.protocol.LayerContent;
 import dev.freezeframe.protocol.LayerPrefetch;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -32,8 +33,7 @@ public final class LayerCache {
   private static final int MAX_UNUSED_LAYERS = 64;
 
   /**
-   * Long enough for the next build of an edit cycle to link most of its files instead of copying
-   * them.
+   * Long enough for the next build of an edit cycle to reuse the layer of its sources.
    */
   private static final Duration UNUSED_LAYER_TIMEOUT = Duration.ofMinutes(10);
 
@@ -85,9 +85,9 @@ public final class LayerCache {
   /** Deletes the layers of the previous incarnation, which were never synced to disk. */
   public LayerCache(Path directory, BlobStore store, BlobFetcher fetcher) throws IOException {
     LocalFiles.deleteRecursively(directory);
-    this.directory = directory;
-    this.store = store;
-    this.writer = new LayerWriter(directory.resolve("copies"), store, fetcher);
+    this.directory = Files.createDirectories(directory);
+this.store = store;
+    this.writer = new LayerWriter( store, fetcher);
   }
 
   /** The layer stays unchanged until {@link #releaseLayer}. */
@@ -105,7 +105,7 @@ public final class LayerCache {
 
   /** Creates a layer that no attempt uses yet, unless disk space is low. */
   public void prefetchLayer(LayerPrefetch request) throws IOException, InterruptedException {
-    if (store.getSpace().getFreeBytes() >= store.getSpace().getHeadroomBytes()) {
+    if (!isLowOnSpace()) {
       acquireLayer(request.getKey(), new LayerLayout(request.getWorkspace()), request::getContent);
       releaseLayer(request.getKey());
     }
@@ -135,7 +135,10 @@ public final class LayerCache {
       if (complete == null) {
         // An attempt that failed or was destroyed may have left a part.
         layer.deleteFiles();
-        complete = writeLayer(layer, layout, source.fetchContent());
+if (isLowOnSpace()) {
+deleteUnusedLayers();
+}
+complete = writeLayer(layer, layout, source.fetchContent());
         layer.complete = complete;
       }
       return complete;
@@ -200,22 +203,22 @@ public final class LayerCache {
     }
   }
 
-  private void evictLayers() {
+  private void deleteUnusedLayers() {
     try {
-      List<CacheEntry> evicted =
-          removeUnusedLayers(
-              store.getSpace().getFreeBytes() < store.getSpace().getHeadroomBytes()
-                  ? 0
-                  : MAX_UNUSED_LAYERS);
-      for (CacheEntry layer : evicted) {
+      for (CacheEntry layer : removeUnusedLayers(isLowOnSpace() ? 0 : MAX_UNUSED_LAYERS)) {
         layer.deleteFiles();
-      }
-      if (!evicted.isEmpty()) {
-        writer.deleteUnusedCopies();
       }
     } catch (IOException e) {
       LOGGER.atWarn().setCause(e).log("cannot delete unused layers");
     }
+  }
+
+  private boolean isLowOnSpace() {
+    return store.getSpace().getFreeBytes() < store.getSpace().getHeadroomBytes();
+  }
+
+  private void evictLayers() {
+    deleteUnusedLayers();
     synchronized (this) {
       evictionScheduled = false;
       scheduleEviction();

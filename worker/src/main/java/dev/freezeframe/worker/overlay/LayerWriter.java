@@ -1,12 +1,10 @@
 package dev.freezeframe.worker.overlay;
 
-import com.google.protobuf.ByteString;
 import dev.freezeframe.artifact.store.BlobStore;
 import dev.freezeframe.artifact.store.ParallelTasks;
 import dev.freezeframe.artifact.store.Reservation;
 import dev.freezeframe.artifact.transfer.BlobFetcher;
 import dev.freezeframe.artifact.transfer.RemoteTree;
-import dev.freezeframe.files.Digests;
 import dev.freezeframe.files.FileMetadata;
 import dev.freezeframe.files.FileTrees;
 import dev.freezeframe.files.InvalidTreeException;
@@ -18,8 +16,6 @@ import dev.freezeframe.protocol.LayerContent;
 import dev.freezeframe.protocol.WorkerAddress;
 import dev.freezeframe.worker.linux.OverlayMarkers;
 import java.io.IOException;
-import java.nio.file.DirectoryStream;
-import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -27,17 +23,13 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Queue;
-import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.stream.Gatherers;
 
 /**
  * Creates read-only layers. Thread-safe.
  *
- * <p>A blob is copied once for each path and modification time, and layers hold hard links to that
- * copy. Linking the blob itself would give equal files one inode, which {@code cp} and {@code tar}
- * notice, and would let later damage to the store reach tasks unverified.
- */
+ * <p>Each layer has its own copy of each file, verified while it is written. A file that shared its inode with the store or with another layer would show a wrong link count to tasks.
+*/
 final class LayerWriter {
   /** Half of the carrier threads. With all of them, the worker would stop serving its blobs. */
   private static final int MAX_COPY_THREADS =
@@ -48,13 +40,13 @@ final class LayerWriter {
   /** The digests of all files would take 40 MB for each version of a large source tree. */
   private static final long MIN_LARGE_FILE_BYTES = 64 << 10;
 
-  private final Path copyDirectory;
+  
   private final BlobStore store;
   private final BlobFetcher fetcher;
   private final PackExtractor extractor;
 
-  LayerWriter(Path copyDirectory, BlobStore store, BlobFetcher fetcher) throws IOException {
-    this.copyDirectory = Files.createDirectories(copyDirectory);
+  LayerWriter(BlobStore store, BlobFetcher fetcher) {
+    
     this.store = store;
     this.fetcher = fetcher;
     this.extractor = new PackExtractor(store);
@@ -167,7 +159,7 @@ final class LayerWriter {
     }
     writeFilesInParallel(layer, unpackedFiles);
     // The parallel threads create most directories of a source tree.
-    extractPacks(layer, PackExtractor.groupFiles(packedFiles));
+    ParallelTasks.runUntilFailure(PackExtractor.groupFiles(packedFiles), MAX_COPY_THREADS, files -> extractor.extractFiles(layer, files));
     for (List<FileEntry> names : entries.getLinkedFiles()) {
       for (FileEntry name : names.subList(1, names.size())) {
         Files.createLink(
@@ -182,27 +174,7 @@ final class LayerWriter {
     }
   }
 
-  private void extractPacks(Path layer, List<List<FileEntry>> packs)
-      throws IOException, InterruptedException {
-    if (!packs.isEmpty()) {
-      Queue<ByteString> keys = new ConcurrentLinkedQueue<>();
-      ParallelTasks.runUntilFailure(
-          packs, MAX_COPY_THREADS, files -> keys.add(extractor.extractFiles(layer, files)));
-      extractor.recordCompleteLayer(layer, keys);
-    }
-  }
 
-  /** Deletes the copies to which no layer has a link. */
-  void deleteUnusedCopies() throws IOException {
-    extractor.forgetDeletedLayers();
-    try (DirectoryStream<Path> copies = Files.newDirectoryStream(copyDirectory)) {
-      for (Path copy : copies) {
-        if (Files.getAttribute(copy, "unix:nlink").equals(1)) {
-          Files.delete(copy);
-        }
-      }
-    }
-  }
 
   /** Gives each entry its path in the layer. */
   private static NetChanges combineChanges(LayerLayout layout, LayerContent content)
@@ -238,37 +210,11 @@ final class LayerWriter {
         batch -> {
           TreeWriter writer = new TreeWriter(layer);
           for (FileEntry file : batch) {
-            writeFile(file, writer);
+            writer.writeEntry(file, store);
+FileMetadata.applyModifiedTime(file, writer.createParents(file.getPath()));
           }
         });
   }
 
-  private void writeFile(FileEntry entry, TreeWriter writer) throws IOException {
-    if (entry.hasInlineContent() || !entry.hasModifiedTimeNs() || entry.getHardLinkId() != 0) {
-      writer.writeEntry(entry, store);
-      FileMetadata.applyModifiedTime(entry, writer.createParents(entry.getPath()));
-      return;
-    }
-    Path file = writer.createParents(entry.getPath());
-    Path copy = copyDirectory.resolve(Digests.toHex(Digests.computeDigest(entry.toByteString())));
-    if (Files.exists(copy) && tryLink(file, copy)) {
-      return;
-    }
-    writer.writeEntry(entry, store);
-    FileMetadata.applyModifiedTime(entry, file);
-    tryLink(copy, file);
-  }
 
-  /**
-   * Fails if {@code link} exists, {@code existing} has been deleted, or the inode has too many
-   * links.
-   */
-  static boolean tryLink(Path link, Path existing) throws IOException {
-    try {
-      Files.createLink(link, existing);
-      return true;
-    } catch (FileSystemException _) {
-      return false;
-    }
-  }
 }

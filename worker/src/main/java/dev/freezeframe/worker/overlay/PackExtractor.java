@@ -1,35 +1,25 @@
 package dev.freezeframe.worker.overlay;
 
-import com.google.protobuf.ByteString;
 import dev.freezeframe.artifact.store.BlobStore;
-import dev.freezeframe.files.Digests;
 import dev.freezeframe.files.FileMetadata;
 import dev.freezeframe.files.InvalidTreeException;
 import dev.freezeframe.files.TreeWriter;
-import dev.freezeframe.protocol.Directory;
 import dev.freezeframe.protocol.FileEntry;
 import java.io.IOException;
 import java.io.OutputStream;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Collection;
 import java.util.List;
-import java.util.Map;
 import java.util.Queue;
-import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Creates the packed files of layers. If an earlier layer has the same files from a pack, they are
- * linked instead of copied. Thread-safe.
+ * Creates the packed files of layers.  Thread-safe.
  */
 final class PackExtractor {
   private final BlobStore store;
 
-  /** The latest layer that has a list of entries, by the SHA-256 of those. */
-  private final Map<ByteString, Path> layersByEntries = new ConcurrentHashMap<>();
 
   PackExtractor(BlobStore store) {
     this.store = store;
@@ -59,40 +49,15 @@ final class PackExtractor {
   /**
    * Creates one list of {@link #groupFiles}, with its parent directories. After an exception, the
    * layer may contain corrupt files.
-   *
-   * @return the key for {@link #recordCompleteLayer}
    */
-  ByteString extractFiles(Path layer, List<FileEntry> files) throws IOException {
-    ByteString key =
-        Digests.computeDigest(Directory.newBuilder().addAllEntries(files).build().toByteString())
-            .getSha256();
-    Path earlierLayer = layersByEntries.get(key);
-    TreeWriter writer = new TreeWriter(layer);
-    Queue<FileEntry> unlinkedFiles = new ArrayDeque<>();
-    for (FileEntry file : files) {
-      if (earlierLayer == null
-          || !LayerWriter.tryLink(
-              writer.createParents(file.getPath()), earlierLayer.resolve(file.getPath()))) {
-        unlinkedFiles.add(file);
-      }
+  void extractFiles(Path layer, List<FileEntry> files) throws IOException {
+    try (var splitter = new PackSplitter(layer, new TreeWriter(layer), new ArrayDeque<>(files))) {
+      store.copyBlob(files.getFirst().getPacked().getPack(), splitter);
+      splitter.finishFiles();
     }
-    if (!unlinkedFiles.isEmpty()) {
-      try (PackSplitter splitter = new PackSplitter(layer, writer, unlinkedFiles)) {
-        store.copyBlob(files.getFirst().getPacked().getPack(), splitter);
-        splitter.finishFiles();
-      }
-    }
-    return key;
   }
 
-  /** Lets later layers link to files of {@code layer}, which no longer changes. */
-  void recordCompleteLayer(Path layer, Collection<ByteString> keys) {
-    keys.forEach(key -> layersByEntries.put(key, layer));
-  }
 
-  void forgetDeletedLayers() {
-    layersByEntries.values().removeIf(Files::notExists);
-  }
 
   /** Takes the content of a pack, and writes its ranges to files. */
   private static final class PackSplitter extends OutputStream {

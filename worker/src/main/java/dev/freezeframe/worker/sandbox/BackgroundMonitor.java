@@ -1,5 +1,6 @@
 package dev.freezeframe.worker.sandbox;
 
+import dev.freezeframe.files.FileStatus;
 import dev.freezeframe.worker.linux.OpenFile;
 import dev.freezeframe.worker.linux.ProcessTable;
 import dev.freezeframe.worker.linux.ProcessUsage;
@@ -19,7 +20,7 @@ import org.slf4j.LoggerFactory;
 /**
  * Decides when a sandbox ends whose shell has exited and left processes behind. It waits for those
  * that have the log open, as Ninja waits for the writers of its pipe, and then for a limited time
- * for those that have an output open. It runs on its own thread, so that it delays no stop.
+ * for those that may still change an output. It runs on its own thread, so that it delays no stop.
  */
 final class BackgroundMonitor {
   private static final Logger LOGGER = LoggerFactory.getLogger(BackgroundMonitor.class);
@@ -87,6 +88,9 @@ final class BackgroundMonitor {
       cleanExit = waitForLogWriters();
     }
     Duration deadline = executionTime.plus(succeeded ? GRACE_PERIOD : Duration.ZERO);
+    if (succeeded && cleanExit.equals(shellExit) && files.hasPrivateOutputs()) {
+      cleanExit = waitForRemainingJobs(deadline);
+    }
     while (true) {
       boolean closed = waitUntil(() -> files.findSavedFileWriter(listPids()).isEmpty(), deadline);
       // A running process could open an output between the last inspection and the kill.
@@ -101,6 +105,27 @@ final class BackgroundMonitor {
       }
       waitOnePoll();
     }
+  }
+
+  /** A job can open an output again later, so its descriptors do not show that it has finished. */
+  private SandboxExit waitForRemainingJobs(Duration deadline)
+      throws IOException, InterruptedException {
+    if (sandbox.listRootPids().isEmpty()) {
+      return shellExit;
+    }
+    Set<FileStatus> initialStatuses = files.readOutputStatuses();
+    if (waitUntil(() -> sandbox.listRootPids().isEmpty(), deadline)) {
+      return shellExit;
+    }
+    String processes = describeProcesses(listPids());
+    if (!files.readOutputStatuses().equals(initialStatuses)) {
+      return new SandboxExit.OutputIncomplete(
+          "an output changed after the command had exited, and the background processes "
+              + processes
+              + " still run; the command must wait for them or end them");
+    }
+    files.log().appendNotice("ending the background processes " + processes);
+    return shellExit;
   }
 
   /** Something other than the task may have the log open too. */

@@ -2,13 +2,16 @@ package dev.freezeframe.worker.sandbox;
 
 import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
 
+import dev.freezeframe.files.FileStatus;
 import dev.freezeframe.worker.linux.OpenFile;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.BasicFileAttributes;
 import java.util.ArrayList;
 import java.util.HashSet;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -34,6 +37,26 @@ record OutputFiles(SandboxSpecification specification, Path workingDirectory, Lo
     return !listSavedDirectories().isEmpty();
   }
 
+  /** Returns whether the task has declared outputs in its private directory. */
+  boolean hasPrivateOutputs() {
+    return !savesUndeclaredFiles() && !specification.outputs().isEmpty();
+  }
+
+  /** Returns a value that differs after any change to the outputs in the private directory. */
+  Set<FileStatus> readOutputStatuses() {
+    Set<FileStatus> statuses = new HashSet<>();
+    for (String output : specification.outputs()) {
+      try (Stream<Path> files = Files.walk(specification.hostWorkingDirectory().resolve(output))) {
+        for (Iterator<Path> iterator = files.iterator(); iterator.hasNext(); ) {
+          statuses.add(FileStatus.readStatus(iterator.next()));
+        }
+      } catch (IOException | UncheckedIOException _) {
+        // The output is missing, unreadable or changing. The save refuses the first two.
+      }
+    }
+    return statuses;
+  }
+
   /** Searches {@code pids} for a writer of a file that is saved, whether declared or not. */
   Optional<Writer> findSavedFileWriter(List<Integer> pids) throws IOException {
     List<Path> paths = new ArrayList<>(listOutputs());
@@ -41,11 +64,10 @@ record OutputFiles(SandboxSpecification specification, Path workingDirectory, Lo
     return findWriter(pids, paths);
   }
 
-  /** An overlay on the private working directory only provides inputs. */
   private List<Path> listSavedDirectories() {
     return specification.overlays().stream()
         .map(OverlayMount::target)
-        .filter(target -> !target.equals(specification.hostWorkingDirectory()))
+        
         .toList();
   }
 

@@ -7,7 +7,6 @@ import com.google.protobuf.ByteString;
 import dev.freezeframe.artifact.store.BlobStore;
 import dev.freezeframe.artifact.store.MissingBlobException;
 import dev.freezeframe.files.Digests;
-import dev.freezeframe.files.LocalFiles;
 import dev.freezeframe.protocol.Digest;
 import dev.freezeframe.protocol.FileEntry;
 import dev.freezeframe.protocol.PackRange;
@@ -38,17 +37,14 @@ class PackExtractorTest {
   }
 
   @Test
-  void laterLayerLinksToAnEarlierOneUnlessThatHasBeenDeleted() throws IOException {
+  void eachLayerHasItsOwnFiles() throws IOException {
     List<FileEntry> files = List.of(describeFile("d/a", 0, 4), describeFile("d/empty", 6, 0));
     Path first = extractLayer("first", files);
     Path second = extractLayer("second", files);
-    assertThat(Files.isSameFile(first.resolve("d/a"), second.resolve("d/a"))).isTrue();
-
-    LocalFiles.deleteRecursively(second);
-    Path third = extractLayer("third", files);
-
-    assertThat(third.resolve("d/a")).hasContent("abcd");
-    assertThat(third.resolve("d/empty")).isEmptyFile();
+    
+assertThat(Files.isSameFile(first.resolve("d/a"), second.resolve("d/a"))).isFalse();
+assertThat(second.resolve("d/a")).hasContent("abcd");
+    assertThat(second.resolve("d/empty")).isEmptyFile();
   }
 
   @Test
@@ -68,7 +64,7 @@ class PackExtractorTest {
 
   private Path extractLayer(String name, List<FileEntry> files) throws IOException {
     Path layer = Files.createDirectory(directory.resolve(name));
-    extractor.recordCompleteLayer(layer, List.of(extractor.extractFiles(layer, files)));
+    extractor.extractFiles(layer, files);
     return layer;
   }
 

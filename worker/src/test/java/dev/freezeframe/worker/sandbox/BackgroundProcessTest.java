@@ -107,6 +107,10 @@ class BackgroundProcessTest {
       TestTask sleeper = fixture.launchTask("sleep 600 &");
       TestTask failure = fixture.launchTask("sleep 600 & exit 3");
       TestTask daemon = fixture.launchTask("sleep 600 >daemon.log 2>&1 & echo >output");
+      TestTask appender =
+          fixture.launchTask("while sleep 0.1; do echo >>output; done >/dev/null 2>&1 &");
+      TestTask shortJob =
+          fixture.launchTask("echo first >output; (sleep 0.3; echo last >>output) >/dev/null 2>&1 &");
       TestTask server = fixture.launchTask(SERVER);
       List<TestTask> outputWriters = new ArrayList<>();
       for (String command :
@@ -121,7 +125,10 @@ class BackgroundProcessTest {
       TestTask serverInBuild = launchInOverlay(fixture, SERVER);
       TestTask mapper = fixture.launchTask(MAPPER);
       assertThat(mapper.waitForExit()).isInstanceOf(SandboxExit.OutputIncomplete.class);
-      assertThat(daemon.waitForOutput()).isEmpty();
+      assertThat(daemon.waitForExit()).isEqualTo(new SandboxExit.Exited(0));
+      assertThat(appender.waitForExit()).isInstanceOf(SandboxExit.OutputIncomplete.class);
+      shortJob.waitForOutput();
+      assertThat(shortJob.directory().resolve("output")).hasContent("first\nlast");
       assertThat(failure.waitForExit()).isEqualTo(new SandboxExit.Exited(3));
       for (TestTask task : outputWriters) {
         assertThat(task.waitForExit())

@@ -98,7 +98,10 @@ public final class RepairPlanner {
     }
     List<Incarnation> lasting = listLastingHolders(saved);
     Set<MachineId> machines = listMachines(lasting);
-    machines.addAll(listMachines(selectHolders(saved, CopyState.UNAUDITED)));
+    // A copy that awaits its audit counts only for as long as that audit can be expected.
+    machines.addAll(
+        listMachines(
+            selectHolders(saved, CopyState.UNAUDITED).stream().filter(this::isReachable).toList()));
     if (machines.size() < REQUIRED_MACHINE_COUNT) {
       List<WorkerAddress> sources =
           saved.getHoldersList().stream().filter(this::isReachable).map(this::getAddress).toList();

@@ -1,5 +1,6 @@
 package dev.freezeframe.coordinator.storage.maintenance;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -105,6 +106,18 @@ class StorageMaintenanceTest {
     advanceSeconds(15);
 
     assertThat(records).anyMatch(LogRecord::hasArtifactsLost);
+  }
+
+  @Test
+  void replacesTheCopyOfARestartedHolderThatCannotBeAudited() {
+    cutOffWorkers.add("a");
+
+    WorkerState.Builder restarted = requireNonNull(workers.get(new WorkerId("a"))).toBuilder();
+    restarted.getRegistrationBuilder().getIncarnationBuilder().setNonce(2);
+    workers.put(new WorkerId("a"), restarted.build());
+    advanceSeconds(5);
+
+    assertThat(records).anyMatch(record -> record.getHoldersChanged().getAddedCount() > 0);
   }
 
   @Test
