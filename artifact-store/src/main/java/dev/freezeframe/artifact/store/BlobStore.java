@@ -258,7 +258,7 @@ public final class BlobStore implements BlobSource {
 
   /** Adds the unreadable files that now read correctly, and deletes corrupt and unused ones. */
   void recoverUnreadableFiles() throws IOException {
-    for (Map.Entry<Digest, BlobFile> entry : unreadableFiles.entrySet()) {
+    for (Map.Entry<Digest, BlobFile> entry : Map.copyOf(unreadableFiles).entrySet()) {
       Digest digest = entry.getKey();
       boolean isIntact = false;
       try {

@@ -116,7 +116,8 @@ public final class StorageMethods {
 
   /** Asks the leader for a few random workers that may store a copy for the given one. */
   public static final RpcMethod<WorkerAddress, WorkerAddressList> SAMPLE_PEERS =
-      RpcMethod.of("storage.samplePeers", WorkerAddress.parser(), WorkerAddressList.parser(), WORKER);
+      RpcMethod.of(
+          "storage.samplePeers", WorkerAddress.parser(), WorkerAddressList.parser(), WORKER);
 
   /** Asks the leader to audit the caller's pins, because one is damaged. */
   public static final RpcMethod<Empty, Empty> REPORT_DAMAGE =

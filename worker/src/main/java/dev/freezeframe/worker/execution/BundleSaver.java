@@ -38,9 +38,9 @@ final class BundleSaver {
   private static final Duration EARLY_CONNECTION_DURATION = Duration.ofMinutes(2);
 
   private static final Duration SPARE_PEERS_INTERVAL = Duration.ofSeconds(2);
-private static final Duration MAX_SPARE_PEERS_AGE = Duration.ofSeconds(10);
+  private static final Duration MAX_SPARE_PEERS_AGE = Duration.ofSeconds(10);
 
-private final BlobStore store;
+  private final BlobStore store;
   private final PinnedBundles pins;
   private final StorageClient client;
   private final LeaderClient leader;
@@ -48,8 +48,8 @@ private final BlobStore store;
   private final ReplicaSelector selector;
   private volatile List<WorkerAddress> peers = List.of();
   private volatile List<WorkerAddress> sparePeers = List.of();
-private final AtomicLong sparePeersNanos = new AtomicLong(System.nanoTime());
-private volatile long earlyConnectionExpiryNanos = System.nanoTime();
+  private final AtomicLong sparePeersNanos = new AtomicLong(System.nanoTime());
+  private volatile long earlyConnectionExpiryNanos = System.nanoTime();
 
   BundleSaver(
       BlobStore store,
@@ -67,7 +67,6 @@ private volatile long earlyConnectionExpiryNanos = System.nanoTime();
 
   void setPeers(List<WorkerAddress> peers) {
     this.peers = peers;
-
   }
 
   /** Connects, in the background, to the worker that would get the replica of a large output. */
@@ -99,7 +98,10 @@ private volatile long earlyConnectionExpiryNanos = System.nanoTime();
     RpcException failure =
         new RpcException(RpcErrorCode.UNAVAILABLE, "no worker on a second machine is available");
     Duration timeout = StorageClient.computeStallTimeout(writer.getTotalBytes(), stallCount);
-    List<WorkerAddress> candidates = Stream.concat(rankCandidates(hints).stream(), listSparePeers().stream()).distinct().toList();
+    List<WorkerAddress> candidates =
+        Stream.concat(rankCandidates(hints).stream(), listSparePeers().stream())
+            .distinct()
+            .toList();
     for (WorkerAddress peer : candidates) {
       // Only one upload may be abandoned, because this worker may be the slow end.
       boolean mayAbandon = peer.equals(candidates.getFirst()) && hasAlternative(candidates);
@@ -134,10 +136,10 @@ private volatile long earlyConnectionExpiryNanos = System.nanoTime();
       try {
         sparePeers = leader.samplePeers(self);
       } catch (RpcException _) {
-sparePeers = List.of();
-}
-}
-}
+        sparePeers = List.of();
+      }
+    }
+  }
 
   private SavedBundle saveOnPeer(
       BundleWriter writer,

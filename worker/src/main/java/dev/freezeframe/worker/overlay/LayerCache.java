@@ -32,9 +32,7 @@ public final class LayerCache {
   private static final Logger LOGGER = LoggerFactory.getLogger(LayerCache.class);
   private static final int MAX_UNUSED_LAYERS = 64;
 
-  /**
-   * Long enough for the next build of an edit cycle to reuse the layer of its sources.
-   */
+  /** Long enough for the next build of an edit cycle to reuse the layer of its sources. */
   private static final Duration UNUSED_LAYER_TIMEOUT = Duration.ofMinutes(10);
 
   private static final Duration EVICTION_INTERVAL = Duration.ofSeconds(30);
@@ -86,8 +84,8 @@ public final class LayerCache {
   public LayerCache(Path directory, BlobStore store, BlobFetcher fetcher) throws IOException {
     LocalFiles.deleteRecursively(directory);
     this.directory = Files.createDirectories(directory);
-this.store = store;
-    this.writer = new LayerWriter( store, fetcher);
+    this.store = store;
+    this.writer = new LayerWriter(store, fetcher);
   }
 
   /** The layer stays unchanged until {@link #releaseLayer}. */
@@ -135,10 +133,10 @@ this.store = store;
       if (complete == null) {
         // An attempt that failed or was destroyed may have left a part.
         layer.deleteFiles();
-if (isLowOnSpace()) {
-deleteUnusedLayers();
-}
-complete = writeLayer(layer, layout, source.fetchContent());
+        if (isLowOnSpace()) {
+          deleteUnusedLayers();
+        }
+        complete = writeLayer(layer, layout, source.fetchContent());
         layer.complete = complete;
       }
       return complete;

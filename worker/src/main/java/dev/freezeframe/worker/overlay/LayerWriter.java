@@ -28,8 +28,9 @@ import java.util.stream.Gatherers;
 /**
  * Creates read-only layers. Thread-safe.
  *
- * <p>Each layer has its own copy of each file, verified while it is written. A file that shared its inode with the store or with another layer would show a wrong link count to tasks.
-*/
+ * <p>Each layer has its own copy of each file, verified while it is written. A file that shared its
+ * inode with the store or with another layer would show a wrong link count to tasks.
+ */
 final class LayerWriter {
   /** Half of the carrier threads. With all of them, the worker would stop serving its blobs. */
   private static final int MAX_COPY_THREADS =
@@ -40,13 +41,12 @@ final class LayerWriter {
   /** The digests of all files would take 40 MB for each version of a large source tree. */
   private static final long MIN_LARGE_FILE_BYTES = 64 << 10;
 
-  
   private final BlobStore store;
   private final BlobFetcher fetcher;
   private final PackExtractor extractor;
 
   LayerWriter(BlobStore store, BlobFetcher fetcher) {
-    
+
     this.store = store;
     this.fetcher = fetcher;
     this.extractor = new PackExtractor(store);
@@ -159,7 +159,10 @@ final class LayerWriter {
     }
     writeFilesInParallel(layer, unpackedFiles);
     // The parallel threads create most directories of a source tree.
-    ParallelTasks.runUntilFailure(PackExtractor.groupFiles(packedFiles), MAX_COPY_THREADS, files -> extractor.extractFiles(layer, files));
+    ParallelTasks.runUntilFailure(
+        PackExtractor.groupFiles(packedFiles),
+        MAX_COPY_THREADS,
+        files -> extractor.extractFiles(layer, files));
     for (List<FileEntry> names : entries.getLinkedFiles()) {
       for (FileEntry name : names.subList(1, names.size())) {
         Files.createLink(
@@ -173,8 +176,6 @@ final class LayerWriter {
       FileMetadata.applyMode(entry, layer.resolve(entry.getPath()));
     }
   }
-
-
 
   /** Gives each entry its path in the layer. */
   private static NetChanges combineChanges(LayerLayout layout, LayerContent content)
@@ -211,10 +212,8 @@ final class LayerWriter {
           TreeWriter writer = new TreeWriter(layer);
           for (FileEntry file : batch) {
             writer.writeEntry(file, store);
-FileMetadata.applyModifiedTime(file, writer.createParents(file.getPath()));
+            FileMetadata.applyModifiedTime(file, writer.createParents(file.getPath()));
           }
         });
   }
-
-
 }

@@ -14,12 +14,9 @@ import java.util.List;
 import java.util.Queue;
 import org.jspecify.annotations.Nullable;
 
-/**
- * Creates the packed files of layers.  Thread-safe.
- */
+/** Creates the packed files of layers. Thread-safe. */
 final class PackExtractor {
   private final BlobStore store;
-
 
   PackExtractor(BlobStore store) {
     this.store = store;
@@ -56,8 +53,6 @@ final class PackExtractor {
       splitter.finishFiles();
     }
   }
-
-
 
   /** Takes the content of a pack, and writes its ranges to files. */
   private static final class PackSplitter extends OutputStream {

@@ -65,10 +65,7 @@ record OutputFiles(SandboxSpecification specification, Path workingDirectory, Lo
   }
 
   private List<Path> listSavedDirectories() {
-    return specification.overlays().stream()
-        .map(OverlayMount::target)
-        
-        .toList();
+    return specification.overlays().stream().map(OverlayMount::target).toList();
   }
 
   private List<Path> listOutputs() {

@@ -41,9 +41,9 @@ class PackExtractorTest {
     List<FileEntry> files = List.of(describeFile("d/a", 0, 4), describeFile("d/empty", 6, 0));
     Path first = extractLayer("first", files);
     Path second = extractLayer("second", files);
-    
-assertThat(Files.isSameFile(first.resolve("d/a"), second.resolve("d/a"))).isFalse();
-assertThat(second.resolve("d/a")).hasContent("abcd");
+
+    assertThat(Files.isSameFile(first.resolve("d/a"), second.resolve("d/a"))).isFalse();
+    assertThat(second.resolve("d/a")).hasContent("abcd");
     assertThat(second.resolve("d/empty")).isEmptyFile();
   }
 

@@ -110,7 +110,8 @@ class BackgroundProcessTest {
       TestTask appender =
           fixture.launchTask("while sleep 0.1; do echo >>output; done >/dev/null 2>&1 &");
       TestTask shortJob =
-          fixture.launchTask("echo first >output; (sleep 0.3; echo last >>output) >/dev/null 2>&1 &");
+          fixture.launchTask(
+              "echo first >output; (sleep 0.3; echo last >>output) >/dev/null 2>&1 &");
       TestTask server = fixture.launchTask(SERVER);
       List<TestTask> outputWriters = new ArrayList<>();
       for (String command :
