@@ -1,8 +1,13 @@
 """Tests against two real endpoints, whose sockets the worker's ChannelServiceTest provides."""
 
 import os
+import signal
+import sys
+import threading
+import time
 import unittest
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import Future, ThreadPoolExecutor
+from types import FrameType
 
 import freezeframe
 
@@ -10,6 +15,27 @@ import freezeframe
 def connect_to(socket_variable: str) -> freezeframe.Task:
     os.environ["FREEZEFRAME_SOCKET"] = os.environ[socket_variable]
     return freezeframe.connect(safepoints="cooperative")
+
+
+def raise_inside_library(_signal_number: int, frame: FrameType | None) -> None:
+    """Raise in the functions that `receive` calls. A later exception would be the caller's own."""
+    while frame is not None:
+        if frame.f_code.co_name == "_read_reply":
+            raise KeyboardInterrupt
+        frame = frame.f_back
+
+
+def wait_until_reading(thread_id: int) -> None:
+    """Return once the thread waits for the reply to a request other than CONNECT."""
+    while True:
+        frame: FrameType | None = sys._current_frames()[thread_id]
+        names = []
+        while frame is not None:
+            names.append(frame.f_code.co_name)
+            frame = frame.f_back
+        if "_open_connection" not in names and names[0] == "_read_reply":
+            return
+        time.sleep(0.01)
 
 
 class TaskTest(unittest.TestCase):
@@ -61,6 +87,71 @@ class TaskTest(unittest.TestCase):
             os._exit(0)
         self.assertEqual(os.waitpid(child_pid, 0)[1], 0)
         self.assertEqual(self.receive_payloads(400).count(b"child"), 200)
+
+    def start_receive(self) -> Future[list[bytes]]:
+        executor = ThreadPoolExecutor(1)
+        self.addCleanup(executor.shutdown)
+        thread_id = executor.submit(threading.get_ident).result()
+        payloads = executor.submit(self.receive_payloads, 1)
+        wait_until_reading(thread_id)
+        return payloads
+
+    def test_timeout_expires_while_another_thread_receives(self) -> None:
+        payloads = self.start_receive()
+        with self.assertRaises(TimeoutError):
+            self.receiver.receive(timeout=0.01)
+        self.sender.send("receiver", b"a")
+        self.assertEqual(payloads.result(), [b"a"])
+
+    def test_forked_child_passes_safepoint_while_parent_receives(self) -> None:
+        payloads = self.start_receive()
+        child_pid = os.fork()
+        if child_pid == 0:
+            signal.alarm(30)
+            self.receiver.safepoint("child")
+            os._exit(0)
+        exit_status = os.waitpid(child_pid, 0)[1]
+        self.sender.send("receiver", b"a")
+        self.assertEqual((exit_status, payloads.result()), (0, [b"a"]))
+
+    def test_receive_that_is_abandoned_after_fork_takes_no_message(self) -> None:
+        self.addCleanup(signal.signal, signal.SIGALRM, signal.SIG_DFL)
+        signal.signal(signal.SIGALRM, raise_inside_library)
+        main_thread_id = threading.get_ident()
+
+        def fork_and_interrupt() -> None:
+            wait_until_reading(main_thread_id)
+            child_pid = os.fork()
+            if child_pid == 0:
+                signal.pause()
+            self.addCleanup(os.kill, child_pid, signal.SIGKILL)
+            signal.pthread_kill(main_thread_id, signal.SIGALRM)
+
+        with self.assertRaises(KeyboardInterrupt):
+            threading.Thread(target=fork_and_interrupt).start()
+            self.receiver.receive()
+        self.sender.send_batch("receiver", [b"1", b"2"])
+        self.assertEqual(self.receive_payloads(1), [b"1"])
+        self.assertEqual(self.receive_payloads(1), [b"2"])
+
+    def test_frequent_signals_lose_no_message(self) -> None:
+        expected_payloads = [b"%d" % index * 2000 for index in range(2000)]
+        for payload in expected_payloads:
+            self.sender.send("receiver", payload)
+        self.addCleanup(signal.signal, signal.SIGALRM, signal.SIG_IGN)
+        signal.signal(signal.SIGALRM, raise_inside_library)
+        self.addCleanup(signal.setitimer, signal.ITIMER_REAL, 0)
+        payloads: list[bytes] = []
+        interval_seconds = 0.0001
+        while expected_payloads[-1] not in payloads[-1:]:
+            signal.setitimer(signal.ITIMER_REAL, interval_seconds, interval_seconds)
+            try:
+                messages = self.receiver.receive_batch(1 + len(payloads) % 3, timeout=60)
+                payloads += [message.payload for message in messages]
+                interval_seconds = 0.0001
+            except KeyboardInterrupt:
+                interval_seconds *= 2
+        self.assertTrue(payloads == expected_payloads, f"received {len(payloads)} messages")
 
     def test_errors_name_their_cause_and_leave_task_usable(self) -> None:
         with self.assertRaisesRegex(freezeframe.TaskError, '"répört" is not in'):

@@ -20,9 +20,12 @@ ERROR = 132
 UINT32 = struct.Struct(">I")
 
 _PROTOCOL_VERSION = 1
+_PREEMPTIVE_MODE = 0
+_GROUP_MODE = 2
+_GROUP_ID_BYTES = 8
 _MAX_REQUEST_BYTES = (4 << 20) + (64 << 10)
 _HEADER = struct.Struct(">IB")
-_INITIAL_READ_BYTES = 4096
+_MIN_READ_BYTES = 4096
 
 
 class TaskError(Exception):
@@ -34,53 +37,139 @@ def encode_string(text: str) -> bytes:
     return UINT32.pack(len(data)) + data
 
 
+class Call:
+    """A request and the bytes of its reply, which remain readable after an exception."""
+
+    def __init__(self, request_type: int, body: bytes) -> None:
+        self._frame = _encode_frame(request_type, body)
+        self._connection: socket.socket | None = None
+        self._chunks: list[bytes] = []
+
+    def execute(self, connection: socket.socket) -> tuple[int, bytes]:
+        """Send the request, and return the type and body of its reply."""
+        self._connection = connection
+        try:
+            connection.sendall(self._frame)
+            reply = self._read_reply(connection)
+        except ConnectionError as error:
+            raise TaskError(f"the connection to the worker failed: {error}") from error
+        if reply is None:
+            raise TaskError("the connection to the worker failed: the worker closed it")
+        return reply
+
+    def cancel(self) -> tuple[int, bytes] | None:
+        """End the call, and return its reply if the worker has executed it. Idempotent."""
+        connection = self._connection
+        if connection is not None and connection.fileno() >= 0 and self._count_missing_bytes():
+            try:
+                # The worker completes a reply that is due, and then closes the connection.
+                connection.shutdown(socket.SHUT_WR)
+                self._read_reply(connection)
+            except OSError as error:
+                if error.errno is None:
+                    raise  # A signal handler raised it.
+            connection.close()
+        return self._decode_reply()
+
+    def _read_reply(self, connection: socket.socket) -> tuple[int, bytes] | None:
+        while missing_bytes := self._count_missing_bytes():
+            # No bytecode, and so no signal handler, runs between `recv` and the append.
+            self._chunks.extend(map(connection.recv, (max(missing_bytes, _MIN_READ_BYTES),)))
+            if not self._chunks[-1]:
+                break
+        return self._decode_reply()
+
+    def _count_missing_bytes(self) -> int:
+        length_field = b"".join(chunk[: UINT32.size] for chunk in self._chunks[: UINT32.size])
+        reply_bytes = UINT32.size
+        if len(length_field) >= UINT32.size:
+            reply_bytes += UINT32.unpack_from(length_field)[0]
+        return max(0, reply_bytes - sum(map(len, self._chunks)))
+
+    def _decode_reply(self) -> tuple[int, bytes] | None:
+        if self._count_missing_bytes():
+            return None
+        reply = b"".join(self._chunks)
+        return reply[UINT32.size], reply[_HEADER.size :]
+
+
 class ConnectionPool:
     """Gives each concurrent call its own connection, so a thread can send while another waits."""
 
     def __init__(self, socket_path: str, *, cooperative: bool) -> None:
         self._socket_path = socket_path
-        self._connect_frame = _encode_frame(CONNECT, bytes((_PROTOCOL_VERSION, cooperative)))
+        self._cooperative = cooperative
         self._closed = False
+        self._connections: weakref.WeakSet[socket.socket] = weakref.WeakSet()
+        self._idle_connections: list[socket.socket] = []
+        # It carries no call, so the group outlives the connections of cancelled calls.
+        self._group_connection: socket.socket | None = None
+        self.reset_connections()
         # A pause waits for a cooperative task only once it has connected, so this is not deferred.
-        self._idle_connections = [self._open_connection()]
-        _pools.add(self)
+        if cooperative:
+            self._group_connection = self._open_connection()
+        else:
+            self._idle_connections.append(self._open_connection())
 
-    def call(self, request_type: int, body: bytes) -> tuple[int, bytes]:
-        """Send a request, and return the type and body of its reply."""
+    def execute_call(self, call: Call) -> tuple[int, bytes]:
+        """Return the type and body of the reply. An exception cancels the call."""
         if self._closed:
             raise TaskError("the task is closed")
-        frame = _encode_frame(request_type, body)
+        if self._cooperative and self._group_connection is None:
+            self._group_connection = self._open_connection()
         try:
             connection = self._idle_connections.pop()
         except IndexError:
             connection = self._open_connection()
-        reply = _exchange_frames(connection, frame)
+        try:
+            reply = call.execute(connection)
+        except BaseException:
+            call.cancel()
+            connection.close()
+            raise
         self._idle_connections.append(connection)
         if self._closed:
-            self.close_idle_connections()
+            self.close()
         return _check_reply(*reply)
 
     def close(self) -> None:
         self._closed = True
-        self.close_idle_connections()
-
-    def close_idle_connections(self) -> None:
         connections, self._idle_connections = self._idle_connections, []
         for connection in connections:
             connection.close()
+        if self._group_connection is not None:
+            self._group_connection.close()
+
+    def reset_connections(self) -> None:
+        """Close every connection, also the busy ones, and use a new group from now on."""
+        for connection in list(self._connections):
+            connection.close()
+        self._idle_connections = []
+        self._group_connection = None
+        self._connect_body = (
+            bytes((_PROTOCOL_VERSION, _GROUP_MODE)) + os.urandom(_GROUP_ID_BYTES)
+            if self._cooperative
+            else bytes((_PROTOCOL_VERSION, _PREEMPTIVE_MODE))
+        )
 
     def _open_connection(self) -> socket.socket:
         connection = socket.socket(socket.AF_UNIX)
-        # A default socket timeout would count frozen time.
-        connection.settimeout(None)
         try:
+            self._connections.add(connection)
+            # A default socket timeout would count frozen time.
+            connection.settimeout(None)
             connection.connect(self._socket_path)
-            _check_reply(*_exchange_frames(connection, self._connect_frame))
-        except (OSError, TaskError) as error:
+            _check_reply(*Call(CONNECT, self._connect_body).execute(connection))
+        except BaseException as error:
             connection.close()
-            raise TaskError(
-                f"cannot connect to the worker at {self._socket_path}: {error}"
-            ) from error
+            # A signal handler's TimeoutError is an OSError as well, but has no errno.
+            if isinstance(error, TaskError) or (
+                isinstance(error, OSError) and (error.errno or not isinstance(error, TimeoutError))
+            ):
+                raise TaskError(
+                    f"cannot connect to the worker at {self._socket_path}: {error}"
+                ) from error
+            raise
         return connection
 
 
@@ -94,41 +183,7 @@ def _encode_frame(request_type: int, body: bytes) -> bytes:
     return _HEADER.pack(frame_bytes, request_type) + body
 
 
-def _exchange_frames(connection: socket.socket, frame: bytes) -> tuple[int, bytes]:
-    try:
-        connection.sendall(frame)
-        reply = _read_at_least(connection, connection.recv(_INITIAL_READ_BYTES), _HEADER.size)
-        frame_bytes, reply_type = _HEADER.unpack_from(reply)
-        reply = _read_at_least(connection, reply, UINT32.size + frame_bytes)
-    except BaseException as error:
-        # After any exception, a signal handler's included, the reply may be partly unread.
-        connection.close()
-        if isinstance(error, ConnectionError):
-            raise TaskError(f"the connection to the worker failed: {error}") from error
-        raise
-    return reply_type, reply[_HEADER.size :]
-
-
-def _read_at_least(connection: socket.socket, data: bytes, byte_count: int) -> bytes:
-    while len(data) < byte_count:
-        chunk = connection.recv(byte_count - len(data), socket.MSG_WAITALL)
-        if not chunk:
-            raise ConnectionResetError("the worker closed it")
-        data += chunk
-    return data
-
-
 def _check_reply(reply_type: int, body: bytes) -> tuple[int, bytes]:
     if reply_type == ERROR:
         raise TaskError(body[UINT32.size :].decode())
     return reply_type, body
-
-
-def _close_inherited_connections() -> None:
-    """Make a forked child open its own connections instead of sharing its parent's."""
-    for pool in _pools:
-        pool.close_idle_connections()
-
-
-_pools: weakref.WeakSet[ConnectionPool] = weakref.WeakSet()
-os.register_at_fork(after_in_child=_close_inherited_connections)

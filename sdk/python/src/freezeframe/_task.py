@@ -5,10 +5,11 @@ from __future__ import annotations
 import os
 import struct
 import threading
+import weakref
 from collections.abc import Iterable
 
 from . import _connection
-from ._connection import UINT32, ConnectionPool, TaskError, encode_string
+from ._connection import UINT32, Call, ConnectionPool, TaskError, encode_string
 
 # Type checkers treat this name as true. Importing `typing` would slow the start of every task.
 TYPE_CHECKING = False
@@ -41,21 +42,36 @@ class Message:
         )
 
 
+class _Receive(Call):
+    """A call of `receive`, which takes its messages from the worker or from an abandoned call."""
+
+    def __init__(self, max_count: int, timeout: float | None) -> None:
+        if max_count < 1:
+            raise ValueError(f"max_count must be at least 1, but is {max_count}")
+        body = _RECEIVE_BODY.pack(min(max_count, _MAX_BATCH_COUNT), _convert_timeout(timeout))
+        super().__init__(_connection.RECEIVE, body)
+        self.max_count = max_count
+        self.timeout = timeout
+        self.recovered_messages: list[Message] = []
+
+
 class Task:
     """The channels, variables and safepoints of the task that runs this process. Thread-safe.
 
-    Nothing is buffered: each call takes effect at the worker before it returns. Every method
-    raises `TaskError` if the worker refuses the call or cannot be reached.
+    Each call takes effect at the worker before it returns. Every method raises `TaskError` if the
+    worker refuses the call or cannot be reached.
     """
 
     def __init__(self, socket_path: str, *, cooperative: bool) -> None:
         self._pool = ConnectionPool(socket_path, cooperative=False)
-        # A pause waits until every cooperative connection is inside `receive` or `safepoint`, so
-        # those calls take turns on a single one.
-        self._cooperative_pool = (
-            ConnectionPool(socket_path, cooperative=True) if cooperative else None
+        self._safepoint_pool = (
+            ConnectionPool(socket_path, cooperative=True) if cooperative else self._pool
         )
-        self._cooperative_lock = threading.Lock()
+        self._abandoned_calls: list[_Receive] = []
+        # What abandoned calls had taken from the worker, by sender and sequence.
+        self._recovered_messages: dict[tuple[str, int], Message] = {}
+        self._recovery_lock = threading.RLock()
+        _tasks.add(self)
 
     def send(self, receiver: str, payload: bytes) -> None:
         """Send a message to a task in `sends_to`. It never waits for the receiver."""
@@ -65,7 +81,7 @@ class Task:
         """Send several messages, which take effect together."""
         fields = [_encode_payload(payload) for payload in payloads]
         body = b"".join((encode_string(receiver), UINT32.pack(len(fields)), *fields))
-        self._pool.call(_connection.SEND, body)
+        self._pool.execute_call(Call(_connection.SEND, body))
 
     def receive(self, timeout: float | None = None) -> Message | None:
         """Wait for a message.
@@ -73,39 +89,47 @@ class Task:
         Return None once every sender has succeeded or closed and nothing is left. Raise
         TimeoutError, losing nothing, after `timeout` seconds that exclude frozen time.
         """
-        messages = self.receive_batch(1, timeout)
-        return messages[0] if messages else None
+        call = _Receive(1, timeout)
+        try:
+            messages = self._execute_receive(call)
+            return messages[0] if messages else None
+        except BaseException:
+            self._abandoned_calls.append(call)
+            self._recover_messages()
+            raise
 
     def receive_batch(self, max_count: int, timeout: float | None = None) -> list[Message]:
         """Wait like `receive`, and return up to `max_count` messages, or [] instead of None."""
-        if max_count < 1:
-            raise ValueError(f"max_count must be at least 1, but is {max_count}")
-        body = _RECEIVE_BODY.pack(min(max_count, _MAX_BATCH_COUNT), _convert_timeout(timeout))
-        reply_type, reply = self._call_at_safepoint(_connection.RECEIVE, body)
-        if reply_type == _connection.TIMEOUT:
-            raise TimeoutError(f"no message arrived within {timeout} seconds")
-        return _decode_messages(reply) if reply_type == _connection.MESSAGES else []
+        call = _Receive(max_count, timeout)
+        try:
+            return self._execute_receive(call)
+        except BaseException:
+            self._abandoned_calls.append(call)
+            self._recover_messages()
+            raise
 
     def close_channel(self, receiver: str) -> None:
         """End the channel to `receiver` after the messages already sent."""
-        self._pool.call(_connection.CLOSE_CHANNEL, encode_string(receiver))
+        self._pool.execute_call(Call(_connection.CLOSE_CHANNEL, encode_string(receiver)))
 
     def set_state(self, name: str, value: object) -> None:
         """Publish a JSON value for the debugger."""
         import json  # Deferred because it imports `re`, which most tasks do not need.
 
         text = json.dumps(value, allow_nan=False, separators=(",", ":"))
-        self._pool.call(_connection.SET_STATE, encode_string(name) + encode_string(text))
+        body = encode_string(name) + encode_string(text)
+        self._pool.execute_call(Call(_connection.SET_STATE, body))
 
     def safepoint(self, label: str) -> None:
         """Mark a location at which a breakpoint, a step or a cooperative pause can stop."""
-        self._call_at_safepoint(_connection.SAFEPOINT, encode_string(label))
+        self._safepoint_pool.execute_call(Call(_connection.SAFEPOINT, encode_string(label)))
 
     def close(self) -> None:
         """Disconnect. The channels stay open until they are closed or the task succeeds."""
         self._pool.close()
-        if self._cooperative_pool is not None:
-            self._cooperative_pool.close()
+        self._safepoint_pool.close()
+        self._abandoned_calls.clear()
+        self._recovered_messages.clear()
 
     def __enter__(self) -> Task:
         return self
@@ -113,11 +137,37 @@ class Task:
     def __exit__(self, *exception_info: object) -> None:
         self.close()
 
-    def _call_at_safepoint(self, request_type: int, body: bytes) -> tuple[int, bytes]:
-        if self._cooperative_pool is None:
-            return self._pool.call(request_type, body)
-        with self._cooperative_lock:
-            return self._cooperative_pool.call(request_type, body)
+    def _execute_receive(self, call: _Receive) -> list[Message]:
+        if self._abandoned_calls or self._recovered_messages:
+            with self._recovery_lock:
+                self._recover_messages()
+                keys = sorted(self._recovered_messages)[: call.max_count]
+                call.recovered_messages = [self._recovered_messages[key] for key in keys]
+                for key in keys:
+                    del self._recovered_messages[key]
+            if keys:
+                return call.recovered_messages
+        reply = self._safepoint_pool.execute_call(call)
+        if reply[0] == _connection.TIMEOUT:
+            raise TimeoutError(f"no message arrived within {call.timeout} seconds")
+        return _decode_messages(reply)
+
+    def _recover_messages(self) -> None:
+        """Keep the messages of abandoned calls. Each step can be repeated after an exception."""
+        with self._recovery_lock:
+            while self._abandoned_calls:
+                call = self._abandoned_calls[0]
+                for message in call.recovered_messages or _decode_messages(call.cancel()):
+                    self._recovered_messages[message.sender, message.sequence] = message
+                del self._abandoned_calls[0]
+
+    def _reset_after_fork(self) -> None:
+        """Leave the parent's connections, calls and messages to the parent."""
+        self._pool.reset_connections()
+        self._safepoint_pool.reset_connections()
+        self._abandoned_calls = []
+        self._recovered_messages = {}
+        self._recovery_lock = threading.RLock()
 
 
 def connect(safepoints: Literal["preemptive", "cooperative"] = "preemptive") -> Task:
@@ -151,7 +201,10 @@ def _convert_timeout(timeout: float | None) -> int:
     return round(min(timeout * 1e6, _MAX_TIMEOUT_MICROS))
 
 
-def _decode_messages(body: bytes) -> list[Message]:
+def _decode_messages(reply: tuple[int, bytes] | None) -> list[Message]:
+    if reply is None or reply[0] != _connection.MESSAGES:
+        return []
+    body = reply[1]
     messages = []
     offset = UINT32.size
     for _ in range(UINT32.unpack_from(body)[0]):
@@ -163,3 +216,12 @@ def _decode_messages(body: bytes) -> list[Message]:
         sender = body[sender_start:sender_end].decode()
         messages.append(Message(sender, sender_attempt, sequence, body[payload_start:offset]))
     return messages
+
+
+def _reset_inherited_tasks() -> None:
+    for task in _tasks:
+        task._reset_after_fork()
+
+
+_tasks: weakref.WeakSet[Task] = weakref.WeakSet()
+os.register_at_fork(after_in_child=_reset_inherited_tasks)

@@ -1,5 +1,6 @@
 package dev.freezeframe.task;
 
+import java.util.concurrent.ThreadLocalRandom;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.Queue;
@@ -13,13 +14,18 @@ final class ConnectionPool {
   private final Safepoints safepoints;
   private final Queue<WorkerConnection> idleConnections = new ConcurrentLinkedQueue<>();
   private final Set<WorkerConnection> openConnections = ConcurrentHashMap.newKeySet();
+  private final long groupId = ThreadLocalRandom.current().nextLong();
   private volatile boolean closed;
 
   /** Connects at once, because a pause waits for a cooperative task only after it connects. */
   ConnectionPool(Path socketPath, Safepoints safepoints) {
     this.socketPath = socketPath;
     this.safepoints = safepoints;
-    idleConnections.add(openConnection());
+    WorkerConnection first = openConnection();
+    // That of a cooperative group carries no call, so the group outlives interrupted calls.
+    if (safepoints == Safepoints.PREEMPTIVE) {
+      idleConnections.add(first);
+    }
   }
 
   ByteBuffer call(ByteBuffer request) {
@@ -45,7 +51,7 @@ final class ConnectionPool {
   }
 
   private WorkerConnection openConnection() {
-    WorkerConnection connection = new WorkerConnection(socketPath, safepoints);
+    WorkerConnection connection = new WorkerConnection(socketPath, Frames.encodeConnect(safepoints, groupId));
     openConnections.add(connection);
     if (closed) {
       connection.close();

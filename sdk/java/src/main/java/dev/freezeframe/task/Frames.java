@@ -15,6 +15,8 @@ final class Frames {
   static final long NO_TIMEOUT = -1;
 
   private static final byte PROTOCOL_VERSION = 1;
+  private static final byte PREEMPTIVE_MODE = 0;
+  private static final byte GROUP_MODE = 2;
   private static final byte CONNECT = 1;
   private static final byte SEND = 2;
   private static final byte RECEIVE = 3;
@@ -25,9 +27,18 @@ final class Frames {
 
   private Frames() {}
 
-  static ByteBuffer encodeConnect(Safepoints safepoints) {
-    byte mode = (byte) (safepoints == Safepoints.COOPERATIVE ? 1 : 0);
-    return allocateFrame(CONNECT, 2).put(PROTOCOL_VERSION).put(mode).flip();
+  static ByteBuffer encodeConnect(Safepoints safepoints, long groupId) {
+    return safepoints == Safepoints.COOPERATIVE
+        ? allocateFrame(CONNECT, 2 + Long.BYTES)
+            .put(PROTOCOL_VERSION)
+            .put(GROUP_MODE)
+            .putLong(groupId)
+            .flip()
+        : allocateFrame(CONNECT, 2).put(PROTOCOL_VERSION).put(PREEMPTIVE_MODE).flip();
+  }
+
+  static boolean isReceive(ByteBuffer request) {
+    return request.get(Integer.BYTES) == RECEIVE;
   }
 
   static ByteBuffer encodeSend(String receiver, List<byte[]> payloads) {

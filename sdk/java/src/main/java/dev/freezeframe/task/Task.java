@@ -7,7 +7,6 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
-import java.util.concurrent.locks.ReentrantLock;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,20 +20,13 @@ public final class Task implements AutoCloseable {
 
   private final ConnectionPool pool;
 
-  /**
-   * Carries {@code receive} and {@code safepoint} of a cooperative task. Those calls take turns on
-   * one connection, because a pause waits until every cooperative connection is inside one.
-   */
-  private final Optional<ConnectionPool> cooperativePool;
-
-  private final ReentrantLock cooperativeLock = new ReentrantLock();
+  /** Carries {@code receive} and {@code safepoint}. It is {@link #pool} in a preemptive task. */
+  private final ConnectionPool safepointPool;
 
   private Task(Path socketPath, Safepoints safepoints) {
     pool = new ConnectionPool(socketPath, Safepoints.PREEMPTIVE);
-    cooperativePool =
-        safepoints == Safepoints.COOPERATIVE
-            ? Optional.of(new ConnectionPool(socketPath, safepoints))
-            : Optional.empty();
+    safepointPool =
+        safepoints == Safepoints.COOPERATIVE ? new ConnectionPool(socketPath, safepoints) : pool;
   }
 
   /** Connects to the worker with {@link Safepoints#PREEMPTIVE}. */
@@ -115,32 +107,20 @@ public final class Task implements AutoCloseable {
 
   /** Marks a location at which a breakpoint, a step or a cooperative pause can stop the task. */
   public void safepoint(String label) {
-    callAtSafepoint(Frames.encodeSafepoint(label));
+    safepointPool.call(Frames.encodeSafepoint(label));
   }
 
   /** Disconnects. The channels stay open until they are closed or the task succeeds. */
   @Override
   public void close() {
     pool.close();
-    cooperativePool.ifPresent(ConnectionPool::close);
+    safepointPool.close();
   }
 
   private ByteBuffer callReceive(int maxCount, long timeoutMicros) {
     if (maxCount < 1) {
       throw new IllegalArgumentException("maxCount must be at least 1, but is " + maxCount);
     }
-    return callAtSafepoint(Frames.encodeReceive(maxCount, timeoutMicros));
-  }
-
-  private ByteBuffer callAtSafepoint(ByteBuffer request) {
-    if (cooperativePool.isEmpty()) {
-      return pool.call(request);
-    }
-    cooperativeLock.lock();
-    try {
-      return cooperativePool.get().call(request);
-    } finally {
-      cooperativeLock.unlock();
-    }
+    return safepointPool.call(Frames.encodeReceive(maxCount, timeoutMicros));
   }
 }

@@ -1,5 +1,11 @@
 package dev.freezeframe.task;
 
+import java.nio.channels.ClosedByInterruptException;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.RejectedExecutionException;
 import java.io.EOFException;
 import java.io.IOException;
 import java.net.UnixDomainSocketAddress;
@@ -23,16 +29,20 @@ final class WorkerConnection {
   /** Receives the length of a reply and, with the same system call, all of a small one. */
   private final ByteBuffer replyStart = ByteBuffer.allocateDirect(INITIAL_READ_BYTES);
 
+  /** Starts its thread at the first {@code receive} that has to wait. */
+  private final ExecutorService replyReader =
+      Executors.newSingleThreadExecutor(WorkerConnection::createReaderThread);
+
   private long lastCallNanos = System.nanoTime();
 
-  WorkerConnection(Path socketPath, Safepoints safepoints) {
+  WorkerConnection(Path socketPath, ByteBuffer connectRequest) {
     try {
       socket = SocketChannel.open(UnixDomainSocketAddress.of(socketPath));
     } catch (IOException e) {
       throw new TaskException("cannot connect to the worker at " + socketPath + ": " + e, e);
     }
     try {
-      call(Frames.encodeConnect(safepoints));
+      call(connectRequest);
     } catch (TaskException e) {
       close();
       throw e;
@@ -43,13 +53,18 @@ final class WorkerConnection {
   ByteBuffer call(ByteBuffer request) {
     ByteBuffer reply;
     try {
+      boolean isReceive = Frames.isReceive(request);
+      if (Thread.currentThread().isInterrupted()) {
+        throw new ClosedByInterruptException();
+      }
+      // An interrupt closes a blocking socket, which would discard delivered messages.
+      socket.configureBlocking(!isReceive);
       while (request.hasRemaining()) {
         socket.write(request);
       }
       pollDuringBurst(replyStart.clear());
-      readAtLeast(replyStart, Integer.BYTES);
-      reply = ByteBuffer.allocate(replyStart.flip().getInt()).put(replyStart);
-      readAtLeast(reply, reply.capacity());
+      socket.configureBlocking(true);
+      reply = isReceive && !hasWholeReply() ? awaitReply() : readReply();
     } catch (IOException e) {
       close();
       throw new TaskException("the connection to the worker failed: " + e, e);
@@ -65,10 +80,59 @@ final class WorkerConnection {
   }
 
   void close() {
+    replyReader.shutdown();
     try {
       socket.close();
     } catch (IOException e) {
       throw new TaskException("cannot close the connection to the worker: " + e, e);
+    }
+  }
+
+  private static Thread createReaderThread(Runnable action) {
+    Thread thread = new Thread(action, "freezeframe-receive");
+    thread.setDaemon(true);
+    return thread;
+  }
+
+  private boolean hasWholeReply() {
+    return replyStart.position() >= Integer.BYTES
+        && replyStart.position() == Integer.BYTES + replyStart.getInt(0);
+  }
+
+  private ByteBuffer readReply() throws IOException {
+    readAtLeast(replyStart, Integer.BYTES);
+    ByteBuffer reply = ByteBuffer.allocate(replyStart.flip().getInt()).put(replyStart);
+    readAtLeast(reply, reply.capacity());
+    return reply;
+  }
+
+  /**
+   * Reads the reply on another thread. An interrupt cancels the call and stays set. If the worker
+   * has already executed the call, its reply is still returned.
+   */
+  private ByteBuffer awaitReply() throws IOException {
+    boolean interrupted = false;
+    try {
+      Future<ByteBuffer> reply = replyReader.submit(this::readReply);
+      while (true) {
+        try {
+          return reply.get();
+        } catch (InterruptedException e) {
+          interrupted = true;
+          // The worker completes a reply that is due, and then closes the connection.
+          socket.shutdownOutput();
+        }
+      }
+    } catch (ExecutionException | RejectedExecutionException e) {
+      if (interrupted) {
+        throw new ClosedByInterruptException();
+      }
+      throw e.getCause() instanceof IOException cause ? cause : new IOException(e);
+    } finally {
+      if (interrupted) {
+        close();
+        Thread.currentThread().interrupt();
+      }
     }
   }
 
@@ -80,7 +144,6 @@ final class WorkerConnection {
       while (socket.read(target) == 0 && System.nanoTime() - lastCallNanos < POLL_NANOS) {
         Thread.onSpinWait();
       }
-      socket.configureBlocking(true);
     }
   }
 

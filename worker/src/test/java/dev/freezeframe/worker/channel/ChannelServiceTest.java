@@ -15,11 +15,13 @@ import dev.freezeframe.protocol.SavedChannel;
 import dev.freezeframe.task.Message;
 import dev.freezeframe.task.Safepoints;
 import dev.freezeframe.task.Task;
+import dev.freezeframe.task.TaskException;
 import dev.freezeframe.transport.NodeAddress;
 import dev.freezeframe.transport.rpc.CutMethods;
 import dev.freezeframe.transport.rpc.RpcException;
 import dev.freezeframe.transport.rpc.RpcStream;
 import dev.freezeframe.worker.attempt.TaskEndpoint;
+import dev.freezeframe.worker.channel.endpoint.Endpoint;
 import dev.freezeframe.worker.channel.endpoint.TaskLimits;
 import java.io.BufferedInputStream;
 import java.io.DataInputStream;
@@ -36,6 +38,7 @@ import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.Callable;
@@ -112,6 +115,68 @@ class ChannelServiceTest {
           .containsEntry("value", "{\"é\\u0022\":[1,2.5,true,null]}");
       endpoint.openGate(new TaskEndpoint.Gate(new Epoch(3), Set.of(), false));
       assertThat(waitingThread.join(TIMEOUT)).isTrue();
+    }
+  }
+
+  @Test
+  void interruptsOfReceiveLoseNoMessage() throws Exception {
+    List<String> expectedPayloads = createPayloads(1, 3000);
+    try (Task sender = workers.sender.connect();
+        Task receiver = workers.receiver.connect()) {
+      expectedPayloads.forEach(payload -> sender.send("receiver", payload.getBytes(UTF_8)));
+      sender.closeChannel("receiver");
+      List<String> payloads = new ArrayList<>();
+      AtomicInteger callCount = new AtomicInteger();
+      Runnable receiveAll =
+          () -> {
+            while (true) {
+              Thread.interrupted();
+              callCount.incrementAndGet();
+              try {
+                Optional<Message> message = receiver.receive();
+                if (message.isEmpty()) {
+                  return;
+                }
+                payloads.add(new String(message.get().payload(), UTF_8));
+              } catch (TaskException _) {
+                // The interrupt has cancelled the call.
+              }
+            }
+          };
+      Thread thread = Thread.ofPlatform().daemon().start(receiveAll);
+      for (int nextCallCount = 0; thread.isAlive(); Thread.sleep(Duration.ofNanos(100_000))) {
+        if (callCount.get() >= nextCallCount) {
+          thread.interrupt();
+          nextCallCount = callCount.get() + 3;
+        }
+      }
+      thread.join();
+      assertThat(payloads).hasSameSizeAs(expectedPayloads).isEqualTo(expectedPayloads);
+    }
+  }
+
+  @Test
+  void cooperativeTaskHonorsTimeoutAndStaysCooperativeAfterInterrupt() throws Exception {
+    Endpoint endpoint = (Endpoint) workers.receiver.endpoint().getTaskEndpoint();
+    try (Task task = Task.connect(Safepoints.COOPERATIVE, workers.receiver.socketPath())) {
+      var receive = new FutureTask<>(() -> task.receive());
+      Thread thread = Thread.ofPlatform().daemon().start(receive);
+      await().atMost(TIMEOUT).until(endpoint::isAwaitingMessage);
+      var timedReceive = new FutureTask<>(() -> task.receive(Duration.ofMillis(5)));
+      Thread.ofPlatform().daemon().start(timedReceive);
+      assertThatThrownBy(() -> timedReceive.get(30, TimeUnit.SECONDS))
+          .hasCauseInstanceOf(TimeoutException.class);
+
+      thread.interrupt();
+      assertThatThrownBy(receive::get).hasCauseInstanceOf(TaskException.class);
+      await().atMost(TIMEOUT).until(() -> endpoint.getLivePart().getWaitingCallsCount() == 0);
+      CompletableFuture<Boolean> atSafepoint = new CompletableFuture<>();
+      endpoint.closeGate();
+      endpoint.awaitSafepoint(() -> atSafepoint.complete(true));
+      assertThat(atSafepoint).isNotDone();
+
+      Thread.ofPlatform().daemon().start(new FutureTask<>(() -> task.safepoint("next"), true));
+      assertThat(atSafepoint).succeedsWithin(TIMEOUT);
     }
   }
 

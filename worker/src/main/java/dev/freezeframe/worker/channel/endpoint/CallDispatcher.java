@@ -6,6 +6,7 @@ import dev.freezeframe.worker.attempt.TaskEndpoint;
 import dev.freezeframe.worker.attempt.TaskEndpoint.Gate;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -56,7 +57,10 @@ final class CallDispatcher {
   private final Stopwatch openTime;
   private final Stopwatch receiveWaitTime;
   private final Set<TaskConnection> connections = new HashSet<>();
-  private final Set<TaskConnection> cooperativeConnections = new HashSet<>();
+
+  /** The group ID of each cooperative connection that has one. */
+  private final Map<TaskConnection, OptionalLong> cooperativeConnections = new HashMap<>();
+
   private final Map<TaskConnection, Call> calls = new LinkedHashMap<>();
   private Gate gate = new Gate(Epoch.ZERO, Set.of(), false);
   private GateState gateState = GateState.CLOSED;
@@ -139,11 +143,30 @@ final class CallDispatcher {
     }
   }
 
-  /** Returns whether every cooperative connection is in a call that the gate holds. */
+  /**
+   * Returns whether every cooperative connection, or another of its group, is in a call that the
+   * gate holds.
+   */
   boolean isAtSafepoint() {
-    for (TaskConnection connection : cooperativeConnections) {
-      Call call = calls.get(connection);
-      if (call == null || !call.request.isGated()) {
+    Set<TaskConnection> heldConnections = new HashSet<>();
+    Set<Long> heldGroupIds = new HashSet<>();
+    for (Call call : calls.values()) {
+      if (call.request.isGated()) {
+        heldConnections.add(call.connection);
+        OptionalLong groupId =
+            call.request instanceof Request.Connect connect
+                ? connect.groupId()
+                : cooperativeConnections.getOrDefault(call.connection, OptionalLong.empty());
+        if (groupId.isPresent()) {
+          heldGroupIds.add(groupId.getAsLong());
+        }
+      }
+    }
+    for (Map.Entry<TaskConnection, OptionalLong> entry : cooperativeConnections.entrySet()) {
+      OptionalLong groupId = entry.getValue();
+      if (groupId.isPresent()
+          ? !heldGroupIds.contains(groupId.getAsLong())
+          : !heldConnections.contains(entry.getKey())) {
         return false;
       }
     }
@@ -209,7 +232,7 @@ final class CallDispatcher {
   private Reply executeConnect(TaskConnection connection, Request.Connect connect) {
     connections.add(connection);
     if (connect.cooperative()) {
-      cooperativeConnections.add(connection);
+      cooperativeConnections.put(connection, connect.groupId());
     }
     return Reply.Status.OK;
   }

@@ -16,8 +16,16 @@ public sealed interface Request {
         || (this instanceof Connect connect && connect.cooperative());
   }
 
-  /** The first call of a connection. */
-  record Connect(boolean cooperative) implements Request {}
+  /**
+   * The first call of a connection.
+   *
+   * @param groupId shared by cooperative connections of which one at a safepoint suffices
+   */
+  record Connect(boolean cooperative, OptionalLong groupId) implements Request {
+    public Connect(boolean cooperative) {
+      this(cooperative, OptionalLong.empty());
+    }
+  }
 
   /** Waits for a message, and takes up to {@code maxCount}. */
   record Receive(int maxCount, OptionalLong timeoutNanos) implements Request {}

@@ -29,6 +29,7 @@ final class RequestDecoder {
   private static final int SET_STATE = 5;
   private static final int SAFEPOINT = 6;
   private static final int COOPERATIVE_MODE = 1;
+  private static final int GROUP_MODE = 2;
   private static final long NO_TIMEOUT = -1;
 
   private static final JsonFactory JSON =
@@ -81,6 +82,9 @@ final class RequestDecoder {
               .formatted(version, PROTOCOL_VERSION));
     }
     int mode = Byte.toUnsignedInt(frame.get());
+    if (mode == GROUP_MODE) {
+      return new Request.Connect(true, OptionalLong.of(frame.getLong()));
+    }
     if (mode > COOPERATIVE_MODE) {
       throw new ProtocolException("unknown safepoint mode " + mode);
     }

@@ -4,7 +4,6 @@ import dev.freezeframe.worker.channel.endpoint.Endpoint;
 import dev.freezeframe.worker.channel.endpoint.Reply;
 import dev.freezeframe.worker.channel.endpoint.TaskConnection;
 import dev.freezeframe.worker.channel.endpoint.TaskLimits;
-import java.io.EOFException;
 import java.io.IOException;
 import java.net.ProtocolException;
 import java.nio.ByteBuffer;
@@ -26,6 +25,7 @@ final class SocketConnection implements TaskConnection {
   private ByteBuffer request = EMPTY;
   private ByteBuffer unwrittenReply = EMPTY;
   private boolean callInProgress;
+  private boolean inputEnded;
   private int chargedBytes;
 
   SocketConnection(
@@ -87,7 +87,8 @@ final class SocketConnection implements TaskConnection {
     }
     ByteBuffer input = loop.getTransferBuffer();
     if (socket.read(input) < 0) {
-      throw new EOFException();
+      endInput();
+      return;
     }
     input.flip();
     boolean complete = !callInProgress && assembleRequest(input);
@@ -100,6 +101,22 @@ final class SocketConnection implements TaskConnection {
       request = EMPTY;
       startCall(frame);
     }
+  }
+
+  /**
+   * Cancels a waiting call. The reply of an executed one is written first: it may hold messages.
+   */
+  private void endInput() {
+    inputEnded = true;
+    key.interestOps(key.interestOps() & ~SelectionKey.OP_READ);
+    endpoint.handleDisconnect(this);
+    // A reply that the endpoint has sent is ahead of this action in the loop's queue.
+    loop.execute(
+        () -> {
+          if (!unwrittenReply.hasRemaining()) {
+            close();
+          }
+        });
   }
 
   /** Consumes the bytes of the current request, and returns whether it is complete. */
@@ -145,7 +162,9 @@ final class SocketConnection implements TaskConnection {
       return;
     }
     if (unwrittenReply.hasRemaining()) {
-      key.interestOps(SelectionKey.OP_READ | SelectionKey.OP_WRITE);
+      key.interestOps((inputEnded ? 0 : SelectionKey.OP_READ) | SelectionKey.OP_WRITE);
+    } else if (inputEnded) {
+      close();
     } else {
       key.interestOps(SelectionKey.OP_READ);
       unwrittenReply = EMPTY;
