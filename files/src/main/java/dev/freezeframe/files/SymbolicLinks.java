@@ -14,8 +14,12 @@ import java.nio.file.Path;
 /**
  * Creates symbolic links with exactly their target, from which a {@link Path} would drop slashes.
  */
-final class SymbolicLinks {
+public final class SymbolicLinks {
   private SymbolicLinks() {}
+
+  public static void createLink(Path link, String target) throws IOException {
+    createLink(link, target, Path.of(target));
+  }
 
   /** {@code normalizedTarget} is {@code target} as a path. */
   static void createLink(Path link, String target, Path normalizedTarget) throws IOException {

@@ -167,6 +167,7 @@ public final class NinjaCommand extends CliCommand {
     // A temporary local cluster ends with its command.
     boolean mayReuseRun = !dryRun && context.configFile().isPresent();
     int runCount = 0;
+    int rescanCount = 0;
     List<BreakpointInfo> breakpoints = List.of();
     while (true) {
       try (PendingAccess access = PendingAccess.startConnecting(context);
@@ -212,7 +213,8 @@ public final class NinjaCommand extends CliCommand {
                 output::printProgress);
         RunReviser.Outcome outcome =
             executeRun(
-                reviser, build, run.get(), interrupted, access, ++runCount, breakpoints, output);
+                reviser, build, run.get(), interrupted, access, runCount + 1, breakpoints, output);
+        runCount++;
         RunStatus status = outcome.status();
         breakpoints = status.breakpoints();
 
@@ -235,6 +237,11 @@ public final class NinjaCommand extends CliCommand {
                 ? "A dyndep file names further edges, so the build continues"
                 : "Run %s may have read outdated host files, so the build continues"
                     .formatted(status.run()));
+      } catch (PlannedRun.OutdatedScanException e) {
+        if (++rescanCount > PlannedRun.MAX_RESCAN_COUNT) {
+          throw e;
+        }
+        output.printProgress(e.getMessage() + ", so the files are scanned again");
       }
     }
   }

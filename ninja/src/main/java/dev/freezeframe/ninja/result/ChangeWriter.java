@@ -7,6 +7,7 @@ import dev.freezeframe.files.AtomicFiles;
 import dev.freezeframe.files.FileMetadata;
 import dev.freezeframe.files.FileStatus;
 import dev.freezeframe.files.LocalFiles;
+import dev.freezeframe.files.SymbolicLinks;
 import dev.freezeframe.ninja.state.FileDigests;
 import dev.freezeframe.protocol.FileEntry;
 import java.io.Closeable;
@@ -68,9 +69,10 @@ final class ChangeWriter implements Closeable {
     } else if (entry.hasSymlinkTarget()) {
       AtomicFiles.replaceFile(
           file,
-          link ->
-              FileMetadata.applyModifiedTime(
-                  entry, Files.createSymbolicLink(link, Path.of(entry.getSymlinkTarget()))));
+          link -> {
+            SymbolicLinks.createLink(link, entry.getSymlinkTarget());
+            FileMetadata.applyModifiedTime(entry, link);
+          });
     } else {
       Files.deleteIfExists(file);
     }

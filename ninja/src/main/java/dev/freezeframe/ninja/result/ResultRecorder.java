@@ -165,6 +165,18 @@ public final class ResultRecorder {
       return new BuildHistory.NewRecord(record.build(), List.of());
     }
     selectReads(staged.observations().orElseThrow(), outputs, ownFiles, selection);
+    SourceTreeOutputs sourceOutputs =
+        new SourceTreeOutputs(
+            edge,
+            graph.getBuildDirectory(),
+            files.getSubmittedView().roots(),
+            outputs,
+            staged.observations().orElseThrow(),
+            record.getSourceTreeOutputsList());
+    record.clearSourceTreeOutputs().addAllSourceTreeOutputs(sourceOutputs.listPaths());
+    selection.outputs().removeIf(sourceOutputs::isEditable);
+    selection.reads().removeIf(sourceOutputs::isEditable);
+    selection.substitutes().keySet().removeIf(sourceOutputs::isEditable);
     selectDeclaredPaths(edge, ownFiles, selection);
     return finishRecord(edge, record, selection);
   }
@@ -361,7 +373,7 @@ public final class ResultRecorder {
     return observations;
   }
 
-  private static boolean isWithinAny(String path, Set<String> ancestors) {
+  static boolean isWithinAny(String path, Set<String> ancestors) {
     for (int end = path.length(); end > 0; end = path.lastIndexOf('/', end - 1)) {
       if (ancestors.contains(path.substring(0, end))) {
         return true;

@@ -3,6 +3,7 @@ package dev.freezeframe.ninja.run;
 import dev.freezeframe.api.run.RunStatus;
 import dev.freezeframe.client.FreezeframeClient;
 import dev.freezeframe.client.storage.UploadClient;
+import dev.freezeframe.files.ChangedFileException;
 import dev.freezeframe.ninja.plan.EdgeRecipe;
 import dev.freezeframe.ninja.plan.NeededEdges;
 import dev.freezeframe.ninja.scan.WorkspaceScanner;
@@ -19,6 +20,7 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -29,6 +31,18 @@ import java.util.function.BiFunction;
 public final class PlannedRun {
   /** An edge that the run may have to execute. */
   public record OutdatedEdge(String task, String command, String reason) {}
+
+  /** Nothing was submitted. A new scan copies the file that has changed, and so succeeds. */
+  public static final class OutdatedScanException extends IOException {
+    private static final long serialVersionUID = 1;
+
+    OutdatedScanException(Throwable cause) {
+      super(cause.getMessage(), cause);
+    }
+  }
+
+  /** Each further scan takes another file that changes for the first time during the upload. */
+  public static final int MAX_RESCAN_COUNT = 20;
 
   private final BuildWorkspace workspace;
   private final WorkspaceScanner.Scan scan;
@@ -99,14 +113,23 @@ public final class PlannedRun {
       entries.add(table);
       digests.add(table.getFile());
     }
-    String uploadId =
-        new UploadClient(client.getConnection())
-            .uploadSources(
-                entries,
-                scan.blobs(),
-                digests,
-                Path.of(workspace.getBuildDirectory()),
-                edges.listOutdatedEdges().size());
+    String uploadId;
+    try {
+      uploadId =
+          new UploadClient(client.getConnection())
+              .uploadSources(
+                  entries,
+                  scan.blobs(),
+                  digests,
+                  Path.of(workspace.getBuildDirectory()),
+                  edges.listOutdatedEdges().size());
+    } catch (IOException | RuntimeException e) {
+      Optional<Throwable> change = ChangedFileException.findCause(e);
+      if (change.isPresent()) {
+        throw new OutdatedScanException(change.get());
+      }
+      throw e;
+    }
     awaitResult(prerequisite);
     return sendPlan.apply(awaitResult(compressedPlan), uploadId);
   }

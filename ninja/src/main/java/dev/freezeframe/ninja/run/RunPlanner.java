@@ -166,7 +166,7 @@ final class RunPlanner {
             .addAllRoots(scan.roots())
             .addAllManifestInputs(ManifestRegenerator.listManifestInputs(graph))
             .setHasWaitingClient(!options.modes().contains(BuildOptions.Mode.DETACHED))
-            .addAllScratchGlobs(ScratchGlobs.listGlobs(edges.getEdges(), tests.isPresent()))
+            .addAllScratchGlobs(ScratchGlobs.listGlobs(tests.isPresent()))
             .build();
     PlanBuilder builder = new PlanBuilder(graph, edges, history, recipes, digests, options);
     return Optional.of(

@@ -74,7 +74,21 @@ public final class RunReviser {
 
         return new Outcome(status, plan);
       } catch (OutdatedPlanException _) {
-        revisePlan(client, client.getStatus(run));
+        revisePlanWithRescans(client, client.getStatus(run));
+      }
+    }
+  }
+
+  private void revisePlanWithRescans(FreezeframeClient client, RunStatus status)
+      throws IOException, InterruptedException {
+    for (int rescanCount = 0; ; rescanCount++) {
+      try {
+        revisePlan(client, status);
+        return;
+      } catch (PlannedRun.OutdatedScanException e) {
+        if (rescanCount == PlannedRun.MAX_RESCAN_COUNT) {
+          throw e;
+        }
       }
     }
   }

@@ -100,6 +100,53 @@ class NinjaEdgeFilesIT {
   }
 
   @Test
+  void removalOfAnEmptyDirectoryKeepsTheFileThatAnIndependentEdgeWritesThere() throws IOException {
+    project.runScript("mkdir -p build/stage/first build/stage/second");
+    project.writeManifest(
+        """
+        build stage/first/page: sh
+          c = touch stage/first/page
+        build pruned: sh
+          c = find stage -type d -empty -delete && touch pruned
+        build stage/second/page: sh
+          c = touch stage/second/page
+        build listing: sh stage/first/page pruned stage/second/page
+          c = ls stage/*/* > listing
+        """);
+
+    project.buildTargets();
+
+    assertThat(project.resolveOutput("listing")).hasContent("stage/first/page\nstage/second/page");
+  }
+
+  @Test
+  void failedEdgeFollowsTheOtherWritersOfItsFiles() throws IOException {
+    project.writeManifest(
+        """
+        build first: sh
+          c = echo first >> results && touch first
+        build failing: sh
+          c = echo failing >> results && false
+        build last: sh
+          c = echo last >> results && touch last
+        """);
+
+    project.runNinja("-k", 0).expectExitCode(1);
+
+    assertThat(Files.readAllLines(project.resolveOutput("results")))
+        .containsExactlyInAnyOrder("first", "failing", "last");
+  }
+
+  @Test
+  void publishesTheExactTargetOfASymbolicLink() throws IOException {
+    project.writeManifest("build stamp: sh\n  c = ln -s ..//build/ link && touch stamp\n");
+
+    project.buildTargets();
+
+    assertThat(project.runScript("readlink build/link")).isEqualTo("..//build/\n");
+  }
+
+  @Test
   void failedEdgeThatEndsTheRunReplacesNoOutputThatItHasNotSeen() throws IOException {
     Path gate = cluster.createDirectory("gate").resolve("open");
     project.writeManifest(

@@ -9,12 +9,15 @@ import dev.freezeframe.fixture.TestCluster;
 import dev.freezeframe.fixture.TestRun;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.List;
+import java.util.UUID;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledIf;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A Ninja build replaces only the local files that its tasks have seen or that it has written. */
 @EnabledIf("dev.freezeframe.integration.NinjaProject#areNamespacesPermitted")
@@ -123,6 +126,57 @@ class NinjaLocalFilesIT {
     assertThat(project.resolveOutput("small")).hasContent("small");
     assertThat(project.resolveOutput("extra")).doesNotExist();
     assertThat(project.runScript(describeFiles)).isEqualTo(expected);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"rm -rf library; tar xf library.tar", "tar xf library.tar"})
+  void editsOfExtractedSourcesSurviveAndReachTheirReaders(String extraction) throws IOException {
+    project.writeManifest(
+        """
+        build extracted: sh ../library.tar
+          c = touch extracted; cd ..; %s
+        build product: sh extracted
+          c = cat ../library/* > product
+        """
+            .formatted(extraction));
+    // The second extraction finds the files of the first.
+    for (String version : List.of("first", "second")) {
+      project.runScript(
+          "mkdir -p upstream/library; echo %s > upstream/library/a; tar cf library.tar -C upstream library"
+              .formatted(version));
+      project.buildTargets();
+      project.runScript("echo fix >> library/a; echo notes > library/b");
+
+      assertThat(project.buildTargets()).containsExactly("product");
+      assertThat(project.resolveOutput("product")).hasContent(version + "\nfix\nnotes");
+      assertThat(project.directory().resolve("library/a")).hasContent(version + "\nfix");
+    }
+  }
+
+  @Test
+  void editOfAnUndeclaredSourceThatAnEdgeRewritesRerunsTheEdge() throws IOException {
+    project.writeFile("source", "first");
+    project.writeManifest("build copy: sh\n  c = sed -i s/^/-/ ../source; cp ../source copy\n");
+    project.buildTargets();
+    project.writeFile("source", "second");
+
+    project.buildTargets();
+
+    assertThat(project.resolveOutput("copy")).hasContent("-second");
+  }
+
+  @Test
+  void buildsWhileItsOwnLogGrowsAmongTheSources() throws Exception {
+    project.writeManifest("build stamp: sh\n  c = touch stamp\n");
+    Path log = project.writeFile("build.log", UUID.randomUUID().toString().repeat(10_000));
+
+    cluster
+        .getCli()
+        .withWrapper("sh", "-c", "\"$@\" >> \"$0\" 2>&1", log)
+        .run("ninja", "-C", project.getBuildDirectory())
+        .expectSuccess();
+
+    assertThat(project.resolveOutput("stamp")).exists();
   }
 
   @Test

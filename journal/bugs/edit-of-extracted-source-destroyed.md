@@ -1,0 +1,14 @@
+# A build destroyed edits of extracted sources
+
+- **Found by:** a model tester.
+- **How it showed:** `ExternalProject` extracted an archive into the source tree. After the user had edited one file and added another, the
+  next build extracted it again over both.
+- **Cause:** Every undeclared output was an observation of its edge, so an edit made the edge outdated.
+- **Fix:** `SourceTreeOutputs` drops the observations of what an edge has created among the sources: new files, and directories that it has
+  created or replaced, which the worker now marks. Declared inputs and outputs still count, and so does a file that the edge found and
+  rewrote.
+- **Test:** `NinjaLocalFilesIT#editsOfExtractedSourcesSurviveAndReachTheirReaders`,
+  `#editOfAnUndeclaredSourceThatAnEdgeRewritesRerunsTheEdge`
+- **Cost and limits:** As with `ninja`, editing or deleting such a file does not rerun its edge, even if that edge read the file after
+  creating it. An edge that extracts over files that it did not create in this build directory, without removing their directory, looks like
+  a formatter and still reruns. Failing the build instead was rejected, because it would fail until the edit is undone.

@@ -1,0 +1,103 @@
+package dev.freezeframe.ninja.result;
+
+import static dev.freezeframe.ninja.result.ResultRecorder.isWithinAny;
+
+import dev.freezeframe.action.FileView;
+import dev.freezeframe.ninja.manifest.BuildEdge;
+import dev.freezeframe.protocol.FileEntry;
+import dev.freezeframe.protocol.Observation;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.Collection;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.stream.Collectors;
+
+/**
+ * What one edge has created among the sources, such as an extracted archive. As with Ninja, the
+ * user may edit those files without making the edge outdated, which would overwrite the edits.
+ * Declared inputs and outputs always count.
+ */
+final class SourceTreeOutputs {
+  /** A build directory with one of these is also the source directory. */
+  private static final List<String> SOURCE_MARKERS = List.of(".git", "CMakeLists.txt");
+
+  /** None is below another. */
+  private final Set<String> paths = new TreeSet<>();
+
+  private final Set<String> directories = new HashSet<>();
+  private final Set<String> inputs;
+
+  /**
+   * @param outputs with absolute paths, each after its ancestors
+   * @param earlierPaths the {@link #listPaths} of the edge's last execution
+   */
+  SourceTreeOutputs(
+      BuildEdge edge,
+      Path buildDirectory,
+      FileView files,
+      List<FileEntry> outputs,
+      List<Observation> observations,
+      Collection<String> earlierPaths)
+      throws IOException {
+    boolean isInSourceBuild = false;
+    for (String marker : SOURCE_MARKERS) {
+      isInSourceBuild |= files.findEntry(buildDirectory.resolve(marker).toString()).isPresent();
+    }
+    Set<String> declaredOutputs = resolvePaths(edge.outputs(), buildDirectory);
+    Set<String> earlier = new HashSet<>(earlierPaths);
+    Set<String> observedFiles = null;
+    for (FileEntry output : outputs) {
+      String path = output.getPath();
+      if (output.getDeleted()
+          || (!isInSourceBuild && Path.of(path).startsWith(buildDirectory))
+          || (!output.hasDirectory() && declaredOutputs.contains(path))
+          || isWithinAny(path, paths)) {
+        continue;
+      }
+      if (observedFiles == null) {
+        observedFiles = listExistingPaths(observations);
+      }
+      // A file that the edge has found and then changed, as a formatter does, is an input.
+      if (output.hasDirectory()
+          ? output.getCreated()
+          : !observedFiles.contains(path) || isWithinAny(path, earlier)) {
+        paths.add(path);
+        if (output.hasDirectory()) {
+          directories.add(path);
+        }
+      }
+    }
+    this.inputs = paths.isEmpty() ? Set.of() : resolvePaths(edge.inputs(), buildDirectory);
+  }
+
+  List<String> listPaths() {
+    return List.copyOf(paths);
+  }
+
+  /**
+   * Returns false for the existence of a created directory, whose absence leaves no edit to lose.
+   */
+  boolean isEditable(Observation observation) {
+    String path = observation.getPath();
+    return !paths.isEmpty()
+        && isWithinAny(path, paths)
+        && !isWithinAny(path, inputs)
+        && !(observation.getKind() == Observation.Kind.ENTRY && directories.contains(path));
+  }
+
+  private static Set<String> listExistingPaths(List<Observation> observations) {
+    return observations.stream()
+        .filter(observation -> observation.getType() != Observation.Type.ABSENT)
+        .map(Observation::getPath)
+        .collect(Collectors.toSet());
+  }
+
+  private static Set<String> resolvePaths(List<String> paths, Path buildDirectory) {
+    return paths.stream()
+        .map(path -> buildDirectory.resolve(path).normalize().toString())
+        .collect(Collectors.toSet());
+  }
+}
