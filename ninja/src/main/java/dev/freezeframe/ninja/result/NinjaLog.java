@@ -34,10 +34,6 @@ public record NinjaLog(BuildGraph graph) {
 
   /** Makes {@code ninja} build again what {@code results} replace, which no longer is its own. */
   public void invalidateOutputs(List<StagedResult> results) throws IOException {
-    Path log = graph.getLogFile();
-    if (!Files.isRegularFile(log)) {
-      return;
-    }
     Set<String> paths = new HashSet<>();
     for (StagedResult staged : results) {
       EdgeResult result = staged.result();
@@ -45,6 +41,15 @@ public record NinjaLog(BuildGraph graph) {
       if (!result.getSkipped()) {
         graph.findProducer(result.getTaskName()).ifPresent(edge -> paths.addAll(edge.outputs()));
       }
+    }
+    invalidatePaths(paths);
+  }
+
+  /** Makes {@code ninja} build {@code paths} again. */
+  public void invalidatePaths(Set<String> paths) throws IOException {
+    Path log = graph.getLogFile();
+    if (!Files.isRegularFile(log)) {
+      return;
     }
     // This encoding keeps the bytes of any line.
     String text = Files.readString(log, ISO_8859_1);

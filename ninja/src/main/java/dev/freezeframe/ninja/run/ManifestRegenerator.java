@@ -6,8 +6,10 @@ import dev.freezeframe.ninja.manifest.BuildGraph;
 import dev.freezeframe.ninja.manifest.EdgeSorter;
 import dev.freezeframe.ninja.plan.EdgeRecipe;
 import dev.freezeframe.ninja.result.Depfiles;
+import dev.freezeframe.ninja.result.NinjaLog;
 import dev.freezeframe.ninja.run.ManifestStamps.GeneratorStart;
 import dev.freezeframe.ninja.state.StateDirectory;
+import dev.freezeframe.protocol.Digest;
 import dev.freezeframe.protocol.ManifestStamp;
 import dev.freezeframe.workflow.InvalidWorkflowException;
 import java.io.IOException;
@@ -39,16 +41,24 @@ final class ManifestRegenerator {
   private final BuildGraph graph;
   private final Consumer<String> printLine;
   private final boolean dryRun;
+
+  /** By edge name, the hash of the command that has written its outputs. */
+  private final Map<String, Digest> commands;
+
   private boolean hasOutdatedEdge;
   private boolean hasRunCommand;
-  private boolean hasRunProducer;
   private GeneratorStart generatorStart = GeneratorStart.NONE;
 
   /** The outputs of the phony edges that have inputs, with the time of the newest. */
   private final Map<String, Long> phonyTimesNanos = new HashMap<>();
 
   private ManifestRegenerator(
-      StateDirectory stateDirectory, BuildGraph graph, boolean dryRun, Consumer<String> printLine) {
+      StateDirectory stateDirectory,
+      BuildGraph graph,
+      Map<String, Digest> commands,
+      boolean dryRun,
+      Consumer<String> printLine) {
+    this.commands = commands;
     this.stateDirectory = stateDirectory;
     this.dryRun = dryRun;
     this.graph = graph;
@@ -65,30 +75,31 @@ final class ManifestRegenerator {
       throws IOException, InterruptedException {
     Path buildDirectory = stateDirectory.getPath().resolveSibling("");
     ManifestStamp stamp = stateDirectory.readManifestStamp();
-    GeneratorStart lastStart = GeneratorStart.NONE;
+    GeneratorStart start = GeneratorStart.NONE;
+    Map<String, Digest> commands = ManifestStamps.copyCommands(stamp, firstGraph);
     Set<String> earlierOutputs = new HashSet<>(stamp.getOutputsList());
     for (int count = 0; count < MAX_REGENERATION_COUNT; count++) {
       BuildGraph graph =
           count == 0 ? firstGraph : BuildGraph.loadGraph(buildDirectory, manifestName);
-      var regenerator = new ManifestRegenerator(stateDirectory, graph, dryRun, printLine);
+      var regenerator = new ManifestRegenerator(stateDirectory, graph, commands, dryRun, printLine);
       List<Optional<Long>> loadedTimes = regenerator.listManifestTimes();
       Set<String> outdatedEdges =
-          count == 0 ? regenerator.listOutdatedEdges(stamp) : new HashSet<>();
+          count == 0
+              ? regenerator.listOutdatedEdges(stamp)
+              : regenerator.addOutdatedEdges(Set.of(), Set.of());
       if (!dryRun && !ManifestStamps.describesManifest(stamp, graph)) {
         regenerator.deleteDeadOutputs(earlierOutputs, outdatedEdges);
       }
       regenerator.updateManifest(outdatedEdges);
-      if (regenerator.hasRunProducer) {
-        lastStart = regenerator.generatorStart;
+      if (count == 0) {
+        start = regenerator.generatorStart;
       }
       if (!regenerator.hasRunCommand || regenerator.listManifestTimes().equals(loadedTimes)) {
-        if (!dryRun
-            && (regenerator.hasRunProducer || !ManifestStamps.describesManifest(stamp, graph))) {
-          stateDirectory.writeManifestStamp(ManifestStamps.createStamp(graph, stamp, lastStart));
-        } else if (count > 0 || regenerator.hasRunCommand) {
-          stateDirectory.writeManifestStamp(stamp.toBuilder().clearUnfinishedEdges().build());
+        boolean hasRunCommands = count > 0 || regenerator.hasRunCommand;
+        if (!dryRun && (hasRunCommands || !ManifestStamps.describesManifest(stamp, graph))) {
+          stateDirectory.writeManifestStamp(ManifestStamps.createStamp(graph, stamp, start));
         }
-        return new Result(graph, count > 0 || regenerator.hasRunCommand);
+        return new Result(graph, hasRunCommands);
       }
     }
     throw new InvalidWorkflowException(
@@ -99,8 +110,11 @@ final class ManifestRegenerator {
   /** Returns whether the next build would load {@code graph} without running a command. */
   static boolean isManifestCurrent(StateDirectory stateDirectory, BuildGraph graph)
       throws IOException, InterruptedException {
-    var regenerator = new ManifestRegenerator(stateDirectory, graph, /* dryRun= */ true, _ -> {});
-    regenerator.updateManifest(regenerator.listOutdatedEdges(stateDirectory.readManifestStamp()));
+    ManifestStamp stamp = stateDirectory.readManifestStamp();
+    Map<String, Digest> commands = ManifestStamps.copyCommands(stamp, graph);
+    var regenerator =
+        new ManifestRegenerator(stateDirectory, graph, commands, /* dryRun= */ true, _ -> {});
+    regenerator.updateManifest(regenerator.listOutdatedEdges(stamp));
     return !regenerator.hasOutdatedEdge;
   }
 
@@ -153,18 +167,37 @@ final class ManifestRegenerator {
 
   /** Returns the names of the edges that must run whatever the modification times say. */
   private Set<String> listOutdatedEdges(ManifestStamp stamp) throws IOException {
-    Set<String> changedPaths = new HashSet<>(ManifestStamps.listChangedInputs(stamp, graph));
+    Set<String> names = new HashSet<>(stamp.getUnfinishedEdgesList());
+    for (BuildEdge edge : EdgeSorter.sortEdges(graph, List.of(graph.getManifestPath()))) {
+      if (lacksFile(edge)) {
+        names.add(edge.getName());
+      }
+    }
+    return addOutdatedEdges(names, ManifestStamps.listChangedInputs(stamp, graph));
+  }
+
+  /** Adds the edges with another command or one of {@code changedInputs}, and all descendants. */
+  private Set<String> addOutdatedEdges(Set<String> knownNames, Set<String> changedInputs)
+      throws IOException {
+    Set<String> changedPaths = new HashSet<>(changedInputs);
     Set<String> names = new HashSet<>();
     for (BuildEdge edge : EdgeSorter.sortEdges(graph, List.of(graph.getManifestPath()))) {
-      if (listInputs(graph, edge).stream().anyMatch(changedPaths::contains)
-          || stamp.getUnfinishedEdgesList().contains(edge.getName())
-          || (graph.isManifestProducer(edge) && !changedPaths.isEmpty())
-          || lacksFile(edge)) {
+      if (knownNames.contains(edge.getName())
+          || hasOtherCommand(edge)
+          || listInputs(graph, edge).stream().anyMatch(changedPaths::contains)
+          || (graph.isManifestProducer(edge) && !changedPaths.isEmpty())) {
         names.add(edge.getName());
         changedPaths.addAll(edge.outputs());
       }
     }
     return names;
+  }
+
+  /** A manifest that another program has generated is accepted, but not the tools behind it. */
+  private boolean hasOtherCommand(BuildEdge edge) {
+    Digest known = commands.get(edge.getName());
+    return (known != null || !graph.isManifestProducer(edge))
+        && ManifestStamps.hashCommand(edge).filter(hash -> !hash.equals(known)).isPresent();
   }
 
   /** Without its depfile, which {@code ninja} may have deleted, an edge's inputs are unknown. */
@@ -286,10 +319,15 @@ final class ManifestRegenerator {
       Files.writeString(
           buildDirectory.resolve(recipe.responseFile()), recipe.responseFileContent());
     }
+    if (!hasRunCommand) {
+      generatorStart = ManifestStamps.recordStart(graph);
+    }
     hasRunCommand = true;
-    hasRunProducer |= graph.isManifestProducer(edge);
-    generatorStart = ManifestStamps.recordStart(graph, generatorStart);
     markUnfinished(edge);
+    ManifestStamps.hashCommand(edge).ifPresent(hash -> commands.put(edge.getName(), hash));
+    if (commands.containsKey(edge.getName())) {
+      new NinjaLog(graph).invalidatePaths(Set.copyOf(edge.outputs()));
+    }
     printLine.accept("Updating " + edge.getName() + " on this machine");
     Process process =
         new ProcessBuilder("/bin/sh", "-c", recipe.command())

@@ -1,16 +1,24 @@
 package dev.freezeframe.ninja.run;
 
+import com.google.protobuf.ByteString;
+import dev.freezeframe.files.Digests;
 import dev.freezeframe.files.FileMetadata;
 import dev.freezeframe.files.FileStatus;
 import dev.freezeframe.files.ScannedBlobs;
+import dev.freezeframe.ninja.manifest.BuildEdge;
 import dev.freezeframe.ninja.manifest.BuildGraph;
+import dev.freezeframe.ninja.manifest.EdgeSorter;
+import dev.freezeframe.ninja.plan.EdgeRecipe;
 import dev.freezeframe.protocol.Digest;
 import dev.freezeframe.protocol.ManifestStamp;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 
@@ -22,10 +30,7 @@ final class ManifestStamps {
   /** Stands for an input that was edited while the generator ran. */
   private static final Digest UNKNOWN_VERSION = Digest.getDefaultInstance();
 
-  /**
-   * The manifest's sources when a regeneration began, and its generated inputs when the last
-   * command started.
-   */
+  /** The manifest's inputs before the first command of a regeneration. */
   record GeneratorStart(long timeNanos, Map<String, Digest> digests) {
     /** For a generator that has not run. */
     static final GeneratorStart NONE = new GeneratorStart(Long.MAX_VALUE, Map.of());
@@ -39,19 +44,25 @@ final class ManifestStamps {
 
   private ManifestStamps() {}
 
-  /** {@code earlier} belongs to the previous command of the same regeneration, if there is one. */
-  static GeneratorStart recordStart(BuildGraph graph, GeneratorStart earlier) throws IOException {
-    long timeNanos = Math.min(earlier.timeNanos(), FileMetadata.getCurrentTimeNanos());
-    Map<String, Digest> digests = hashInputs(graph);
-    earlier
-        .digests()
-        .forEach(
-            (input, digest) -> {
-              if (!graph.isGenerated(input)) {
-                digests.put(input, digest);
-              }
-            });
-    return new GeneratorStart(timeNanos, digests);
+  static GeneratorStart recordStart(BuildGraph graph) throws IOException {
+    return new GeneratorStart(FileMetadata.getCurrentTimeNanos(), hashInputs(graph));
+  }
+
+  /** Returns nothing for a generator, whose command may change as it may in Ninja. */
+  static Optional<Digest> hashCommand(BuildEdge edge) {
+    if (edge.isPhony() || !edge.statement().expandVariable("generator").isEmpty()) {
+      return Optional.empty();
+    }
+    EdgeRecipe recipe = EdgeRecipe.expandRecipe(edge);
+    return Optional.of(
+        Digests.computeDigest(
+            ByteString.copyFromUtf8(recipe.command() + "\0" + recipe.responseFileContent())));
+  }
+
+  /** Returns the hashes of the commands from which the manifest is known to have been made. */
+  static Map<String, Digest> copyCommands(ManifestStamp stamp, BuildGraph graph)
+      throws IOException {
+    return new HashMap<>(describesManifest(stamp, graph) ? stamp.getCommandsMap() : Map.of());
   }
 
   /** Returns the inputs whose content is not known to be that from which the manifest was made. */
@@ -78,11 +89,18 @@ final class ManifestStamps {
       boolean isGeneratorOutput =
           file.startsWith(graph.getBuildDirectory())
               && Objects.equals(previous.getInputsMap().get(input.getKey()), UNKNOWN_VERSION);
-      if (!isGeneratorOutput && start.hasInputChanged(input.getKey(), file, input.getValue())) {
+      if (!isGeneratorOutput
+          && !graph.isGenerated(input.getKey())
+          && start.hasInputChanged(input.getKey(), file, input.getValue())) {
         input.setValue(UNKNOWN_VERSION);
       }
     }
+    Map<String, Digest> commands = new TreeMap<>();
+    for (BuildEdge edge : EdgeSorter.sortEdges(graph, List.of(graph.getManifestPath()))) {
+      hashCommand(edge).ifPresent(hash -> commands.put(edge.getName(), hash));
+    }
     return ManifestStamp.newBuilder()
+        .putAllCommands(commands)
         .setManifestTimeNs(readManifestTimeNanos(graph))
         .putAllInputs(digests)
         .addAllOutputs(DeadOutputs.listOutputs(graph))

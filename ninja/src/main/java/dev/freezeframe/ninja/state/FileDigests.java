@@ -12,8 +12,10 @@ import dev.freezeframe.protocol.Digest;
 import dev.freezeframe.protocol.FileEntry;
 import dev.freezeframe.protocol.HashedFile;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.MessageDigest;
+import java.security.SecureRandom;
 import java.time.Instant;
 import java.util.HashMap;
 import java.util.HexFormat;
@@ -30,6 +32,8 @@ public final class FileDigests implements DigestSource {
   /** A cached pack is not read again, so this changes with the rules of what a pack may hold. */
   private static final byte PACK_KEY_VERSION = 3;
 
+  private static final long BOOT_HASH = readBootHash();
+
   private final BuildState previous;
   private final Map<String, HashedFile> files;
   private final Map<String, Digest> packs;
@@ -45,7 +49,7 @@ public final class FileDigests implements DigestSource {
     this.packs = new ConcurrentHashMap<>(current.getPacksMap());
   }
 
-  /** Hashes only the files whose ctime differs from that in {@code state}. */
+  /** Hashes only the files whose status differs from that in {@code state}, or all after a boot. */
   public static FileDigests forNewRun(BuildState state) {
     return new FileDigests(state, BuildState.getDefaultInstance());
   }
@@ -200,6 +204,7 @@ public final class FileDigests implements DigestSource {
   private static HashedFile.Builder describeFile(FileStatus file, Digest digest, boolean stable) {
     return HashedFile.newBuilder()
         .setDigest(digest)
+        .setBootHash(BOOT_HASH)
         .setInode(file.inode())
         .setModifiedTimeNs(file.modifiedTimeNanos())
         .setChangeTimeNs(stable ? file.changeTimeNanos() : 0);
@@ -218,7 +223,19 @@ public final class FileDigests implements DigestSource {
     return hashed.getChangeTimeNs() != 0
         && hashed.getChangeTimeNs() == file.changeTimeNanos()
         && hashed.getModifiedTimeNs() == file.modifiedTimeNanos()
-        && hashed.getInode() == file.inode();
+        && hashed.getInode() == file.inode()
+        && hashed.getDigest().getSizeBytes() == file.sizeBytes()
+        && hashed.getBootHash() == BOOT_HASH;
+  }
+
+  private static long readBootHash() {
+    try {
+      return Digests.computeId(
+          ByteString.copyFrom(Files.readAllBytes(Path.of("/proc/sys/kernel/random/boot_id"))));
+    } catch (IOException _) {
+      // No digest of another process is trusted then.
+      return new SecureRandom().nextLong();
+    }
   }
 
   static Digest hashFile(FileStatus file) throws IOException {

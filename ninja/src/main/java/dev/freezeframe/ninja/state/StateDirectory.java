@@ -123,7 +123,8 @@ public final class StateDirectory implements BlobSource, Closeable {
   /** Stores a blob that the next state refers to. */
   public void writeBlob(Digest digest, ByteString content) throws IOException {
     Path file = resolveBlob(digest);
-    if (!Files.exists(file)) {
+    // A power loss can have damaged an existing one.
+    if (!Files.exists(file) || !ByteString.copyFrom(Files.readAllBytes(file)).equals(content)) {
       Path temporaryFile = Files.createDirectories(path.resolve("blobs")).resolve("tmp");
       Files.move(
           Files.write(temporaryFile, content.toByteArray()), file, StandardCopyOption.ATOMIC_MOVE);

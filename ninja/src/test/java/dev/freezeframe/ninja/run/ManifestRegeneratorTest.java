@@ -136,6 +136,48 @@ class ManifestRegeneratorTest {
     assertThat(regenerateManifest(buildDirectory)).isFalse();
   }
 
+  @Test
+  void changedCommandRebuildsTheGeneratorOnce(@TempDir Path root) throws Exception {
+    Path buildDirectory =
+        createManifest(
+            root,
+            """
+            include flags.ninja
+            build tool: run
+              c = echo $flags > tool
+            build build.ninja: run tool
+              c = cp tool copy; touch build.ninja""");
+    runScript(
+        buildDirectory, "echo flags = old > flags.ninja; echo unknown > tool; touch -d @1 tool");
+    assertThat(regenerateManifest(buildDirectory)).isTrue();
+    assertThat(buildDirectory.resolve("copy")).hasContent("old");
+    runScript(buildDirectory, "echo flags = new > flags.ninja");
+
+    assertThat(regenerateManifest(buildDirectory)).isTrue();
+
+    assertThat(buildDirectory.resolve("copy")).hasContent("new");
+    assertThat(regenerateManifest(buildDirectory)).isFalse();
+  }
+
+  @Test
+  void includeBehindAPhonyManifestIsRegeneratedOnce(@TempDir Path root) throws Exception {
+    Path buildDirectory =
+        createManifest(
+            root,
+            """
+            include part.ninja
+            build part.ninja: run ../part.in
+              c = cp ../part.in part.ninja
+              generator = 1
+            build build.ninja: phony part.ninja""");
+    runScript(root, "echo a = 1 > part.in; touch -d @1 part.in; cp part.in build/part.ninja");
+    assertThat(regenerateManifest(buildDirectory)).isFalse();
+    runScript(root, "echo a = 2 > part.in; touch -d @1 part.in");
+
+    assertThat(regenerateManifest(buildDirectory)).isTrue();
+    assertThat(regenerateManifest(buildDirectory)).isFalse();
+  }
+
   /** Returns the build directory. The rule {@code run} has its command in {@code c}. */
   private static Path createManifest(Path root, String edges) throws IOException {
     Path buildDirectory = Files.createDirectories(root.resolve("build")).toRealPath();
