@@ -5,6 +5,7 @@ import dev.freezeframe.coordinator.state.RefusalException;
 import dev.freezeframe.coordinator.state.Run;
 import dev.freezeframe.coordinator.state.RunStates;
 import dev.freezeframe.coordinator.state.TaskStates;
+import dev.freezeframe.protocol.Assignment;
 import dev.freezeframe.protocol.AttemptAssigned;
 import dev.freezeframe.protocol.AttemptFinished;
 import dev.freezeframe.protocol.AttemptResult;
@@ -53,7 +54,8 @@ public final class AttemptManager {
       throw new RefusalException(
           RefusalException.Code.CONFLICT, "a dependency was superseded or the worker was lost");
     }
-    if (cluster.isDrained(WorkerId.of(assigned.getWorker())) && !cluster.isRecordBeforeVersion3()) {
+    if (!cluster.isRecordBeforeVersion3()
+        && mayBeReportedAsDrained(run, WorkerId.of(assigned.getWorker()))) {
       throw new RefusalException(RefusalException.Code.CONFLICT, "the worker's machine is drained");
     }
     TaskState.Builder next = run.getTask(task).toBuilder().setPhase(TaskState.Phase.ASSIGNED);
@@ -62,6 +64,22 @@ public final class AttemptManager {
         .addAllUncommittedInputs(uncommittedInputs)
         .setAssignedAtRunningTimeMs(RunStates.getRunningTimeMs(run.getHeader(), timeMs));
     run.setTask(task, next);
+  }
+
+  /** A drain is still in progress while the run has a live attempt on the worker's machine. */
+  private boolean mayBeReportedAsDrained(Run run, WorkerId worker) {
+    return cluster.isDrained(worker)
+        && run.getWorkers().stream()
+            .filter(other -> getMachine(other).equals(getMachine(worker)))
+            .flatMap(other -> run.getPlacements(other).values().stream())
+            .noneMatch(
+                placement ->
+                    placement.disposition() == Assignment.Disposition.EXECUTE
+                        && cluster.isLive(placement.incarnation()));
+  }
+
+  private String getMachine(WorkerId worker) {
+    return cluster.getRegistration(worker).getAddress().getMachine();
   }
 
   public void applyFinished(Run run, AttemptFinished finished, long timeMs) {
@@ -118,9 +136,7 @@ public final class AttemptManager {
     return empty
         || saved.getHoldersList().stream()
                 .filter(cluster::isLive)
-                .map(
-                    holder ->
-                        cluster.getRegistration(WorkerId.of(holder)).getAddress().getMachine())
+                .map(holder -> getMachine(WorkerId.of(holder)))
                 .distinct()
                 .count()
             >= REQUIRED_MACHINE_COUNT;
@@ -153,15 +169,11 @@ public final class AttemptManager {
 
   /** The drain of the producer's own machine waits for the attempt, but that of a peer does not. */
   private boolean usesDrainedPeer(Run run, int task, SavedBundle saved) {
-    String producerMachine = getMachine(run.getTask(task).getCurrent().getWorker());
+    String producerMachine = getMachine(WorkerId.of(run.getTask(task).getCurrent().getWorker()));
     return !cluster.isRecordBeforeVersion3()
         && saved.getHoldersList().stream()
             .filter(holder -> cluster.isLive(holder) && cluster.isDrained(WorkerId.of(holder)))
-            .anyMatch(holder -> !getMachine(holder).equals(producerMachine));
-  }
-
-  private String getMachine(Incarnation worker) {
-    return cluster.getRegistration(WorkerId.of(worker)).getAddress().getMachine();
+            .anyMatch(holder -> !getMachine(WorkerId.of(holder)).equals(producerMachine));
   }
 
   void storeSuccess(Run run, int task, AttemptResult result) {

@@ -46,6 +46,12 @@ public final class RestartManager {
     if (run.getHeader().getState() == RunHeader.State.CANCELLED) {
       throw run.createStateRefusal("restart a task");
     }
+    if (restart.hasExpectedLiveAttempt()) {
+      run.checkCurrent(
+          Identifiers.createAttemptId(
+              run.getId(), restart.getTask(), restart.getExpectedLiveAttempt()),
+          TaskState.Phase.ASSIGNED);
+    }
     if (restart.hasSources()
         && restart.getSources().getSupersessionCount() != run.getHeader().getSupersessionCount()) {
       throw new RefusalException(

@@ -277,6 +277,10 @@ public final class RunManager {
       throw RefusalException.createStaleEpoch(
           "expected epoch " + deleted.getExpectedEpoch(), run.getCurrentEvent());
     }
+    if (deleted.hasExpectedTransitionTimeMs()
+        && deleted.getExpectedTransitionTimeMs() != run.getHeader().getTransitionTimeMs()) {
+      throw new RefusalException(RefusalException.Code.CONFLICT, "the wall clock has been stepped");
+    }
     for (int task : run.getPlacedTasks()) {
       run.setTask(task, TaskStates.NEW_TASK.toBuilder());
     }

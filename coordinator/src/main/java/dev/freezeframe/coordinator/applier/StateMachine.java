@@ -34,8 +34,8 @@ public final class StateMachine {
    */
   public long applyRecord(LogRecord record, RecordBatch batch) {
     long timeMs = batch.getTimeMs();
-    cluster.applyClockStep(record.getClockStepMs());
     cluster.beginRecord(batch);
+    cluster.applyClockStep(record.getClockStepMs());
     long result = dispatchRecord(record, timeMs);
     // In format version 1, a later RUN_STOPPED_EPOCH does this. Such a log may end before it.
     if (batch.getFormatVersion() > 1) {

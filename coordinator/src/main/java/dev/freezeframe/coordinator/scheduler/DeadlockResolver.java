@@ -46,6 +46,13 @@ final class DeadlockResolver {
     boolean placeBeyondPools(RunSchedule schedule, int task);
   }
 
+  /**
+   * Starts a task on the machine of a receiver that waits for it, if that machine is being drained.
+   */
+  interface DrainPlacer {
+    boolean placeBesideReceiver(Receiver receiver, int task);
+  }
+
   /** An attempt that waits for a message. */
   record Receiver(RunSchedule schedule, int task, WorkerId worker) {
     Requirements getRequirements() {
@@ -105,6 +112,7 @@ final class DeadlockResolver {
   private final Proposals proposals;
   private final CoalescedAction placementPass;
   private final Placer placer;
+  private final DrainPlacer drainPlacer;
   private final CoalescedAction check;
   private boolean isRestartInFlight;
 
@@ -115,12 +123,14 @@ final class DeadlockResolver {
       Proposals proposals,
       ControlThread thread,
       CoalescedAction placementPass,
-      Placer placer) {
+      Placer placer,
+      DrainPlacer drainPlacer) {
     this.schedules = schedules;
     this.pool = pool;
     this.proposals = proposals;
     this.placementPass = placementPass;
     this.placer = placer;
+    this.drainPlacer = drainPlacer;
     this.check = new CoalescedAction(thread, CHECK_DELAY, this::checkRuns);
   }
 
@@ -145,10 +155,29 @@ final class DeadlockResolver {
     if (!demands.isEmpty() && !isRestartInFlight) {
       List<Receiver> receivers =
           running.stream().flatMap(RunSchedule::getWaitingReceivers).toList();
-      if (!reclaimCpus(demands, receivers)) {
+      if (!reclaimCpus(demands, receivers) && !placeOnDrainedMachine(demands, receivers)) {
         resolveDeadlock(demands, receivers);
       }
     }
+  }
+
+  /** Returns whether it has placed a task, which outdates {@code demands}. */
+  private boolean placeOnDrainedMachine(List<Demand> demands, List<Receiver> receivers) {
+    for (Demand demand : demands) {
+      if (receivers.isEmpty() || pool.hasMatchingWorker(demand.queue().requirements)) {
+        continue;
+      }
+      WaitGraph waitGraph = demand.schedule().waitGraph;
+      BitSet downstream = waitGraph.findDownstreamTasks(demand.queue().getTasks());
+      for (Receiver receiver : receivers) {
+        if (receiver.schedule().equals(demand.schedule())
+            && downstream.get(receiver.task())
+            && drainPlacer.placeBesideReceiver(receiver, demand.queue().getFirstTask())) {
+          return true;
+        }
+      }
+    }
+    return false;
   }
 
   /** Returns whether it has reclaimed any, which outdates {@code demands}. */
@@ -158,13 +187,15 @@ final class DeadlockResolver {
         receiver ->
             receiver.schedule().getUsage(receiver.task(), receiver.worker()).milliCpus() == 0);
     // Tasks that have a free worker wait only for earlier assignments to commit.
-    removeIndependentReceivers(polling, demands.stream().filter(this::lacksWorker).toList());
+    List<Demand> starved = demands.stream().filter(this::lacksWorker).toList();
+    removeIndependentReceivers(polling, starved);
     if (!polling.isEmpty()) {
       polling.forEach(receiver -> receiver.schedule().yieldCpus(receiver.task()));
       polling.stream()
           .map(Receiver::schedule)
           .distinct()
-          .forEach(schedule -> schedule.deferral.extendToAllTasks());
+          .forEach(
+              schedule -> schedule.deferral.extendToTasks(findDownstreamTasks(schedule, starved)));
       placementPass.request();
     }
     return !polling.isEmpty();
@@ -179,7 +210,7 @@ final class DeadlockResolver {
    * demand, until neither changes.
    */
   private void resolveDeadlock(List<Demand> demands, List<Receiver> receivers) {
-    List<WorkerDescriptor> workers = pool.getAcceptingWorkers();
+    List<WorkerDescriptor> acceptingWorkers = pool.getAcceptingWorkers();
     // A task that fits on a drained or reconnecting worker waits for that one.
     List<WorkerDescriptor> unfencedWorkers = pool.listUnfencedWorkers();
     List<Demand> blocked = new ArrayList<>(demands);
@@ -190,8 +221,8 @@ final class DeadlockResolver {
       var holdings = new Holdings(holders.stream());
       blocked.removeIf(
           demand ->
-              holdings.leaveRoomFor(demand, workers)
-                  || holdings.leaveRoomFor(demand, unfencedWorkers));
+              holdings.leaveRoomFor(demand, selectWorkers(demand, acceptingWorkers))
+                  || holdings.leaveRoomFor(demand, selectWorkers(demand, unfencedWorkers)));
     } while (!blocked.isEmpty() && removeIndependentReceivers(holders, blocked));
     if (blocked.isEmpty()) {
       return;
@@ -203,6 +234,7 @@ final class DeadlockResolver {
     var allHoldings = new Holdings(holders.stream());
     var permanentHoldings = new Holdings(permanent.stream());
     for (Demand demand : blocked) {
+      List<WorkerDescriptor> workers = selectWorkers(demand, acceptingWorkers);
       if (permanentHoldings.leaveRoomFor(demand, workers)) {
         Optional<Receiver> poolVictim = choosePoolVictim(demand, restartable, allHoldings);
         Optional<Receiver> victim =
@@ -221,6 +253,54 @@ final class DeadlockResolver {
       }
       demand.queue().isDeadlocked = permanentHoldings.findOverflow(demand, workers).isPresent();
     }
+    for (Demand demand : blocked) {
+      if (demand.queue().isDeadlocked
+          && restartOtherCycle(demand, selectWorkers(demand, acceptingWorkers), permanent)) {
+        return;
+      }
+    }
+  }
+
+  /** Removes the workers that the demand avoids. A cycle is packed onto those too. */
+  private List<WorkerDescriptor> selectWorkers(Demand demand, List<WorkerDescriptor> workers) {
+    return demand.schedule().getStartGroup(demand.queue().getFirstTask()).size() > 1
+        ? workers
+        : workers.stream()
+            .filter(
+                worker ->
+                    !pool.isAvoided(
+                        WorkerId.of(worker.getIncarnation()), demand.queue().requirements))
+            .toList();
+  }
+
+  /**
+   * Restarts an early member of another cycle, if the demand fits without such members. It has a
+   * ready peer, so it starts again only once both fit.
+   */
+  private boolean restartOtherCycle(
+      Demand demand, List<WorkerDescriptor> workers, List<Receiver> permanent) {
+    WaitGraph waitGraph = demand.schedule().waitGraph;
+    int component = waitGraph.getComponent(demand.queue().getFirstTask());
+    Map<Boolean, List<Receiver>> byYielding =
+        permanent.stream()
+            .collect(
+                Collectors.partitioningBy(
+                    receiver ->
+                        !(receiver.schedule().equals(demand.schedule())
+                                && waitGraph.getComponent(receiver.task()) == component)
+                            && receiver.schedule().getStartGroup(receiver.task()).size() > 1));
+    var remaining = new Holdings(requireNonNull(byYielding.get(false)).stream());
+    Optional<Receiver> victim =
+        remaining.findOverflow(demand, workers).isPresent()
+            ? Optional.empty()
+            : chooseMemoryVictim(
+                demand,
+                workers,
+                requireNonNull(byYielding.get(true)),
+                new Holdings(permanent.stream()),
+                remaining);
+    victim.ifPresent(receiver -> restartReceiver(receiver, demand, "memory"));
+    return victim.isPresent();
   }
 
   /** A receiver is restartable if it can start again after the tasks that it waits for. */
@@ -329,7 +409,10 @@ final class DeadlockResolver {
                         resource,
                         blockedRun.getGraph().getTaskName(demand.queue().getFirstTask()),
                         blockedRun.getId()))
-            .setRestart(RestartCommand.newBuilder().setTask(receiver.task()));
+            .setRestart(
+                RestartCommand.newBuilder()
+                    .setTask(receiver.task())
+                    .setExpectedLiveAttempt(run.getCurrentAttempt(receiver.task()).getNumber()));
     receiver.schedule().deferral.extendToAllTasks();
     isRestartInFlight = true;
     proposals.propose(

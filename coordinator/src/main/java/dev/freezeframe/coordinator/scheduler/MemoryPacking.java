@@ -11,8 +11,10 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.BiConsumer;
 import java.util.function.Function;
 import java.util.stream.Collectors;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 
 /** Estimates whether tasks that must start together fit in the memory of some workers. */
@@ -40,6 +42,24 @@ public final class MemoryPacking {
       Map<Requirements, Long> taskCounts,
       List<WorkerDescriptor> workers,
       Map<WorkerId, Long> reservedBytes) {
+    return packTasks(taskCounts, workers, reservedBytes, (_, _) -> {});
+  }
+
+  /**
+   * Like {@link #findOverflow}, and calls {@code onPacked} for each task that has found a worker.
+   */
+  static Optional<Requirements> packTasks(
+      Map<Requirements, Long> taskCounts,
+      List<WorkerDescriptor> unorderedWorkers,
+      Map<WorkerId, Long> reservedBytes,
+      BiConsumer<Requirements, WorkerId> onPacked) {
+    // In one order, the check of a submission and the placement agree.
+    List<WorkerDescriptor> workers =
+        unorderedWorkers.stream()
+            .sorted(
+                Comparator.comparingLong(WorkerDescriptor::getMemoryBytes)
+                    .thenComparing(worker -> worker.getIncarnation().getWorker()))
+            .toList();
     Map<WorkerId, Long> packedBytes = new HashMap<>();
     List<Requirements> largestFirst =
         taskCounts.keySet().stream()
@@ -64,6 +84,7 @@ public final class MemoryPacking {
               Math.clamp(freeBytes / requirements.getMemoryBytes(), 0, remainingCount);
           packedBytes.merge(id, packedCount * requirements.getMemoryBytes(), Long::sum);
           remainingCount -= packedCount;
+          LongStream.range(0, packedCount).forEach(_ -> onPacked.accept(requirements, id));
           hasMatch = true;
         }
       }

@@ -14,7 +14,8 @@ import java.util.stream.IntStream;
  *
  * <p>At first that applies only to senders and receivers in pools with more tasks than slots.
  * Channels impose no start order, and a receiver may have work to do long before its last sender is
- * ready, so it applies to all tasks only once the run has had a deadlock.
+ * ready, so it applies to all tasks only once a receiver has had to be restarted. A shortage of CPU
+ * slots extends it only to the tasks that were waiting for a slot, and to those that wait for them.
  */
 final class ReceiverDeferral {
   /** An update visits every task, so its delay is proportional to their number. */
@@ -71,6 +72,11 @@ final class ReceiverDeferral {
 
   void extendToAllTasks() {
     contendingTasks.set(0, run.getGraph().getTaskCount());
+    updateDeferral();
+  }
+
+  void extendToTasks(BitSet tasks) {
+    contendingTasks.or(tasks);
     updateDeferral();
   }
 

@@ -57,6 +57,7 @@ final class RunSchedule {
   private final BitSet yieldingTasks = new BitSet();
 
   private boolean holdsCpus;
+  private boolean isClosed;
   private long usedMilliCpus;
   private long claimedMilliCpus;
 
@@ -124,7 +125,7 @@ final class RunSchedule {
 
   /** Brings the task's queue entry and reservation in line with replicated state. */
   void synchronizeTask(int task) {
-    if (proposedTasks.get(task)) {
+    if (isClosed || proposedTasks.get(task)) {
       return;
     }
     TaskState state = run.getTask(task);
@@ -207,7 +208,9 @@ final class RunSchedule {
     }
   }
 
-  void releaseAllCapacity() {
+  /** Gives up all capacity for good. A restart that revives the run gets a new schedule. */
+  void close() {
+    isClosed = true;
     List.copyOf(reservations.keySet()).forEach(this::releaseCapacity);
   }
 
@@ -343,7 +346,7 @@ final class RunSchedule {
 
   /** Returns how many of the queue's tasks would start now if workers had the capacity. */
   int countStartableTasks(ReadyQueue queue) {
-    return RunStates.isRunning(run.getHeader()) && !queue.isDeadlocked
+    return !isClosed && RunStates.isRunning(run.getHeader()) && !queue.isDeadlocked
         ? Math.clamp(countFreePoolSlots(queue.requirements), 0, queue.getTaskCount())
         : 0;
   }

@@ -37,6 +37,7 @@ import java.util.OptionalInt;
 import java.util.PriorityQueue;
 import java.util.Queue;
 import java.util.function.Consumer;
+import java.util.function.IntFunction;
 
 /**
  * Proposes assignments. The run that uses the fewest CPUs goes first, and within it the task with
@@ -119,7 +120,13 @@ public final class Scheduler implements StateListener, SessionListener {
     this.pass = new CoalescedAction(thread, this::runPass);
     this.deadlocks =
         new DeadlockResolver(
-            schedules.values(), workers, proposals, thread, pass, this::placeBeyondPools);
+            schedules.values(),
+            workers,
+            proposals,
+            thread,
+            pass,
+            this::placeBeyondPools,
+            this::placeBesideReceiver);
     this.claims = new WorkerClaims(schedules.values(), workers, thread, pass);
     // A worker that has yet to reconnect must not count as absent.
     cluster.getWorkers().keySet().forEach(this::onWorkerChanged);
@@ -150,7 +157,7 @@ public final class Scheduler implements StateListener, SessionListener {
     RunHeader header = run.getHeader();
     onRunAdded(run);
     if (RunStates.isFinished(header)) {
-      updateSchedule(run, RunSchedule::releaseAllCapacity);
+      updateSchedule(run, RunSchedule::close);
       schedules.remove(run);
       workers.toolchains.removeRun(run);
     } else if (RunStates.isRunning(header) && !RunStates.isRunning(previous)) {
@@ -205,8 +212,7 @@ public final class Scheduler implements StateListener, SessionListener {
     Incarnation worker = run.getTask(task).getCurrent().getWorker();
     Termination termination = finished.getResult().getTermination();
     if (termination.getToolchainDiffers()
-        && !workers.tryExcludeForToolchain(
-            worker, run.getGraph().getRequirements(task), cluster::isLive)) {
+        && !workers.tryExcludeForToolchain(worker, run.getGraph().getRequirements(task))) {
       record
           .getAttemptFinishedBuilder()
           .getResultBuilder()
@@ -461,20 +467,70 @@ public final class Scheduler implements StateListener, SessionListener {
 
   /** Tasks on a cycle of channels wait for each other, so all of them are placed or none. */
   private boolean placeGroup(RunSchedule schedule, List<Integer> group, WorkerId firstWorker) {
-    Map<Integer, WorkerId> placements = new LinkedHashMap<>(Map.of(group.getFirst(), firstWorker));
-    schedule.reserveCapacity(group.getFirst(), firstWorker);
-    for (int peer : group.subList(1, group.size())) {
-      Optional<WorkerId> peerWorker = findAnyWorker(schedule.getRequirements(peer));
-      if (peerWorker.isEmpty()) {
+    return placeAll(
+            schedule,
+            group,
+            task ->
+                task == group.getFirst()
+                    ? Optional.of(firstWorker)
+                    : findAnyWorker(schedule.getRequirements(task)))
+        || placePacked(schedule, group);
+  }
+
+  /** Spreading the small tasks of a cycle can leave no room for its large ones. */
+  private boolean placePacked(RunSchedule schedule, List<Integer> group) {
+    return workers
+        .packTasks(MemoryPacking.countRequirements(group.stream().map(schedule::getRequirements)))
+        .filter(
+            packed ->
+                placeAll(
+                    schedule,
+                    group,
+                    task -> {
+                      Requirements requirements = schedule.getRequirements(task);
+                      return requirements.getMemoryBytes() == 0
+                          ? findAnyWorker(requirements)
+                          : Optional.ofNullable(packed.get(requirements)).map(Queue::poll);
+                    }))
+        .isPresent();
+  }
+
+  private boolean placeAll(
+      RunSchedule schedule, List<Integer> group, IntFunction<Optional<WorkerId>> findWorker) {
+    Map<Integer, WorkerId> placements = new LinkedHashMap<>();
+    for (int task : group) {
+      Optional<WorkerId> worker = findWorker.apply(task);
+      if (worker.isEmpty()) {
         placements.keySet().forEach(schedule::releaseCapacity);
         return false;
       }
-      schedule.reserveCapacity(peer, peerWorker.get());
-      placements.put(peer, peerWorker.get());
+      schedule.reserveCapacity(task, worker.get());
+      placements.put(task, worker.get());
     }
     placements.forEach(
         (placedTask, placedWorker) -> proposeAssignment(schedule, placedTask, placedWorker));
     return true;
+  }
+
+  /**
+   * A drain waits for its receivers, so it admits the tasks that they wait for and no other worker
+   * can run.
+   */
+  private boolean placeBesideReceiver(DeadlockResolver.Receiver receiver, int task) {
+    RunSchedule schedule = receiver.schedule();
+    List<Integer> group = schedule.getStartGroup(task);
+    return cluster.isDrained(receiver.worker())
+        && schedule.hasPoolSlotsFor(group)
+        && placeAll(
+            schedule,
+            group,
+            member ->
+                findAnyWorker(schedule.getRequirements(member))
+                    .or(
+                        () ->
+                            workers.findLiveWorkerOn(
+                                workers.getMachine(receiver.worker()),
+                                schedule.getRequirements(member))));
   }
 
   private Optional<WorkerId> findAnyWorker(Requirements requirements) {

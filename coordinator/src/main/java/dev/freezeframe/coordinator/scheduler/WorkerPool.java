@@ -6,6 +6,7 @@ import dev.freezeframe.protocol.MachineId;
 import dev.freezeframe.protocol.Requirements;
 import dev.freezeframe.protocol.WorkerDescriptor;
 import dev.freezeframe.protocol.WorkerId;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -13,10 +14,12 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Queue;
 import java.util.SequencedSet;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 
 /** The free capacity of every worker. Candidates are tried in rotation, which spreads the load. */
 final class WorkerPool {
@@ -301,15 +304,12 @@ final class WorkerPool {
    * Returns false, and keeps {@code worker} eligible, if it is the last one for such tasks. A
    * worker that is drained or reconnecting still counts.
    */
-  boolean tryExcludeForToolchain(
-      Incarnation worker, Requirements requirements, Predicate<Incarnation> isLive) {
+  boolean tryExcludeForToolchain(Incarnation worker, Requirements requirements) {
     toolchains.setExcluded(worker, requirements, true);
     boolean hasAlternative =
         loads.values().stream()
             .anyMatch(
-                load ->
-                    isLive.test(load.registration.getIncarnation())
-                        && load.meetsRequirements(requirements));
+                load -> load.presence != Presence.FENCED && load.meetsRequirements(requirements));
     toolchains.setExcluded(worker, requirements, hasAlternative);
     return hasAlternative;
   }
@@ -349,6 +349,37 @@ final class WorkerPool {
 
   List<WorkerDescriptor> getAcceptingWorkers() {
     return accepting.stream().map(load -> load.registration).toList();
+  }
+
+  boolean isAvoided(WorkerId worker, Requirements requirements) {
+    return isAvoided(getLoad(worker), requirements);
+  }
+
+  /**
+   * Returns a worker for each of the tasks that reserve memory, packed into the free memory of all
+   * accepting workers. Returns nothing if they do not fit.
+   */
+  Optional<Map<Requirements, Queue<WorkerId>>> packTasks(Map<Requirements, Long> taskCounts) {
+    Map<Requirements, Queue<WorkerId>> packed = new HashMap<>();
+    Optional<Requirements> overflow =
+        MemoryPacking.packTasks(
+            taskCounts,
+            accepting.stream().map(load -> load.registration).toList(),
+            accepting.stream()
+                .collect(Collectors.toMap(load -> load.worker, load -> load.memoryBytes)),
+            (requirements, worker) ->
+                packed.computeIfAbsent(requirements, _ -> new ArrayDeque<>()).add(worker));
+    return overflow.isEmpty() ? Optional.of(packed) : Optional.empty();
+  }
+
+  /** Returns a worker of {@code machine} with the labels and memory, even if it accepts no work. */
+  Optional<WorkerId> findLiveWorkerOn(MachineId machine, Requirements requirements) {
+    return workersByMachine.getOrDefault(machine, Set.of()).stream()
+        .filter(
+            worker ->
+                getLoad(worker).presence != Presence.FENCED
+                    && getLoad(worker).hasCapacityFor(requirements, Scope.OVERCOMMITTED))
+        .findFirst();
   }
 
   List<WorkerDescriptor> listUnfencedWorkers() {

@@ -91,14 +91,15 @@ public final class ClusterState {
         cluster.build(), runs.values().stream().map(Run::takeSnapshot).toList());
   }
 
-  /** Keeps a step of the leaders' wall clock out of the running time of every run. */
+  /** Keeps a step of the leaders' wall clock out of the running time and the age of every run. */
   public void applyClockStep(long stepMs) {
     if (stepMs == 0) {
       return;
     }
-    for (Run run : activeRunsByNumber.values()) {
+    for (Run run : runs.values()) {
       RunHeader header = run.getHeader();
-      if (RunStates.isRunning(header)) {
+      if (RunStates.isRunning(header)
+          || (RunStates.isFinished(header) && !isRecordBeforeVersion3())) {
         run.setHeader(
             header.toBuilder().setTransitionTimeMs(header.getTransitionTimeMs() + stepMs));
       }

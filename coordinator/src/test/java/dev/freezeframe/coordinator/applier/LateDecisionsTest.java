@@ -14,10 +14,13 @@ import dev.freezeframe.protocol.LogRecord;
 import dev.freezeframe.protocol.MachineDrained;
 import dev.freezeframe.protocol.PauseCommand;
 import dev.freezeframe.protocol.Requirements;
+import dev.freezeframe.protocol.RestartCommand;
 import dev.freezeframe.protocol.RunCancelled;
 import dev.freezeframe.protocol.RunCreated;
+import dev.freezeframe.protocol.RunDeleted;
 import dev.freezeframe.protocol.RunHeader;
 import dev.freezeframe.protocol.StepCommand;
+import dev.freezeframe.protocol.Termination;
 import dev.freezeframe.protocol.Verdict;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -100,6 +103,34 @@ final class LateDecisionsTest {
 
     stepTask(0);
     assertThat(run.getHeader().getState()).isEqualTo(RunHeader.State.STEPPING);
+  }
+
+  @Test
+  void restartOfALiveAttemptDoesNotReviveARunThatHasFailedSince() {
+    Run run = log.createRun(createTask("receiver"), createTask("fails"));
+    log.assignTask(0);
+    log.executeTask(1, ScriptedLog.createFailure(Termination.Cause.EXIT_CODE));
+    EpochCommand.Builder command =
+        EpochCommand.newBuilder()
+            .setExpectedEpoch(1)
+            .setRestart(RestartCommand.newBuilder().setExpectedLiveAttempt(1));
+
+    assertThatThrownBy(() -> log.applyCommand(command)).isInstanceOf(RefusalException.class);
+    assertThat(run.getHeader().getState()).isEqualTo(RunHeader.State.FAILED);
+  }
+
+  @Test
+  void deletionByAgeIsRefusedIfItsOwnBatchRevealsAStepOfTheClock() {
+    Run run = log.createRun(createTask("task"));
+    log.executeTask(0, log.createSuccess("app"));
+    long finishTimeMs = run.getHeader().getTransitionTimeMs();
+    LogRecord.Builder deletion =
+        LogRecord.newBuilder()
+            .setClockStepMs(3_600_000)
+            .setRunDeleted(RunDeleted.newBuilder().setExpectedTransitionTimeMs(finishTimeMs));
+
+    assertThatThrownBy(() -> log.applyRecord(deletion)).isInstanceOf(RefusalException.class);
+    assertThat(log.getRun().getHeader().getTransitionTimeMs()).isEqualTo(finishTimeMs + 3_600_000);
   }
 
   private void stepTask(int task) {

@@ -106,6 +106,10 @@ final class SimulatedWorker implements SimulatedNode, WorkerPorts {
   }
 
   /** Kills the tasks, as the kernel does when their worker ends. */
+  void setLowDiskSpace(boolean isLow) {
+    controller.setLowDiskSpace(isLow);
+  }
+
   void killTasks() {
     attempts.forEach(attempt -> attempt.task.kill());
   }

@@ -9,6 +9,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.freezeframe.coordinator.scheduler.SchedulingView;
+import dev.freezeframe.protocol.LogRecord;
+import dev.freezeframe.protocol.MachineDrained;
 import dev.freezeframe.protocol.RunHeader;
 import dev.freezeframe.protocol.TaskPlan;
 import dev.freezeframe.protocol.TaskState;
@@ -113,6 +115,77 @@ final class MemoryDeadlockTest {
     assertThat(scenario.getStatus().scheduling().blockingReasons().values())
         .containsExactly(SchedulingView.BlockingReason.CYCLE_MEMORY);
     assertThat(scenario.getAttemptNumbers()).containsOnly(1);
+  }
+
+  @Test
+  void cyclesWithLateMembersRunOneAfterTheOther() {
+    addTask(0, computeFor(5));
+    for (int server : new int[] {1, 3}) {
+      addTask(3, CONNECT, closeChannelTo(server + 1), DRAIN)
+          .setChannelCycle(server)
+          .addReceivers(server + 1);
+      addTask(3, CONNECT, closeChannelTo(server), DRAIN)
+          .setChannelCycle(server)
+          .addReceivers(server)
+          .addDependencies(0);
+    }
+    scenario.startRun();
+
+    assertThat(scenario.finishRun()).containsExactlyInAnyOrder(1, 1, 1, 1, 2);
+  }
+
+  @Test
+  void cycleIsPackedIfSpreadingItsSmallTasksLeavesNoRoom() {
+    int[] memoryGib = {1, 1, 4};
+    for (int task = 0; task < memoryGib.length; task++) {
+      int receiver = (task + 1) % memoryGib.length;
+      addTask(memoryGib[task], CONNECT, closeChannelTo(receiver), DRAIN)
+          .setChannelCycle(0)
+          .addReceivers(receiver)
+          .setPriority(memoryGib.length - task);
+    }
+    scenario.startRun();
+
+    assertThat(scenario.getTask(2).getPhase()).isNotEqualTo(TaskState.Phase.PENDING);
+    assertThat(scenario.finishRun()).containsOnly(1);
+  }
+
+  @Test
+  void workerThatIsLowOnDiskSpaceIsNoRoomForTheSender() {
+    addTask(0, computeFor(10));
+    addTask(3, CONNECT).addDependencies(0).addReceivers(2);
+    addTask(3, CONNECT, DRAIN);
+    scenario.startRun();
+
+    scenario.simulation.getWorkers().stream()
+        .filter(worker -> !worker.equals(scenario.getWorkerOf(2)))
+        .forEach(worker -> worker.setLowDiskSpace(true));
+
+    assertThat(scenario.finishRun()).containsExactly(1, 1, 2);
+  }
+
+  @Test
+  void drainedMachineAdmitsTheSenderThatItsReceiverWaitsFor() {
+    addTask(0, computeFor(10));
+    addTask(0, CONNECT, computeFor(100)).addDependencies(0).addReceivers(2);
+    addTask(0, CONNECT, DRAIN);
+    scenario.startRun();
+    scenario.freezeRun();
+    scenario.executeCommand(Commands.createStep(0));
+    scenario.waitUntil(() -> scenario.getTask(0).getPhase() == TaskState.Phase.SUCCEEDED);
+
+    for (SimulatedWorker worker : scenario.simulation.getWorkers()) {
+      MachineDrained.Builder drain =
+          MachineDrained.newBuilder()
+              .setMachine(worker.getRegistration().getAddress().getMachine())
+              .setDrained(true);
+      scenario.simulation.client.commitRecord(LogRecord.newBuilder().setMachineDrained(drain));
+    }
+    scenario.simulation.runFor(Duration.ofSeconds(1));
+    scenario.executeCommand(Commands.createResume());
+
+    scenario.waitUntil(() -> scenario.getTask(1).getPhase() == TaskState.Phase.ASSIGNED);
+    assertThat(scenario.getWorkerOf(1)).isEqualTo(scenario.getWorkerOf(2));
   }
 
   private TaskPlan.Builder addTask(long memoryGib, Instruction... program) {

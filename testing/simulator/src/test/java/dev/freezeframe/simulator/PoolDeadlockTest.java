@@ -121,6 +121,26 @@ final class PoolDeadlockTest {
   }
 
   @Test
+  void shortageOfCpusDoesNotDeferUnrelatedReceiversAfterwards() {
+    scenario.addTask(computeFor(5));
+    TaskPlan.Builder sender = scenario.addTask(CONNECT).addDependencies(0).setPriority(1);
+    for (int receiver = 2; receiver < 12; receiver++) {
+      scenario.addTask(CONNECT, POLL);
+      sender.addReceivers(receiver);
+    }
+    int server = 12;
+    int gate = 13;
+    scenario.addTask(CONNECT, DRAIN).addDependencies(2);
+    scenario.addTask(computeFor(200)).setPriority(2);
+    scenario.addTask(CONNECT).addDependencies(gate).addReceivers(server);
+    scenario.startRun();
+
+    scenario.waitUntil(() -> scenario.getTask(server).getPhase() == TaskState.Phase.ASSIGNED);
+
+    assertThat(scenario.getTask(gate).getPhase()).isEqualTo(TaskState.Phase.ASSIGNED);
+  }
+
+  @Test
   void backlogOfAssignmentsIsNoDeadlock() {
     var scenario = new Scenario(new ClusterShape(4, 4, 4, false), Interceptor.NONE);
     scenario.addTask(computeFor(5));

@@ -112,10 +112,15 @@ final class RetentionEnforcer {
   }
 
   private CompletableFuture<?> deleteRun(RunHeader run) {
+    RunDeleted.Builder deletion = RunDeleted.newBuilder().setExpectedEpoch(run.getEpoch());
+    if (context.ports().getWallTimeMs() - run.getTransitionTimeMs() > config.maxAge().toMillis()) {
+      // An idle leader records a step of its clock only with this record.
+      deletion.setExpectedTransitionTimeMs(run.getTransitionTimeMs());
+    }
     return commitAndLog(
         LogRecord.newBuilder()
             .setRun(run.getId())
-            .setRunDeleted(RunDeleted.newBuilder().setExpectedEpoch(run.getEpoch())),
+            .setRunDeleted(deletion),
         "run",
         run.getId());
   }
