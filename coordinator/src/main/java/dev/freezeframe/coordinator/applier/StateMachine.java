@@ -75,8 +75,14 @@ public final class StateMachine {
         epochs.endLostSteps(timeMs);
       }
       case WORKER_REMOVED -> membership.applyRemoved(record.getWorkerRemoved());
-      case MACHINE_DRAINED -> cluster.setDrained(record.getMachineDrained());
-      case USER_SAVED -> cluster.putUser(record.getUserSaved());
+      case MACHINE_DRAINED -> {
+        cluster.setDrained(record.getMachineDrained());
+        cluster.addCommandId(record.getClusterCommandId());
+      }
+      case USER_SAVED -> {
+        cluster.putUser(record.getUserSaved());
+        cluster.addCommandId(record.getClusterCommandId());
+      }
       case TASKS_STAGED -> cluster.stageTasks(record.getTasksStaged());
       case PLAN_REVISED ->
           new RevisionManager(cluster)

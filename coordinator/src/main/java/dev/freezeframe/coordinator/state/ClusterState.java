@@ -19,11 +19,13 @@ import java.util.Collection;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.SequencedMap;
+import java.util.SequencedSet;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -34,6 +36,8 @@ import org.jspecify.annotations.Nullable;
 
 /** The root of the replicated state. Only applying a record changes it. */
 public final class ClusterState {
+  private static final int MAX_COMMAND_ID_COUNT = 10_000;
+
   /** Bounds the time that a search takes on the control thread. */
   private static final int MAX_SEARCHED_RUNS = 10_000;
 
@@ -42,6 +46,7 @@ public final class ClusterState {
   private final NavigableMap<Long, Run> activeRunsByNumber = new TreeMap<>();
   private final Map<WorkerId, WorkerState> workers = new LinkedHashMap<>();
   private final Set<MachineId> drainedMachines = new TreeSet<>();
+  private final SequencedSet<String> commandIds = new LinkedHashSet<>();
   private final Map<String, TaskGraph.Builder> stagedPlans = new TreeMap<>();
   private long lastRunNumber;
   private long recordTimeMs;
@@ -60,6 +65,8 @@ public final class ClusterState {
     workers.clear();
     cachedWorkersView = null;
     cluster.getWorkersList().forEach(this::putWorker);
+    commandIds.clear();
+    commandIds.addAll(cluster.getCommandIdsList());
     drainedMachines.clear();
     cluster.getDrainedMachinesList().stream().map(MachineId::new).forEach(drainedMachines::add);
     users =
@@ -85,6 +92,7 @@ public final class ClusterState {
             .setLastRunNumber(lastRunNumber)
             .addAllWorkers(workers.values())
             .addAllDrainedMachines(drainedMachines.stream().map(MachineId::value).toList())
+            .addAllCommandIds(commandIds)
             .addAllUsers(new TreeMap<>(users).values());
     stagedPlans.forEach((id, plan) -> cluster.putStaged(id, plan.createPlan().build()));
     return new StateSnapshot(
@@ -293,6 +301,20 @@ public final class ClusterState {
   /** Thread-safe. */
   public Map<String, User> getUsers() {
     return users;
+  }
+
+  /** Returns whether a recent change of a user or a drain had {@code commandId}. */
+  public boolean hasCommandId(String commandId) {
+    return commandIds.contains(commandId);
+  }
+
+  /** Ignores an empty {@code commandId}. */
+  public void addCommandId(String commandId) {
+    if (!commandId.isEmpty()
+        && commandIds.add(commandId)
+        && commandIds.size() > MAX_COMMAND_ID_COUNT) {
+      commandIds.removeFirst();
+    }
   }
 
   public void putUser(User user) {

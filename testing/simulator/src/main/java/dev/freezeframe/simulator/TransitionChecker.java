@@ -280,7 +280,10 @@ final class TransitionChecker {
     // A failed task runs again once it has been ordered after the other writers of its files.
     IntStream.range(0, before.getTasksCount())
         .filter(task -> before.getTasks(task).getPhase() == TaskState.Phase.FAILED)
-        .filter(task -> after.getPlan().getTasks(task).getEarlierWritersCount() > before.getPlan().getTasks(task).getEarlierWritersCount())
+        .filter(
+            task ->
+                after.getPlan().getTasks(task).getEarlierWritersCount()
+                    > before.getPlan().getTasks(task).getEarlierWritersCount())
         .forEach(affected::set);
     if (record.getEpochCommand().hasRestart()) {
       affected.set(record.getEpochCommand().getRestart().getTask());

@@ -118,11 +118,7 @@ final class RetentionEnforcer {
       deletion.setExpectedTransitionTimeMs(run.getTransitionTimeMs());
     }
     return commitAndLog(
-        LogRecord.newBuilder()
-            .setRun(run.getId())
-            .setRunDeleted(deletion),
-        "run",
-        run.getId());
+        LogRecord.newBuilder().setRun(run.getId()).setRunDeleted(deletion), "run", run.getId());
   }
 
   private CompletableFuture<?> removeExpiredWorkers(ClusterView cluster) {
