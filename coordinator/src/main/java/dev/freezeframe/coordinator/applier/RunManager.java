@@ -6,6 +6,7 @@ import dev.freezeframe.coordinator.state.Run;
 import dev.freezeframe.coordinator.state.RunStates;
 import dev.freezeframe.coordinator.state.TaskGraph;
 import dev.freezeframe.coordinator.state.TaskStates;
+import dev.freezeframe.protocol.AttemptId;
 import dev.freezeframe.protocol.AttemptState;
 import dev.freezeframe.protocol.Breakpoint;
 import dev.freezeframe.protocol.Epoch;
@@ -292,7 +293,9 @@ public final class RunManager {
       throw new RefusalException(
           RefusalException.Code.CONFLICT, "a new holder has been fenced or restarted");
     }
-    if (change.hasAttempt()) {
+    if (change.hasArchivedLog()) {
+      applyArchivedLog(run, change);
+    } else if (change.hasAttempt()) {
       int task = change.getAttempt().getTask();
       TaskState.Builder state = run.getTask(task).toBuilder();
       AttemptState.Builder latest =
@@ -312,6 +315,21 @@ public final class RunManager {
           .forEach(saved -> changeHolders(saved, change));
       run.setHeader(header);
     }
+  }
+
+  private static void applyArchivedLog(Run run, HoldersChanged change) {
+    AttemptId id = change.getArchivedLog().getAttempt();
+    TaskState.Builder state = run.getTask(id.getTask()).toBuilder();
+    Stream.concat(Stream.of(state.getCurrentBuilder()), state.getEarlierBuilderList().stream())
+        .filter(attempt -> attempt.getNumber() == id.getNumber())
+        .forEach(
+            attempt -> {
+              if (!attempt.hasArchivedLog()) {
+                attempt.getArchivedLogBuilder().setBundle(change.getArchivedLog().getBundle());
+              }
+              changeHolders(attempt.getArchivedLogBuilder(), change);
+            });
+    run.setTask(id.getTask(), state);
   }
 
   private static void changeHolders(SavedBundle.Builder saved, HoldersChanged change) {
