@@ -26,6 +26,7 @@ public final class TreeScanner {
 
   private final BlobSink sink;
   private final Predicate<Path> filter;
+  private final PathAliases aliases;
 
   /** A file that is named by itself and again through its directory is read once. */
   private final Map<Path, FileEntry> scannedEntries = new HashMap<>();
@@ -38,6 +39,11 @@ public final class TreeScanner {
 
   /** Omits the files, directories and links that {@code filter} rejects. */
   public TreeScanner(BlobSink sink, Predicate<Path> filter) {
+    this(sink, filter, PathAliases.NONE);
+  }
+
+  public TreeScanner(BlobSink sink, Predicate<Path> filter, PathAliases aliases) {
+    this.aliases = aliases;
     this.sink = sink;
     this.filter = filter;
   }
@@ -61,7 +67,7 @@ public final class TreeScanner {
     FileEntry entry = scannedEntries.get(file);
     if (entry == null) {
       try {
-        entry = scanContent(file);
+        entry = scanContent(aliases.shortenPath(file));
       } catch (AccessDeniedException _) {
         throw new InvalidTreeException(file + " is not readable");
       }

@@ -33,12 +33,18 @@ public final class TreeWriter {
       PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-rw-rw-"));
 
   private final Path root;
+  private final PathAliases aliases;
 
   /** Paths that are known to be real directories, as are all of their ancestors. */
   private final Set<String> checkedDirectories = new HashSet<>();
 
   public TreeWriter(Path root) {
+    this(root, PathAliases.NONE);
+  }
+
+  public TreeWriter(Path root, PathAliases aliases) {
     this.root = root;
+    this.aliases = aliases;
   }
 
   /** Writes {@code entry} and everything below it. */
@@ -137,7 +143,7 @@ public final class TreeWriter {
     if (separatorIndex > 0) {
       createDirectory(path.substring(0, separatorIndex));
     }
-    return root.resolve(parsePath(path));
+    return aliases.shortenPath(root.resolve(parsePath(path)));
   }
 
   private static Path parsePath(String path) throws InvalidTreeException {

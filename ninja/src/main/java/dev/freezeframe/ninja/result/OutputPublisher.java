@@ -7,6 +7,7 @@ import dev.freezeframe.files.FileStatus;
 import dev.freezeframe.files.InvalidTreeException;
 import dev.freezeframe.ninja.state.FileDigests;
 import dev.freezeframe.protocol.BuildWorkspace;
+import dev.freezeframe.protocol.Digest;
 import dev.freezeframe.protocol.EdgeResult;
 import dev.freezeframe.protocol.FileEntry;
 import java.io.IOException;
@@ -46,6 +47,7 @@ public final class OutputPublisher {
   private final Set<String> execDependentPaths = new TreeSet<>();
   private final Set<String> unorderedPaths = new TreeSet<>();
   private final Set<String> changedOverrides = new TreeSet<>();
+  private boolean trustsFileDigests;
 
   /**
    * @param runKey differs from that of every other run that has been published from {@code
@@ -67,6 +69,14 @@ public final class OutputPublisher {
     this.published = new PublishedVersions(stateDirectory, runKey);
     this.digests = digests;
     this.isDeclaredOutput = isDeclaredOutput;
+  }
+
+  /**
+   * Declares that the run has been published before. An earlier release has recorded what it wrote
+   * only in the digests of the files.
+   */
+  public void assumeEarlierPublication() {
+    trustsFileDigests = !published.hasRecordOfRun();
   }
 
   /** Writes nothing. Call it once, with each of {@code results} after its dependencies. */
@@ -286,6 +296,12 @@ public final class OutputPublisher {
       // An output of an earlier build that was not uploaded, such as a generated key. Elsewhere
       // the task may have meant to append to it.
       versions.addAll(published.listEarlierVersions(path));
+    }
+    if (trustsFileDigests && (isDeclared || isInBuildDirectory || original.hasFile())) {
+      for (Digest digest : digests.findDigest(change.getFile()).stream().toList()) {
+        FileEntry.Builder file = FileEntry.newBuilder().setFile(digest);
+        versions.addAll(List.of(file.build(), file.setExecutable(true).build()));
+      }
     }
     return versions;
   }

@@ -24,6 +24,7 @@ import java.util.stream.Stream;
 final class PublishedVersions {
   private final Path recordFile;
   private final String runKey;
+  private final boolean hasRecordOfRun;
   private final Map<String, List<FileEntry>> runVersions = new HashMap<>();
   private final Map<String, FileEntry> earlierVersions = new HashMap<>();
 
@@ -32,14 +33,19 @@ final class PublishedVersions {
     this.recordFile = stateDirectory.resolve("publication");
     this.runKey = runKey;
     PublicationRecord record = readRecord();
+    this.hasRecordOfRun = record.getRunKey().equals(runKey);
     record.getEarlierVersionsList().forEach(entry -> earlierVersions.put(entry.getPath(), entry));
     for (FileEntry entry : record.getRunVersionsList()) {
-      if (record.getRunKey().equals(runKey)) {
+      if (hasRecordOfRun) {
         addRunVersion(entry);
       } else {
         earlierVersions.put(entry.getPath(), entry);
       }
     }
+  }
+
+  boolean hasRecordOfRun() {
+    return hasRecordOfRun;
   }
 
   /** Returns the paths that an earlier publication of the same run has changed. */

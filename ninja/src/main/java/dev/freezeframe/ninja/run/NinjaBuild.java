@@ -411,6 +411,9 @@ public final class NinjaBuild {
             new SubmittedFiles(view, new DownloadClient(client.getConnection()), run),
             digests,
             graph::isGenerated);
+    if (submission.getPublicationTimeNs() != 0) {
+      publisher.assumeEarlierPublication();
+    }
     publisher.selectChanges(downloader.listResults(), downloader.getSourceOverrides());
     return publisher;
   }

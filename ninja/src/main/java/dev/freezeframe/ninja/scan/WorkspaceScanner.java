@@ -57,6 +57,7 @@ public final class WorkspaceScanner {
   private record EarlyScan(SourceRoots roots, CompletableFuture<Scan> result) {}
 
   /** It precedes the first of a command's scans, so a repeated scan knows what has changed. */
+  @SuppressWarnings("TimeInStaticInitializer")
   private static final Instant COMMAND_START_TIME = Instant.now();
 
   private final StateDirectory stateDirectory;

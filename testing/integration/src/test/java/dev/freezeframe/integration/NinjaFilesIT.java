@@ -49,7 +49,29 @@ class NinjaFilesIT {
     try (TestCluster unprivileged =
         new TestCluster("--coordinators", 1, "--workers", 2).runAsUser("nobody").start()) {
       checkUndeclaredChanges(new NinjaProject(unprivileged));
+      checkDirectoryRename(new NinjaProject(unprivileged));
     }
+  }
+
+  /** Unlike {@code mv}, the system call does not copy a directory that it cannot rename. */
+  private static void checkDirectoryRename(NinjaProject project) throws IOException {
+    project.writeManifest(
+        """
+        build staged: sh
+          c = mkdir -p old/nested && echo text > old/nested/file && ln -s nested old/link $
+              && chmod 500 old/nested && touch staged
+        build renamed: sh staged
+          c = python3 -c "import os; os.rename('old', 'new'); os.rename('new', 'last')" $
+              && touch renamed
+        build listing: sh renamed
+          c = (ls -A; cat last/link/file; stat -c %a last/nested) > listing
+        """);
+    project.runScript("chmod -R a+rwX .");
+
+    project.buildTargets();
+
+    assertThat(project.resolveOutput("listing"))
+        .hasContent("build.ninja\nlast\nlisting\nrenamed\nstaged\ntext\n500");
   }
 
   private static void checkUndeclaredChanges(NinjaProject project) throws IOException {

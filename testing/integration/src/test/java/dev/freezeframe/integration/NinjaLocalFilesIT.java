@@ -8,6 +8,7 @@ import dev.freezeframe.client.ApiCall;
 import dev.freezeframe.fixture.TestCluster;
 import dev.freezeframe.fixture.TestRun;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.UUID;
@@ -177,6 +178,20 @@ class NinjaLocalFilesIT {
         .expectSuccess();
 
     assertThat(project.resolveOutput("stamp")).exists();
+  }
+
+  @Test
+  void attachReplacesTheOutputsOfAReleaseThatKeptNoRecordOfPublications() throws IOException {
+    project.writeFile("source", "first");
+    project.writeManifest("build copy: sh ../source\n  c = cp ../source copy\n");
+    TestRun run =
+        new TestRun(cluster, project.runNinja().expectSuccess().parseJson().path("run").asText());
+    Files.delete(project.resolveOutput(".freezeframe-ninja/publication"));
+    run.runJson("restart", "copy", "--source", "source=" + project.writeFile("other", "second"));
+
+    project.runNinja("--attach", run.id()).expectSuccess();
+
+    assertThat(project.resolveOutput("copy")).hasContent("second");
   }
 
   @Test

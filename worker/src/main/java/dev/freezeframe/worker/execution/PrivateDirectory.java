@@ -11,6 +11,7 @@ import dev.freezeframe.files.BlobSink;
 import dev.freezeframe.files.BlobSource;
 import dev.freezeframe.files.FileTrees;
 import dev.freezeframe.files.InvalidTreeException;
+import dev.freezeframe.files.PathAliases;
 import dev.freezeframe.files.TreeScanner;
 import dev.freezeframe.files.TreeWriter;
 import dev.freezeframe.protocol.AttemptSpecification;
@@ -41,12 +42,14 @@ final class PrivateDirectory {
 
   private static final int BLOCK_BYTES = 4096;
   private static final int MAX_REUSED_PARENT_COUNT = 8;
+  private static final int MAX_REUSED_PATH_LENGTH = 1000;
 
   private final BlobStore store;
   private final BlobFetcher fetcher;
   private final InputSpace.Share inputSpace;
 
   private final Path directory;
+  private final PathAliases aliases;
 
   private List<FileEntry> inputEntries = List.of();
   private List<String> nestedOutputs = List.of();
@@ -57,12 +60,13 @@ final class PrivateDirectory {
     this.inputSpace = inputSpace;
 
     this.directory = scratchDirectory.resolve(PATH);
+    this.aliases = PathAliases.createLinksIn(scratchDirectory.resolve("aliases"));
   }
 
   /** Writes the inputs of {@code specification}, and creates the parents of {@code outputs}. */
   void prepareFiles(AttemptSpecification specification, List<String> outputs)
       throws IOException, InterruptedException {
-    TreeWriter writer = new TreeWriter(directory);
+    TreeWriter writer = new TreeWriter(directory, aliases);
     if (specification.getInputsCount() > 0) {
       try (Reservation reservation = store.createReservation()) {
         reservation.readBlobs(() -> writeInputs(fetchInputs(specification, reservation), writer));
@@ -82,6 +86,7 @@ final class PrivateDirectory {
   static Set<Path> listOutputParents(List<String> outputs) {
     return outputs.stream()
         .limit(MAX_REUSED_PARENT_COUNT)
+        .filter(output -> output.length() <= MAX_REUSED_PATH_LENGTH)
         .map(output -> PATH.resolve(output).normalize().resolveSibling(""))
         .filter(parent -> parent.startsWith(PATH))
         .collect(Collectors.toSet());
@@ -96,18 +101,15 @@ final class PrivateDirectory {
 
     Map<Path, Boolean> isRealByParent = new HashMap<>();
     for (String output : outputs) {
-      isRealByParent.computeIfAbsent(
-          directory.resolve(output).resolveSibling(""),
-          parent -> isRealDirectory(parent, directory));
-    }
-
-    for (String output : outputs) {
       Path file = directory.resolve(output);
-      if (!Files.exists(file, NOFOLLOW_LINKS)) {
+      if (!Files.exists(aliases.shortenPath(file), NOFOLLOW_LINKS)) {
         throw new InvalidTreeException("the command did not create its output \"" + output + "\"");
       }
       // The worker would resolve the link outside the sandbox, where its own files are not hidden.
       Path parent = file.resolveSibling("");
+      if (!isRealByParent.containsKey(parent)) {
+        isRealByParent.put(parent, isRealDirectory(parent));
+      }
       if (!isRealByParent.getOrDefault(parent, false)
           && !parent.toRealPath().startsWith(directory.toRealPath())) {
         throw new InvalidTreeException(
@@ -118,12 +120,10 @@ final class PrivateDirectory {
     }
   }
 
-  /**
-   * Returns whether {@code path} is a directory with no symbolic link on its way from {@code root}.
-   */
-  private static boolean isRealDirectory(Path path, Path root) {
-    return Files.isDirectory(path, NOFOLLOW_LINKS)
-        && (path.equals(root) || isRealDirectory(path.resolveSibling(""), root));
+  /** Returns whether {@code path} is a directory with no symbolic link on its way from this one. */
+  private boolean isRealDirectory(Path path) throws IOException {
+    return Files.isDirectory(aliases.shortenPath(path), NOFOLLOW_LINKS)
+        && (path.equals(directory) || isRealDirectory(path.resolveSibling("")));
   }
 
   Optional<ResultSaver.OutputCollector> findOutputs(List<String> outputs, boolean succeeded) {
@@ -139,7 +139,7 @@ final class PrivateDirectory {
   private List<FileEntry> collectOutputs(List<String> outputs, BlobSink sink) throws IOException {
     // An engineer may have changed the files while a breakpoint held the attempt.
     checkOutputs(outputs);
-    return new TreeScanner(sink).scanPaths(directory, outputs);
+    return new TreeScanner(sink, _ -> true, aliases).scanPaths(directory, outputs);
   }
 
   private List<FileEntry> fetchInputs(AttemptSpecification specification, Reservation reservation)

@@ -40,6 +40,7 @@ public final class AccessRecorder implements SystemCallHandler {
   private final SequencedMap<FileAccess, FileAccess.Lookup> accesses = new LinkedHashMap<>();
   private final SignalInterruptions interruptions = new SignalInterruptions();
   private final RootPaths rootPaths;
+  private final DirectoryCopyUp copyUp;
   private final WorkingDirectoryCache workingDirectory = new WorkingDirectoryCache();
   private final PurityMonitor purity = new PurityMonitor();
   private Optional<String> incompletenessReason = Optional.of("it ran without the seccomp filter");
@@ -53,6 +54,7 @@ public final class AccessRecorder implements SystemCallHandler {
 
   public AccessRecorder(RootPaths rootPaths) {
     this.rootPaths = rootPaths;
+    this.copyUp = new DirectoryCopyUp(rootPaths.getRoots());
   }
 
   /** Creates the recorder of a task without roots. */
@@ -106,15 +108,18 @@ public final class AccessRecorder implements SystemCallHandler {
   }
 
   /**
-   * Returns whether the recording may have failed a call with {@code EINTR} or {@code EBUSY}, in
-   * which case the task has to run again without it. The sandbox must have exited.
+   * Returns whether the recording may have failed a call with {@code EINTR} or {@code EBUSY}, or
+   * has damaged a directory, in which case the task has to run again without it. The sandbox must
+   * have exited.
    *
    * @param exitSignal the signal that ended the command, and not positive if none did
    */
   public boolean mayHaveFailedCall(int exitSignal) {
     recordingLock.lock();
     try {
-      return hasRequestedListener || interruptions.mayHaveFailedCall(exitSignal);
+      return hasRequestedListener
+          || copyUp.hasDamagedDirectory()
+          || interruptions.mayHaveFailedCall(exitSignal);
     } finally {
       recordingLock.unlock();
     }
@@ -179,6 +184,7 @@ public final class AccessRecorder implements SystemCallHandler {
               (arguments.getInteger(1) & SECCOMP_FILTER_FLAG_NEW_LISTENER) != 0
                   && listener.getArgument(2) != 0;
       case RT_TGSIGQUEUEINFO, TGKILL -> interruptions.recordSentSignal(arguments.getInteger(2));
+      case RENAME, RENAMEAT, RENAMEAT2 -> prepareRename(call, arguments, listener.getThreadId());
       default -> {}
     }
     if (incompletenessReason.isPresent()) {
@@ -200,6 +206,18 @@ public final class AccessRecorder implements SystemCallHandler {
                   Instant.now()));
         }
       }
+    }
+  }
+
+  private void prepareRename(ObservedCall call, CallArguments callArguments, int threadId) {
+    try {
+      for (FileAccess access : CallDecoder.decodeCall(call, callArguments)) {
+        if (access.operation() == Operation.READ_TREE && !copyUp.hasDamagedDirectory()) {
+          copyUp.prepareRename(access.path(), callArguments.root(), threadId);
+        }
+      }
+    } catch (IOException e) {
+      LOGGER.debug("Cannot prepare a rename of a task: {}", e.getMessage());
     }
   }
 

@@ -21,6 +21,10 @@ public final class RootPaths {
     this.linkNames = linkNames.stream().filter(names -> !names.isEmpty()).toList();
   }
 
+  List<String> getRoots() {
+    return roots;
+  }
+
   /** {@code path} is absolute, but need not be normalized. Returns false in doubt. */
   boolean containsPath(String path) {
     int separator = path.lastIndexOf('/');
