@@ -188,16 +188,25 @@ final class ManifestRegenerator {
           || (graph.isManifestProducer(edge) && !changedPaths.isEmpty())) {
         names.add(edge.getName());
         changedPaths.addAll(edge.outputs());
+      } else if (hasUnknownCommand(edge)) {
+        // As in Ninja, the times of its outputs decide whether its descendants run.
+        names.add(edge.getName());
       }
     }
     return names;
   }
 
-  /** A manifest that another program has generated is accepted, but not the tools behind it. */
   private boolean hasOtherCommand(BuildEdge edge) {
     Digest known = commands.get(edge.getName());
-    return (known != null || !graph.isManifestProducer(edge))
+    return known != null
         && ManifestStamps.hashCommand(edge).filter(hash -> !hash.equals(known)).isPresent();
+  }
+
+  /** A manifest that another program has generated is accepted, but not the tools behind it. */
+  private boolean hasUnknownCommand(BuildEdge edge) {
+    return !graph.isManifestProducer(edge)
+        && !commands.containsKey(edge.getName())
+        && ManifestStamps.hashCommand(edge).isPresent();
   }
 
   /** Without its depfile, which {@code ninja} may have deleted, an edge's inputs are unknown. */

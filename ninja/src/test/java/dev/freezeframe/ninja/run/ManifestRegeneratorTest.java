@@ -105,7 +105,7 @@ class ManifestRegeneratorTest {
               c = cp ../settings expanded
             build build.ninja: run expanded
               c = cp expanded copy; touch build.ninja""");
-    runScript(root, "echo old > settings; touch -d @1 settings");
+    runScript(root, "echo old > settings; touch -d @1 settings build/build.ninja");
     assertThat(regenerateManifest(buildDirectory)).isTrue();
     runScript(root, "echo new > settings; touch -d @1 settings");
 
@@ -148,7 +148,8 @@ class ManifestRegeneratorTest {
             build build.ninja: run tool
               c = cp tool copy; touch build.ninja""");
     runScript(
-        buildDirectory, "echo flags = old > flags.ninja; echo unknown > tool; touch -d @1 tool");
+        buildDirectory,
+        "echo flags = old > flags.ninja; echo unknown > tool; touch -d @1 tool build.ninja");
     assertThat(regenerateManifest(buildDirectory)).isTrue();
     assertThat(buildDirectory.resolve("copy")).hasContent("old");
     runScript(buildDirectory, "echo flags = new > flags.ninja");
