@@ -63,6 +63,11 @@ public final class DisturbanceDetector {
     currentStop.get().signaled |= signaled;
   }
 
+  /** Records that the current stop, if any, uses SIGSTOP after all. */
+  public void recordSignal() {
+    currentStop.ifPresent(stop -> stop.signaled = true);
+  }
+
   /** Does nothing before the command has started, when there is no stop to follow. */
   public void confirmStop() {
     currentStop.ifPresent(stop -> stop.confirmed = true);

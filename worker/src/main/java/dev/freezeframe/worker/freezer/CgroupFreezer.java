@@ -33,6 +33,9 @@ public final class CgroupFreezer implements Freezer {
 
   private final Map<Integer, PriorityBoost> boostByThreadId = new HashMap<>();
 
+  /** The process that {@link #permitTracing} has moved out of the cgroup, or 0. */
+  private volatile int tracedPid;
+
   CgroupFreezer(Path directory, Path thawedDirectory, ReadBuffer buffer) throws IOException {
     this.directory = directory;
     this.thawedDirectory = thawedDirectory;
@@ -91,6 +94,17 @@ public final class CgroupFreezer implements Freezer {
     return buffer.readText(eventsFile, 0).contains("frozen 1");
   }
 
+  /** Returns true for a process that has left this cgroup and its descendants. */
+  @Override
+  public boolean usesSignals(int pid) {
+    String pathSegment = "/" + thawedDirectory.getFileName() + "/" + directory.getFileName() + "/";
+    return pid != tracedPid
+        && new ProcessTable()
+            .readText(pid, "cgroup")
+            .lines()
+            .anyMatch(line -> line.startsWith("0::") && !(line + "/").contains(pathSegment));
+  }
+
   @Override
   public void thaw() throws IOException {
     if (!boostByThreadId.isEmpty()) {
@@ -106,6 +120,7 @@ public final class CgroupFreezer implements Freezer {
   @Override
   public Closeable permitTracing(int pid) throws IOException {
     boolean stoppedByTask = isInSignalStop(pid);
+    tracedPid = pid;
     // With one signal for the process, the other threads would run until a thread handled it.
     for (int threadId : ProcessTable.listThreadIds(pid)) {
       Signal.STOP.sendToThread(pid, threadId);
@@ -113,6 +128,7 @@ public final class CgroupFreezer implements Freezer {
     Closeable permission =
         () -> {
           Files.writeString(getProcessListFile(), Integer.toString(pid));
+          tracedPid = 0;
           if (!stoppedByTask) {
             Signal.CONTINUE.sendToPid(pid);
           }

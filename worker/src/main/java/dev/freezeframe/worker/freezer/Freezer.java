@@ -6,7 +6,10 @@ import java.io.IOException;
 import java.util.List;
 import java.util.Optional;
 
-/** Stops the processes of one sandbox. Only {@link #permitTracing} is thread-safe or blocks. */
+/**
+ * Stops the processes of one sandbox. Only {@link #permitTracing} blocks. It and {@link
+ * #usesSignals} are thread-safe.
+ */
 public interface Freezer extends Closeable {
   /** Does in advance whatever makes the next stop faster. */
   default void prepareStop() throws IOException {}
@@ -35,6 +38,11 @@ public interface Freezer extends Closeable {
   /** Describes the processes of a confirmed stop, parents first, if confirming it has read them. */
   default Optional<List<ProcessSummary>> summarizeStop() {
     return Optional.empty();
+  }
+
+  /** Returns whether SIGSTOP is what stops the process {@code pid}. */
+  default boolean usesSignals(int pid) {
+    return true;
   }
 
   /** Continues the processes that this freezer has stopped or asked to stop. */

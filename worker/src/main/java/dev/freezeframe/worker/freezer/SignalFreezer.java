@@ -56,7 +56,6 @@ public final class SignalFreezer implements Freezer {
   /** The groups of the processes that the task had stopped before the first signal to a group. */
   private final Set<Integer> excludedGroupIds = new HashSet<>();
 
-  private boolean confirmed;
   private List<Integer> confirmedPids = List.of();
   private int failedWalkCount;
 
@@ -187,8 +186,7 @@ public final class SignalFreezer implements Freezer {
   @Override
   public boolean verifyStop() throws IOException {
     List<Integer> pids = new ArrayList<>();
-    confirmed = walkTrees(pids) && pids.equals(confirmedPids);
-    return confirmed;
+    return walkTrees(pids) && pids.equals(confirmedPids);
   }
 
   @Override
@@ -207,7 +205,6 @@ public final class SignalFreezer implements Freezer {
   private boolean walkTrees(List<Integer> pids) throws IOException {
     pids.addAll(rootSource.listRootPids());
     awaitedProcess = null;
-    confirmed = false;
     boolean allStopped = true;
     for (int index = 0; index < pids.size(); index++) {
       int pid = pids.get(index);
@@ -294,11 +291,9 @@ public final class SignalFreezer implements Freezer {
 
   @Override
   public void thaw() throws IOException {
-    // A confirmed stop has recorded every process that its signals have reached.
-    Set<Integer> groupIds = new HashSet<>(confirmed ? Set.of() : signaledGroupIds);
+    Set<Integer> groupIds = new HashSet<>(signaledGroupIds);
     signaledGroupIds.clear();
     excludedGroupIds.clear();
-    confirmed = false;
     awaitedProcess = null;
     failedWalkCount = 0;
     try {
@@ -310,7 +305,7 @@ public final class SignalFreezer implements Freezer {
       }
     } finally {
       processes.sequencedValues().reversed().forEach(TrackedProcess::thaw);
-      // Only a signal to a group reaches the child of a fork in progress.
+      // This reaches the child of a fork in progress, and members outside this freezer's trees.
       groupIds.forEach(Signal.CONTINUE::sendToGroup);
     }
   }

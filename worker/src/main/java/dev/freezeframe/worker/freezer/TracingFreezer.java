@@ -26,7 +26,6 @@ import java.util.function.Supplier;
 public final class TracingFreezer implements Freezer {
   private final Freezer freezer;
   private final Supplier<List<Integer>> pidSource;
-  private final boolean usesSignals;
   private final TaskTracer tracer;
 
   /**
@@ -41,14 +40,10 @@ public final class TracingFreezer implements Freezer {
 
   /** The parameters after {@code freezer} are those of {@link TaskTracer}. */
   public TracingFreezer(
-      Freezer freezer,
-      Supplier<List<Integer>> pidSource,
-      boolean usesSignals,
-      IntPredicate repeatsEventWait) {
+      Freezer freezer, Supplier<List<Integer>> pidSource, IntPredicate repeatsEventWait) {
     this.freezer = freezer;
     this.pidSource = pidSource;
-    this.usesSignals = usesSignals;
-    tracer = new TaskTracer(pidSource, usesSignals, repeatsEventWait);
+    tracer = new TaskTracer(pidSource, freezer::usesSignals, repeatsEventWait);
   }
 
   @Override
@@ -128,6 +123,11 @@ public final class TracingFreezer implements Freezer {
     } finally {
       tracer.endStop();
     }
+  }
+
+  @Override
+  public boolean usesSignals(int pid) {
+    return freezer.usesSignals(pid);
   }
 
   /** See {@link TaskTracer#findInterruption}. */
@@ -220,16 +220,19 @@ public final class TracingFreezer implements Freezer {
 
   /** A tracer outside the task keeps running, and can continue a thread in a signal stop. */
   private boolean hasForeignTracer() {
-    if (!usesSignals || areAllThreadsHeld()) {
+    if (areAllThreadsHeld()) {
       return false;
     }
     var table = new ProcessTable();
     Set<Integer> tracerIds = new HashSet<>();
     Set<Integer> taskThreadIds = new HashSet<>();
     for (int pid : pidSource.get()) {
+      boolean signaled = usesSignals(pid);
       for (int threadId : ProcessTable.listThreadIds(pid)) {
         taskThreadIds.add(threadId);
-        tracerIds.add(ThreadStatus.readStatus(table, pid, threadId).getNumber("TracerPid"));
+        if (signaled) {
+          tracerIds.add(ThreadStatus.readStatus(table, pid, threadId).getNumber("TracerPid"));
+        }
       }
     }
     tracerIds.remove(0);

@@ -3,6 +3,7 @@ package dev.freezeframe.worker.sandbox;
 import dev.freezeframe.worker.disturbance.Disturbance;
 import dev.freezeframe.worker.disturbance.EventLoopRuntimes;
 import dev.freezeframe.worker.freezer.CgroupFreezer;
+import dev.freezeframe.worker.freezer.CombinedFreezer;
 import dev.freezeframe.worker.freezer.KernelWaits;
 import dev.freezeframe.worker.freezer.SignalFreezer;
 import dev.freezeframe.worker.freezer.TracingFreezer;
@@ -77,6 +78,10 @@ final class LinuxSandbox implements Sandbox {
   private SandboxExit killedExit = new SandboxExit.Signaled(Signal.KILL.getNumber());
 
   private volatile Optional<Disturbance> disturbance = Optional.empty();
+
+  /** The untagged orphans that existed before the command started, and so are not its own. */
+  private List<Integer> foreignOrphanPids = List.of();
+
   private boolean startRequested;
   private boolean killRequested;
   private boolean stopConfirmedByFreezer;
@@ -99,22 +104,22 @@ final class LinuxSandbox implements Sandbox {
     this.policy = policy;
     this.exitListener = exitListener;
     ReadBuffer buffer = supervisor.getBuffer();
-    freezer =
-        new TracingFreezer(
-            cgroupFreezer.isPresent()
-                ? cgroupFreezer.get()
-                : supervisor.coverUntaggedOrphans(
-                    new SignalFreezer(() -> listRootPids(buffer), buffer)),
-            () -> listPids(new ProcessTable()),
-            /* usesSignals= */ cgroupFreezer.isEmpty(),
-            EventLoopRuntimes::repeatsEventWait);
-    tracingHold = new TracingHold(this, freezer, supervisor.getLoop());
     inspector =
         new StopInspector(
             this,
             supervisor.getLoop(),
             attacher.getSpecification().command(),
             cgroupFreezer.isEmpty());
+    SignalFreezer.RootSource rootSource = () -> listRootPids(buffer);
+    freezer =
+        new TracingFreezer(
+            cgroupFreezer.isPresent()
+                ? new CombinedFreezer(
+                    cgroupFreezer.get(), rootSource, buffer, inspector::recordSignal)
+                : supervisor.coverUntaggedOrphans(new SignalFreezer(rootSource, buffer)),
+            () -> listPids(new ProcessTable()),
+            EventLoopRuntimes::repeatsEventWait);
+    tracingHold = new TracingHold(this, freezer, supervisor.getLoop());
   }
 
   @Override
@@ -222,6 +227,11 @@ final class LinuxSandbox implements Sandbox {
             && !freezer.tryPrepareThaw(supervisor.getLoop(), this::executeIfPermitted))) {
       return;
     }
+    if (phase == Phase.READY) {
+      foreignOrphanPids = supervisor.listUntaggedOrphans();
+    } else {
+      recordStoppedOrphans(supervisor.listUntaggedOrphans());
+    }
     if (!supervisor.getWatchdog().tryArm(tag)) {
       if (needsThaw) {
         supervisor.retryAfterFeed(this);
@@ -241,6 +251,14 @@ final class LinuxSandbox implements Sandbox {
       freezer.thaw();
     } else {
       killProcesses(/* stopped= */ true);
+    }
+  }
+
+  /** No inspection covers an untagged orphan, and any sandbox that is older can own it. */
+  void recordStoppedOrphans(List<Integer> untaggedOrphanPids) {
+    if (phase == Phase.STARTED && !foreignOrphanPids.containsAll(untaggedOrphanPids)) {
+      inspector.recordInterruption(
+          "it may own a stopped process that has overwritten its RLIMIT_LOCKS");
     }
   }
 

@@ -75,6 +75,11 @@ final class StopInspector {
     detector.beginStop(/* signaled= */ true);
   }
 
+  /** The cgroup freezer signals the processes that have left their cgroup. */
+  void recordSignal() {
+    detector.recordSignal();
+  }
+
   void discardFindings() {
     detector.discardFindings();
   }

@@ -11,6 +11,7 @@ import dev.freezeframe.worker.watchdog.Watchdog;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -42,9 +43,8 @@ final class Supervisor implements AutoCloseable {
     this.tags = tags;
     this.namespaces = namespaces;
     watchdog = new Watchdog(spawner, tags, loop);
-    var untaggedOrphans = new SubreaperScope(this, tag -> !ProcessTags.isWellFormed(tag));
     untaggedOrphanFreezer =
-        new SharedFreezer(new SignalFreezer(() -> untaggedOrphans.listOrphans(buffer), buffer));
+        new SharedFreezer(new SignalFreezer(this::listUntaggedOrphansToStop, buffer));
   }
 
   EventLoop getLoop() {
@@ -74,6 +74,19 @@ final class Supervisor implements AutoCloseable {
   /** Without namespaces, an orphan that has overwritten its tag could belong to any sandbox. */
   Freezer coverUntaggedOrphans(Freezer freezer) {
     return namespaces ? freezer : untaggedOrphanFreezer.addMember(freezer);
+  }
+
+  List<Integer> listUntaggedOrphans() throws IOException {
+    return namespaces
+        ? List.of()
+        : new SubreaperScope(this, tag -> !ProcessTags.isWellFormed(tag)).listOrphans(buffer);
+  }
+
+  /** Their stop also affects the sandboxes that keep running. */
+  private List<Integer> listUntaggedOrphansToStop() throws IOException {
+    List<Integer> pids = listUntaggedOrphans();
+    sandboxes.forEach(sandbox -> sandbox.recordStoppedOrphans(pids));
+    return pids;
   }
 
   /** Moves the watchdog's deadline. Thread-safe. */

@@ -48,12 +48,12 @@ public final class TaskTracer implements AutoCloseable {
 
   /**
    * @param pidSource lists the sandbox's processes, on any thread
-   * @param usesSignals whether the freezer stops them with SIGSTOP
+   * @param usesSignals whether the freezer stops the process with a given PID with SIGSTOP
    * @param repeatsEventWait whether the process with a given PID is known to repeat an {@code
    *     epoll_wait} that fails with {@code EINTR}
    */
   public TaskTracer(
-      Supplier<List<Integer>> pidSource, boolean usesSignals, IntPredicate repeatsEventWait) {
+      Supplier<List<Integer>> pidSource, IntPredicate usesSignals, IntPredicate repeatsEventWait) {
     traceeSetFactory =
         () -> new TraceeSet(pidSource, usesSignals, repeatsEventWait, this::recordInterruption);
   }

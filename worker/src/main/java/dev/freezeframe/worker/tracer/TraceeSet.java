@@ -38,7 +38,7 @@ final class TraceeSet {
   private static final int MAX_LISTING_COUNT = 4;
 
   private final Supplier<List<Integer>> pidSource;
-  private final boolean usesSignals;
+  private final IntPredicate usesSignals;
   private final Consumer<String> interruptionListener;
   private final Ptrace ptrace = new Ptrace();
   private final ProcessTable table = new ProcessTable();
@@ -50,7 +50,7 @@ final class TraceeSet {
 
   TraceeSet(
       Supplier<List<Integer>> pidSource,
-      boolean usesSignals,
+      IntPredicate usesSignals,
       IntPredicate repeatsEventWait,
       Consumer<String> interruptionListener) {
     this.pidSource = pidSource;
@@ -91,10 +91,10 @@ final class TraceeSet {
 
   /**
    * Keeps the threads of a confirmed stop from executing, even after a SIGCONT, and has them killed
-   * if the worker dies. Only the signal freezer needs that. Returns whether it holds for all.
+   * if the worker dies. Only a signal stop needs that. Returns whether it holds for all.
    */
   boolean holdThreads(BooleanSupplier cancelled) {
-    boolean complete = !usesSignals || seizeThreads(_ -> true).isEmpty();
+    boolean complete = seizeThreads(thread -> usesSignals.test(thread.pid())).isEmpty();
     while (tracees.values().stream().anyMatch(Tracee::isCompleting) && !cancelled.getAsBoolean()) {
       LockSupport.parkNanos(POLL_INTERVAL.toNanos());
       pollHeldThreads();
@@ -120,10 +120,11 @@ final class TraceeSet {
    * debugger has exited since, nothing would continue it after the thaw.
    */
   void discardAttachmentSignals() {
-    for (TaskThread thread : usesSignals ? List.<TaskThread>of() : listThreads()) {
+    for (TaskThread thread : listThreads()) {
       ThreadStatus status = thread.readStatus(table);
       if (status.hasSignal("SigPnd", Signal.STOP.getNumber())
           && (status.getNumber("TracerPid") == 0 || tracees.containsKey(thread))
+          && !usesSignals.test(thread.pid())
           && !status.hasState('T')
           && !(tracees.containsKey(thread) && tracees.get(thread).isInGroupStop())) {
         Signal.CONTINUE.sendToPid(thread.pid());
@@ -233,12 +234,11 @@ final class TraceeSet {
 
   /** A SIGCONT can have ended the signal stop of a held thread, so this repeats it. */
   private void detachIntoStop(List<Tracee> released, Duration timeout) {
-    if (usesSignals) {
-      released.stream()
-          .map(tracee -> tracee.getThread().pid())
-          .distinct()
-          .forEach(Signal.STOP::sendToPid);
-    }
+    released.stream()
+        .mapToInt(tracee -> tracee.getThread().pid())
+        .distinct()
+        .filter(usesSignals)
+        .forEach(Signal.STOP::sendToPid);
     detachTracees(released, timeout);
   }
 

@@ -42,6 +42,41 @@ class FreezerTest {
   }
 
   @Test
+  void stopOfUntaggedOrphanDisturbsOnlyTheTasksThatCanOwnIt() throws Exception {
+    TestTask owner =
+        fixture.launchTask(
+            "(prlimit --locks=5 sh -c '" + HEARTBEAT_LOOP + "' &); : >orphaned; sleep 600");
+    owner.waitForHeartbeat();
+    waitUntil(() -> Files.exists(owner.directory().resolve("orphaned")));
+    TestTask laterTask = fixture.launchTask(HEARTBEAT_LOOP);
+    laterTask.waitForHeartbeat();
+
+    for (TestTask task : List.of(laterTask, owner)) {
+      task.stopSandbox();
+      task.sandbox().thaw();
+      task.waitForHeartbeat();
+      task.sandbox().kill();
+    }
+
+    laterTask.waitForExit();
+    owner.waitForExit();
+    assertThat(laterTask.sandbox().findDisturbance()).isEmpty();
+    assertThat(owner.sandbox().findDisturbance().isEmpty()).isEqualTo(kind.namespaces);
+  }
+
+  @Test
+  void stopsProcessThatHasMovedToAnotherCgroup() throws Exception {
+    Path cgroup = LauncherFixture.createCgroup();
+    try {
+      assertStopsHold(
+          "sh -c 'echo 0 >%s/cgroup.procs && %s'; true".formatted(cgroup, HEARTBEAT_LOOP));
+    } finally {
+      fixture.close();
+      waitUntil(cgroup.toFile()::delete);
+    }
+  }
+
+  @Test
   void stopsForkStorm() throws Exception {
     assertStopsHold("for i in 1 2 3; do while :; do (echo >>heartbeat &); done & done; wait");
   }
