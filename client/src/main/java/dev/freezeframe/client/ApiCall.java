@@ -1,5 +1,6 @@
 package dev.freezeframe.client;
 
+import java.util.UUID;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.freezeframe.api.Json;
@@ -130,6 +131,11 @@ public final class ApiCall {
 
   Duration getServerWait() {
     return serverWait;
+  }
+
+  /** Makes the request take effect once, however often and however late it arrives. */
+  ApiCall withCommandId() {
+    return withQuery("command_id", UUID.randomUUID());
   }
 
   boolean isIdempotent() {

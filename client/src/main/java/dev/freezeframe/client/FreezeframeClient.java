@@ -273,7 +273,7 @@ public final class FreezeframeClient implements AutoCloseable {
 
   /** Starts draining {@code machine}, without waiting for the drain to complete. */
   public DrainStatus startDrain(String machine) {
-    return connection.send(ApiCall.put("/v1/machines/{machine}/drain", machine), DrainStatus.class);
+    return connection.send(ApiCall.put("/v1/machines/{machine}/drain", machine).withCommandId(), DrainStatus.class);
   }
 
   public DrainStatus getDrainStatus(String machine) {
@@ -282,7 +282,7 @@ public final class FreezeframeClient implements AutoCloseable {
 
   public DrainStatus undoDrain(String machine) {
     return connection.send(
-        ApiCall.delete("/v1/machines/{machine}/drain", machine), DrainStatus.class);
+        ApiCall.delete("/v1/machines/{machine}/drain", machine).withCommandId(), DrainStatus.class);
   }
 
   private RunStatus sendCommand(

@@ -18,6 +18,6 @@ public record DrainStatus(
     DRAINED
   }
 
-  /** An attempt that is assigned to a worker of the machine. */
+  /** An attempt that is assigned to a worker of the machine, or whose sandbox is held there. */
   public record LiveTask(String run, String task, int attempt, String worker) {}
 }

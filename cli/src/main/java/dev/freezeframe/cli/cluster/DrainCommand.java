@@ -68,7 +68,7 @@ public final class DrainCommand extends ClientCommand {
     }
     lines.addAll(
         Lines.formatSection(
-            "Waiting for tasks",
+            "Waiting for tasks and held sandboxes",
             status.tasks(),
             task ->
                 task.run()

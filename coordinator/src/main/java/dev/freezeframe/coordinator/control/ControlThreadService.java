@@ -186,6 +186,11 @@ final class ControlThreadService implements CoordinatorService {
   }
 
   @Override
+  public CompletableFuture<Boolean> hasCommandId(String commandId) {
+    return callLeader(_ -> cluster.hasCommandId(commandId));
+  }
+
+  @Override
   public CompletableFuture<Boolean> fenceIfExpired(WorkerId worker) {
     return awaitLeader(leader -> leader.leases.fenceIfExpired(worker));
   }

@@ -101,6 +101,9 @@ public interface CoordinatorService {
   /** Returns the registered workers by ID, which is cheaper than a cluster view. */
   CompletableFuture<Map<WorkerId, WorkerState>> getWorkers();
 
+  /** Returns whether a record with this {@code cluster_command_id} has been applied recently. */
+  CompletableFuture<Boolean> hasCommandId(String commandId);
+
   /** Fences {@code worker} if its lease has run out, and returns whether it did. */
   CompletableFuture<Boolean> fenceIfExpired(WorkerId worker);
 

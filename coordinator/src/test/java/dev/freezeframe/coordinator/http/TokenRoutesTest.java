@@ -1,5 +1,10 @@
 package dev.freezeframe.coordinator.http;
 
+import dev.freezeframe.api.cluster.DrainStatus;
+import dev.freezeframe.api.cluster.Tokens;
+import dev.freezeframe.api.cluster.TokenRequest;
+import dev.freezeframe.client.ApiCall;
+import java.util.List;
 import static dev.freezeframe.coordinator.http.ApiCluster.ADMIN_TOKEN;
 import static dev.freezeframe.coordinator.http.ApiCluster.TIMEOUT;
 import static dev.freezeframe.coordinator.http.ApiCluster.createCommand;
@@ -77,6 +82,29 @@ class TokenRoutesTest {
     assertThat(new TokenClient(cluster.connect(replacement).getConnection()).getOwnToken().name())
         .isEqualTo("admin");
     assertThat(cluster.log.toString()).doesNotContain(replacement);
+  }
+
+  @Test
+  void lateCopyOfARequestDoesNotUndoALaterOne() {
+    ApiCall rotation =
+        ApiCall.put("/v1/tokens/alice")
+            .withQuery("command_id", "1")
+            .withJson(new TokenRequest(UserRole.VIEWER, Tokens.hashToken("old-token"), true));
+    ApiCall revocation = ApiCall.delete("/v1/tokens/alice").withQuery("command_id", "2");
+    ApiCall undo =
+        ApiCall.delete("/v1/machines/{machine}/drain", ApiCluster.MACHINE_ID)
+            .withQuery("command_id", "3");
+    List<ApiCall> calls = List.of(rotation, revocation, undo);
+    calls.forEach(admin.getConnection()::send);
+    FreezeframeClient alice = connectAs("alice", UserRole.VIEWER);
+    admin.startDrain(ApiCluster.MACHINE_ID);
+    cluster.electLeader(2);
+
+    calls.forEach(admin.getConnection()::send);
+
+    catchFailure(Kind.UNAUTHORIZED, cluster.connect("old-token")::listRuns);
+    assertThat(alice.getDrainStatus(ApiCluster.MACHINE_ID).state())
+        .isEqualTo(DrainStatus.State.DRAINED);
   }
 
   @Test

@@ -1,5 +1,7 @@
 package dev.freezeframe.simulator;
 
+import dev.freezeframe.protocol.TaskState;
+import dev.freezeframe.protocol.Incarnation;
 import static dev.freezeframe.simulator.Scenario.CONNECT;
 import static dev.freezeframe.simulator.Scenario.DRAIN;
 import static dev.freezeframe.simulator.Scenario.computeFor;
@@ -33,6 +35,26 @@ final class DrainRaceTest {
     setDrained(scenario, workers.get(2), false);
 
     assertThat(scenario.finishRun()).containsOnly(1);
+  }
+
+  @Test
+  void copyOnAMachineThatWasDrainedDuringTheSaveDoesNotCount() {
+    var scenario = new Scenario();
+    scenario.addTask(computeFor(1));
+    scenario.startRun();
+    SimulatedWorker producer = scenario.getWorkerOf(0);
+    SimulatedWorker peer = producer.findReachablePeer().orElseThrow();
+    scenario.holdReports(producer);
+    scenario.simulation.runFor(Duration.ofSeconds(1));
+
+    setDrained(scenario, peer, true);
+    scenario.simulation.network.removeFaults();
+    scenario.waitUntil(() -> scenario.getTask(0).getPhase() == TaskState.Phase.SUCCEEDED);
+
+    assertThat(scenario.getTask(0).getCurrent().getResult().getSaved().getHoldersList())
+        .map(Incarnation::getWorker)
+        .hasSize(2)
+        .doesNotContain(peer.getId());
   }
 
   private static void requireWorker(TaskPlan.Builder task, SimulatedWorker worker) {

@@ -15,7 +15,7 @@ import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
-/** Finds the attempts and bundles that still depend on one machine. */
+/** Finds the attempts, held sandboxes and bundles that still depend on one machine. */
 public record DrainProgress(MachineId machine, ClusterView cluster) {
   public DrainStatus describeDrain(List<RunView> runs, boolean hostsLeader) {
     List<DrainStatus.LiveTask> tasks = runs.stream().flatMap(this::listLiveTasks).toList();
@@ -37,7 +37,8 @@ public record DrainProgress(MachineId machine, ClusterView cluster) {
     return IntStream.range(0, run.tasks().size())
         .filter(
             task ->
-                run.tasks().get(task).getPhase() == TaskState.Phase.ASSIGNED
+                (run.tasks().get(task).getPhase() == TaskState.Phase.ASSIGNED
+                        || run.tasks().get(task).getCurrent().getSandboxRetained())
                     && isOnMachine(run.tasks().get(task).getCurrent().getWorker()))
         .mapToObj(
             task -> {

@@ -31,11 +31,11 @@ record DrainRoutes(ApiServices services) implements RouteGroup {
     router.put(
         TEMPLATE,
         User.Role.ADMIN,
-        exchange -> exchange.sendJson(commitDrain(findMachine(exchange), true)));
+        exchange -> exchange.sendJson(commitDrain(exchange, true)));
     router.delete(
         TEMPLATE,
         User.Role.ADMIN,
-        exchange -> exchange.sendJson(commitDrain(findMachine(exchange), false)));
+        exchange -> exchange.sendJson(commitDrain(exchange, false)));
   }
 
   private record Machine(String id, boolean hostsLeader) {}
@@ -57,15 +57,20 @@ record DrainRoutes(ApiServices services) implements RouteGroup {
         replicas.stream().anyMatch(replica -> replica.leader() && replica.machine().equals(id)));
   }
 
-  private DrainStatus commitDrain(Machine machine, boolean drained) throws InterruptedException {
-    Futures.await(
-        services
-            .coordinator()
-            .commitRecord(
-                LogRecord.newBuilder()
-                    .setMachineDrained(
-                        MachineDrained.newBuilder().setMachine(machine.id()).setDrained(drained))
-                    .build()));
+  private DrainStatus commitDrain(ApiExchange exchange, boolean drained)
+      throws IOException, InterruptedException {
+    Machine machine = findMachine(exchange);
+    ClusterCommand command =
+        ClusterCommand.parse(
+            services.coordinator(), exchange, (drained ? "drain " : "undo-drain ") + machine.id());
+    synchronized (this) {
+      if (!command.isRepeated()) {
+        command.commitRecord(
+            LogRecord.newBuilder()
+                .setMachineDrained(
+                    MachineDrained.newBuilder().setMachine(machine.id()).setDrained(drained)));
+      }
+    }
     return describeDrain(machine);
   }
 

@@ -1,5 +1,6 @@
 package dev.freezeframe.coordinator.http.routes;
 
+import dev.freezeframe.coordinator.http.ApiExchange;
 import com.google.protobuf.ByteString;
 import dev.freezeframe.api.ErrorCode;
 import dev.freezeframe.api.cluster.TokenInfo;
@@ -50,19 +51,25 @@ final class TokenRoutes implements RouteGroup {
         User.Role.ADMIN,
         exchange ->
             exchange.sendJson(
-                createToken(
-                    exchange.getPathParameter("name"), exchange.readJson(TokenRequest.class))));
+                createToken(exchange, exchange.readJson(TokenRequest.class))));
     router.delete(
         "/v1/tokens/{name}",
         User.Role.ADMIN,
-        exchange -> exchange.sendJson(revokeToken(exchange.getPathParameter("name"))));
+        exchange -> exchange.sendJson(revokeToken(exchange)));
   }
 
   /** Synchronized, as revocation is, so that the checks still hold at the commit. */
-  private synchronized TokenInfo createToken(String name, TokenRequest request)
+  private synchronized TokenInfo createToken(ApiExchange exchange, TokenRequest request)
       throws InterruptedException {
+    String name = exchange.getPathParameter("name");
     User user = parseUser(name, request);
     Map<String, User> users = readUsers();
+    ClusterCommand command =
+        ClusterCommand.parse(
+            services.coordinator(), exchange, "create-token " + name + " " + request.sha256());
+    if (command.isRepeated()) {
+      return describeToken(user);
+    }
     User existing = users.get(name);
     if (existing != null
         && !existing.getRevoked()
@@ -84,7 +91,7 @@ final class TokenRoutes implements RouteGroup {
       throw new ApiException(
           ErrorCode.INVALID_STATE, "that token has been revoked or belongs to another user");
     }
-    return saveUser(user, users);
+    return saveUser(user, users, command);
   }
 
   private static User parseUser(String name, TokenRequest request) {
@@ -104,13 +111,17 @@ final class TokenRoutes implements RouteGroup {
         .build();
   }
 
-  private synchronized TokenInfo revokeToken(String name) throws InterruptedException {
+  private synchronized TokenInfo revokeToken(ApiExchange exchange) throws InterruptedException {
+    String name = exchange.getPathParameter("name");
     Map<String, User> users = readUsers();
     User user = users.get(name);
     if (user == null) {
       throw new ApiException(ErrorCode.NOT_FOUND, "there is no user \"" + name + "\"");
     }
-    return saveUser(user.toBuilder().setRevoked(true).build(), users);
+    User revoked = user.toBuilder().setRevoked(true).build();
+    ClusterCommand command =
+        ClusterCommand.parse(services.coordinator(), exchange, "revoke-token " + name);
+    return command.isRepeated() ? describeToken(revoked) : saveUser(revoked, users, command);
   }
 
   private Map<String, User> readUsers() throws InterruptedException {
@@ -118,7 +129,7 @@ final class TokenRoutes implements RouteGroup {
     return services.authenticator().getUsers();
   }
 
-  private TokenInfo saveUser(User user, Map<String, User> users) throws InterruptedException {
+  private TokenInfo saveUser(User user, Map<String, User> users, ClusterCommand command) throws InterruptedException {
     Map<String, User> updatedUsers = new HashMap<>(users);
     updatedUsers.put(user.getName(), user);
     if (updatedUsers.values().stream()
@@ -127,8 +138,7 @@ final class TokenRoutes implements RouteGroup {
           ErrorCode.INVALID_STATE,
           "user " + user.getName() + " has the last admin token; create another one first");
     }
-    Futures.await(
-        services.coordinator().commitRecord(LogRecord.newBuilder().setUserSaved(user).build()));
+    command.commitRecord(LogRecord.newBuilder().setUserSaved(user));
     return describeToken(user);
   }
 

@@ -298,6 +298,8 @@ operations:
   PUT /v1/machines/{machine}/drain:
     id: startDrain
     summary: Starts moving replicas of blobs and the leadership off a machine.
+    query:
+      command_id: {description: A repeated request with the same ID takes effect once.}
     reply: cluster.DrainStatus
   GET /v1/machines/{machine}/drain:
     id: getDrainStatus
@@ -306,6 +308,8 @@ operations:
   DELETE /v1/machines/{machine}/drain:
     id: undoDrain
     summary: Puts a machine back into use.
+    query:
+      command_id: {description: A repeated request with the same ID takes effect once.}
     reply: cluster.DrainStatus
   POST /v1/replicas/{replica}/replace:
     id: replaceReplica
@@ -314,7 +318,7 @@ operations:
     reply: cluster.ReplicaEndpoints
   POST /v1/replicas/{replica}/force-start:
     id: forceReplicaStart
-    summary: Ends the start-up wait of the replica that receives the request. Committed entries can be lost.
+    summary: Ends the start-up wait of a replica, to which any other forwards the request. Committed entries can be lost.
     reply: cluster.ForcedStart
   GET /v1/leadership:
     id: waitForLeadership
@@ -334,11 +338,15 @@ operations:
   PUT /v1/tokens/{name}:
     id: createToken
     summary: Registers the SHA-256 of a token that the client has generated.
+    query:
+      command_id: {description: A repeated request with the same ID takes effect once.}
     request: cluster.TokenRequest
     reply: cluster.TokenInfo
   DELETE /v1/tokens/{name}:
     id: revokeToken
     summary: Revokes a user's token.
+    query:
+      command_id: {description: A repeated request with the same ID takes effect once.}
     reply: cluster.TokenInfo
 
   GET /healthz:

@@ -39,6 +39,17 @@ class DrainProgressTest {
     assertThat(describeDrain("first", "second").state()).isEqualTo(DrainStatus.State.DRAINED);
   }
 
+  @Test
+  void waitsForAHeldSandbox() {
+    AttemptState.Builder attempt = AttemptState.newBuilder().setNumber(1).setSandboxRetained(true);
+    attempt.getWorkerBuilder().setWorker("drained");
+
+    DrainStatus status = describeDrain(attempt);
+
+    assertThat(status.state()).isEqualTo(DrainStatus.State.DRAINING);
+    assertThat(status.tasks()).map(DrainStatus.LiveTask::worker).containsExactly("drained");
+  }
+
   /** Each worker is on the machine of the same name. */
   private static ClusterView createCluster() {
     Map<WorkerId, WorkerState> workers = new HashMap<>();
@@ -66,6 +77,10 @@ class DrainProgressTest {
                 .toList())
         .getBundleBuilder()
         .addBlobs(Digest.getDefaultInstance());
+    return describeDrain(attempt);
+  }
+
+  private static DrainStatus describeDrain(AttemptState.Builder attempt) {
     TaskState task =
         TaskState.newBuilder()
             .setPhase(TaskState.Phase.FAILED)
