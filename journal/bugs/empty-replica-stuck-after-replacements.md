@@ -5,4 +5,4 @@
 - **Cause:** The start-up guard asked only the replicas in `node.properties`.
 - **Fix:** It also asks the sender of any Raft request, whose peer ID holds its address. The rule for admission is unchanged. Storing the
   members would not cover a replica that was down during the replacements.
-- **Test:** `RaftReplicaTest#emptyReplicaRejoinsAfterAllItsConfiguredPeersWereReplaced`.
+- **Test:** `RaftReplicaTest#replicaRejoinsAfterAllItsKnownPeersWereReplaced`.

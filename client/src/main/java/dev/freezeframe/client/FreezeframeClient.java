@@ -273,7 +273,8 @@ public final class FreezeframeClient implements AutoCloseable {
 
   /** Starts draining {@code machine}, without waiting for the drain to complete. */
   public DrainStatus startDrain(String machine) {
-    return connection.send(ApiCall.put("/v1/machines/{machine}/drain", machine).withCommandId(), DrainStatus.class);
+    return connection.send(
+        ApiCall.put("/v1/machines/{machine}/drain", machine).withCommandId(), DrainStatus.class);
   }
 
   public DrainStatus getDrainStatus(String machine) {

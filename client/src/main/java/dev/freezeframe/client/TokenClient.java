@@ -30,7 +30,8 @@ public final class TokenClient {
    */
   public void registerToken(String name, UserRole role, String token, boolean replace) {
     connection.send(
-        ApiCall.put("/v1/tokens/{name}", name).withCommandId()
+        ApiCall.put("/v1/tokens/{name}", name)
+            .withCommandId()
             .withJson(new TokenRequest(role, Tokens.hashToken(token), replace)));
   }
 
@@ -39,7 +40,8 @@ public final class TokenClient {
   }
 
   public TokenInfo revokeToken(String name) {
-    return connection.send(ApiCall.delete("/v1/tokens/{name}", name).withCommandId(), TokenInfo.class);
+    return connection.send(
+        ApiCall.delete("/v1/tokens/{name}", name).withCommandId(), TokenInfo.class);
   }
 
   /** Describes the client's own token. Every role may do this. */

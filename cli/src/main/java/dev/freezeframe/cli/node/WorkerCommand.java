@@ -107,18 +107,23 @@ public final class WorkerCommand extends NodeCommand {
     if (tokenFile != null && Files.isRegularFile(tokenFile)) {
       entries.put(NodeProperties.JOIN_TOKEN_FILE, tokenFile.toRealPath());
     }
-    if (!Files.exists(directory.getConfigFile())) {
-      joinCluster(directory);
-    }
-    WorkerConfig config =
-        parseInput(NodeProperties.load(directory).withEntries(entries)::toWorkerConfig);
+    boolean isFirstStart = !Files.exists(directory.getConfigFile());
+    NodeProperties properties =
+        isFirstStart ? joinCluster(directory) : NodeProperties.load(directory).withEntries(entries);
+    WorkerConfig config = parseInput(properties::toWorkerConfig);
     NodeIdentity identity = NodeIdentity.ofWorker(config.address().getWorker());
     Transport transport = NettyTransport.create(loadCredentials(directory, identity));
     transport.listen(config.getBindAddress());
-    return WorkerNode.start(directory, config, transport)::close;
+    WorkerNode node = WorkerNode.start(directory, config, transport);
+    if (isFirstStart) {
+      // Only now, so that an option with which the worker cannot start is not kept.
+      properties.save(directory);
+    }
+    return node::close;
   }
 
-  private void joinCluster(NodeDirectory directory) throws IOException, InterruptedException {
+  private NodeProperties joinCluster(NodeDirectory directory)
+      throws IOException, InterruptedException {
     if (joinAddresses.isEmpty() || tokenFile == null) {
       throw CommandException.forInvalidInput(
           directory.getConfigFile()
@@ -137,7 +142,6 @@ public final class WorkerCommand extends NodeCommand {
             .withEntries(entries);
     parseInput(properties::toWorkerConfig);
     membership.credentials().save(directory);
-    // Last, because this file marks the worker as joined.
-    properties.save(directory);
+    return properties;
   }
 }

@@ -52,7 +52,8 @@ final class Leader {
             term,
             thread,
             batch -> ports.proposeBatch(clockSteps.stampBatch(batch, ports.getWallTimeMs())));
-    sessions = new Sessions(term, cluster, proposals, ports::sendToWorker);
+    sessions =
+        new Sessions(term, cluster, proposals, ports::sendToWorker, ports::confirmLeadership);
     freezes = new FreezeTracker(cluster, proposals, thread);
     waiters = new RunWaiters(cluster, thread);
     unconfirmedRuns = new UnconfirmedRuns(thread);

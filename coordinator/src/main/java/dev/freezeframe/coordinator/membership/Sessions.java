@@ -21,6 +21,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 
 /**
  * The leader's sessions with workers. It turns frames that may be lost, repeated or late into
@@ -37,6 +38,7 @@ public final class Sessions {
   private final ClusterState cluster;
   private final Proposals proposals;
   private final BiConsumer<WorkerId, CoordinatorFrame> network;
+  private final Consumer<Consumer<Boolean>> quorum;
   private final List<SessionListener> listeners = new ArrayList<>();
   private final Map<WorkerId, WorkerSession> sessions = new HashMap<>();
   private long lastSessionId;
@@ -45,7 +47,9 @@ public final class Sessions {
       long term,
       ClusterState cluster,
       Proposals proposals,
-      BiConsumer<WorkerId, CoordinatorFrame> network) {
+      BiConsumer<WorkerId, CoordinatorFrame> network,
+      Consumer<Consumer<Boolean>> quorum) {
+    this.quorum = quorum;
     this.term = term;
     this.cluster = cluster;
     this.proposals = proposals;
@@ -134,12 +138,31 @@ public final class Sessions {
   }
 
   private void onSessionRequest(WorkerSession session, SessionRequest request) {
+    if (request.getLastTerm() > term
+        || (request.getLastTerm() == term && request.getLastSession() > session.getId())) {
+      reportRestoredLog(session.getWorker(), request.getIncarnationNonce());
+    }
     boolean abandoned = isCurrent(session, request.getLastTerm(), request.getLastSession());
     if (abandoned || isFromOtherIncarnation(session, request.getIncarnationNonce())) {
       offerSession(session.getWorker());
     } else {
       sendOffer(session);
     }
+  }
+
+  /** A worker that knows of a later session has otherwise only found a deposed leader. */
+  private void reportRestoredLog(WorkerId worker, long incarnationNonce) {
+    quorum.accept(
+        confirmed -> {
+          if (confirmed) {
+            network.accept(
+                worker,
+                CoordinatorFrame.newBuilder()
+                    .setTerm(term)
+                    .setOutdatedIncarnation(incarnationNonce)
+                    .build());
+          }
+        });
   }
 
   private void onHello(WorkerSession session, WorkerHello hello) {

@@ -102,6 +102,9 @@ public final class CoordinatorNode implements AutoCloseable {
     services.push(
         LeadershipDrainer.start(
             new MachineId(config.getEndpoint().host()), service, api.replicas()));
+    services.push(
+        IsolationMonitor.start(
+            coordinator, transport, config.cluster().timeouts().leaseDuration()));
 
     Inspector inspector = new Inspector(service, transport.getRpcClient());
 
@@ -113,7 +116,7 @@ public final class CoordinatorNode implements AutoCloseable {
     routes.add(
         new HostFileRoute(
             service, new RpcCachePorts(service, new StorageClient(transport.getRpcClient()))));
-    routes.add(new ReplicaRoutes(config.id(), coordinator.getReplica()));
+    routes.add(new ReplicaRoutes(coordinator.getReplica(), transport));
     routes.add(new InspectionRoutes(inspector));
 
     ApiMetrics metrics = new ApiMetrics(service);

@@ -1,5 +1,7 @@
 package dev.freezeframe.coordinator.node;
 
+import com.google.protobuf.BoolValue;
+import com.google.protobuf.Empty;
 import dev.freezeframe.api.ErrorCode;
 import dev.freezeframe.api.cluster.ForcedStart;
 import dev.freezeframe.api.cluster.ReplicaAddress;
@@ -14,15 +16,38 @@ import dev.freezeframe.coordinator.raft.RaftReplica;
 import dev.freezeframe.coordinator.state.RefusalException;
 import dev.freezeframe.protocol.User;
 import dev.freezeframe.transport.NodeIdentity;
+import dev.freezeframe.transport.NodeRole;
 import dev.freezeframe.transport.config.CoordinatorEndpoint;
+import dev.freezeframe.transport.rpc.RpcClient;
+import dev.freezeframe.transport.rpc.RpcException;
+import dev.freezeframe.transport.rpc.RpcMethod;
+import dev.freezeframe.transport.rpc.Transport;
 import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
 import java.util.regex.Pattern;
 
 /** An operator's requests that change which replicas take part in Raft. */
-record ReplicaRoutes(String ownId, RaftReplica replica) implements RouteGroup {
+final class ReplicaRoutes implements RouteGroup {
+  /** The reply is whether the replica was waiting. */
+  private static final RpcMethod<Empty, BoolValue> FORCE_START =
+      RpcMethod.of("replica.force-start", Empty.parser(), BoolValue.parser(), NodeRole.COORDINATOR);
+
+  private static final Duration FORWARD_TIMEOUT = Duration.ofSeconds(3);
   private static final Pattern HOST = Pattern.compile("[\\p{Alnum}.:-]+");
   private static final int MAX_NAME_LENGTH = 253;
   private static final int MAX_PORT = 65_535;
+
+  private final String ownId;
+  private final RaftReplica replica;
+  private final RpcClient rpcClient;
+
+  ReplicaRoutes(RaftReplica replica, Transport transport) {
+    this.ownId = transport.getIdentity().nodeId();
+    this.replica = replica;
+    this.rpcClient = transport.getRpcClient();
+    transport.getRpcServer().registerMethod(FORCE_START, (_, _) -> BoolValue.of(overrideOwnWait()));
+  }
 
   @Override
   public void registerRoutes(Router router) {
@@ -37,8 +62,9 @@ record ReplicaRoutes(String ownId, RaftReplica replica) implements RouteGroup {
 
   private void replaceReplica(ApiExchange exchange) throws IOException, InterruptedException {
     ReplicaAddress address = exchange.readJson(ReplicaAddress.class);
+    List<CoordinatorEndpoint> members;
     try {
-      replica.replaceMember(exchange.getPathParameter("replica"), parseEndpoint(address));
+      members = replica.replaceMember(exchange.getPathParameter("replica"), parseEndpoint(address));
     } catch (IllegalArgumentException e) {
       throw ApiException.createInvalidRequest(String.valueOf(e.getMessage()));
     } catch (IOException e) {
@@ -49,20 +75,39 @@ record ReplicaRoutes(String ownId, RaftReplica replica) implements RouteGroup {
     }
     exchange.sendJson(
         new ReplicaEndpoints(
-            replica.getMembers().stream().map(member -> member.getHttpsUri().toString()).toList()));
+            members.stream().map(member -> member.getHttpsUri().toString()).toList()));
   }
 
   private void forceStart(ApiExchange exchange) throws IOException {
     String id = exchange.getPathParameter("replica");
-    if (!id.equals(ownId)) {
-      throw new ApiException(
-          ErrorCode.NOT_FOUND, "this endpoint is " + ownId + ", not \"" + id + "\"");
-    }
+    exchange.sendJson(
+        new ForcedStart(id, id.equals(ownId) ? overrideOwnWait() : forwardForcedStart(id)));
+  }
+
+  private boolean overrideOwnWait() throws IOException {
     boolean waiting = replica.describeStartupWait().isPresent();
     if (waiting) {
       replica.overrideStartupWait();
     }
-    exchange.sendJson(new ForcedStart(ownId, waiting));
+    return waiting;
+  }
+
+  /** A client may not know the address of a replacement, and without a leader cannot learn it. */
+  private boolean forwardForcedStart(String id) throws IOException {
+    String refusal = "this endpoint is " + ownId + ", not \"" + id + "\"";
+    CoordinatorEndpoint target =
+        replica.listKnownReplicas().stream()
+            .filter(known -> known.id().equals(id))
+            .findFirst()
+            .orElseThrow(() -> new ApiException(ErrorCode.NOT_FOUND, refusal));
+    try {
+      return rpcClient
+          .call(target.getNodeAddress(), FORCE_START, Empty.getDefaultInstance(), FORWARD_TIMEOUT)
+          .getValue();
+    } catch (RpcException e) {
+      throw new ApiException(
+          ErrorCode.NOT_FOUND, refusal + ", which does not answer it: " + e.getMessage());
+    }
   }
 
   private static CoordinatorEndpoint parseEndpoint(ReplicaAddress address) {

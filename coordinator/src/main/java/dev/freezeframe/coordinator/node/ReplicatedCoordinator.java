@@ -13,6 +13,7 @@ import dev.freezeframe.protocol.ControlThread;
 import dev.freezeframe.protocol.CoordinatorFrame;
 import dev.freezeframe.protocol.RecordBatch;
 import dev.freezeframe.protocol.Verdict;
+import dev.freezeframe.protocol.WorkerContacts;
 import dev.freezeframe.protocol.WorkerId;
 import dev.freezeframe.transport.ControlServices;
 import dev.freezeframe.transport.HaltingControlThread;
@@ -20,6 +21,7 @@ import dev.freezeframe.transport.netty.EventLoops;
 import dev.freezeframe.transport.rpc.Transport;
 import java.io.Closeable;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.Executor;
@@ -74,6 +76,10 @@ final class ReplicatedCoordinator implements Closeable {
 
   RaftReplica getReplica() {
     return replica;
+  }
+
+  WorkerContacts getWorkerContacts(Duration window) {
+    return workers.getContacts(window);
   }
 
   boolean isLeading() {

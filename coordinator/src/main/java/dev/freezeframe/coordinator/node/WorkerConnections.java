@@ -4,6 +4,7 @@ import dev.freezeframe.coordinator.control.Coordinator;
 import dev.freezeframe.protocol.ControlThread;
 import dev.freezeframe.protocol.CoordinatorFrame;
 import dev.freezeframe.protocol.CoordinatorList;
+import dev.freezeframe.protocol.WorkerContacts;
 import dev.freezeframe.protocol.WorkerFrame;
 import dev.freezeframe.protocol.WorkerId;
 import dev.freezeframe.transport.FrameConnection;
@@ -11,10 +12,13 @@ import dev.freezeframe.transport.FrameHandler;
 import dev.freezeframe.transport.WorkerFrameAssembler;
 import dev.freezeframe.transport.config.CoordinatorEndpoint;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Semaphore;
 import java.util.function.IntConsumer;
@@ -34,6 +38,9 @@ final class WorkerConnections {
 
   /** Confined to the control thread. */
   private final Map<WorkerId, FrameConnection> connections = new HashMap<>();
+
+  /** The open connections. Written on the event loops, so that a busy control thread hides none. */
+  private final Map<Handler, WorkerId> openHandlers = new ConcurrentHashMap<>();
 
   private Optional<CoordinatorFrame> announcement = Optional.empty();
 
@@ -55,6 +62,20 @@ final class WorkerConnections {
     }
   }
 
+  /** Lists the workers that have sent a frame within {@code window}. Thread-safe. */
+  WorkerContacts getContacts(Duration window) {
+    long nowNanos = System.nanoTime();
+    return WorkerContacts.newBuilder()
+        .setConnectedCount(Set.copyOf(openHandlers.values()).size())
+        .addAllRecentSenders(
+            openHandlers.entrySet().stream()
+                .filter(entry -> nowNanos - entry.getKey().lastFrameNanos < window.toNanos())
+                .map(entry -> entry.getValue().value())
+                .distinct()
+                .toList())
+        .build();
+  }
+
   /** Tells every worker, now and when it connects, which replicas exist. Thread-safe. */
   void announceCoordinators(List<CoordinatorEndpoint> members) {
     CoordinatorList.Builder list = CoordinatorList.newBuilder();
@@ -74,6 +95,9 @@ final class WorkerConnections {
     private final WorkerFrameAssembler assembler = new WorkerFrameAssembler();
     private final Semaphore queueCapacity = new Semaphore(MAX_QUEUED_FRAMES_PER_WORKER);
 
+    /** Begins far in the past, since a connection that has only been opened asks for nothing. */
+    private volatile long lastFrameNanos = System.nanoTime() - Duration.ofDays(365).toNanos();
+
     Handler(Coordinator coordinator) {
       this.coordinator = coordinator;
     }
@@ -81,6 +105,7 @@ final class WorkerConnections {
     @Override
     public void onOpen(FrameConnection connection) {
       WorkerId worker = new WorkerId(connection.getPeer().nodeId());
+      openHandlers.put(this, worker);
       thread.execute(
           () -> {
             FrameConnection replaced = connections.put(worker, connection);
@@ -95,6 +120,7 @@ final class WorkerConnections {
 
     @Override
     public void onFrame(FrameConnection connection, byte[] bytes) throws IOException {
+      lastFrameNanos = System.nanoTime();
       Optional<WorkerFrame> frame = assembler.parseFrame(bytes);
       if (frame.isEmpty()) {
         return;
@@ -116,6 +142,7 @@ final class WorkerConnections {
 
     @Override
     public void onClosed(FrameConnection connection, IOException cause) {
+      openHandlers.remove(this);
       WorkerId worker = new WorkerId(connection.getPeer().nodeId());
       thread.execute(
           () -> {

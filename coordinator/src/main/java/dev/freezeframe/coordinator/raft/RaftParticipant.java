@@ -93,6 +93,20 @@ final class RaftParticipant {
     return started;
   }
 
+  String getPeerId() {
+    return node.getServerId().toString();
+  }
+
+  /** Returns the newest members, or nothing unless this replica leads. */
+  Optional<List<CoordinatorEndpoint>> findLedMembers() {
+    try {
+      return Optional.of(
+          node.listPeers().stream().map(peer -> PeerIds.decodeEndpoint(peer.toString())).toList());
+    } catch (IllegalStateException _) {
+      return Optional.empty();
+    }
+  }
+
   Leadership getLeadership() {
     return leadership;
   }

@@ -18,6 +18,8 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executors;
+import java.util.concurrent.locks.Lock;
+import java.util.concurrent.locks.ReentrantLock;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -40,6 +42,7 @@ public final class RaftReplica implements Closeable {
   private final ReplicaRpcServer server;
   private final StartupGuard guard;
   private final Thread startupThread;
+  private final Lock replacementLock = new ReentrantLock();
   private final HeartbeatMonitor heartbeats = new HeartbeatMonitor(this::handleLostContact);
 
   /** Empty until the guard admits this replica, and after it is closed. */
@@ -107,7 +110,7 @@ public final class RaftReplica implements Closeable {
     return participant.flatMap(RaftParticipant::getLeader).map(context.options()::resolveEndpoint);
   }
 
-  /** Reads the newest configuration on this replica's disk, which is empty on an empty disk. */
+  /** Returns the newest configuration that this replica has, which is empty on an empty disk. */
   public List<CoordinatorEndpoint> getMembers() throws IOException {
     return readMembers().stream().map(context.options()::resolveEndpoint).toList();
   }
@@ -165,13 +168,35 @@ public final class RaftReplica implements Closeable {
   /**
    * Copies the log to {@code replacement}, which must be running, and then swaps it for {@code
    * removedId} in one membership change. Repeating a completed replacement has no effect.
+   * Concurrent calls take effect one after the other.
    *
-   * @throws IllegalArgumentException if either ID does not fit the current members
+   * @return the members after the change
+   * @throws IllegalArgumentException if either ID does not fit the current members, or the address
+   *     is not the one in the replacement's configuration
    */
-  public void replaceMember(String removedId, CoordinatorEndpoint replacement)
+  public List<CoordinatorEndpoint> replaceMember(String removedId, CoordinatorEndpoint replacement)
       throws IOException, InterruptedException {
-    Leadership leadership = getLeadingParticipant().getLeadership();
-    List<CoordinatorEndpoint> members = new ArrayList<>(readMembers());
+    replacementLock.lockInterruptibly();
+    try {
+      if (!planMembers(removedId, replacement).equals(readMembers())) {
+        awaitReplica(replacement);
+      }
+      // Planned again, because another leader may have changed the members during the wait.
+      List<CoordinatorEndpoint> members = planMembers(removedId, replacement);
+      getLeadingParticipant()
+          .getLeadership()
+          .changeMembers(members.stream().map(PeerIds::encodeEndpoint).toList());
+      return members.stream().map(context.options()::resolveEndpoint).toList();
+    } finally {
+      replacementLock.unlock();
+    }
+  }
+
+  private List<CoordinatorEndpoint> planMembers(String removedId, CoordinatorEndpoint replacement)
+      throws IOException {
+    List<CoordinatorEndpoint> members =
+        new ArrayList<>(
+            getLeadingParticipant().findLedMembers().orElseThrow(this::createNotLeaderError));
     boolean repeated =
         members.contains(replacement) && PeerIds.findEndpoint(members, removedId).isEmpty();
     if (!repeated) {
@@ -180,9 +205,8 @@ public final class RaftReplica implements Closeable {
             "coordinator '" + replacement.id() + "' is already a member");
       }
       members.set(members.indexOf(getMember(members, removedId)), replacement);
-      awaitReplica(replacement);
     }
-    leadership.changeMembers(members.stream().map(PeerIds::encodeEndpoint).toList());
+    return members;
   }
 
   @Override
@@ -225,6 +249,7 @@ public final class RaftReplica implements Closeable {
       ReplicaStatus stored =
           context.storage().readStatus().toBuilder()
               .setParticipating(current.isPresent())
+              .setPeerId(current.map(RaftParticipant::getPeerId).orElse(""))
               .addAllConnectedReplicas(getReplicasInContact())
               .build();
       responder.sendResponse(
@@ -270,31 +295,61 @@ public final class RaftReplica implements Closeable {
   }
 
   private void awaitReplica(CoordinatorEndpoint replica) throws IOException, InterruptedException {
-    long startNanos = System.nanoTime();
-    while (context
-        .client()
-        .queryStatuses(List.of(replica), REPLACEMENT_CONNECT_TIMEOUT.toMillis())
-        .values()
-        .stream()
-        .noneMatch(ReplicaStatus::getParticipating)) {
-      if (System.nanoTime() - startNanos > REPLACEMENT_CONNECT_TIMEOUT.toNanos()) {
-        // Removes the address, so that the operator can retry with another one.
-        context.client().setMembers(readMembers());
-        throw new IOException(
-            "coordinator " + replica.getNodeAddress() + " is not ready; start it first");
-      }
-      Thread.sleep(REPLACEMENT_RETRY_INTERVAL);
+    Optional<CoordinatorEndpoint> ownEndpoint = pollOwnEndpoint(replica);
+    if (ownEndpoint.equals(Optional.of(replica))) {
+      return;
     }
+    // Removes the address, so that the operator can retry with another one.
+    context.client().setMembers(readMembers());
+    if (ownEndpoint.isEmpty()) {
+      throw new IOException(
+          "coordinator " + replica.getNodeAddress() + " is not ready; start it first");
+    }
+    // SOFAJRaft would never let it campaign, and its certificate is for the other host name.
+    throw new IllegalArgumentException(
+        "coordinator '%s' was prepared with host %s, node port %d and HTTPS port %d; use that address"
+            .formatted(
+                replica.id(),
+                ownEndpoint.get().host(),
+                ownEndpoint.get().nodePort(),
+                ownEndpoint.get().httpsPort()));
   }
 
+  /** Returns the endpoint under which {@code replica} participates, or nothing after a timeout. */
+  private Optional<CoordinatorEndpoint> pollOwnEndpoint(CoordinatorEndpoint replica)
+      throws InterruptedException {
+    long startNanos = System.nanoTime();
+    do {
+      ReplicaStatus status =
+          context
+              .client()
+              .queryStatuses(List.of(replica), REPLACEMENT_CONNECT_TIMEOUT.toMillis())
+              .get(replica.id());
+      if (status != null && status.getParticipating()) {
+        return Optional.of(PeerIds.decodeEndpoint(status.getPeerId()));
+      }
+      Thread.sleep(REPLACEMENT_RETRY_INTERVAL);
+    } while (System.nanoTime() - startNanos < REPLACEMENT_CONNECT_TIMEOUT.toNanos());
+    return Optional.empty();
+  }
+
+  /** A leader's disk can lack a change that its followers have committed. */
   private List<CoordinatorEndpoint> readMembers() throws IOException {
-    return PeerIds.decodeMembers(context.storage().readStatus());
+    Optional<List<CoordinatorEndpoint>> ledMembers =
+        participant.filter(RaftParticipant::isStarted).flatMap(RaftParticipant::findLedMembers);
+    return ledMembers.isPresent()
+        ? ledMembers.get()
+        : PeerIds.decodeMembers(context.storage().readStatus());
+  }
+
+  private IOException createNotLeaderError() {
+    return new IOException(context.options().id() + " is not the leader");
   }
 
   private RaftParticipant getLeadingParticipant() throws IOException {
     return participant
         .filter(active -> active.getLeadership().isActive())
-        .orElseThrow(() -> new IOException(context.options().id() + " is not the leader"));
+        .orElseThrow(this::createNotLeaderError);
   }
 
   private static CoordinatorEndpoint getMember(List<CoordinatorEndpoint> members, String id) {

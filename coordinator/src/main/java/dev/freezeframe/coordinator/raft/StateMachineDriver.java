@@ -99,6 +99,12 @@ final class StateMachineDriver extends StateMachineAdapter {
   @Override
   public void onLeaderStart(long term) {
     if (leadership.startTerm(term)) {
+      // The members that were reported at the start may be from an entry that has been discarded.
+      try {
+        reportMembers(PeerIds.decodeMembers(context.storage().readStatus()));
+      } catch (IOException e) {
+        stateMachine.onFailure(e);
+      }
       stateMachine.onLeadershipStarted(term);
     }
   }
@@ -126,8 +132,7 @@ final class StateMachineDriver extends StateMachineAdapter {
                   .map(peer -> PeerIds.decodeEndpoint(peer.toString()))
                   .toList();
       context.client().setMembers(members);
-      stateMachine.onMembersChanged(
-          members.stream().map(context.options()::resolveEndpoint).toList());
+      reportMembers(members);
     } catch (IOException e) {
       stateMachine.onFailure(e);
     }
@@ -136,6 +141,11 @@ final class StateMachineDriver extends StateMachineAdapter {
   @Override
   public void onError(RaftException error) {
     stateMachine.onFailure(new IOException("Raft failed: " + error.getStatus(), error));
+  }
+
+  private void reportMembers(List<CoordinatorEndpoint> members) {
+    stateMachine.onMembersChanged(
+        members.stream().map(context.options()::resolveEndpoint).toList());
   }
 
   private void applyEntry(long index, ByteBuffer entry) {

@@ -1,10 +1,5 @@
 package dev.freezeframe.coordinator.http;
 
-import dev.freezeframe.api.cluster.DrainStatus;
-import dev.freezeframe.api.cluster.Tokens;
-import dev.freezeframe.api.cluster.TokenRequest;
-import dev.freezeframe.client.ApiCall;
-import java.util.List;
 import static dev.freezeframe.coordinator.http.ApiCluster.ADMIN_TOKEN;
 import static dev.freezeframe.coordinator.http.ApiCluster.TIMEOUT;
 import static dev.freezeframe.coordinator.http.ApiCluster.createCommand;
@@ -14,12 +9,17 @@ import static dev.freezeframe.coordinator.http.ClientFailures.catchFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import dev.freezeframe.api.cluster.DrainStatus;
 import dev.freezeframe.api.cluster.TokenInfo;
+import dev.freezeframe.api.cluster.TokenRequest;
+import dev.freezeframe.api.cluster.Tokens;
 import dev.freezeframe.api.cluster.UserRole;
+import dev.freezeframe.client.ApiCall;
 import dev.freezeframe.client.ClientException.Kind;
 import dev.freezeframe.client.FreezeframeClient;
 import dev.freezeframe.client.RunEventStream;
 import dev.freezeframe.client.TokenClient;
+import java.util.List;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 

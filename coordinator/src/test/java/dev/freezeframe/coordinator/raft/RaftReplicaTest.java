@@ -20,6 +20,7 @@ import java.util.Optional;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.IntStream;
+import org.assertj.core.api.InstanceOfAssertFactories;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -222,11 +223,13 @@ final class RaftReplicaTest {
                         && (entry.getOldPeersCount() > 0) == isJoint);
   }
 
-  @Test
-  void emptyReplicaRejoinsAfterAllItsConfiguredPeersWereReplaced() throws Exception {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void replicaRejoinsAfterAllItsKnownPeersWereReplaced(boolean isDiskEmpty) throws Exception {
     try (var group = ReplicaGroup.startInitialized(directory, 3)) {
       Member survivor = group.getMembers().getFirst();
       ReplicaOptions originalOptions = survivor.getOptions();
+      survivor.backUpDisk();
       for (Member removed : group.getOthers(survivor)) {
         removed.crash();
         Member replacement = group.addMember();
@@ -240,11 +243,96 @@ final class RaftReplicaTest {
         group.awaitConvergence();
       }
       survivor.crash();
-      survivor.wipeDisk();
+      if (isDiskEmpty) {
+        survivor.wipeDisk();
+      } else {
+        survivor.restoreDisk();
+      }
 
       survivor.start(originalOptions, (_, _) -> true);
 
       group.awaitConvergence();
+    }
+  }
+
+  @Test
+  void overlappingReplacementsBothTakeEffect() throws Exception {
+    try (var group = ReplicaGroup.startInitialized(directory, 3)) {
+      Member leader = group.awaitLeader();
+      List<Member> removed = group.getOthers(leader);
+      Member first = group.addMember();
+      Member second = group.addMember();
+      var firstChange = startReplacement(leader, removed.getFirst(), first);
+      var secondChange = startReplacement(leader, removed.getLast(), second);
+
+      first.start();
+      second.start();
+      firstChange.get();
+      secondChange.get();
+
+      assertThat(leader.replica.getMembers())
+          .containsExactlyInAnyOrder(leader.endpoint, first.endpoint, second.endpoint);
+    }
+  }
+
+  @Test
+  void replacementFollowsAChangeThatTheLeadersDiskLacks() throws Exception {
+    try (var group = ReplicaGroup.startInitialized(directory, 3)) {
+      Member leader = group.awaitLeader();
+      List<Member> removed = group.getOthers(leader);
+      Member first = group.addMember();
+      Member second = group.addMember();
+      first.start();
+      second.start();
+      leader.replica.replaceMember(removed.getFirst().id, first.endpoint);
+      // The log reports only its first configuration, as it does while later ones await an fsync.
+      assertThat(leader.replica)
+          .extracting("context.storage.log.configurations", InstanceOfAssertFactories.MAP)
+          .actual()
+          .keySet()
+          .removeIf(index -> !index.equals(1L));
+
+      assertThat(leader.replica.replaceMember(removed.getLast().id, second.endpoint))
+          .containsExactlyInAnyOrder(leader.endpoint, first.endpoint, second.endpoint);
+    }
+  }
+
+  /** Returns once the call waits, for the replacement to start or for an earlier call. */
+  private static FutureTask<?> startReplacement(Member leader, Member removed, Member replacement) {
+    var change =
+        new FutureTask<>(() -> leader.replica.replaceMember(removed.id, replacement.endpoint));
+    Thread thread = Thread.ofPlatform().start(change);
+    waitUntil(
+        () ->
+            thread.getState() == Thread.State.WAITING
+                || thread.getState() == Thread.State.TIMED_WAITING);
+    return change;
+  }
+
+  @Test
+  void refusesAnAddressOtherThanTheReplacementsOwn() throws IOException {
+    try (var group = ReplicaGroup.startInitialized(directory, 1)) {
+      Member leader = group.awaitLeader();
+      Member replacement = group.addMember();
+      replacement.start();
+      var alias =
+          new CoordinatorEndpoint(
+              replacement.id,
+              "localhost",
+              replacement.endpoint.nodePort(),
+              replacement.endpoint.httpsPort());
+
+      assertThatThrownBy(() -> leader.replica.replaceMember(leader.id, alias))
+          .hasMessageContaining("was prepared with host " + replacement.endpoint.host());
+      assertThat(leader.replica.getMembers()).containsExactly(leader.endpoint);
+    }
+  }
+
+  @Test
+  void newLeaderReportsTheMembersAlthoughNoChangeWasCommitted() throws IOException {
+    try (var group = ReplicaGroup.startInitialized(directory, 3)) {
+      assertThat(group.awaitLeader().state.getMemberIds())
+          .containsExactlyInAnyOrder("coordinator-1", "coordinator-2", "coordinator-3");
     }
   }
 

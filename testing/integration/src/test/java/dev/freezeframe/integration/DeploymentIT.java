@@ -34,6 +34,20 @@ class DeploymentIT {
     NodeDirectory directory = new NodeDirectory(cluster.createDirectory("joined"));
     CoordinatorEndpoint coordinator = loadEndpoint("coordinator-1");
 
+    // The option that makes this start fail must not be saved for the next one.
+    cluster
+        .getCli()
+        .run(
+            "worker",
+            "--directory=" + directory.root(),
+            "--join=" + coordinator.host() + ":" + coordinator.nodePort(),
+            "--token-file=" + getJoinTokenFile(),
+            "--id=joined",
+            "--advertise=127.0.0.2",
+            "--bind=127.0.0.2",
+            "--port=" + coordinator.nodePort(),
+            "--cgroup-directory=" + cluster.createDirectory("not-a-cgroup"))
+        .expectExitCode(1);
     runWorkerUntilRegistered(
         "worker",
         "--directory=" + directory.root(),

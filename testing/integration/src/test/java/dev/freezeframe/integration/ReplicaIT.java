@@ -2,19 +2,25 @@ package dev.freezeframe.integration;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.freezeframe.client.ClientConfig;
 import dev.freezeframe.files.LocalFiles;
 import dev.freezeframe.fixture.ClusterNode;
 import dev.freezeframe.fixture.CommandResult;
 import dev.freezeframe.fixture.Polling;
 import dev.freezeframe.fixture.TestCluster;
 import dev.freezeframe.fixture.TestWorkflow;
+import dev.freezeframe.transport.config.NodeDirectory;
+import dev.freezeframe.transport.config.NodeProperties;
 import java.io.IOException;
 import java.io.StringReader;
+import java.net.InetAddress;
+import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Properties;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -124,10 +130,35 @@ class ReplicaIT {
         () -> Files.readString(logFile).contains("waits for coordinator-3 to confirm"));
 
     cluster.getCli().run("replica", "force-start", "coordinator-2").expectExitCode(5);
+    if (isDiskEmpty) {
+      // This configuration lacks the waiting replica, as one from before a replacement does.
+      ClientConfig complete = ClientConfig.load(config);
+      Files.writeString(
+          config, complete.withEndpoints(complete.endpoints().subList(0, 1)).toJson());
+    }
     CommandResult result =
         cluster.getCli().run("replica", "force-start", "coordinator-2", "--config", config);
 
     assertThat(result.expectSuccess().stdout()).contains("Overrode");
+  }
+
+  @Test
+  void leaderThatNoWorkerReachesTransfersItsLeadership() throws IOException {
+    String leader = cluster.findLeader().id();
+    try (var silentListener = new ServerSocket(0, 50, InetAddress.getLoopbackAddress())) {
+      for (ClusterNode worker : cluster.listWorkers()) {
+        cluster.terminateNode(worker.id());
+        var directory = new NodeDirectory(cluster.getDirectory().resolve(worker.id()));
+        NodeProperties.load(directory)
+            .withEntries(
+                Map.of("cluster.coordinators." + leader + ".port", silentListener.getLocalPort()))
+            .save(directory);
+      }
+
+      cluster.start();
+
+      runWorkflow();
+    }
   }
 
   private void runWorkflow() {

@@ -4,6 +4,7 @@ import static dev.freezeframe.fixture.Polling.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
+import dev.freezeframe.files.LocalFiles;
 import dev.freezeframe.fixture.CommandRunner;
 import dev.freezeframe.fixture.Polling;
 import dev.freezeframe.fixture.TestCluster;
@@ -14,6 +15,7 @@ import dev.freezeframe.transport.join.JoinClient;
 import dev.freezeframe.transport.join.JoinToken;
 import java.io.IOException;
 import java.net.InetSocketAddress;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -56,6 +58,47 @@ class WorkerIdentityIT {
       worker.destroy();
       worker.waitFor();
     }
+  }
+
+  @Test
+  void workersExitIfTheOnlyReplicaIsRestoredFromABackup() throws Exception {
+    Path replicaDirectory = cluster.getDirectory().resolve("coordinator-1");
+    Path backup = cluster.createDirectory("backup").resolve("data");
+    cluster.terminateNode("coordinator-1");
+    CommandRunner.forProgram("cp")
+        .run("-a", replicaDirectory.resolve("data"), backup)
+        .expectSuccess();
+    for (int restartCount = 0; restartCount < 3; restartCount++) {
+      cluster.start();
+      cluster.terminateNode("coordinator-1");
+    }
+    LocalFiles.deleteRecursively(replicaDirectory.resolve("data"));
+    Files.move(backup, replicaDirectory.resolve("data"));
+    List<ProcessHandle> workers =
+        List.of(cluster.getProcess("worker-1"), cluster.getProcess("worker-2"));
+
+    Process replica =
+        cluster
+            .getCli()
+            .createProcessBuilder("coordinator", "--directory", replicaDirectory)
+            .redirectErrorStream(true)
+            .redirectOutput(replicaDirectory.resolve("node.log").toFile())
+            .start();
+    try {
+      waitUntil(
+          "the workers have exited", () -> workers.stream().allMatch(WorkerIdentityIT::hasExited));
+
+      assertThat(cluster.readNodeLog("worker-1")).contains("restored from a backup");
+      cluster.start();
+    } finally {
+      replica.destroy();
+      replica.waitFor();
+    }
+  }
+
+  /** A process that nobody has reaped has no command. */
+  private static boolean hasExited(ProcessHandle process) {
+    return process.info().command().isEmpty();
   }
 
   @Test

@@ -1,15 +1,15 @@
 package dev.freezeframe.simulator;
 
-import dev.freezeframe.protocol.TaskState;
-import dev.freezeframe.protocol.Incarnation;
 import static dev.freezeframe.simulator.Scenario.CONNECT;
 import static dev.freezeframe.simulator.Scenario.DRAIN;
 import static dev.freezeframe.simulator.Scenario.computeFor;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.freezeframe.protocol.Incarnation;
 import dev.freezeframe.protocol.LogRecord;
 import dev.freezeframe.protocol.MachineDrained;
 import dev.freezeframe.protocol.TaskPlan;
+import dev.freezeframe.protocol.TaskState;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;

@@ -104,6 +104,16 @@ final class LeaderSession {
     sendHello();
   }
 
+  /** Halts the worker, since the restored log reuses the IDs of its runs, attempts and epochs. */
+  void onLogRestored(String coordinator, long incarnationNonce) {
+    if (incarnationNonce == registration.getIncarnation().getNonce()) {
+      throw new IllegalStateException(
+          ("the log of leader %s precedes session %d of term %d, so it was restored from a backup;"
+                  + " start this worker again")
+              .formatted(coordinator, id, term));
+    }
+  }
+
   /** Returns the state that {@code desired} completes, if it is the session's next frame. */
   Optional<Received> acceptFrame(long frameTerm, DesiredState desired) {
     if (!isCurrent(frameTerm, desired.getSession()) || desired.getSequence() <= receivedSequence) {

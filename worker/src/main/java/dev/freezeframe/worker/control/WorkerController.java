@@ -101,6 +101,8 @@ public final class WorkerController {
               .acceptFrame(frame.getTerm(), frame.getDesired())
               .ifPresent(this::applyDesiredState);
       case RELAYED -> relay.forwardDirective(frame);
+      case OUTDATED_INCARNATION ->
+          session.onLogRestored(coordinator, frame.getOutdatedIncarnation());
       case COORDINATORS, KIND_NOT_SET -> {}
     }
   }

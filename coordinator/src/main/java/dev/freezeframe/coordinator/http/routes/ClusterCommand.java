@@ -16,7 +16,9 @@ record ClusterCommand(CoordinatorService coordinator, String commandId) {
     return new ClusterCommand(
         coordinator,
         ParsedCommand.qualifyCommandId(
-            exchange.getUser().getName(), kind, exchange.findQueryParameter("command_id").orElse("")));
+            exchange.getUser().getName(),
+            kind,
+            exchange.findQueryParameter("command_id").orElse("")));
   }
 
   boolean isRepeated() throws InterruptedException {

@@ -29,13 +29,9 @@ record DrainRoutes(ApiServices services) implements RouteGroup {
         User.Role.VIEWER,
         exchange -> exchange.sendJson(describeDrain(findMachine(exchange))));
     router.put(
-        TEMPLATE,
-        User.Role.ADMIN,
-        exchange -> exchange.sendJson(commitDrain(exchange, true)));
+        TEMPLATE, User.Role.ADMIN, exchange -> exchange.sendJson(commitDrain(exchange, true)));
     router.delete(
-        TEMPLATE,
-        User.Role.ADMIN,
-        exchange -> exchange.sendJson(commitDrain(exchange, false)));
+        TEMPLATE, User.Role.ADMIN, exchange -> exchange.sendJson(commitDrain(exchange, false)));
   }
 
   private record Machine(String id, boolean hostsLeader) {}

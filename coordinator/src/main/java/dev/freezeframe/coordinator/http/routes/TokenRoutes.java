@@ -1,6 +1,5 @@
 package dev.freezeframe.coordinator.http.routes;
 
-import dev.freezeframe.coordinator.http.ApiExchange;
 import com.google.protobuf.ByteString;
 import dev.freezeframe.api.ErrorCode;
 import dev.freezeframe.api.cluster.TokenInfo;
@@ -9,6 +8,7 @@ import dev.freezeframe.api.cluster.TokenRequest;
 import dev.freezeframe.api.cluster.UserRole;
 import dev.freezeframe.coordinator.blocking.ApiException;
 import dev.freezeframe.coordinator.blocking.Futures;
+import dev.freezeframe.coordinator.http.ApiExchange;
 import dev.freezeframe.coordinator.http.ApiServices;
 import dev.freezeframe.coordinator.http.RouteGroup;
 import dev.freezeframe.coordinator.http.Router;
@@ -50,12 +50,9 @@ final class TokenRoutes implements RouteGroup {
         "/v1/tokens/{name}",
         User.Role.ADMIN,
         exchange ->
-            exchange.sendJson(
-                createToken(exchange, exchange.readJson(TokenRequest.class))));
+            exchange.sendJson(createToken(exchange, exchange.readJson(TokenRequest.class))));
     router.delete(
-        "/v1/tokens/{name}",
-        User.Role.ADMIN,
-        exchange -> exchange.sendJson(revokeToken(exchange)));
+        "/v1/tokens/{name}", User.Role.ADMIN, exchange -> exchange.sendJson(revokeToken(exchange)));
   }
 
   /** Synchronized, as revocation is, so that the checks still hold at the commit. */
@@ -129,7 +126,8 @@ final class TokenRoutes implements RouteGroup {
     return services.authenticator().getUsers();
   }
 
-  private TokenInfo saveUser(User user, Map<String, User> users, ClusterCommand command) throws InterruptedException {
+  private TokenInfo saveUser(User user, Map<String, User> users, ClusterCommand command)
+      throws InterruptedException {
     Map<String, User> updatedUsers = new HashMap<>(users);
     updatedUsers.put(user.getName(), user);
     if (updatedUsers.values().stream()
