@@ -65,7 +65,7 @@ public final class Authenticator {
     User initialState = getUsers().get(user.getName());
     return () -> {
       User state = getUsers().get(user.getName());
-      return !user.equals(state) && !Objects.equals(state, initialState);
+      return !Objects.equals(state, user) && !Objects.equals(state, initialState);
     };
   }
 

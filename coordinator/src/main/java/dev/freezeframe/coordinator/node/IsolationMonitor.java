@@ -93,7 +93,7 @@ final class IsolationMonitor {
       }
     } catch (RefusalException _) {
       // This replica no longer leads.
-    } catch (IOException | IllegalArgumentException e) {
+    } catch (IOException | RuntimeException e) {
       LOGGER.warn("the transfer of leadership failed and will be repeated", e);
     }
   }
