@@ -115,6 +115,13 @@ public final class TracingFreezer implements Freezer {
     return examination.get().isDone();
   }
 
+  /**
+   * Returns false if the prepared thaw would leave threads held, so that only a kill can end them.
+   */
+  public synchronized boolean canThaw() {
+    return examination.orElseThrow().join();
+  }
+
   @Override
   public synchronized void thaw() throws IOException {
     examination = Optional.empty();

@@ -247,7 +247,7 @@ final class LinuxSandbox implements Sandbox {
       setup.startCommand();
       commandStarted.complete(true);
       supervisor.getLoop().scheduleAction(STOP_PREPARATION_DELAY.toNanos(), this::prepareStop);
-    } else if (inspector.endStop()) {
+    } else if (inspector.endStop() && freezer.canThaw()) {
       freezer.thaw();
     } else {
       killProcesses(/* stopped= */ true);

@@ -9,6 +9,7 @@ import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.IntPredicate;
@@ -25,6 +26,9 @@ public final class TaskTracer implements AutoCloseable {
 
   /** Held threads have no event but their death. */
   private static final Duration HELD_POLL_DELAY = Duration.ofMillis(100);
+
+  /** A request can wait for a file server that is one of the stopped processes. */
+  private static final Duration EXAMINATION_TIMEOUT = Duration.ofSeconds(30);
 
   private static final long STOPPING = -1;
 
@@ -98,7 +102,10 @@ public final class TaskTracer implements AutoCloseable {
     return submitRequest(false, () -> debuggerFilters.remove(pidFilter) && holding && applyHold());
   }
 
-  /** Must complete before each thaw. A failure counts as an interruption. */
+  /**
+   * Must complete before each thaw. A failure counts as an interruption. The result is false if the
+   * tracer thread is blocked, so that the threads which it holds cannot continue.
+   */
   public CompletableFuture<Boolean> examineCalls(boolean stopConfirmed) {
     return submitRequest(
             false,
@@ -110,10 +117,12 @@ public final class TaskTracer implements AutoCloseable {
               getTracees().examineCalls(stopConfirmed);
               return true;
             })
+        .copy()
+        .orTimeout(EXAMINATION_TIMEOUT.toSeconds(), TimeUnit.SECONDS)
         .exceptionally(
             failure -> {
               recordFailure(failure);
-              return false;
+              return !(failure instanceof TimeoutException);
             });
   }
 

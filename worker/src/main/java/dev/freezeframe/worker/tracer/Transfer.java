@@ -2,6 +2,7 @@ package dev.freezeframe.worker.tracer;
 
 import static dev.freezeframe.worker.tracer.CallOutcome.UNAFFECTED;
 
+import dev.freezeframe.worker.linux.KernelVersion;
 import dev.freezeframe.worker.linux.ProcessMemory;
 import dev.freezeframe.worker.linux.Registers;
 import dev.freezeframe.worker.linux.SocketProperties;
@@ -17,6 +18,9 @@ import java.util.Optional;
 final class Transfer {
   /** The kernel's {@code MAX_RW_COUNT}, to which it reduces every transfer. */
   private static final long MAX_BYTE_COUNT = 0x7ffff000;
+
+  /** An older kernel waits until it has sent every byte to a pipe. */
+  private static final boolean SENDFILE_FILLS_PIPE_ONCE = KernelVersion.isAtLeast("5.12");
 
   private static final int MSG_PEEK = 0x2;
   private static final int MSG_WAITALL = 0x100;
@@ -106,7 +110,7 @@ final class Transfer {
       case GETRANDOM -> continueWith(call, address, byteCount);
       // The kernel has advanced the offsets of these three calls.
       case SENDFILE ->
-          classifyArgument(0) == FileKind.PIPE
+          classifyArgument(0) == FileKind.PIPE && SENDFILE_FILLS_PIPE_ONCE
               ? judgePipeFill(classifyArgument(1))
               : continueWith(call, getArgument(0), getArgument(1), getArgument(2), byteCount);
       case COPY_FILE_RANGE -> continueCopy(byteCount, getArgument(5));

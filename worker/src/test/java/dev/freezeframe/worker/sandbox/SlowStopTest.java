@@ -155,6 +155,18 @@ class SlowStopTest {
   }
 
   @Test
+  void thawKillsATaskWhoseCallsCannotBeExamined() throws Exception {
+    // No tracer can attach to a thread that is inside exec.
+    TestTask task = launchTaskThatWaitsForFileServer("exec");
+    task.sandbox().requestStop(new RecordingListener());
+
+    task.sandbox().thaw();
+
+    assertThat(task.waitForExit()).isEqualTo(new SandboxExit.Signaled(9));
+    assertThat(task.sandbox().findDisturbance().orElseThrow().affectsSuccess()).isTrue();
+  }
+
+  @Test
   void blockedReadOfAWaitChannelDelaysNoOtherStop() throws Exception {
     TestTask blockedTask = launchTaskThatWaitsForFileServer();
     TestTask otherTask = fixture.launchTask(HEARTBEAT_LOOP);
@@ -225,6 +237,10 @@ class SlowStopTest {
   }
 
   private TestTask launchTaskThatWaitsForFileServer() throws IOException {
+    return launchTaskThatWaitsForFileServer("flush");
+  }
+
+  private TestTask launchTaskThatWaitsForFileServer(String operation) throws IOException {
     assumeTrue(
         kind.namespaces && isRoot() && Files.isWritable(Path.of("/dev/fuse")),
         "a private FUSE mount needs namespaces and root");
@@ -232,7 +248,7 @@ class SlowStopTest {
       Path file = Files.createTempFile("wait_for_file_server", ".py");
       file.toFile().deleteOnExit();
       Files.write(file, script.readAllBytes());
-      TestTask task = fixture.launchTask("python3 " + file);
+      TestTask task = fixture.launchTask("python3 " + file + " " + operation);
       waitUntil(() -> task.getHeartbeatCount() > 0 || task.exit().isDone());
       assumeTrue(!task.exit().isDone(), "FUSE cannot be mounted");
       return task;

@@ -1,20 +1,29 @@
 """Makes a child flush a file whose FUSE server never answers, and then writes the file "heartbeat".
 
-Once it has a pending signal, the child sleeps uninterruptibly.
+Once it has a pending signal, the child sleeps uninterruptibly. With the argument "exec", the child
+executes the file instead, and the server never answers its read.
 """
 
 import ctypes
 import os
 import signal
 import struct
+import sys
 from pathlib import Path
 
+FUSE_GETATTR = 3
 FUSE_OPEN = 14
+FUSE_READ = 15
 FUSE_FLUSH = 25
 FUSE_INIT = 26
 ENOSYS = 38
 HEADER_BYTES = 16
 REPLIES = {FUSE_INIT: struct.pack("4I2HI", 7, 22, 0, 0, 0, 0, 4096), FUSE_OPEN: bytes(16)}
+
+executes_file = sys.argv[1:] == ["exec"]
+if executes_file:
+    # An executable regular file of 4,096 bytes.
+    REPLIES[FUSE_GETATTR] = struct.pack("16x2Q44x2I20x", 1, 4096, 0o100755, 1)
 
 Path("file").touch()
 device = os.open("/dev/fuse", os.O_RDWR)
@@ -24,12 +33,14 @@ if ctypes.CDLL(None).mount(b"test", b"file", b"fuse", 0, options) != 0:
 
 if os.fork() == 0:
     os.close(device)
+    if executes_file:
+        os.execv("file", ["file"])
     os.close(os.open("file", os.O_RDONLY))
     os._exit(0)
 
 while True:
     _, opcode, request_id = struct.unpack_from("IIQ", os.read(device, 1 << 17))
-    if opcode == FUSE_FLUSH:
+    if opcode == (FUSE_READ if executes_file else FUSE_FLUSH):
         break
     reply = REPLIES.get(opcode, b"")
     error = 0 if reply else -ENOSYS
