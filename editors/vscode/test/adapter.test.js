@@ -209,3 +209,76 @@ test("the adapter follows the editor's formats and the protocol's events", async
   await session.expectEvent("terminated", () => session.continueRequest({ threadId }));
   assert.deepEqual(threadEvents, ["started", "exited"]);
 });
+
+test("an edit is applied although an earlier restart has set a variable", async (context) => {
+  const session = await Session.open(context);
+  fs.writeFileSync(session.workflow, "tasks:\n  only:\n    run: exit 1\n");
+  const { run } = runCommand("submit", session.workflow, "--paused");
+  runCommand("restart", run, "only", "--env", "VERBOSE=1");
+  session.editWorkflow("exit 1", "exit 0");
+  await session.sendStartRequest("attach", { run });
+  const { threadId } = await session.expectEvent("stopped", () =>
+    session.configurationDoneRequest(),
+  );
+
+  await session.restartFrameRequest({ frameId: threadId });
+
+  const task = runCommand("inspect", run, "only");
+  assert.deepEqual([task.command, task.env.VERBOSE], ["exit 0", "1"]);
+  runCommand("cancel", run);
+});
+
+test("a breakpoint that another window has deleted is installed again", async (context) => {
+  const session = await Session.open(context);
+  const { run } = runCommand("submit", session.workflow, "--paused");
+  await session.sendStartRequest("attach", { run });
+  const request = { breakpoints: [{ name: "link/app" }] };
+  const [first] = (await session.setFunctionBreakpointsRequest(request)).body.breakpoints;
+  runCommand("break", run, "--delete", String(first.id));
+
+  const [second] = (await session.setFunctionBreakpointsRequest(request)).body.breakpoints;
+
+  assert.deepEqual(
+    runCommand("status", run).breakpoints.map(({ id }) => id),
+    [second.id],
+  );
+  runCommand("cancel", run);
+});
+
+test("a mistyped source fails one restart only", async (context) => {
+  const session = await Session.open(context);
+  await session.sendStartRequest("launch", { stopOnEntry: true });
+  await session.expectEvent("stopped", () => session.configurationDoneRequest());
+  const frameId = await session.findThreadId("link/app");
+  await session.evaluateInConsole(frameId, "source mian.c");
+
+  await assert.rejects(session.restartFrameRequest({ frameId }), /no longer staged: mian\.c/);
+
+  await session.restartFrameRequest({ frameId });
+});
+
+test("Stop ends a session that is attached to a failed run", async (context) => {
+  const session = await Session.open(context);
+  fs.writeFileSync(session.workflow, "tasks:\n  only:\n    run: exit 1\n");
+  const { run } = runCommand("submit", session.workflow);
+  waitUntil("the run has failed", () => runCommand("status", run).state === "failed");
+  await session.sendStartRequest("attach", { run });
+  await session.expectEvent("stopped", () => session.configurationDoneRequest());
+
+  await session.expectEvent("terminated", () => session.terminateRequest({}));
+});
+
+test("a launch ends although its run has failed before the first event", async (context) => {
+  const session = await Session.open(context);
+  fs.writeFileSync(session.workflow, "tasks:\n  only:\n    run: exit 1\n");
+  await session.sendStartRequest("launch", { stopOnEntry: true });
+  const { run } = runCommand("list").runs.at(-1);
+  runCommand("resume", run);
+  waitUntil("the run has failed", () => runCommand("status", run).state === "failed");
+
+  const { exitCode } = await session.expectEvent("exited", () =>
+    session.configurationDoneRequest(),
+  );
+
+  assert.equal(exitCode, 1);
+});

@@ -22,10 +22,14 @@ import dev.cel.validator.validators.DurationLiteralValidator;
 import dev.cel.validator.validators.RegexLiteralValidator;
 import dev.cel.validator.validators.TimestampLiteralValidator;
 import java.time.Duration;
+import java.util.AbstractMap;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Map;
 import java.util.OptionalInt;
+import java.util.Set;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /** A compiled boolean expression over the state of one attempt. Thread-safe. */
 public final class Condition {
@@ -94,8 +98,9 @@ public final class Condition {
     values.put("attempt", (long) attempt);
     values.put("elapsed", elapsed);
     exitCode.ifPresent(code -> values.put("exit_code", (long) code));
+    Set<Object> absentKeys = new HashSet<>();
     if (usesVariables) {
-      values.put("variables", JsonValues.parseVariables(variables));
+      values.put("variables", new JsonValues(absentKeys).parseVariables(variables));
     }
     try {
       return switch (program.eval(values)) {
@@ -106,24 +111,60 @@ public final class Condition {
                 "the result is " + result + ", not true or false", null);
       };
     } catch (CelEvaluationException e) {
-      if (e.getErrorCode() == CelErrorCode.ATTRIBUTE_NOT_FOUND) {
+      // The same code stands for a field of a list or string, and for a key of a literal map.
+      if (e.getErrorCode() == CelErrorCode.ATTRIBUTE_NOT_FOUND
+          && absentKeys.stream().anyMatch(key -> namesKey(String.valueOf(e.getMessage()), key))) {
         return false;
       }
       throw new ConditionEvaluationException(e.getMessage(), e);
     }
   }
 
-  /** A class of its own, so that Jackson is loaded only by conditions that need it. */
-  private static final class JsonValues {
-    private static final ObjectMapper MAPPER = new ObjectMapper();
+  private static boolean namesKey(String message, Object key) {
+    return message.contains("key '" + key + "'") || message.endsWith(": " + key);
+  }
 
-    static Map<String, Object> parseVariables(Map<String, String> variables) {
-      Map<String, Object> values = new HashMap<>();
-      variables.forEach((name, text) -> values.put(name, parseValue(text)));
-      return values;
+  /** Published values, which record the keys that an evaluation has not found in them. */
+  private static final class PublishedMap extends AbstractMap<String, Object> {
+    private final Map<String, Object> values;
+    private final Set<Object> absentKeys;
+
+    PublishedMap(Map<String, Object> values, Set<Object> absentKeys) {
+      this.values = values;
+      this.absentKeys = absentKeys;
     }
 
-    private static Object parseValue(String text) {
+    @Override
+    public boolean containsKey(Object key) {
+      return get(key) != null;
+    }
+
+    @Override
+    public @Nullable Object get(Object key) {
+      Object value = values.get(key);
+      if (value == null) {
+        absentKeys.add(key);
+      }
+      return value;
+    }
+
+    @Override
+    public Set<Entry<String, Object>> entrySet() {
+      return values.entrySet();
+    }
+  }
+
+  /** A class of its own, so that Jackson is loaded only by conditions that need it. */
+  private record JsonValues(Set<Object> absentKeys) {
+    private static final ObjectMapper MAPPER = new ObjectMapper();
+
+    Map<String, Object> parseVariables(Map<String, String> variables) {
+      Map<String, Object> values = new HashMap<>();
+      variables.forEach((name, text) -> values.put(name, parseValue(text)));
+      return new PublishedMap(values, absentKeys);
+    }
+
+    private Object parseValue(String text) {
       try {
         return convertNode(MAPPER.readTree(text));
       } catch (JsonProcessingException _) {
@@ -131,7 +172,7 @@ public final class Condition {
       }
     }
 
-    private static Object convertNode(JsonNode node) {
+    private Object convertNode(JsonNode node) {
       return switch (node.getNodeType()) {
         case BOOLEAN -> node.booleanValue();
         case STRING -> node.textValue();
@@ -139,12 +180,14 @@ public final class Condition {
             node.isIntegralNumber() && node.canConvertToLong()
                 ? (Object) node.longValue()
                 : (Object) node.doubleValue();
-        case ARRAY -> node.valueStream().map(JsonValues::convertNode).toList();
+        case ARRAY -> node.valueStream().map(this::convertNode).toList();
         case OBJECT ->
-            node.propertyStream()
-                .collect(
-                    Collectors.toMap(
-                        Map.Entry::getKey, property -> convertNode(property.getValue())));
+            new PublishedMap(
+                node.propertyStream()
+                    .collect(
+                        Collectors.toMap(
+                            Map.Entry::getKey, property -> convertNode(property.getValue()))),
+                absentKeys);
         case NULL, MISSING, BINARY, POJO -> NullValue.NULL_VALUE;
       };
     }

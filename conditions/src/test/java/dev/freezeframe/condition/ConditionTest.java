@@ -70,6 +70,10 @@ class ConditionTest {
         "variables.ratio % 2 == 0",
         "variables.state.files[2] == 'c.o'",
         "task.matches('*' + task)",
+        "variables.state.files.size > 1",
+        "!has(variables.unknown) && variables.balance.length > 1",
+        "{'a': 1}.b == 1",
+        "{'a': 1}[task] == 1",
         "int(task) > 0"
       })
   void reportsAnyErrorButAMissingKey(String expression) {

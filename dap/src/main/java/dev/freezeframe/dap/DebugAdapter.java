@@ -236,7 +236,7 @@ final class DebugAdapter implements IDebugProtocolServer {
 
   @Override
   public CompletableFuture<Void> terminate(TerminateArguments arguments) {
-    return runAction(getDebuggee()::cancelRun);
+    return runAction(getDebuggee()::terminate);
   }
 
   @Override

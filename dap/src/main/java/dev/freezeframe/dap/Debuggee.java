@@ -49,7 +49,12 @@ final class Debuggee {
             stagedChanges,
             () -> client.getStatus(status.run()));
     EventTranslator translator =
-        new EventTranslator(client, editor, threads, attributes.findPath("outputDirectory"));
+        new EventTranslator(
+            client,
+            editor,
+            threads,
+            attributes.findPath("outputDirectory"),
+            origin == Origin.ATTACHED);
     listener = new Listener(editor, translator, sessionThread);
     session = new DebugSession(client, status, listener);
   }
@@ -75,7 +80,16 @@ final class Debuggee {
     stagedChanges.restartTask(session, task);
   }
 
-  void cancelRun() {
+  /** A finished run causes no further event, so the session ends at once. */
+  void terminate() {
+    RunStatus status = session.getLatestStatus();
+    if (status.state().isFinished()) {
+      listener.showStatus(status, listener.translator::reportEnd);
+    }
+    cancelRun();
+  }
+
+  private void cancelRun() {
     if (!session.getLatestStatus().state().isFinished()) {
       session.getClient().cancelRun(session.getRun());
     }
@@ -146,7 +160,7 @@ final class Debuggee {
           () -> {
             references.clearReferences();
             report.accept(status);
-            session.markSeen(status.epoch());
+            session.markSeen(status);
           });
     }
   }

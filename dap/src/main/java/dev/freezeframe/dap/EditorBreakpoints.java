@@ -147,6 +147,7 @@ final class EditorBreakpoints {
     }
     BreakpointResult result;
     try {
+      forgetIfDeleted(kind, specification);
       result = getInstalled(kind).computeIfAbsent(specification, this::sendBreakpoint);
     } catch (ClientException e) {
       return createUnverified(e.getMessage());
@@ -156,6 +157,16 @@ final class EditorBreakpoints {
     breakpoint.setVerified(result.installed());
     breakpoint.setMessage(String.join("\n", CommandText.formatBreakpointResult(result)));
     return breakpoint;
+  }
+
+  /** Another window may have deleted the breakpoint since it was installed. */
+  private void forgetIfDeleted(Kind kind, Specification specification) {
+    BreakpointResult installed = getInstalled(kind).get(specification);
+    if (installed != null
+        && client.listBreakpoints(run).breakpoints().stream()
+            .noneMatch(listed -> listed.id() == installed.breakpoint().id())) {
+      getInstalled(kind).remove(specification);
+    }
   }
 
   private BreakpointResult sendBreakpoint(Specification specification) {

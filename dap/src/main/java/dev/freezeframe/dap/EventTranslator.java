@@ -32,13 +32,19 @@ final class EventTranslator {
   private final TaskThreads threads;
   private final Optional<Path> outputDirectory;
   private final Set<Integer> announcedThreadIds = new LinkedHashSet<>();
-  private boolean firstStatus = true;
+
+  /** An engineer attaches to a run that has already failed in order to restart its task. */
+  private boolean mayBePostMortem;
+
+  private boolean hasEnded;
 
   EventTranslator(
       FreezeframeClient client,
       EditorConnection editor,
       TaskThreads threads,
-      Optional<Path> outputDirectory) {
+      Optional<Path> outputDirectory,
+      boolean isAttached) {
+    this.mayBePostMortem = isAttached;
     this.client = client;
     this.editor = editor;
     this.threads = threads;
@@ -46,7 +52,8 @@ final class EventTranslator {
   }
 
   void reportResume(RunStatus status) {
-    firstStatus = false;
+    hasEnded = false;
+    mayBePostMortem = false;
     ContinuedEventArguments event = new ContinuedEventArguments();
     event.setThreadId(
         threads.getThreadId(
@@ -57,9 +64,8 @@ final class EventTranslator {
 
   void reportStop(RunStatus status) {
     editor.printLines(StatusText.formatStatus(status));
-    // An engineer attaches to a run that has already failed in order to restart its task.
-    boolean postMortem = firstStatus && status.state() == RunState.FAILED;
-    firstStatus = false;
+    boolean postMortem = mayBePostMortem && status.state() == RunState.FAILED;
+    mayBePostMortem = false;
     if (status.state().isFinished() && !postMortem) {
       reportEnd(status);
     } else {
@@ -133,7 +139,12 @@ final class EventTranslator {
     };
   }
 
-  private void reportEnd(RunStatus status) {
+  /** Ends the session on a finished run, unless that has happened. */
+  void reportEnd(RunStatus status) {
+    if (hasEnded) {
+      return;
+    }
+    hasEnded = true;
     boolean succeeded = status.state() == RunState.SUCCEEDED && downloadOutputs(status);
     replaceThreads(List.of());
     ExitedEventArguments exited = new ExitedEventArguments();

@@ -1,6 +1,9 @@
 package dev.freezeframe.dap;
 
+import dev.freezeframe.api.ErrorCode;
 import dev.freezeframe.api.inspection.TaskInspection;
+import dev.freezeframe.api.run.RunStatus;
+import dev.freezeframe.client.ClientException;
 import dev.freezeframe.client.session.DebugSession;
 import dev.freezeframe.client.session.TaskInspector;
 import dev.freezeframe.client.submission.TaskRestart;
@@ -64,18 +67,27 @@ final class StagedChanges {
     String command = null;
     Map<String, String> environment = new HashMap<>();
     if (saved.isPresent()) {
-      Definition applied = findAppliedDefinition(session, task).orElse(saved.get());
+      Definition applied = findAppliedDefinition(session, task, saved.get());
       command = saved.get().command().equals(applied.command()) ? null : saved.get().command();
       environment = findChangedVariables(applied, saved.get());
     }
     environment.putAll(environmentsByTask.getOrDefault(task, Map.of()));
-    session.restartTask(
-        new TaskRestart(
-            task,
-            commandsByTask.getOrDefault(task, command),
-            environment,
-            Map.copyOf(sources),
-            false));
+    try {
+      session.restartTask(
+          new TaskRestart(
+              task,
+              commandsByTask.getOrDefault(task, command),
+              environment,
+              Map.copyOf(sources),
+              false));
+    } catch (ClientException e) {
+      if (sources.isEmpty() || !e.getError().hasCode(ErrorCode.INVALID_REQUEST)) {
+        throw e;
+      }
+      throw discardSources(e);
+    } catch (IOException e) {
+      throw discardSources(e);
+    }
 
     saved.ifPresent(definition -> appliedDefinitions.put(task, definition));
     commandsByTask.remove(task);
@@ -83,22 +95,41 @@ final class StagedChanges {
     sources.clear();
   }
 
+  /** A source that cannot be applied would otherwise fail every later restart. */
+  private IOException discardSources(Exception cause) {
+    String paths = String.join(", ", sources.keySet());
+    sources.clear();
+    return new IOException(
+        "%s. These sources are no longer staged: %s".formatted(cause, paths), cause);
+  }
+
   /**
    * Returns the definition with which the saved one is compared. That of the run reveals an edit
-   * that preceded the session, but if it includes an override, the comparison would undo that
-   * override.
+   * that preceded the session. An overridden part is taken from the file as of the session's start,
+   * because the comparison would otherwise undo the override.
    */
-  private Optional<Definition> findAppliedDefinition(DebugSession session, String task) {
+  private Definition findAppliedDefinition(DebugSession session, String task, Definition saved) {
     if (appliedDefinitions.containsKey(task)) {
-      return Optional.of(appliedDefinitions.get(task));
+      return appliedDefinitions.get(task);
     }
-    if (session.getLatestStatus().overrides().stream()
-        .anyMatch(override -> task.equals(override.task()))) {
-      return source.findOriginalTask(task).map(Definition::of);
-    }
-    TaskInspection submitted =
+    Definition original = source.findOriginalTask(task).map(Definition::of).orElse(saved);
+    TaskInspection current =
         new TaskInspector(session.getClient(), session.getRun()).inspectTask(task);
-    return Optional.of(new Definition(submitted.command(), submitted.env()));
+    String command = current.command();
+    Map<String, String> environment = new HashMap<>(current.env());
+    for (RunStatus.AppliedOverride override : session.getLatestStatus().overrides()) {
+      if (task.equals(override.task())) {
+        command = override.command() == null ? command : original.command();
+        if (override.env() != null) {
+          override
+              .env()
+              .keySet()
+              .forEach(
+                  name -> environment.compute(name, (_, _) -> original.environment().get(name)));
+        }
+      }
+    }
+    return new Definition(command, environment);
   }
 
   private static Map<String, String> findChangedVariables(Definition applied, Definition saved) {

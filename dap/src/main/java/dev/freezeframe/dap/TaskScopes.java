@@ -60,7 +60,8 @@ final class TaskScopes {
           createScope(
               "Variables",
               references.registerReference(
-                  () -> listFields(new TreeMap<>(task.variables()).entrySet()))),
+                  () ->
+                      listFields(new TreeMap<>(TaskInspector.requireVariables(task)).entrySet()))),
           createScope(
               "Environment",
               references.registerReference(

@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param expectedEpoch without it the command uses the current epoch, unless another user has
  *     paused the run
+ * @param shownHitCount resume and step only: the command is refused if the run has more hits
  * @param commandId a repeated ID takes effect once
  * @param timeoutMs how long the reply waits for the command's effect
  * @param ttlMs pause only: the run is resumed after this long
@@ -30,6 +31,7 @@ import org.jspecify.annotations.Nullable;
 @JsonInclude(JsonInclude.Include.NON_NULL)
 public record CommandRequest(
     @Nullable Long expectedEpoch,
+    @Nullable Integer shownHitCount,
     @Nullable String commandId,
     @Nullable Long timeoutMs,
     @Nullable String reason,
@@ -54,6 +56,7 @@ public record CommandRequest(
   /** Builds a request. A null argument leaves the field unset. */
   public static final class Builder {
     private @Nullable Long expectedEpoch;
+    private @Nullable Integer shownHitCount;
     private String commandId = UUID.randomUUID().toString();
     private @Nullable Long timeoutMs;
     private @Nullable String reason;
@@ -72,6 +75,11 @@ public record CommandRequest(
 
     public Builder setExpectedEpoch(@Nullable Long expectedEpoch) {
       this.expectedEpoch = expectedEpoch;
+      return this;
+    }
+
+    public Builder setShownHitCount(int shownHitCount) {
+      this.shownHitCount = shownHitCount;
       return this;
     }
 
@@ -143,6 +151,7 @@ public record CommandRequest(
     public CommandRequest build() {
       return new CommandRequest(
           expectedEpoch,
+          shownHitCount,
           commandId,
           timeoutMs,
           reason,

@@ -5,10 +5,17 @@ import dev.freezeframe.cli.output.Tables;
 import dev.freezeframe.client.FreezeframeClient;
 import dev.freezeframe.client.text.CommandText;
 import java.util.List;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 
 /** The prompt's commands that manage breakpoints. */
 final class BreakpointCommands {
   private static final String PARAMETERS = "GLOB [--at LOCATION] [if EXPRESSION]";
+
+  /** Splits at the first word {@code if} that is neither quoted nor escaped. */
+  private static final Pattern CONDITION_SUFFIX =
+      Pattern.compile(
+          "(?<target>(?>[^'\"\\\\]|\\\\.|'[^']*+'|\"(?:[^\"\\\\]|\\\\.)*+\")*?)\\s+if\\s+(?<condition>.*)");
 
   private final Debugger debugger;
   private final FreezeframeClient client;
@@ -39,14 +46,17 @@ final class BreakpointCommands {
 
   private void setBreakpoint(PromptArguments arguments, String impliedOptions) {
     // The condition is taken verbatim, so that its quotes reach CEL.
-    String[] parts = arguments.text().split("\\s+if\\s+", 2);
+    Matcher parts = CONDITION_SUFFIX.matcher(arguments.text());
+    boolean hasCondition = parts.matches();
     BreakpointOptions options = new BreakpointOptions();
     String glob =
-        new PromptArguments(impliedOptions + parts[0], arguments.usage())
+        new PromptArguments(
+                impliedOptions + (hasCondition ? parts.group("target") : arguments.text()),
+                arguments.usage())
             .parseOptions(options)
             .orElseThrow(arguments::createUsageError);
-    if (parts.length > 1) {
-      options.setCondition(parts[1]);
+    if (hasCondition) {
+      options.setCondition(parts.group("condition"));
     }
     debugger.printLines(
         CommandText.formatBreakpointResult(client.setBreakpoint(run, options.toRequest(glob))));

@@ -43,7 +43,7 @@ final class CommandInterpreter implements DebuggerConsole.InputHandler {
     completer = new CommandCompleter(commands, this::listTasksWithPrefix);
   }
 
-  /** Returns the exit code of the first command that failed, or success. */
+  /** Returns the exit code of the first command that failed, or else of the last wait. */
   ExitCode interpretCommands() throws IOException, InterruptedException {
     debugger.getSession().startListening();
     debugger.printLine(
@@ -59,7 +59,7 @@ final class CommandInterpreter implements DebuggerConsole.InputHandler {
         thread.join();
       }
     }
-    return firstFailure;
+    return firstFailure.equals(ExitCode.SUCCESS) ? debugger.getOutcome() : firstFailure;
   }
 
   @Override

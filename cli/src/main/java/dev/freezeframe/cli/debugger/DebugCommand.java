@@ -18,6 +18,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.regex.Pattern;
+import org.jline.utils.Signals;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
@@ -26,7 +27,7 @@ import picocli.CommandLine.Parameters;
 @Command(
     description = "Debug a run at a gdb-style prompt.",
     footer =
-        "%nIf standard input is no terminal, it is read as a script, and the exit code is that of the first command that fails.")
+        "%nIf standard input is no terminal, it is read as a script, and the exit code is that of the first command that fails, or else of the last wait for the run.")
 public final class DebugCommand extends CliCommand {
   private static final Pattern RUN_ID = Pattern.compile("r-\\d+");
 
@@ -80,7 +81,11 @@ public final class DebugCommand extends CliCommand {
       ClusterAccess cluster, RunStatus status, DebuggerConsole console, Output output)
       throws IOException, InterruptedException {
     try (Debugger debugger = new Debugger(cluster, status, console)) {
-      ExitCode firstFailure = new CommandInterpreter(debugger, console).interpretCommands();
+      var interpreter = new CommandInterpreter(debugger, console);
+      if (StandardStream.INPUT.isTerminal() && !console.handlesInterrupts()) {
+        Signals.register("INT", interpreter::handleInterrupt);
+      }
+      ExitCode firstFailure = interpreter.interpretCommands();
       RunStatus lastStatus = debugger.getSession().getLatestStatus();
       output.printResult(
           lastStatus, () -> cluster.isTemporary() ? List.of() : formatDetachNotice(lastStatus));

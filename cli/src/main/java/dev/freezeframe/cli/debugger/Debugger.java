@@ -3,6 +3,7 @@ package dev.freezeframe.cli.debugger;
 import dev.freezeframe.api.run.RunStatus;
 import dev.freezeframe.cli.cluster.ClusterAccess;
 import dev.freezeframe.cli.command.CommandException;
+import dev.freezeframe.cli.command.ExitCode;
 import dev.freezeframe.client.FreezeframeClient;
 import dev.freezeframe.client.session.DebugSession;
 import dev.freezeframe.client.session.DebugSessionListener;
@@ -18,6 +19,8 @@ final class Debugger implements AutoCloseable {
   private final DebuggerConsole console;
   private final DebugSession session;
   private volatile Optional<String> selectedTask = Optional.empty();
+
+  private volatile ExitCode outcome = ExitCode.SUCCESS;
 
   Debugger(ClusterAccess cluster, RunStatus initialStatus, DebuggerConsole console) {
     this.cluster = cluster;
@@ -39,6 +42,15 @@ final class Debugger implements AutoCloseable {
 
   String getRun() {
     return session.getRun();
+  }
+
+  /** Returns how the last command that waited for the run has ended. */
+  ExitCode getOutcome() {
+    return outcome;
+  }
+
+  void setOutcome(ExitCode outcome) {
+    this.outcome = outcome;
   }
 
   void selectTask(String task) {

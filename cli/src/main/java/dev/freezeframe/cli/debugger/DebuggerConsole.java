@@ -18,6 +18,9 @@ interface DebuggerConsole extends AutoCloseable {
   /** Returns empty at the end of input. {@code handler} also applies until the next call. */
   Optional<String> readCommand(String prompt, InputHandler handler) throws IOException;
 
+  /** Returns whether Ctrl-C reaches the handler of {@link #readCommand}. */
+  boolean handlesInterrupts();
+
   /** Prints from any thread, with control characters escaped. */
   void printLines(List<String> lines);
 

@@ -1,13 +1,18 @@
 package dev.freezeframe.cli.debugger;
 
+import static java.util.Objects.requireNonNull;
+
+import dev.freezeframe.api.command.RestartResult;
 import dev.freezeframe.api.run.RunState;
 import dev.freezeframe.api.run.WaitCondition;
+import dev.freezeframe.cli.command.ExitCode;
 import dev.freezeframe.cli.command.RestartOptions;
 import dev.freezeframe.client.session.DebugSession;
 import dev.freezeframe.client.session.TaskInspector;
 import dev.freezeframe.client.text.InspectionText;
 import java.io.IOException;
 import java.util.List;
+import java.util.function.Predicate;
 
 /** The prompt's commands that begin an epoch. */
 final class ExecutionCommands {
@@ -34,7 +39,7 @@ final class ExecutionCommands {
             "wait",
             "",
             "Wait until the run is fully frozen or finished.",
-            _ -> session.waitForState(WaitCondition.FROZEN::endsWait)),
+            _ -> waitForState(WaitCondition.FROZEN::endsWait)),
         PromptCommand.of(
             "step, s, next, n", "[TASK]", "Run only one task to its next stop.", this::stepTask),
         PromptCommand.of(
@@ -51,18 +56,18 @@ final class ExecutionCommands {
       throw arguments.createUsageError();
     }
     session.resumeRun();
-    session.waitForState(state -> inBackground || isStopped(state));
+    waitForState(state -> inBackground || isStopped(state));
   }
 
   private void pauseRun(PromptArguments arguments) throws InterruptedException {
     session.pauseRun(arguments.text());
-    session.waitForState(ExecutionCommands::isStopped);
+    waitForState(ExecutionCommands::isStopped);
   }
 
   private void stepTask(PromptArguments arguments) throws InterruptedException {
     String task = debugger.resolveTask(arguments.findOnlyWord());
     session.stepTask(task);
-    session.waitForState(ExecutionCommands::isStopped);
+    waitForState(ExecutionCommands::isStopped);
     TaskInspector inspector = new TaskInspector(debugger.getClient(), debugger.getRun());
     debugger.printLines(InspectionText.formatStop(inspector.inspectTask(task)));
   }
@@ -70,13 +75,26 @@ final class ExecutionCommands {
   private void restartTask(PromptArguments arguments) throws IOException, InterruptedException {
     RestartOptions options = new RestartOptions();
     String task = debugger.resolveTask(arguments.parseOptions(options));
-    session.restartTask(options.toRestart(task));
+    RestartResult result = requireNonNull(session.restartTask(options.toRestart(task)).restart());
     session.waitForState(_ -> true);
+    if (result.state() != RestartResult.State.DRY_RUN) {
+      debugger.setOutcome(
+          result.state() == RestartResult.State.PENDING ? ExitCode.TIMED_OUT : ExitCode.SUCCESS);
+    }
   }
 
   private void cancelRun() throws InterruptedException {
     debugger.getClient().cancelRun(debugger.getRun());
     session.waitForState(RunState::isFinished);
+  }
+
+  private void waitForState(Predicate<RunState> condition) throws InterruptedException {
+    debugger.setOutcome(
+        switch (session.waitForState(condition)) {
+          case FAILED, CANCELLED -> ExitCode.FAILED;
+          case PARTIALLY_FROZEN -> ExitCode.TIMED_OUT;
+          default -> ExitCode.SUCCESS;
+        });
   }
 
   private static boolean isStopped(RunState state) {

@@ -31,6 +31,11 @@ final class ScriptConsole implements DebuggerConsole {
   }
 
   @Override
+  public boolean handlesInterrupts() {
+    return false;
+  }
+
+  @Override
   public synchronized void printLines(List<String> lines) {
     lines.forEach(line -> output.println(TerminalText.renderLine(line, /* showsColors= */ false)));
     output.flush();

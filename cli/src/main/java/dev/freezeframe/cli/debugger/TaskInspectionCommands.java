@@ -69,8 +69,10 @@ final class TaskInspectionCommands {
   }
 
   private List<String> formatVariables(String task) {
-    List<String> lines = InspectionText.formatVariables(inspector.inspectTask(task));
-    return lines.isEmpty() ? List.of("No published variables.") : lines;
+    TaskInspection inspection = inspector.inspectTask(task);
+    return TaskInspector.requireVariables(inspection).isEmpty()
+        ? List.of("No published variables.")
+        : InspectionText.formatVariables(inspection);
   }
 
   private void printVariable(PromptArguments arguments) {

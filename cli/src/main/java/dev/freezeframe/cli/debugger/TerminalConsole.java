@@ -16,6 +16,7 @@ import org.jline.reader.ParsedLine;
 import org.jline.reader.UserInterruptException;
 import org.jline.terminal.Terminal;
 import org.jline.terminal.TerminalBuilder;
+import org.jline.terminal.impl.DumbTerminal;
 
 /** A terminal with line editing, completion and a persistent history. */
 final class TerminalConsole implements DebuggerConsole {
@@ -58,6 +59,11 @@ final class TerminalConsole implements DebuggerConsole {
     } catch (EndOfFileException _) {
       return Optional.empty();
     }
+  }
+
+  @Override
+  public boolean handlesInterrupts() {
+    return !(terminal instanceof DumbTerminal);
   }
 
   @Override

@@ -29,6 +29,7 @@ public final class ProgressPrinter {
   private final boolean terminal = StandardStream.ERROR.supportsEscapeSequences();
   private long lastLineNanos = System.nanoTime() - LOG_INTERVAL.toNanos();
   private long lastFrozenEpoch = -1;
+  private int lastHitCount;
   private final Set<String> reportedFailures = new HashSet<>();
 
   private ProgressPrinter(Output output) {
@@ -67,8 +68,10 @@ public final class ProgressPrinter {
         printLines(List.of(line));
       }
     }
-    if (status.state() == RunState.FROZEN && status.epoch() != lastFrozenEpoch) {
+    if (status.state() == RunState.FROZEN
+        && (status.epoch() != lastFrozenEpoch || status.breakpointHits().size() != lastHitCount)) {
       lastFrozenEpoch = status.epoch();
+      lastHitCount = status.breakpointHits().size();
       printLines(StatusText.formatStatus(status));
       printLines(List.of("Waiting for a resume. Attach with: freezeframe debug " + status.run()));
     }

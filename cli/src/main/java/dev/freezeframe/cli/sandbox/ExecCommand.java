@@ -65,14 +65,15 @@ public final class ExecCommand extends TaskScopedCommand {
   }
 
   private int runOnTerminal(DebugClient debugClient, Output output) throws IOException {
-    // Closing the terminal restores its attributes.
-    try (Terminal terminal = TerminalBuilder.builder().system(true).graphemeCluster(false).build();
+    // Closing the terminal restores its attributes. With the type "dumb" it would have no raw mode.
+    try (Terminal terminal =
+            TerminalBuilder.builder().system(true).type("ansi").graphemeCluster(false).build();
         RemoteCommand command =
             debugClient.startTerminalCommand(
                 run,
                 task,
                 arguments,
-                terminal.getType(),
+                System.getenv().getOrDefault("TERM", Terminal.TYPE_DUMB),
                 terminal.getSize().getRows(),
                 terminal.getSize().getColumns())) {
       disableLocalLineDiscipline(terminal);

@@ -28,8 +28,9 @@ import org.jspecify.annotations.Nullable;
 /**
  * One debugger window on one run. Thread-safe.
  *
- * <p>Every command carries the epoch that the engineer last saw. An epoch that another window began
- * is reported at once, but counts as seen only after {@link #markReportedAsSeen}.
+ * <p>Every command carries the epoch that the engineer last saw, and one that releases hits also
+ * their number. An epoch or hit that this session has not caused is reported at once, but counts as
+ * seen only after {@link #markReportedAsSeen}.
  */
 public final class DebugSession implements AutoCloseable {
   /** Every freeze is partial at first, so only one that lasts is reported. */
@@ -50,6 +51,12 @@ public final class DebugSession implements AutoCloseable {
   private Optional<RunStatus> reportedStatus = Optional.empty();
   private long reportedEpoch;
   private long seenEpoch;
+  private int seenHitCount;
+  private boolean isRestartInFlight;
+
+  /** An event that has overtaken the reply to a restart, and is probably that restart. */
+  private Optional<HistoryEntry> heldEntry = Optional.empty();
+
   private Optional<RunEventStream> events = Optional.empty();
   private Optional<ClientException> connectionFailure = Optional.empty();
 
@@ -60,6 +67,7 @@ public final class DebugSession implements AutoCloseable {
     this.listener = listener;
     this.latestStatus = initialStatus;
     this.seenEpoch = initialStatus.epoch();
+    this.seenHitCount = initialStatus.breakpointHits().size();
   }
 
   /** Reports the current status, and later changes from a background thread. */
@@ -83,11 +91,15 @@ public final class DebugSession implements AutoCloseable {
   }
 
   public synchronized void markReportedAsSeen() {
-    markSeen(reportedEpoch);
+    reportedStatus.ifPresent(this::markSeen);
+    seenEpoch = Math.max(seenEpoch, reportedEpoch);
   }
 
-  public synchronized void markSeen(long epoch) {
-    seenEpoch = Math.max(seenEpoch, epoch);
+  public synchronized void markSeen(RunStatus status) {
+    if (status.epoch() >= seenEpoch) {
+      seenEpoch = status.epoch();
+      seenHitCount = status.breakpointHits().size();
+    }
   }
 
   public synchronized RunStatus pauseRun(@Nullable String reason) {
@@ -97,26 +109,50 @@ public final class DebugSession implements AutoCloseable {
   }
 
   public synchronized void resumeRun() {
-    recordReply(client.resumeRun(run, createRequest().build()));
+    recordReply(client.resumeRun(run, createRequest().setShownHitCount(seenHitCount).build()));
   }
 
   public synchronized void stepTask(String task) {
-    recordReply(client.stepTask(run, createRequest().setTask(task).build()));
+    recordReply(
+        client.stepTask(run, createRequest().setShownHitCount(seenHitCount).setTask(task).build()));
   }
 
-  public synchronized void restartTask(TaskRestart restart)
-      throws IOException, InterruptedException {
-    RunStatus reply = restart.send(client, run, createRequest().setTimeout(RESTART_TIMEOUT));
-    if (!restart.dryRun()) {
-      recordReply(reply);
+  /** The upload and the wait for the acknowledgement delay neither a pause nor other events. */
+  public RunStatus restartTask(TaskRestart restart) throws IOException, InterruptedException {
+    CommandRequest.Builder request;
+    synchronized (this) {
+      request = createRequest().setTimeout(RESTART_TIMEOUT);
+      isRestartInFlight = true;
     }
-    listener.onNotice(CommandText.formatRestart(reply));
+    try {
+      RunStatus reply = restart.send(client, run, request);
+      synchronized (this) {
+        if (!restart.dryRun()) {
+          heldEntry =
+              heldEntry.filter(entry -> entry.epoch() != requireNonNull(reply.commandEpoch()));
+          recordReply(reply);
+        }
+        listener.onNotice(CommandText.formatRestart(reply));
+      }
+      return reply;
+    } finally {
+      endRestart();
+    }
+  }
+
+  private synchronized void endRestart() {
+    isRestartInFlight = false;
+    heldEntry.ifPresent(this::handleEpoch);
+    heldEntry = Optional.empty();
+    handleStatus(latestStatus);
   }
 
   /**
-   * Waits until a state that satisfies {@code condition} is reported, in the seen epoch or later.
+   * Returns the first state that satisfies {@code condition} and is reported in the seen epoch or
+   * later.
    */
-  public synchronized void waitForState(Predicate<RunState> condition) throws InterruptedException {
+  public synchronized RunState waitForState(Predicate<RunState> condition)
+      throws InterruptedException {
     while (reportedStatus
         .filter(status -> status.epoch() >= seenEpoch && condition.test(status.state()))
         .isEmpty()) {
@@ -125,6 +161,7 @@ public final class DebugSession implements AutoCloseable {
       }
       wait();
     }
+    return reportedStatus.orElseThrow().state();
   }
 
   @Override
@@ -183,7 +220,10 @@ public final class DebugSession implements AutoCloseable {
   }
 
   private void handleEpoch(HistoryEntry entry) {
-    if (!ownEpochs.remove(entry.epoch()) && !AUTOMATIC_COMMANDS.contains(entry.command())) {
+    if (isRestartInFlight && entry.epoch() == seenEpoch + 1 && entry.command().equals("restart")) {
+      heldEntry = Optional.of(entry);
+      reportedEpoch = Math.max(reportedEpoch, entry.epoch());
+    } else if (!ownEpochs.remove(entry.epoch()) && !AUTOMATIC_COMMANDS.contains(entry.command())) {
       listener.onNotice(List.of(StatusText.formatEvent(entry)));
       reportedEpoch = Math.max(reportedEpoch, entry.epoch());
     }
@@ -204,16 +244,14 @@ public final class DebugSession implements AutoCloseable {
     boolean unchanged =
         reportedStatus
             .filter(last -> last.epoch() == epoch && last.state() == status.state())
+            .filter(last -> last.breakpointHits().size() == status.breakpointHits().size())
             .isPresent();
-    if (status.epoch() != epoch || unchanged || events.isEmpty()) {
+    boolean isHeld = heldEntry.filter(entry -> entry.epoch() == epoch).isPresent();
+    if (status.epoch() != epoch || unchanged || isHeld || events.isEmpty()) {
       return;
     }
     reportedStatus = Optional.of(status);
     reportedEpoch = Math.max(reportedEpoch, epoch);
-    // No other window has intervened if a breakpoint directly follows the seen epoch.
-    if (epoch == seenEpoch + 1 && AUTOMATIC_COMMANDS.contains(status.lastEvent().command())) {
-      seenEpoch = epoch;
-    }
     if (status.state().isPaused() || status.state().isFinished()) {
       listener.onStopped(status);
     } else {

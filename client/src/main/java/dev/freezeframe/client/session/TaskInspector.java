@@ -54,12 +54,24 @@ public final class TaskInspector {
     Optional<String> value =
         expression.startsWith("$")
             ? Optional.ofNullable(inspection.env().get(expression.substring(1))).map(Json::toText)
-            : findPublishedValue(inspection.variables(), expression).map(JsonNode::toString);
+            : findPublishedValue(requireVariables(inspection), expression).map(JsonNode::toString);
     return value.orElseThrow(
         () ->
             new ClientException(
                 ClientException.Kind.REFUSED,
                 "task " + task + " has no variable \"" + expression + "\""));
+  }
+
+  /** Refuses an inspection whose variables are unknown, which is not the same as having none. */
+  public static Map<String, JsonNode> requireVariables(TaskInspection task) {
+    if (!task.complete()) {
+      throw new ClientException(
+          ClientException.Kind.UNREACHABLE,
+          "the variables of task "
+              + task.task()
+              + " are unknown, because its worker did not answer");
+    }
+    return task.variables();
   }
 
   public List<String> readLogTail(String task, OptionalInt attempt) {

@@ -40,6 +40,7 @@ public final class EpochManager {
         command.getFingerprint(),
         () -> {
           checkExpectedEpoch(run, command);
+          checkHitsShown(run, command);
           EpochEvent.Builder event =
               EpochEvent.newBuilder()
                   .setUser(command.getUser())
@@ -68,6 +69,17 @@ public final class EpochManager {
       throw RefusalException.createStaleEpoch(
           header.getPause().getUser()
               + " paused this run, so the command must name its expected epoch",
+          run.getCurrentEvent());
+    }
+  }
+
+  private static void checkHitsShown(Run run, EpochCommand command) {
+    if (command.hasShownHitCount() && run.getHeader().getHitsCount() > command.getShownHitCount()) {
+      throw RefusalException.createStaleEpoch(
+          "task \"%s\" has since hit a breakpoint"
+              .formatted(
+                  run.getGraph()
+                      .getTaskName(run.getHeader().getHitsList().getLast().getAttempt().getTask())),
           run.getCurrentEvent());
     }
   }

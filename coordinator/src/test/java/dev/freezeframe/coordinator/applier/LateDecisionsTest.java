@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.freezeframe.coordinator.state.RefusalException;
 import dev.freezeframe.coordinator.state.Run;
 import dev.freezeframe.protocol.Breakpoint;
+import dev.freezeframe.protocol.BreakpointHit;
 import dev.freezeframe.protocol.BreakpointSet;
 import dev.freezeframe.protocol.EpochCommand;
 import dev.freezeframe.protocol.Explanation;
@@ -15,6 +16,7 @@ import dev.freezeframe.protocol.MachineDrained;
 import dev.freezeframe.protocol.PauseCommand;
 import dev.freezeframe.protocol.Requirements;
 import dev.freezeframe.protocol.RestartCommand;
+import dev.freezeframe.protocol.ResumeCommand;
 import dev.freezeframe.protocol.RunCancelled;
 import dev.freezeframe.protocol.RunCreated;
 import dev.freezeframe.protocol.RunDeleted;
@@ -131,6 +133,32 @@ final class LateDecisionsTest {
 
     assertThatThrownBy(() -> log.applyRecord(deletion)).isInstanceOf(RefusalException.class);
     assertThat(log.getRun().getHeader().getTransitionTimeMs()).isEqualTo(finishTimeMs + 3_600_000);
+  }
+
+  @Test
+  void resumeIsRefusedIfAHitHasJoinedTheEpochSinceItWasShown() {
+    Run run = log.createRun(createTask("link"));
+    log.applyRecord(
+        LogRecord.newBuilder()
+            .setBreakpointSet(
+                BreakpointSet.newBuilder().setBreakpoint(Breakpoint.newBuilder().setGlob("link"))));
+    log.assignTask(0);
+    log.freezeRun();
+    log.applyRecord(
+        LogRecord.newBuilder()
+            .setBreakpointHit(
+                BreakpointHit.newBuilder()
+                    .setAttempt(run.getCurrentAttempt(0))
+                    .setOrdinal(1)
+                    .addBreakpointIds(1)));
+    EpochCommand.Builder resume =
+        EpochCommand.newBuilder().setExpectedEpoch(2).setResume(ResumeCommand.getDefaultInstance());
+
+    assertThatThrownBy(() -> log.applyCommand(resume.setShownHitCount(0)))
+        .hasMessageContaining("\"link\" has since hit");
+
+    log.applyCommand(resume.setShownHitCount(1));
+    assertThat(run.getHeader().getState()).isEqualTo(RunHeader.State.RUNNING);
   }
 
   private void stepTask(int task) {

@@ -253,6 +253,7 @@ class ClientFailoverTest {
         new CommandRequest(
             null,
             null,
+            null,
             TIMEOUT.toMillis(),
             null,
             null,

@@ -48,6 +48,12 @@ record ParsedCommand(String run, String user, EpochCommand.KindCase kind, Comman
       command.setExpectedEpoch(
           RequestValues.checkRange("expected_epoch", request.expectedEpoch(), 0, Long.MAX_VALUE));
     }
+    if (request.shownHitCount() != null) {
+      command.setShownHitCount(
+          (int)
+              RequestValues.checkRange(
+                  "shown_hit_count", request.shownHitCount(), 0, Integer.MAX_VALUE));
+    }
     return command;
   }
 
@@ -65,6 +71,10 @@ record ParsedCommand(String run, String user, EpochCommand.KindCase kind, Comman
   private void checkFieldsApply() {
     boolean restart = kind == EpochCommand.KindCase.RESTART;
     checkFieldApplies("ttl_ms", request.ttlMs(), kind == EpochCommand.KindCase.PAUSE);
+    checkFieldApplies(
+        "shown_hit_count",
+        request.shownHitCount(),
+        kind == EpochCommand.KindCase.RESUME || kind == EpochCommand.KindCase.STEP);
     checkFieldApplies("task", request.task(), restart || kind == EpochCommand.KindCase.STEP);
     checkFieldApplies("command", request.command(), restart);
     checkFieldApplies("env", request.env(), restart);
