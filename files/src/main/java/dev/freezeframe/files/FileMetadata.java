@@ -4,6 +4,7 @@ import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
 
 import dev.freezeframe.protocol.FileEntry;
 import java.io.IOException;
+import java.nio.file.AccessDeniedException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.BasicFileAttributeView;
@@ -22,6 +23,8 @@ public final class FileMetadata {
 
   private static final int ACCESS_BITS = 0777;
   private static final int READ_WRITE_BITS = 0666;
+
+  public static final int OWNER_READ_BIT = 0400;
 
   private FileMetadata() {}
 
@@ -68,9 +71,18 @@ public final class FileMetadata {
   public static void applyModifiedTime(FileEntry entry, Path file) throws IOException {
     if (entry.hasModifiedTimeNs()) {
       FileTime time = FileTime.from(entry.getModifiedTimeNs(), TimeUnit.NANOSECONDS);
-      // Without an access time, the JDK would first read the file's.
-      Files.getFileAttributeView(file, BasicFileAttributeView.class, NOFOLLOW_LINKS)
-          .setTimes(time, time, null);
+      BasicFileAttributeView view =
+          Files.getFileAttributeView(file, BasicFileAttributeView.class, NOFOLLOW_LINKS);
+      try {
+        // Without an access time, the JDK would first read the file's.
+        view.setTimes(time, time, null);
+      } catch (AccessDeniedException _) {
+        // The JDK opens the file for reading.
+        int mode = readMode(file);
+        setPermissions(file, mode | OWNER_READ_BIT);
+        view.setTimes(time, time, null);
+        setPermissions(file, mode);
+      }
     }
   }
 }

@@ -76,9 +76,8 @@ public final class PlanBuilder {
     this.hasDyndep = neededEdges.getEdges().stream().anyMatch(edge -> edge.dyndep().isPresent());
   }
 
-  /** {@code laterInputs} are the paths for which the caller will call {@link #getDependencies}. */
-  public WorkflowPlan.Builder buildPlan(List<String> laterInputs) {
-    BitSet relevantEdges = findEdgesThatLeadToTasks(laterInputs);
+  public WorkflowPlan.Builder buildPlan() {
+    BitSet relevantEdges = findEdgesThatLeadToTasks();
     List<BuildEdge> edges =
         neededEdges.getEdges().stream().filter(edge -> relevantEdges.get(edge.index())).toList();
     for (int start = 0; start < edges.size(); start += EDGES_PER_BATCH) {
@@ -96,16 +95,10 @@ public final class PlanBuilder {
     return plan;
   }
 
-  /** Returns the tasks that a reader of {@code path} must follow. */
-  public Set<Integer> getDependencies(String path) {
-    return resolvePath(path).dependencies();
-  }
-
-  private BitSet findEdgesThatLeadToTasks(List<String> laterInputs) {
+  private BitSet findEdgesThatLeadToTasks() {
     BitSet relevant = new BitSet();
     Consumer<String> addProducer =
         path -> graph.findProducer(path).ifPresent(producer -> relevant.set(producer.index()));
-    laterInputs.forEach(addProducer);
     for (BuildEdge edge : neededEdges.getEdges().reversed()) {
       if (neededEdges.hasCommand(edge) || isDyndepAlias(edge) || relevant.get(edge.index())) {
         relevant.set(edge.index());

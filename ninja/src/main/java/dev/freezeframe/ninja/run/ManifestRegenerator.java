@@ -197,9 +197,9 @@ final class ManifestRegenerator {
   }
 
   private boolean hasOtherCommand(BuildEdge edge) {
-    Digest known = commands.get(edge.getName());
-    return known != null
-        && ManifestStamps.hashCommand(edge).filter(hash -> !hash.equals(known)).isPresent();
+    Optional<Digest> known = Optional.ofNullable(commands.get(edge.getName()));
+    Optional<Digest> current = ManifestStamps.hashCommand(edge);
+    return known.isPresent() && current.isPresent() && !known.equals(current);
   }
 
   /** A manifest that another program has generated is accepted, but not the tools behind it. */

@@ -230,7 +230,7 @@ final class RunPlanner {
     return CompletableFuture.supplyAsync(
         () -> {
           WorkflowPlan.Builder plan =
-              tests.isPresent() ? tests.get().buildPlan(builder) : builder.buildPlan(List.of());
+              tests.isPresent() ? tests.get().buildPlan(builder) : builder.buildPlan();
           plan.getSettingsBuilder()
               .setName(workspace.getBuildDirectory())
               .setWorkspace(workspace)

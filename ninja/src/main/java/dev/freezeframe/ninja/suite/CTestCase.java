@@ -1,39 +1,24 @@
 package dev.freezeframe.ninja.suite;
 
-import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.stream.Stream;
 
 /**
  * One test of CTest.
  *
+ * @param number its position in the listing, from 1, which {@code ctest -I} takes
  * @param properties each value is a list, as in CMake
- * @param definition empty if the test's command could not be determined
+ * @param commands its command or, before its program is built, those of all tests with its name
  */
 record CTestCase(
-    String name, Map<String, List<String>> properties, Optional<Definition> definition) {
-  /**
-   * A call of {@code add_test} in {@code directory}, which is the default working directory.
-   *
-   * @param isIncluded the call is in a file that a {@code CTestTestfile.cmake} includes
-   */
-  record Definition(Path directory, List<String> command, boolean isIncluded) {}
-
-  /** Returns whether the build may change or remove the test, by rewriting an included file. */
-  boolean mayChange() {
-    return definition.map(Definition::isIncluded).orElse(false);
-  }
-
+    String name, int number, Map<String, List<String>> properties, List<List<String>> commands) {
   List<String> listValues(String property) {
     return properties.getOrDefault(property, List.of());
   }
 
-  /** Returns whether the test has an order, a lock or a fixture, as list-new-tests.cmake does. */
-  boolean isConstrained() {
-    return properties.keySet().stream()
-        .anyMatch(name -> name.matches("DEPENDS|FIXTURES_[A-Z]+|RESOURCE_LOCK|RUN_SERIAL"));
+  boolean isEnabled() {
+    return !listValues("DISABLED").contains("true");
   }
 
   /** Returns the fixtures that this test sets up or cleans up. */

@@ -53,6 +53,13 @@ final class CTestGroups {
               mergeGroups(users);
               allUsers.addAll(users);
             });
+    // CTest orders the cleanup of a fixture after its setup, even if no test requires it.
+    for (List<Integer> managers : managersByFixture.values()) {
+      if (managers.size() > 1) {
+        mergeGroups(managers);
+        allUsers.addAll(managers);
+      }
+    }
     return allUsers;
   }
 

@@ -7,6 +7,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.MappingIterator;
 import dev.freezeframe.api.Json;
 import dev.freezeframe.files.LocalFiles;
+import dev.freezeframe.ninja.manifest.BuildGraph;
 import dev.freezeframe.workflow.InvalidWorkflowException;
 import java.io.IOException;
 import java.io.InputStream;
@@ -15,9 +16,10 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
+import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
@@ -25,46 +27,81 @@ import java.util.stream.Stream;
 /**
  * The tests of a build directory before the build, according to CTest and CMake.
  *
- * @param tests those that match the pattern, and those that manage their fixtures
- * @param unbuiltTargets the programs whose tests will be discovered when they are built
- * @param mayChange a test file includes another one, which the build may write
+ * @param tests those that match the pattern
+ * @param mayChange the build may add, change or remove tests, so {@code tests} only suggests
+ *     targets
  */
-record CTestListing(List<CTestCase> tests, List<String> unbuiltTargets, boolean mayChange) {
+record CTestListing(List<CTestCase> tests, boolean mayChange) {
+  /** A command of {@code CTEST_CUSTOM_PRE_TEST} or of a test file can print lines around it. */
+  private static final Pattern JSON_DOCUMENT =
+      Pattern.compile("\\{\n  \"backtraceGraph\".*?\n}", Pattern.DOTALL);
+
+  private static final Pattern CTEST_FILE =
+      Pattern.compile("(.*/)?(CTestTestfile\\.cmake|CTestCustom\\.(cmake|ctest))");
+
   /** Follows the name of a target in the test that stands for its undiscovered tests. */
   private static final Pattern PLACEHOLDER = Pattern.compile("(.+)_NOT_BUILT(-\\p{XDigit}+)?");
 
-  static CTestListing listTests(Path buildDirectory, String pattern)
+  static CTestListing listTests(BuildGraph graph, CTestCommand command)
       throws IOException, InterruptedException {
+    Path buildDirectory = graph.getBuildDirectory();
     Process ctest =
-        new ProcessBuilder("ctest", "--show-only=json-v1", "--tests-regex", pattern)
+        new ProcessBuilder("/bin/sh", "-c", command.formatListing())
             .directory(buildDirectory.toFile())
             .redirectError(ProcessBuilder.Redirect.INHERIT)
             .start();
-    byte[] listing = ctest.getInputStream().readAllBytes();
-    if (ctest.waitFor() != 0) {
-      throw new IOException("cannot list the tests: ctest exited with code " + ctest.exitValue());
+    ctest.getOutputStream().close();
+    Matcher listing =
+        JSON_DOCUMENT.matcher(new String(ctest.getInputStream().readAllBytes(), UTF_8));
+    int exitCode = ctest.waitFor();
+    Trace trace = traceTestFiles(buildDirectory, command.getConfiguration());
+    boolean mayChange = trace.mayChange() || buildsCTestFile(graph);
+    // The build may replace the file or the program that has made CTest fail.
+    if (exitCode != 0 && !mayChange) {
+      throw new IOException("cannot list the tests: ctest exited with code " + exitCode);
     }
-    Trace trace = traceTestFiles(buildDirectory);
     List<CTestCase> tests = new ArrayList<>();
-    List<String> unbuiltTargets = new ArrayList<>();
-    for (JsonNode test : Json.getMapper().readTree(listing).path("tests")) {
-      String name = test.path("name").asText();
-      Matcher placeholder = PLACEHOLDER.matcher(name);
-      if (trace.hasIncludes() && placeholder.matches()) {
-        unbuiltTargets.add(placeholder.group(1));
-      } else {
-        tests.add(
-            new CTestCase(
-                name,
-                readProperties(test),
-                trace.definitions().getOrDefault(name, Optional.empty())));
+    if (listing.find()) {
+      for (JsonNode test : Json.getMapper().readTree(listing.group()).path("tests")) {
+        String name = test.path("name").asText();
+        List<List<String>> commands =
+            test.has("command")
+                ? List.of(readStrings(test.path("command")))
+                : trace.commandsByName().getOrDefault(name, List.of());
+        tests.add(new CTestCase(name, tests.size() + 1, readProperties(test), commands));
       }
     }
-    if (tests.isEmpty() && !trace.hasIncludes()) {
+    if (tests.isEmpty() && !mayChange) {
       throw new InvalidWorkflowException(
-          "no CTest test in " + buildDirectory + " matches \"" + pattern + "\"");
+          "no CTest test in " + buildDirectory + " matches \"" + command.pattern() + "\"");
     }
-    return new CTestListing(tests, unbuiltTargets, trace.hasIncludes());
+    return new CTestListing(tests, mayChange);
+  }
+
+  /** Returns the executables that the tests run, directly or through a launcher. */
+  List<String> listTargets(BuildGraph graph) {
+    Set<String> targets = new LinkedHashSet<>();
+    for (CTestCase test : tests.stream().filter(CTestCase::isEnabled).toList()) {
+      Matcher placeholder = PLACEHOLDER.matcher(test.name());
+      if (mayChange
+          && placeholder.matches()
+          && graph.findProducer(placeholder.group(1)).isPresent()) {
+        targets.add(placeholder.group(1));
+      }
+      String workingDirectory = String.join(";", test.listValues("WORKING_DIRECTORY"));
+      for (List<String> command : test.commands()) {
+        // A relative argument can be the name of a target that a test expects not to compile.
+        Stream.concat(
+                command.stream()
+                    .limit(1)
+                    .map(word -> word.startsWith("/") ? word : workingDirectory + "/" + word),
+                command.stream().filter(word -> word.startsWith("/")))
+            .map(graph::unifyPath)
+            .filter(path -> isLinked(path, graph))
+            .forEach(targets::add);
+      }
+    }
+    return List.copyOf(targets);
   }
 
   static String readScript(String name) {
@@ -75,22 +112,40 @@ record CTestListing(List<CTestCase> tests, List<String> unbuiltTargets, boolean 
     }
   }
 
-  /** A name that several directories define has no single definition. */
-  private record Trace(
-      Map<String, Optional<CTestCase.Definition>> definitions, boolean hasIncludes) {}
+  /** {@code mayChange} if a test file includes another one, or cannot be evaluated. */
+  private record Trace(Map<String, List<List<String>>> commandsByName, boolean mayChange) {}
+
+  private static boolean isLinked(String path, BuildGraph graph) {
+    return graph
+        .findProducer(path)
+        .filter(edge -> !edge.statement().expandVariable("TARGET_FILE").isEmpty())
+        .isPresent();
+  }
+
+  /** The generator, which declares these files too, has already run. */
+  private static boolean buildsCTestFile(BuildGraph graph) {
+    return graph.getEdges().stream()
+        .filter(edge -> !edge.isPhony() && !graph.isManifestProducer(edge))
+        .flatMap(edge -> edge.outputs().stream())
+        .anyMatch(output -> output.contains("CTest") && CTEST_FILE.matcher(output).matches());
+  }
+
+  private static List<String> readStrings(JsonNode value) {
+    return (value.isArray() ? value.valueStream() : Stream.of(value))
+        .map(JsonNode::asText)
+        .toList();
+  }
 
   private static Map<String, List<String>> readProperties(JsonNode test) {
     Map<String, List<String>> properties = new HashMap<>();
     for (JsonNode property : test.path("properties")) {
-      JsonNode value = property.path("value");
-      Stream<JsonNode> elements = value.isArray() ? value.valueStream() : Stream.of(value);
-      properties.put(property.path("name").asText(), elements.map(JsonNode::asText).toList());
+      properties.put(property.path("name").asText(), readStrings(property.path("value")));
     }
     return properties;
   }
 
   /** CTest's listing omits the command of a test whose program has not been built yet. */
-  private static Trace traceTestFiles(Path buildDirectory)
+  private static Trace traceTestFiles(Path buildDirectory, String configuration)
       throws IOException, InterruptedException {
     Path scratchDirectory = Files.createTempDirectory("freezeframe-ctest-");
     try {
@@ -101,6 +156,7 @@ record CTestListing(List<CTestCase> tests, List<String> unbuiltTargets, boolean 
       Process cmake =
           new ProcessBuilder(
                   "cmake",
+                  "-DCTEST_CONFIGURATION_TYPE=" + configuration,
                   "--trace-expand",
                   "--trace-format=json-v1",
                   "--trace-redirect=" + traceFile,
@@ -110,16 +166,14 @@ record CTestListing(List<CTestCase> tests, List<String> unbuiltTargets, boolean 
               .redirectErrorStream(true)
               .redirectOutput(ProcessBuilder.Redirect.DISCARD)
               .start();
-      boolean isComplete = cmake.waitFor() == 0;
-      Trace trace = Files.exists(traceFile) ? readTrace(traceFile) : new Trace(Map.of(), false);
-      return isComplete ? trace : new Trace(Map.of(), trace.hasIncludes());
+      return cmake.waitFor() == 0 ? readTrace(traceFile) : new Trace(Map.of(), true);
     } finally {
       LocalFiles.deleteRecursively(scratchDirectory);
     }
   }
 
   private static Trace readTrace(Path traceFile) throws IOException {
-    Map<String, Optional<CTestCase.Definition>> definitions = new HashMap<>();
+    Map<String, List<List<String>>> commandsByName = new HashMap<>();
     boolean hasIncludes = false;
     try (MappingIterator<JsonNode> calls =
         Json.getMapper().readerFor(JsonNode.class).readValues(traceFile.toFile())) {
@@ -128,19 +182,14 @@ record CTestListing(List<CTestCase> tests, List<String> unbuiltTargets, boolean 
         List<String> arguments = call.path("args").valueStream().map(JsonNode::asText).toList();
         String command = call.path("cmd").asText();
         Path file = Path.of(call.path("file").asText());
-        boolean isIncluded = !file.endsWith("CTestTestfile.cmake");
-        hasIncludes |= command.equalsIgnoreCase("include") && !isIncluded;
+        hasIncludes |= command.equalsIgnoreCase("include") && file.endsWith("CTestTestfile.cmake");
         if (command.equalsIgnoreCase("add_test") && arguments.size() > 1) {
-          Path directory = requireNonNull(file.getParent());
-          definitions.merge(
-              arguments.getFirst(),
-              Optional.of(
-                  new CTestCase.Definition(
-                      directory, arguments.subList(1, arguments.size()), isIncluded)),
-              (_, _) -> Optional.empty());
+          commandsByName
+              .computeIfAbsent(arguments.getFirst(), _ -> new ArrayList<>())
+              .add(arguments.subList(1, arguments.size()));
         }
       }
     }
-    return new Trace(definitions, hasIncludes);
+    return new Trace(commandsByName, hasIncludes);
   }
 }

@@ -1,5 +1,7 @@
 package dev.freezeframe.ninja.suite;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.freezeframe.api.Json;
 import dev.freezeframe.ninja.BuildOptions;
@@ -13,13 +15,14 @@ import dev.freezeframe.protocol.WorkflowPlan;
 import dev.freezeframe.workflow.InvalidWorkflowException;
 import java.io.IOException;
 import java.nio.file.Files;
-import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.regex.Pattern;
 import java.util.regex.PatternSyntaxException;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
@@ -29,15 +32,18 @@ import java.util.stream.Stream;
 public final class MesonSuite implements TestSuite {
   private static final String LIST_FILE = "meson-info/intro-tests.json";
   private static final String PREREQUISITES_TARGET = "meson-test-prereq";
+  private static final Pattern NAME_SEPARATOR = Pattern.compile(" / |:");
 
   private final BuildGraph graph;
   private final BuildOptions options;
   private final String command;
+  private final boolean expandsWildcards;
 
-  /** Whether all tests of a name may run beside others. */
+  /** Whether all tests of a name may run beside others, in the order in which Meson starts them. */
   private final Map<String, Boolean> parallelismByName = new LinkedHashMap<>();
 
-  public MesonSuite(BuildGraph graph, BuildOptions options) throws IOException {
+  public MesonSuite(BuildGraph graph, BuildOptions options)
+      throws IOException, InterruptedException {
     this.graph = graph;
     this.options = options;
     BuildEdge testEdge =
@@ -47,12 +53,18 @@ public final class MesonSuite implements TestSuite {
             .orElseThrow(() -> new InvalidWorkflowException("the manifest has no test command"));
     this.command = EdgeRecipe.expandRecipe(testEdge).command();
     Pattern pattern = compilePattern(options.testPattern().orElseThrow());
-    Path listFile = graph.getBuildDirectory().resolve(LIST_FILE);
-    for (JsonNode test : Json.getMapper().readTree(listFile.toFile())) {
+    JsonNode version = readInfo("meson-info/meson-info.json").path("meson_version");
+    this.expandsWildcards =
+        version.path("major").asInt() * 1000 + version.path("minor").asInt() >= 1002;
+    for (JsonNode test : listEnabledTests()) {
       String name = test.path("name").asText();
       if (pattern.matcher(name).find()) {
         parallelismByName.merge(name, test.path("is_parallel").asBoolean(), Boolean::logicalAnd);
       }
+    }
+    if (parallelismByName.isEmpty()) {
+      throw new InvalidWorkflowException(
+          "no Meson test in %s matches \"%s\"".formatted(graph.getBuildDirectory(), pattern));
     }
   }
 
@@ -69,26 +81,60 @@ public final class MesonSuite implements TestSuite {
 
   @Override
   public WorkflowPlan.Builder buildPlan(PlanBuilder builder) {
-    WorkflowPlan.Builder plan = builder.buildPlan(List.of());
-    int joinTask = plan.getTasksCount();
-    plan.addTasks(
-        options
-            .createPhonyTask("meson test targets")
-            .addAllDependencies(IntStream.range(0, joinTask).boxed().toList()));
-    parallelismByName.forEach(
-        (name, isParallel) -> {
-          // The colon selects the tests of that name in every subproject.
-          TaskPlan.Builder task =
-              options
-                  .createTask(
-                      "meson test/" + name, command + " " + NinjaPaths.quoteForShell(":" + name))
-                  .addDependencies(joinTask);
-          if (!isParallel) {
-            CTestTasks.makeSerial(task, plan);
-          }
-          plan.addTasks(task);
-        });
-    return plan;
+    TestPlan plan = new TestPlan(builder, options, "meson test");
+    // A test that is not parallel follows all earlier tests, and precedes all later ones.
+    int barrier = plan.getTargetsTask();
+    List<Integer> parallelTasks = new ArrayList<>();
+    for (Map.Entry<String, Boolean> test : parallelismByName.entrySet()) {
+      TaskPlan.Builder task =
+          plan.createTask("/" + test.getKey(), formatCommand(test.getKey()))
+              .addDependencies(barrier);
+      if (test.getValue()) {
+        parallelTasks.add(plan.addTask(task));
+      } else {
+        barrier = plan.addTask(task.addAllDependencies(parallelTasks));
+        parallelTasks.clear();
+      }
+    }
+    return plan.getPlan();
+  }
+
+  /** The colon selects the tests of that name in every subproject. */
+  private String formatCommand(String name) {
+    String literal = expandsWildcards ? name.replaceAll("[\\[*?]", "[$0]") : name;
+    return command + " " + NinjaPaths.quoteForShell(":" + literal);
+  }
+
+  /** Leaves out the tests that Meson does not list, because the default setup excludes them. */
+  private List<JsonNode> listEnabledTests() throws IOException, InterruptedException {
+    Process meson =
+        new ProcessBuilder("/bin/sh", "-c", command + " --list")
+            .directory(graph.getBuildDirectory().toFile())
+            .redirectError(ProcessBuilder.Redirect.INHERIT)
+            .start();
+    meson.getOutputStream().close();
+    String listing = new String(meson.getInputStream().readAllBytes(), UTF_8);
+    if (meson.waitFor() != 0) {
+      throw new IOException("cannot list the tests: meson exited with code " + meson.exitValue());
+    }
+    // A line ends with the name, after a project or a suite in a form that depends on the version.
+    Set<String> suffixes = new HashSet<>();
+    for (String line : listing.lines().toList()) {
+      suffixes.add(line);
+      NAME_SEPARATOR
+          .matcher(line)
+          .results()
+          .forEach(found -> suffixes.add(line.substring(found.end())));
+    }
+    List<JsonNode> tests = readInfo(LIST_FILE).valueStream().toList();
+    List<JsonNode> listed =
+        tests.stream().filter(test -> suffixes.contains(test.path("name").asText())).toList();
+    // If a line is not understood, no test is known to be excluded.
+    return listed.size() >= listing.lines().count() ? listed : tests;
+  }
+
+  private JsonNode readInfo(String path) throws IOException {
+    return Json.getMapper().readTree(graph.getBuildDirectory().resolve(path).toFile());
   }
 
   private static Pattern compilePattern(String regex) {

@@ -1,5 +1,6 @@
 # Defines the commands of CTest, so that subdirs() evaluates every CTestTestfile.cmake below a
-# directory and CMake's trace shows the arguments of each add_test.
+# directory and CMake's trace shows the arguments of each add_test. Only CTest itself says which
+# tests exist.
 
 cmake_policy(VERSION 3.17)
 

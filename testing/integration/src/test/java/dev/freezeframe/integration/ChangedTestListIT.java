@@ -7,6 +7,7 @@ import dev.freezeframe.fixture.TestRun;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -87,12 +88,61 @@ class ChangedTestListIT {
   }
 
   @Test
-  void nameThatNoTaskCanRepresentFailsTheRun() throws IOException {
-    project.writeFile("build/list.txt", "add_test(\"first\\nsecond\" true)\n");
-    assertThat(buildAndTest(1).getStatus().toString()).contains("contains a line break");
+  void anyNameIsRun() throws IOException {
+    project.runScript(
+        "printf 'add_test(\"first\\nsecond\" false)\\nadd_test(\"a\\377\" false)\\n' > build/list.txt");
+    Files.writeString(
+        project.resolveOutput("list.txt"),
+        "add_test([=[ é\"\\1 ]=] false)\nadd_test(1 false)\nadd_test(1.0 true)\n",
+        StandardOpenOption.APPEND);
 
-    project.runScript("printf 'add_test(\"a\\377\" true)\\n' > build/list.txt");
-    assertThat(buildAndTest(1).getStatus().toString()).contains("is not valid UTF-8");
+    assertThat(buildAndTest(1).getStatus().path("failures").findValuesAsText("task"))
+        .hasSize(4)
+        .contains("ctest/first\\nsecond", "ctest/ é\"\\1 ", "ctest/1");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "set(pattern other)\nadd_test(failing false)",
+        "add_test(failing true)\nset_tests_properties(failing PROPERTIES DISABLED ON)\nadd_test(failing false)",
+        "add_test(failing false)\nset_tests_properties(failing PROPERTIES LABELS DISABLED TIMEOUT 90)",
+        "subdirs(nested)"
+      })
+  void everyTestThatCtestListsIsRun(String definitions) throws IOException {
+    project.writeFile("build/nested/name", "failing");
+    project.writeFile(
+        "build/nested/CTestTestfile.cmake",
+        "execute_process(COMMAND cat name OUTPUT_VARIABLE name)\nif(name)\nadd_test(${name} false)\nendif()");
+    project.writeFile("build/list.txt", "add_test(passing true)\n" + definitions);
+
+    assertThat(buildAndTest(1).getStatus().path("failures").findValuesAsText("task"))
+        .containsExactly("ctest/failing");
+  }
+
+  @Test
+  void ignoredTestIsNotRun() throws IOException {
+    project.writeFile("build/CTestCustom.cmake", "set(CTEST_CUSTOM_TESTS_IGNORE ignored)");
+    project.writeFile("build/list.txt", defineTest("ignored", "") + defineTest("kept", ""));
+
+    buildAndTest(0);
+
+    assertThat(readExecutions()).containsExactly("kept");
+  }
+
+  @Test
+  void discoveredTestFollowsOneWithoutAConstraint() throws IOException {
+    project.writeFile(
+        "build/list.txt",
+        """
+        add_test(reader cat written)
+        add_test(writer touch written)
+        set_tests_properties(reader PROPERTIES DEPENDS writer)
+        """);
+
+    buildAndTest(0);
+
+    assertThat(project.resolveOutput("written")).exists();
   }
 
   private String defineTest(String name, String properties) {

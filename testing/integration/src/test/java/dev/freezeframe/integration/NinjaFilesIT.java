@@ -50,7 +50,24 @@ class NinjaFilesIT {
         new TestCluster("--coordinators", 1, "--workers", 2).runAsUser("nobody").start()) {
       checkUndeclaredChanges(new NinjaProject(unprivileged));
       checkDirectoryRename(new NinjaProject(unprivileged));
+      checkUnreadableOutput(new NinjaProject(unprivileged));
     }
+  }
+
+  private static void checkUnreadableOutput(NinjaProject project) throws IOException {
+    project.writeManifest(
+        """
+        build first: sh
+          c = echo text > private && chmod 000 private && touch first
+        build second: sh first
+          c = ! cat private && touch second
+        """);
+    project.runScript("chown -R nobody .");
+
+    project.runNinja().expectSuccess();
+
+    assertThat(Files.getPosixFilePermissions(project.resolveOutput("private"))).isEmpty();
+    assertThat(project.resolveOutput("private")).hasContent("text");
   }
 
   /** Unlike {@code mv}, the system call does not copy a directory that it cannot rename. */

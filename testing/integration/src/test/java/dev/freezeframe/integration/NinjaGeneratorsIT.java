@@ -208,7 +208,7 @@ class NinjaGeneratorsIT {
   }
 
   @Test
-  void ctestTestsWaitOnlyForTheTargetsThatTheyName() throws IOException {
+  void ctestTestsWaitForAllTargets() throws IOException {
     project.writeFile("my source/nested/CMakeLists.txt", "add_test(NAME nested COMMAND app)");
     configureWithCmake(
         CMAKE_LISTS
@@ -240,8 +240,8 @@ class NinjaGeneratorsIT {
     assertThat(new TestRun(cluster, status.path("run").asText()).listTasks().values())
         .filteredOn(task -> task.path("state").asText().equals("succeeded"))
         .map(task -> task.path("task").asText())
-        .filteredOn(name -> name.startsWith("ctest/"))
-        .containsExactlyInAnyOrder("ctest/executable", "ctest/argument", "ctest/nested");
+        .contains("excluded", "data")
+        .noneMatch(name -> name.startsWith("ctest/"));
   }
 
   @Test

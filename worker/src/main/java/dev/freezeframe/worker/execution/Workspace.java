@@ -1,5 +1,6 @@
 package dev.freezeframe.worker.execution;
 
+import dev.freezeframe.action.ScratchPaths;
 import dev.freezeframe.files.InvalidTreeException;
 import dev.freezeframe.protocol.AttemptId;
 import dev.freezeframe.protocol.AttemptSpecification;
@@ -85,6 +86,7 @@ final class Workspace {
       ExposedDirectory pythonDirectory) {
     List<OverlayMount> mounts =
         roots.map(present -> present.listMounts(getScratchDirectory())).orElse(List.of());
+    var scratchPaths = new ScratchPaths(specification.getOverlay().getWorkspace());
     return new SandboxSpecification(
         specification.getCommand(),
         roots.isPresent() ? BuildEnvironment.addVariables(environment) : environment,
@@ -94,7 +96,8 @@ final class Workspace {
         mounts,
         roots.map(RootMounts::getBuildDirectory),
         specification.getCritical() ? SchedulingPolicy.BATCH : SchedulingPolicy.IDLE,
-        specification.getOutputsList());
+        specification.getOutputsList(),
+        file -> scratchPaths.containsPath(file.toString()));
   }
 
   Path getPrivateDirectory() {

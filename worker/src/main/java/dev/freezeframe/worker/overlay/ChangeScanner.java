@@ -46,6 +46,12 @@ final class ChangeScanner {
           .setHardLinkId(FileMetadata.computeHardLinkId(first.getPath(), first.getModifiedTimeNs()))
           .clone();
     }
+    // The worker owns the file, and the entry gets the mode in status.
+    if (status.isRegularFile() && (status.mode() & FileMetadata.OWNER_READ_BIT) == 0) {
+      FileMetadata.setPermissions(
+          status.path(),
+          (status.mode() & FileMetadata.PERMISSION_BITS) | FileMetadata.OWNER_READ_BIT);
+    }
     FileEntry.Builder entry =
         status.isDirectory()
             ? FileEntry.newBuilder()

@@ -73,13 +73,14 @@ record OutputFiles(SandboxSpecification specification, Path workingDirectory, Lo
   }
 
   /** Compares inodes, because links give a file several paths. */
-  private static Optional<Writer> findWriter(List<Integer> pids, List<Path> paths)
-      throws IOException {
+  private Optional<Writer> findWriter(List<Integer> pids, List<Path> paths) throws IOException {
     for (int pid : pids) {
       Set<Object> keys = new HashSet<>();
       paths.forEach(path -> findFileKey(pid, path).ifPresent(keys::add));
       for (OpenFile file : listWritableFiles(pid)) {
-        if (keys.contains(file.fileKey()) || isInDirectory(pid, file.path(), keys)) {
+        if (keys.contains(file.fileKey())
+            || (isInDirectory(pid, file.path(), keys)
+                && !specification.isScratchFile().test(file.path()))) {
           return Optional.of(new Writer(pid, file.path()));
         }
       }

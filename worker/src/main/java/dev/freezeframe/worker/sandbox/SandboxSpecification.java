@@ -5,6 +5,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Predicate;
 
 /**
  * What to run in a sandbox.
@@ -19,6 +20,8 @@ import java.util.Optional;
  *     default {@code hostWorkingDirectory}, which namespaces show at one path on every machine
  * @param outputs the files and directories that no process may still be writing when the sandbox
  *     succeeds, relative to the directory in which the command starts
+ * @param isScratchFile selects, by the path that the task sees, the files in {@code overlays} that
+ *     are not saved
  */
 public record SandboxSpecification(
     String command,
@@ -29,12 +32,37 @@ public record SandboxSpecification(
     List<OverlayMount> overlays,
     Optional<Path> taskWorkingDirectory,
     SchedulingPolicy policy,
-    List<String> outputs) {
+    List<String> outputs,
+    Predicate<Path> isScratchFile) {
   public SandboxSpecification {
     environment = Map.copyOf(environment);
     exposedDirectories = List.copyOf(exposedDirectories);
     overlays = List.copyOf(overlays);
     outputs = List.copyOf(outputs);
+  }
+
+  /** Describes a sandbox without scratch files. */
+  public SandboxSpecification(
+      String command,
+      Map<String, String> environment,
+      Path hostWorkingDirectory,
+      Path logFile,
+      List<ExposedDirectory> exposedDirectories,
+      List<OverlayMount> overlays,
+      Optional<Path> taskWorkingDirectory,
+      SchedulingPolicy policy,
+      List<String> outputs) {
+    this(
+        command,
+        environment,
+        hostWorkingDirectory,
+        logFile,
+        exposedDirectories,
+        overlays,
+        taskWorkingDirectory,
+        policy,
+        outputs,
+        _ -> false);
   }
 
   SandboxSpecification withCommand(String newCommand) {
@@ -47,6 +75,7 @@ public record SandboxSpecification(
         overlays,
         taskWorkingDirectory,
         policy,
-        outputs);
+        outputs,
+        isScratchFile);
   }
 }
