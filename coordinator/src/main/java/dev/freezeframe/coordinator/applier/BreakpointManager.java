@@ -1,5 +1,6 @@
 package dev.freezeframe.coordinator.applier;
 
+import dev.freezeframe.coordinator.state.ClusterState;
 import dev.freezeframe.coordinator.state.RefusalException;
 import dev.freezeframe.coordinator.state.Run;
 import dev.freezeframe.coordinator.state.RunStates;
@@ -18,6 +19,12 @@ import java.util.function.Predicate;
 public final class BreakpointManager {
   /** Every directive carries all breakpoints of its run. */
   private static final int MAX_BREAKPOINTS = 256;
+
+  private final ClusterState cluster;
+
+  BreakpointManager(ClusterState cluster) {
+    this.cluster = cluster;
+  }
 
   /** Returns the breakpoint's ID. */
   public long applySet(Run run, BreakpointSet command) {
@@ -77,7 +84,12 @@ public final class BreakpointManager {
       return;
     }
     removeBreakpoints(run, wasHit.and(Breakpoint::getOnce));
-    run.setHeader(run.getHeader().toBuilder().addHits(hit));
+    RunHeader.Builder header = run.getHeader().toBuilder().addHits(hit);
+    // The expiry of a pause would release the hit before anybody has seen it.
+    if (header.getPause().hasTtlMs() && !cluster.isRecordBeforeVersion3()) {
+      header.getPauseBuilder().clearTtlMs();
+    }
+    run.setHeader(header);
     if (!RunStates.isPaused(run.getHeader())) {
       EpochManager.beginPausedEpoch(
           run,

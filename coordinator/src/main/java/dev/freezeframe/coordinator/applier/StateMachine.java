@@ -1,10 +1,12 @@
 package dev.freezeframe.coordinator.applier;
 
+import com.google.protobuf.InvalidProtocolBufferException;
 import dev.freezeframe.coordinator.state.ClusterState;
 import dev.freezeframe.coordinator.state.Run;
 import dev.freezeframe.protocol.Epoch;
 import dev.freezeframe.protocol.LogRecord;
 import dev.freezeframe.protocol.RecordBatch;
+import dev.freezeframe.protocol.RecordPart;
 
 /** Routes each committed record to the manager of its subject. Every replica runs it. */
 public final class StateMachine {
@@ -15,10 +17,11 @@ public final class StateMachine {
   private final VerdictManager verdicts;
   private final RestartManager restarts;
   private final EpochManager epochs;
-  private final BreakpointManager breakpoints = new BreakpointManager();
+  private final BreakpointManager breakpoints;
 
   public StateMachine(ClusterState cluster) {
     this.cluster = cluster;
+    this.breakpoints = new BreakpointManager(cluster);
     this.membership = new MembershipManager(cluster);
     this.runs = new RunManager(cluster);
     this.attempts = new AttemptManager(cluster, runs);
@@ -36,6 +39,9 @@ public final class StateMachine {
     long timeMs = batch.getTimeMs();
     cluster.beginRecord(batch);
     cluster.applyClockStep(record.getClockStepMs());
+    if (record.hasRecordPart()) {
+      return applyPart(record.getRecordPart(), batch);
+    }
     long result = dispatchRecord(record, timeMs);
     // In format version 1, a later RUN_STOPPED_EPOCH does this. Such a log may end before it.
     if (batch.getFormatVersion() > 1) {
@@ -46,6 +52,17 @@ public final class StateMachine {
       }
     }
     return result;
+  }
+
+  private long applyPart(RecordPart part, RecordBatch batch) {
+    cluster.appendRecordPart(part.getData());
+    try {
+      return part.getIsLast()
+          ? applyRecord(LogRecord.parseFrom(cluster.takePartialRecord()), batch)
+          : 0;
+    } catch (InvalidProtocolBufferException e) {
+      throw new IllegalStateException("the parts of a record do not form a LogRecord", e);
+    }
   }
 
   private long dispatchRecord(LogRecord record, long timeMs) {
@@ -64,7 +81,10 @@ public final class StateMachine {
 
   private void applyRecordWithoutResult(LogRecord record, long timeMs) {
     switch (record.getKindCase()) {
-      case LEADER_STARTED -> cluster.discardStagedPlans();
+      case LEADER_STARTED -> {
+        cluster.discardStagedPlans();
+        cluster.takePartialRecord();
+      }
       case WORKER_JOINED -> {
         membership.applyJoined(record.getWorkerJoined());
         epochs.endLostSteps(timeMs);

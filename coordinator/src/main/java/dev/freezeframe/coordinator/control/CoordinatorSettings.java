@@ -25,6 +25,9 @@ public record CoordinatorSettings(
 
   public static final long DEFAULT_MAX_UNFINISHED_PLAN_BYTES = 1L << 30;
 
+  /** A run takes several times its serialized plan in memory, and finished runs are kept too. */
+  public static final int HEAP_BYTES_PER_PLAN_BYTE = 8;
+
   public CoordinatorSettings(Duration fenceTimeout, int relayGroupSize, int minRelayedWorkerCount) {
     this(
         fenceTimeout,

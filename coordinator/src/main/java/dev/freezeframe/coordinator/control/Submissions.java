@@ -135,8 +135,11 @@ final class Submissions {
   /** Returns the result of the last record. */
   private CompletableFuture<Long> commitInOrder(List<LogRecord> records) {
     List<CompletableFuture<Long>> results = new ArrayList<>();
+    boolean hasLargeRecord =
+        records.stream()
+            .anyMatch(record -> record.getSerializedSize() > Proposals.MAX_UNSPLIT_RECORD_BYTES);
     for (LogRecord record : records) {
-      int awaitedIndex = results.size() - MAX_UNCOMMITTED_CHUNKS;
+      int awaitedIndex = results.size() - (hasLargeRecord ? 1 : MAX_UNCOMMITTED_CHUNKS);
       results.add(
           awaitedIndex < 0
               ? proposals.commitRecord(record)

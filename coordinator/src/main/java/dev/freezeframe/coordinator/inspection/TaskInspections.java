@@ -8,6 +8,8 @@ import dev.freezeframe.api.inspection.TaskInspection;
 import dev.freezeframe.api.inspection.TaskInspection.Handle;
 import dev.freezeframe.api.inspection.TaskInspection.ProcessInfo;
 import dev.freezeframe.coordinator.inspection.RunCut.FetchedPart;
+import dev.freezeframe.coordinator.reuse.ArtifactIndex;
+import dev.freezeframe.coordinator.reuse.SavedEntry;
 import dev.freezeframe.files.Digests;
 import dev.freezeframe.protocol.ArtifactInput;
 import dev.freezeframe.protocol.AttemptState;
@@ -33,10 +35,12 @@ import org.jspecify.annotations.Nullable;
 /** Describes the tasks of a cut. */
 final class TaskInspections {
   private final RunCut cut;
+  private final ArtifactIndex artifacts;
   private final Map<String, FileEntry> sourceOverrides = new HashMap<>();
 
   TaskInspections(RunCut cut) {
     this.cut = cut;
+    this.artifacts = new ArtifactIndex(cut.run());
     cut.run()
         .header()
         .getSourceOverridesList()
@@ -100,9 +104,10 @@ final class TaskInspections {
   private Handle describeOutput(int producer, String path) {
     AttemptState attempt = cut.getAttempt(producer);
     FileEntry output =
-        attempt.getResult().getSaved().getBundle().getEntriesList().stream()
+        artifacts
+            .findArtifact(ArtifactInput.newBuilder().setProducer(producer).setPath(path).build())
+            .map(SavedEntry::entry)
             .filter(entry -> entry.getPath().equals(path))
-            .findFirst()
             .orElseGet(() -> FileEntry.newBuilder().setPath(path).build());
     return createHandle(output, cut.getTaskName(producer), attempt.getNumber());
   }

@@ -16,8 +16,11 @@ final class RaftNodeOptions extends NodeOptions {
   private static final int HEARTBEAT_INTERVAL_MS = 50;
   private static final int STEP_DOWN_TIMEOUT_MS = 1500;
 
-  /** At 512 KiB each, these stay below a connection's limit on unsent bytes. */
-  private static final int MAX_IN_FLIGHT_REQUESTS = 64;
+  /**
+   * A request has up to 512 KiB and one more entry, which has up to 768 KiB. Together they stay
+   * below a connection's limit on unsent bytes.
+   */
+  private static final int MAX_IN_FLIGHT_REQUESTS = 40;
 
   private final ReplicaRpcClient client;
   private final VoteFilter voteFilter;

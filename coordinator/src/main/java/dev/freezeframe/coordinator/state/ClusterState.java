@@ -1,5 +1,6 @@
 package dev.freezeframe.coordinator.state;
 
+import com.google.protobuf.ByteString;
 import dev.freezeframe.protocol.BatchId;
 import dev.freezeframe.protocol.ClusterSnapshot;
 import dev.freezeframe.protocol.Incarnation;
@@ -48,6 +49,7 @@ public final class ClusterState {
   private final Set<MachineId> drainedMachines = new TreeSet<>();
   private final SequencedSet<String> commandIds = new LinkedHashSet<>();
   private final Map<String, TaskGraph.Builder> stagedPlans = new TreeMap<>();
+  private ByteString partialRecord = ByteString.EMPTY;
   private long lastRunNumber;
   private long recordTimeMs;
   private int recordFormatVersion = StateSnapshot.FORMAT_VERSION;
@@ -62,6 +64,7 @@ public final class ClusterState {
     ClusterSnapshot cluster = snapshot.cluster();
     StateSnapshot.checkFormatVersion(cluster.getFormatVersion());
     lastRunNumber = cluster.getLastRunNumber();
+    partialRecord = cluster.getPartialRecord();
     workers.clear();
     cachedWorkersView = null;
     cluster.getWorkersList().forEach(this::putWorker);
@@ -90,6 +93,7 @@ public final class ClusterState {
         ClusterSnapshot.newBuilder()
             .setFormatVersion(StateSnapshot.FORMAT_VERSION)
             .setLastRunNumber(lastRunNumber)
+            .setPartialRecord(partialRecord)
             .addAllWorkers(workers.values())
             .addAllDrainedMachines(drainedMachines.stream().map(MachineId::value).toList())
             .addAllCommandIds(commandIds)
@@ -226,6 +230,16 @@ public final class ClusterState {
   public TaskGraph.Builder removeStagedPlan(String submissionId) {
     TaskGraph.Builder plan = stagedPlans.remove(submissionId);
     return plan != null ? plan : new TaskGraph.Builder();
+  }
+
+  public void appendRecordPart(ByteString data) {
+    partialRecord = partialRecord.concat(data);
+  }
+
+  public ByteString takePartialRecord() {
+    ByteString record = partialRecord;
+    partialRecord = ByteString.EMPTY;
+    return record;
   }
 
   public void discardStagedPlans() {

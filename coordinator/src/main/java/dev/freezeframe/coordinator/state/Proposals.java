@@ -1,9 +1,11 @@
 package dev.freezeframe.coordinator.state;
 
+import com.google.protobuf.ByteString;
 import dev.freezeframe.protocol.CoalescedAction;
 import dev.freezeframe.protocol.ControlThread;
 import dev.freezeframe.protocol.LogRecord;
 import dev.freezeframe.protocol.RecordBatch;
+import dev.freezeframe.protocol.RecordPart;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -16,6 +18,8 @@ import java.util.function.Consumer;
 public final class Proposals {
   /** Bounds how long a pause can wait behind one entry. */
   public static final int TARGET_BATCH_BYTES = 256 * 1024;
+
+  public static final int MAX_UNSPLIT_RECORD_BYTES = 2 * TARGET_BATCH_BYTES;
 
   /** How long a deferred record waits for another record's commit. */
   public static final Duration MAX_DEFERRAL = Duration.ofMillis(150);
@@ -81,7 +85,26 @@ public final class Proposals {
     return result;
   }
 
+  /** Splits a large record, since the log's connections bound their entries only by count. */
   private void addRecord(
+      LogRecord record, CompletableFuture<Long> result, CoalescedAction batchFlush) {
+    if (record.getSerializedSize() <= MAX_UNSPLIT_RECORD_BYTES) {
+      addToBatch(record, result, batchFlush);
+      return;
+    }
+    ByteString data = record.toByteString();
+    for (int start = 0; start < data.size(); start += TARGET_BATCH_BYTES) {
+      int end = Math.min(start + TARGET_BATCH_BYTES, data.size());
+      RecordPart.Builder part =
+          RecordPart.newBuilder().setData(data.substring(start, end)).setIsLast(end == data.size());
+      addToBatch(
+          LogRecord.newBuilder().setRecordPart(part).build(),
+          part.getIsLast() ? result : new CompletableFuture<>(),
+          batchFlush);
+    }
+  }
+
+  private void addToBatch(
       LogRecord record, CompletableFuture<Long> result, CoalescedAction batchFlush) {
     records.add(record);
     results.add(result);

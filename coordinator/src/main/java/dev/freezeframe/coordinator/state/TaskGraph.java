@@ -12,7 +12,6 @@ import dev.freezeframe.protocol.Requirements;
 import dev.freezeframe.protocol.TaskPlan;
 import dev.freezeframe.protocol.WorkflowPlan;
 import dev.freezeframe.protocol.WorkflowSettings;
-import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -305,7 +304,8 @@ public final class TaskGraph {
   public boolean hasManifestInput(List<FileEntry> sources) {
     BuildWorkspace workspace = plan.getSettings().getWorkspace();
     return sources.stream()
-        .map(source -> Path.of(workspace.getBuildDirectory()).resolve(source.getPath()).toString())
+        .map(FileEntry::getPath)
+        .map(path -> path.startsWith("/") ? path : workspace.getBuildDirectory() + "/" + path)
         .anyMatch(workspace.getManifestInputsList()::contains);
   }
 

@@ -161,6 +161,27 @@ final class LateDecisionsTest {
     assertThat(run.getHeader().getState()).isEqualTo(RunHeader.State.RUNNING);
   }
 
+  @Test
+  void hitThatJoinsAPauseEndsItsTimeLimit() {
+    Run run = log.createRun(createTask("link"));
+    log.applyRecord(
+        LogRecord.newBuilder()
+            .setBreakpointSet(
+                BreakpointSet.newBuilder().setBreakpoint(Breakpoint.newBuilder().setGlob("link"))));
+    log.assignTask(0);
+    log.applyCommand(EpochCommand.newBuilder().setPause(PauseCommand.newBuilder().setTtlMs(1000)));
+
+    log.applyRecord(
+        LogRecord.newBuilder()
+            .setBreakpointHit(
+                BreakpointHit.newBuilder()
+                    .setAttempt(run.getCurrentAttempt(0))
+                    .setOrdinal(1)
+                    .addBreakpointIds(1)));
+
+    assertThat(run.getHeader().getPause().hasTtlMs()).isFalse();
+  }
+
   private void stepTask(int task) {
     log.applyCommand(EpochCommand.newBuilder().setStep(StepCommand.newBuilder().setTask(task)));
   }

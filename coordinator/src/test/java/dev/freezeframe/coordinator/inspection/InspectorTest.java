@@ -130,6 +130,22 @@ class InspectorTest {
   }
 
   @Test
+  @Timeout(60)
+  void describesEachOfTheMostOutputsThatATaskMayHave() throws InterruptedException {
+    TaskState.Builder producer =
+        TaskStates.NEW_TASK.toBuilder().setPhase(TaskState.Phase.SUCCEEDED);
+    var outputs =
+        producer.getCurrentBuilder().getResultBuilder().getSavedBuilder().getBundleBuilder();
+    for (int index = 0; index < 200_000; index++) {
+      outputs.addEntriesBuilder().setPath("object-" + index).getFileBuilder().setSizeBytes(index);
+      plan.getTasksBuilder(1).addArtifactInputsBuilder().setPath("object-" + index);
+    }
+    tasks.set(0, producer.build());
+
+    assertThat(inspector.inspectTask(RUN, "task-1").inputs().getLast().size()).isEqualTo(199_999);
+  }
+
+  @Test
   void namesPartThatNoWorkerSupplies() throws InterruptedException {
     failingWorkers.addAll(workers.keySet());
 

@@ -5,6 +5,7 @@ import dev.freezeframe.api.ErrorCode;
 import dev.freezeframe.api.MediaTypes;
 import dev.freezeframe.coordinator.blocking.ApiException;
 import dev.freezeframe.coordinator.blocking.Futures;
+import dev.freezeframe.coordinator.control.CoordinatorSettings;
 import dev.freezeframe.coordinator.http.ApiExchange;
 import dev.freezeframe.protocol.WorkflowPlan;
 import java.io.ByteArrayInputStream;
@@ -19,7 +20,13 @@ import java.util.zip.ZipException;
 
 /** Reads workflow plans from request bodies, within a memory limit for all of them. Thread-safe. */
 final class PlanReceiver {
-  private static final int MAX_PLAN_BYTES = 256 << 20;
+  /** A parsed plan takes several times its size, and no larger one would be admitted. */
+  private static final int MAX_PLAN_BYTES =
+      (int)
+          Math.min(
+              256 << 20,
+              Runtime.getRuntime().maxMemory() / CoordinatorSettings.HEAP_BYTES_PER_PLAN_BYTE);
+
   private static final int MAX_CONCURRENT_BYTES = 2 * MAX_PLAN_BYTES;
 
   private final Semaphore availableBytes = new Semaphore(MAX_CONCURRENT_BYTES);
