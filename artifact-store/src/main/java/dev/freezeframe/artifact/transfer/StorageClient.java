@@ -1,5 +1,7 @@
 package dev.freezeframe.artifact.transfer;
 
+import dev.freezeframe.protocol.SavedLogRange;
+import com.google.protobuf.BytesValue;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.Empty;
 import com.google.protobuf.MessageLite;
@@ -253,6 +255,11 @@ public final class StorageClient {
 
   public TaskLogPage readLog(WorkerAddress worker, TaskLogRequest request) throws IOException {
     return call(worker, StorageMethods.READ_LOG, request, TaskLogPage.parser(), READ_TIMEOUT);
+  }
+
+  public ByteString readChannelLog(WorkerAddress holder, SavedLogRange range) throws IOException {
+    return call(holder, StorageMethods.READ_CHANNEL_LOG, range, BytesValue.parser(), READ_TIMEOUT)
+        .getValue();
   }
 
   PeerStream requestBlobs(WorkerAddress holder, BlobRequest request) throws RpcException {

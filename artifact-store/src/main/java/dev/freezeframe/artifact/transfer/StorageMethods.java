@@ -1,5 +1,6 @@
 package dev.freezeframe.artifact.transfer;
 
+import dev.freezeframe.protocol.SavedLogRange;
 import static dev.freezeframe.transport.NodeRole.COORDINATOR;
 import static dev.freezeframe.transport.NodeRole.WORKER;
 
@@ -85,6 +86,10 @@ public final class StorageMethods {
   /** Replies with a {@link TaskLogPage}. */
   public static final StreamMethod<TaskLogRequest> READ_LOG =
       StreamMethod.of("storage.readLog", TaskLogRequest.parser(), COORDINATOR);
+
+  /** Replies with a {@code BytesValue}, which holds a prefix of the range. */
+  public static final StreamMethod<SavedLogRange> READ_CHANNEL_LOG =
+      StreamMethod.of("storage.readChannelLog", SavedLogRange.parser(), WORKER);
 
   /** Served by the leader, which refuses an attempt that is not current. */
   public static final RpcMethod<AttemptId, AttemptSpecification> GET_SPECIFICATION =

@@ -1,5 +1,10 @@
 package dev.freezeframe.coordinator.inspection;
 
+import dev.freezeframe.coordinator.inspection.PartFetcher.Detail;
+import dev.freezeframe.protocol.RunEpochs;
+import dev.freezeframe.protocol.RunHeader;
+import dev.freezeframe.transport.rpc.RpcException;
+import dev.freezeframe.transport.rpc.RpcErrorCode;
 import com.fasterxml.jackson.core.JsonGenerator;
 import dev.freezeframe.api.Json;
 import dev.freezeframe.api.inspection.ChannelList;
@@ -84,7 +89,7 @@ public final class Inspector implements MessageRangeFinder {
                         .isPresent())
             .toList();
     var parts =
-        new PartFetcher(rpc, workers).fetchParts(run, readableTasks, true, RESTART_READ_TIMEOUT);
+        new PartFetcher(rpc, workers, Detail.COUNTERS).fetchParts(run, readableTasks, true, RESTART_READ_TIMEOUT);
     RunCut cut = new RunCut(run, parts, Map.of(), Set.of());
     return channels.stream()
         .map(new ChannelTable(cut)::getChannel)
@@ -93,12 +98,28 @@ public final class Inspector implements MessageRangeFinder {
         .toList();
   }
 
+  /** Returns the epoch of each run that is not finished, which tells workers what backups to keep. */
+  public RunEpochs getRunEpochs() throws RpcException, InterruptedException {
+    try {
+      Futures.await(service.confirmLeadership());
+      RunEpochs.Builder epochs = RunEpochs.newBuilder();
+      for (RunHeader run : Futures.await(service.getCluster()).runs()) {
+        if (!RunStates.isFinished(run)) {
+          epochs.putEpochs(run.getId(), run.getEpoch());
+        }
+      }
+      return epochs.build();
+    } catch (RefusalException e) {
+      throw new RpcException(RpcErrorCode.NOT_LEADER, String.valueOf(e.getMessage()), e);
+    }
+  }
+
   /** Describes a task. One that is missing from a freeze is described by its live values. */
   TaskInspection inspectTask(String runId, String taskName) throws InterruptedException {
     RunCut table = readTaskTable(runId);
     int task = table.run().graph().getTaskIndex(taskName);
     boolean live = RunCut.isLive(table.run()) || table.missingReasons().containsKey(task);
-    RunCut cut = readParts(table, getWorkers(), List.of(task), live);
+    RunCut cut = readParts(table, getWorkers(), List.of(task), live, Detail.VARIABLES);
     if (live && cut.findEndpoint(task).isEmpty()) {
       // The attempt may have finished since the task table was read.
       RunCut newTable = readTaskTable(runId);
@@ -115,7 +136,7 @@ public final class Inspector implements MessageRangeFinder {
         taskName.map(graph::getTaskIndex).map(Set::of).orElseGet(() -> listTasks(graph));
     List<ChannelEnds> channels = ChannelTable.listChannels(graph, tasks);
     Set<Integer> ends = listEnds(channels);
-    RunCut cut = readCut(table, getWorkers(), ends);
+    RunCut cut = readCut(table, getWorkers(), ends, Detail.COUNTERS);
     // A task that is missing from the freeze makes the cut incomplete even if it has no channel.
     Set<Integer> requiredTasks = new LinkedHashSet<>(ends);
     tasks.stream().filter(table.missingReasons()::containsKey).forEach(requiredTasks::add);
@@ -145,7 +166,7 @@ public final class Inspector implements MessageRangeFinder {
     }
     ChannelEnds ends = Identifiers.createChannelEnds(sender, receiver);
     WorkerDirectory workers = getWorkers();
-    RunCut cut = readCut(table, workers, listEnds(List.of(ends)));
+    RunCut cut = readCut(table, workers, listEnds(List.of(ends)), Detail.COUNTERS);
     MessagePage page =
         new MessageFetcher(rpc, workers, cut)
             .fetchPage(
@@ -167,7 +188,7 @@ public final class Inspector implements MessageRangeFinder {
     }
     Set<Integer> tasks = listTasks(table.run().graph());
     WorkerDirectory workers = getWorkers();
-    RunCut cut = readCut(table, workers, tasks);
+    RunCut cut = readCut(table, workers, tasks, Detail.VARIABLES);
     return output -> {
       JsonGenerator json = Json.getMapper().createGenerator(output);
       json.disable(JsonGenerator.Feature.FLUSH_PASSED_TO_STREAM);
@@ -197,16 +218,16 @@ public final class Inspector implements MessageRangeFinder {
     return new RunCut(report.run(), Map.of(), reasons, report.lostTasks());
   }
 
-  private RunCut readCut(RunCut table, WorkerDirectory workers, Set<Integer> tasks)
+  private RunCut readCut(RunCut table, WorkerDirectory workers, Set<Integer> tasks, Detail detail)
       throws InterruptedException {
     List<Integer> acknowledgedTasks =
         tasks.stream().filter(task -> !table.missingReasons().containsKey(task)).toList();
-    return readParts(table, workers, acknowledgedTasks, RunCut.isLive(table.run()));
+    return readParts(table, workers, acknowledgedTasks, RunCut.isLive(table.run()), detail);
   }
 
-  private RunCut readParts(RunCut table, WorkerDirectory workers, List<Integer> tasks, boolean live)
+  private RunCut readParts(RunCut table, WorkerDirectory workers, List<Integer> tasks, boolean live, Detail detail)
       throws InterruptedException {
-    var parts = new PartFetcher(rpc, workers).fetchParts(table.run(), tasks, live, READ_TIMEOUT);
+    var parts = new PartFetcher(rpc, workers, detail).fetchParts(table.run(), tasks, live, READ_TIMEOUT);
     checkEpochIsCurrent(table);
     return new RunCut(table.run(), parts, table.missingReasons(), table.lostTasks());
   }

@@ -1,5 +1,7 @@
 package dev.freezeframe.coordinator.inspection;
 
+import java.util.Map;
+import java.util.Optional;
 import dev.freezeframe.api.inspection.MessageInfo;
 import dev.freezeframe.api.inspection.MessagePage;
 import dev.freezeframe.api.inspection.UnavailablePart;
@@ -35,6 +37,7 @@ import org.slf4j.LoggerFactory;
 final class MessageFetcher {
   private static final Logger LOGGER = LoggerFactory.getLogger(MessageFetcher.class);
   private static final Duration IDLE_TIMEOUT = Duration.ofSeconds(5);
+  private static final Duration SEARCH_TIMEOUT = Duration.ofSeconds(20);
 
   /** A page ends with the message that reaches either bound. */
   record PageSize(int maxCount, int payloadBytes) {
@@ -49,6 +52,9 @@ final class MessageFetcher {
 
   /** Workers that did not answer, so that a snapshot waits for each of them only once. */
   private final Set<WorkerAddress> failedWorkers = ConcurrentHashMap.newKeySet();
+
+  /** The worker that has supplied each sender's latest page. */
+  private final Map<Integer, WorkerAddress> lastSources = new ConcurrentHashMap<>();
 
   MessageFetcher(RpcClient rpc, WorkerDirectory workers, RunCut cut) {
     this.rpc = rpc;
@@ -70,9 +76,14 @@ final class MessageFetcher {
     MessagesRequest request =
         createRequest(
             channel, skippedCount + 1, Math.min(sentCount - skippedCount, size.maxCount()));
+    long deadlineNanos = System.nanoTime() + SEARCH_TIMEOUT.toNanos();
     for (WorkerAddress source : listSources(request)) {
+      if (System.nanoTime() - deadlineNanos > 0) {
+        break;
+      }
       List<MessageInfo> messages = tryRead(source, request, size.payloadBytes());
       if (!messages.isEmpty()) {
+        lastSources.put(channel.sender(), source);
         long lastSequence = messages.getLast().sequence();
         return createPage(messages, lastSequence < sentCount ? lastSequence : null, List.of());
       }
@@ -127,6 +138,7 @@ final class MessageFetcher {
     }
     int sender = request.getRange().getSender().getTask();
     Set<WorkerAddress> sources = new LinkedHashSet<>();
+    Optional.ofNullable(lastSources.get(sender)).ifPresent(sources::add);
     cut.findPart(sender).ifPresent(fetched -> sources.add(fetched.source()));
     workers
         .findAddress(cut.getAttempt(sender).getWorker())
@@ -135,6 +147,8 @@ final class MessageFetcher {
               sources.add(owner);
               sources.addAll(workers.findBackupCandidates(owner));
             });
+    // See PartFetcher: the holder of a backup can be anywhere on the ring.
+    sources.addAll(workers.listReachableWorkers());
     return sources;
   }
 

@@ -1,5 +1,8 @@
 package dev.freezeframe.coordinator.inspection;
 
+import java.util.Set;
+import java.util.List;
+import dev.freezeframe.protocol.Incarnation;
 import dev.freezeframe.coordinator.inspection.RunCut.FetchedPart;
 import dev.freezeframe.coordinator.state.RunView;
 import dev.freezeframe.protocol.CutPart;
@@ -33,14 +36,24 @@ final class PartFetcher {
   /** How long a reachable worker has before the holders of its backup are asked as well. */
   private static final Duration HEDGE_DELAY = Duration.ofMillis(500);
 
+  /** Whether parts include their variables, which can have 16 MiB each. */
+  enum Detail {
+    COUNTERS,
+    VARIABLES
+  }
+
   private final RpcClient rpc;
+  private final Detail detail;
   private final WorkerDirectory workers;
   private final Map<Integer, FetchedPart> parts = new ConcurrentHashMap<>();
+  private final Set<WorkerAddress> failedWorkers = ConcurrentHashMap.newKeySet();
   private final Semaphore workerPermits = new Semaphore(MAX_CONCURRENT_WORKERS);
+  private final Set<WorkerAddress> answeredWorkers = ConcurrentHashMap.newKeySet();
   private volatile boolean finished;
 
-  PartFetcher(RpcClient rpc, WorkerDirectory workers) {
+  PartFetcher(RpcClient rpc, WorkerDirectory workers, Detail detail) {
     this.rpc = rpc;
+    this.detail = detail;
     this.workers = workers;
   }
 
@@ -52,10 +65,12 @@ final class PartFetcher {
   Map<Integer, FetchedPart> fetchParts(
       RunView run, Collection<Integer> tasks, boolean live, Duration timeout)
       throws InterruptedException {
+    long deadlineNanos = System.nanoTime() + timeout.toNanos();
     Map<WorkerAddress, CutPartsRequest.Builder> requests = groupByWorker(run, tasks);
     CountDownLatch remainingWorkers = new CountDownLatch(requests.size());
     requests.forEach(
         (owner, request) -> {
+          request.setOmitsVariables(detail == Detail.COUNTERS);
           if (!live) {
             request.setEpoch(run.header().getEpoch());
           }
@@ -63,10 +78,61 @@ final class PartFetcher {
               () -> fetchWithPermit(owner, request.build()), remainingWorkers::countDown);
         });
     try {
-      var _ = remainingWorkers.await(timeout.toNanos(), TimeUnit.NANOSECONDS);
+      if (remainingWorkers.await(timeout.toNanos(), TimeUnit.NANOSECONDS) && !live) {
+        searchAllWorkers(run, tasks, deadlineNanos);
+      }
       return Map.copyOf(parts);
     } finally {
       finished = true;
+    }
+  }
+
+  /**
+   * Asks every reachable worker for the parts of lost owners. Drains, outages and joins can put any
+   * number of workers between an owner and the holder of its backup on the ring.
+   */
+  private void searchAllWorkers(RunView run, Collection<Integer> tasks, long deadlineNanos)
+      throws InterruptedException {
+    CutPartsRequest.Builder builder =
+        CutPartsRequest.newBuilder()
+            .setEpoch(run.header().getEpoch())
+            .setOmitsVariables(detail == Detail.COUNTERS);
+    for (int task : tasks) {
+      TaskState state = run.tasks().get(task);
+      if (state.getPhase() == TaskState.Phase.ASSIGNED
+          && !parts.containsKey(task)
+          && !isAnsweredByOwner(state.getCurrent().getWorker())) {
+        builder.addAttempts(run.getCurrentAttempt(task));
+      }
+    }
+    CutPartsRequest request = builder.build();
+    List<WorkerAddress> candidates =
+        request.getAttemptsCount() == 0 ? List.of() : workers.listReachableWorkers();
+    Semaphore completedCalls = new Semaphore(0);
+    for (WorkerAddress worker : candidates) {
+      runInBackground(() -> searchWorker(worker, request), completedCalls::release);
+    }
+    int pendingCallCount = candidates.size();
+    while (pendingCallCount > 0
+        && !isAnswered(request)
+        && completedCalls.tryAcquire(deadlineNanos - System.nanoTime(), TimeUnit.NANOSECONDS)) {
+      pendingCallCount--;
+    }
+  }
+
+  private boolean isAnsweredByOwner(Incarnation owner) {
+    return workers.isCurrent(owner)
+        && workers.findAddress(owner).filter(answeredWorkers::contains).isPresent();
+  }
+
+  private void searchWorker(WorkerAddress worker, CutPartsRequest request) {
+    workerPermits.acquireUninterruptibly();
+    try {
+      if (!finished && !failedWorkers.contains(worker)) {
+        callWorker(worker, request);
+      }
+    } finally {
+      workerPermits.release();
     }
   }
 
@@ -128,11 +194,20 @@ final class PartFetcher {
 
   private void callWorker(WorkerAddress worker, CutPartsRequest request) {
     try {
-      CutParts response = requestParts(worker, request);
-      for (CutPart part : response.getPartsList()) {
-        parts.putIfAbsent(part.getAttempt().getTask(), new FetchedPart(part, worker));
+      CutPartsRequest.Builder remaining = request.toBuilder();
+      while (remaining.getAttemptsCount() > 0 && !finished) {
+        CutParts response = requestParts(worker, remaining.build());
+        for (CutPart part : response.getPartsList()) {
+          parts.putIfAbsent(part.getAttempt().getTask(), new FetchedPart(part, worker));
+        }
+        remaining.clearAttempts();
+        response.getRemainingAttemptsList().stream()
+            .filter(attempt -> !parts.containsKey(attempt.getTask()))
+            .forEach(remaining::addAttempts);
       }
+      answeredWorkers.add(worker);
     } catch (RpcException e) {
+      failedWorkers.add(worker);
       LOGGER.debug("cannot read cut parts from {}: {}", worker.getWorker(), e.getMessage());
     }
   }

@@ -32,6 +32,21 @@ final class WorkerDirectory {
     return cluster.reachableWorkers().contains(WorkerId.of(worker));
   }
 
+  /** Returns whether the incarnation has been neither fenced nor replaced. */
+  boolean isCurrent(Incarnation incarnation) {
+    WorkerState worker = cluster.workers().get(WorkerId.of(incarnation));
+    return worker != null
+        && !worker.getFenced()
+        && worker.getRegistration().getIncarnation().equals(incarnation);
+  }
+
+  List<WorkerAddress> listReachableWorkers() {
+    return cluster.workers().values().stream()
+        .map(WorkerDirectory::getAddress)
+        .filter(this::isReachable)
+        .toList();
+  }
+
   synchronized List<WorkerAddress> findBackupCandidates(WorkerAddress owner) {
     if (ring == null) {
       ring =

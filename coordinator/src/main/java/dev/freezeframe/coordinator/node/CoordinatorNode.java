@@ -1,5 +1,6 @@
 package dev.freezeframe.coordinator.node;
 
+import dev.freezeframe.transport.rpc.CutMethods;
 import dev.freezeframe.artifact.transfer.StorageClient;
 import dev.freezeframe.coordinator.control.CoordinatorService;
 import dev.freezeframe.coordinator.control.CoordinatorSettings;
@@ -107,6 +108,7 @@ public final class CoordinatorNode implements AutoCloseable {
             coordinator, transport, config.cluster().timeouts().leaseDuration()));
 
     Inspector inspector = new Inspector(service, transport.getRpcClient());
+    transport.getRpcServer().registerMethod(CutMethods.GET_RUN_EPOCHS, (_, _) -> inspector.getRunEpochs());
 
     List<RouteGroup> routes = new ArrayList<>();
     routes.add(storage.getRoutes());

@@ -111,6 +111,16 @@ class InspectorTest {
   }
 
   @Test
+  void findsBackupAnywhereOnTheRing() throws InterruptedException {
+    failingWorkers.addAll(workers.keySet());
+    failingWorkers.remove(new WorkerId("worker-1000"));
+
+    for (String task : List.of("task-1", "task-2", "task-3")) {
+      assertThat(inspector.inspectTask(RUN, task).complete()).isTrue();
+    }
+  }
+
+  @Test
   void reconnectsToReachableWorkerWhosePooledConnectionBroke() throws InterruptedException {
     failingWorkers.addAll(workers.keySet());
     failingWorkers.remove(new WorkerId("worker-1"));

@@ -1,5 +1,6 @@
 package dev.freezeframe.worker.channel;
 
+import dev.freezeframe.worker.cut.BackupHost;
 import dev.freezeframe.files.LocalFiles;
 import dev.freezeframe.protocol.AttemptId;
 import dev.freezeframe.protocol.EndpointState;
@@ -34,28 +35,24 @@ public final class ChannelService implements AttemptEndpoint.Factory, AutoClosea
   private final CutService cuts;
 
   private ChannelService(
-      Transport transport, LogFiles logs, CutService cuts, Path idleSocketDirectory)
+      Transport transport, Path directory, SavedLogFetcher fetcher, BackupHost backupHost)
       throws IOException {
+    this.logs = new LogFiles(directory.resolve("logs"), fetcher);
     this.loop = new SocketLoop();
-    this.sockets = new SocketPool(loop, idleSocketDirectory);
-    this.logs = logs;
+    this.cuts = CutService.start(transport, logs, loop, directory.resolve("backups"), backupHost);
+    this.sockets = new SocketPool(loop, LocalFiles.recreateDirectory(directory.resolve("sockets")));
     this.peers = new PeerConnections(transport, loop, logs);
-    this.cuts = cuts;
   }
 
   /**
    * Registers the channel service and the cut methods with {@code transport}.
    *
-   * @param directory holds live logs, cut backups and idle sockets, which are deleted at each start
+   * @param directory holds cut backups, and the live logs and idle sockets, which each start deletes
    */
-  public static ChannelService start(Transport transport, Path directory, SavedLogFetcher fetcher)
+  public static ChannelService start(
+      Transport transport, Path directory, SavedLogFetcher fetcher, BackupHost backupHost)
       throws IOException {
-    LogFiles logs = new LogFiles(directory.resolve("logs"), fetcher);
-    return new ChannelService(
-        transport,
-        logs,
-        CutService.start(transport, logs, directory.resolve("backups")),
-        LocalFiles.recreateDirectory(directory.resolve("sockets")));
+    return new ChannelService(transport, directory, fetcher, backupHost);
   }
 
   @Override

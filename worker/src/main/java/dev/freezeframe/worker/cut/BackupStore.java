@@ -2,149 +2,209 @@ package dev.freezeframe.worker.cut;
 
 import dev.freezeframe.protocol.AttemptId;
 import dev.freezeframe.protocol.CutBackup;
+import dev.freezeframe.protocol.PartBackup;
 import dev.freezeframe.protocol.CutPart;
 import dev.freezeframe.protocol.LogRange;
-import dev.freezeframe.protocol.PartBackup;
+import dev.freezeframe.protocol.RunEpochs;
 import dev.freezeframe.transport.rpc.RpcErrorCode;
 import dev.freezeframe.transport.rpc.RpcException;
+import dev.freezeframe.worker.channel.log.CorruptFileException;
 import dev.freezeframe.worker.channel.log.LogReader;
 import dev.freezeframe.worker.channel.log.ScratchDirectory;
-import java.io.BufferedOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
-import java.nio.channels.Channels;
-import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
-import java.util.HashMap;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.SequencedMap;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
- * The latest backup of each attempt of other workers: its part in memory, and its messages in one
- * file. An owner that has died discards nothing, so the oldest backups are evicted. Thread-safe.
+ * The cut backups of other workers' attempts. Each is kept, also across a restart, until its run has
+ * a later epoch or has ended, whatever has become of its owner. Thread-safe.
  */
 final class BackupStore {
-  private static final long MAX_MEMORY_BYTES = 8 << 20;
-  private static final long MAX_FILE_BYTES = 4L << 30;
+  private static final Logger LOGGER = LoggerFactory.getLogger(BackupStore.class);
 
-  /** An estimate of the heap that a backup occupies besides its serialized size. */
-  private static final int BACKUP_OVERHEAD_BYTES = 2048;
+  /** Backups take at most half of the available space above this. */
+  private static final long MIN_FREE_BYTES = 16 << 20;
 
-  private record StoredRange(LogRange range, long fileOffset) {
-    boolean contains(LogRange other) {
-      return range.getFirstSequence() <= other.getFirstSequence()
-          && other.getFirstSequence() + other.getMessageCount()
-              <= range.getFirstSequence() + range.getMessageCount();
-    }
-  }
+  /** For this long after the disk was nearly full, larger entries are left to other peers. */
+  private static final Duration SHORTAGE_DURATION = Duration.ofMinutes(10);
 
-  private record Backup(
-      CutPart part, Path file, long fileBytes, Map<Integer, StoredRange> rangesByReceiver) {
-    long getMemoryBytes() {
-      return (long) BACKUP_OVERHEAD_BYTES + part.getSerializedSize();
+  private static final long MAX_BYTES_IN_SHORTAGE = 64 << 10;
+
+  private record Key(AttemptId attempt, boolean isPart) {
+    Key(PartBackup entry) {
+      this(entry.getAttempt(), entry.getRangesCount() == 0);
     }
   }
 
   private final Path directory;
-  private final AtomicLong fileCount = new AtomicLong();
-  private final SequencedMap<AttemptId, Backup> backups = new LinkedHashMap<>();
-  private long totalMemoryBytes;
-  private long totalFileBytes;
+  private final BackupHost host;
+  private final long startNanos = System.nanoTime();
 
-  BackupStore(Path directory) throws IOException {
-    this.directory = ScratchDirectory.createEmpty(directory);
+  /** Distinguishes the files of this incarnation. */
+  private final String namePrefix = System.currentTimeMillis() + "-";
+
+  private final AtomicLong fileCount = new AtomicLong();
+  private final Map<Key, BackupFile> files = new ConcurrentHashMap<>();
+  private long storedBytes;
+  private long reservedBytes;
+
+  BackupStore(Path directory, BackupHost host) throws IOException {
+    this.directory = Files.createDirectories(directory);
+    this.host = host;
+    try (Stream<Path> paths = Files.list(directory)) {
+      paths.forEach(this::loadFile);
+    }
   }
 
-  /** Stores every part before any message, so counters are readable while long queues arrive. */
-  void storeBackup(CutBackup request, InputStream records) throws IOException {
-    request.getDiscardedList().forEach(this::removeBackup);
-    List<Path> files = new ArrayList<>();
-    for (PartBackup part : request.getPartsList()) {
-      files.add(directory.resolve(Long.toString(fileCount.incrementAndGet())));
-      putBackup(new Backup(part.getPart(), files.getLast(), 0, Map.of()));
-    }
-    LogReader reader = new LogReader(records, 0);
-    for (int index = 0; index < files.size(); index++) {
-      if (request.getParts(index).getRangesCount() > 0) {
-        putBackup(writeRanges(request.getParts(index), reader, files.get(index)));
+  /**
+   * Returns the entries that are not stored. Their owner asks, so it still has them, and large ones
+   * are given up if this worker's tasks need the space.
+   */
+  CutBackup findMissingEntries(CutBackup request) {
+    CutBackup.Builder missing = CutBackup.newBuilder();
+    for (PartBackup entry : request.getEntriesList()) {
+      BackupFile file = files.get(new Key(entry));
+      if (file != null && (isRefusedForShortage(file.getSizeBytes()) || !file.exists())) {
+        removeFile(file);
+        file = null;
+      }
+      if (file == null
+          || file.getEntry().getEpoch() != entry.getEpoch()
+          || !entry.getRangesList().stream().allMatch(file::containsRange)) {
+        missing.addEntries(entry);
       }
     }
+    return missing.build();
   }
 
-  Optional<CutPart> findPart(AttemptId attempt) {
-    return findBackup(attempt).map(Backup::part);
+  /** Stores the entries, or refuses them before reading {@code content} if they do not fit. */
+  void storeEntries(CutBackup request, InputStream content) throws IOException {
+    long requestBytes = 0;
+    for (PartBackup entry : request.getEntriesList()) {
+      requestBytes += entry.getMaxBytes();
+      BackupFile previous = files.get(new Key(entry));
+      if (previous != null && previous.getEntry().getEpoch() < entry.getEpoch()) {
+        removeFile(previous);
+      }
+    }
+    reserveSpace(requestBytes);
+    try {
+      LogReader reader = new LogReader(content, 0);
+      for (PartBackup entry : request.getEntriesList()) {
+        Path path = directory.resolve(namePrefix + fileCount.incrementAndGet());
+        addFile(BackupFile.writeFile(path, entry, reader));
+      }
+    } finally {
+      releaseSpace(requestBytes);
+    }
+  }
+
+  Optional<CutPart> findPart(AttemptId attempt, long epoch) {
+    BackupFile file = files.get(new Key(attempt, true));
+    if (file == null || file.getEntry().getEpoch() != epoch) {
+      return Optional.empty();
+    }
+    try {
+      return Optional.of(file.readPart());
+    } catch (IOException e) {
+      LOGGER.warn("cannot read a cut backup: {}", e.toString());
+      if (e instanceof CorruptFileException) {
+        removeFile(file);
+      }
+      return Optional.empty();
+    }
   }
 
   /** Opens the backup of a log at the first message of {@code range}. */
   LogReader openRange(LogRange range) throws IOException {
-    Optional<Backup> backup = findBackup(range.getSender());
-    StoredRange stored =
-        backup
-            .map(found -> found.rangesByReceiver().get(range.getReceiver()))
-            .filter(found -> found.contains(range))
-            .orElseThrow(
-                () ->
-                    new RpcException(
-                        RpcErrorCode.NOT_FOUND, "the worker has no copy of the messages"));
-    FileChannel file = FileChannel.open(backup.orElseThrow().file());
-    return new LogReader(
-        Channels.newInputStream(file.position(stored.fileOffset())),
-        range.getFirstSequence() - stored.range().getFirstSequence());
-  }
-
-  private static Backup writeRanges(PartBackup part, LogReader reader, Path file)
-      throws IOException {
-    Map<Integer, StoredRange> ranges = new HashMap<>();
-    long fileBytes = 0;
-    try (var output =
-        new BufferedOutputStream(Files.newOutputStream(file), CutService.STREAM_BUFFER_BYTES)) {
-      for (LogRange range : part.getRangesList()) {
-        ranges.put(range.getReceiver(), new StoredRange(range, fileBytes));
-        fileBytes += reader.copyRecords(range.getMessageCount(), output);
-      }
-    } catch (IOException | RuntimeException e) {
-      ScratchDirectory.deleteFile(file);
-      throw e;
+    BackupFile file = files.get(new Key(range.getSender(), false));
+    if (file == null || !file.containsRange(range)) {
+      throw new RpcException(RpcErrorCode.NOT_FOUND, "the worker has no copy of the messages");
     }
-    return new Backup(part.getPart(), file, fileBytes, ranges);
+    return file.openRange(range);
   }
 
-  private synchronized Optional<Backup> findBackup(AttemptId attempt) {
-    return Optional.ofNullable(backups.get(attempt));
-  }
-
-  private synchronized void putBackup(Backup backup) {
-    AttemptId attempt = backup.part().getAttempt();
-    Backup previous = backups.get(attempt);
-    if (previous != null && previous.part().getEpoch() > backup.part().getEpoch()) {
-      // An upload that its sender had abandoned has arrived after a later one.
-      ScratchDirectory.deleteFile(backup.file());
+  /** Deletes the backups whose cut, according to the leader, is no longer current. */
+  void deleteObsoleteFiles() throws InterruptedException {
+    // Listed first, so that the leader's answer knows the run of each.
+    List<BackupFile> candidates = new ArrayList<>(files.values());
+    if (candidates.isEmpty()) {
       return;
     }
-    removeBackup(attempt);
-    totalMemoryBytes += backup.getMemoryBytes();
-    totalFileBytes += backup.fileBytes();
-    while (!backups.isEmpty()
-        && (totalMemoryBytes > MAX_MEMORY_BYTES || totalFileBytes > MAX_FILE_BYTES)) {
-      removeBackup(backups.sequencedKeySet().getFirst());
+    try {
+      RunEpochs current = host.fetchRunEpochs();
+      for (BackupFile file : candidates) {
+        PartBackup entry = file.getEntry();
+        if (current.getEpochsOrDefault(entry.getAttempt().getRun(), Long.MAX_VALUE)
+            > entry.getEpoch()) {
+          removeFile(file);
+        }
+      }
+    } catch (IOException e) {
+      LOGGER.debug("cannot ask the leader for the current epochs: {}", e.toString());
     }
-    backups.put(attempt, backup);
   }
 
-  private synchronized void removeBackup(AttemptId attempt) {
-    Backup backup = backups.remove(attempt);
-    if (backup != null) {
-      totalMemoryBytes -= backup.getMemoryBytes();
-      totalFileBytes -= backup.fileBytes();
-      if (backup.fileBytes() > 0) {
-        ScratchDirectory.deleteFile(backup.file());
-      }
+  private void loadFile(Path path) {
+    try {
+      addFile(BackupFile.openFile(path));
+    } catch (IOException e) {
+      LOGGER.info("deleting the unreadable cut backup {}: {}", path, e.toString());
+      ScratchDirectory.deleteFile(path);
+    }
+  }
+
+  private boolean isRefusedForShortage(long sizeBytes) {
+    long nowNanos = System.nanoTime();
+    return sizeBytes > MAX_BYTES_IN_SHORTAGE
+        && host.wasNearlyFullSince(
+            nowNanos - Math.min(nowNanos - startNanos, SHORTAGE_DURATION.toNanos()));
+  }
+
+  private synchronized void reserveSpace(long sizeBytes) throws RpcException {
+    long spareBytes = host.getAvailableBytes() - MIN_FREE_BYTES - reservedBytes - sizeBytes;
+    if (spareBytes < storedBytes + reservedBytes + sizeBytes || isRefusedForShortage(sizeBytes)) {
+      throw new RpcException(
+          RpcErrorCode.RESOURCE_EXHAUSTED,
+          "the worker has no disk space to spare for a cut backup of " + sizeBytes + " bytes");
+    }
+    reservedBytes += sizeBytes;
+  }
+
+  private synchronized void releaseSpace(long sizeBytes) {
+    reservedBytes -= sizeBytes;
+  }
+
+  private synchronized void addFile(BackupFile file) {
+    BackupFile previous = files.get(new Key(file.getEntry()));
+    if (previous != null && previous.getEntry().getEpoch() > file.getEntry().getEpoch()) {
+      // An upload that its sender had abandoned has arrived after a later one.
+      file.deleteFile();
+      return;
+    }
+    files.put(new Key(file.getEntry()), file);
+    storedBytes += file.getSizeBytes();
+    if (previous != null) {
+      storedBytes -= previous.getSizeBytes();
+      previous.deleteFile();
+    }
+  }
+
+  private synchronized void removeFile(BackupFile file) {
+    if (files.remove(new Key(file.getEntry()), file)) {
+      storedBytes -= file.getSizeBytes();
+      file.deleteFile();
     }
   }
 }

@@ -1,88 +1,111 @@
 package dev.freezeframe.worker.cut;
 
-import static java.util.Objects.requireNonNull;
-
-import dev.freezeframe.protocol.AttemptId;
-import dev.freezeframe.protocol.CutBackup;
-import dev.freezeframe.protocol.LogRange;
-import dev.freezeframe.protocol.PartBackup;
+import dev.freezeframe.protocol.ControlThread;
 import dev.freezeframe.protocol.WorkerAddress;
 import dev.freezeframe.transport.BackgroundLoop;
-import dev.freezeframe.transport.NodeAddress;
 import dev.freezeframe.transport.rpc.CutMethods;
 import dev.freezeframe.transport.rpc.RpcClient;
-import dev.freezeframe.transport.rpc.RpcStream;
-import dev.freezeframe.worker.channel.log.LogReader;
-import java.io.BufferedOutputStream;
-import java.io.IOException;
+import dev.freezeframe.worker.channel.log.LogFiles;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Copies recorded parts and their in-flight messages to a peer, in the background. */
+/**
+ * Copies each recorded cut to a peer at once, and checks that a peer has it for as long as it is
+ * current. Each run has its own {@link BackupRound}s, one at a time.
+ */
 final class BackupUploader implements AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(BackupUploader.class);
 
-  /** Delays the upload until other workers have frozen. A shorter pause uploads nothing. */
-  private static final Duration BACKUP_DELAY = Duration.ofSeconds(1);
+  /** How long an acknowledgement waits if no peer answers, and if one does. */
+  private static final Duration ANSWER_TIMEOUT = Duration.ofMillis(300);
 
-  /** Attempts that were recorded within this time of each other share one upload. */
-  private static final Duration BATCH_WINDOW = Duration.ofMillis(50);
+  private static final Duration COPY_TIMEOUT = Duration.ofMillis(700);
 
-  private static final Duration RETRY_DELAY = Duration.ofSeconds(2);
-  private static final Duration IDLE_TIMEOUT = Duration.ofSeconds(5);
+  private static final Duration HEDGE_DELAY = Duration.ofMillis(80);
+  private static final Duration CHECK_INTERVAL = Duration.ofSeconds(2);
 
-  /** Opens a log of this worker at the first message of a range. */
-  interface RangeOpener {
-    LogReader openRange(LogRange range) throws IOException;
+  /** The backup of one recorded cut. */
+  private static final class Backup {
+    /** Completes when the acknowledgement waits no longer. */
+    final CompletableFuture<Boolean> isCopied = new CompletableFuture<>();
+
+    volatile boolean isAnswered;
+    volatile boolean isNew = true;
+  }
+
+  private static final class RunProgress {
+    volatile boolean hasRound;
+    volatile long nextCheckNanos = System.nanoTime();
+    volatile Optional<WorkerAddress> holder = Optional.empty();
+    volatile boolean hasFailed;
   }
 
   private final RpcClient rpc;
-  private final RangeOpener opener;
+  private final LogFiles logs;
+  private final ControlThread timers;
+  private final Map<LocalAttempt, Backup> backups = new ConcurrentHashMap<>();
+  private final Semaphore wakeups = new Semaphore(0);
+
+  /** Confined to the loop's thread. */
+  private final Map<String, RunProgress> runs = new HashMap<>();
+
+  /**
+   * A platform thread, because the control thread wakes it. Waking a virtual thread can start a
+   * carrier, and a freeze would then wait until that thread has had a CPU.
+   */
   private final BackgroundLoop loop =
-      new BackgroundLoop(Thread.ofVirtual().name("cut-backup"), this::pollBackups);
+      new BackgroundLoop(Thread.ofPlatform().daemon().name("cut-backup"), this::startDueRounds);
 
-  /** When each pending backup is due, on the clock of {@link System#nanoTime}. */
-  private final Map<LocalAttempt, Long> dueNanos = new ConcurrentHashMap<>();
-
-  /** The peer that has the latest backup of each attempt. */
-  private final Map<LocalAttempt, WorkerAddress> holders = new ConcurrentHashMap<>();
-
-  private final Map<AttemptId, WorkerAddress> pendingDiscards = new ConcurrentHashMap<>();
   private volatile List<WorkerAddress> peers = List.of();
 
-  BackupUploader(RpcClient rpc, RangeOpener opener) {
+  BackupUploader(RpcClient rpc, LogFiles logs, ControlThread timers) {
     this.rpc = rpc;
-    this.opener = opener;
+    this.logs = logs;
+    this.timers = timers;
     loop.start();
   }
 
-  void scheduleBackup(LocalAttempt attempt) {
-    dueNanos.put(attempt, System.nanoTime() + BACKUP_DELAY.minus(BATCH_WINDOW).toNanos());
-  }
-
-  void discardBackup(LocalAttempt attempt) {
-    dueNanos.remove(attempt);
-    WorkerAddress holder = holders.remove(attempt);
-    if (holder != null) {
-      pendingDiscards.put(attempt.getEndpoint().getAttempt(), holder);
+  /**
+   * Starts the backup of a newly recorded cut, without blocking. The result completes when a peer
+   * has it, when none accepts it, or after a timeout that keeps a freeze within about a second.
+   */
+  CompletableFuture<Boolean> startBackup(LocalAttempt attempt) {
+    Backup backup = new Backup();
+    backups.put(attempt, backup);
+    if (peers.isEmpty()) {
+      backup.isCopied.complete(false);
+      return backup.isCopied;
     }
-  }
-
-  /** Replaces the peers, and repeats the backups whose holder is no longer one of them. */
-  void setPeers(List<WorkerAddress> newPeers) {
-    peers = newPeers.stream().limit(CutMethods.BACKUP_PEER_COUNT).toList();
-    holders.forEach(
-        (attempt, holder) -> {
-          if (!peers.contains(holder)) {
-            scheduleBackup(attempt);
+    timers.schedule(COPY_TIMEOUT, () -> backup.isCopied.complete(false));
+    timers.schedule(
+        ANSWER_TIMEOUT,
+        () -> {
+          if (!backup.isAnswered) {
+            backup.isCopied.complete(false);
           }
         });
+    wakeups.release();
+    return backup.isCopied;
+  }
+
+  /** Stops checking the backup. The peer keeps it, since a lost attempt is still part of the cut. */
+  void removeAttempt(LocalAttempt attempt) {
+    backups.remove(attempt);
+  }
+
+  void setPeers(List<WorkerAddress> newPeers) {
+    peers = newPeers.stream().limit(CutMethods.BACKUP_PEER_COUNT).toList();
   }
 
   @Override
@@ -90,94 +113,75 @@ final class BackupUploader implements AutoCloseable {
     loop.close();
   }
 
-  /**
-   * Polls instead of being woken by the control thread. Waking a virtual thread can start a
-   * carrier, and a freeze would then wait until that thread has had a CPU.
-   */
-  private void pollBackups() throws InterruptedException {
-    Thread.sleep(BACKUP_DELAY);
-    uploadDueBackups();
-    sendDiscards();
-  }
-
-  private void uploadDueBackups() {
-    long nowNanos = System.nanoTime();
-    Map<LocalAttempt, Long> batch = new HashMap<>(dueNanos);
-    batch.values().removeIf(due -> due - nowNanos > 0);
-    Map<LocalAttempt, PartBackup> parts = new HashMap<>();
-    for (LocalAttempt attempt : batch.keySet()) {
-      // The ranges are read first, so that a part which is still current is covered by them.
-      PartBackup.Builder backup =
-          PartBackup.newBuilder().addAllRanges(attempt.getEndpoint().getUnconsumedRanges());
-      attempt
-          .readRecordedPart()
-          .ifPresent(part -> parts.put(attempt, backup.setPart(part).build()));
-    }
-    if (!parts.isEmpty()) {
-      Optional<WorkerAddress> holder =
-          uploadToAnyPeer(CutBackup.newBuilder().addAllParts(parts.values()).build());
-      parts
-          .keySet()
-          .forEach(attempt -> recordOutcome(attempt, requireNonNull(batch.get(attempt)), holder));
-    }
-    batch.forEach(dueNanos::remove);
-  }
-
-  private void recordOutcome(
-      LocalAttempt attempt, long uploadedDueNanos, Optional<WorkerAddress> holder) {
-    if (holder.isEmpty()) {
-      dueNanos.replace(attempt, uploadedDueNanos, System.nanoTime() + RETRY_DELAY.toNanos());
-      return;
-    }
-    holders.put(attempt, holder.get());
-    if (!dueNanos.containsKey(attempt)) {
-      // The attempt was removed during the upload.
-      discardBackup(attempt);
-    }
-  }
-
-  private Optional<WorkerAddress> uploadToAnyPeer(CutBackup backup) {
-    for (WorkerAddress peer : peers) {
-      if (tryUpload(peer, backup)) {
-        return Optional.of(peer);
-      }
-    }
-    return Optional.empty();
-  }
-
-  /** Sends each discard once, since the holder evicts old backups in any case. */
-  private void sendDiscards() {
-    Map<WorkerAddress, CutBackup.Builder> requests = new HashMap<>();
-    Map.copyOf(pendingDiscards)
-        .forEach(
-            (attempt, holder) -> {
-              pendingDiscards.remove(attempt);
-              requests.computeIfAbsent(holder, _ -> CutBackup.newBuilder()).addDiscarded(attempt);
-            });
-    requests.forEach((holder, request) -> tryUpload(holder, request.build()));
-  }
-
-  private boolean tryUpload(WorkerAddress peer, CutBackup backup) {
-    try (RpcStream stream =
-        rpc.openStream(NodeAddress.of(peer), CutMethods.STORE_BACKUP, backup, IDLE_TIMEOUT)) {
-      var output =
-          new BufferedOutputStream(stream.getOutputStream(), CutService.STREAM_BUFFER_BYTES);
-      for (PartBackup part : backup.getPartsList()) {
-        for (LogRange range : part.getRangesList()) {
-          try (LogReader reader = opener.openRange(range)) {
-            reader.copyRecords(range.getMessageCount(), output);
+  private void startDueRounds() throws InterruptedException {
+    var _ = wakeups.tryAcquire(CHECK_INTERVAL.toMillis() / 4, TimeUnit.MILLISECONDS);
+    wakeups.drainPermits();
+    Map<String, Map<LocalAttempt, Backup>> backupsByRun = new HashMap<>();
+    backups.forEach(
+        (attempt, backup) ->
+            backupsByRun
+                .computeIfAbsent(attempt.getEndpoint().getAttempt().getRun(), _ -> new HashMap<>())
+                .put(attempt, backup));
+    runs.keySet().retainAll(backupsByRun.keySet());
+    backupsByRun.forEach(
+        (run, batch) -> {
+          RunProgress progress = runs.computeIfAbsent(run, _ -> new RunProgress());
+          if (progress.hasRound) {
+            return;
           }
+          boolean hasNew = batch.values().stream().anyMatch(backup -> backup.isNew);
+          if (hasNew) {
+            batch.values().removeIf(backup -> !backup.isNew);
+          }
+          if (hasNew || System.nanoTime() - progress.nextCheckNanos >= 0) {
+            progress.hasRound = true;
+            Thread.startVirtualThread(
+                () -> runRound(run, progress, batch, hasNew ? HEDGE_DELAY : CHECK_INTERVAL));
+          }
+        });
+  }
+
+  private void runRound(
+      String run, RunProgress progress, Map<LocalAttempt, Backup> batch, Duration hedgeDelay) {
+    try {
+      BackupRound round = new BackupRound(rpc, logs);
+      boolean hasCut = false;
+      for (Map.Entry<LocalAttempt, Backup> entry : batch.entrySet()) {
+        entry.getValue().isNew = false;
+        if (round.addAttempt(entry.getKey())) {
+          hasCut = true;
+        } else {
+          backups.remove(entry.getKey(), entry.getValue());
         }
       }
-      output.close();
-      return stream.getInputStream().read() < 0;
-    } catch (IOException e) {
+      List<WorkerAddress> candidates = new ArrayList<>(peers);
+      if (hasCut && !candidates.isEmpty()) {
+        candidates.sort(Comparator.comparing(peer -> !progress.holder.equals(Optional.of(peer))));
+        progress.holder =
+            round.copyToAnyPeer(
+                candidates,
+                hedgeDelay,
+                () -> batch.values().forEach(backup -> backup.isAnswered = true));
+        reportOutcome(run, progress, round);
+      }
+      batch.values().forEach(backup -> backup.isCopied.complete(progress.holder.isPresent()));
+    } catch (InterruptedException _) {
+      // The worker is stopping.
+    } finally {
+      progress.nextCheckNanos = System.nanoTime() + CHECK_INTERVAL.toNanos();
+      progress.hasRound = false;
+      wakeups.release();
+    }
+  }
+
+  private static void reportOutcome(String run, RunProgress progress, BackupRound round) {
+    if (progress.holder.isEmpty() && !progress.hasFailed) {
       LOGGER
           .atWarn()
-          .addKeyValue("peer", peer.getWorker())
-          .addKeyValue("cause", e.getMessage())
-          .log("cannot update a cut backup");
-      return false;
+          .addKeyValue("run", run)
+          .addKeyValue("cause", round.getLastFailure())
+          .log("cannot update a cut backup, retrying");
     }
+    progress.hasFailed = progress.holder.isEmpty();
   }
 }

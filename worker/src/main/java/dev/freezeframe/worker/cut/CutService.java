@@ -1,5 +1,9 @@
 package dev.freezeframe.worker.cut;
 
+import dev.freezeframe.protocol.ControlThread;
+import java.time.Duration;
+import dev.freezeframe.transport.BackgroundLoop;
+import dev.freezeframe.protocol.CutPart;
 import dev.freezeframe.protocol.AttemptId;
 import dev.freezeframe.protocol.CutParts;
 import dev.freezeframe.protocol.CutPartsRequest;
@@ -7,7 +11,6 @@ import dev.freezeframe.protocol.LogRange;
 import dev.freezeframe.protocol.MessagesRequest;
 import dev.freezeframe.protocol.WorkerAddress;
 import dev.freezeframe.transport.rpc.CutMethods;
-import dev.freezeframe.transport.rpc.RpcClient;
 import dev.freezeframe.transport.rpc.RpcErrorCode;
 import dev.freezeframe.transport.rpc.RpcException;
 import dev.freezeframe.transport.rpc.RpcServer;
@@ -30,30 +33,46 @@ import java.util.concurrent.ConcurrentHashMap;
 public final class CutService implements AutoCloseable {
   static final int STREAM_BUFFER_BYTES = 64 << 10;
 
+  /** A reply ends with the part that reaches this size. */
+  private static final int REPLY_BYTES = 4 << 20;
+
+  private static final Duration CLEANUP_INTERVAL = Duration.ofSeconds(20);
+
   private final Map<AttemptId, LocalAttempt> attempts = new ConcurrentHashMap<>();
   private final LogFiles logs;
   private final BackupStore backups;
   private final BackupUploader uploader;
+  private final BackgroundLoop cleanup =
+      new BackgroundLoop(Thread.ofVirtual().name("cut-cleanup"), this::deleteObsoleteBackups);
 
-  private CutService(RpcClient rpc, LogFiles logs, BackupStore backups) {
+  private CutService(LogFiles logs, BackupStore backups, BackupUploader uploader) {
     this.logs = logs;
     this.backups = backups;
-    this.uploader = new BackupUploader(rpc, this::openLiveRange);
+    this.uploader = uploader;
+    cleanup.start();
   }
 
   /** Registers the methods of {@link CutMethods} with {@code transport}. */
-  public static CutService start(Transport transport, LogFiles logs, Path backupDirectory)
+  public static CutService start(
+      Transport transport,
+      LogFiles logs,
+      ControlThread timers,
+      Path backupDirectory,
+      BackupHost host)
       throws IOException {
-    BackupStore backups = new BackupStore(backupDirectory);
-    CutService service = new CutService(transport.getRpcClient(), logs, backups);
+    BackupStore backups = new BackupStore(backupDirectory, host);
+    CutService service =
+        new CutService(logs, backups, new BackupUploader(transport.getRpcClient(), logs, timers));
     RpcServer server = transport.getRpcServer();
     server.registerMethod(CutMethods.GET_PARTS, (_, request) -> service.getParts(request));
     server.registerStream(
         CutMethods.READ_MESSAGES,
         (_, request, stream) -> service.writeMessages(request, stream.getOutputStream()));
+    server.registerMethod(
+        CutMethods.FIND_MISSING_BACKUPS, (_, request) -> backups.findMissingEntries(request));
     server.registerStream(
         CutMethods.STORE_BACKUP,
-        (_, backup, stream) -> backups.storeBackup(backup, stream.getInputStream()));
+        (_, request, stream) -> backups.storeEntries(request, stream.getInputStream()));
     return service;
   }
 
@@ -61,14 +80,14 @@ public final class CutService implements AutoCloseable {
   public LocalAttempt addAttempt(Endpoint endpoint) {
     LocalAttempt attempt = new LocalAttempt(endpoint);
     attempts.put(endpoint.getAttempt(), attempt);
-    endpoint.setCutListener(() -> uploader.scheduleBackup(attempt));
+    endpoint.setCutListener(() -> uploader.startBackup(attempt));
     return attempt;
   }
 
-  /** Stops serving the attempt and has its backup deleted. Does not block. */
+  /** Stops serving the attempt. Does not block. */
   public void removeAttempt(LocalAttempt attempt) {
     attempts.remove(attempt.getEndpoint().getAttempt(), attempt);
-    uploader.discardBackup(attempt);
+    uploader.removeAttempt(attempt);
   }
 
   /** Replaces the candidates for backups, in order of preference. */
@@ -79,23 +98,43 @@ public final class CutService implements AutoCloseable {
   @Override
   public void close() {
     uploader.close();
+    cleanup.close();
+  }
+
+  private void deleteObsoleteBackups() throws InterruptedException {
+    Thread.sleep(CLEANUP_INTERVAL);
+    backups.deleteObsoleteFiles();
   }
 
   private CutParts getParts(CutPartsRequest request) {
     CutParts.Builder parts = CutParts.newBuilder();
+    long replyBytes = 0;
     for (AttemptId id : request.getAttemptsList()) {
-      Optional<LocalAttempt> attempt = Optional.ofNullable(attempts.get(id));
-      if (request.hasEpoch()) {
-        attempt
-            .flatMap(LocalAttempt::readRecordedPart)
-            .or(() -> backups.findPart(id))
-            .filter(part -> part.getEpoch() == request.getEpoch())
-            .ifPresent(parts::addParts);
-      } else {
-        attempt.map(LocalAttempt::readLivePart).ifPresent(parts::addParts);
+      if (replyBytes >= REPLY_BYTES) {
+        parts.addRemainingAttempts(id);
+        continue;
       }
+      Optional<CutPart> part =
+          findPart(id, request)
+              .map(found -> request.getOmitsVariables() ? omitVariables(found) : found);
+      part.ifPresent(parts::addParts);
+      replyBytes += part.map(CutPart::getSerializedSize).orElse(0);
     }
     return parts.build();
+  }
+
+  private Optional<CutPart> findPart(AttemptId id, CutPartsRequest request) {
+    Optional<LocalAttempt> attempt = Optional.ofNullable(attempts.get(id));
+    return request.hasEpoch()
+        ? attempt
+            .flatMap(LocalAttempt::readRecordedPart)
+            .filter(part -> part.getEpoch() == request.getEpoch())
+            .or(() -> backups.findPart(id, request.getEpoch()))
+        : attempt.map(LocalAttempt::readLivePart);
+  }
+
+  private static CutPart omitVariables(CutPart part) {
+    return part.toBuilder().setEndpoint(part.getEndpoint().toBuilder().clearVariables()).build();
   }
 
   private void writeMessages(MessagesRequest request, OutputStream target)
@@ -116,19 +155,17 @@ public final class CutService implements AutoCloseable {
     if (request.hasSaved()) {
       return logs.openSaved(range, request.getSaved());
     }
-    return attempts.containsKey(range.getSender())
-        ? openLiveRange(range)
-        : backups.openRange(range);
+    LocalAttempt sender = attempts.get(range.getSender());
+    return sender == null
+        ? backups.openRange(range)
+        : openLiveRange(logs, sender.getEndpoint(), range);
   }
 
-  private LogReader openLiveRange(LogRange range) throws IOException {
+  static LogReader openLiveRange(LogFiles logs, Endpoint sender, LogRange range)
+      throws IOException {
     LogView view =
-        Optional.ofNullable(attempts.get(range.getSender()))
-            .flatMap(
-                attempt ->
-                    attempt
-                        .getEndpoint()
-                        .findLogView(range.getReceiver(), range.getFirstSequence()))
+        sender
+            .findLogView(range.getReceiver(), range.getFirstSequence())
             .orElseThrow(
                 () ->
                     new RpcException(

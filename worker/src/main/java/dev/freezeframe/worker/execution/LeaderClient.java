@@ -1,5 +1,7 @@
 package dev.freezeframe.worker.execution;
 
+import dev.freezeframe.transport.rpc.CutMethods;
+import dev.freezeframe.protocol.RunEpochs;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.Empty;
 import com.google.protobuf.MessageLite;
@@ -76,6 +78,10 @@ final class LeaderClient implements AutoCloseable {
 
   List<WorkerAddress> locateBundle(AttemptId attempt) throws RpcException, InterruptedException {
     return callLeader(StorageMethods.LOCATE_BUNDLE, attempt).getWorkersList();
+  }
+
+  RunEpochs getRunEpochs() throws RpcException, InterruptedException {
+    return callLeader(CutMethods.GET_RUN_EPOCHS, Empty.getDefaultInstance());
   }
 
   List<WorkerAddress> locateConsumer(AttemptId producer) throws RpcException, InterruptedException {

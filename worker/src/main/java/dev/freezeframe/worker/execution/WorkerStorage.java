@@ -1,5 +1,7 @@
 package dev.freezeframe.worker.execution;
 
+import dev.freezeframe.worker.cut.BackupHost;
+import dev.freezeframe.protocol.RunEpochs;
 import com.google.protobuf.Empty;
 import dev.freezeframe.action.DigestCache;
 import dev.freezeframe.artifact.store.BlobStore;
@@ -36,7 +38,7 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 
 /** One worker's blob store, connected to its peers and to the leader. */
-public final class WorkerStorage implements SavedLogFetcher, Closeable {
+public final class WorkerStorage implements SavedLogFetcher, BackupHost, Closeable {
   private final StorageClient client;
   private final BlobStore store;
   private final PinnedBundles pins;
@@ -78,6 +80,8 @@ public final class WorkerStorage implements SavedLogFetcher, Closeable {
     StorageServer.registerHandler(
         server, StorageMethods.READ_LOG, (request, _) -> logs.readPage(request));
     StorageServer.registerHandler(
+        server, StorageMethods.READ_CHANNEL_LOG, (range, _) -> RemoteLogStream.readRange(store, range));
+    StorageServer.registerHandler(
         server,
         StorageMethods.COMPARE_HOST_FILES,
         (request, _) -> HostFiles.compareFiles(request, digests));
@@ -113,10 +117,36 @@ public final class WorkerStorage implements SavedLogFetcher, Closeable {
       try {
         return store.openBlob(log);
       } catch (MissingBlobException _) {
+        if (log.getSizeBytes() > getAvailableBytes() - store.getSpace().getHeadroomBytes()) {
+          // Only the sender's disk may limit a queue.
+          return new RemoteLogStream(
+              log,
+              client.sortByHealth(holders),
+              client::readChannelLog,
+              () -> {
+                reportUnreachableWorkers();
+                return client.sortByHealth(leader.locateBundle(sender));
+              });
+        }
         fetchLog(sender, log, holders, reservation);
         return store.openBlob(log);
       }
     }
+  }
+
+  @Override
+  public long getAvailableBytes() {
+    return store.getSpace().getAvailableBytes();
+  }
+
+  @Override
+  public boolean wasNearlyFullSince(long startNanos) {
+    return diskMonitor.wasNearlyFullSince(startNanos);
+  }
+
+  @Override
+  public RunEpochs fetchRunEpochs() throws IOException, InterruptedException {
+    return leader.getRunEpochs();
   }
 
   private void fetchLog(

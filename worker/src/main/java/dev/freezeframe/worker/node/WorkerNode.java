@@ -64,7 +64,7 @@ public final class WorkerNode implements AutoCloseable {
     // First, because it waits until the processes of the previous incarnation are gone.
     launcher = LinuxSandboxLauncher.create(createLauncherOptions(directory, config));
     storage = new WorkerStorage(transport, config, incarnation, dataDirectory);
-    channels = ChannelService.start(transport, dataDirectory.resolve("channels"), storage);
+    channels = ChannelService.start(transport, dataDirectory.resolve("channels"), storage, storage);
     execution = ExecutionService.start(storage, launcher, channels, dataDirectory);
     // Only now, because the files of the previous incarnation may have filled the disk.
     storage.getStore().getSpace().evictBlobs(0);

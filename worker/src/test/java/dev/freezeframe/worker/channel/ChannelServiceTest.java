@@ -1,5 +1,15 @@
 package dev.freezeframe.worker.channel;
 
+import java.io.RandomAccessFile;
+import java.net.ServerSocket;
+import java.net.InetAddress;
+import java.util.Collections;
+import dev.freezeframe.protocol.Topology;
+import dev.freezeframe.protocol.AttemptId;
+import dev.freezeframe.protocol.CutParts;
+import dev.freezeframe.worker.channel.log.ScratchDirectory;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -228,15 +238,96 @@ class ChannelServiceTest {
   }
 
   @Test
-  void deletesBackupOfDestroyedAttempt() {
+  void backupIsRepeatedAfterItsLossAndOutlivesItsAttempt() throws IOException {
     workers.sender.freeze(new Epoch(2));
     await().atMost(TIMEOUT).until(() -> getParts(workers.receiver, new Epoch(2)).size() == 1);
 
+    try (Stream<Path> files = Files.list(directory.resolve("worker-1/backups"))) {
+      files.forEach(ScratchDirectory::deleteFile);
+    }
+    await().atMost(TIMEOUT).until(() -> getParts(workers.receiver, new Epoch(2)).size() == 1);
     workers.sender.endpoint().destroy();
 
     await()
         .atMost(TIMEOUT)
-        .untilAsserted(() -> assertThat(getParts(workers.receiver, new Epoch(2))).isEmpty());
+        .during(Duration.ofSeconds(2))
+        .until(() -> getParts(workers.receiver, new Epoch(2)).size() == 1);
+  }
+
+  @Test
+  void cutIsReportedOnlyAfterItsBackupStep() {
+    Endpoint endpoint = (Endpoint) workers.sender.endpoint().getTaskEndpoint();
+    CompletableFuture<Boolean> backup = new CompletableFuture<>();
+    CompletableFuture<List<Integer>> recorded = new CompletableFuture<>();
+    endpoint.setCutListener(() -> backup);
+
+    endpoint.recordCut(new Epoch(2), recorded::complete);
+
+    assertThat(recorded).isNotDone();
+    backup.complete(true);
+    assertThat(recorded).isDone();
+  }
+
+  @Test
+  void cutIsReportedAlthoughNoPeerAnswers() throws IOException {
+    try (ServerSocket silentPeer = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+      var peer = workers.receiver.address().toBuilder().setPort(silentPeer.getLocalPort());
+      workers.sender.service().applyTopology(Topology.newBuilder().addPeers(peer).build());
+      CompletableFuture<List<Integer>> recorded = new CompletableFuture<>();
+
+      workers.sender.endpoint().getTaskEndpoint().recordCut(new Epoch(2), recorded::complete);
+
+      assertThat(recorded).succeedsWithin(TIMEOUT);
+    }
+  }
+
+  @Test
+  void replyWithLargePartsNamesTheRemainingAttempts() throws IOException {
+    try (Task sender = workers.sender.connect()) {
+      sender.setState("first", "x".repeat(3 << 20));
+      sender.setState("second", "x".repeat(3 << 20));
+    }
+    AttemptId attempt = workers.sender.attempt();
+    var request = CutPartsRequest.newBuilder().addAllAttempts(Collections.nCopies(20, attempt));
+
+    CutParts reply =
+        workers
+            .coordinator
+            .getRpcClient()
+            .call(NodeAddress.of(workers.sender.address()), CutMethods.GET_PARTS, request.build(), TIMEOUT);
+
+    assertThat(reply.getPartsCount()).isOne();
+    assertThat(reply.getRemainingAttemptsCount()).isEqualTo(19);
+  }
+
+  /** The offsets are those of the file's header, a record's length and a payload. */
+  @ParameterizedTest
+  @CsvSource({"0,true", "8,true", "100000,true", "0,false", "100000,false"})
+  void corruptLiveLogIsNeitherDeliveredNorSaved(int fileOffset, boolean isPulled) throws Exception {
+    workers.updateSource(ChannelSource.newBuilder());
+    CompletableFuture<Boolean> failure = new CompletableFuture<>();
+    workers.sender.endpoint().setLogFailureListener(() -> failure.complete(true));
+    Path log = workers.sender.endpoint().listLogFiles().getFirst();
+    try (Task sender = workers.sender.connect()) {
+      sender.send("receiver", new byte[2 << 20]);
+      // This waits until the first message has left the memory.
+      sender.send("receiver", new byte[1]);
+    }
+    try (RandomAccessFile file = new RandomAccessFile(log.toFile(), "rw")) {
+      file.seek(fileOffset);
+      file.write(0x7f);
+    }
+
+    if (isPulled) {
+      workers.updateSource(ChannelSource.newBuilder().setLive(workers.sender.address()));
+      try (Task receiver = workers.receiver.connect()) {
+        var receive = new FutureTask<>(() -> receiver.receive());
+        Thread.ofPlatform().daemon().start(receive);
+        assertThat(failure).succeedsWithin(Duration.ofSeconds(30));
+        assertThat(receive.isDone()).isFalse();
+      }
+    }
+    assertThatThrownBy(() -> workers.sender.endpoint().seal()).hasMessageContaining("is corrupt");
   }
 
   @Test

@@ -1,5 +1,6 @@
 package dev.freezeframe.worker.channel;
 
+import dev.freezeframe.worker.cut.FakeBackupHost;
 import dev.freezeframe.protocol.AttemptId;
 import dev.freezeframe.protocol.ChannelSource;
 import dev.freezeframe.protocol.Epoch;
@@ -85,9 +86,11 @@ final class WorkerPair implements AutoCloseable {
       throws IOException {
     String worker = "worker-" + task;
     Transport transport = createTransport(NodeIdentity.ofWorker(worker));
+    FakeBackupHost backupHost = new FakeBackupHost();
+    backupHost.setEpoch("r-1", 2);
     ChannelService service =
         ChannelService.start(
-            transport, directory.resolve(worker), (_, _, _) -> Files.newInputStream(savedLogFile));
+            transport, directory.resolve(worker), (_, _, _) -> Files.newInputStream(savedLogFile), backupHost);
     service.extendLease(System.nanoTime() + Duration.ofHours(1).toNanos());
     InetAddress host = InetAddress.getLoopbackAddress();
     WorkerAddress address =

@@ -63,6 +63,12 @@ final class ChannelLog {
         : new LogView(entry.getKey(), entry.getValue(), spilledBytes, copyTail());
   }
 
+  /** Returns an upper bound of the size of the records from {@code firstSequence} on. */
+  long getMaxBytesFrom(long firstSequence) {
+    Map.Entry<Long, Long> entry = offsetsBySequence.floorEntry(firstSequence);
+    return getSizeBytes() - (entry == null ? 0 : entry.getValue());
+  }
+
   long getSpilledBytes() {
     return spilledBytes;
   }

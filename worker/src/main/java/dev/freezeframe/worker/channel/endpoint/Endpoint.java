@@ -1,5 +1,7 @@
 package dev.freezeframe.worker.channel.endpoint;
 
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import dev.freezeframe.protocol.AttemptId;
 import dev.freezeframe.protocol.ChannelSource;
 import dev.freezeframe.protocol.CutPart;
@@ -55,6 +57,7 @@ public final class Endpoint implements TaskEndpoint {
     private final CutPart.Stage recordedStage = stage;
     private final List<String> waitingCalls = dispatcher.describeWaitingCalls();
     private @Nullable PartSnapshot part;
+    CompletableFuture<?> backup = CompletableFuture.completedFuture(true);
 
     Cut(Epoch epoch) {
       this.epoch = epoch;
@@ -75,7 +78,7 @@ public final class Endpoint implements TaskEndpoint {
   private final Variables variables = new Variables();
   private final CallDispatcher dispatcher;
   private final List<Runnable> safepointCallbacks = new ArrayList<>();
-  private Runnable cutListener = () -> {};
+  private Supplier<CompletableFuture<?>> cutListener = () -> CompletableFuture.completedFuture(true);
   private CutPart.Stage stage = CutPart.Stage.NOT_STARTED;
   private Optional<Cut> cut = Optional.empty();
 
@@ -91,8 +94,11 @@ public final class Endpoint implements TaskEndpoint {
     return attempt;
   }
 
-  /** Sets an action that follows each newly recorded cut. It must not block. */
-  public void setCutListener(Runnable listener) {
+  /**
+   * Sets an action that follows each newly recorded cut and must not block. The cut is reported as
+   * recorded once its result has completed.
+   */
+  public void setCutListener(Supplier<CompletableFuture<?>> listener) {
     synchronized (context) {
       cutListener = listener;
     }
@@ -178,15 +184,23 @@ public final class Endpoint implements TaskEndpoint {
   @Override
   public void recordCut(Epoch epoch, Consumer<List<Integer>> onRecorded) {
     List<Integer> consumedSenders;
+    CompletableFuture<?> backup;
     synchronized (context) {
       dispatcher.suspendCalls();
       if (cut.isEmpty() || !cut.get().epoch.equals(epoch)) {
         cut = Optional.of(new Cut(epoch));
-        cutListener.run();
+        cut.get().backup = cutListener.get();
       }
       consumedSenders = inbox.getConsumedSenders();
+      backup = cut.get().backup;
     }
-    onRecorded.accept(consumedSenders);
+    var _ = backup.thenRun(() -> onRecorded.accept(consumedSenders));
+  }
+
+  public boolean hasRecordedCut(Epoch epoch) {
+    synchronized (context) {
+      return cut.isPresent() && cut.get().epoch.equals(epoch);
+    }
   }
 
   @Override
@@ -239,6 +253,14 @@ public final class Endpoint implements TaskEndpoint {
   public List<LogRange> getUnconsumedRanges() {
     synchronized (context) {
       return outbox.getUnconsumedRanges();
+    }
+  }
+
+  /** Returns an upper bound of the size of the records in {@code range}. */
+  public long getMaxRangeBytes(LogRange range) {
+    synchronized (context) {
+      OutboundChannel channel = outbox.findChannel(range.getReceiver());
+      return channel == null ? 0 : channel.getLog().getMaxBytesFrom(range.getFirstSequence());
     }
   }
 

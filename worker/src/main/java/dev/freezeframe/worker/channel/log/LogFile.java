@@ -18,15 +18,26 @@ final class LogFile {
 
   private LogFile() {}
 
-  /** Writes records without fsync: a live log is lost together with its attempt. */
-  static void writeRecords(Path path, long offset, ByteString records) throws IOException {
+  /**
+   * Writes records without fsync: a live log is lost together with its attempt. They may repeat
+   * earlier ones, and what is new is added to {@code checksums}.
+   */
+  static void writeRecords(Path path, BlockChecksums checksums, long offset, ByteString records)
+      throws IOException {
+    ByteString bytes = offset == 0 ? LogFormat.FILE_HEADER.concat(records) : records;
+    long fileOffset = offset == 0 ? 0 : HEADER_BYTES + offset;
     try (FileChannel file =
         FileChannel.open(path, StandardOpenOption.CREATE, StandardOpenOption.WRITE)) {
-      if (offset == 0) {
-        LogFormat.FILE_HEADER.writeTo(Channels.newOutputStream(file));
-      }
-      records.writeTo(Channels.newOutputStream(file.position(HEADER_BYTES + offset)));
+      bytes.writeTo(Channels.newOutputStream(file.position(fileOffset)));
     }
+    int repeatedBytes = (int) Math.min(checksums.getSizeBytes() - fileOffset, bytes.size());
+    bytes.substring(repeatedBytes).asReadOnlyByteBufferList().forEach(checksums::appendBytes);
+  }
+
+  /** Returns the verified bytes between two offsets of a live log. */
+  static InputStream openLiveRange(
+      Path path, BlockChecksums checksums, long startOffset, long endOffset) throws IOException {
+    return checksums.openRange(path, HEADER_BYTES + startOffset, HEADER_BYTES + endOffset);
   }
 
   /**
@@ -48,16 +59,16 @@ final class LogFile {
     }
   }
 
-  /** Closes {@code file}. */
-  static ByteString readRange(InputStream file, long offset, int length) throws IOException {
-    try (var range = new DataInputStream(openRange(file, offset, offset + length))) {
+  /** Reads exactly {@code length} bytes, and closes {@code input}. */
+  static ByteString readBytes(InputStream input, int length) throws IOException {
+    try (var range = new DataInputStream(input)) {
       byte[] bytes = new byte[length];
       range.readFully(bytes);
       return UnsafeByteOperations.unsafeWrap(bytes);
     }
   }
 
-  /** Ends at a fixed offset, because the file of a live log grows while it is read. */
+  /** Ends at a fixed offset, and fails if the file ends earlier. */
   private static final class RangeStream extends InputStream {
     private final InputStream file;
     private final long endOffset;

@@ -1,5 +1,7 @@
 package dev.freezeframe.worker.channel.log;
 
+import java.io.OutputStream;
+import java.nio.file.NoSuchFileException;
 import com.google.protobuf.ByteString;
 import dev.freezeframe.protocol.AttemptId;
 import dev.freezeframe.protocol.Identifiers;
@@ -17,7 +19,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
@@ -41,6 +42,9 @@ public final class LogFiles implements LogStorage, AutoCloseable {
   private final Path directory;
   private final SavedLogFetcher fetcher;
   private final Map<AttemptId, Consumer<IOException>> failureListeners = new ConcurrentHashMap<>();
+
+  /** The checksums of each live log, by sender and receiver. */
+  private final Map<AttemptId, Map<Integer, BlockChecksums>> checksums = new ConcurrentHashMap<>();
 
   /** One thread, so that sealing and deleting a log follow every earlier write. */
   private final ThreadPoolExecutor diskExecutor =
@@ -68,7 +72,7 @@ public final class LogFiles implements LogStorage, AutoCloseable {
   }
 
   /**
-   * Reports each failure of {@link #writeChunks} for {@code sender}, until its logs are deleted.
+   * Reports each failure of {@link #writeChunks} and {@link #readSpilled} for {@code sender}, until its logs are deleted.
    */
   public void setFailureListener(AttemptId sender, Consumer<IOException> listener) {
     failureListeners.put(sender, listener);
@@ -85,12 +89,22 @@ public final class LogFiles implements LogStorage, AutoCloseable {
         });
   }
 
-  /** Writes the last chunks of a sender, and waits for them and for all earlier ones. */
+  /** Writes the last chunks of a sender, waits for all earlier ones, and verifies the files. */
   public void completeLogs(AttemptId sender, List<Chunk> chunks) throws IOException {
     Optional<IOException> failure =
         CompletableFuture.supplyAsync(() -> tryWriteChunks(sender, chunks), diskExecutor).join();
     if (failure.isPresent()) {
       throw failure.get();
+    }
+    for (var log : checksums.getOrDefault(sender, Map.of()).entrySet()) {
+      Path path = getPath(sender, log.getKey());
+      long sizeBytes = log.getValue().getSizeBytes();
+      try (InputStream content = log.getValue().openRange(path, 0, sizeBytes)) {
+        content.transferTo(OutputStream.nullOutputStream());
+      }
+      if (Files.size(path) != sizeBytes) {
+        throw new CorruptFileException("%s is longer than %d bytes".formatted(path, sizeBytes));
+      }
     }
   }
 
@@ -99,9 +113,10 @@ public final class LogFiles implements LogStorage, AutoCloseable {
     failureListeners.remove(sender);
     if (!receivers.isEmpty()) {
       diskExecutor.execute(
-          () ->
-              receivers.forEach(
-                  receiver -> ScratchDirectory.deleteFile(getPath(sender, receiver))));
+          () -> {
+            checksums.remove(sender);
+            receivers.forEach(receiver -> ScratchDirectory.deleteFile(getPath(sender, receiver)));
+          });
     }
   }
 
@@ -113,13 +128,18 @@ public final class LogFiles implements LogStorage, AutoCloseable {
       int length,
       Consumer<Optional<ByteString>> onRead) {
     diskExecutor.execute(
-        () ->
-            onRead.accept(
-                tryRead(
-                    sender,
-                    () -> Files.newInputStream(getPath(sender, receiver)),
-                    offset,
-                    length)));
+        () -> {
+          Optional<ByteString> read = Optional.empty();
+          try {
+            InputStream range = openSpilled(sender, receiver, offset, offset + length);
+            read = Optional.of(LogFile.readBytes(range, length));
+          } catch (IOException e) {
+            // This is the only copy, so the sender has to run again.
+            logFailure("read", sender, e);
+            failureListeners.getOrDefault(sender, _ -> {}).accept(e);
+          }
+          onRead.accept(read);
+        });
   }
 
   @Override
@@ -130,7 +150,7 @@ public final class LogFiles implements LogStorage, AutoCloseable {
       int length,
       Consumer<Optional<ByteString>> onRead) {
     fetchExecutor.execute(
-        () -> onRead.accept(tryRead(sender, () -> openSavedLog(sender, saved), offset, length)));
+        () -> onRead.accept(tryReadSaved(sender, saved, offset, length)));
   }
 
   /** Opens a live log at the first message of {@code range}. */
@@ -138,10 +158,9 @@ public final class LogFiles implements LogStorage, AutoCloseable {
     int tailIndex = (int) Math.max(0, view.startOffset() - view.spilledBytes());
     InputStream records = view.tail().substring(tailIndex).newInput();
     if (view.startOffset() < view.spilledBytes()) {
-      InputStream file = Files.newInputStream(getPath(range.getSender(), range.getReceiver()));
-      records =
-          new SequenceInputStream(
-              LogFile.openRange(file, view.startOffset(), view.spilledBytes()), records);
+      InputStream spilled =
+          openSpilled(range.getSender(), range.getReceiver(), view.startOffset(), view.spilledBytes());
+      records = new SequenceInputStream(spilled, records);
     }
     return new LogReader(records, range.getFirstSequence() - view.startSequence());
   }
@@ -160,6 +179,16 @@ public final class LogFiles implements LogStorage, AutoCloseable {
     fetchExecutor.shutdownNow();
   }
 
+  private InputStream openSpilled(AttemptId sender, int receiver, long startOffset, long endOffset)
+      throws IOException {
+    Path path = getPath(sender, receiver);
+    BlockChecksums log = checksums.getOrDefault(sender, Map.of()).get(receiver);
+    if (log == null) {
+      throw new NoSuchFileException(path.toString());
+    }
+    return LogFile.openLiveRange(path, log, startOffset, endOffset);
+  }
+
   private InputStream openSavedLog(AttemptId sender, SavedChannel saved)
       throws IOException, InterruptedException {
     return fetcher.openLog(sender, saved.getState().getLog(), saved.getHoldersList());
@@ -168,7 +197,11 @@ public final class LogFiles implements LogStorage, AutoCloseable {
   private Optional<IOException> tryWriteChunks(AttemptId sender, List<Chunk> chunks) {
     try {
       for (Chunk chunk : chunks) {
-        LogFile.writeRecords(getPath(sender, chunk.receiver()), chunk.offset(), chunk.records());
+        BlockChecksums log =
+            checksums
+                .computeIfAbsent(sender, _ -> new ConcurrentHashMap<>())
+                .computeIfAbsent(chunk.receiver(), _ -> new BlockChecksums());
+        LogFile.writeRecords(getPath(sender, chunk.receiver()), log, chunk.offset(), chunk.records());
       }
       return Optional.empty();
     } catch (IOException e) {
@@ -177,10 +210,11 @@ public final class LogFiles implements LogStorage, AutoCloseable {
   }
 
   /** Any failure makes the receiver retry, since a pull without an answer would wait forever. */
-  private static Optional<ByteString> tryRead(
-      AttemptId sender, Callable<InputStream> openFile, long offset, int length) {
+  private Optional<ByteString> tryReadSaved(
+      AttemptId sender, SavedChannel saved, long offset, int length) {
     try {
-      return Optional.of(LogFile.readRange(openFile.call(), offset, length));
+      InputStream range = LogFile.openRange(openSavedLog(sender, saved), offset, offset + length);
+      return Optional.of(LogFile.readBytes(range, length));
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
     } catch (Exception e) {

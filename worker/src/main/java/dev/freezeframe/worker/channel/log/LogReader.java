@@ -1,5 +1,6 @@
 package dev.freezeframe.worker.channel.log;
 
+import dev.freezeframe.files.Digests;
 import dev.freezeframe.worker.channel.endpoint.LogFormat;
 import java.io.BufferedInputStream;
 import java.io.Closeable;
@@ -42,6 +43,11 @@ public final class LogReader implements Closeable {
       byteCount += header.capacity() + payload.length;
     }
     return byteCount;
+  }
+
+  /** Copies the next {@code byteCount} bytes, which are not records. */
+  public void copyBytes(long byteCount, OutputStream output) throws IOException {
+    Digests.copyBytes(input, byteCount, output);
   }
 
   @Override

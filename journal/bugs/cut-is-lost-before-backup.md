@@ -1,0 +1,13 @@
+# A frozen cut is lost before its backup
+
+Found by a model tester. A worker that was killed right after `frozen` took its part of the cut with it.
+
+**Cause.** The copy began one to two seconds after the acknowledgement.
+
+**Fix.** The copy begins at once, and the acknowledgement waits for it. The next peer is asked after 80 ms without an answer.
+
+**Test.** `ChannelServiceTest#cutIsReportedOnlyAfterItsBackupStep` and `#cutIsReportedAlthoughNoPeerAnswers`.
+
+**What remains.** The wait ends after 700 ms, or 300 ms if no peer answers, or when every peer has refused. Without that bound a
+long queue, a full disk or a silent peer would keep a healthy task from freezing within about a second. A worker that dies between
+such an acknowledgement and the end of the copy still loses its part, and the answer names it.

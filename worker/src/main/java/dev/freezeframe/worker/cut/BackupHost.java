@@ -1,0 +1,16 @@
+package dev.freezeframe.worker.cut;
+
+import dev.freezeframe.protocol.RunEpochs;
+import java.io.IOException;
+
+/** What the holder of cut backups needs from the rest of its worker. */
+public interface BackupHost {
+  /** Returns the disk space that is free or can be freed. */
+  long getAvailableBytes();
+
+  /** Returns whether the disk was nearly full after a value of {@link System#nanoTime}. */
+  boolean wasNearlyFullSince(long startNanos);
+
+  /** Asks the leader for the epoch of each run that is not finished. */
+  RunEpochs fetchRunEpochs() throws IOException, InterruptedException;
+}

@@ -1,0 +1,121 @@
+package dev.freezeframe.worker.cut;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.freezeframe.protocol.CutBackup;
+import dev.freezeframe.protocol.PartBackup;
+import dev.freezeframe.protocol.CutPart;
+import dev.freezeframe.protocol.Identifiers;
+import java.io.IOException;
+import java.io.RandomAccessFile;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class BackupStoreTest {
+  private static final long EPOCH = 2;
+
+  @TempDir Path directory;
+  private final FakeBackupHost host = new FakeBackupHost();
+  private BackupStore store;
+
+  @BeforeEach
+  void openStore() throws IOException {
+    store = new BackupStore(directory, host);
+  }
+
+  @Test
+  void keepsLargePartsAcrossARestartUntilTheirEpochEnds() throws Exception {
+    List<CutPart> parts = IntStream.range(0, 4).mapToObj(BackupStoreTest::createPart).toList();
+    for (CutPart part : parts) {
+      storePart(part);
+    }
+    Files.writeString(directory.resolve("incomplete"), "x".repeat(100));
+
+    openStore();
+    host.setEpoch("r-1", EPOCH);
+    store.deleteObsoleteFiles();
+
+    assertThat(parts).allMatch(this::isReadable);
+    host.setEpoch("r-1", EPOCH + 1);
+    store.deleteObsoleteFiles();
+    assertThat(directory).isEmptyDirectory();
+  }
+
+  @Test
+  void deletesTheBackupsOfAnEndedRun() throws Exception {
+    storePart(createPart(0));
+
+    store.deleteObsoleteFiles();
+
+    assertThat(directory).isEmptyDirectory();
+  }
+
+  @Test
+  void refusesABackupThatWouldTakeMostOfTheDisk() {
+    host.availableBytes = 20 << 20;
+
+    assertThatThrownBy(() -> storePart(createPart(0))).hasMessageContaining("no disk space");
+    assertThat(directory).isEmptyDirectory();
+  }
+
+  @Test
+  void givesUpOnlyTheBackupsOfALiveOwnerWhenTheDiskIsNearlyFull() throws IOException {
+    CutPart ofLiveOwner = createPart(0);
+    CutPart ofDeadOwner = createPart(1);
+    storePart(ofLiveOwner);
+    storePart(ofDeadOwner);
+
+    host.wasNearlyFull = true;
+
+    assertThat(store.findMissingEntries(describePart(ofLiveOwner)).getEntriesList()).hasSize(1);
+    assertThatThrownBy(() -> storePart(ofLiveOwner)).hasMessageContaining("no disk space");
+    assertThat(isReadable(ofDeadOwner)).isTrue();
+  }
+
+  @Test
+  void corruptPartIsNotServedAndIsRequestedAgain() throws IOException {
+    CutPart part = createPart(0);
+    storePart(part);
+    assertThat(store.findMissingEntries(describePart(part)).getEntriesList()).isEmpty();
+    try (Stream<Path> files = Files.list(directory);
+        var file = new RandomAccessFile(files.findAny().orElseThrow().toFile(), "rw")) {
+      file.seek(100_000);
+      file.write('y');
+    }
+
+    assertThat(store.findPart(part.getAttempt(), EPOCH).isPresent()).isFalse();
+    assertThat(store.findMissingEntries(describePart(part)).getEntriesList()).hasSize(1);
+  }
+
+  private boolean isReadable(CutPart part) {
+    return store.findPart(part.getAttempt(), EPOCH).filter(part::equals).isPresent();
+  }
+
+  private void storePart(CutPart part) throws IOException {
+    store.storeEntries(describePart(part), part.toByteString().newInput());
+  }
+
+  private static CutBackup describePart(CutPart part) {
+    return CutBackup.newBuilder()
+        .addEntries(
+            PartBackup.newBuilder()
+                .setAttempt(part.getAttempt())
+                .setEpoch(EPOCH)
+                .setMaxBytes(part.getSerializedSize()))
+        .build();
+  }
+
+  private static CutPart createPart(int task) {
+    CutPart.Builder part =
+        CutPart.newBuilder().setAttempt(Identifiers.createAttemptId("r-1", task, 1)).setEpoch(EPOCH);
+    part.getEndpointBuilder().putVariables("symbols", "1".repeat(3 << 20));
+    return part.build();
+  }
+}
