@@ -39,6 +39,7 @@ final class PeerConnections implements PeerNetwork, AutoCloseable {
   private final ChannelHub hub;
   private final HandshakeLimiter handshakes;
   private final Map<WorkerAddress, OutgoingConnection> connections = new HashMap<>();
+  private final AnswerBudget answerBudget = new AnswerBudget();
   private final PullOrigin localOrigin = new LocalOrigin();
 
   /** Creates the hub too, because each of the two calls the other. */
@@ -137,6 +138,7 @@ final class PeerConnections implements PeerNetwork, AutoCloseable {
   }
 
   private final class IncomingConnection implements FrameHandler, PullOrigin {
+    private final AnswerBudget.Account account = answerBudget.createAccount();
     private volatile Optional<FrameConnection> connection = Optional.empty();
 
     @Override
@@ -153,11 +155,31 @@ final class PeerConnections implements PeerNetwork, AutoCloseable {
     @Override
     public void onClosed(FrameConnection closed, IOException cause) {
       connection = Optional.empty();
+      account.clearQueuedBytes();
+    }
+
+    @Override
+    public void onWritable(FrameConnection writable) {
+      account.clearQueuedBytes();
     }
 
     @Override
     public void sendData(ChannelData data) {
       connection.ifPresent(open -> open.send(data));
+      account.addQueuedBytes(data.getRecords().size());
+      if (connection.map(FrameConnection::isWritable).orElse(true)) {
+        account.clearQueuedBytes();
+      }
+    }
+
+    @Override
+    public boolean tryReserveBytes(int byteCount) {
+      return account.tryReserveBytes(byteCount);
+    }
+
+    @Override
+    public void releaseBytes(int byteCount) {
+      account.releaseBytes(byteCount);
     }
 
     @Override

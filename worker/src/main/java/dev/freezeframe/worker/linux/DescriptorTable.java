@@ -34,6 +34,11 @@ public final class DescriptorTable {
     return Math.clamp(readLimits().soft(), 1, MAX_ENTRY_COUNT);
   }
 
+  /** Returns how many descriptors this process may have open. */
+  public static int getDescriptorLimit() {
+    return Math.clamp(readLimits().soft(), 1, Integer.MAX_VALUE);
+  }
+
   static Limits readLimits() {
     try (Arena arena = Arena.ofConfined()) {
       MemorySegment limits = arena.allocate(JAVA_LONG, 2);

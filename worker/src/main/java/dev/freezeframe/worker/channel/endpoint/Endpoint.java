@@ -138,6 +138,19 @@ public final class Endpoint implements TaskEndpoint {
     }
   }
 
+  /** Counts the bytes of a reply that the task has yet to read against the worker's budget. */
+  public void chargeReplyBytes(int byteCount) {
+    synchronized (context) {
+      context.prefetchBudget.chargeBytes(Optional.empty(), byteCount);
+    }
+  }
+
+  public void releaseReplyBytes(int byteCount) {
+    synchronized (context) {
+      context.prefetchBudget.releaseBytes(Optional.empty(), byteCount);
+    }
+  }
+
   /** Ends all calls, once the task has exited. The logs are served until the endpoint is gone. */
   public FinalState sealLogs() {
     EndpointState.Builder state;
@@ -170,6 +183,7 @@ public final class Endpoint implements TaskEndpoint {
   public void closeGate() {
     synchronized (context) {
       dispatcher.closeGate();
+      inbox.clearDemand();
     }
   }
 

@@ -55,7 +55,7 @@ final class Inbox {
 
   void openChannels(Map<Integer, String> names) {
     senderNames = new TreeMap<>(names);
-    window = new ReceiveWindow(names.size());
+    window = new ReceiveWindow(names.size(), context.prefetchBudget, onDeliverable);
     earlySources.values().forEach(this::updateSource);
     earlySources.clear();
   }
@@ -115,7 +115,17 @@ final class Inbox {
             LogFormat.RECORD_HEADER_BYTES + message.sender().length() + message.payload().size();
       }
     }
+    if (messages.isEmpty() && window != null) {
+      window.markStarved();
+    }
     return messages;
+  }
+
+  /** Reports that the gate has closed, so that no receive needs a message for now. */
+  void clearDemand() {
+    if (window != null) {
+      window.clearStarved();
+    }
   }
 
   /** Consumes the end of the stream if every channel has ended and is empty. */

@@ -1,5 +1,6 @@
 package dev.freezeframe.worker.channel.endpoint;
 
+import dev.freezeframe.protocol.WorkerAddress;
 import dev.freezeframe.protocol.AttemptId;
 import dev.freezeframe.protocol.ChannelData;
 import dev.freezeframe.protocol.ChannelPull;
@@ -46,6 +47,11 @@ final class LogPuller {
   private long backlogBytes;
   private int nextRecordBytes;
   private int creditBytes;
+
+  /** What the current pull holds of the worker's budget. Unlike credit, it does not expire. */
+  private int reservedBytes;
+
+  private Optional<WorkerAddress> reservedWorker = Optional.empty();
   private int retryDelayMs = MIN_RETRY_DELAY_MS;
   private Optional<Epoch> closeEpoch = Optional.empty();
 
@@ -60,6 +66,10 @@ final class LogPuller {
 
   AttemptId getSender() {
     return source.getSender();
+  }
+
+  Optional<WorkerAddress> findLiveWorker() {
+    return source.hasLive() ? Optional.of(source.getLive()) : Optional.empty();
   }
 
   PrefetchBuffer getBuffer() {
@@ -127,6 +137,9 @@ final class LogPuller {
   void pullBacklog() {
     creditBytes = Math.max(nextRecordBytes, (int) Math.min(backlogBytes, MAX_PULL_BYTES));
     window.chargeBytes(creditBytes);
+    reservedBytes = creditBytes;
+    reservedWorker = findLiveWorker();
+    context.prefetchBudget.chargeBytes(reservedWorker, reservedBytes);
     sendPull(creditBytes);
     scheduleUnlessAdvanced(CREDIT_TIMEOUT, this::releaseCredit);
   }
@@ -220,6 +233,9 @@ final class LogPuller {
   private void endPull(State newState) {
     changeState(newState);
     window.cancelRequest(this);
+    int releasedBytes = reservedBytes;
+    reservedBytes = 0;
+    context.prefetchBudget.releaseBytes(reservedWorker, releasedBytes);
     releaseCredit();
   }
 

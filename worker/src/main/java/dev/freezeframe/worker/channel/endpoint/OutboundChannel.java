@@ -1,5 +1,6 @@
 package dev.freezeframe.worker.channel.endpoint;
 
+import java.util.function.Consumer;
 import com.google.protobuf.ByteString;
 import dev.freezeframe.protocol.ChannelPull;
 import dev.freezeframe.protocol.Epoch;
@@ -78,18 +79,30 @@ final class OutboundChannel {
       return;
     }
     pullPending = false;
-    if (offset < 0 || offset > log.getSizeBytes()) {
+    boolean isSpilled = offset < log.getSpilledBytes();
+    int length =
+        PullAnswers.getReadLength(pull, isSpilled ? log.getSpilledBytes() : log.getSizeBytes());
+    if (offset < 0 || offset > log.getSizeBytes() || !current.origin().tryReserveBytes(length)) {
       sendAnswer(current, Optional.empty());
-    } else if (offset >= log.getSpilledBytes()) {
-      int length = PullAnswers.getReadLength(pull, log.getSizeBytes());
-      sendAnswer(current, Optional.of(log.copyBytes(offset, length)));
-    } else {
+      return;
+    }
+    Consumer<Optional<ByteString>> onRead =
+        read -> {
+          try {
+            sendAnswer(current, read);
+          } finally {
+            current.origin().releaseBytes(length);
+          }
+        };
+    if (isSpilled) {
       context.storage.readSpilled(
           pull.getSender(),
           pull.getReceiver().getTask(),
           offset,
-          PullAnswers.getReadLength(pull, log.getSpilledBytes()),
-          read -> context.runLocked(() -> sendAnswer(current, read)));
+          length,
+          read -> context.runLocked(() -> onRead.accept(read)));
+    } else {
+      onRead.accept(Optional.of(log.copyBytes(offset, length)));
     }
   }
 

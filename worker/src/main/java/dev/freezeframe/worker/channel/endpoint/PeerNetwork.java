@@ -24,5 +24,13 @@ public interface PeerNetwork {
     void sendData(ChannelData data);
 
     boolean isOpen();
+
+    /** Reserves memory for an answer, unless too many bytes are waiting for the network. */
+    default boolean tryReserveBytes(int byteCount) {
+      return true;
+    }
+
+    /** Ends a reservation, after {@link #sendData} if there is an answer. */
+    default void releaseBytes(int byteCount) {}
   }
 }

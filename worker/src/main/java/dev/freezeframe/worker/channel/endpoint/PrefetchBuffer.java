@@ -25,7 +25,7 @@ final class PrefetchBuffer {
 
   void addRecords(ByteString records) {
     int chargedBytes = memoryBytes + records.size() > window.getShareBytes() ? records.size() : 0;
-    window.chargeBytes(chargedBytes);
+    window.chargeBuffer(chargedBytes);
     chunks.add(new Chunk(records, records.asReadOnlyByteBuffer().slice(), chargedBytes));
     memoryBytes += records.size() + CHUNK_OVERHEAD_BYTES;
   }
@@ -68,6 +68,6 @@ final class PrefetchBuffer {
   private void removeChunk() {
     Chunk chunk = chunks.remove();
     memoryBytes -= chunk.records().size() + CHUNK_OVERHEAD_BYTES;
-    window.releaseBytes(chunk.chargedBytes());
+    window.releaseBuffer(chunk.chargedBytes());
   }
 }

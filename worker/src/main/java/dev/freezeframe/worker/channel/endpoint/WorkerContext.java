@@ -14,6 +14,7 @@ final class WorkerContext {
   final PeerNetwork network;
   final LogStorage storage;
   final PagePool pagePool = new PagePool();
+  final PrefetchBudget prefetchBudget = new PrefetchBudget(this);
 
   private final ControlThread timers;
   private final Map<WorkerAddress, Set<LogPuller>> pullersByWorker = new HashMap<>();

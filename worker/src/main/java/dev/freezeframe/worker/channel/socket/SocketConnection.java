@@ -27,6 +27,7 @@ final class SocketConnection implements TaskConnection {
   private boolean callInProgress;
   private boolean inputEnded;
   private int chargedBytes;
+  private int chargedReplyBytes;
 
   SocketConnection(
       SocketLoop loop,
@@ -162,6 +163,10 @@ final class SocketConnection implements TaskConnection {
       return;
     }
     if (unwrittenReply.hasRemaining()) {
+      if (chargedReplyBytes == 0) {
+        chargedReplyBytes = unwrittenReply.capacity();
+        endpoint.chargeReplyBytes(chargedReplyBytes);
+      }
       key.interestOps((inputEnded ? 0 : SelectionKey.OP_READ) | SelectionKey.OP_WRITE);
     } else if (inputEnded) {
       close();
@@ -176,6 +181,10 @@ final class SocketConnection implements TaskConnection {
   private void releaseBudget() {
     budget.releaseBytes(chargedBytes);
     chargedBytes = 0;
+    if (chargedReplyBytes > 0) {
+      endpoint.releaseReplyBytes(chargedReplyBytes);
+      chargedReplyBytes = 0;
+    }
   }
 
   /** Moves as many bytes as fit, and returns whether {@code target} is full. */

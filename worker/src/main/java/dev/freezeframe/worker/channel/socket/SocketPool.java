@@ -1,5 +1,6 @@
 package dev.freezeframe.worker.channel.socket;
 
+import dev.freezeframe.worker.linux.DescriptorTable;
 import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
 import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 
@@ -43,6 +44,8 @@ public final class SocketPool {
 
   private final SocketLoop loop;
   private final Path idleDirectory;
+  private final ConnectionBudget connectionBudget =
+      new ConnectionBudget(DescriptorTable.getDescriptorLimit());
   private final AtomicLong createdCount = new AtomicLong();
   private final Queue<Listener> idleListeners = new ArrayBlockingQueue<>(MAX_IDLE_COUNT);
 
@@ -50,6 +53,10 @@ public final class SocketPool {
   public SocketPool(SocketLoop loop, Path idleDirectory) {
     this.loop = loop;
     this.idleDirectory = idleDirectory;
+  }
+
+  ConnectionBudget getConnectionBudget() {
+    return connectionBudget;
   }
 
   SocketLoop getLoop() {

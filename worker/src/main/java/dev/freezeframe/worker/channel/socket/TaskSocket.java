@@ -1,5 +1,6 @@
 package dev.freezeframe.worker.channel.socket;
 
+import dev.freezeframe.protocol.Identifiers;
 import dev.freezeframe.worker.channel.endpoint.Endpoint;
 import dev.freezeframe.worker.channel.endpoint.TaskLimits;
 import java.io.IOException;
@@ -34,6 +35,8 @@ public final class TaskSocket implements AutoCloseable {
 
   /** Confined to the loop's thread. Once it is false, the key may belong to another attempt. */
   private boolean isServing = true;
+
+  private boolean hasWaitedForBudget;
 
   /** Set by whichever of {@link #close} and {@link #returnToPool} comes first. */
   private final AtomicBoolean released = new AtomicBoolean();
@@ -91,13 +94,24 @@ public final class TaskSocket implements AutoCloseable {
   }
 
   private void acceptConnection() {
+    if (!pool.getConnectionBudget().tryAcquireConnection(this)) {
+      if (!hasWaitedForBudget) {
+        hasWaitedForBudget = true;
+        LOGGER.warn(
+            "attempt {} waits for a further connection, because other tasks hold the worker's descriptors; raise its RLIMIT_NOFILE",
+            Identifiers.toBundleId(endpoint.getAttempt()));
+      }
+      postponeAccepting();
+      return;
+    }
     try {
       SocketChannel socket = server.accept();
       if (socket == null) {
+        pool.getConnectionBudget().releaseConnection(this);
         return;
       }
       var connection =
-          new SocketConnection(loop, endpoint, socket, requestBudget, connections::remove);
+          new SocketConnection(loop, endpoint, socket, requestBudget, this::removeConnection);
       connections.add(connection);
       if (connections.size() > TaskLimits.MAX_CONNECTION_COUNT) {
         connection.refuseAndClose(
@@ -107,8 +121,18 @@ public final class TaskSocket implements AutoCloseable {
     } catch (IOException e) {
       // The socket stays ready while the process is out of descriptors.
       LOGGER.warn("cannot accept a task connection: {}", e.getMessage());
-      key.interestOps(0);
-      loop.schedule(ACCEPT_RETRY_DELAY, this::startAccepting);
+      pool.getConnectionBudget().releaseConnection(this);
+      postponeAccepting();
     }
+  }
+
+  private void removeConnection(SocketConnection connection) {
+    connections.remove(connection);
+    pool.getConnectionBudget().releaseConnection(this);
+  }
+
+  private void postponeAccepting() {
+    key.interestOps(0);
+    loop.schedule(ACCEPT_RETRY_DELAY, this::startAccepting);
   }
 }

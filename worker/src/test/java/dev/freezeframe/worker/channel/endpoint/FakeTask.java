@@ -24,7 +24,7 @@ import java.util.OptionalLong;
 import java.util.Queue;
 import java.util.Set;
 
-/** An attempt with one cooperative connection, on the worker that has the index of its task. */
+/** An attempt with one cooperative connection, by default on the worker that has the index of its task. */
 final class FakeTask implements TaskConnection, TaskEndpoint.Listener {
   final Endpoint endpoint;
   final ChannelHub hub;
@@ -43,9 +43,19 @@ final class FakeTask implements TaskConnection, TaskEndpoint.Listener {
       int attemptNumber,
       List<Integer> senders,
       List<Integer> receivers) {
+    this(cluster, task, attemptNumber, senders, receivers, FakeCluster.getAddress(task));
+  }
+
+  FakeTask(
+      FakeCluster cluster,
+      int task,
+      int attemptNumber,
+      List<Integer> senders,
+      List<Integer> receivers,
+      WorkerAddress worker) {
     this.cluster = cluster;
     attempt = Identifiers.createAttemptId("r-1", task, attemptNumber);
-    worker = FakeCluster.getAddress(task);
+    this.worker = worker;
     hub = cluster.getHub(worker);
     endpoint = hub.createEndpoint(attempt, this);
     endpoint.openChannels(toNames(senders), toNames(receivers));
