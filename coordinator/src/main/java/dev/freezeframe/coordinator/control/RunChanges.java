@@ -135,9 +135,9 @@ final class RunChanges {
               .filter(outbound -> outbound.hasLog() || outbound.getSentCount() == 0)
               .findFirst()
               .orElse(OutboundState.newBuilder().setReceiver(channel.getReceiver()).build()));
-      result
-          .getSaved()
-          .getHoldersList()
+      // A worker can have hundreds of thousands of sources, and an empty log is never read.
+      result.getSaved().getHoldersList().stream()
+          .filter(_ -> saved.getState().getSentCount() > 0)
           .forEach(
               holder ->
                   cluster

@@ -37,7 +37,7 @@ final class WorkerConnections {
   private final IntConsumer workerCountListener;
 
   /** Confined to the control thread. */
-  private final Map<WorkerId, FrameConnection> connections = new HashMap<>();
+  private final Map<WorkerId, PacedSender> connections = new HashMap<>();
 
   /** The open connections. Written on the event loops, so that a busy control thread hides none. */
   private final Map<Handler, WorkerId> openHandlers = new ConcurrentHashMap<>();
@@ -56,9 +56,9 @@ final class WorkerConnections {
 
   /** Must be called on the control thread. Drops the frame if the worker is not connected. */
   void sendFrame(WorkerId worker, CoordinatorFrame frame) {
-    FrameConnection connection = connections.get(worker);
-    if (connection != null) {
-      connection.send(frame);
+    PacedSender sender = connections.get(worker);
+    if (sender != null) {
+      sender.sendFrame(frame);
     }
   }
 
@@ -85,9 +85,15 @@ final class WorkerConnections {
         () -> {
           if (!members.isEmpty() && !announcement.equals(Optional.of(frame))) {
             announcement = Optional.of(frame);
-            connections.values().forEach(connection -> connection.send(frame));
+            connections.values().forEach(sender -> sender.sendFrame(frame));
           }
         });
+  }
+
+  /** Returns the sender of {@code connection}, unless a newer connection has replaced it. */
+  private Optional<PacedSender> findSender(FrameConnection connection) {
+    return Optional.ofNullable(connections.get(new WorkerId(connection.getPeer().nodeId())))
+        .filter(sender -> sender.getConnection().equals(connection));
   }
 
   private final class Handler implements FrameHandler {
@@ -108,9 +114,9 @@ final class WorkerConnections {
       openHandlers.put(this, worker);
       thread.execute(
           () -> {
-            FrameConnection replaced = connections.put(worker, connection);
+            PacedSender replaced = connections.put(worker, new PacedSender(connection, System::nanoTime));
             if (replaced != null) {
-              replaced.close();
+              replaced.getConnection().close();
             }
             announcement.ifPresent(connection::send);
             coordinator.onWorkerConnected(worker);
@@ -134,10 +140,15 @@ final class WorkerConnections {
       thread.execute(
           () -> {
             queueCapacity.release();
-            if (connection.equals(connections.get(worker))) {
+            if (findSender(connection).isPresent()) {
               coordinator.onWorkerFrame(worker, frame.get());
             }
           });
+    }
+
+    @Override
+    public void onWritable(FrameConnection connection) {
+      thread.execute(() -> findSender(connection).ifPresent(PacedSender::sendPendingFrames));
     }
 
     @Override
@@ -146,7 +157,8 @@ final class WorkerConnections {
       WorkerId worker = new WorkerId(connection.getPeer().nodeId());
       thread.execute(
           () -> {
-            if (connections.remove(worker, connection)) {
+            if (findSender(connection).isPresent()) {
+              connections.remove(worker);
               coordinator.onWorkerDisconnected(worker);
             }
           });
