@@ -1,8 +1,7 @@
 package dev.freezeframe.artifact.transfer;
 
-import dev.freezeframe.protocol.SavedLogRange;
-import com.google.protobuf.BytesValue;
 import com.google.protobuf.ByteString;
+import com.google.protobuf.BytesValue;
 import com.google.protobuf.Empty;
 import com.google.protobuf.MessageLite;
 import com.google.protobuf.Parser;
@@ -25,6 +24,7 @@ import dev.freezeframe.protocol.PinInventory;
 import dev.freezeframe.protocol.PrefetchRequest;
 import dev.freezeframe.protocol.PutRequest;
 import dev.freezeframe.protocol.ReplicationRequest;
+import dev.freezeframe.protocol.SavedLogRange;
 import dev.freezeframe.protocol.SharedPinReceipt;
 import dev.freezeframe.protocol.SharedPinRequest;
 import dev.freezeframe.protocol.TaskLogPage;

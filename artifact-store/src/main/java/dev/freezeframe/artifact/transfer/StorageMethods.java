@@ -1,6 +1,5 @@
 package dev.freezeframe.artifact.transfer;
 
-import dev.freezeframe.protocol.SavedLogRange;
 import static dev.freezeframe.transport.NodeRole.COORDINATOR;
 import static dev.freezeframe.transport.NodeRole.WORKER;
 
@@ -20,6 +19,7 @@ import dev.freezeframe.protocol.PrefetchRequest;
 import dev.freezeframe.protocol.PutRequest;
 import dev.freezeframe.protocol.RangeRequest;
 import dev.freezeframe.protocol.ReplicationRequest;
+import dev.freezeframe.protocol.SavedLogRange;
 import dev.freezeframe.protocol.SharedPinRequest;
 import dev.freezeframe.protocol.SpecificationBatch;
 import dev.freezeframe.protocol.SpecificationBatchRequest;

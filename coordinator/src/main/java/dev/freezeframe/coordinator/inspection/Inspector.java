@@ -1,10 +1,5 @@
 package dev.freezeframe.coordinator.inspection;
 
-import dev.freezeframe.coordinator.inspection.PartFetcher.Detail;
-import dev.freezeframe.protocol.RunEpochs;
-import dev.freezeframe.protocol.RunHeader;
-import dev.freezeframe.transport.rpc.RpcException;
-import dev.freezeframe.transport.rpc.RpcErrorCode;
 import com.fasterxml.jackson.core.JsonGenerator;
 import dev.freezeframe.api.Json;
 import dev.freezeframe.api.inspection.ChannelList;
@@ -17,6 +12,7 @@ import dev.freezeframe.coordinator.blocking.RunReports;
 import dev.freezeframe.coordinator.control.CoordinatorService;
 import dev.freezeframe.coordinator.control.RunReport;
 import dev.freezeframe.coordinator.inspection.MessageFetcher.PageSize;
+import dev.freezeframe.coordinator.inspection.PartFetcher.Detail;
 import dev.freezeframe.coordinator.state.RefusalException;
 import dev.freezeframe.coordinator.state.RunStates;
 import dev.freezeframe.coordinator.state.RunView;
@@ -26,7 +22,11 @@ import dev.freezeframe.protocol.ChannelEnds;
 import dev.freezeframe.protocol.Epoch;
 import dev.freezeframe.protocol.Identifiers;
 import dev.freezeframe.protocol.MissingAttempt;
+import dev.freezeframe.protocol.RunEpochs;
+import dev.freezeframe.protocol.RunHeader;
 import dev.freezeframe.transport.rpc.RpcClient;
+import dev.freezeframe.transport.rpc.RpcErrorCode;
+import dev.freezeframe.transport.rpc.RpcException;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.time.Duration;
@@ -89,7 +89,8 @@ public final class Inspector implements MessageRangeFinder {
                         .isPresent())
             .toList();
     var parts =
-        new PartFetcher(rpc, workers, Detail.COUNTERS).fetchParts(run, readableTasks, true, RESTART_READ_TIMEOUT);
+        new PartFetcher(rpc, workers, Detail.COUNTERS)
+            .fetchParts(run, readableTasks, true, RESTART_READ_TIMEOUT);
     RunCut cut = new RunCut(run, parts, Map.of(), Set.of());
     return channels.stream()
         .map(new ChannelTable(cut)::getChannel)
@@ -98,7 +99,9 @@ public final class Inspector implements MessageRangeFinder {
         .toList();
   }
 
-  /** Returns the epoch of each run that is not finished, which tells workers what backups to keep. */
+  /**
+   * Returns the epoch of each run that is not finished, which tells workers what backups to keep.
+   */
   public RunEpochs getRunEpochs() throws RpcException, InterruptedException {
     try {
       Futures.await(service.confirmLeadership());
@@ -225,9 +228,11 @@ public final class Inspector implements MessageRangeFinder {
     return readParts(table, workers, acknowledgedTasks, RunCut.isLive(table.run()), detail);
   }
 
-  private RunCut readParts(RunCut table, WorkerDirectory workers, List<Integer> tasks, boolean live, Detail detail)
+  private RunCut readParts(
+      RunCut table, WorkerDirectory workers, List<Integer> tasks, boolean live, Detail detail)
       throws InterruptedException {
-    var parts = new PartFetcher(rpc, workers, detail).fetchParts(table.run(), tasks, live, READ_TIMEOUT);
+    var parts =
+        new PartFetcher(rpc, workers, detail).fetchParts(table.run(), tasks, live, READ_TIMEOUT);
     checkEpochIsCurrent(table);
     return new RunCut(table.run(), parts, table.missingReasons(), table.lostTasks());
   }

@@ -1,7 +1,5 @@
 package dev.freezeframe.coordinator.inspection;
 
-import java.util.Map;
-import java.util.Optional;
 import dev.freezeframe.api.inspection.MessageInfo;
 import dev.freezeframe.api.inspection.MessagePage;
 import dev.freezeframe.api.inspection.UnavailablePart;
@@ -26,6 +24,8 @@ import java.util.Collection;
 import java.util.Comparator;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;

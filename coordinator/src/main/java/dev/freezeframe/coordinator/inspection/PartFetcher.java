@@ -1,13 +1,11 @@
 package dev.freezeframe.coordinator.inspection;
 
-import java.util.Set;
-import java.util.List;
-import dev.freezeframe.protocol.Incarnation;
 import dev.freezeframe.coordinator.inspection.RunCut.FetchedPart;
 import dev.freezeframe.coordinator.state.RunView;
 import dev.freezeframe.protocol.CutPart;
 import dev.freezeframe.protocol.CutParts;
 import dev.freezeframe.protocol.CutPartsRequest;
+import dev.freezeframe.protocol.Incarnation;
 import dev.freezeframe.protocol.TaskState;
 import dev.freezeframe.protocol.WorkerAddress;
 import dev.freezeframe.transport.NodeAddress;
@@ -18,7 +16,9 @@ import dev.freezeframe.transport.rpc.RpcException;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.Semaphore;

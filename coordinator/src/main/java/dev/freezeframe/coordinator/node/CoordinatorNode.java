@@ -1,6 +1,5 @@
 package dev.freezeframe.coordinator.node;
 
-import dev.freezeframe.transport.rpc.CutMethods;
 import dev.freezeframe.artifact.transfer.StorageClient;
 import dev.freezeframe.coordinator.control.CoordinatorService;
 import dev.freezeframe.coordinator.control.CoordinatorSettings;
@@ -26,6 +25,7 @@ import dev.freezeframe.transport.config.ClusterTimeouts;
 import dev.freezeframe.transport.config.CoordinatorConfig;
 import dev.freezeframe.transport.config.NodeDirectory;
 import dev.freezeframe.transport.join.JoinService;
+import dev.freezeframe.transport.rpc.CutMethods;
 import dev.freezeframe.transport.rpc.Transport;
 import dev.freezeframe.transport.tls.CertificateAuthority;
 import dev.freezeframe.transport.tls.NodeCredentials;
@@ -108,7 +108,9 @@ public final class CoordinatorNode implements AutoCloseable {
             coordinator, transport, config.cluster().timeouts().leaseDuration()));
 
     Inspector inspector = new Inspector(service, transport.getRpcClient());
-    transport.getRpcServer().registerMethod(CutMethods.GET_RUN_EPOCHS, (_, _) -> inspector.getRunEpochs());
+    transport
+        .getRpcServer()
+        .registerMethod(CutMethods.GET_RUN_EPOCHS, (_, _) -> inspector.getRunEpochs());
 
     List<RouteGroup> routes = new ArrayList<>();
     routes.add(storage.getRoutes());

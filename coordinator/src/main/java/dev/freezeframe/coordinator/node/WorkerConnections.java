@@ -114,7 +114,8 @@ final class WorkerConnections {
       openHandlers.put(this, worker);
       thread.execute(
           () -> {
-            PacedSender replaced = connections.put(worker, new PacedSender(connection, System::nanoTime));
+            PacedSender replaced =
+                connections.put(worker, new PacedSender(connection, System::nanoTime));
             if (replaced != null) {
               replaced.getConnection().close();
             }

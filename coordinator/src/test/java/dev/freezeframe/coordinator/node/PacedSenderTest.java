@@ -31,7 +31,8 @@ class PacedSenderTest {
     }
 
     assertThat(connection.isClosed).isFalse();
-    assertThat(connection.sequences).isEqualTo(LongStream.range(0, FRAGMENT_COUNT).boxed().toList());
+    assertThat(connection.sequences)
+        .isEqualTo(LongStream.range(0, FRAGMENT_COUNT).boxed().toList());
   }
 
   @Test

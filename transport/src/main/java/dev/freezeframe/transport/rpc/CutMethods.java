@@ -1,11 +1,11 @@
 package dev.freezeframe.transport.rpc;
 
-import dev.freezeframe.protocol.CutBackup;
-import dev.freezeframe.protocol.RunEpochs;
 import com.google.protobuf.Empty;
+import dev.freezeframe.protocol.CutBackup;
 import dev.freezeframe.protocol.CutParts;
 import dev.freezeframe.protocol.CutPartsRequest;
 import dev.freezeframe.protocol.MessagesRequest;
+import dev.freezeframe.protocol.RunEpochs;
 import dev.freezeframe.transport.NodeRole;
 
 /** The calls that read a cut from workers and back it up between them. */
@@ -21,10 +21,7 @@ public final class CutMethods {
   /** Returns those of the entries that the peer does not have. */
   public static final RpcMethod<CutBackup, CutBackup> FIND_MISSING_BACKUPS =
       RpcMethod.of(
-          "cut.find_missing_backups",
-          CutBackup.parser(),
-          CutBackup.parser(),
-          NodeRole.WORKER);
+          "cut.find_missing_backups", CutBackup.parser(), CutBackup.parser(), NodeRole.WORKER);
 
   /** Carries the content of each entry, in order. The peer ends the stream once it has them all. */
   public static final StreamMethod<CutBackup> STORE_BACKUP =

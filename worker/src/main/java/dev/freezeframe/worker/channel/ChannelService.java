@@ -1,6 +1,5 @@
 package dev.freezeframe.worker.channel;
 
-import dev.freezeframe.worker.cut.BackupHost;
 import dev.freezeframe.files.LocalFiles;
 import dev.freezeframe.protocol.AttemptId;
 import dev.freezeframe.protocol.EndpointState;
@@ -14,6 +13,7 @@ import dev.freezeframe.worker.channel.log.SavedLogFetcher;
 import dev.freezeframe.worker.channel.socket.SocketLoop;
 import dev.freezeframe.worker.channel.socket.SocketPool;
 import dev.freezeframe.worker.channel.socket.TaskSocket;
+import dev.freezeframe.worker.cut.BackupHost;
 import dev.freezeframe.worker.cut.CutService;
 import dev.freezeframe.worker.cut.LocalAttempt;
 import dev.freezeframe.worker.sandbox.SandboxProcess;
@@ -24,6 +24,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 
 /** The channels, task sockets and cuts of one worker. */
@@ -47,7 +48,8 @@ public final class ChannelService implements AttemptEndpoint.Factory, AutoClosea
   /**
    * Registers the channel service and the cut methods with {@code transport}.
    *
-   * @param directory holds cut backups, and the live logs and idle sockets, which each start deletes
+   * @param directory holds cut backups, and the live logs and idle sockets, which each start
+   *     deletes
    */
   public static ChannelService start(
       Transport transport, Path directory, SavedLogFetcher fetcher, BackupHost backupHost)
@@ -58,6 +60,13 @@ public final class ChannelService implements AttemptEndpoint.Factory, AutoClosea
   @Override
   public AttemptEndpoint createEndpoint(AttemptId attempt, TaskEndpoint.Listener listener) {
     return new SocketEndpoint(peers.getHub().createEndpoint(attempt, listener));
+  }
+
+  /** Creates the endpoint of an attempt that belongs to no run, so its cuts need no backup. */
+  public AttemptEndpoint createWarmUpEndpoint(AttemptId attempt, TaskEndpoint.Listener listener) {
+    SocketEndpoint created = new SocketEndpoint(peers.getHub().createEndpoint(attempt, listener));
+    created.endpoint.setCutListener(() -> CompletableFuture.completedFuture(true));
+    return created;
   }
 
   /** Allows delivering and serving messages until a value of {@link System#nanoTime}. */

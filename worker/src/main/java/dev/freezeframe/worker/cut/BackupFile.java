@@ -1,11 +1,11 @@
 package dev.freezeframe.worker.cut;
 
-import dev.freezeframe.transport.FrameConnection;
 import com.google.protobuf.ByteString;
-import dev.freezeframe.protocol.PartBackup;
 import dev.freezeframe.protocol.BackupIndex;
 import dev.freezeframe.protocol.CutPart;
 import dev.freezeframe.protocol.LogRange;
+import dev.freezeframe.protocol.PartBackup;
+import dev.freezeframe.transport.FrameConnection;
 import dev.freezeframe.worker.channel.log.BlockChecksums;
 import dev.freezeframe.worker.channel.log.CorruptFileException;
 import dev.freezeframe.worker.channel.log.LogReader;
@@ -59,7 +59,8 @@ final class BackupFile {
     BlockChecksums checksums = new BlockChecksums();
     try (var file =
         new DataOutputStream(
-            new BufferedOutputStream(Files.newOutputStream(path), CutService.STREAM_BUFFER_BYTES))) {
+            new BufferedOutputStream(
+                Files.newOutputStream(path), CutService.STREAM_BUFFER_BYTES))) {
       OutputStream content =
           new FilterOutputStream(file) {
             @Override

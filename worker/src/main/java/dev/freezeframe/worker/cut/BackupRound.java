@@ -1,11 +1,11 @@
 package dev.freezeframe.worker.cut;
 
-import dev.freezeframe.protocol.Epoch;
 import dev.freezeframe.protocol.AttemptId;
 import dev.freezeframe.protocol.CutBackup;
-import dev.freezeframe.protocol.PartBackup;
 import dev.freezeframe.protocol.CutPart;
+import dev.freezeframe.protocol.Epoch;
 import dev.freezeframe.protocol.LogRange;
+import dev.freezeframe.protocol.PartBackup;
 import dev.freezeframe.protocol.WorkerAddress;
 import dev.freezeframe.transport.NodeAddress;
 import dev.freezeframe.transport.rpc.CutMethods;

@@ -2,9 +2,9 @@ package dev.freezeframe.worker.cut;
 
 import dev.freezeframe.protocol.AttemptId;
 import dev.freezeframe.protocol.CutBackup;
-import dev.freezeframe.protocol.PartBackup;
 import dev.freezeframe.protocol.CutPart;
 import dev.freezeframe.protocol.LogRange;
+import dev.freezeframe.protocol.PartBackup;
 import dev.freezeframe.protocol.RunEpochs;
 import dev.freezeframe.transport.rpc.RpcErrorCode;
 import dev.freezeframe.transport.rpc.RpcException;
@@ -27,8 +27,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * The cut backups of other workers' attempts. Each is kept, also across a restart, until its run has
- * a later epoch or has ended, whatever has become of its owner. Thread-safe.
+ * The cut backups of other workers' attempts. Each is kept, also across a restart, until its run
+ * has a later epoch or has ended, whatever has become of its owner. Thread-safe.
  */
 final class BackupStore {
   private static final Logger LOGGER = LoggerFactory.getLogger(BackupStore.class);

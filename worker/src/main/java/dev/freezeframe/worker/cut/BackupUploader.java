@@ -99,7 +99,9 @@ final class BackupUploader implements AutoCloseable {
     return backup.isCopied;
   }
 
-  /** Stops checking the backup. The peer keeps it, since a lost attempt is still part of the cut. */
+  /**
+   * Stops checking the backup. The peer keeps it, since a lost attempt is still part of the cut.
+   */
   void removeAttempt(LocalAttempt attempt) {
     backups.remove(attempt);
   }

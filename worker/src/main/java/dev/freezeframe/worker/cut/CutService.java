@@ -1,15 +1,14 @@
 package dev.freezeframe.worker.cut;
 
-import dev.freezeframe.protocol.ControlThread;
-import java.time.Duration;
-import dev.freezeframe.transport.BackgroundLoop;
-import dev.freezeframe.protocol.CutPart;
 import dev.freezeframe.protocol.AttemptId;
+import dev.freezeframe.protocol.ControlThread;
+import dev.freezeframe.protocol.CutPart;
 import dev.freezeframe.protocol.CutParts;
 import dev.freezeframe.protocol.CutPartsRequest;
 import dev.freezeframe.protocol.LogRange;
 import dev.freezeframe.protocol.MessagesRequest;
 import dev.freezeframe.protocol.WorkerAddress;
+import dev.freezeframe.transport.BackgroundLoop;
 import dev.freezeframe.transport.rpc.CutMethods;
 import dev.freezeframe.transport.rpc.RpcErrorCode;
 import dev.freezeframe.transport.rpc.RpcException;
@@ -24,6 +23,7 @@ import java.io.DataOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;

@@ -1,7 +1,5 @@
 package dev.freezeframe.worker.execution;
 
-import dev.freezeframe.transport.rpc.CutMethods;
-import dev.freezeframe.protocol.RunEpochs;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.Empty;
 import com.google.protobuf.MessageLite;
@@ -11,9 +9,11 @@ import dev.freezeframe.protocol.AttemptSpecification;
 import dev.freezeframe.protocol.ConsumerRequest;
 import dev.freezeframe.protocol.LayerContent;
 import dev.freezeframe.protocol.LayerRequest;
+import dev.freezeframe.protocol.RunEpochs;
 import dev.freezeframe.protocol.WorkerAddress;
 import dev.freezeframe.protocol.WorkerIdList;
 import dev.freezeframe.transport.NodeAddress;
+import dev.freezeframe.transport.rpc.CutMethods;
 import dev.freezeframe.transport.rpc.RpcClient;
 import dev.freezeframe.transport.rpc.RpcErrorCode;
 import dev.freezeframe.transport.rpc.RpcException;

@@ -1,7 +1,5 @@
 package dev.freezeframe.worker.execution;
 
-import dev.freezeframe.worker.cut.BackupHost;
-import dev.freezeframe.protocol.RunEpochs;
 import com.google.protobuf.Empty;
 import dev.freezeframe.action.DigestCache;
 import dev.freezeframe.artifact.store.BlobStore;
@@ -16,6 +14,7 @@ import dev.freezeframe.artifact.transfer.StorageServer;
 import dev.freezeframe.protocol.AttemptId;
 import dev.freezeframe.protocol.Digest;
 import dev.freezeframe.protocol.Incarnation;
+import dev.freezeframe.protocol.RunEpochs;
 import dev.freezeframe.protocol.Topology;
 import dev.freezeframe.protocol.WorkerAddress;
 import dev.freezeframe.transport.BackgroundLoop;
@@ -25,6 +24,7 @@ import dev.freezeframe.transport.rpc.RpcServer;
 import dev.freezeframe.transport.rpc.Transport;
 import dev.freezeframe.worker.cache.HostFiles;
 import dev.freezeframe.worker.channel.log.SavedLogFetcher;
+import dev.freezeframe.worker.cut.BackupHost;
 import dev.freezeframe.worker.overlay.LayerCache;
 import dev.freezeframe.worker.overlay.LayerIndex;
 import dev.freezeframe.worker.overlay.ScratchDirectories;
@@ -80,7 +80,9 @@ public final class WorkerStorage implements SavedLogFetcher, BackupHost, Closeab
     StorageServer.registerHandler(
         server, StorageMethods.READ_LOG, (request, _) -> logs.readPage(request));
     StorageServer.registerHandler(
-        server, StorageMethods.READ_CHANNEL_LOG, (range, _) -> RemoteLogStream.readRange(store, range));
+        server,
+        StorageMethods.READ_CHANNEL_LOG,
+        (range, _) -> RemoteLogStream.readRange(store, range));
     StorageServer.registerHandler(
         server,
         StorageMethods.COMPARE_HOST_FILES,

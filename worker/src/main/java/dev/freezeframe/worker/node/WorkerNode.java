@@ -89,7 +89,7 @@ public final class WorkerNode implements AutoCloseable {
     WorkerNode node = new WorkerNode(directory, config, incarnation, transport);
     JvmThreads.adjustPriorities();
     DescriptorTable.reserveEntries();
-    ControllerWarmUp.startCycles(node.channels, node.controlThread);
+    ControllerWarmUp.startCycles(node.channels::createWarmUpEndpoint, node.controlThread);
     WorkerDescriptor descriptor = node.createDescriptor(directory, config, incarnation);
     node.controlThread.execute(() -> node.startController(descriptor, config));
     LOGGER

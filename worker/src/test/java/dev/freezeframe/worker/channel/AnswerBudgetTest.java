@@ -23,9 +23,11 @@ class AnswerBudgetTest {
 
   @Test
   void manySlowConnectionsShareOneLimitThatSmallAnswersPass() {
-    List<AnswerBudget.Account> accounts = Stream.generate(budget::createAccount).limit(300).toList();
+    List<AnswerBudget.Account> accounts =
+        Stream.generate(budget::createAccount).limit(300).toList();
 
-    assertThat(accounts.stream().mapToLong(AnswerBudgetTest::fillQueue).sum()).isLessThan(256 << 20);
+    assertThat(accounts.stream().mapToLong(AnswerBudgetTest::fillQueue).sum())
+        .isLessThan(256 << 20);
     assertThat(accounts.getLast().tryReserveBytes(100)).isTrue();
   }
 

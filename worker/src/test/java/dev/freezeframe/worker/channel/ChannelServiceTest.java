@@ -1,27 +1,20 @@
 package dev.freezeframe.worker.channel;
 
-import java.io.RandomAccessFile;
-import java.net.ServerSocket;
-import java.net.InetAddress;
-import java.util.Collections;
-import dev.freezeframe.protocol.Topology;
-import dev.freezeframe.protocol.AttemptId;
-import dev.freezeframe.protocol.CutParts;
-import dev.freezeframe.worker.channel.log.ScratchDirectory;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
+import dev.freezeframe.protocol.AttemptId;
 import dev.freezeframe.protocol.ChannelSource;
 import dev.freezeframe.protocol.CutPart;
+import dev.freezeframe.protocol.CutParts;
 import dev.freezeframe.protocol.CutPartsRequest;
 import dev.freezeframe.protocol.Epoch;
 import dev.freezeframe.protocol.MessagesRequest;
 import dev.freezeframe.protocol.OutboundState;
 import dev.freezeframe.protocol.SavedChannel;
+import dev.freezeframe.protocol.Topology;
 import dev.freezeframe.task.Message;
 import dev.freezeframe.task.Safepoints;
 import dev.freezeframe.task.Task;
@@ -33,9 +26,13 @@ import dev.freezeframe.transport.rpc.RpcStream;
 import dev.freezeframe.worker.attempt.TaskEndpoint;
 import dev.freezeframe.worker.channel.endpoint.Endpoint;
 import dev.freezeframe.worker.channel.endpoint.TaskLimits;
+import dev.freezeframe.worker.channel.log.ScratchDirectory;
 import java.io.BufferedInputStream;
 import java.io.DataInputStream;
 import java.io.IOException;
+import java.io.RandomAccessFile;
+import java.net.InetAddress;
+import java.net.ServerSocket;
 import java.net.UnixDomainSocketAddress;
 import java.nio.ByteBuffer;
 import java.nio.channels.Channels;
@@ -45,6 +42,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
@@ -66,6 +64,8 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Drives real sockets, log files and TLS connections through the task libraries. */
 @Timeout(120)
@@ -294,7 +294,11 @@ class ChannelServiceTest {
         workers
             .coordinator
             .getRpcClient()
-            .call(NodeAddress.of(workers.sender.address()), CutMethods.GET_PARTS, request.build(), TIMEOUT);
+            .call(
+                NodeAddress.of(workers.sender.address()),
+                CutMethods.GET_PARTS,
+                request.build(),
+                TIMEOUT);
 
     assertThat(reply.getPartsCount()).isOne();
     assertThat(reply.getRemainingAttemptsCount()).isEqualTo(19);

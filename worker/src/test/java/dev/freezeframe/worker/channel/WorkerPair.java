@@ -1,6 +1,5 @@
 package dev.freezeframe.worker.channel;
 
-import dev.freezeframe.worker.cut.FakeBackupHost;
 import dev.freezeframe.protocol.AttemptId;
 import dev.freezeframe.protocol.ChannelSource;
 import dev.freezeframe.protocol.Epoch;
@@ -14,6 +13,7 @@ import dev.freezeframe.transport.netty.NettyTransport;
 import dev.freezeframe.transport.rpc.Transport;
 import dev.freezeframe.transport.tls.CertificateAuthority;
 import dev.freezeframe.worker.attempt.TaskEndpoint;
+import dev.freezeframe.worker.cut.FakeBackupHost;
 import dev.freezeframe.worker.sandbox.SandboxProcess;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -90,7 +90,10 @@ final class WorkerPair implements AutoCloseable {
     backupHost.setEpoch("r-1", 2);
     ChannelService service =
         ChannelService.start(
-            transport, directory.resolve(worker), (_, _, _) -> Files.newInputStream(savedLogFile), backupHost);
+            transport,
+            directory.resolve(worker),
+            (_, _, _) -> Files.newInputStream(savedLogFile),
+            backupHost);
     service.extendLease(System.nanoTime() + Duration.ofHours(1).toNanos());
     InetAddress host = InetAddress.getLoopbackAddress();
     WorkerAddress address =

@@ -4,9 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.freezeframe.protocol.CutBackup;
-import dev.freezeframe.protocol.PartBackup;
 import dev.freezeframe.protocol.CutPart;
 import dev.freezeframe.protocol.Identifiers;
+import dev.freezeframe.protocol.PartBackup;
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.nio.file.Files;
@@ -114,7 +114,9 @@ class BackupStoreTest {
 
   private static CutPart createPart(int task) {
     CutPart.Builder part =
-        CutPart.newBuilder().setAttempt(Identifiers.createAttemptId("r-1", task, 1)).setEpoch(EPOCH);
+        CutPart.newBuilder()
+            .setAttempt(Identifiers.createAttemptId("r-1", task, 1))
+            .setEpoch(EPOCH);
     part.getEndpointBuilder().putVariables("symbols", "1".repeat(3 << 20));
     return part.build();
   }

@@ -1,7 +1,5 @@
 package dev.freezeframe.worker.channel.endpoint;
 
-import java.util.concurrent.CompletableFuture;
-import java.util.function.Supplier;
 import dev.freezeframe.protocol.AttemptId;
 import dev.freezeframe.protocol.ChannelSource;
 import dev.freezeframe.protocol.CutPart;
@@ -13,7 +11,9 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -78,7 +78,8 @@ public final class Endpoint implements TaskEndpoint {
   private final Variables variables = new Variables();
   private final CallDispatcher dispatcher;
   private final List<Runnable> safepointCallbacks = new ArrayList<>();
-  private Supplier<CompletableFuture<?>> cutListener = () -> CompletableFuture.completedFuture(true);
+  private Supplier<CompletableFuture<?>> cutListener =
+      () -> CompletableFuture.completedFuture(true);
   private CutPart.Stage stage = CutPart.Stage.NOT_STARTED;
   private Optional<Cut> cut = Optional.empty();
 

@@ -1,12 +1,12 @@
 package dev.freezeframe.worker.channel.endpoint;
 
-import dev.freezeframe.protocol.WorkerAddress;
 import dev.freezeframe.protocol.AttemptId;
 import dev.freezeframe.protocol.ChannelData;
 import dev.freezeframe.protocol.ChannelPull;
 import dev.freezeframe.protocol.ChannelSource;
 import dev.freezeframe.protocol.Epoch;
 import dev.freezeframe.protocol.SavedChannel;
+import dev.freezeframe.protocol.WorkerAddress;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.function.Consumer;

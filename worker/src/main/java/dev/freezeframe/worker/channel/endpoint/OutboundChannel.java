@@ -1,12 +1,12 @@
 package dev.freezeframe.worker.channel.endpoint;
 
-import java.util.function.Consumer;
 import com.google.protobuf.ByteString;
 import dev.freezeframe.protocol.ChannelPull;
 import dev.freezeframe.protocol.Epoch;
 import dev.freezeframe.worker.channel.endpoint.PeerNetwork.PullOrigin;
 import java.util.Comparator;
 import java.util.Optional;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** The sender's end of one channel: its log, and the newest pull of the receiver. */

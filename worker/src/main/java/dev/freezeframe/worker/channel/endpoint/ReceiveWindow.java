@@ -1,7 +1,7 @@
 package dev.freezeframe.worker.channel.endpoint;
 
-import java.util.Optional;
 import java.util.LinkedHashSet;
+import java.util.Optional;
 import java.util.SequencedSet;
 
 /**
@@ -9,8 +9,8 @@ import java.util.SequencedSet;
  *
  * <p>Every channel has a small share of its own, because a pull on an idle channel waits
  * indefinitely and must not hold memory that a busy one needs. A backlog that exceeds the share is
- * pulled with credit from a common budget, which is granted in order of request, and only
- * within the worker's {@link PrefetchBudget}.
+ * pulled with credit from a common budget, which is granted in order of request, and only within
+ * the worker's {@link PrefetchBudget}.
  */
 final class ReceiveWindow {
   private static final int BUDGET_BYTES = 512 << 10;

@@ -1,7 +1,5 @@
 package dev.freezeframe.worker.channel.log;
 
-import java.io.OutputStream;
-import java.nio.file.NoSuchFileException;
 import com.google.protobuf.ByteString;
 import dev.freezeframe.protocol.AttemptId;
 import dev.freezeframe.protocol.Identifiers;
@@ -12,8 +10,10 @@ import dev.freezeframe.worker.channel.endpoint.LogStorage;
 import dev.freezeframe.worker.channel.endpoint.LogView;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.OutputStream;
 import java.io.SequenceInputStream;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
@@ -72,7 +72,8 @@ public final class LogFiles implements LogStorage, AutoCloseable {
   }
 
   /**
-   * Reports each failure of {@link #writeChunks} and {@link #readSpilled} for {@code sender}, until its logs are deleted.
+   * Reports each failure of {@link #writeChunks} and {@link #readSpilled} for {@code sender}, until
+   * its logs are deleted.
    */
   public void setFailureListener(AttemptId sender, Consumer<IOException> listener) {
     failureListeners.put(sender, listener);
@@ -149,8 +150,7 @@ public final class LogFiles implements LogStorage, AutoCloseable {
       long offset,
       int length,
       Consumer<Optional<ByteString>> onRead) {
-    fetchExecutor.execute(
-        () -> onRead.accept(tryReadSaved(sender, saved, offset, length)));
+    fetchExecutor.execute(() -> onRead.accept(tryReadSaved(sender, saved, offset, length)));
   }
 
   /** Opens a live log at the first message of {@code range}. */
@@ -159,7 +159,8 @@ public final class LogFiles implements LogStorage, AutoCloseable {
     InputStream records = view.tail().substring(tailIndex).newInput();
     if (view.startOffset() < view.spilledBytes()) {
       InputStream spilled =
-          openSpilled(range.getSender(), range.getReceiver(), view.startOffset(), view.spilledBytes());
+          openSpilled(
+              range.getSender(), range.getReceiver(), view.startOffset(), view.spilledBytes());
       records = new SequenceInputStream(spilled, records);
     }
     return new LogReader(records, range.getFirstSequence() - view.startSequence());
@@ -201,7 +202,8 @@ public final class LogFiles implements LogStorage, AutoCloseable {
             checksums
                 .computeIfAbsent(sender, _ -> new ConcurrentHashMap<>())
                 .computeIfAbsent(chunk.receiver(), _ -> new BlockChecksums());
-        LogFile.writeRecords(getPath(sender, chunk.receiver()), log, chunk.offset(), chunk.records());
+        LogFile.writeRecords(
+            getPath(sender, chunk.receiver()), log, chunk.offset(), chunk.records());
       }
       return Optional.empty();
     } catch (IOException e) {

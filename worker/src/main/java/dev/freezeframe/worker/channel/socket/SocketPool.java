@@ -1,12 +1,12 @@
 package dev.freezeframe.worker.channel.socket;
 
-import dev.freezeframe.worker.linux.DescriptorTable;
 import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
 import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 
 import dev.freezeframe.files.LocalFiles;
 import dev.freezeframe.worker.channel.endpoint.TaskLimits;
 import dev.freezeframe.worker.linux.Descriptor;
+import dev.freezeframe.worker.linux.DescriptorTable;
 import java.io.IOException;
 import java.net.StandardProtocolFamily;
 import java.net.UnixDomainSocketAddress;

@@ -24,7 +24,10 @@ import java.util.OptionalLong;
 import java.util.Queue;
 import java.util.Set;
 
-/** An attempt with one cooperative connection, by default on the worker that has the index of its task. */
+/**
+ * An attempt with one cooperative connection, by default on the worker that has the index of its
+ * task.
+ */
 final class FakeTask implements TaskConnection, TaskEndpoint.Listener {
   final Endpoint endpoint;
   final ChannelHub hub;

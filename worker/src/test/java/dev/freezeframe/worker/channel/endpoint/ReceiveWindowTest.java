@@ -1,12 +1,12 @@
 package dev.freezeframe.worker.channel.endpoint;
 
-import java.util.ArrayList;
-import java.util.OptionalLong;
-import dev.freezeframe.protocol.Epoch;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.freezeframe.protocol.Epoch;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -92,7 +92,8 @@ class ReceiveWindowTest {
       cluster.storage.operations.removeFirst().run();
     }
 
-    assertThat(cluster.transferredBytes + ((long) cluster.frames.size() << 20)).isLessThan(48L << 20);
+    assertThat(cluster.transferredBytes + ((long) cluster.frames.size() << 20))
+        .isLessThan(48L << 20);
     cluster.runPendingEvents();
     assertThat(receivers).allMatch(receiver -> receiver.replies.size() == 1);
   }
@@ -107,7 +108,8 @@ class ReceiveWindowTest {
     }
     List<FakeTask> receivers = new ArrayList<>();
     for (int task : tasks) {
-      receivers.add(new FakeTask(cluster, task, 1, List.of(0), List.of(), FakeCluster.getAddress(1)));
+      receivers.add(
+          new FakeTask(cluster, task, 1, List.of(0), List.of(), FakeCluster.getAddress(1)));
       receivers.getLast().setLiveSource(sender);
     }
     return receivers;
