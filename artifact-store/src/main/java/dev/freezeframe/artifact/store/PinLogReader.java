@@ -105,7 +105,7 @@ final class PinLogReader {
 
   private ByteBuffer fillBuffer(ByteBuffer buffer, long offset) throws IOException {
     file.seek(offset);
-    file.readFully(buffer.array(), 0, buffer.limit());
+    file.readFully(buffer.array(), buffer.arrayOffset(), buffer.limit());
     return buffer;
   }
 }
