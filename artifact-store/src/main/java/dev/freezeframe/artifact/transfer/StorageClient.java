@@ -9,6 +9,7 @@ import dev.freezeframe.artifact.store.MissingBlobException;
 import dev.freezeframe.artifact.store.ParallelTasks;
 import dev.freezeframe.files.CorruptBlobException;
 import dev.freezeframe.files.Digests;
+import dev.freezeframe.protocol.AttemptId;
 import dev.freezeframe.protocol.BlobOffer;
 import dev.freezeframe.protocol.BlobReply;
 import dev.freezeframe.protocol.BlobRequest;
@@ -24,6 +25,7 @@ import dev.freezeframe.protocol.PinInventory;
 import dev.freezeframe.protocol.PrefetchRequest;
 import dev.freezeframe.protocol.PutRequest;
 import dev.freezeframe.protocol.ReplicationRequest;
+import dev.freezeframe.protocol.SavedBundle;
 import dev.freezeframe.protocol.SavedLogRange;
 import dev.freezeframe.protocol.SharedPinReceipt;
 import dev.freezeframe.protocol.SharedPinRequest;
@@ -260,6 +262,10 @@ public final class StorageClient {
   public ByteString readChannelLog(WorkerAddress holder, SavedLogRange range) throws IOException {
     return call(holder, StorageMethods.READ_CHANNEL_LOG, range, BytesValue.parser(), READ_TIMEOUT)
         .getValue();
+  }
+
+  public SavedBundle describeLog(WorkerAddress worker, AttemptId attempt) throws IOException {
+    return call(worker, StorageMethods.DESCRIBE_LOG, attempt, SavedBundle.parser(), READ_TIMEOUT);
   }
 
   PeerStream requestBlobs(WorkerAddress holder, BlobRequest request) throws RpcException {

@@ -91,6 +91,10 @@ public final class StorageMethods {
   public static final StreamMethod<SavedLogRange> READ_CHANNEL_LOG =
       StreamMethod.of("storage.readChannelLog", SavedLogRange.parser(), WORKER);
 
+  /** Replies with the {@link dev.freezeframe.protocol.SavedBundle} of a destroyed attempt's log. */
+  public static final StreamMethod<AttemptId> DESCRIBE_LOG =
+      StreamMethod.of("storage.describeLog", AttemptId.parser(), COORDINATOR);
+
   /** Served by the leader, which refuses an attempt that is not current. */
   public static final RpcMethod<AttemptId, AttemptSpecification> GET_SPECIFICATION =
       RpcMethod.of(

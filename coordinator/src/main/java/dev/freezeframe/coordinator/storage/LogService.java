@@ -52,6 +52,12 @@ final class LogService {
               request.setSaved(attempt.getResult().getLog()).build(),
               attempt.getResult().getSaved().getHoldersList(),
               taskName);
+    } else if (attempt.getArchivedLog().getBundle().getBlobsCount() > 0) {
+      page =
+          fetchPage(
+              request.setSaved(attempt.getArchivedLog().getBundle().getBlobs(0)).build(),
+              attempt.getArchivedLog().getHoldersList(),
+              taskName);
     } else if (attempt.hasWorker()
         && (!attempt.hasResult()
             || attempt.getResult().getTermination().getCause() == Termination.Cause.LOST)) {

@@ -2,9 +2,11 @@ package dev.freezeframe.coordinator.storage;
 
 import dev.freezeframe.artifact.transfer.StorageClient;
 import dev.freezeframe.coordinator.storage.maintenance.MaintenancePorts;
+import dev.freezeframe.protocol.AttemptId;
 import dev.freezeframe.protocol.Bundle;
 import dev.freezeframe.protocol.Incarnation;
 import dev.freezeframe.protocol.PinInventory;
+import dev.freezeframe.protocol.SavedBundle;
 import dev.freezeframe.protocol.WorkerAddress;
 import java.util.List;
 import java.util.concurrent.Callable;
@@ -28,7 +30,12 @@ record RpcMaintenancePorts(StorageClient client) implements MaintenancePorts {
   }
 
   @Override
-  public CompletableFuture<?> unpinBundles(WorkerAddress worker, PinInventory garbage) {
+  public CompletableFuture<SavedBundle> describeLog(WorkerAddress worker, AttemptId attempt) {
+return startCall(() -> client.describeLog(worker, attempt));
+}
+
+@Override
+public CompletableFuture<?> unpinBundles(WorkerAddress worker, PinInventory garbage) {
     return startCall(
         () -> {
           client.unpinBundles(worker, garbage);

@@ -3,6 +3,7 @@ package dev.freezeframe.integration;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.freezeframe.files.LocalFiles;
+import dev.freezeframe.fixture.ClusterNode;
 import dev.freezeframe.fixture.TaskProbe;
 import dev.freezeframe.fixture.TestCluster;
 import dev.freezeframe.fixture.TestRun;
@@ -65,5 +66,23 @@ class BrokenStoreIT {
 
     run.waitUntilSucceeded();
     assertThat(run.readArtifact("data")).startsWith("2\n");
+  }
+
+  @Test
+  void theLogOfAKilledAttemptSurvivesTheRetirementOfItsMachine() {
+    TaskProbe probe = cluster.createProbe();
+    TestWorkflow workflow = cluster.createWorkflow();
+    workflow.addTask("task", "echo evidence; " + probe.createCommand("wait_for_gate never"));
+    TestRun run = workflow.submit();
+    probe.waitForStart("task");
+    String workerId = run.getTask("task").path("worker").asText();
+    ClusterNode worker =
+        cluster.listWorkers().stream().filter(node -> node.id().equals(workerId)).findAny().orElseThrow();
+    run.runJson("cancel");
+
+    cluster.runJson("drain", worker.machine(), "--timeout", "2m");
+    cluster.killNode(workerId);
+
+    assertThat(run.runCommand("logs", "task").stdout()).isEqualTo("evidence\n");
   }
 }

@@ -1,9 +1,11 @@
 package dev.freezeframe.simulator;
 
 import dev.freezeframe.coordinator.storage.maintenance.MaintenancePorts;
+import dev.freezeframe.protocol.AttemptId;
 import dev.freezeframe.protocol.Bundle;
 import dev.freezeframe.protocol.Incarnation;
 import dev.freezeframe.protocol.PinInventory;
+import dev.freezeframe.protocol.SavedBundle;
 import dev.freezeframe.protocol.WorkerAddress;
 import dev.freezeframe.protocol.WorkerId;
 import java.io.IOException;
@@ -33,7 +35,12 @@ record SimulatedStorageCalls(Simulation simulation, SimulatedCoordinator caller)
   }
 
   @Override
-  public CompletableFuture<?> unpinBundles(WorkerAddress worker, PinInventory garbage) {
+  public CompletableFuture<SavedBundle> describeLog(WorkerAddress worker, AttemptId attempt) {
+return callWorker(worker, (_, _) -> Optional.of(SavedBundle.getDefaultInstance()));
+}
+
+@Override
+public CompletableFuture<?> unpinBundles(WorkerAddress worker, PinInventory garbage) {
     return callWorker(
         worker,
         (_, disk) -> {

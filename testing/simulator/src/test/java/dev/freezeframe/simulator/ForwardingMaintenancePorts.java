@@ -1,9 +1,11 @@
 package dev.freezeframe.simulator;
 
 import dev.freezeframe.coordinator.storage.maintenance.MaintenancePorts;
+import dev.freezeframe.protocol.AttemptId;
 import dev.freezeframe.protocol.Bundle;
 import dev.freezeframe.protocol.Incarnation;
 import dev.freezeframe.protocol.PinInventory;
+import dev.freezeframe.protocol.SavedBundle;
 import dev.freezeframe.protocol.WorkerAddress;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -27,7 +29,12 @@ class ForwardingMaintenancePorts implements MaintenancePorts {
   }
 
   @Override
-  public CompletableFuture<?> unpinBundles(WorkerAddress worker, PinInventory garbage) {
+  public CompletableFuture<SavedBundle> describeLog(WorkerAddress worker, AttemptId attempt) {
+return delegate.describeLog(worker, attempt);
+}
+
+@Override
+public CompletableFuture<?> unpinBundles(WorkerAddress worker, PinInventory garbage) {
     return delegate.unpinBundles(worker, garbage);
   }
 

@@ -11,6 +11,8 @@ import dev.freezeframe.protocol.Bundle;
 import dev.freezeframe.protocol.Digest;
 import dev.freezeframe.protocol.Identifiers;
 import dev.freezeframe.protocol.Incarnation;
+import dev.freezeframe.protocol.PinStatus;
+import dev.freezeframe.protocol.SavedBundle;
 import dev.freezeframe.protocol.TaskLogPage;
 import dev.freezeframe.protocol.TaskLogRequest;
 import dev.freezeframe.worker.sandbox.LogTail;
@@ -127,6 +129,22 @@ final class TaskLogs {
     } catch (NoSuchFileException _) {
       return readArchivePage(getArchiveId(liveFile), request);
     }
+  }
+
+  /** Returns the archive of the log, or an empty bundle if there is no intact one. */
+  SavedBundle describeArchive(AttemptId attempt) throws IOException {
+    Path liveFile = getLiveFile(attempt);
+    if (liveLogs.containsKey(liveFile)) {
+      throw new IOException("the log of " + liveFile.getFileName() + " is not archived yet");
+    }
+    String archiveId = getArchiveId(liveFile);
+    if (pins.checkPins(List.of(archiveId)).getPinsList().stream().allMatch(PinStatus::getDamaged)) {
+      return SavedBundle.getDefaultInstance();
+    }
+    return SavedBundle.newBuilder()
+        .setBundle(Bundle.newBuilder().setId(archiveId).addAllBlobs(pins.listBlobs(archiveId)))
+        .addHolders(incarnation)
+        .build();
   }
 
   /** Only the incarnation that ran an attempt knows that no archive means no output. */

@@ -4,6 +4,7 @@ import dev.freezeframe.api.cluster.DrainStatus;
 import dev.freezeframe.coordinator.control.ClusterView;
 import dev.freezeframe.coordinator.state.RunView;
 import dev.freezeframe.coordinator.storage.maintenance.BundleReference;
+import dev.freezeframe.coordinator.storage.maintenance.UnrecordedLog;
 import dev.freezeframe.protocol.AttemptState;
 import dev.freezeframe.protocol.Incarnation;
 import dev.freezeframe.protocol.MachineId;
@@ -20,10 +21,8 @@ public record DrainProgress(MachineId machine, ClusterView cluster) {
   public DrainStatus describeDrain(List<RunView> runs, boolean hostsLeader) {
     List<DrainStatus.LiveTask> tasks = runs.stream().flatMap(this::listLiveTasks).toList();
     int bundleCount =
-        runs.stream()
-            .mapToInt(run -> BundleReference.listBundles(run, this::needsMove).size())
-            .sum();
-    DrainStatus.State state = DrainStatus.State.ACTIVE;
+        runs.stream().mapToInt(this::countBundles).sum();
+DrainStatus.State state = DrainStatus.State.ACTIVE;
     if (cluster.drainedMachines().contains(machine)) {
       state =
           tasks.isEmpty() && bundleCount == 0 && !hostsLeader
@@ -31,6 +30,12 @@ public record DrainProgress(MachineId machine, ClusterView cluster) {
               : DrainStatus.State.DRAINING;
     }
     return new DrainStatus(machine.value(), state, tasks, bundleCount, hostsLeader);
+  }
+
+  private int countBundles(RunView run) {
+    List<UnrecordedLog> logs = UnrecordedLog.listLogs(run, cluster);
+    logs.removeIf(log -> !isOnMachine(log.writer()));
+    return BundleReference.listBundles(run, this::needsMove).size() + logs.size();
   }
 
   private Stream<DrainStatus.LiveTask> listLiveTasks(RunView run) {

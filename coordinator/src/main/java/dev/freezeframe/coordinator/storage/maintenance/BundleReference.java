@@ -21,8 +21,9 @@ import java.util.function.Predicate;
  * A non-empty bundle that a run refers to.
  *
  * @param attempt empty for uploaded sources
+ * @param isArchivedLog whether it is the attempt's {@code archived_log} instead of its result
  */
-public record BundleReference(RunView run, Optional<AttemptId> attempt, SavedBundle saved) {
+public record BundleReference(RunView run, Optional<AttemptId> attempt, SavedBundle saved, boolean isArchivedLog) {
   /** Returns the recorded attempts of a task, oldest first. */
   public static List<AttemptState> listAttempts(TaskState state) {
     List<AttemptState> attempts = new ArrayList<>(state.getEarlierList());
@@ -34,18 +35,17 @@ public record BundleReference(RunView run, Optional<AttemptId> attempt, SavedBun
     List<BundleReference> references = new ArrayList<>();
     run.header().getSourceBundlesList().stream()
         .filter(filter)
-        .forEach(saved -> references.add(new BundleReference(run, Optional.empty(), saved)));
+        .forEach(saved -> references.add(new BundleReference(run, Optional.empty(), saved, /* isArchivedLog= */ false)));
     for (int task = 0; task < run.tasks().size(); task++) {
       for (AttemptState attempt : listAttempts(run.tasks().get(task))) {
-        SavedBundle saved = attempt.getResult().getSaved();
+        boolean isArchivedLog = attempt.hasArchivedLog() && !attempt.getResult().hasSaved();
+        SavedBundle saved =
+            isArchivedLog ? attempt.getArchivedLog() : attempt.getResult().getSaved();
         if (saved.getBundle().getEntriesCount() + saved.getBundle().getBlobsCount() > 0
             && filter.test(saved)) {
-          references.add(
-              new BundleReference(
-                  run,
-                  Optional.of(
-                      Identifiers.createAttemptId(run.header().getId(), task, attempt.getNumber())),
-                  saved));
+          AttemptId id =
+              Identifiers.createAttemptId(run.header().getId(), task, attempt.getNumber());
+          references.add(new BundleReference(run, Optional.of(id), saved, isArchivedLog));
         }
       }
     }
@@ -59,7 +59,11 @@ public record BundleReference(RunView run, Optional<AttemptId> attempt, SavedBun
   LogRecord.Builder createHoldersRecord(List<Incarnation> added, List<Incarnation> removed) {
     HoldersChanged.Builder change =
         HoldersChanged.newBuilder().addAllAdded(added).addAllRemoved(removed);
-    attempt.ifPresentOrElse(change::setAttempt, () -> change.setSourceBundleId(getBundleId()));
+    if (isArchivedLog) {
+      change.getArchivedLogBuilder().setAttempt(attempt.orElseThrow()).setBundle(saved.getBundle());
+    } else {
+      attempt.ifPresentOrElse(change::setAttempt, () -> change.setSourceBundleId(getBundleId()));
+    }
     return LogRecord.newBuilder().setRun(run.header().getId()).setHoldersChanged(change);
   }
 

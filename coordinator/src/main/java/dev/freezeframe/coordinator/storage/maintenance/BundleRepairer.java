@@ -48,7 +48,8 @@ final class BundleRepairer {
   private final Set<RunHeader> healthyRuns = new HashSet<>();
 
   private ClusterView previousCluster = new ClusterView(Map.of(), Set.of(), Set.of(), List.of());
-  private long round;
+  private CompletableFuture<?> logRecording = completedFuture(true);
+private long round;
 
   BundleRepairer(MaintenanceContext context, PinAuditor auditor, Duration lossGracePeriod) {
     this.context = context;
@@ -78,6 +79,7 @@ final class BundleRepairer {
             transfers,
             round++);
     List<BundleReference> unhealthy = new ArrayList<>();
+List<UnrecordedLog> unrecordedLogs = new ArrayList<>();
     for (RunView run : runs) {
       List<BundleReference> bundles =
           BundleReference.listBundles(
@@ -88,12 +90,41 @@ final class BundleRepairer {
                           .map(WorkerId::of)
                           .allMatch(unresponsiveWorkers::contains));
       unhealthy.addAll(bundles);
-      if (bundles.isEmpty() && RunStates.isFinished(run.header())) {
+      List<UnrecordedLog> logs = UnrecordedLog.listLogs(run, cluster);
+unrecordedLogs.addAll(logs);
+if (bundles.isEmpty() && logs.isEmpty() && RunStates.isFinished(run.header())) {
         healthyRuns.add(run.header());
       }
     }
+    unrecordedLogs.removeIf(
+        log -> !log.isComplete() || !readableWorkers.contains(WorkerId.of(log.writer())));
+    recordLogs(unrecordedLogs, cluster);
     return MaintenanceContext.runAll(selectLosses(unhealthy, planner), 1, this::reportLoss)
         .thenCompose(_ -> executePlans(unhealthy, planner));
+  }
+
+  /** No pass waits for this, and the next one that finds it running leaves its logs to it. */
+  private void recordLogs(List<UnrecordedLog> logs, ClusterView cluster) {
+    if (logRecording.isDone()) {
+      logRecording =
+          MaintenanceContext.runAll(
+              logs, MAX_CONCURRENT_REPAIRS, log -> context.limitWait(recordLog(log, cluster), false));
+      context.detachStep(logRecording);
+    }
+  }
+
+  private CompletableFuture<Boolean> recordLog(UnrecordedLog log, ClusterView cluster) {
+    WorkerAddress worker =
+        requireNonNull(cluster.workers().get(WorkerId.of(log.writer())))
+            .getRegistration()
+            .getAddress();
+    return context
+        .awaitWorker(worker, "describe a log", context.ports().describeLog(worker, log.attempt()))
+        .thenCompose(
+            reply ->
+                reply
+                    .map(archive -> context.tryCommit(log.createRecord(archive)))
+                    .orElseGet(() -> completedFuture(false)));
   }
 
   /** If no worker answers, this leader may be the one that is cut off, and nothing is known. */

@@ -1,8 +1,10 @@
 package dev.freezeframe.coordinator.storage.maintenance;
 
+import dev.freezeframe.protocol.AttemptId;
 import dev.freezeframe.protocol.Bundle;
 import dev.freezeframe.protocol.Incarnation;
 import dev.freezeframe.protocol.PinInventory;
+import dev.freezeframe.protocol.SavedBundle;
 import dev.freezeframe.protocol.WorkerAddress;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -16,6 +18,12 @@ public interface MaintenancePorts {
 
   /** Like {@link #listPins}, but the answer need not list other bundles than {@code bundleIds}. */
   CompletableFuture<PinInventory> checkPins(WorkerAddress worker, List<String> bundleIds);
+
+  /**
+   * Returns the bundle in which {@code worker} has archived the log of {@code attempt}, or an empty
+   * one. Fails while the attempt exists there.
+   */
+  CompletableFuture<SavedBundle> describeLog(WorkerAddress worker, AttemptId attempt);
 
   CompletableFuture<?> unpinBundles(WorkerAddress worker, PinInventory garbage);
 

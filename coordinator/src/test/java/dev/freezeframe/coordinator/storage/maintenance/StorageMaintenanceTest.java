@@ -9,6 +9,7 @@ import dev.freezeframe.coordinator.control.CoordinatorService;
 import dev.freezeframe.coordinator.state.RefusalException;
 import dev.freezeframe.coordinator.state.RunView;
 import dev.freezeframe.coordinator.state.TaskGraph;
+import dev.freezeframe.protocol.AttemptId;
 import dev.freezeframe.protocol.Bundle;
 import dev.freezeframe.protocol.FileEntry;
 import dev.freezeframe.protocol.HoldersChanged;
@@ -18,6 +19,7 @@ import dev.freezeframe.protocol.LogRecord;
 import dev.freezeframe.protocol.ManualControlThread;
 import dev.freezeframe.protocol.PinInventory;
 import dev.freezeframe.protocol.RunHeader;
+import dev.freezeframe.protocol.SavedBundle;
 import dev.freezeframe.protocol.TaskState;
 import dev.freezeframe.protocol.WorkerAddress;
 import dev.freezeframe.protocol.WorkerDescriptor;
@@ -236,7 +238,12 @@ class StorageMaintenanceTest {
     }
 
     @Override
-    public CompletableFuture<?> unpinBundles(WorkerAddress worker, PinInventory garbage) {
+    public CompletableFuture<SavedBundle> describeLog(WorkerAddress worker, AttemptId attempt) {
+return callWorker(worker, SavedBundle.getDefaultInstance());
+}
+
+@Override
+public CompletableFuture<?> unpinBundles(WorkerAddress worker, PinInventory garbage) {
       return callWorker(worker, garbage);
     }
 
