@@ -36,3 +36,10 @@ Three wrong results remained, and two of the decisions above were reversed.
   the task has neither outputs nor receivers. A Ninja edge waits, as under ninja.
 - A daemon's undeclared file in a Ninja build was saved as it was at the kill. Leaving it out was rejected, because the command itself may have
   written to it for a later edge. The edge now fails, and names the process and the file. Writable shared mappings count as open files.
+
+## Jobs that reopen an output
+
+`(for row in 1 2 3; do sleep 1; echo $row >> rows; done) >/dev/null 2>&1 &` was killed between two appends, and the task succeeded. A task with outputs
+now waits 5 s for its remaining processes, and fails if one goes on and an output has changed. A job that first writes after those 5 s is still killed,
+with a notice in the log. Failing every task that leaves a process would refuse daemons and `{ sleep 600; kill $work; } >/dev/null 2>&1 &`, which the
+reference allows, and waiting for them would never end. No inspection tells those from a job that is going to write.

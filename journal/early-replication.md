@@ -36,3 +36,5 @@ during the series, so it shows neither a longer freeze nor the absence of one.
 | Freeze, maximum | 127, 167, 167 | 88, 212, 200 |
 
 [Early starts](early-starts.md) cover the command that writes at its end.
+
+Early replication was deleted: see bugs/early-replica-keeps-old-stripe.md.

@@ -42,3 +42,5 @@ The first version made 6 of 37 runs of the scenario hang. The old check had cove
 the new one covers only linked files. Small inputs are copied, a copy stops at the first corrupt blob, and retries are a second apart. A
 thousand damaged inputs therefore took a thousand seconds. Directories and the layers of Ninja builds had always behaved like that.
 `Reservation.readBlobs` now verifies all of a reader's blobs once one has failed.
+
+Linked inputs and outputs were deleted: see bugs/equal-inputs-share-one-inode.md and bugs/exec-corrupts-saved-copy.md.

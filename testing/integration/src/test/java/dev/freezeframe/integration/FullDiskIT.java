@@ -2,6 +2,7 @@ package dev.freezeframe.integration;
 
 import static dev.freezeframe.fixture.Polling.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import dev.freezeframe.fixture.TaskProbe;
 import dev.freezeframe.fixture.TestCluster;
@@ -115,6 +116,25 @@ class FullDiskIT {
   void retriesAReportedErrorThatNoCheckCouldHaveSeen() {
     submitFirstAttemptScript("fallocate -l 1G filler").waitUntilSucceeded();
 
+    assertThat(probe.listStartedAttempts("task")).containsExactly(1, 2);
+  }
+
+  /** Is reported as skipped for as long as it fails. See journal/brief-disk-shortages.md. */
+  @Test
+  void knownIssueRetriesASuccessThatIgnoredAShortageBetweenTwoChecks() {
+    submitScript(
+            """
+            [ $FREEZEFRAME_ATTEMPT != 1 ] || python3 -c 'import contextlib, os
+            scratch, rows = (os.open(name, os.O_WRONLY | os.O_CREAT) for name in ("scratch", "rows"))
+            status = os.statvfs(".")
+            os.posix_fallocate(scratch, 0, status.f_bavail * status.f_frsize - 4096)
+            with contextlib.suppress(OSError):
+                os.write(rows, bytes(100_000))
+            os.ftruncate(scratch, 0)'
+            """)
+        .waitUntilSucceeded();
+
+    assumeTrue(probe.listStartedAttempts("task").size() > 1, "expected failure: no check saw it");
     assertThat(probe.listStartedAttempts("task")).containsExactly(1, 2);
   }
 

@@ -22,10 +22,7 @@ import java.util.stream.Stream;
 
 /** What one edge finds in its upper layer when it starts, and what counts as its outputs there. */
 public final class BuildOverlay {
-  /** More inputs than this are those of an archive or a link, which ignore link counts. */
-  private static final int MAX_UNSHARED_INPUT_COUNT = 4;
 
-  private static final long MAX_UNSHARED_INPUT_BYTES = 1 << 20;
 
   private final OverlaySpecification specification;
   private final List<Layer> layers;
@@ -72,12 +69,6 @@ public final class BuildOverlay {
     List<Path> declared = Stream.concat(inputs.stream(), toLayerPaths(outputs).stream()).toList();
     for (Layer layer : layers) {
       copies.copyLinkedFiles(layer, declared);
-    }
-    if (!specification.getEdge().hasDepfile() && inputs.size() <= MAX_UNSHARED_INPUT_COUNT) {
-      for (int index = 0; index < inputs.size(); index++) {
-        copies.copySharedFile(
-            inputs.get(index), index == 0 ? Long.MAX_VALUE : MAX_UNSHARED_INPUT_BYTES);
-      }
     }
     writeResponseFile(specification.getEdge());
     Set<Path> directories = new HashSet<>(outputDirectories);

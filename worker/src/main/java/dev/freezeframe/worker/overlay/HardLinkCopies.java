@@ -18,8 +18,7 @@ import java.util.Set;
  * Copies of lower files that an upper layer gets before its task starts.
  *
  * <p>An overlay copies only one name of a file that is about to change, which would separate it
- * from its other hard links. It also reports the links that layers have to each other's files, and
- * {@code gzip} and {@code xz} refuse an input with other links.
+ * from its other hard links. 
  */
 final class HardLinkCopies {
   /** For files that the task does not declare, so that a tree full of links slows no task down. */
@@ -59,16 +58,6 @@ final class HardLinkCopies {
     }
   }
 
-  /** Copies the file at {@code path} if layers share it, so that its link count is 1. */
-  void copySharedFile(Path path, long maxSizeBytes) throws IOException {
-    Optional<Path> file = lowerRoot.findDescendant(path);
-    if (file.isPresent()
-        && Files.isRegularFile(file.get(), NOFOLLOW_LINKS)
-        && (int) Files.getAttribute(file.get(), "unix:nlink") > 1
-        && Files.size(file.get()) <= maxSizeBytes) {
-      copyFile(file.get(), List.of(path));
-    }
-  }
 
   Set<Path> getCopiedNames() {
     return copiedNames;

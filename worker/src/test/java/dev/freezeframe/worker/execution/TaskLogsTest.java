@@ -11,7 +11,9 @@ import dev.freezeframe.protocol.Identifiers;
 import dev.freezeframe.protocol.Incarnation;
 import dev.freezeframe.protocol.TaskLogPage;
 import dev.freezeframe.protocol.TaskLogRequest;
+import dev.freezeframe.worker.sandbox.LogTail;
 import java.io.IOException;
+import java.io.RandomAccessFile;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import org.junit.jupiter.api.AfterEach;
@@ -75,6 +77,16 @@ class TaskLogsTest {
     startLogs();
 
     assertThatThrownBy(() -> readPage(0)).hasMessageContaining("is lost");
+  }
+
+  @Test
+  void readsALiveLogBeyondItsHead() throws IOException {
+    try (var file = new RandomAccessFile(logs.createLog(ATTEMPT).getFile().toFile(), "rw")) {
+      file.seek(LogTail.MAX_HEAD_BYTES);
+      file.writeBytes("error");
+    }
+
+    assertThat(readPage(-5).getData().toStringUtf8()).isEqualTo("error");
   }
 
   @Test

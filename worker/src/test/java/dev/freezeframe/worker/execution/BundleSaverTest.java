@@ -1,0 +1,123 @@
+package dev.freezeframe.worker.execution;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import com.google.protobuf.ByteString;
+import dev.freezeframe.artifact.store.BlobStore;
+import dev.freezeframe.artifact.store.PinnedBundles;
+import dev.freezeframe.artifact.transfer.BlobFetcher;
+import dev.freezeframe.artifact.transfer.BundleWriter;
+import dev.freezeframe.artifact.transfer.StorageClient;
+import dev.freezeframe.artifact.transfer.StorageMethods;
+import dev.freezeframe.artifact.transfer.StorageServer;
+import dev.freezeframe.files.LocalFiles;
+import dev.freezeframe.protocol.AttemptId;
+import dev.freezeframe.protocol.Bundle;
+import dev.freezeframe.protocol.Incarnation;
+import dev.freezeframe.protocol.OutputUse;
+import dev.freezeframe.protocol.WorkerAddress;
+import dev.freezeframe.protocol.WorkerAddressList;
+import dev.freezeframe.transport.NodeAddress;
+import dev.freezeframe.transport.NodeIdentity;
+import dev.freezeframe.transport.netty.NettyTransport;
+import dev.freezeframe.transport.rpc.RpcException;
+import dev.freezeframe.transport.rpc.Transport;
+import dev.freezeframe.transport.tls.CertificateAuthority;
+import java.io.Closeable;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class BundleSaverTest {
+  private final CertificateAuthority authority = CertificateAuthority.create("test");
+  private final List<Closeable> resources = new ArrayList<>();
+
+  @TempDir Path directory;
+
+  private record Node(
+      Transport transport,
+      WorkerAddress address,
+      BlobStore store,
+      PinnedBundles pins,
+      StorageClient client) {}
+
+  @AfterEach
+  void closeResources() throws IOException {
+    for (Closeable resource : resources) {
+      resource.close();
+    }
+  }
+
+  @Test
+  void triesWorkersThatTheLeaderNamesAfterEveryPeerHasFailed() throws Exception {
+    Node producer = startWorker("producer");
+    Node brokenPeer = startWorker("broken");
+    Node spare = startWorker("spare");
+    LocalFiles.deleteRecursively(directory.resolve("broken"));
+    Transport coordinator = createTransport(NodeIdentity.ofCoordinator("coordinator"));
+    coordinator
+        .getRpcServer()
+        .registerMethod(
+            StorageMethods.SAMPLE_PEERS,
+            (_, _) -> WorkerAddressList.newBuilder().addWorkers(spare.address()).build());
+    var leader = new LeaderClient(producer.transport().getRpcClient());
+    resources.add(leader::close);
+    leader.setLeader(new NodeAddress(NodeIdentity.ofCoordinator("coordinator"), "127.0.0.1", listenOnLoopback(coordinator)));
+    var saver =
+        new BundleSaver(
+            producer.store(), producer.pins(), producer.client(), leader, producer.address());
+    saver.setPeers(List.of(brokenPeer.address()));
+    var hints =
+        new BundleSaver.ReplicaHints(AttemptId.getDefaultInstance(), OutputUse.OUTPUT_USE_FINAL, 0);
+
+    try (BundleWriter writer = saver.createWriter()) {
+      Bundle bundle =
+          Bundle.newBuilder()
+              .setId("bundle")
+              .addBlobs(writer.addContent(ByteString.copyFromUtf8("content")))
+              .build();
+      await()
+          .atMost(Duration.ofSeconds(50))
+          .ignoreException(RpcException.class)
+          .until(() -> saver.saveReplicated(writer, bundle, hints, 0).getHoldersCount() == 2);
+    }
+
+    assertThat(spare.pins().listBlobs("bundle")).hasSize(1);
+  }
+
+  private Node startWorker(String id) throws IOException {
+    Transport transport = createTransport(NodeIdentity.ofWorker(id));
+    WorkerAddress address =
+        WorkerAddress.newBuilder()
+            .setWorker(id)
+            .setMachine(id)
+            .setHost("127.0.0.1")
+            .setPort(listenOnLoopback(transport))
+            .build();
+    BlobStore store = BlobStore.open(directory.resolve(id), Long.MAX_VALUE / 2);
+    var pins = new PinnedBundles(store, Incarnation.newBuilder().setWorker(id).build(), () -> {});
+    resources.add(pins);
+    var client = new StorageClient(transport.getRpcClient());
+    new StorageServer(store, pins, new BlobFetcher(store, client, address), () -> false)
+        .registerMethods(transport.getRpcServer());
+    return new Node(transport, address, store, pins, client);
+  }
+
+  private Transport createTransport(NodeIdentity identity) throws IOException {
+    Transport transport = NettyTransport.create(authority.issueCredentials(identity, List.of()));
+    resources.add(transport::close);
+    return transport;
+  }
+
+  private static int listenOnLoopback(Transport transport) throws IOException {
+    return transport.listen(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0));
+  }
+}
