@@ -83,6 +83,6 @@ class BrokenStoreIT {
     cluster.runJson("drain", worker.machine(), "--timeout", "2m");
     cluster.killNode(workerId);
 
-    assertThat(run.runCommand("logs", "task").stdout()).isEqualTo("evidence\n");
+    assertThat(run.runJson("logs", "task").path("log").asText()).isEqualTo("evidence\n");
   }
 }
