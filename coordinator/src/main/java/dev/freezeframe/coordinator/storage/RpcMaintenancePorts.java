@@ -31,11 +31,11 @@ record RpcMaintenancePorts(StorageClient client) implements MaintenancePorts {
 
   @Override
   public CompletableFuture<SavedBundle> describeLog(WorkerAddress worker, AttemptId attempt) {
-return startCall(() -> client.describeLog(worker, attempt));
-}
+    return startCall(() -> client.describeLog(worker, attempt));
+  }
 
-@Override
-public CompletableFuture<?> unpinBundles(WorkerAddress worker, PinInventory garbage) {
+  @Override
+  public CompletableFuture<?> unpinBundles(WorkerAddress worker, PinInventory garbage) {
     return startCall(
         () -> {
           client.unpinBundles(worker, garbage);

@@ -140,7 +140,9 @@ class RunRoutesTest {
     client.cancelRun(run);
     // This cluster has no repair, which would move the log of the killed attempt.
     assertThat(client.getDrainStatus(ApiCluster.MACHINE_ID))
-        .isEqualTo(new DrainStatus(ApiCluster.MACHINE_ID, DrainStatus.State.DRAINING, List.of(), 1, false));
+        .isEqualTo(
+            new DrainStatus(
+                ApiCluster.MACHINE_ID, DrainStatus.State.DRAINING, List.of(), 1, false));
     assertThat(client.undoDrain(ApiCluster.MACHINE_ID).state()).isEqualTo(DrainStatus.State.ACTIVE);
     assertRefused("no node is on machine", () -> client.startDrain("machine-2"));
   }

@@ -77,7 +77,10 @@ class BrokenStoreIT {
     probe.waitForStart("task");
     String workerId = run.getTask("task").path("worker").asText();
     ClusterNode worker =
-        cluster.listWorkers().stream().filter(node -> node.id().equals(workerId)).findAny().orElseThrow();
+        cluster.listWorkers().stream()
+            .filter(node -> node.id().equals(workerId))
+            .findAny()
+            .orElseThrow();
     run.runJson("cancel");
 
     cluster.runJson("drain", worker.machine(), "--timeout", "2m");

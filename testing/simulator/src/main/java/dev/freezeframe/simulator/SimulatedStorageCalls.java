@@ -36,11 +36,11 @@ record SimulatedStorageCalls(Simulation simulation, SimulatedCoordinator caller)
 
   @Override
   public CompletableFuture<SavedBundle> describeLog(WorkerAddress worker, AttemptId attempt) {
-return callWorker(worker, (_, _) -> Optional.of(SavedBundle.getDefaultInstance()));
-}
+    return callWorker(worker, (_, _) -> Optional.of(SavedBundle.getDefaultInstance()));
+  }
 
-@Override
-public CompletableFuture<?> unpinBundles(WorkerAddress worker, PinInventory garbage) {
+  @Override
+  public CompletableFuture<?> unpinBundles(WorkerAddress worker, PinInventory garbage) {
     return callWorker(
         worker,
         (_, disk) -> {

@@ -30,11 +30,11 @@ class ForwardingMaintenancePorts implements MaintenancePorts {
 
   @Override
   public CompletableFuture<SavedBundle> describeLog(WorkerAddress worker, AttemptId attempt) {
-return delegate.describeLog(worker, attempt);
-}
+    return delegate.describeLog(worker, attempt);
+  }
 
-@Override
-public CompletableFuture<?> unpinBundles(WorkerAddress worker, PinInventory garbage) {
+  @Override
+  public CompletableFuture<?> unpinBundles(WorkerAddress worker, PinInventory garbage) {
     return delegate.unpinBundles(worker, garbage);
   }
 

@@ -79,7 +79,8 @@ public final class WorkerStorage implements SavedLogFetcher, BackupHost, Closeab
     new StorageServer(store, pins, fetcher, isBusy).registerMethods(server);
     StorageServer.registerHandler(
         server, StorageMethods.READ_LOG, (request, _) -> logs.readPage(request));
-StorageServer.registerHandler(server, StorageMethods.DESCRIBE_LOG, (attempt, _) -> logs.describeArchive(attempt));
+    StorageServer.registerHandler(
+        server, StorageMethods.DESCRIBE_LOG, (attempt, _) -> logs.describeArchive(attempt));
     StorageServer.registerHandler(
         server,
         StorageMethods.READ_CHANNEL_LOG,

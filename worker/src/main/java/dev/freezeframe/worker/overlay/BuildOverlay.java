@@ -23,7 +23,6 @@ import java.util.stream.Stream;
 /** What one edge finds in its upper layer when it starts, and what counts as its outputs there. */
 public final class BuildOverlay {
 
-
   private final OverlaySpecification specification;
   private final List<Layer> layers;
   private final LayerLayout layout;

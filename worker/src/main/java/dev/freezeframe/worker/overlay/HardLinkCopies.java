@@ -18,7 +18,7 @@ import java.util.Set;
  * Copies of lower files that an upper layer gets before its task starts.
  *
  * <p>An overlay copies only one name of a file that is about to change, which would separate it
- * from its other hard links. 
+ * from its other hard links.
  */
 final class HardLinkCopies {
   /** For files that the task does not declare, so that a tree full of links slows no task down. */
@@ -57,7 +57,6 @@ final class HardLinkCopies {
       }
     }
   }
-
 
   Set<Path> getCopiedNames() {
     return copiedNames;

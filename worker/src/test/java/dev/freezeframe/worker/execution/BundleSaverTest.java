@@ -70,7 +70,9 @@ class BundleSaverTest {
             (_, _) -> WorkerAddressList.newBuilder().addWorkers(spare.address()).build());
     var leader = new LeaderClient(producer.transport().getRpcClient());
     resources.add(leader::close);
-    leader.setLeader(new NodeAddress(NodeIdentity.ofCoordinator("coordinator"), "127.0.0.1", listenOnLoopback(coordinator)));
+    leader.setLeader(
+        new NodeAddress(
+            NodeIdentity.ofCoordinator("coordinator"), "127.0.0.1", listenOnLoopback(coordinator)));
     var saver =
         new BundleSaver(
             producer.store(), producer.pins(), producer.client(), leader, producer.address());

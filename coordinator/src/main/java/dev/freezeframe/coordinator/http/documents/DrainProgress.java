@@ -20,9 +20,8 @@ import java.util.stream.Stream;
 public record DrainProgress(MachineId machine, ClusterView cluster) {
   public DrainStatus describeDrain(List<RunView> runs, boolean hostsLeader) {
     List<DrainStatus.LiveTask> tasks = runs.stream().flatMap(this::listLiveTasks).toList();
-    int bundleCount =
-        runs.stream().mapToInt(this::countBundles).sum();
-DrainStatus.State state = DrainStatus.State.ACTIVE;
+    int bundleCount = runs.stream().mapToInt(this::countBundles).sum();
+    DrainStatus.State state = DrainStatus.State.ACTIVE;
     if (cluster.drainedMachines().contains(machine)) {
       state =
           tasks.isEmpty() && bundleCount == 0 && !hostsLeader

@@ -23,7 +23,8 @@ import java.util.function.Predicate;
  * @param attempt empty for uploaded sources
  * @param isArchivedLog whether it is the attempt's {@code archived_log} instead of its result
  */
-public record BundleReference(RunView run, Optional<AttemptId> attempt, SavedBundle saved, boolean isArchivedLog) {
+public record BundleReference(
+    RunView run, Optional<AttemptId> attempt, SavedBundle saved, boolean isArchivedLog) {
   /** Returns the recorded attempts of a task, oldest first. */
   public static List<AttemptState> listAttempts(TaskState state) {
     List<AttemptState> attempts = new ArrayList<>(state.getEarlierList());
@@ -35,7 +36,10 @@ public record BundleReference(RunView run, Optional<AttemptId> attempt, SavedBun
     List<BundleReference> references = new ArrayList<>();
     run.header().getSourceBundlesList().stream()
         .filter(filter)
-        .forEach(saved -> references.add(new BundleReference(run, Optional.empty(), saved, /* isArchivedLog= */ false)));
+        .forEach(
+            saved ->
+                references.add(
+                    new BundleReference(run, Optional.empty(), saved, /* isArchivedLog= */ false)));
     for (int task = 0; task < run.tasks().size(); task++) {
       for (AttemptState attempt : listAttempts(run.tasks().get(task))) {
         boolean isArchivedLog = attempt.hasArchivedLog() && !attempt.getResult().hasSaved();

@@ -49,7 +49,7 @@ final class BundleRepairer {
 
   private ClusterView previousCluster = new ClusterView(Map.of(), Set.of(), Set.of(), List.of());
   private CompletableFuture<?> logRecording = completedFuture(true);
-private long round;
+  private long round;
 
   BundleRepairer(MaintenanceContext context, PinAuditor auditor, Duration lossGracePeriod) {
     this.context = context;
@@ -79,7 +79,7 @@ private long round;
             transfers,
             round++);
     List<BundleReference> unhealthy = new ArrayList<>();
-List<UnrecordedLog> unrecordedLogs = new ArrayList<>();
+    List<UnrecordedLog> unrecordedLogs = new ArrayList<>();
     for (RunView run : runs) {
       List<BundleReference> bundles =
           BundleReference.listBundles(
@@ -91,8 +91,8 @@ List<UnrecordedLog> unrecordedLogs = new ArrayList<>();
                           .allMatch(unresponsiveWorkers::contains));
       unhealthy.addAll(bundles);
       List<UnrecordedLog> logs = UnrecordedLog.listLogs(run, cluster);
-unrecordedLogs.addAll(logs);
-if (bundles.isEmpty() && logs.isEmpty() && RunStates.isFinished(run.header())) {
+      unrecordedLogs.addAll(logs);
+      if (bundles.isEmpty() && logs.isEmpty() && RunStates.isFinished(run.header())) {
         healthyRuns.add(run.header());
       }
     }
@@ -108,7 +108,9 @@ if (bundles.isEmpty() && logs.isEmpty() && RunStates.isFinished(run.header())) {
     if (logRecording.isDone()) {
       logRecording =
           MaintenanceContext.runAll(
-              logs, MAX_CONCURRENT_REPAIRS, log -> context.limitWait(recordLog(log, cluster), false));
+              logs,
+              MAX_CONCURRENT_REPAIRS,
+              log -> context.limitWait(recordLog(log, cluster), false));
       context.detachStep(logRecording);
     }
   }

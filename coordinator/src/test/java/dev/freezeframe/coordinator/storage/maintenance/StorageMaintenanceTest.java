@@ -239,11 +239,11 @@ class StorageMaintenanceTest {
 
     @Override
     public CompletableFuture<SavedBundle> describeLog(WorkerAddress worker, AttemptId attempt) {
-return callWorker(worker, SavedBundle.getDefaultInstance());
-}
+      return callWorker(worker, SavedBundle.getDefaultInstance());
+    }
 
-@Override
-public CompletableFuture<?> unpinBundles(WorkerAddress worker, PinInventory garbage) {
+    @Override
+    public CompletableFuture<?> unpinBundles(WorkerAddress worker, PinInventory garbage) {
       return callWorker(worker, garbage);
     }
 
