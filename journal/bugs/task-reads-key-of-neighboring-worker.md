@@ -5,5 +5,6 @@
 - **Cause:** Only the directory of its own worker was hidden, unless `hidden-siblings` was set.
 - **Fix:** The directories of nodes and clusters beside it are recognized by their files and hidden, and so are `client.json`, `join-token`
   and the worker's `--token-file`. A node in another parent directory is not found, so the guide asks for one parent.
-- **Test:** `PrivateFilesTest`.
+  A path that is deleted during a launch is skipped, as the guide deletes the token while tasks run.
+- **Test:** `PrivateFilesTest`. Every launch through `LauncherFixture` hides a deleted path.
 - **Cost:** A listing of the parent directory for each task, and a mount for each neighbor.

@@ -29,6 +29,7 @@ final class CallChain {
   private static final MemorySegment MEMCPY = Libc.findFunction("memcpy");
   private static final MemorySegment MEMSET = Libc.findFunction("memset");
   private static final MemorySegment SETCONTEXT = Libc.findFunction("setcontext");
+  private static final MemorySegment STRSEP = Libc.findFunction("strsep");
 
   private static final int CLONE_VM = 0x100;
   private static final int CLONE_VFORK = 0x4000;
@@ -103,6 +104,16 @@ final class CallChain {
    */
   void addCheckedCall(
       String description, boolean returnsOnSuccess, MemorySegment function, long... arguments) {
+    addCheckedCall(description, returnsOnSuccess, /* ignoredErrno= */ 0, function, arguments);
+  }
+
+  /** Like the method above, but {@code ignoredErrno} counts as success. */
+  void addCheckedCall(
+      String description,
+      boolean returnsOnSuccess,
+      int ignoredErrno,
+      MemorySegment function,
+      long... arguments) {
     if (!errnoCleared) {
       addUncheckedCall(MEMSET, errnoAddress, 0, Integer.BYTES);
     }
@@ -111,10 +122,18 @@ final class CallChain {
     errno.set(JAVA_INT, 0, NOT_RETURNED);
     addUncheckedCall(function, arguments);
     addUncheckedCall(MEMCPY, errno.address(), errnoAddress, Integer.BYTES);
+    if (ignoredErrno != 0) {
+      // This is "if (errno == ignoredErrno) errno = 0": each value is a string of one character,
+      // and strsep overwrites the first delimiter with 0.
+      addUncheckedCall(
+          STRSEP,
+          arena.allocateFrom(JAVA_LONG, errno.address()).address(),
+          arena.allocateFrom(JAVA_INT, ignoredErrno).address());
+    }
     // This is "if (errno != 0) _exit(1)": lfind(key, array, &count, size, compare) calls
     // compare(key, array) unless count is 0.
     addUncheckedCall(LFIND, 1, errno.address(), errno.address(), 0, EXIT.address());
-    errnoCleared = true;
+    errnoCleared = ignoredErrno == 0;
     checks.add(new Check(description, errno, returnsOnSuccess));
   }
 

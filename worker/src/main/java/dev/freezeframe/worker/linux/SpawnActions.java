@@ -151,6 +151,21 @@ public final class SpawnActions {
         "mount " + source + " on " + target, source.toString(), target, "", MS_BIND | MS_REC, "");
   }
 
+  /** Makes the directory or file {@code target} appear empty, unless it has been deleted. */
+  public void hidePath(Path target, boolean isDirectory) throws IOException {
+    chain.addCheckedCall(
+        "hide " + target,
+        /* returnsOnSuccess= */ true,
+        ErrnoException.ENOENT,
+        SystemCall.FUNCTION,
+        SystemCall.MOUNT.prependNumber(
+            allocateString(isDirectory ? "freezeframe" : "/dev/null"),
+            allocateString(target.toString()),
+            allocateString(isDirectory ? "tmpfs" : ""),
+            isDirectory ? 0 : MS_BIND,
+            isDirectory ? allocateString("mode=755,size=64k") : 0));
+  }
+
   /** Changes the root directory of every process in the mount namespace. */
   public void pivotRoot(Path newRoot, Path oldRootMountPoint) throws IOException {
     addCall(

@@ -8,6 +8,7 @@ import java.io.IOException;
 import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.Files;
 import java.nio.file.LinkOption;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.ArrayList;
@@ -123,14 +124,15 @@ final class MountPlanner implements AutoCloseable {
     // Children first, because a hidden directory has no mount points.
     Set<Path> realPaths = new TreeSet<>(Comparator.reverseOrder());
     for (Path path : hiddenPaths.listPaths()) {
-      realPaths.add(path.toRealPath());
+      try {
+        realPaths.add(path.toRealPath());
+      } catch (NoSuchFileException _) {
+        // A path such as the join token can be deleted at any time, also before its mount.
+        realPaths.add(path.toAbsolutePath());
+      }
     }
     for (Path path : realPaths) {
-      if (Files.isDirectory(path)) {
-        table.addFileSystem("tmpfs", path, "mode=755,size=64k");
-      } else {
-        table.addBindMount(Path.of("/dev/null"), path);
-      }
+      table.addHiddenPath(path, Files.isDirectory(path));
     }
   }
 

@@ -37,6 +37,10 @@ final class MountTable {
     steps.add(actions -> actions.mountFileSystem(type, target, 0, options));
   }
 
+  void addHiddenPath(Path target, boolean isDirectory) {
+    steps.add(actions -> actions.hidePath(target, isDirectory));
+  }
+
   void addProcfs(Path target) {
     steps.add(actions -> actions.mountFileSystem("proc", target, SpawnActions.MOUNT_DATA_ONLY, ""));
   }

@@ -40,7 +40,8 @@ public final class LauncherFixture implements AutoCloseable {
         LinuxSandboxLauncher.create(
             new LauncherOptions(
                 dataDirectory,
-                () -> List.of(dataDirectory),
+                // No launch may fail because a hidden path has been deleted.
+                () -> List.of(dataDirectory, directory.resolve("deleted-token")),
                 cgroup,
                 kind.namespaces ? SandboxMode.AUTO : SandboxMode.NONE));
     boolean supported = launcher.getCapabilities().namespaces() == kind.namespaces;
