@@ -98,6 +98,7 @@ public final class ClusterConnection implements AutoCloseable {
         if (!call.isIdempotent()) {
           // Aborting it would turn a slow follower's redirect into an unknown outcome.
           tracker.unwatchConnection(connection);
+          connection.checkOpen();
         }
         requestStarted = true;
         ResponseStream reply =

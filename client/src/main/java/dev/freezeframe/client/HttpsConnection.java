@@ -95,6 +95,13 @@ final class HttpsConnection implements AutoCloseable {
     tlsSocket = socket;
   }
 
+  /** Fails if {@link #close} has been called. */
+  void checkOpen() throws IOException {
+    if (tcpSocket.isClosed()) {
+      throw new IOException("the connection was closed before the request");
+    }
+  }
+
   /** Sends {@code call} and returns the reply, whose body has not been read. */
   ClassicHttpResponse sendRequest(ApiCall call, Duration readTimeout)
       throws IOException, HttpException {

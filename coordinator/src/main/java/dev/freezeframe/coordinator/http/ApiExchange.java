@@ -203,6 +203,11 @@ public final class ApiExchange {
     };
   }
 
+  /** Ends the body of {@link #startResponse}, for a handler that goes on reading the request. */
+  public void endResponse() throws IOException {
+    Content.Sink.write(response, true, ByteBuffer.allocate(0));
+  }
+
   private void checkToken() throws IOException {
     if (isRevoked.getAsBoolean()) {
       throw new IOException("the token of user " + getUser().getName() + " has been revoked");

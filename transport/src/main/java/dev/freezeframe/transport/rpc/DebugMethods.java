@@ -21,5 +21,8 @@ public final class DebugMethods {
   /** The command of an exec session is killed after this time. */
   public static final Duration EXEC_TIMEOUT = Duration.ofHours(12);
 
+  /** A worker sends a frame at least this often during an exec session. */
+  public static final Duration EXEC_KEEPALIVE_INTERVAL = Duration.ofSeconds(5);
+
   private DebugMethods() {}
 }

@@ -15,19 +15,17 @@ import dev.freezeframe.worker.sandbox.StandardStreams;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
 
 /** Connects a command in a sandbox to a stream of {@link ExecFrame}s in each direction. */
 final class ExecSession implements AutoCloseable {
   private static final String SHELL = "\"$(command -v bash || echo /bin/sh)\"";
-
-  /** A failed write reveals a lost client even while the command reads and writes nothing. */
-  private static final Duration KEEPALIVE_INTERVAL = Duration.ofSeconds(5);
 
   private static final ExecFrame KEEPALIVE = ExecFrame.ofBytes(ExecFrame.Type.OUTPUT, new byte[0]);
 
@@ -37,10 +35,10 @@ final class ExecSession implements AutoCloseable {
   private final Optional<PseudoTerminal> terminal;
   private final Descriptor.Pipe inputPipe;
   private final Map<ExecFrame.Type, Descriptor.Pipe> outputPipes;
-  private volatile boolean exited;
+  private final CountDownLatch exited = new CountDownLatch(1);
 
   private interface Transfer {
-    void copyBytes() throws IOException;
+    void copyBytes() throws IOException, InterruptedException;
   }
 
   ExecSession(ExecRequest request, InputStream clientInput, OutputStream clientOutput)
@@ -82,8 +80,13 @@ final class ExecSession implements AutoCloseable {
       outputPipes.forEach(
           (type, pipe) ->
               outputThreads.add(startTransfer(command, () -> copyOutput(pipe.readEnd(), type))));
-      int exitCode = command.waitForExit(DebugMethods.EXEC_TIMEOUT).getExitCode();
-      exited = true;
+      outputThreads.add(startTransfer(command, this::sendKeepalives));
+      int exitCode;
+      try {
+        exitCode = command.waitForExit(DebugMethods.EXEC_TIMEOUT).getExitCode();
+      } finally {
+        exited.countDown();
+      }
       for (Thread thread : outputThreads) {
         thread.join();
       }
@@ -115,26 +118,31 @@ final class ExecSession implements AutoCloseable {
             () -> {
               try {
                 transfer.copyBytes();
-              } catch (IOException e) {
+              } catch (IOException | InterruptedException e) {
                 // The client has disconnected or sent an invalid frame.
                 command.kill();
               }
             });
   }
 
+  /** A failed write reveals a lost client, whatever the command does with its streams. */
+  private void sendKeepalives() throws IOException, InterruptedException {
+    while (!exited.await(DebugMethods.EXEC_KEEPALIVE_INTERVAL.toMillis(), TimeUnit.MILLISECONDS)) {
+      KEEPALIVE.writeTo(clientOutput);
+    }
+  }
+
   private void copyOutput(Descriptor source, ExecFrame.Type type) throws IOException {
     while (true) {
-      if (source.waitUntilReadable(KEEPALIVE_INTERVAL)) {
+      if (source.waitUntilReadable(DebugMethods.EXEC_KEEPALIVE_INTERVAL)) {
         byte[] bytes = source.readBytes(ExecFrame.MAX_PAYLOAD_BYTES);
         if (bytes.length == 0) {
           return;
         }
         ExecFrame.ofBytes(type, bytes).writeTo(clientOutput);
-      } else if (exited) {
+      } else if (exited.getCount() == 0) {
         // The command has passed its descriptor to a process that is not its descendant.
         return;
-      } else {
-        KEEPALIVE.writeTo(clientOutput);
       }
     }
   }

@@ -23,6 +23,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -33,6 +34,9 @@ final class LinuxSandbox implements Sandbox {
 
   /** Long enough for a command to have started its processes, or to have finished. */
   private static final Duration STOP_PREPARATION_DELAY = Duration.ofSeconds(1);
+
+  /** How long an attached command waits for the end of a sandbox that is exiting. */
+  private static final Duration EXIT_TIMEOUT = Duration.ofSeconds(30);
 
   /** Phases follow each other in this order, and {@code STARTED} can be skipped. */
   private enum Phase {
@@ -66,7 +70,8 @@ final class LinuxSandbox implements Sandbox {
   private final StopInspector inspector;
   private final Consumer<SandboxExit> exitListener;
   private final CompletableFuture<Boolean> commandStarted = new CompletableFuture<>();
-  private Phase phase = Phase.SETTING_UP;
+  private final CompletableFuture<Boolean> exited = new CompletableFuture<>();
+  private volatile Phase phase = Phase.SETTING_UP;
 
   /** Present from the end of the setup until the remaining processes are killed. */
   private volatile Optional<Processes> processes = Optional.empty();
@@ -188,7 +193,21 @@ final class LinuxSandbox implements Sandbox {
 
   @Override
   public AttachedCommand attachCommand(String command, StandardStreams streams) throws IOException {
-    return attacher.startCommand(processes.flatMap(Processes::init), command, streams);
+    // A command without the task's namespaces mounts its overlays, which only one sandbox may have.
+    if (phase == Phase.SETTING_UP) {
+      throw new IOException("the task's command has not started: its sandbox is being set up");
+    }
+    Optional<Processes> current = processes;
+    if (current.isEmpty()
+        && !exited
+            .copy()
+            .completeOnTimeout(false, EXIT_TIMEOUT.toSeconds(), TimeUnit.SECONDS)
+            .join()) {
+      throw new IOException(
+          "the task's processes have been killed, but still exist after %d s"
+              .formatted(EXIT_TIMEOUT.toSeconds()));
+    }
+    return attacher.startCommand(current.flatMap(Processes::init), command, streams);
   }
 
   @Override
@@ -545,6 +564,7 @@ final class LinuxSandbox implements Sandbox {
 
   private void finishExit(ProcessScope scope, SandboxExit exit) throws IOException {
     changePhase(Phase.EXITED);
+    exited.complete(true);
     try (setup;
         scope;
         freezer) {

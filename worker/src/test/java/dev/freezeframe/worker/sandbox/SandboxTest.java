@@ -44,6 +44,21 @@ class SandboxTest {
   }
 
   @Test
+  void refusesToAttachACommandDuringTheSetup() throws Exception {
+    TestTask task;
+    try (var _ = new StalledSpawn();
+        var nullDevice = Descriptor.openNullDevice()) {
+      task = fixture.launchTask("echo started");
+      var streams = new StandardStreams(nullDevice, nullDevice, nullDevice);
+
+      assertThatThrownBy(() -> task.sandbox().attachCommand("true", streams).close())
+          .hasMessageContaining("being set up");
+    }
+
+    assertThat(task.waitForOutput()).isEqualTo("started\n");
+  }
+
+  @Test
   void distinguishesExitCodesFromSignals() throws Exception {
     assertThat(fixture.launchTask("exit 137").waitForExit()).isEqualTo(new SandboxExit.Exited(137));
     assertThat(fixture.launchTask("no-such-program").waitForExit())

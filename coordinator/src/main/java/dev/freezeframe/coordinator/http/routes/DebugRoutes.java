@@ -26,11 +26,23 @@ import dev.freezeframe.transport.rpc.RpcStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
+import java.time.Duration;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 
 /** Proxies backtraces and exec sessions to the worker of a task's current attempt. */
 public final class DebugRoutes implements RouteGroup {
   private static final int MAX_TERMINAL_SIZE = 0xffff;
+
+  /** Exceeds the time for which a worker may be setting up the command's sandbox. */
+  private static final Duration START_TIMEOUT = Duration.ofMinutes(2);
+
+  private static final Duration SILENCE_TIMEOUT =
+      DebugMethods.EXEC_KEEPALIVE_INTERVAL.multipliedBy(8);
+
+  /** Limits the work for a client that has endless input and reads its reply slowly. */
+  private static final Duration DISCARD_DELAY = Duration.ofMillis(5);
 
   private final CoordinatorService coordinator;
   private final RpcClient rpcClient;
@@ -83,28 +95,75 @@ public final class DebugRoutes implements RouteGroup {
         rpcClient.openStream(
             target.worker(), DebugMethods.EXEC, request, DebugMethods.EXEC_TIMEOUT)) {
       // A refusal arrives in place of the first frame, while an error reply is still possible.
-      Optional<ExecFrame> firstFrame = ExecFrame.readFrom(stream.getInputStream());
+      ExecFrame firstFrame = readFrame(stream, START_TIMEOUT).orElseThrow();
       exchange.disableIdleTimeout();
       OutputStream reply = exchange.startResponse("application/octet-stream");
-      firstFrame.orElseThrow().writeTo(reply);
+      firstFrame.writeTo(reply);
       InputStream requestBody = exchange.getRequestStream();
       Thread inputThread = Thread.startVirtualThread(() -> forwardInput(requestBody, stream));
       try {
-        stream.getInputStream().transferTo(reply);
+        forwardOutput(stream, reply);
+        exchange.endResponse();
+        // Closing a connection that has unread data resets it, which discards the end of the reply.
+        inputThread.join(DebugMethods.EXEC_TIMEOUT);
       } finally {
         inputThread.interrupt();
+        // The request must not be read once the handler has returned.
+        inputThread.join();
       }
     }
   }
 
+  private static void forwardOutput(RpcStream stream, OutputStream reply) throws IOException {
+    try (stream) {
+      for (Optional<ExecFrame> frame = readFrame(stream, SILENCE_TIMEOUT);
+          frame.isPresent();
+          frame = readFrame(stream, SILENCE_TIMEOUT)) {
+        frame.get().writeTo(reply);
+      }
+    }
+  }
+
+  /** A worker that is stalled or cut off closes no connection. */
+  private static Optional<ExecFrame> readFrame(RpcStream stream, Duration timeout)
+      throws IOException {
+    var arrival = new CompletableFuture<Boolean>();
+    var _ =
+        arrival
+            .completeOnTimeout(false, timeout.toMillis(), TimeUnit.MILLISECONDS)
+            .thenAccept(
+                arrived -> {
+                  if (!arrived) {
+                    stream.close();
+                  }
+                });
+    try {
+      return ExecFrame.readFrom(stream.getInputStream());
+    } finally {
+      arrival.complete(true);
+    }
+  }
+
+  /** Returns at the end of the request, which a client without input signals by disconnecting. */
   private static void forwardInput(InputStream requestBody, RpcStream stream) {
     try {
-      requestBody.transferTo(stream.getOutputStream());
-      stream.getOutputStream().close();
-    } catch (RpcException e) {
-      // The worker has ended the session, and its last frames must still reach the client.
-    } catch (IOException e) {
+      try {
+        requestBody.transferTo(stream.getOutputStream());
+        stream.getOutputStream().close();
+      } catch (RpcException e) {
+        // The worker has ended the session, and its last frames must still reach the client.
+        discardInput(requestBody);
+      }
+    } catch (IOException | InterruptedException e) {
       stream.close();
+    }
+  }
+
+  private static void discardInput(InputStream requestBody)
+      throws IOException, InterruptedException {
+    byte[] buffer = new byte[ExecFrame.MAX_PAYLOAD_BYTES];
+    while (requestBody.readNBytes(buffer, 0, buffer.length) == buffer.length) {
+      Thread.sleep(DISCARD_DELAY);
     }
   }
 
