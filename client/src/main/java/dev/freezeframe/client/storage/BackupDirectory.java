@@ -53,8 +53,11 @@ final class BackupDirectory {
           && LocalFiles.listChildren(path).isEmpty()) {
         Files.delete(path);
       }
-    } else if (DownloadRecord.isUnedited(path, obsoleteSignatures.getOrDefault(relativePath, ""))
-        || (hasNewParent && haveSameContent(path, newVersion))) {
+    } else if (DownloadRecord.isUnedited(path, obsoleteSignatures.getOrDefault(relativePath, ""))) {
+      Files.delete(path);
+    } else if (hasNewParent && haveSameContent(path, newVersion)) {
+      // This may be the user's own file, whose content a power loss must not take.
+      LocalFiles.syncFile(newVersion);
       Files.delete(path);
     }
   }

@@ -1,5 +1,9 @@
 package dev.freezeframe.client.storage;
 
+import java.util.function.Consumer;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.CountDownLatch;
+import java.time.Duration;
 import dev.freezeframe.client.ParallelCalls;
 import dev.freezeframe.protocol.FileEntry;
 import java.util.ArrayList;
@@ -16,6 +20,37 @@ final class TransferParts {
   private static final int MAX_PART_COUNT = 4;
 
   private TransferParts() {}
+
+  /**
+   * Like the other overload, and calls {@code renew} with each result after every {@code
+   * renewalInterval} until all transfers have ended.
+   */
+  static <T> List<T> transferInParts(
+      List<FileEntry> files,
+      Function<List<FileEntry>, T> transfer,
+      Consumer<T> renew,
+      Duration renewalInterval)
+      throws InterruptedException {
+    CountDownLatch unfinished = new CountDownLatch(Math.min(MAX_PART_COUNT, files.size()));
+    return transferInParts(
+        files,
+        part -> {
+          T result;
+          try {
+            result = transfer.apply(part);
+          } finally {
+            unfinished.countDown();
+          }
+          try {
+            while (!unfinished.await(renewalInterval.toNanos(), TimeUnit.NANOSECONDS)) {
+              renew.accept(result);
+            }
+          } catch (InterruptedException _) {
+            Thread.currentThread().interrupt();
+          }
+          return result;
+        });
+  }
 
   /** Calls {@code transfer} concurrently for parts of about equal size, and returns the results. */
   static <T> List<T> transferInParts(List<FileEntry> files, Function<List<FileEntry>, T> transfer)

@@ -35,6 +35,9 @@ public final class UploadClient {
   /** Fewer blobs take less time than the handshakes and the second sync. */
   private static final int MIN_PARALLEL_BLOB_COUNT = 1024;
 
+  /** The leader unpins an upload after ten minutes, and the other parts may take longer. */
+  private static final Duration PART_RENEWAL_INTERVAL = Duration.ofMinutes(2);
+
   private final ClusterConnection connection;
 
   public UploadClient(ClusterConnection connection) {
@@ -130,7 +133,9 @@ public final class UploadClient {
             sendBundle(part, partPlan, /* edgeCount= */ 0);
           }
           return part;
-        });
+        },
+        part -> sendBundle(part, plan.toBuilder().clearMissing().build(), /* edgeCount= */ 0),
+        PART_RENEWAL_INTERVAL);
   }
 
   private boolean trySendToFollower(SourceBundle part, UploadPlan plan) {

@@ -3,6 +3,7 @@ package dev.freezeframe.client.storage;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.util.TreeMap;
 import dev.freezeframe.client.storage.OutputDirectory.Publication;
 import dev.freezeframe.files.LocalFiles;
 import java.io.IOException;
@@ -124,6 +125,27 @@ class OutputDirectoryTest {
     new OutputDirectory(root, recordDirectory).close();
 
     assertThat(listFiles(root)).containsExactly("a=r-2", "b=r-2");
+  }
+
+  @Test
+  void readsARecordWithManySimilarPaths() throws IOException {
+    publishAll("r-1", Set.of("app"), "app");
+    Path recordFile = DownloadRecord.locateRecord(recordDirectory, root.toRealPath());
+    Map<String, String> signatures = new TreeMap<>();
+    for (int index = 0; index < 30_000; index++) {
+      signatures.put(
+          "test/matrix/config%02d/suite%02d/shard%02d.xml"
+              .formatted(index / 1000, index / 40 % 25, index % 40),
+          "");
+    }
+    Map<String, DownloadRecord.Output> outputs =
+        new HashMap<>(DownloadRecord.readOutputs(recordFile));
+    outputs.put("test", new DownloadRecord.Output("r-1", signatures));
+    DownloadRecord.writeOutputs(recordFile, outputs);
+
+    publishAll("r-2", Set.of("manual"), "manual");
+
+    assertThat(root.resolve("app")).doesNotExist();
   }
 
   @Test

@@ -3,6 +3,8 @@ package dev.freezeframe.ninja.result;
 import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
 import static java.util.Objects.requireNonNull;
 
+import java.util.HashSet;
+import java.util.Set;
 import dev.freezeframe.files.AtomicFiles;
 import dev.freezeframe.files.FileMetadata;
 import dev.freezeframe.files.FileStatus;
@@ -29,6 +31,7 @@ final class ChangeWriter implements Closeable {
   private static final int OWNER_ACCESS_BITS = 0700;
 
   private final FileDigests digests;
+  private final Set<Path> createdDirectories = new HashSet<>();
 
   /** By task index and {@code hard_link_id}. */
   private final Map<List<Long>, Path> firstNames = new HashMap<>();
@@ -48,7 +51,7 @@ final class ChangeWriter implements Closeable {
     if (entry.hasDirectory()) {
       if (!isDirectory) {
         Files.deleteIfExists(file);
-        Files.createDirectory(file);
+        createdDirectories.add(Files.createDirectory(file));
       }
       if (entry.hasMode()) {
         directoryModes.put(file, entry.getMode());
@@ -75,6 +78,13 @@ final class ChangeWriter implements Closeable {
           });
     } else {
       Files.deleteIfExists(file);
+    }
+  }
+
+  /** Call it after all changes below {@code directory}. */
+  void applyModifiedTime(LocalChange directory) throws IOException {
+    if (createdDirectories.contains(directory.getFile())) {
+      FileMetadata.applyModifiedTime(directory.entry(), directory.getFile());
     }
   }
 

@@ -59,6 +59,11 @@ final class LocalChanges {
     return getDescendants(path).values().stream().anyMatch(change -> !change.isDeletion());
   }
 
+  boolean hasOtherWriterBelow(LocalChange directory) {
+    return getDescendants(directory.entry().getPath()).values().stream()
+        .anyMatch(change -> change.task() != directory.task());
+  }
+
   private Stream<LocalChange> listAncestors(String path) {
     return Stream.iterate(
             path.lastIndexOf('/'), end -> end > 0, end -> path.lastIndexOf('/', end - 1))

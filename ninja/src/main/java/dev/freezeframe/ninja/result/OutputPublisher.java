@@ -123,6 +123,11 @@ public final class OutputPublisher {
       applyChanges(deletions.getOrDefault(true, List.of()), writer);
       applyChanges(writes, writer);
       applyChanges(deletions.getOrDefault(false, List.of()), writer);
+      for (LocalChange change : writes) {
+        if (change.entry().hasDirectory() && !acceptedChanges.hasOtherWriterBelow(change)) {
+          writer.applyModifiedTime(change);
+        }
+      }
     }
   }
 

@@ -42,6 +42,15 @@ class NinjaEdgeFilesIT {
   }
 
   @Test
+  void keepsTheModificationTimeOfANewDirectory() throws IOException {
+    project.writeManifest("build tree: sh\n  c = mkdir tree && touch tree/file && touch -d @1000 tree\n");
+
+    project.buildTargets();
+
+    assertThat(project.runScript("stat -c %Y build/tree")).isEqualTo("1000\n");
+  }
+
+  @Test
   void keepsCompiledPythonModulesButCachesNoImport() throws IOException {
     project.writeFile("package/module.py", "");
     project.writeFile("helper.py", "");
