@@ -7,5 +7,6 @@
   the command scans again, up to 20 times.
 - **Test:** `NinjaLocalFilesIT#buildsWhileItsOwnLogGrowsAmongTheSources`,
   `RootScannerTest#filesThatHaveChangedSinceTheCommandStartedAreUploadedAsScanned`
-- **Cost and limits:** Those copies take space in the build directory, and each is a blob of its own. That includes the files of a manifest
-  that the command has just regenerated.
+- **Cost and limits:** Those copies take space in the build directory.
+- **Failed attempt:** Giving each small copied file a blob of its own made the tree depend on the time of the scan, so a repeated command
+  no longer recognized its interrupted run (`NinjaOptionsIT#sameCommandContinuesWithTheUnfinishedRun`).

@@ -62,9 +62,9 @@ final class FilePacker {
     groupFiles(files).parallelStream()
         .forEach(
             group -> {
-              if (hasOwnBlob(group.getFirst())) {
+              if (isLarge(group.getFirst())) {
                 addUnpackedFile(group.getFirst(), snapshots.isChanging(group.getFirst()));
-              } else if (!tryAddCachedPack(group)) {
+              } else if (group.stream().anyMatch(snapshots::isChanging) || !tryAddCachedPack(group)) {
                 readPack(group);
               }
             });
@@ -76,15 +76,15 @@ final class FilePacker {
   }
 
   /**
-   * Returns the files of each pack, and each other file by itself. A hash of the path decides where
+   * Returns the files of each pack, and each large file by itself. A hash of the path decides where
    * a pack ends, so that a new, deleted or longer file does not shift the later packs.
    */
-  private List<List<FileStatus>> groupFiles(List<FileStatus> files) {
+  private static List<List<FileStatus>> groupFiles(List<FileStatus> files) {
     List<List<FileStatus>> groups = new ArrayList<>();
     List<FileStatus> pack = new ArrayList<>();
     long packWeight = 0;
     for (FileStatus file : files) {
-      if (hasOwnBlob(file)) {
+      if (isLarge(file)) {
         groups.add(List.of(file));
         continue;
       }
@@ -103,8 +103,8 @@ final class FilePacker {
     return groups;
   }
 
-  private boolean hasOwnBlob(FileStatus file) {
-    return file.sizeBytes() > MAX_PACKED_FILE_BYTES || snapshots.isChanging(file);
+  private static boolean isLarge(FileStatus file) {
+    return file.sizeBytes() > MAX_PACKED_FILE_BYTES;
   }
 
   private void addUnpackedFile(FileStatus file, boolean isChanging) {
@@ -156,6 +156,10 @@ final class FilePacker {
         Digest digest = readFile(file, buffer, length);
         // A pack that has lost a credential matches no group of files, so it is always read again.
         if (filter.acceptContent(file.path(), buffer, length, (int) file.sizeBytes())) {
+          if (snapshots.isChanging(file)) {
+            // Any pack with this part reads the copy.
+            snapshots.addContent(digest, ByteString.copyFrom(buffer, length, (int) file.sizeBytes()));
+          }
           parts.add(digest);
           existingFiles.add(file);
           length += (int) file.sizeBytes();

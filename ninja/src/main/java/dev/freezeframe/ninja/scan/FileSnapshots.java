@@ -1,5 +1,6 @@
 package dev.freezeframe.ninja.scan;
 
+import com.google.protobuf.ByteString;
 import dev.freezeframe.files.Digests;
 import dev.freezeframe.files.FileStatus;
 import dev.freezeframe.files.ScannedBlobs;
@@ -39,12 +40,7 @@ final class FileSnapshots {
 
   /** Copies what {@code file} has now, up to the size that it had when it was opened. */
   synchronized Digest addFile(Path file) throws IOException {
-    if (storage == null) {
-      Path temporaryFile = Files.createTempFile(directory, "snapshots", "");
-      storage = FileChannel.open(temporaryFile, StandardOpenOption.READ, StandardOpenOption.WRITE);
-      Files.delete(temporaryFile);
-    }
-    FileChannel target = storage;
+    FileChannel target = openStorage();
     long offset = target.position();
     try (FileChannel source = FileChannel.open(file)) {
       long sizeBytes = source.size();
@@ -62,6 +58,24 @@ final class FileSnapshots {
     target.position(end);
     blobs.addSource(digest, (_, output) -> copyRange(target, offset, end, output));
     return digest;
+  }
+
+  /** Keeps {@code content}, which the caller has read from a changing file. */
+  synchronized void addContent(Digest digest, ByteString content) throws IOException {
+    FileChannel target = openStorage();
+    long offset = target.position();
+    content.writeTo(Channels.newOutputStream(target));
+    long end = target.position();
+    blobs.addSource(digest, (_, output) -> copyRange(target, offset, end, output));
+  }
+
+  private FileChannel openStorage() throws IOException {
+    if (storage == null) {
+      Path temporaryFile = Files.createTempFile(directory, "snapshots", "");
+      storage = FileChannel.open(temporaryFile, StandardOpenOption.READ, StandardOpenOption.WRITE);
+      Files.delete(temporaryFile);
+    }
+    return storage;
   }
 
   private static void copyRange(FileChannel source, long start, long end, OutputStream output)

@@ -1,5 +1,7 @@
 package dev.freezeframe.ninja.scan;
 
+import java.util.function.BinaryOperator;
+import java.util.concurrent.atomic.AtomicReference;
 import dev.freezeframe.action.ChangedView;
 import dev.freezeframe.action.FileView;
 import dev.freezeframe.client.storage.CredentialFilter;
@@ -56,9 +58,8 @@ public final class WorkspaceScanner {
 
   private record EarlyScan(SourceRoots roots, CompletableFuture<Scan> result) {}
 
-  /** It precedes the first of a command's scans, so a repeated scan knows what has changed. */
-  @SuppressWarnings("TimeInStaticInitializer")
-  private static final Instant COMMAND_START_TIME = Instant.now();
+  /** Outlives a scanner, so that a repeated scan knows what has changed during the command. */
+  private static final AtomicReference<Instant> FIRST_SCAN_TIME = new AtomicReference<>(Instant.MAX);
 
   private final StateDirectory stateDirectory;
   private final BuildOptions options;
@@ -129,6 +130,8 @@ public final class WorkspaceScanner {
   private Scan scanNow(SourceRoots roots) throws IOException {
     Set<Path> excludedPaths = roots.listUnrelatedPaths();
     excludedPaths.addAll(listExcludedPaths(stateDirectory, options));
+    Instant firstScanTime =
+        FIRST_SCAN_TIME.accumulateAndGet(Instant.now(), BinaryOperator.minBy(Instant::compareTo));
     ScannedBlobs blobs = new ScannedBlobs();
     CredentialFilter filter = new CredentialFilter(getBuildDirectory());
     RootScanner scanner =
@@ -137,7 +140,7 @@ public final class WorkspaceScanner {
             excludedPaths,
             filter,
             blobs,
-            new FileSnapshots(stateDirectory.getPath(), COMMAND_START_TIME, blobs));
+            new FileSnapshots(stateDirectory.getPath(), firstScanTime, blobs));
     List<FileEntry> entries = new ArrayList<>();
     for (Path root : roots.roots()) {
       filter.checkNamedPath(root);

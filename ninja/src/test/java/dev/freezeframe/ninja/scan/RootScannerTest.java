@@ -90,9 +90,11 @@ class RootScannerTest {
 
   @Test
   void filesThatHaveChangedSinceTheCommandStartedAreUploadedAsScanned() throws IOException {
-    commandStartTime = Instant.EPOCH;
     writeFile("build.log", 1_000_000);
+    Set<Digest> withoutCopies = scanBlobs();
+    commandStartTime = Instant.EPOCH;
     Set<Digest> scanned = scanBlobs();
+    assertThat(scanned).isEqualTo(withoutCopies);
 
     writeFile("build.log", 1_000_100);
     Files.delete(root.resolve("d0/f0"));
