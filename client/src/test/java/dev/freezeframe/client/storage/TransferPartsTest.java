@@ -13,9 +13,12 @@ import org.junit.jupiter.api.Test;
 class TransferPartsTest {
   @Test
   void finishedPartIsRenewedWhileAnotherIsInProgress() throws InterruptedException {
-    CompletableFuture<String> renewed = new CompletableFuture<String>().orTimeout(2, TimeUnit.MINUTES);
+    CompletableFuture<String> renewed =
+        new CompletableFuture<String>().orTimeout(2, TimeUnit.MINUTES);
     List<FileEntry> files =
-        Stream.of("fast", "slow").map(path -> FileEntry.newBuilder().setPath(path).build()).toList();
+        Stream.of("fast", "slow")
+            .map(path -> FileEntry.newBuilder().setPath(path).build())
+            .toList();
 
     List<String> results =
         TransferParts.transferInParts(

@@ -3,8 +3,6 @@ package dev.freezeframe.ninja.result;
 import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
 import static java.util.Objects.requireNonNull;
 
-import java.util.HashSet;
-import java.util.Set;
 import dev.freezeframe.files.AtomicFiles;
 import dev.freezeframe.files.FileMetadata;
 import dev.freezeframe.files.FileStatus;
@@ -19,8 +17,10 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 
 /**

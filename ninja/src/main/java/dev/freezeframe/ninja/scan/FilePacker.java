@@ -64,7 +64,8 @@ final class FilePacker {
             group -> {
               if (isLarge(group.getFirst())) {
                 addUnpackedFile(group.getFirst(), snapshots.isChanging(group.getFirst()));
-              } else if (group.stream().anyMatch(snapshots::isChanging) || !tryAddCachedPack(group)) {
+              } else if (group.stream().anyMatch(snapshots::isChanging)
+                  || !tryAddCachedPack(group)) {
                 readPack(group);
               }
             });
@@ -158,7 +159,8 @@ final class FilePacker {
         if (filter.acceptContent(file.path(), buffer, length, (int) file.sizeBytes())) {
           if (snapshots.isChanging(file)) {
             // Any pack with this part reads the copy.
-            snapshots.addContent(digest, ByteString.copyFrom(buffer, length, (int) file.sizeBytes()));
+            snapshots.addContent(
+                digest, ByteString.copyFrom(buffer, length, (int) file.sizeBytes()));
           }
           parts.add(digest);
           existingFiles.add(file);

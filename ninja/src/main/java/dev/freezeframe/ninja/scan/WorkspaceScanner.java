@@ -1,7 +1,5 @@
 package dev.freezeframe.ninja.scan;
 
-import java.util.function.BinaryOperator;
-import java.util.concurrent.atomic.AtomicReference;
 import dev.freezeframe.action.ChangedView;
 import dev.freezeframe.action.FileView;
 import dev.freezeframe.client.storage.CredentialFilter;
@@ -24,6 +22,8 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.BinaryOperator;
 
 /**
  * Scans the directories of one submission. It can start before the manifest has been loaded, with
@@ -59,7 +59,8 @@ public final class WorkspaceScanner {
   private record EarlyScan(SourceRoots roots, CompletableFuture<Scan> result) {}
 
   /** Outlives a scanner, so that a repeated scan knows what has changed during the command. */
-  private static final AtomicReference<Instant> FIRST_SCAN_TIME = new AtomicReference<>(Instant.MAX);
+  private static final AtomicReference<Instant> FIRST_SCAN_TIME =
+      new AtomicReference<>(Instant.MAX);
 
   private final StateDirectory stateDirectory;
   private final BuildOptions options;

@@ -43,7 +43,8 @@ class NinjaEdgeFilesIT {
 
   @Test
   void keepsTheModificationTimeOfANewDirectory() throws IOException {
-    project.writeManifest("build tree: sh\n  c = mkdir tree && touch tree/file && touch -d @1000 tree\n");
+    project.writeManifest(
+        "build tree: sh\n  c = mkdir tree && touch tree/file && touch -d @1000 tree\n");
 
     project.buildTargets();
 
