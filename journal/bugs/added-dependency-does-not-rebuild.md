@@ -7,4 +7,7 @@
 **Fix.** The record keeps the absence. Its substitute is void when the ancestors change; see
 [overwritten-input-recorded-as-read](overwritten-input-recorded-as-read.md).
 
-**Test.** `NinjaRecordsIT.addedDependencyEndsTheAbsenceOfItsOutput`.
+A dyndep file that is a source can add an ancestor too, so it counts as read.
+
+**Test.** `NinjaRecordsIT.addedDependencyEndsTheAbsenceOfItsOutput` and
+`dependencyInAnEditedDyndepFileEndsTheAbsenceOfItsOutput`.

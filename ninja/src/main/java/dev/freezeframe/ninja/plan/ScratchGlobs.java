@@ -7,7 +7,13 @@ public final class ScratchGlobs {
   private ScratchGlobs() {}
 
   public static List<String> listGlobs(boolean runsTests) {
-    // The rest of "Testing" may be the build directory of a source directory with that name.
-    return runsTests ? List.of("Testing/Temporary", "meson-logs/testlog*") : List.of();
+    // A test can leave files for another one beside those of CTest.
+    return runsTests
+        ? List.of(
+            "Testing/Temporary/LastTest*",
+            "Testing/Temporary/CTestCostData.txt*",
+            "Testing/Temporary/CTestCheckpoint.txt",
+            "meson-logs/testlog*")
+        : List.of();
   }
 }

@@ -225,6 +225,11 @@ public final class ResultRecorder {
     for (String input : listPhonyInputs(edge)) {
       selection.reads().addAll(observeDeclaredPath(input));
     }
+    // It can add an ancestor, and unlike a generated one is no part of the ancestry hash.
+    Optional<String> dyndepSource = edge.dyndep().filter(path -> !graph.isGenerated(path));
+    if (dyndepSource.isPresent()) {
+      selection.reads().addAll(observeDeclaredPath(dyndepSource.get()));
+    }
   }
 
   /** The outputs of other tasks can change the answers of a result that has been reused. */

@@ -109,6 +109,26 @@ class NinjaRecordsIT {
   }
 
   @Test
+  void dependencyInAnEditedDyndepFileEndsTheAbsenceOfItsOutput() throws IOException {
+    String dyndep = "ninja_dyndep_version = 1\nbuild app: dyndep%s\n";
+    project.writeFile("app.dd", dyndep.formatted(""));
+    project.writeManifest(
+        """
+        build feature: sh
+          c = echo enabled > feature
+        build app: sh || ../app.dd
+          c = (cat feature || echo disabled) > app
+          dyndep = ../app.dd
+        """);
+    project.buildTargets();
+    project.writeFile("app.dd", dyndep.formatted(" | feature"));
+
+    project.buildTargets();
+
+    assertThat(project.resolveOutput("app")).hasContent("enabled");
+  }
+
+  @Test
   void skippedEdgeDoesNotAdoptAnOverwriteOfItsOutput() throws IOException {
     String manifest =
         """

@@ -114,6 +114,21 @@ class TestVerdictIT {
   }
 
   @Test
+  void fileBesideTheLogOfCtestReachesADependentTest() throws IOException {
+    configureCmake(
+        "Ninja",
+        """
+        add_test(writer touch Testing/Temporary/shared)
+        add_test(reader cat Testing/Temporary/shared)
+        set_tests_properties(reader PROPERTIES DEPENDS writer)
+        """);
+
+    project.buildTargets("--test");
+
+    assertThat(project.resolveOutput("Testing/Temporary/shared")).exists();
+  }
+
+  @Test
   void fixtureMayLeaveAProcessWithTheLogOfCtest() throws IOException {
     configureCmake("Ninja", "add_test(server sh -c \"sleep 600 </dev/null >/dev/null 2>&1 &\")");
 
