@@ -64,11 +64,12 @@ declare global {
   }
   interface RunStatus extends RunSummary {
     missing_tasks: MissingTask[];
-    breakpoint_hits: (Outcome & { at: string })[];
+    breakpoint_hits: (Outcome & { at: string; condition_error: string | null })[];
     failures: Outcome[];
     overrides: { task?: string; source?: string }[];
     breakpoints: Breakpoint[];
     pause_reason: string | null;
+    pause_ttl_ms: number | null;
     last_event: HistoryEntry;
     extra_retries: { task: string; count: number; reason: string | null }[];
     task_counts: Record<string, number>;

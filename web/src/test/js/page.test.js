@@ -19,6 +19,7 @@ import {
   startUiAsUser,
   waitForRunState,
 } from "./fixture.js";
+import { registerStatementTests } from "./statement-tests.js";
 
 const C_SOURCES = {
   "main.c": `#include <math.h>
@@ -52,6 +53,7 @@ async function restartAndFinishBuild(page, run) {
 describe("the web page", () => {
   registerHooks();
   registerCommandTests();
+  registerStatementTests();
   registerDisplayTests();
 
   test("a failed link is caught by a breakpoint, inspected, fixed and resumed", async () => {

@@ -100,7 +100,7 @@ final class StagedChanges {
     String paths = String.join(", ", sources.keySet());
     sources.clear();
     return new IOException(
-        "%s. These sources are no longer staged: %s".formatted(cause, paths), cause);
+        "cannot apply the sources (%s). They are no longer staged: %s".formatted(cause.getMessage(), paths));
   }
 
   /**

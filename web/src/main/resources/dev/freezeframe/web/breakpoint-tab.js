@@ -71,15 +71,19 @@ function createBreakpointForm(session) {
   const submitContainer = createBox("row");
 
   async function setBreakpoint() {
+    const [sentGlob, sentCondition] = [glob.value, condition.value];
     /** @type {{pending_workers: string[]}} */
     const { pending_workers } = await session.postResource("breakpoints", {
-      glob: glob.value,
+      glob: sentGlob,
       at: label.hidden ? location.value : `safepoint:${label.value}`,
-      condition: condition.value.trim() || undefined,
+      condition: sentCondition.trim() || undefined,
       once: once.checked,
     });
-    const message = `Set a breakpoint on ${glob.value}.`;
-    glob.value = condition.value = "";
+    const message = `Set a breakpoint on ${sentGlob}.`;
+    // The user may have begun the next breakpoint during the request.
+    if (glob.value === sentGlob && condition.value === sentCondition) {
+      glob.value = condition.value = "";
+    }
     return pending_workers.length === 0
       ? { message }
       : {

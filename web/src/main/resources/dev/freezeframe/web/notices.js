@@ -8,7 +8,7 @@ const MAX_NOTICES = 3;
 /**
  * @param {string} run is named, because a notice can outlast the view of its run
  * @param {string} message
- * @param {string} state selects the color; a "failed" notice has no timeout
+ * @param {string} state selects the color; a "failed" notice stays until it is dismissed
  */
 export function showNotice(run, message, state = "frozen") {
   const container = /** @type {HTMLElement} */ (document.getElementById("notices"));
@@ -19,7 +19,9 @@ export function showNotice(run, message, state = "frozen") {
   );
   notice.append(createButton("Dismiss", () => notice.remove()));
   container.append(notice);
-  [...container.children].slice(0, -MAX_NOTICES).forEach((oldNotice) => oldNotice.remove());
+  [...container.querySelectorAll(':scope > :not([data-state="failed"])')]
+    .slice(0, -MAX_NOTICES)
+    .forEach((oldNotice) => oldNotice.remove());
   if (state !== "failed") {
     setTimeout(() => notice.remove(), NOTICE_DURATION_MS);
   }

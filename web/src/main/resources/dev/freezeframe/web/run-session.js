@@ -142,7 +142,12 @@ export class RunSession {
    * @returns {Promise<CommandReply>}
    */
   sendCommand(command, fields = {}) {
-    const reply = this.postResource(command, { expected_epoch: this.status.epoch, ...fields });
+    const { epoch, breakpoint_hits } = this.status;
+    const reply = this.postResource(command, {
+      expected_epoch: epoch,
+      shown_hit_count: ["resume", "step"].includes(command) ? breakpoint_hits.length : undefined,
+      ...fields,
+    });
     this.#lastCommand = Promise.allSettled([
       reply.then(({ command_epoch }) => this.#ownEpochs.add(command_epoch)),
     ]);

@@ -57,7 +57,7 @@ async function loadStepCard(session, signal) {
   }
   const position =
     command === "step"
-      ? "is running until its next safepoint or its end"
+      ? describeStep(await session.getResource("neighbors", { task, limit: 0 }, signal))
       : describePosition(await session.getResource("inspect", { task }, signal));
   return [
     createCard(
@@ -66,6 +66,13 @@ async function loadStepCard(session, signal) {
       createElement("p", {}, createTaskLink(session.run, task), escapeControls(` ${position}.`)),
     ),
   ];
+}
+
+/** @param {TaskNeighbors} neighbors */
+function describeStep({ task: { state, waiting_detail } }) {
+  return state === "pending"
+    ? `has not started${waiting_detail ? `: it is waiting on ${waiting_detail}` : ""}`
+    : "is running until its next safepoint or its end";
 }
 
 /** @param {string} state @param {string} title @param {import("./dom.js").Child[]} children */
@@ -79,8 +86,9 @@ export function createCard(state, title, ...children) {
 }
 
 /** @param {RunStatus} status */
-function describePause({ paused_by, pause_reason, last_event }) {
-  const pause = `Paused by ${paused_by}${pause_reason === null ? "" : `: ${pause_reason}`}.`;
+function describePause({ paused_by, pause_reason, pause_ttl_ms, last_event }) {
+  const limit = pause_ttl_ms === null ? "" : ` for ${formatDuration(pause_ttl_ms)}`;
+  const pause = `Paused by ${paused_by}${limit}${pause_reason === null ? "" : `: ${pause_reason}`}.`;
   const beganPause =
     ["pause", "breakpoint"].includes(last_event.command) &&
     last_event.user === paused_by &&
@@ -149,25 +157,31 @@ function createPartialFreezeCard(status) {
   );
 }
 
-/** @param {string} run @param {(Outcome & {at?: string})[]} outcomes */
+/** @param {string} run @param {(Outcome & {at?: string, condition_error?: string | null})[]} outcomes */
 function createOutcomeTable(run, outcomes) {
-  return createTable([], outcomes, ({ task, attempt, at, cause, exit_code, message, log_tail }) => {
-    const ending =
-      message || (exit_code === null ? cause && formatWords(cause) : `exit code ${exit_code}`);
-    const summary = [`attempt ${attempt}`, at && `at ${at}`, ending].filter(Boolean).join(" · ");
-    return [
-      createBox(
-        "stack compact",
-        createBox("row", createTaskLink(run, task), createNote(escapeControls(summary))),
-        log_tail &&
-          createElement(
-            "pre",
-            {},
-            ...renderTerminalText(
-              log_tail.trimEnd().split("\n").slice(-LOG_TAIL_LINE_COUNT).join("\n"),
+  return createTable(
+    [],
+    outcomes,
+    ({ task, attempt, at, cause, exit_code, message, log_tail, condition_error }) => {
+      const ending =
+        message || (exit_code === null ? cause && formatWords(cause) : `exit code ${exit_code}`);
+      const summary = [`attempt ${attempt}`, at && `at ${at}`, ending, condition_error]
+        .filter(Boolean)
+        .join(" · ");
+      return [
+        createBox(
+          "stack compact",
+          createBox("row", createTaskLink(run, task), createNote(escapeControls(summary))),
+          log_tail &&
+            createElement(
+              "pre",
+              {},
+              ...renderTerminalText(
+                log_tail.trimEnd().split("\n").slice(-LOG_TAIL_LINE_COUNT).join("\n"),
+              ),
             ),
-          ),
-      ),
-    ];
-  });
+        ),
+      ];
+    },
+  );
 }

@@ -183,7 +183,7 @@ class PromptAnswersIT {
                 "script",
                 "--quiet",
                 "--command",
-                "stty rows 40 cols 120; exec " + command,
+                "stty rows 40 cols 120; exec env --default-signal=INT " + command,
                 "/dev/null")));
   }
 }
