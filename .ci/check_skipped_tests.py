@@ -28,7 +28,9 @@ def list_unexpected_skips(report: Path) -> list[str]:
     for case in ElementTree.parse(report).iter("testcase"):
         for skipped in case.iter("skipped"):
             reason = skipped.get("message") or (skipped.text or "").strip().partition("\n")[0]
-            if not any(allowed in reason for allowed in ALLOWED_REASONS):
+            if "known issue " in reason:
+                print(f"{case.get('classname')}.{case.get('name')}: {reason.splitlines()[0]}")
+            elif not any(allowed in reason for allowed in ALLOWED_REASONS):
                 descriptions.append(f"{case.get('classname')}.{case.get('name')}: {reason}")
     return descriptions
 

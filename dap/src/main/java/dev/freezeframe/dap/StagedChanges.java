@@ -100,7 +100,8 @@ final class StagedChanges {
     String paths = String.join(", ", sources.keySet());
     sources.clear();
     return new IOException(
-        "cannot apply the sources (%s). They are no longer staged: %s".formatted(cause.getMessage(), paths));
+        "cannot apply the sources (%s). They are no longer staged: %s"
+            .formatted(cause.getMessage(), paths));
   }
 
   /**
