@@ -1,15 +1,14 @@
 package dev.freezeframe.condition;
 
-import com.fasterxml.jackson.core.JsonProcessingException;
-import com.fasterxml.jackson.databind.JsonNode;
-import com.fasterxml.jackson.databind.ObjectMapper;
-import com.google.protobuf.NullValue;
 import dev.cel.bundle.Cel;
 import dev.cel.bundle.CelFactory;
 import dev.cel.common.CelAbstractSyntaxTree;
 import dev.cel.common.CelErrorCode;
 import dev.cel.common.CelException;
 import dev.cel.common.CelOptions;
+import dev.cel.common.ast.CelExpr.ExprKind.Kind;
+import dev.cel.common.navigation.CelNavigableAst;
+import dev.cel.common.navigation.CelNavigableExpr;
 import dev.cel.common.types.MapType;
 import dev.cel.common.types.SimpleType;
 import dev.cel.parser.CelStandardMacro;
@@ -22,19 +21,24 @@ import dev.cel.validator.validators.DurationLiteralValidator;
 import dev.cel.validator.validators.RegexLiteralValidator;
 import dev.cel.validator.validators.TimestampLiteralValidator;
 import java.time.Duration;
-import java.util.AbstractMap;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
+import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.Set;
-import java.util.stream.Collectors;
-import org.jspecify.annotations.Nullable;
+import java.util.concurrent.Semaphore;
 
 /** A compiled boolean expression over the state of one attempt. Thread-safe. */
 public final class Condition {
   private static final int MAX_EXPRESSION_LENGTH = 4096;
   private static final int MAX_ITERATIONS = 100_000;
+
+  /** Parsed JSON takes many times the memory of its text, so large evaluations take turns. */
+  private static final int MAX_PARSED_LENGTH = 8 << 20;
+
+  private static final int SMALL_TEXT_LENGTH = 16 << 10;
+  private static final Semaphore PARSED_LENGTH_PERMITS = new Semaphore(MAX_PARSED_LENGTH, true);
 
   private static final Cel CEL =
       MixedArithmetic.addOperators(CelFactory.standardCelBuilder())
@@ -62,22 +66,38 @@ public final class Condition {
           .build();
 
   private final CelRuntime.Program program;
-  private final boolean usesVariables;
 
-  private Condition(CelRuntime.Program program, boolean usesVariables) {
+  /** The variables that the expression names, or nothing if it may read any. */
+  private final Optional<Set<String>> variableNames;
+
+  private Condition(CelRuntime.Program program, Optional<Set<String>> variableNames) {
     this.program = program;
-    this.usesVariables = usesVariables;
+    this.variableNames = variableNames;
   }
 
   public static Condition compile(String expression) throws InvalidConditionException {
     try {
       CelAbstractSyntaxTree tree = CEL.compile(expression, "condition").getAst();
       return new Condition(
-          CEL.createProgram(LITERAL_VALIDATOR.validate(tree).getAst()),
-          expression.contains("variables"));
+          CEL.createProgram(LITERAL_VALIDATOR.validate(tree).getAst()), findVariableNames(tree));
     } catch (CelException e) {
       throw new InvalidConditionException(e);
     }
+  }
+
+  private static Optional<Set<String>> findVariableNames(CelAbstractSyntaxTree tree) {
+    Set<String> names = new HashSet<>();
+    for (CelNavigableExpr node : CelNavigableAst.fromAst(tree).getRoot().allNodes().toList()) {
+      if (node.getKind() == Kind.IDENT && node.expr().ident().name().endsWith("variables")) {
+        Optional<CelNavigableExpr> select =
+            node.parent().filter(parent -> parent.getKind() == Kind.SELECT);
+        if (select.isEmpty()) {
+          return Optional.empty();
+        }
+        names.add(select.get().expr().select().field());
+      }
+    }
+    return Optional.of(names);
   }
 
   /**
@@ -98,10 +118,32 @@ public final class Condition {
     values.put("attempt", (long) attempt);
     values.put("elapsed", elapsed);
     exitCode.ifPresent(code -> values.put("exit_code", (long) code));
-    Set<Object> absentKeys = new HashSet<>();
-    if (usesVariables) {
-      values.put("variables", new JsonValues(absentKeys).parseVariables(variables));
+    Map<String, String> texts = variableNames.isPresent() ? new HashMap<>() : variables;
+    for (String name : variableNames.orElse(Set.of())) {
+      texts.computeIfAbsent(name, variables::get);
     }
+    long textLength = 0;
+    for (Map.Entry<String, String> text : texts.entrySet()) {
+      textLength += text.getKey().length() + text.getValue().length();
+    }
+    int permitCount =
+        textLength < SMALL_TEXT_LENGTH ? 0 : (int) Math.min(textLength, MAX_PARSED_LENGTH);
+    if (permitCount > 0) {
+      PARSED_LENGTH_PERMITS.acquireUninterruptibly(permitCount);
+    }
+    try {
+      Set<Object> absentKeys = new HashSet<>();
+      if (!variableNames.equals(Optional.of(Set.of()))) {
+        values.put("variables", new JsonValues(absentKeys).parseVariables(texts));
+      }
+      return evaluateProgram(values, absentKeys);
+    } finally {
+      PARSED_LENGTH_PERMITS.release(permitCount);
+    }
+  }
+
+  private boolean evaluateProgram(Map<String, Object> values, Set<Object> absentKeys)
+      throws ConditionEvaluationException {
     try {
       return switch (program.eval(values)) {
         case Boolean result -> result;
@@ -122,74 +164,5 @@ public final class Condition {
 
   private static boolean namesKey(String message, Object key) {
     return message.contains("key '" + key + "'") || message.endsWith(": " + key);
-  }
-
-  /** Published values, which record the keys that an evaluation has not found in them. */
-  private static final class PublishedMap extends AbstractMap<String, Object> {
-    private final Map<String, Object> values;
-    private final Set<Object> absentKeys;
-
-    PublishedMap(Map<String, Object> values, Set<Object> absentKeys) {
-      this.values = values;
-      this.absentKeys = absentKeys;
-    }
-
-    @Override
-    public boolean containsKey(Object key) {
-      return get(key) != null;
-    }
-
-    @Override
-    public @Nullable Object get(Object key) {
-      Object value = values.get(key);
-      if (value == null) {
-        absentKeys.add(key);
-      }
-      return value;
-    }
-
-    @Override
-    public Set<Entry<String, Object>> entrySet() {
-      return values.entrySet();
-    }
-  }
-
-  /** A class of its own, so that Jackson is loaded only by conditions that need it. */
-  private record JsonValues(Set<Object> absentKeys) {
-    private static final ObjectMapper MAPPER = new ObjectMapper();
-
-    Map<String, Object> parseVariables(Map<String, String> variables) {
-      Map<String, Object> values = new HashMap<>();
-      variables.forEach((name, text) -> values.put(name, parseValue(text)));
-      return new PublishedMap(values, absentKeys);
-    }
-
-    private Object parseValue(String text) {
-      try {
-        return convertNode(MAPPER.readTree(text));
-      } catch (JsonProcessingException _) {
-        return text;
-      }
-    }
-
-    private Object convertNode(JsonNode node) {
-      return switch (node.getNodeType()) {
-        case BOOLEAN -> node.booleanValue();
-        case STRING -> node.textValue();
-        case NUMBER ->
-            node.isIntegralNumber() && node.canConvertToLong()
-                ? (Object) node.longValue()
-                : (Object) node.doubleValue();
-        case ARRAY -> node.valueStream().map(this::convertNode).toList();
-        case OBJECT ->
-            new PublishedMap(
-                node.propertyStream()
-                    .collect(
-                        Collectors.toMap(
-                            Map.Entry::getKey, property -> convertNode(property.getValue()))),
-                absentKeys);
-        case NULL, MISSING, BINARY, POJO -> NullValue.NULL_VALUE;
-      };
-    }
   }
 }

@@ -3,6 +3,8 @@ package dev.freezeframe.condition;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.sun.management.ThreadMXBean;
+import java.lang.management.ManagementFactory;
 import java.time.Duration;
 import java.util.Map;
 import java.util.OptionalInt;
@@ -31,6 +33,9 @@ class ConditionTest {
         "variables.balance == 10",
         "variables.balance > 9.5 && variables.ratio < 1",
         "variables.done",
+        "variables['balance'] == 10 && size(variables) == 4",
+        "variables.exists(name, name == 'ratio') && variables.done",
+        "has(variables.done) && !('unknown' in variables)",
         "variables.ratio * 100 == 50",
         "variables.balance / 4.0 == 2.5",
         "variables.balance + variables.ratio > 10",
@@ -101,6 +106,20 @@ class ConditionTest {
     assertThatThrownBy(() -> Condition.compile("attempt + 1")).hasMessageContaining("bool");
     assertThatThrownBy(() -> Condition.compile("attempt =="))
         .isInstanceOf(InvalidConditionException.class);
+  }
+
+  @Test
+  void parsesOnlyTheVariablesThatTheExpressionNames() throws Exception {
+    Map<String, String> variables =
+        Map.of("count", "1", "rows", "[" + "[1.5],".repeat(500_000) + "1]");
+    Condition condition = Condition.compile("variables.count == 1");
+    condition.isSatisfied("link", 1, OptionalInt.empty(), Duration.ZERO, Map.of("count", "1"));
+    var threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
+    long startBytes = threads.getCurrentThreadAllocatedBytes();
+
+    assertThat(condition.isSatisfied("link", 1, OptionalInt.empty(), Duration.ZERO, variables))
+        .isTrue();
+    assertThat(threads.getCurrentThreadAllocatedBytes() - startBytes).isLessThan(4 << 20);
   }
 
   private static boolean evaluateExpression(String expression, OptionalInt exitCode)
