@@ -100,9 +100,13 @@ class ExecConnectionIT {
   /** Leaves the end of the reply in the coordinator's socket when the command exits. */
   private static int countBytesSlowly(InputStream input) throws Exception {
     int byteCount = 0;
-    for (byte[] block; (block = input.readNBytes(1 << 16)).length > 0; Thread.sleep(50)) {
-      byteCount += block.length;
+    while (true) {
+      int blockByteCount = input.readNBytes(1 << 16).length;
+      if (blockByteCount == 0) {
+        return byteCount;
+      }
+      byteCount += blockByteCount;
+      Thread.sleep(50);
     }
-    return byteCount;
   }
 }
