@@ -161,6 +161,7 @@ public final class AttemptManager {
             .setRevalidation(
                 Revalidation.newBuilder()
                     .setChecksReads(true)
+                    .setExecutedViewVersion(state.getViewVersion() + 1)
                     .setStale(
                         state.getCurrent().toBuilder()
                             .setResult(result)

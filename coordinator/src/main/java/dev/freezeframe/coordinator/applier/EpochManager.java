@@ -18,6 +18,7 @@ import dev.freezeframe.protocol.RestartCommand;
 import dev.freezeframe.protocol.RunHeader;
 import dev.freezeframe.protocol.TaskState;
 import dev.freezeframe.protocol.WorkflowSettings;
+import java.util.BitSet;
 import java.util.List;
 import java.util.function.Predicate;
 
@@ -186,8 +187,12 @@ public final class EpochManager {
     TaskGraph graph = run.getGraph();
     WorkflowSettings settings = graph.getPlan().getSettings();
     Requirements requirements = graph.getRequirements(task);
+    BitSet downstream = graph.findDownstreamTasks(task);
     List<Requirements> assigned =
         run.getPlacedTasks().stream()
+            // A suspended consumer cannot continue until the task has given back its slot.
+            .filter(
+                placed -> !(downstream.get(placed) && TaskStates.isSuspended(run.getTask(placed))))
             .filter(placed -> run.getTask(placed).getPhase() == TaskState.Phase.ASSIGNED)
             .map(graph::getRequirements)
             .toList();

@@ -148,7 +148,10 @@ public final class VerdictManager {
     try {
       GraphChanges.checkAcyclic(run.getGraph(), task, added);
     } catch (RefusalException cycle) {
-      failTask(run, task, String.valueOf(cycle.getMessage()), timeMs);
+      // An order from reads can only be outdated, and the next verdict sees the present graph.
+      if (added.getArtifactInputsCount() == 0) {
+        failTask(run, task, String.valueOf(cycle.getMessage()), timeMs);
+      }
       return;
     }
     Supersession.invalidateView(run, task, cluster);

@@ -35,7 +35,7 @@ record HostRevalidator(RunFiles files, HostComparer hostComparer) {
     Map<Verdict, Explanation.Builder> executions = new ConcurrentHashMap<>();
     Map<Requirements, Queue<PendingVerdict>> groups = new ConcurrentHashMap<>();
     ParallelTasks.runAll(
-        verdicts.stream().filter(HostRevalidator::keepsResult).toList(),
+        verdicts.stream().filter(this::keepsEarlierResult).toList(),
         RevalidationService.MAX_CONCURRENT_TASKS,
         verdict -> {
           int task = verdict.getAttempt().getTask();
@@ -75,7 +75,10 @@ record HostRevalidator(RunFiles files, HostComparer hostComparer) {
         .toList();
   }
 
-  private static boolean keepsResult(Verdict verdict) {
+  private boolean keepsEarlierResult(Verdict verdict) {
+    if (TaskStates.isFresh(files.getRun().tasks().get(verdict.getAttempt().getTask()))) {
+      return false;
+    }
     return verdict.getDecided().getDecision() == Explanation.Decision.RESTORED
         || verdict.getDecided().getDecision() == Explanation.Decision.UP_TO_DATE;
   }

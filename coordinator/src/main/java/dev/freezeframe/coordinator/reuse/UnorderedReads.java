@@ -1,5 +1,6 @@
 package dev.freezeframe.coordinator.reuse;
 
+import dev.freezeframe.coordinator.state.GraphChanges;
 import dev.freezeframe.coordinator.state.RunView;
 import dev.freezeframe.coordinator.state.TaskGraph;
 import dev.freezeframe.coordinator.state.TaskStates;
@@ -33,7 +34,7 @@ final class UnorderedReads {
             .map(path -> NinjaPaths.unifyPath(files.getBuildDirectory(), path))
             .collect(Collectors.toSet());
     BitSet ordered = graph.findAncestors(IntStream.of(task));
-    ordered.or(graph.findDownstreamTasks(task));
+    ordered.or(GraphChanges.findRequiredDownstreamTasks(graph, task));
     AddedInputs.Builder added = AddedInputs.newBuilder();
     for (int other = 0; other < graph.getTaskCount(); other++) {
       int producer = other;

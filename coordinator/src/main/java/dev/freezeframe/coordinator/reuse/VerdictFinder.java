@@ -45,17 +45,9 @@ public final class VerdictFinder {
         }
       }
       if (run.tasks().get(task).getRevalidation().getChecksReads()) {
-        try {
-          AddedInputs missing = UnorderedReads.findMissingInputs(files, task);
-          if (missing.getDependenciesCount() > 0) {
-            return verdict.setAddedInputs(missing).build();
-          }
-        } catch (IOException e) {
-          return verdict
-              .setDecided(
-                  Explanation.newBuilder()
-                      .setReason("its reads could not be checked: " + e.getMessage()))
-              .build();
+        AddedInputs missing = UnorderedReads.findMissingInputs(files, task);
+        if (missing.getDependenciesCount() > 0) {
+          return verdict.setAddedInputs(missing).build();
         }
       }
       if (edge.hasExpansion()) {
@@ -70,6 +62,9 @@ public final class VerdictFinder {
   private Explanation.Builder decideReuse(int task) {
     TaskState state = files.getRun().tasks().get(task);
     TaskPlan plan = files.getRun().graph().getTask(task);
+    if (TaskStates.isFresh(state)) {
+      return Explanation.newBuilder().setDecision(Explanation.Decision.RESTORED);
+    }
     if (TaskStates.isStale(state)) {
       return compareResult(
           task, state.getRevalidation().getStale().getResult(), Explanation.Decision.RESTORED);

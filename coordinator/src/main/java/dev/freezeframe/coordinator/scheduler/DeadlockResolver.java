@@ -163,8 +163,14 @@ final class DeadlockResolver {
 
   /** Returns whether it has placed a task, which outdates {@code demands}. */
   private boolean placeOnDrainedMachine(List<Demand> demands, List<Receiver> receivers) {
+    if (receivers.isEmpty()) {
+      return false;
+    }
+    var holdings = new Holdings(receivers.stream());
+    List<WorkerDescriptor> acceptingWorkers = pool.getAcceptingWorkers();
     for (Demand demand : demands) {
-      if (receivers.isEmpty() || pool.hasMatchingWorker(demand.queue().requirements)) {
+      if (pool.hasMatchingWorker(demand.queue().requirements)
+          && holdings.findOverflow(demand, selectWorkers(demand, acceptingWorkers)).isEmpty()) {
         continue;
       }
       WaitGraph waitGraph = demand.schedule().waitGraph;
@@ -261,8 +267,14 @@ final class DeadlockResolver {
     }
   }
 
-  /** Removes the workers that the demand avoids. A cycle is packed onto those too. */
+  /**
+   * Removes the workers that the demand avoids. A cycle is packed onto those too. A demand that
+   * only drained or reconnecting workers match is judged by those.
+   */
   private List<WorkerDescriptor> selectWorkers(Demand demand, List<WorkerDescriptor> workers) {
+    if (!pool.hasMatchingWorker(demand.queue().requirements)) {
+      return pool.listUnfencedWorkers();
+    }
     return demand.schedule().getStartGroup(demand.queue().getFirstTask()).size() > 1
         ? workers
         : workers.stream()

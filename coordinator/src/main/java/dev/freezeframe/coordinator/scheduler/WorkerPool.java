@@ -179,7 +179,7 @@ final class WorkerPool {
 
   private boolean updateAvoidance(Load load) {
     boolean changed =
-        load.isLowOnDiskSpace || load.recentFailureCount > 0
+        (load.isLowOnDiskSpace || load.recentFailureCount > 0)
             ? impaired.add(load)
             : impaired.remove(load);
     if (changed) {

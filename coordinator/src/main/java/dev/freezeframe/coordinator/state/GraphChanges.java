@@ -23,7 +23,7 @@ public final class GraphChanges {
     }
     BitSet downstream = graph.findDownstreamTasks(task);
     if (added.getDependenciesList().stream().anyMatch(downstream::get)) {
-      downstream = removeEarlierWriters(graph, downstream).findDownstreamTasks(task);
+      downstream = findRequiredDownstreamTasks(graph, task);
     }
     for (int dependency : added.getDependenciesList()) {
       if (downstream.get(dependency)) {
@@ -33,6 +33,13 @@ public final class GraphChanges {
                 .formatted(graph.getTaskName(task), graph.getTaskName(dependency)));
       }
     }
+  }
+
+  /**
+   * Returns {@code task} and the tasks that wait for it in any order of the conflicting writers.
+   */
+  public static BitSet findRequiredDownstreamTasks(TaskGraph graph, int task) {
+    return removeEarlierWriters(graph, graph.findDownstreamTasks(task)).findDownstreamTasks(task);
   }
 
   /** Returns the graph in which {@code task} also has those of the inputs that it lacks. */

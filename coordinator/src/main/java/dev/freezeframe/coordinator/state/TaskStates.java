@@ -21,6 +21,12 @@ public final class TaskStates {
     return state.getRevalidation().hasStale();
   }
 
+  /** Returns whether the hidden result has just executed, on the files that the task still has. */
+  public static boolean isFresh(TaskState state) {
+    return state.getRevalidation().getChecksReads()
+        && state.getRevalidation().getExecutedViewVersion() == state.getViewVersion();
+  }
+
   /** Returns whether the current attempt has been assigned or has a result, stale or not. */
   public static boolean hasStarted(TaskState state) {
     return state.getPhase() != TaskState.Phase.PENDING || isStale(state);

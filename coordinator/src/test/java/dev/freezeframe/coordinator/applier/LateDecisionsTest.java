@@ -9,6 +9,7 @@ import dev.freezeframe.coordinator.state.Run;
 import dev.freezeframe.protocol.Breakpoint;
 import dev.freezeframe.protocol.BreakpointHit;
 import dev.freezeframe.protocol.BreakpointSet;
+import dev.freezeframe.protocol.CutEvidence;
 import dev.freezeframe.protocol.EpochCommand;
 import dev.freezeframe.protocol.Explanation;
 import dev.freezeframe.protocol.LogRecord;
@@ -22,6 +23,7 @@ import dev.freezeframe.protocol.RunCreated;
 import dev.freezeframe.protocol.RunDeleted;
 import dev.freezeframe.protocol.RunHeader;
 import dev.freezeframe.protocol.StepCommand;
+import dev.freezeframe.protocol.TaskPlan;
 import dev.freezeframe.protocol.Termination;
 import dev.freezeframe.protocol.Verdict;
 import org.junit.jupiter.api.Test;
@@ -180,6 +182,30 @@ final class LateDecisionsTest {
                     .addBreakpointIds(1)));
 
     assertThat(run.getHeader().getPause().hasTtlMs()).isFalse();
+  }
+
+  @Test
+  void suspendedConsumerDoesNotKeepItsProducerFromStepping() {
+    RunCreated.Builder created = RunCreated.newBuilder();
+    created.getSettingsBuilder().putPoolDepths("link", 1);
+    Requirements pooled = Requirements.newBuilder().setPool("link").build();
+    TaskPlan.Builder app = createTask("app").setRequirements(pooled).addDependencies(0);
+    app.addArtifactInputsBuilder().setPath("library");
+    Run run = log.createRun(created, createTask("library").setRequirements(pooled), app);
+    log.executeTask(0, log.createSuccess("library"));
+    log.assignTask(1);
+    log.freezeRun();
+    log.applyCommand(
+        EpochCommand.newBuilder()
+            .setRestart(
+                RestartCommand.newBuilder()
+                    .setCut(CutEvidence.newBuilder().setSuspendsConsumers(true))));
+    log.applyRecord(LogRecord.newBuilder().setFreezeCompletedEpoch(3));
+    assertThat(run.hasSuspendedTasks()).isTrue();
+
+    stepTask(0);
+
+    assertThat(run.getHeader().getState()).isEqualTo(RunHeader.State.STEPPING);
   }
 
   private void stepTask(int task) {

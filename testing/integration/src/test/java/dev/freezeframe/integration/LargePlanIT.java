@@ -10,13 +10,13 @@ class LargePlanIT {
   @Test
   void planThatExceedsTheLeadersHeapIsRefusedBeforeItIsParsed() {
     try (TestCluster cluster = new TestCluster("--coordinators", 1, "--workers", 2)) {
-      cluster.withEnvironment("FREEZEFRAME_JAVA_OPTIONS", "-Xmx256m").start();
+      cluster.withEnvironment("FREEZEFRAME_JAVA_OPTIONS", "-Xmx1g").start();
       cluster.withEnvironment("FREEZEFRAME_JAVA_OPTIONS", "");
       TestWorkflow workflow = cluster.createWorkflow();
       for (int index = 0; index < 130; index++) {
         workflow.writeSource("source" + index + ".c", Integer.toString(index));
       }
-      for (int index = 0; index < 15_000; index++) {
+      for (int index = 0; index < 30_000; index++) {
         workflow.addTask("test/" + index, "true").inputs(".");
       }
 

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.freezeframe.fixture.CommandResult;
 import dev.freezeframe.fixture.Polling;
+import dev.freezeframe.fixture.TaskProbe;
 import dev.freezeframe.fixture.TestCluster;
 import dev.freezeframe.fixture.TestRun;
 import java.io.IOException;
@@ -40,6 +41,49 @@ class NinjaRestartIT {
     project.resumeAndAttach(run);
 
     assertThat(project.resolveOutput("app")).hasContent("version-2");
+  }
+
+  @Test
+  void newCommandFollowsAProducerThatOnlyASharedFileHasOrderedAfterIt() throws IOException {
+    NinjaProject project = new NinjaProject(cluster);
+    TaskProbe probe = cluster.createProbe();
+    Path script = project.writeFile("wait.sh", probe.createCommand("write_heartbeats_until end"));
+    project.writeManifest(
+        """
+        build library: sh ../library.c
+          c = sh %s && cp ../library.c library && echo library >> shared.log
+        build app: sh
+          c = touch app && echo app >> shared.log
+        """
+            .formatted(script));
+    project.writeFile("library.c", "version-2");
+    project.writeFile("build/library", "version-1");
+    TestRun run = project.submitPaused();
+    run.resumeThroughApi();
+    run.waitForTaskState("app", "succeeded");
+    probe.openGate("end");
+    run.waitUntilSucceeded();
+
+    run.runJson("restart", "app", "--command", "name=lib; cp ${name}rary app");
+
+    run.waitUntilSucceeded();
+    assertThat(run.readArtifact("app")).isEqualTo("version-2");
+  }
+
+  @Test
+  void restartedEdgeExecutesOnceAlthoughItChangesAHostFileThatItReads() throws IOException {
+    NinjaProject project = new NinjaProject(cluster);
+    Path count = Files.writeString(cluster.createDirectory("host").resolve("count"), "0\n");
+    project.writeManifest(
+        "build app: sh\n  c = read n < %1$s && echo $$((n + 1)) > %1$s && touch app\n"
+            .formatted(count));
+    TestRun run = project.submitPaused();
+
+    run.runJson("restart", "app", "--env", "VERBOSE=1");
+    run.resumeThroughApi();
+
+    run.waitUntilSucceeded();
+    assertThat(run.getTask("app").path("attempt").asInt()).isOne();
   }
 
   @Test

@@ -15,6 +15,7 @@ import dev.freezeframe.protocol.RunHeader;
 import dev.freezeframe.protocol.TaskPlan;
 import dev.freezeframe.protocol.TaskState;
 import java.time.Duration;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 /** Two workers with 4 GiB each. */
@@ -170,11 +171,47 @@ final class MemoryDeadlockTest {
     addTask(0, CONNECT, computeFor(100)).addDependencies(0).addReceivers(2);
     addTask(0, CONNECT, DRAIN);
     scenario.startRun();
+    finishFirstTaskAndDrain(scenario.simulation.getWorkers());
+
+    scenario.waitUntil(() -> scenario.getTask(1).getPhase() == TaskState.Phase.ASSIGNED);
+    assertThat(scenario.getWorkerOf(1)).isEqualTo(scenario.getWorkerOf(2));
+  }
+
+  @Test
+  void drainedMachineAdmitsTheSenderIfReceiversFillTheOthers() {
+    addTask(0, computeFor(10));
+    addTask(3, CONNECT, computeFor(100)).addDependencies(0).addReceivers(2).addReceivers(3);
+    addTask(3, CONNECT, DRAIN).setPriority(2);
+    addTask(0, CONNECT, DRAIN).setPriority(1);
+    scenario.startRun();
+    assertThat(scenario.getWorkerOf(3)).isNotEqualTo(scenario.getWorkerOf(2));
+
+    finishFirstTaskAndDrain(List.of(scenario.getWorkerOf(3)));
+
+    scenario.waitUntil(() -> scenario.getTask(1).getPhase() == TaskState.Phase.ASSIGNED);
+    assertThat(scenario.getAttemptNumbers()).containsOnly(1);
+  }
+
+  @Test
+  void receiverThatHoldsItsSendersMemoryIsRestartedOnADrainedMachineToo() {
+    addTask(0, computeFor(10));
+    addTask(3, CONNECT).addDependencies(0).addReceivers(2).addReceivers(3);
+    addTask(3, CONNECT, DRAIN);
+    addTask(3, CONNECT, DRAIN);
+    scenario.startRun();
+
+    finishFirstTaskAndDrain(scenario.simulation.getWorkers());
+
+    scenario.waitUntil(() -> scenario.getAttemptNumbers().contains(2));
+    assertThat(scenario.getAttemptNumbers()).containsExactlyInAnyOrder(1, 1, 1, 2);
+  }
+
+  private void finishFirstTaskAndDrain(List<SimulatedWorker> workers) {
     scenario.freezeRun();
     scenario.executeCommand(Commands.createStep(0));
     scenario.waitUntil(() -> scenario.getTask(0).getPhase() == TaskState.Phase.SUCCEEDED);
 
-    for (SimulatedWorker worker : scenario.simulation.getWorkers()) {
+    for (SimulatedWorker worker : workers) {
       MachineDrained.Builder drain =
           MachineDrained.newBuilder()
               .setMachine(worker.getRegistration().getAddress().getMachine())
@@ -183,9 +220,6 @@ final class MemoryDeadlockTest {
     }
     scenario.simulation.runFor(Duration.ofSeconds(1));
     scenario.executeCommand(Commands.createResume());
-
-    scenario.waitUntil(() -> scenario.getTask(1).getPhase() == TaskState.Phase.ASSIGNED);
-    assertThat(scenario.getWorkerOf(1)).isEqualTo(scenario.getWorkerOf(2));
   }
 
   private TaskPlan.Builder addTask(long memoryGib, Instruction... program) {
