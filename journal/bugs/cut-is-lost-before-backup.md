@@ -11,3 +11,8 @@ Found by a model tester. A worker that was killed right after `frozen` took its 
 **What remains.** The wait ends after 700 ms, or 300 ms if no peer answers, or when every peer has refused. Without that bound a
 long queue, a full disk or a silent peer would keep a healthy task from freezing within about a second. A worker that dies between
 such an acknowledgement and the end of the copy still loses its part, and the answer names it.
+`CutBackupIT` shows that as the known issue `cut-is-lost-before-slow-backup`.
+
+**Cost.** Median time of 15 pause requests to four local workers with 60 sleeping tasks, one run each, at a load average of 150 on
+32 cores: 150 ms at 897d5b6f and 204 ms after the fix, whose build had no start-up cache. With 50,000 messages of 100 bytes in flight:
+96 ms and 220 ms. The first pause of the new workers took 317 ms and 751 ms.
