@@ -117,6 +117,10 @@ record ClusterDirectory(Path root) {
     for (InetSocketAddress address : addresses) {
       String host = address.getHostString();
       int port = address.getPort();
+      if (host.contains("_")) {
+        throw CommandException.forInvalidInput(
+            "host '" + host + "' has an underscore, which an HTTPS URL does not allow");
+      }
       if (endpoints.stream()
           .anyMatch(other -> other.host().equals(host) && Math.abs(other.nodePort() - port) < 2)) {
         throw CommandException.forInvalidInput(

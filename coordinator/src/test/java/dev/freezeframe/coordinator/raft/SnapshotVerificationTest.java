@@ -22,7 +22,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
 final class SnapshotVerificationTest {
-  private enum Damage {
+  enum Damage {
     INDEX,
     TERM,
     MEMBERS,

@@ -136,6 +136,17 @@ class DeploymentIT {
     assertThat(keyFile).hasBinaryContent(expectedKey);
   }
 
+  @Test
+  void initRefusesAHostThatNoUrlCanName() {
+    Path directory = cluster.createDirectory("init");
+
+    cluster
+        .runCommand("init", "--directory", directory, "--coordinator", "host_4")
+        .expectExitCode(2);
+
+    assertThat(directory).isEmptyDirectory();
+  }
+
   private static void runWorkerUntilRegistered(Object... arguments) throws Exception {
     Process worker =
         cluster

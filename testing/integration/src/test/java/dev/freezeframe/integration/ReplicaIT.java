@@ -6,6 +6,7 @@ import dev.freezeframe.client.ClientConfig;
 import dev.freezeframe.files.LocalFiles;
 import dev.freezeframe.fixture.ClusterNode;
 import dev.freezeframe.fixture.CommandResult;
+import dev.freezeframe.fixture.KnownIssue;
 import dev.freezeframe.fixture.Polling;
 import dev.freezeframe.fixture.TestCluster;
 import dev.freezeframe.fixture.TestWorkflow;
@@ -159,6 +160,20 @@ class ReplicaIT {
 
       runWorkflow();
     }
+  }
+
+  @Test
+  @KnownIssue("restart-with-one-replica-down-has-no-leader")
+  void twoOfThreeReplicasElectALeaderAfterACleanRestart() throws IOException {
+    cluster.killNode("coordinator-3");
+    cluster.findLeader();
+    cluster.terminateNode("coordinator-2");
+    Path logFile = startCoordinator("coordinator-2");
+    Polling.waitUntil(
+        "the replica has started or explains its wait",
+        () -> Files.readString(logFile).contains("taking part in Raft"));
+
+    runWorkflow();
   }
 
   private void runWorkflow() {

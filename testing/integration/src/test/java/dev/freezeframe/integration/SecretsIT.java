@@ -5,6 +5,7 @@ import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import dev.freezeframe.client.ClientConfig;
 import dev.freezeframe.fixture.ClusterNode;
+import dev.freezeframe.fixture.KnownIssue;
 import dev.freezeframe.fixture.TestCluster;
 import dev.freezeframe.fixture.TestRun;
 import dev.freezeframe.fixture.TestWorkflow;
@@ -56,6 +57,23 @@ class SecretsIT {
     Files.writeString(cluster.getDirectory().resolve("notes.txt"), "a user's file");
 
     assertThat(runTask(command)).isEqualTo("a user's file");
+  }
+
+  @Test
+  @KnownIssue("task-without-namespaces-reads-credentials")
+  void tasksWithoutNamespacesReadNoKey() {
+    try (TestCluster unisolated =
+        new TestCluster("--coordinators", 1, "--workers", 2, "--sandbox", "none").start()) {
+      Path keyFile = unisolated.getDirectory().resolve("worker-1/node-key.pem");
+      TestWorkflow workflow = unisolated.createWorkflow();
+      workflow
+          .addTask("probe", "grep -cs 'PRIVATE KEY' " + keyFile + " > out; true")
+          .outputs("out");
+      TestRun run = workflow.submit();
+      run.waitUntilSucceeded();
+
+      assertThat(run.readArtifact("out").strip()).isIn("", "0");
+    }
   }
 
   @Test
