@@ -45,6 +45,12 @@ public final class PinnedBundles implements Closeable {
   /** An upper bound on what the log spends on one reference to a blob. */
   private static final int REFERENCE_BYTES = 64;
 
+  /** An estimate of the heap that a pinned blob takes here and in the {@link BlobIndex}. */
+  static final int BLOB_MEMORY_BYTES = 512;
+
+  /** The heap of one element of a pin's list of blobs. */
+  private static final int REFERENCE_MEMORY_BYTES = 4;
+
   private record Pin(List<Digest> blobs, long revision, long pinnedNanos) {}
 
   private static final class PinnedBlob {
@@ -74,6 +80,8 @@ public final class PinnedBundles implements Closeable {
 
   private final Runnable damageListener;
   private final PinLog log;
+  private final long memoryCapacityBytes;
+  private long referenceCount;
   private long lastRevision;
 
   /** An estimate of the size of the log after compaction. */
@@ -87,6 +95,13 @@ public final class PinnedBundles implements Closeable {
    */
   public PinnedBundles(BlobStore store, Incarnation incarnation, Runnable damageListener)
       throws IOException {
+    this(store, incarnation, damageListener, Runtime.getRuntime().maxMemory() / 3 * 2);
+  }
+
+  PinnedBundles(
+      BlobStore store, Incarnation incarnation, Runnable damageListener, long memoryCapacityBytes)
+      throws IOException {
+    this.memoryCapacityBytes = memoryCapacityBytes;
     this.store = store;
     this.incarnation = incarnation;
     this.damageListener = damageListener;
@@ -208,6 +223,7 @@ public final class PinnedBundles implements Closeable {
     PinInventory.Builder inventory =
         PinInventory.newBuilder()
             .setIncarnation(incarnation)
+            .setMemoryCapacityBytes(memoryCapacityBytes)
             .setCapacityBytes(store.getSpace().getCapacityBytes());
     long nowNanos = System.nanoTime();
     for (String bundleId : bundleIds) {
@@ -218,6 +234,7 @@ public final class PinnedBundles implements Closeable {
                 .setBundleId(bundleId)
                 .setRevision(pin.revision())
                 .setSizeBytes(pin.blobs().stream().mapToLong(this::getBytesPerPin).sum())
+                .setMemoryBytes(pin.blobs().stream().mapToLong(this::getMemoryBytesPerPin).sum())
                 .setAgeMs(TimeUnit.NANOSECONDS.toMillis(nowNanos - pin.pinnedNanos()))
                 .setDamaged(
                     log.isDamaged()
@@ -326,6 +343,26 @@ public final class PinnedBundles implements Closeable {
     return pinned.getSizeBytes() / requireNonNull(pinnedBlobs.get(pinned)).pinCount;
   }
 
+  private long getMemoryBytesPerPin(Digest pinned) {
+    return REFERENCE_MEMORY_BYTES
+        + BLOB_MEMORY_BYTES / requireNonNull(pinnedBlobs.get(pinned)).pinCount;
+  }
+
+  /** A worker that ran out of heap could not start again either, since it would replay the pins. */
+  private void checkMemory(String bundleId, Set<Digest> blobs) throws IOException {
+    long addedBytes =
+        BLOB_MEMORY_BYTES * blobs.stream().filter(blob -> !pinnedBlobs.containsKey(blob)).count()
+            + (long) REFERENCE_MEMORY_BYTES * (blobs.size() - listBlobs(bundleId).size());
+    long usedBytes =
+        (long) BLOB_MEMORY_BYTES * pinnedBlobs.size() + REFERENCE_MEMORY_BYTES * referenceCount;
+    if (addedBytes > 0 && usedBytes + addedBytes > memoryCapacityBytes) {
+      throw new IOException(
+          ("the index of %d more files does not fit in the worker's heap beside that of %d saved ones;"
+                  + " delete runs, raise -Xmx, or put the files in an archive")
+              .formatted(blobs.size(), pinnedBlobs.size()));
+    }
+  }
+
   private synchronized void extendPin(String bundleId, Set<Digest> blobs) throws IOException {
     Set<Digest> union = new LinkedHashSet<>(listBlobs(bundleId));
     union.addAll(blobs);
@@ -385,6 +422,7 @@ public final class PinnedBundles implements Closeable {
   }
 
   private synchronized void appendPin(String bundleId, Set<Digest> blobs) throws IOException {
+    checkMemory(bundleId, blobs);
     compactLogIfDue();
     Map<Digest, Long> logOffsets = new HashMap<>();
     log.appendRecord(
@@ -437,6 +475,7 @@ public final class PinnedBundles implements Closeable {
         liveLogBytes += getLoggedBytes(blob.digest);
       }
     }
+    referenceCount += blobs.size();
     liveLogBytes += (blobs.size() + 1L) * REFERENCE_BYTES;
     Pin pin =
         new Pin(
@@ -449,6 +488,7 @@ public final class PinnedBundles implements Closeable {
     if (pin == null) {
       return;
     }
+    referenceCount -= pin.blobs().size();
     liveLogBytes -= (pin.blobs().size() + 1L) * REFERENCE_BYTES;
     for (Digest digest : pin.blobs()) {
       if (--requireNonNull(pinnedBlobs.get(digest)).pinCount == 0) {

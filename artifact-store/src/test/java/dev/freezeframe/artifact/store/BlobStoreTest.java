@@ -309,6 +309,22 @@ class BlobStoreTest {
   }
 
   @Test
+  void pinsNoBlobWhoseIndexWouldExceedItsPartOfTheHeap() throws IOException {
+    pins.close();
+    pins =
+        new PinnedBundles(
+            store, Incarnation.getDefaultInstance(), () -> {}, 2 * PinnedBundles.BLOB_MEMORY_BYTES);
+    Digest digest = pinBlob("first", 100);
+
+    assertThatThrownBy(() -> pinBlob("second", 100)).hasMessageContaining("heap");
+    pins.pinBundle(createBundle("shared", digest));
+    pins.unpinBundles(pins.getInventory());
+    pinBlob("third", 100);
+
+    assertThat(listBundleIds()).containsExactly("third");
+  }
+
+  @Test
   void givesNoReceiptForAnIncompleteBundle() {
     Bundle bundle = createBundle("bundle", Digests.computeDigest(createContent(LARGE_BYTES)));
 

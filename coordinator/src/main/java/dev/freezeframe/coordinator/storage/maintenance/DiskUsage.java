@@ -15,11 +15,38 @@ import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
 import java.util.Set;
+import java.util.function.Function;
+import java.util.function.ToLongFunction;
 import java.util.stream.Collectors;
 
-/** What the runs have pinned on the workers' disks, as of the latest audits. Free of I/O. */
+/**
+ * What the runs' pins take of one resource of the workers, as of the latest audits. Free of I/O.
+ */
 final class DiskUsage {
-  /** Parts of the capacity of all disks. The rest is for unfinished runs and sandboxes. */
+  /** The pinned blobs take space on the disks, and their index takes heap. */
+  enum Resource {
+    DISKS("the workers' disks", PinInventory::getCapacityBytes, PinStatus::getSizeBytes),
+    MEMORY("the workers' memory", PinInventory::getMemoryCapacityBytes, PinStatus::getMemoryBytes);
+
+    private final String description;
+
+    @SuppressWarnings("ImmutableEnumChecker") // A method reference has no state.
+    private final ToLongFunction<PinInventory> capacityBytes;
+
+    @SuppressWarnings("ImmutableEnumChecker")
+    private final Function<PinStatus, Long> pinBytes;
+
+    Resource(
+        String description,
+        ToLongFunction<PinInventory> capacityBytes,
+        Function<PinStatus, Long> pinBytes) {
+      this.description = description;
+      this.capacityBytes = capacityBytes;
+      this.pinBytes = pinBytes;
+    }
+  }
+
+  /** Parts of the capacity of all workers. The rest is for unfinished runs and sandboxes. */
   private static final double TARGET_FRACTION = 0.4;
 
   private static final double MAX_FRACTION = 0.8;
@@ -39,7 +66,12 @@ final class DiskUsage {
   private final Map<String, Long> chargedBytesByOwner = new HashMap<>();
 
   private final Map<String, Long> occupiedBytesByOwner = new HashMap<>();
+  private final Resource resource;
   private boolean areSumsOutdated;
+
+  DiskUsage(Resource resource) {
+    this.resource = resource;
+  }
 
   /** {@code inventory} must have been requested at or after {@code auditNanos}. */
   void recordInventory(PinInventory inventory, long auditNanos) {
@@ -48,9 +80,9 @@ final class DiskUsage {
         new WorkerUsage(
             inventory.getIncarnation(),
             auditNanos,
-            inventory.getCapacityBytes(),
+            resource.capacityBytes.applyAsLong(inventory),
             inventory.getPinsList().stream()
-                .collect(Collectors.toMap(PinStatus::getBundleId, PinStatus::getSizeBytes))));
+                .collect(Collectors.toMap(PinStatus::getBundleId, resource.pinBytes))));
     areSumsOutdated = true;
   }
 
@@ -62,7 +94,7 @@ final class DiskUsage {
     updateSums();
     long capacityBytes = computeCapacityBytes(cluster);
     return new RetentionBudget(
-        "the workers' disks",
+        resource.description,
         (long) (TARGET_FRACTION * capacityBytes),
         (long) (MAX_FRACTION * capacityBytes),
         groupByRun(chargedBytesByOwner, cluster.runs()),
@@ -72,6 +104,9 @@ final class DiskUsage {
 
   /** Counts each file system once, whether or not its workers are reachable. */
   private long computeCapacityBytes(ClusterView cluster) {
+    if (resource == Resource.MEMORY) {
+      return cluster.workers().values().stream().mapToLong(this::getCapacityBytes).sum();
+    }
     Map<String, Long> bytesByFileSystem = new HashMap<>();
     for (WorkerState worker : cluster.workers().values()) {
       bytesByFileSystem.merge(
@@ -84,6 +119,9 @@ final class DiskUsage {
   private long getCapacityBytes(WorkerState worker) {
     WorkerDescriptor registration = worker.getRegistration();
     WorkerUsage usage = workers.get(WorkerId.of(registration.getIncarnation()));
+    if (resource == Resource.MEMORY) {
+      return usage == null ? 0 : usage.capacityBytes();
+    }
     return usage != null && usage.incarnation().equals(registration.getIncarnation())
         ? usage.capacityBytes()
         : registration.getCapacityBytes();

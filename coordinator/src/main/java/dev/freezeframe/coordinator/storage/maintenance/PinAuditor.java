@@ -10,6 +10,7 @@ import dev.freezeframe.protocol.WorkerAddress;
 import dev.freezeframe.protocol.WorkerDescriptor;
 import dev.freezeframe.protocol.WorkerId;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -44,7 +45,8 @@ final class PinAuditor {
   /** The answers that no pass has recorded yet, with the times of their requests. */
   private final Map<WorkerAddress, Answer> answers = new LinkedHashMap<>();
 
-  private final DiskUsage diskUsage = new DiskUsage();
+  private final List<DiskUsage> usages =
+      Arrays.stream(DiskUsage.Resource.values()).map(DiskUsage::new).toList();
   private final Set<String> runsSinceSweep = new HashSet<>();
   private long lastSweepNanos;
   private long finishedRunCountAtSweep;
@@ -64,8 +66,8 @@ final class PinAuditor {
     return Collections.unmodifiableSet(unresponsiveWorkers);
   }
 
-  DiskUsage getDiskUsage() {
-    return diskUsage;
+  List<RetentionBudget> createBudgets(ClusterView cluster) {
+    return usages.stream().map(usage -> usage.createBudget(cluster)).toList();
   }
 
   void requestAudit(WorkerId worker) {
@@ -76,7 +78,7 @@ final class PinAuditor {
   CompletableFuture<Boolean> auditWorkers(ClusterView cluster) {
     audits.keySet().retainAll(cluster.workers().keySet());
     requestedWorkers.retainAll(cluster.workers().keySet());
-    diskUsage.retainWorkers(cluster.workers().keySet());
+    usages.forEach(usage -> usage.retainWorkers(cluster.workers().keySet()));
     requestSweepIfDue(cluster);
     unresponsiveWorkers.retainAll(cluster.reachableWorkers());
     return MaintenanceContext.runAll(
@@ -153,7 +155,7 @@ final class PinAuditor {
       PinAudit audit = PinAudit.fromInventory(answer.inventory());
       hasFindings |= !isAudited(audit.incarnation()) || !audit.damagedBundles().isEmpty();
       audits.put(WorkerId.of(audit.incarnation()), audit);
-      diskUsage.recordInventory(answer.inventory(), answer.requestNanos());
+      usages.forEach(usage -> usage.recordInventory(answer.inventory(), answer.requestNanos()));
     }
     return hasFindings;
   }

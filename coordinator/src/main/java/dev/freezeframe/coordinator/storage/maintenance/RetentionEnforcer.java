@@ -97,16 +97,16 @@ final class RetentionEnforcer {
           }
         });
     long nowNanos = context.thread().getNanoTime();
-    List<RetentionBudget> budgets =
-        List.of(
-            new RetentionBudget(
-                "coordinator memory",
-                config.targetMemoryBytes(),
-                config.maxMemoryBytes(),
-                heapBytesByRun,
-                heapBytesByRun,
-                OptionalLong.of(nowNanos)),
-            auditor.getDiskUsage().createBudget(cluster));
+    List<RetentionBudget> budgets = new ArrayList<>();
+    budgets.add(
+        new RetentionBudget(
+            "coordinator memory",
+            config.targetMemoryBytes(),
+            config.maxMemoryBytes(),
+            heapBytesByRun,
+            heapBytesByRun,
+            OptionalLong.of(nowNanos)));
+    budgets.addAll(auditor.createBudgets(cluster));
     return planner.planRetention(
         cluster.runs(), heldRuns, budgets, context.ports().getWallTimeMs(), nowNanos);
   }

@@ -19,7 +19,7 @@ import org.junit.jupiter.api.Test;
 class DiskUsageTest {
   private static final long CAPACITY_BYTES = 1000;
 
-  private final DiskUsage usage = new DiskUsage();
+  private final DiskUsage usage = new DiskUsage(DiskUsage.Resource.DISKS);
   private final Map<WorkerId, WorkerState> workers = new HashMap<>();
   private final Set<WorkerId> reachableWorkers = new HashSet<>();
 
@@ -31,6 +31,27 @@ class DiskUsageTest {
 
     assertThat(createBudget().chargedBytesByRun()).isEqualTo(Map.of("r-1", 100L));
     assertThat(createBudget().occupiedBytesByRun()).isEqualTo(Map.of("r-1", 170L));
+  }
+
+  @Test
+  void countsTheMemoryOfEachWorkerOnASharedFileSystem() {
+    var memory = new DiskUsage(DiskUsage.Resource.MEMORY);
+    for (String id : List.of("worker-1", "worker-2")) {
+      addAuditedWorker(id, "disk-1", 0);
+      memory.recordInventory(
+          PinInventory.newBuilder()
+              .setIncarnation(Incarnation.newBuilder().setWorker(id))
+              .setMemoryCapacityBytes(100)
+              .addPins(PinStatus.newBuilder().setBundleId("r-1.0.1").setMemoryBytes(30))
+              .build(),
+          0);
+    }
+
+    RetentionBudget budget =
+        memory.createBudget(new ClusterView(workers, reachableWorkers, Set.of(), List.of()));
+
+    assertThat(budget.targetBytes()).isEqualTo(80);
+    assertThat(budget.chargedBytesByRun()).isEqualTo(Map.of("r-1", 60L));
   }
 
   @Test
