@@ -147,7 +147,8 @@ class TruthfulFreezeIT {
         CompletableFuture.supplyAsync(
             () -> run.runCommand("exec", "a", "--", "sh", "-c", script, marker),
             Thread::startVirtualThread);
-    waitUntil("exec has started", () -> Files.exists(marker));
+    waitUntil("exec has started", () -> Files.exists(marker) || session.isDone());
+    assertThat(session).isNotDone();
 
     continueProcessesOnWorker(run, "a");
 
