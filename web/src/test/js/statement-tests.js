@@ -19,7 +19,7 @@ export function registerStatementTests() {
     const run = await cluster.submitWorkflow({ idle: IDLE_TASK });
     const page = await openRun(run);
     await getSection(page, "Task map").getByText("1 running").waitFor();
-    await callApi(`runs/${run}/cancel`, {});
+    await cluster.runCommand("cancel", run);
     await waitForRunState(page, "cancelled");
 
     await (await selectTask(page, "idle")).getByText("was stopped because the run ended").waitFor();

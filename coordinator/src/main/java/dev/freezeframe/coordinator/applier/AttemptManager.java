@@ -96,7 +96,8 @@ public final class AttemptManager {
       throw new RefusalException(
           RefusalException.Code.CONFLICT, "a producer of task " + task + " has not succeeded yet");
     }
-    AttemptResult result = finished.getResult();
+    AttemptResult result =
+        WriteConflicts.keepRepeatedFailure(run.getTask(task), finished.getResult());
     if (result.getTermination().getCause() != Termination.Cause.SUCCESS) {
       storeFailure(run, task, retainLiveHolders(result), timeMs);
     } else if (isDurable(result.getSaved()) && !usesDrainedPeer(run, task, result.getSaved())) {

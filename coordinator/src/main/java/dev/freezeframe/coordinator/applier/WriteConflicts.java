@@ -5,8 +5,11 @@ import dev.freezeframe.coordinator.state.GraphChanges;
 import dev.freezeframe.coordinator.state.Run;
 import dev.freezeframe.coordinator.state.TaskGraph;
 import dev.freezeframe.protocol.AddedInputs;
+import dev.freezeframe.protocol.AttemptResult;
 import dev.freezeframe.protocol.AttemptState;
+import dev.freezeframe.protocol.FailurePolicy;
 import dev.freezeframe.protocol.TaskState;
+import dev.freezeframe.protocol.Termination;
 import java.util.BitSet;
 import java.util.List;
 import java.util.function.IntPredicate;
@@ -56,7 +59,10 @@ public final class WriteConflicts {
    * suffices.
    */
   static void repeatFailedWriters(Run run, ClusterState cluster) {
-    if (cluster.isRecordBeforeVersion3() || !run.getHeader().getOrdersConflictingWrites()) {
+    if (cluster.isRecordBeforeVersion3()
+        || !run.getHeader().getOrdersConflictingWrites()
+        // The sandbox of the failure is what that policy is for.
+        || run.getHeader().getFailurePolicy() == FailurePolicy.FAILURE_POLICY_HOLD) {
       return;
     }
     IntPredicate hasFailed = task -> run.getTask(task).getPhase() == TaskState.Phase.FAILED;
@@ -70,13 +76,47 @@ public final class WriteConflicts {
       }
       if (!writers.isEmpty()) {
         Supersession.supersedeWithConsumers(
-            run, List.of(task), AttemptState.SupersessionCause.INPUTS_CHANGED, cluster);
+            run,
+            List.of(task),
+            AttemptState.SupersessionCause.FAILED_BEFORE_OTHER_WRITERS,
+            cluster);
         Supersession.invalidateView(run, task, cluster);
         run.replaceGraph(
             GraphChanges.addEarlierWriters(
                 run.getGraph(), task, writers.stream().boxed().toList()));
       }
     }
+  }
+
+  /** Returns {@code result}, or its files with the failure that its attempt only repeats. */
+  static AttemptResult keepRepeatedFailure(TaskState state, AttemptResult result) {
+    if (result.getTermination().getCause() != Termination.Cause.SUCCESS) {
+      return result;
+    }
+    return state.getEarlierList().reversed().stream()
+        .dropWhile(WriteConflicts::wasInterrupted)
+        .findFirst()
+        .filter(
+            attempt ->
+                attempt.getSupersessionCause()
+                    == AttemptState.SupersessionCause.FAILED_BEFORE_OTHER_WRITERS)
+        .map(
+            failed -> {
+              Termination termination = failed.getResult().getTermination();
+              String message =
+                  "attempt %d %s, although it passed when it was repeated after the other writers of its files"
+                      .formatted(failed.getNumber(), termination.getMessage());
+              return result.toBuilder()
+                  .setTermination(termination.toBuilder().setMessage(message))
+                  .clearPurity()
+                  .build();
+            })
+        .orElse(result);
+  }
+
+  private static boolean wasInterrupted(AttemptState attempt) {
+    return attempt.getSupersessionCause() == AttemptState.SupersessionCause.WORKER_LOST
+        || attempt.getSupersessionCause() == AttemptState.SupersessionCause.RETRIED;
   }
 
   private static void retainUnorderedWriters(BitSet writers, int task, TaskGraph graph) {

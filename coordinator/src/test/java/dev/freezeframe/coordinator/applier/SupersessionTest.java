@@ -8,6 +8,8 @@ import dev.freezeframe.coordinator.state.Run;
 import dev.freezeframe.protocol.AddedInputs;
 import dev.freezeframe.protocol.AttemptResult;
 import dev.freezeframe.protocol.EdgePlan;
+import dev.freezeframe.protocol.FailurePolicy;
+import dev.freezeframe.protocol.RunCreated;
 import dev.freezeframe.protocol.RunHeader;
 import dev.freezeframe.protocol.TaskExpansion;
 import dev.freezeframe.protocol.TaskPlan;
@@ -109,6 +111,38 @@ final class SupersessionTest {
     addDependency(2, 1);
 
     assertThat(run.getTask(2).getPhase()).isEqualTo(TaskState.Phase.FAILED);
+  }
+
+  @Test
+  void failureStaysIfItsTaskPassesAfterTheOtherWritersOfItsFiles() {
+    Run run = failBeforeAnotherWriter(FailurePolicy.FAILURE_POLICY_CONTINUE);
+
+    log.executeTask(0, log.createSuccess("coverage"));
+
+    assertThat(run.getHeader().getState()).isEqualTo(RunHeader.State.FAILED);
+    log.restartTask(0);
+    log.executeTask(0, log.createSuccess("coverage"));
+    assertThat(run.getHeader().getState()).isEqualTo(RunHeader.State.SUCCEEDED);
+  }
+
+  @Test
+  void heldSandboxIsNotGivenUpForTheOrderOfWriters() {
+    Run run = failBeforeAnotherWriter(FailurePolicy.FAILURE_POLICY_HOLD);
+
+    assertThat(run.getTask(0).getCurrent().getSandboxRetained()).isTrue();
+  }
+
+  private Run failBeforeAnotherWriter(FailurePolicy policy) {
+    RunCreated.Builder created =
+        RunCreated.newBuilder().setFailurePolicy(policy).setOrdersConflictingWrites(true);
+    created.getSettingsBuilder().getWorkspaceBuilder().setBuildDirectory("/build");
+    Run run = log.createRun(created, createTask("flaky"), createTask("other"));
+    log.executeTask(
+        0,
+        log.createSuccess("coverage")
+            .setTermination(Termination.newBuilder().setCause(Termination.Cause.EXIT_CODE)));
+    log.executeTask(1, log.createSuccess("coverage"));
+    return run;
   }
 
   private void addDependency(int task, int dependency) {

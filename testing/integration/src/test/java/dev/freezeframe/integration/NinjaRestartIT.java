@@ -3,6 +3,7 @@ package dev.freezeframe.integration;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.freezeframe.fixture.CommandResult;
+import dev.freezeframe.fixture.KnownIssue;
 import dev.freezeframe.fixture.Polling;
 import dev.freezeframe.fixture.TaskProbe;
 import dev.freezeframe.fixture.TestCluster;
@@ -84,6 +85,32 @@ class NinjaRestartIT {
 
     run.waitUntilSucceeded();
     assertThat(run.getTask("app").path("attempt").asInt()).isOne();
+  }
+
+  @Test
+  @KnownIssue("restarted-edge-reads-old-undeclared-output")
+  void newCommandFollowsTheLaterProducerOfAnUndeclaredOutput() throws IOException {
+    NinjaProject project = new NinjaProject(cluster);
+    TaskProbe probe = cluster.createProbe();
+    Path script = project.writeFile("wait.sh", probe.createCommand("write_heartbeats_until end"));
+    project.writeManifest(
+        """
+        build library: sh
+          c = sh %s && touch library && printf version-2 > library.map
+        build app: sh
+          c = touch app
+        """
+            .formatted(script));
+    project.writeFile("build/library.map", "version-1");
+    TestRun run = project.submitPaused();
+    run.runJson("restart", "app", "--command", "cp library.map app");
+    run.resumeThroughApi();
+    run.waitForTaskState("app", "succeeded");
+
+    probe.openGate("end");
+
+    run.waitUntilSucceeded();
+    assertThat(run.readArtifact("app")).isEqualTo("version-2");
   }
 
   @Test

@@ -87,6 +87,8 @@ public final class TaskExplanations {
       case ARTIFACTS_LOST -> "lost every copy of its result";
       case RUN_ENDED -> "was stopped because the run ended";
       case UPSTREAM_SUPERSEDED -> "was superseded because something upstream ran again";
+      case FAILED_BEFORE_OTHER_WRITERS ->
+          "failed, and was repeated after the other writers of its files";
       case INPUTS_CHANGED -> "was superseded because its inputs changed";
       case SUSPENSION_EXPIRED -> "was suspended, and held resources that its ancestors needed";
       case UNKNOWN, UNRECOGNIZED -> describeFailure(attempt.getResult().getTermination());
