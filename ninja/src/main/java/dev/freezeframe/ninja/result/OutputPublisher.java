@@ -4,7 +4,9 @@ import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
 
 import dev.freezeframe.files.FileMetadata;
 import dev.freezeframe.files.FileStatus;
+import dev.freezeframe.files.FileTrees;
 import dev.freezeframe.files.InvalidTreeException;
+import dev.freezeframe.ninja.state.BuildHistory;
 import dev.freezeframe.ninja.state.FileDigests;
 import dev.freezeframe.protocol.BuildWorkspace;
 import dev.freezeframe.protocol.Digest;
@@ -80,11 +82,12 @@ public final class OutputPublisher {
   }
 
   /** Writes nothing. Call it once, with each of {@code results} after its dependencies. */
-  public void selectChanges(List<StagedResult> results, List<FileEntry> sourceOverrides)
+  public void selectChanges(
+      List<StagedResult> results, List<FileEntry> sourceOverrides, BuildHistory history)
       throws IOException {
     Set<String> overriddenPaths =
         sourceOverrides.stream().map(this::resolvePath).collect(Collectors.toSet());
-    LocalChanges changes = collectChanges(results, overriddenPaths);
+    LocalChanges changes = collectChanges(results, overriddenPaths, history);
     // Only attempts that have been superseded since an earlier publication have changed these.
     for (String path : published.listRunPaths()) {
       if (changes.findChange(path).isEmpty() && !overriddenPaths.contains(path)) {
@@ -158,7 +161,8 @@ public final class OutputPublisher {
     }
   }
 
-  private LocalChanges collectChanges(List<StagedResult> results, Set<String> overriddenPaths)
+  private LocalChanges collectChanges(
+      List<StagedResult> results, Set<String> overriddenPaths, BuildHistory history)
       throws IOException {
     LocalChanges changes = new LocalChanges();
     // The tasks in whose sandboxes exec has run, and their descendants.
@@ -190,6 +194,8 @@ public final class OutputPublisher {
         }
         if (overriddenPaths.contains(path)) {
           changedOverrides.add(path);
+        } else if (revertsUnexpectedly(output, result, history)) {
+          conflicts.add(path);
         } else if (dependsOnExec && mayChangeSource(output)) {
           execDependentPaths.add(path);
         } else if (result.getFailed()
@@ -212,6 +218,32 @@ public final class OutputPublisher {
       }
     }
     return changes;
+  }
+
+  /**
+   * An edge that has unpacked a file over an equal one does not count as its creator, so an edit of
+   * that file reruns the edge, which Ninja would not do.
+   */
+  private boolean revertsUnexpectedly(FileEntry output, EdgeResult result, BuildHistory history)
+      throws IOException {
+    String path = resolvePath(output);
+    return !Path.of(path).startsWith(buildDirectory)
+        && !isDeclared(path)
+        && SourceTreeOutputs.isOlderVersion(output, submitted.getVersion(path))
+        && published.listEarlierVersions(path).stream()
+            .anyMatch(version -> version.getFile().equals(output.getFile()))
+        && history
+            .findRecord(result.getTaskName())
+            .filter(
+                record ->
+                    record.getSourceTreeOutputsList().stream()
+                        .noneMatch(created -> FileTrees.isWithin(path, created)))
+            .isPresent();
+  }
+
+  private boolean isDeclared(String path) {
+    return isDeclaredOutput.test(path)
+        || isDeclaredOutput.test(buildDirectory.relativize(Path.of(path)).toString());
   }
 
   private static BitSet findAncestors(EdgeResult result, Map<Integer, EdgeResult> resultsByTask) {
@@ -290,9 +322,7 @@ public final class OutputPublisher {
     List<FileEntry> versions = new ArrayList<>(List.of(original, change.entry()));
     versions.addAll(published.listRunVersions(path));
     boolean isInBuildDirectory = change.getFile().startsWith(buildDirectory);
-    boolean isDeclared =
-        isDeclaredOutput.test(path)
-            || isDeclaredOutput.test(buildDirectory.relativize(change.getFile()).toString());
+    boolean isDeclared = isDeclared(path);
     if (isDeclared || (original.hasDirectory() && change.entry().hasDirectory())) {
       // Ninja also writes a declared output again, and the directories above any output.
       versions.add(LocalChange.createDeletion(path));

@@ -63,7 +63,9 @@ final class SourceTreeOutputs {
       // A file that the edge has found and then changed, as a formatter does, is an input.
       if (output.hasDirectory()
           ? output.getCreated()
-          : !observedFiles.contains(path) || isWithinAny(path, earlier)) {
+          : !observedFiles.contains(path)
+              || isWithinAny(path, earlier)
+              || files.findEntry(path).filter(found -> isOlderVersion(output, found)).isPresent()) {
         paths.add(path);
         if (output.hasDirectory()) {
           directories.add(path);
@@ -71,6 +73,14 @@ final class SourceTreeOutputs {
       }
     }
     this.inputs = paths.isEmpty() ? Set.of() : resolvePaths(edge.inputs(), buildDirectory);
+  }
+
+  /** Such an output was unpacked or copied over {@code found}, and not computed from it. */
+  static boolean isOlderVersion(FileEntry output, FileEntry found) {
+    return output.hasFile()
+        && found.hasFile()
+        && !output.getFile().equals(found.getFile())
+        && output.getModifiedTimeNs() < found.getModifiedTimeNs();
   }
 
   List<String> listPaths() {

@@ -414,7 +414,7 @@ public final class NinjaBuild {
     if (submission.getPublicationTimeNs() != 0) {
       publisher.assumeEarlierPublication();
     }
-    publisher.selectChanges(downloader.listResults(), downloader.getSourceOverrides());
+    publisher.selectChanges(downloader.listResults(), downloader.getSourceOverrides(), history);
     return publisher;
   }
 

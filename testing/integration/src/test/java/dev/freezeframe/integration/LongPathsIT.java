@@ -2,9 +2,13 @@ package dev.freezeframe.integration;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.freezeframe.fixture.CommandResult;
+import dev.freezeframe.fixture.CommandRunner;
+import dev.freezeframe.fixture.KnownIssue;
 import dev.freezeframe.fixture.TestCluster;
 import dev.freezeframe.fixture.TestRun;
 import dev.freezeframe.fixture.TestWorkflow;
+import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 
@@ -30,5 +34,21 @@ class LongPathsIT {
     run.waitUntilSucceeded();
 
     assertThat(run.readArtifact("result")).isEqualToIgnoringWhitespace("12");
+  }
+
+  @Test
+  @KnownIssue("long-path-cannot-be-downloaded")
+  void artifactWithALongPathCanBeDownloaded() {
+    String path = ("d".repeat(200) + "/").repeat(20) + "f".repeat(70);
+    TestWorkflow workflow = cluster.createWorkflow();
+    workflow.addTask("file", "echo 1 > " + path).outputs(path);
+    TestRun run = workflow.submit();
+    run.waitUntilSucceeded();
+    Path directory = cluster.createDirectory("download");
+
+    CommandResult download = run.runCommand("download", "--output-directory", directory);
+
+    CommandRunner.forProgram("rm").run("-rf", directory).expectSuccess();
+    assertThat(download.exitCode()).as(download.stderr()).isZero();
   }
 }

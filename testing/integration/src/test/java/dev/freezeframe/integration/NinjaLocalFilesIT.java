@@ -155,6 +155,26 @@ class NinjaLocalFilesIT {
   }
 
   @Test
+  void editSurvivesAnEdgeThatHasOnlyEverExtractedOverExistingFiles() throws IOException {
+    Path source = project.writeFile("library/a", "first\n");
+    project.runScript("touch -d 2020-01-01 library/a; tar cf library.tar library");
+    project.writeManifest(
+        """
+        build extracted: sh ../library.tar
+          c = touch extracted; cd ..; tar xf library.tar
+        build product: sh extracted
+          c = cat ../library/a > product
+        """);
+    project.buildTargets();
+    project.runScript("echo fix >> library/a");
+
+    assertThat(project.runNinja().expectExitCode(1).stderr()).contains(source.toString());
+
+    assertThat(project.buildTargets()).containsExactly("product");
+    assertThat(project.resolveOutput("product")).hasContent("first\nfix");
+  }
+
+  @Test
   void editOfAnUndeclaredSourceThatAnEdgeRewritesRerunsTheEdge() throws IOException {
     project.writeFile("source", "first");
     project.writeManifest("build copy: sh\n  c = sed -i s/^/-/ ../source; cp ../source copy\n");
