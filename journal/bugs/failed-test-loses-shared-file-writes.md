@@ -7,4 +7,5 @@
   impossible, the client keeps the other version and names the file.
 - **Test:** `NinjaEdgeFilesIT#failedEdgeFollowsTheOtherWritersOfItsFiles`, `#failedEdgeThatEndsTheRunReplacesNoOutputThatItHasNotSeen`
 - **Cost and limits:** Such a task executes twice. No task may see what a failed one wrote, so the changes of a second failed writer are
-  left out, as are those of one whose failure stops the run.
+  left out, as are those of one whose failure stops the run or whose sandbox `--on-failure hold` keeps.
+- **Failed attempt:** At first the repetition counted as the task's result, which could erase a failure. Now the failure stays.

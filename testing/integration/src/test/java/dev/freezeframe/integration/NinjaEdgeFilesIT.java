@@ -12,6 +12,8 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledIf;
 import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The unusual files of an edge reach its consumers and the build directory. */
 @EnabledIf("dev.freezeframe.integration.NinjaProject#areNamespacesPermitted")
@@ -156,8 +158,9 @@ class NinjaEdgeFilesIT {
     assertThat(project.runScript("readlink build/link")).isEqualTo("..//build/\n");
   }
 
-  @Test
-  void failedEdgeThatEndsTheRunReplacesNoOutputThatItHasNotSeen() throws IOException {
+  @ParameterizedTest
+  @ValueSource(strings = {"stop", "hold"})
+  void failedEdgeThatEndsTheRunReplacesNoOutputThatItHasNotSeen(String policy) throws IOException {
     Path gate = cluster.createDirectory("gate").resolve("open");
     project.writeManifest(
         """
@@ -167,7 +170,15 @@ class NinjaEdgeFilesIT {
           c = until test -e %s; do sleep 0.1; done; echo failing >> results; false
         """
             .formatted(gate));
-    TestRun run = project.submitPaused();
+    TestRun run =
+        new TestRun(
+            cluster,
+            project
+                .runNinja("--detach", "--paused", "--on-failure", policy)
+                .expectSuccess()
+                .parseJson()
+                .path("run")
+                .asText());
     run.resumeThroughApi();
     run.waitForTaskState("passing", "succeeded");
     Files.createFile(gate);
