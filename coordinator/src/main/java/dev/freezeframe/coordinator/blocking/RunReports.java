@@ -35,7 +35,7 @@ public final class RunReports {
     }
     Map<WorkerId, WorkerState> workers = Futures.await(service.getWorkers());
     List<TaskState> tasks = report.run().tasks();
-    Set<Integer> lostTasks = new HashSet<>();
+    Set<Integer> lostTasks = new HashSet<>(report.lostTasks());
     for (int task = 0; task < tasks.size(); task++) {
       TaskState state = tasks.get(task);
       if (state.getPhase() == TaskState.Phase.ASSIGNED && isLost(state.getCurrent(), workers)) {

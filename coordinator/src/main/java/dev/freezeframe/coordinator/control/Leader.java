@@ -130,7 +130,8 @@ final class Leader {
         freezes.findMissingTasks(run),
         List.copyOf(directives.getUnconfirmedWorkers(run)),
         freezes.getTiming(run),
-        scheduler.createView(run));
+        scheduler.createView(run),
+        freezes.findLostTasks(run));
   }
 
   void stepDown() {

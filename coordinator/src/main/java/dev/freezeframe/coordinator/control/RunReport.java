@@ -23,8 +23,8 @@ import java.util.Set;
  * @param missingTasks empty unless the run is partially frozen
  * @param unconfirmedWorkers workers that have not confirmed the current epoch and breakpoints
  * @param freezeTiming present if this leader completed the freeze of the current epoch
- * @param lostTasks assigned tasks whose worker has been fenced or restarted. Finding them visits
- *     every task, so the control thread leaves this empty.
+ * @param lostTasks assigned tasks whose worker has reported them lost, or has been fenced or
+ *     restarted. Finding the latter visits every task, so the control thread leaves them out.
  */
 public record RunReport(
     RunView run,

@@ -20,6 +20,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.SequencedMap;
 import java.util.Set;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** The acknowledgements of one paused epoch of one run. */
@@ -40,6 +41,9 @@ final class FreezeRound {
 
   /** Every worker that has a missing attempt, and those not yet checked since a change. */
   private final Set<WorkerId> incompleteWorkers;
+
+  /** The number of each task's attempt that has been acknowledged as lost. */
+  private final Map<Integer, Integer> lostAttemptNumbers = new HashMap<>();
 
   FreezeRound(Run run, ClusterState cluster, long startNanos, Duration pauseCommit) {
     this.run = run;
@@ -72,6 +76,9 @@ final class FreezeRound {
         .getAcknowledgementsList()
         .forEach(
             acknowledgement -> acknowledgements.put(acknowledgement.getTask(), acknowledgement));
+    report.getAcknowledgementsList().stream()
+        .filter(Acknowledgement::getLost)
+        .forEach(lost -> lostAttemptNumbers.merge(lost.getTask(), lost.getAttempt(), Math::max));
     if (previous != null && !incompleteWorkers.contains(worker)) {
       // The answer to a retransmission does not make the worker any slower.
       reports.put(worker, new Received(report, acknowledgements, previous.arrivalNanos()));
@@ -96,6 +103,18 @@ final class FreezeRound {
 
   boolean isWaitingFor(WorkerId worker) {
     return incompleteWorkers.contains(worker);
+  }
+
+  /** Returns the tasks whose current attempt its own worker has reported as lost. */
+  Set<Integer> findLostTasks() {
+    return lostAttemptNumbers.entrySet().stream()
+        .filter(
+            entry ->
+                run.isCurrent(
+                    Identifiers.createAttemptId(run.getId(), entry.getKey(), entry.getValue()),
+                    TaskState.Phase.ASSIGNED))
+        .map(Map.Entry::getKey)
+        .collect(Collectors.toUnmodifiableSet());
   }
 
   List<MissingTask> findMissingTasks() {

@@ -136,6 +136,11 @@ public final class FreezeTracker implements StateListener {
         : List.of();
   }
 
+  public Set<Integer> findLostTasks(Run run) {
+    Freeze freeze = freezes.get(run);
+    return freeze == null ? Set.of() : freeze.round.findLostTasks();
+  }
+
   public Optional<FreezeTiming> getTiming(Run run) {
     return Optional.ofNullable(freezes.get(run)).flatMap(freeze -> freeze.timing);
   }

@@ -13,6 +13,7 @@ import dev.freezeframe.api.task.TaskQuery;
 import dev.freezeframe.api.task.TaskStatus;
 import dev.freezeframe.fixture.CommandResult;
 import dev.freezeframe.fixture.CommandRunner;
+import dev.freezeframe.fixture.KnownIssue;
 import dev.freezeframe.fixture.TaskProbe;
 import dev.freezeframe.fixture.TestCluster;
 import dev.freezeframe.fixture.TestRun;
@@ -142,13 +143,7 @@ class TruthfulFreezeIT {
     TestRun run = submitHeartbeatTasks();
     run.pauseThroughApi();
     Path marker = directory.resolve("open");
-    String script = ": >\"$0\"; while [ -e \"$0\" ]; do sleep 0.1; done";
-    var session =
-        CompletableFuture.supplyAsync(
-            () -> run.runCommand("exec", "a", "--", "sh", "-c", script, marker),
-            Thread::startVirtualThread);
-    waitUntil("exec has started", () -> Files.exists(marker) || session.isDone());
-    assertThat(session).isNotDone();
+    CompletableFuture<CommandResult> session = openSession(run, marker);
 
     continueProcessesOnWorker(run, "a");
 
@@ -159,6 +154,38 @@ class TruthfulFreezeIT {
     session.join().expectExitCode(0);
     run.resume();
     finishWithoutReruns(run);
+  }
+
+  @Test
+  @KnownIssue("sigcont-continues-task-with-open-exec")
+  void foreignContinueSignalLetsNoTaskExecuteWhileExecIsOpen(@TempDir Path directory)
+      throws Exception {
+    TestRun run = submitHeartbeatTasks();
+    run.pauseThroughApi();
+    Path marker = directory.resolve("open");
+    CompletableFuture<CommandResult> session = openSession(run, marker);
+    var expectedCounts = probe.countHeartbeats(TASK_IDS);
+
+    continueProcessesOnWorker(run, "a");
+    Files.delete(marker);
+    session.join().expectExitCode(0);
+
+    var actualCounts = probe.countHeartbeats(TASK_IDS);
+    run.resume();
+    finishWithoutReruns(run);
+    assertThat(actualCounts).isEqualTo(expectedCounts);
+  }
+
+  /** Runs a command in the task {@code a}, which creates {@code marker} and awaits its deletion. */
+  private static CompletableFuture<CommandResult> openSession(TestRun run, Path marker) {
+    String script = ": >\"$0\"; while [ -e \"$0\" ]; do sleep 0.1; done";
+    var session =
+        CompletableFuture.supplyAsync(
+            () -> run.runCommand("exec", "a", "--", "sh", "-c", script, marker),
+            Thread::startVirtualThread);
+    waitUntil("exec has started", () -> Files.exists(marker) || session.isDone());
+    assertThat(session).isNotDone();
+    return session;
   }
 
   private static void continueProcessesOnWorker(TestRun run, String taskId) {

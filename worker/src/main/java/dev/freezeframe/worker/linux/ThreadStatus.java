@@ -6,8 +6,9 @@ public record ThreadStatus(String text) {
     return new ThreadStatus(table.readText(pid, "task/" + threadId + "/status"));
   }
 
+  /** A thread loses its address space early in its exit, and becomes a zombie only at the end. */
   public boolean hasExited() {
-    return text.isEmpty() || hasState('Z') || hasState('X');
+    return getField("VmSize").isEmpty();
   }
 
   public boolean hasState(char state) {

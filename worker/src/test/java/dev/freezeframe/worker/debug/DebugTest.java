@@ -64,6 +64,8 @@ class DebugTest {
         open("started", "w")'; true
         """);
     waitUntil(() -> Files.exists(task.directory().resolve("started")));
+    // A starved shell can still be in vfork.
+    waitUntil(() -> task.sandbox().listProcesses().getFirst().state() == 'S');
     assertThatThrownBy(new StackCollector(task.sandbox())::collectStacks)
         .hasMessageContaining("not frozen");
     var listener = new RecordingListener();
