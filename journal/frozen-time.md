@@ -49,6 +49,16 @@ Only zero is strictly sound, but then a thousand short pauses would keep any clo
 One competing process already delays a task by nearly 2 s, so that is the tolerance for one stop. It protects successes only. A failure
 is rerun after 0.5 s of stops, since that costs little and a run must not fail because it was paused.
 
+## Adding delays up
+
+The rules above were revised after model testers had broken them. A process in a call of the task API is no longer trusted, held calls and
+stalls of the worker count as delays, and a disturbed attempt is killed at the resume. Two limits were chosen by reasoning, not measured:
+
+- **Only delays of over 1 s add up for a clock reader.** A task with channels cannot defer a pause, so with every stop counted, such a task
+  that reads a clock would never finish under scripted pauses. The benchmarks' and the fault tests' programs are such tasks.
+- **A disturbed attempt goes on while safepoint breakpoints are set.** Killing it, and having its successor skip the released hits, was
+  rejected: its receivers start again too and repeat their own hits, each of which disturbs the sender again.
+
 ## Hiding the signals
 
 Stopping parents first and continuing children first hides a stop from `waitpid(WUNTRACED)`, and so from job-control shells. It cannot

@@ -132,6 +132,77 @@ class DisturbedAttemptIT {
     assertCompleteAfterReruns(run, 1);
   }
 
+  @Test
+  void disturbedSenderNeitherFailsItsReceiverNorWaitsForIt() {
+    probe
+        .addPythonTask(
+            workflow,
+            "sender",
+            """
+            import signal
+            task = freezeframe.connect()
+            signal.signal(signal.SIGCONT, lambda *_: task.send("receiver", b"timed out"))
+            append_line("ready", "")
+            wait_for_gate(f"end-{attempt}")
+            task.send("receiver", b"passed")
+            """)
+        .sendsTo("receiver");
+    probe.addPythonTask(
+        workflow, "receiver", "assert freezeframe.connect().receive().payload == b'passed'");
+    probe.openGate("end-2");
+    TestRun run = workflow.submit();
+
+    pauseAndResume(run, 1);
+
+    assertThat(formatRows(run.waitUntilSucceeded().path("extra_retries"), "task", "count"))
+        .containsExactly("sender 1");
+  }
+
+  @Test
+  void disturbedAttemptStillReachesItsNextBreakpoint() {
+    probe.addPythonTask(
+        workflow,
+        "test",
+        """
+        import signal
+        signal.signal(signal.SIGCONT, lambda *_: None)
+        task = freezeframe.connect()
+        wait_for_gate("start")
+        for index in range(3):
+            append_line("positions", f"{attempt} {index}")
+            task.safepoint("row")
+        """);
+    TestRun run = workflow.submit();
+    run.runJson("break", "test", "--at", "safepoint:row");
+    probe.openGate("start");
+    run.waitUntilFrozen();
+
+    run.resume();
+
+    assertThat(probe.waitForLines("positions", 2)).containsExactly("1 0", "1 1");
+  }
+
+  @Test
+  void stallOfTheWorkerDisturbsATaskThatWaitsToWriteItsLog() throws InterruptedException {
+    workflow.addTask(
+        "test", probe.createCommand("wait_for_gate log; echo >>$PROBE/logging; seq 100000"));
+    TestRun run = workflow.submit();
+    probe.waitForStart("test");
+
+    List<String> workerIds = cluster.listWorkers().stream().map(node -> node.id()).toList();
+    workerIds.forEach(cluster::suspendNode);
+    try {
+      probe.openGate("log");
+      probe.waitForLines("logging", 1);
+      Thread.sleep(Duration.ofSeconds(3));
+    } finally {
+      workerIds.forEach(cluster::resumeNode);
+    }
+
+    run.waitUntilSucceeded();
+    assertThat(probe.listStartedAttempts("test")).containsExactly(1, 2);
+  }
+
   private TestWorkflow.TaskBuilder addSensitiveTask(String reaction) {
     return workflow
         .addTask("test", probe.createCommand(createSensitiveScript(reaction)))

@@ -102,9 +102,34 @@ class FrozenTimeIT {
     addQuietTask("distant-timeout", WORK + " | timeout 600 sh -c '" + REPORT_READY + "; cat'");
     addQuietTask(
         "python-receiver",
-        "python3 -uc 'import freezeframe, zipfile; task = freezeframe.connect(); print();"
+        "python3 -uc 'import freezeframe; task = freezeframe.connect(); print();"
             + " task.receive(timeout=600)' >>$PROBE/ready");
     addQuietTask("c-receiver", "wait_for_message >>$PROBE/ready");
+    probe
+        .addPythonTask(
+            workflow,
+            "sender",
+            """
+            task = freezeframe.connect()
+            wait_for_gate("end")
+            for language in ("python", "c"):
+                task.send(language + "-receiver", b"")
+            """)
+        .sendsTo("python-receiver", "c-receiver");
+    workflow.addTask("pending", probe.createCommand("date")).needs("sleep-loop");
+
+    TestRun run = runWithPause(Duration.ofSeconds(9), "finished");
+
+    assertAllComplete(run);
+    assertNoReruns(run);
+  }
+
+  @Test
+  void programInATaskCallIsJudgedLikeAnyOther() throws Exception {
+    addQuietTask(
+        "python-receiver",
+        "python3 -uc 'import freezeframe, zipfile; task = freezeframe.connect(); print();"
+            + " task.receive(timeout=600)' >>$PROBE/ready");
     addQuietTask(
         "java-receiver", JavaTasks.createCommand(WaitingTask.class, "message >>$PROBE/ready"));
     addQuietTask(
@@ -118,16 +143,16 @@ class FrozenTimeIT {
             task = freezeframe.connect()
             task.send("java-receiver", b"")
             wait_for_gate("end")
-            for language in ("python", "c", "java"):
+            for language in ("python", "java"):
                 task.send(language + "-receiver", b"")
             """)
-        .sendsTo("python-receiver", "c-receiver", "java-receiver");
-    workflow.addTask("pending", probe.createCommand("date")).needs("sleep-loop");
+        .sendsTo("python-receiver", "java-receiver");
 
-    TestRun run = runWithPause(Duration.ofSeconds(9), "finished");
+    TestRun run = runWithPause(Duration.ofSeconds(3));
 
     assertAllComplete(run);
-    assertNoReruns(run);
+    assertThat(formatRows(run.getStatus().path("extra_retries"), "task", "count"))
+        .containsExactlyInAnyOrder("python-receiver 1", "java-receiver 1", "java-safepoint 1");
   }
 
   @Test

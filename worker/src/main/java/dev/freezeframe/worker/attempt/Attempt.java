@@ -95,7 +95,9 @@ public final class Attempt {
   private int saveRound;
   private boolean commandStarted;
   private boolean launchedByStep;
+  private boolean keepsDisturbed = true;
   private volatile boolean held;
+  private volatile boolean hasSent;
   private Optional<Epoch> reportedResultEpoch = Optional.empty();
   private Optional<Epoch> endedStepEpoch = Optional.empty();
 
@@ -112,11 +114,11 @@ public final class Attempt {
     this.thread = thread;
     PortListener listener = new PortListener();
     this.ports = portFactory.createPorts(id, listener, listener);
-    this.freeze = new FreezeControl(id, ports, thread, context::onFreezeProgress);
+    this.freeze = new FreezeControl(id, ports, thread, context::onFreezeProgress, this::reconcile);
     this.breakpoints =
         new BreakpointHold(
             assignment, context, conditions, this::getConditionValues, this::postEvent);
-    this.clock = new ExecutionClock(thread);
+    this.clock = new ExecutionClock(thread, context.getTickInterval());
     this.phases = new PhaseClock(thread);
     ports.execution().prepareLaunch(() -> postTransition(Stage.PREPARING, Stage.PREPARED));
   }
@@ -184,15 +186,16 @@ public final class Attempt {
     }
   }
 
-  /** Must be called about once per {@code interval}. */
-  public void onTick(Duration interval) {
+  /** Must be called about once per {@link AttemptContext#getTickInterval}. */
+  public void onTick() {
+    clock.onTick();
     if (stage == Stage.EXECUTING && mayAdvance()) {
       clock
           .sampleActivity(ports.endpoint().getReceiveWaitNanos(), ports.endpoint().isPolling())
           .ifPresent(this::setActivity);
       // A timer for the whole timeout would keep the attempt in memory long after it has finished.
       findRemainingTime()
-          .filter(remaining -> remaining.compareTo(interval) < 0)
+          .filter(remaining -> remaining.compareTo(context.getTickInterval()) < 0)
           .ifPresent(remaining -> thread.schedule(remaining, this::reconcile));
     }
   }
@@ -211,11 +214,34 @@ public final class Attempt {
     }
     phases.setPhase(held ? PhaseClock.Phase.UNMEASURED : getPhase());
     FreezeControl.Goal goal = chooseGoal();
+    if (goal instanceof FreezeControl.Execute execute) {
+      updateDisturbancePolicy(execute.gate());
+    }
+    freeze.reconcileDesiredState(goal, getProcesses());
     clock.setRunning(
         stage == Stage.EXECUTING
             && commandStarted
+            && !freeze.isThawPending()
             && (goal instanceof FreezeControl.Execute || goal instanceof FreezeControl.Defer));
-    freeze.reconcileDesiredState(goal, getProcesses());
+  }
+
+  /**
+   * A step or a resume has to reach the next safepoint breakpoint. A rerun of this task, or of its
+   * receivers, would hit the previous one again.
+   */
+  private void updateDisturbancePolicy(TaskEndpoint.Gate gate) {
+    boolean keeps =
+        gate.stepping()
+            || !gate.watchedLabels().isEmpty()
+            || (hasSent
+                && context.getDirective().getBreakpointsList().stream()
+                    .anyMatch(
+                        breakpoint ->
+                            breakpoint.getLocation().getKind() == Location.Kind.SAFEPOINT));
+    if (stage == Stage.EXECUTING && keeps != keepsDisturbed) {
+      keepsDisturbed = keeps;
+      ports.execution().setKeepsDisturbed(keeps);
+    }
   }
 
   private PhaseClock.Phase getPhase() {
@@ -520,6 +546,7 @@ public final class Attempt {
             boolean timedOut =
                 stage == Stage.TIMING_OUT
                     && reported.getCause() != Termination.Cause.SUCCESS
+                    && reported.getCause() != Termination.Cause.LOST
                     && reported.getCause() != Termination.Cause.DISTURBED;
             setTermination(
                 timedOut
@@ -569,6 +596,17 @@ public final class Attempt {
             safepointCalls.add(new SafepointCall(label, release, evaluatedIds));
             endStep();
           });
+    }
+
+    @Override
+    public void onCallHeld(boolean callHeld) {
+      ports.execution().setCallHeld(callHeld);
+    }
+
+    @Override
+    public boolean tryBeginSend() {
+      hasSent = true;
+      return !ports.execution().tryDiscardDisturbed();
     }
 
     @Override

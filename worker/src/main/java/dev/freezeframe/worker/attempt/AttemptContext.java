@@ -2,6 +2,7 @@ package dev.freezeframe.worker.attempt;
 
 import dev.freezeframe.protocol.RunDirective;
 import dev.freezeframe.protocol.WorkerReport;
+import java.time.Duration;
 
 /** What an attempt needs from its run. */
 public interface AttemptContext {
@@ -17,6 +18,9 @@ public interface AttemptContext {
   WorkerReport.Builder getProgressReport();
 
   SlotQueue getSlots();
+
+  /** Returns the interval of {@link Attempt#onTick}. */
+  Duration getTickInterval();
 
   /** Reports that an attempt has acknowledged the pause, or is missing for another reason. */
   void onFreezeProgress();

@@ -15,12 +15,37 @@ final class ExecutionClock {
 
   private static final double EXECUTING_SHARE = 0.5;
 
+  private static final Duration MIN_STALL_LENGTH = Duration.ofSeconds(1);
+
+  private final ControlThread thread;
   private final Stopwatch stopwatch;
+  private final long maxGapNanos;
+  private long lastReadNanos;
+  private long stalledNanos;
   private long sampledElapsedNanos;
   private long sampledWaitNanos;
 
-  ExecutionClock(ControlThread thread) {
-    this.stopwatch = new Stopwatch(thread::getNanoTime);
+  /** A gap between two readings that exceeds {@code tickInterval} shows a stall of the worker. */
+  ExecutionClock(ControlThread thread, Duration tickInterval) {
+    this.maxGapNanos = tickInterval.plus(MIN_STALL_LENGTH).toNanos();
+    this.lastReadNanos = thread.getNanoTime();
+    this.thread = thread;
+    this.stopwatch = new Stopwatch(this::readUnstalledNanos);
+  }
+
+  /** Must be called once per tick, whatever the attempt does. */
+  void onTick() {
+    readUnstalledNanos();
+  }
+
+  /** A stalled worker can block its task, and does not learn when that task has exited. */
+  private long readUnstalledNanos() {
+    long nowNanos = thread.getNanoTime();
+    if (nowNanos - lastReadNanos > maxGapNanos) {
+      stalledNanos += nowNanos - lastReadNanos;
+    }
+    lastReadNanos = nowNanos;
+    return nowNanos - stalledNanos;
   }
 
   void setRunning(boolean running) {

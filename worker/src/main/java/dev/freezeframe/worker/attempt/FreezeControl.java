@@ -59,6 +59,7 @@ final class FreezeControl {
   private final AttemptPorts ports;
   private final ControlThread thread;
   private final Runnable onProgress;
+  private final Runnable onThawed;
 
   private Goal goal = new Hold(true);
   private Processes processes = Processes.NOT_STARTED;
@@ -68,6 +69,8 @@ final class FreezeControl {
   private long generation;
 
   private boolean stopRequested;
+  private boolean gateOpen;
+  private boolean thawPending;
   private boolean atSafepoint;
   private boolean everStopped;
   private long freezeStartNanos;
@@ -76,7 +79,13 @@ final class FreezeControl {
   private long acknowledgedNanos;
   private Acknowledgement acknowledgement = Acknowledgement.getDefaultInstance();
 
-  FreezeControl(AttemptId attempt, AttemptPorts ports, ControlThread thread, Runnable onProgress) {
+  FreezeControl(
+      AttemptId attempt,
+      AttemptPorts ports,
+      ControlThread thread,
+      Runnable onProgress,
+      Runnable onThawed) {
+    this.onThawed = onThawed;
     this.attempt = attempt;
     this.ports = ports;
     this.thread = thread;
@@ -106,12 +115,12 @@ final class FreezeControl {
     switch (nextGoal) {
       case Execute execute -> {
         atSafepoint = false;
-        ports.endpoint().openGate(execute.gate());
-        thawProcesses();
+        resumeExecution(execute.gate());
       }
       case Hold hold -> closeGate(hold.mayExecute());
       case Defer _ -> {
         changeStage(Stage.DEFERRING);
+        thawPending = false;
         thawProcesses();
       }
       case Freeze freeze -> {
@@ -126,7 +135,42 @@ final class FreezeControl {
     generation++;
   }
 
+  /**
+   * A debugger or an inspection can postpone a thaw, and a disturbed command is killed instead. So
+   * a closed gate opens only after the thaw, and no timeout advances until then.
+   */
+  private void resumeExecution(TaskEndpoint.Gate gate) {
+    boolean waitsForThaw =
+        !gateOpen && processes == Processes.PRESENT && (stopRequested || thawPending);
+    if (!waitsForThaw) {
+      openGate(gate);
+    }
+    thawProcesses();
+    Executor callbacks = createGoalExecutor();
+    Runnable finishThaw =
+        () -> {
+          openGate(gate);
+          onThawed.run();
+        };
+    thawPending =
+        waitsForThaw && ports.execution().tryAwaitThaw(() -> callbacks.execute(finishThaw));
+    if (waitsForThaw && !thawPending) {
+      openGate(gate);
+    }
+  }
+
+  private void openGate(TaskEndpoint.Gate gate) {
+    thawPending = false;
+    gateOpen = true;
+    ports.endpoint().openGate(gate);
+  }
+
+  boolean isThawPending() {
+    return thawPending;
+  }
+
   private void closeGate(boolean mayExecute) {
+    gateOpen = false;
     ports.endpoint().closeGate();
     if (!mayExecute && processes == Processes.PRESENT && !stopRequested) {
       stopProcesses(() -> {});

@@ -75,5 +75,15 @@ public interface TaskEndpoint {
 
     /** Reports that a receive has nothing to deliver during the step of {@code epoch}. */
     void onStepBlocked(Epoch epoch);
+
+    /** Reports a change in whether a call waits for the closed gate, or for a frozen sender. */
+    default void onCallHeld(boolean held) {}
+
+    /**
+     * Returns false if the attempt is being killed, so that a send or a close must have no effect.
+     */
+    default boolean tryBeginSend() {
+      return true;
+    }
   }
 }

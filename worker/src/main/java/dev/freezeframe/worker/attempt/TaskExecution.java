@@ -31,6 +31,25 @@ public interface TaskExecution {
   /** Continues every process and cancels a pending stop. */
   void thawProcesses();
 
+  /**
+   * Calls back once the last thaw has taken effect, unless the processes end instead. Returns
+   * false, and does not call back, if thaws take effect at once.
+   */
+  default boolean tryAwaitThaw(Runnable onThawed) {
+    return false;
+  }
+
+  /** Sets whether a disturbed command goes on for the debugger, instead of being killed. */
+  default void setKeepsDisturbed(boolean keeps) {}
+
+  /** Reports whether a pause holds a call of the task API. Any thread may call it. */
+  default void setCallHeld(boolean held) {}
+
+  /** Kills the command and returns true if it is disturbed and not kept. Any thread may call it. */
+  default boolean tryDiscardDisturbed() {
+    return false;
+  }
+
   /** Kills every process, stopped or not, and keeps the files. */
   void killProcesses();
 

@@ -79,7 +79,7 @@ public final class WorkerController {
         heartbeatInterval,
         () -> {
           session.sendHeartbeat();
-          runs.values().forEach(run -> run.onTick(heartbeatInterval));
+          runs.values().forEach(WorkerRun::onTick);
           start();
         });
   }
@@ -142,7 +142,9 @@ public final class WorkerController {
       WorkerRun run =
           runs.computeIfAbsent(
               update.getDirective().getRun(),
-              _ -> new WorkerRun(thread, session, lease, slotCount, this::sendEpochReport));
+              _ ->
+                  new WorkerRun(
+                      thread, session, lease, slotCount, heartbeatInterval, this::sendEpochReport));
       run.applyUpdate(
           update, assignment -> new Attempt(assignment, run, thread, attemptPorts, conditions));
     }

@@ -36,6 +36,7 @@ final class WorkerRun implements AttemptContext {
 
   private final LeaderSession session;
   private final Lease lease;
+  private final Duration tickInterval;
   private final SlotQueue slots;
   private final BiConsumer<Route, EpochReport.Builder> epochReports;
   private final CoalescedAction progressCheck;
@@ -50,9 +51,11 @@ final class WorkerRun implements AttemptContext {
       LeaderSession session,
       Lease lease,
       int slotCount,
+      Duration tickInterval,
       BiConsumer<Route, EpochReport.Builder> epochReports) {
     this.session = session;
     this.lease = lease;
+    this.tickInterval = tickInterval;
     this.slots = new SlotQueue(slotCount, thread);
     this.epochReports = epochReports;
     this.progressCheck = new CoalescedAction(thread, this::checkProgress);
@@ -121,8 +124,8 @@ final class WorkerRun implements AttemptContext {
     attempts.values().forEach(Attempt::reconcile);
   }
 
-  void onTick(Duration interval) {
-    attempts.values().forEach(attempt -> attempt.onTick(interval));
+  void onTick() {
+    attempts.values().forEach(Attempt::onTick);
   }
 
   boolean isEmpty() {
@@ -147,6 +150,11 @@ final class WorkerRun implements AttemptContext {
   @Override
   public WorkerReport.Builder getProgressReport() {
     return slots.hasBacklog() ? session.getDelayedReport() : session.getNextReport();
+  }
+
+  @Override
+  public Duration getTickInterval() {
+    return tickInterval;
   }
 
   @Override

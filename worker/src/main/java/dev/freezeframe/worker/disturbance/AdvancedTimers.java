@@ -9,6 +9,8 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.function.Predicate;
 
 /**
  * Adds up the stopped time that each kernel timer has counted. A timer that has counted too much
@@ -84,8 +86,16 @@ final class AdvancedTimers {
     return entry.timer().timeout().earliestExpiryNanos();
   }
 
-  boolean hasAdvancedTimer() {
-    return !entries.isEmpty() && entries.values().stream().anyMatch(Entry::isAdvanced);
+  boolean hasPendingTimer() {
+    return entries.values().stream().anyMatch(entry -> entry.isAdvanced() && !isExpired(entry));
+  }
+
+  /** Returns when the first advanced timer that matches {@code filter} can expire. */
+  OptionalLong findEarliestExpiry(Predicate<Timer> filter) {
+    return entries.values().stream()
+        .filter(entry -> entry.isAdvanced() && filter.test(entry.timer()))
+        .mapToLong(AdvancedTimers::getExpiryNanos)
+        .min();
   }
 
   /** Describes an advanced timer that can have expired by now. */

@@ -17,7 +17,7 @@ final class ClockReaders {
   /** Describes one such process. Children come first, because they do the work. */
   Optional<String> findClockReader() {
     return processes.reversed().stream()
-        .filter(process -> !process.getKind().ignoresTime())
+        .filter(process -> process.getKind() != ProgramKind.BUILD_TOOL)
         .flatMap(
             process ->
                 findTimedWait(process)
@@ -28,14 +28,14 @@ final class ClockReaders {
         .findFirst()
         .or(
             () ->
-                scripts.findCommandClockUse() instanceof ClockUse.Evident(String reason)
+                scripts.findCommandClockUse() instanceof ClockUse.Possible(String reason)
                     ? Optional.of("the command " + reason)
                     : Optional.empty());
   }
 
   private static Optional<String> findTimedWait(StoppedProcess process) {
     return process.getWaits().stream()
-        .filter(wait -> wait.kind() == Kind.TIMED)
+        .filter(wait -> wait.kind() == Kind.TIMED && !process.getKind().ignoresTime())
         .findFirst()
         .map(wait -> "was in " + wait.callName() + " with a timeout");
   }
@@ -43,9 +43,7 @@ final class ClockReaders {
   private Optional<String> findClockRead(StoppedProcess process) {
     return switch (findClockUse(process)) {
       case ClockUse.None() -> Optional.empty();
-      case ClockUse.Possible(String reason) ->
-          waitsOnlyInTaskCall(process) ? Optional.empty() : Optional.of(reason);
-      case ClockUse.Evident(String reason) -> Optional.of(reason);
+      case ClockUse.Possible(String reason) -> Optional.of(reason);
     };
   }
 
@@ -65,13 +63,6 @@ final class ClockReaders {
               ? new ClockUse.Possible("cannot be inspected by the worker")
               : NativeCode.findClockUse(process);
     };
-  }
-
-  /** A program that waits for a message or at a safepoint expects to stay there for any time. */
-  private static boolean waitsOnlyInTaskCall(StoppedProcess process) {
-    return hasWait(process, Kind.IN_TASK_CALL)
-        && process.getWaits().stream()
-            .allMatch(wait -> wait.kind() == Kind.IN_TASK_CALL || wait.kind() == Kind.BLOCKED);
   }
 
   private static boolean hasWait(StoppedProcess process, Kind kind) {

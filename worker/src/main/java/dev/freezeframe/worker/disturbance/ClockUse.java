@@ -9,7 +9,4 @@ sealed interface ClockUse {
 
   /** It may read a clock, or its code cannot be examined. */
   record Possible(String reason) implements ClockUse {}
-
-  /** Its script reads a clock. */
-  record Evident(String reason) implements ClockUse {}
 }

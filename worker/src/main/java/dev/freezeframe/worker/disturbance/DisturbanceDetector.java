@@ -1,27 +1,36 @@
 package dev.freezeframe.worker.disturbance;
 
+import dev.freezeframe.worker.disturbance.KernelTimers.Timer;
+import dev.freezeframe.worker.disturbance.KernelTimers.TimerKind;
 import dev.freezeframe.worker.disturbance.StopObservers.Observer;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
+import java.util.OptionalLong;
 
 /**
- * Follows the stops of one command, says when they need an {@link Inspection}, and draws the
- * conclusion. Not thread-safe. The command is disturbed if:
+ * Follows the delays that the worker imposes on one command, says when they need an {@link
+ * Inspection}, and draws the conclusion. A delay is a stop, a held call of the task API, or a stall
+ * of the worker. Not thread-safe. The command is disturbed if:
  *
  * <ul>
  *   <li>a process has noticed a stop of any length ({@link StopObservers});
  *   <li>a stop can have changed the result of a system call ({@link #recordInterruption});
- *   <li>one stop exceeded the tolerance, and a process can read a clock ({@link ClockReaders});
- *   <li>a kernel timer has counted stopped time and then expired ({@link AdvancedTimers});
- *   <li>it fails, and a process that can read a clock was found during a shorter stop.
+ *   <li>the long delays of processes that can read a clock exceed the tolerance in total ({@link
+ *       ClockReaders});
+ *   <li>a kernel timer has counted a delay and then expired ({@link AdvancedTimers}, {@link
+ *       Alarms});
+ *   <li>it fails, and a process that can read a clock was found during a shorter delay.
  * </ul>
  */
 public final class DisturbanceDetector {
   /** A saturated machine can delay a task for this long. See journal/frozen-time.md. */
   public static final Duration TOLERANCE = Duration.ofSeconds(2);
+
+  /** Delays of over this length add up for a clock reader. See journal/frozen-time.md. */
+  public static final Duration LONG_DELAY = Duration.ofSeconds(1);
 
   /** Clocks and timers are inspected each time that this much stopped time has added up. */
   public static final Duration SAMPLING_INTERVAL = Duration.ofMillis(500);
@@ -29,11 +38,12 @@ public final class DisturbanceDetector {
   /** A sample that would fall due within this time is taken early, so that no thaw waits for it. */
   private static final Duration MIN_EXPECTED_STOP_LENGTH = Duration.ofMillis(250);
 
-  /** A stop that has not ended. Its processes do not change, so its findings stay valid. */
+  /** A stop that has not ended. */
   private static final class Stop {
     final long startNanos = System.nanoTime();
     boolean signaled;
     boolean confirmed;
+    boolean needsReinspection;
     Optional<Findings> findings = Optional.empty();
 
     Duration getLength() {
@@ -41,14 +51,41 @@ public final class DisturbanceDetector {
     }
   }
 
+  /** A sum of delays. */
+  private static final class Total {
+    int stopCount;
+    boolean hasOnlyStops = true;
+    Duration length = Duration.ZERO;
+
+    Total addDelay(Duration delayLength, boolean isStop) {
+      stopCount += isStop ? 1 : 0;
+      hasOnlyStops &= isStop;
+      length = length.plus(delayLength);
+      return this;
+    }
+
+    String describeCause(String cause) {
+      String seconds = String.format(Locale.ROOT, "%.3f s", length.toMillis() / 1000.0);
+      if (!hasOnlyStops) {
+        return "delayed for %s by a held call or a stalled worker, and %s"
+            .formatted(seconds, cause);
+      }
+      return stopCount <= 1
+          ? "stopped for %s, and %s".formatted(seconds, cause)
+          : "stopped %d times for %s in total, and %s".formatted(stopCount, seconds, cause);
+    }
+  }
+
   private final String command;
   private final AdvancedTimers timers = new AdvancedTimers();
+  private final Total allDelays = new Total();
+  private final Total clockReaderDelays = new Total();
   private Optional<Stop> currentStop = Optional.empty();
-  private int stopCount;
-  private Duration stoppedTime = Duration.ZERO;
   private Duration unsampledTime = Duration.ZERO;
+  private Duration stalledTime = Duration.ZERO;
   private Optional<String> firstClockReader = Optional.empty();
   private Optional<String> message = Optional.empty();
+  private boolean mayHang;
 
   public DisturbanceDetector(String command) {
     this.command = command;
@@ -73,13 +110,9 @@ public final class DisturbanceDetector {
     currentStop.ifPresent(stop -> stop.confirmed = true);
   }
 
-  /**
-   * Something else has continued a process, so an inspection may have read processes that were
-   * changing. An observer has noticed the stop all the same.
-   */
-  public void discardFindings() {
-    currentStop.ifPresent(
-        stop -> stop.findings = stop.findings.filter(findings -> findings.observer().isPresent()));
+  /** Something else has continued a process, so the last inspection may be incomplete. */
+  public void requireReinspection() {
+    currentStop.ifPresent(stop -> stop.needsReinspection = true);
   }
 
   /** Returns what must be inspected if the current stop is to end now. */
@@ -91,9 +124,11 @@ public final class DisturbanceDetector {
     Duration length = stop.getLength();
     Duration expectedLength = Collections.max(List.of(length, MIN_EXPECTED_STOP_LENGTH));
     boolean includesTimers =
-        message.isEmpty() && unsampledTime.plus(expectedLength).compareTo(SAMPLING_INTERVAL) >= 0;
+        !mayHang && unsampledTime.plus(expectedLength).compareTo(SAMPLING_INTERVAL) >= 0;
     boolean includesClocks =
-        includesTimers && (firstClockReader.isEmpty() || length.compareTo(TOLERANCE) > 0);
+        includesTimers
+            && message.isEmpty()
+            && (firstClockReader.isEmpty() || length.compareTo(LONG_DELAY) > 0);
     Optional<Inspection> inspection =
         Optional.of(
             new Inspection(
@@ -103,59 +138,141 @@ public final class DisturbanceDetector {
                 stop.confirmed,
                 includesTimers,
                 includesClocks));
-    return stop.findings.map(Findings::inspection).equals(inspection)
+    return !stop.needsReinspection && stop.findings.map(Findings::inspection).equals(inspection)
         ? Optional.empty()
         : inspection;
   }
 
   /** The stop in which the inspection was planned must not have ended. */
   public void recordFindings(Findings findings) {
-    currentStop.orElseThrow().findings = Optional.of(findings);
+    Stop stop = currentStop.orElseThrow();
+    stop.needsReinspection = false;
+    stop.findings = Optional.of(stop.findings.map(findings::merge).orElse(findings));
   }
 
-  /**
-   * Ends the current stop, if any, which must have been inspected. Returns false if the command has
-   * to be killed instead of continued, because it might never end.
-   */
-  public boolean endStop() {
-    return currentStop.map(this::endStop).orElse(true);
+  /** Ends the current stop, if any, which must have been inspected. Reads procfs. */
+  public void endStop() {
+    currentStop.ifPresent(this::endStop);
   }
 
-  private boolean endStop(Stop stop) {
+  private void endStop(Stop stop) {
     currentStop = Optional.empty();
     Duration length = stop.getLength();
     Findings findings = stop.findings.orElseThrow();
-    stopCount++;
-    stoppedTime = stoppedTime.plus(length);
+    allDelays.addDelay(length, /* isStop= */ true);
+    findings
+        .observer()
+        .or(
+            () ->
+                Alarms.findExpiredAlarm(findings.stoppedProcesses())
+                    .map(alarm -> new Observer(alarm, /* mayHang= */ true)))
+        .ifPresent(
+            observer -> {
+              mayHang |= observer.mayHang();
+              recordCause(new Total().addDelay(length, /* isStop= */ true), observer.description());
+            });
     if (findings.inspection().includesTimers()) {
-      timers.addStoppedTime(findings.timers(), stop.startNanos, length, unsampledTime);
-      unsampledTime = Duration.ZERO;
-      firstClockReader = firstClockReader.or(findings::clockReader);
+      addSample(findings, length, length.compareTo(LONG_DELAY) > 0, /* isStop= */ true);
     } else {
       unsampledTime = unsampledTime.plus(length);
     }
-    Optional<String> cause =
-        findings
-            .observer()
-            .map(Observer::description)
-            .or(() -> findings.clockReader().filter(_ -> length.compareTo(TOLERANCE) > 0));
-    message = message.or(() -> cause.map(text -> describeStops(1, length, text)));
     checkTimerExpiry();
-    return findings.observer().filter(Observer::mayHang).isEmpty();
+  }
+
+  /** Returns the inspection for a delay since {@code startNanos} that has stopped no process. */
+  public Inspection planRunningInspection(long startNanos) {
+    return new Inspection(
+        command,
+        startNanos,
+        /* signaled= */ false,
+        /* confirmed= */ false,
+        /* includesTimers= */ true,
+        /* includesClocks= */ message.isEmpty());
+  }
+
+  /**
+   * Records {@code length} of a delay that has stopped no process.
+   *
+   * @param isLong whether the whole delay has exceeded {@link #LONG_DELAY}
+   */
+  public void recordRunningDelay(Findings findings, Duration length, boolean isLong) {
+    allDelays.addDelay(length, /* isStop= */ false);
+    findings.observer().ifPresent(observer -> recordCause(allDelays, observer.description()));
+    addSample(findings, length, isLong, /* isStop= */ false);
+    checkTimerExpiry();
+  }
+
+  /**
+   * Records what no inspection after a stall of the worker can show, because a process whose
+   * timeout has expired is gone by then.
+   */
+  public void recordStall(Duration length, boolean wasLogFull) {
+    stalledTime = stalledTime.plus(length);
+    if (stalledTime.compareTo(TOLERANCE) <= 0) {
+      return;
+    }
+    Total stalls = new Total().addDelay(stalledTime, /* isStop= */ false);
+    if (wasLogFull) {
+      recordCause(stalls, "it may have waited to write its log");
+    } else if (new ScriptText(command).mayStartTimeout()) {
+      recordCause(stalls, "its command has a timeout that may have expired");
+    }
+  }
+
+  private void addSample(Findings findings, Duration length, boolean isLong, boolean isStop) {
+    timers.addStoppedTime(
+        findings.timers(), findings.inspection().stopNanos(), length, unsampledTime);
+    unsampledTime = Duration.ZERO;
+    firstClockReader = firstClockReader.or(findings::clockReader);
+    if (isLong
+        && findings.clockReader().isPresent()
+        && clockReaderDelays.addDelay(length, isStop).length.compareTo(TOLERANCE) > 0) {
+      recordCause(clockReaderDelays, findings.clockReader().get());
+    }
   }
 
   /** Records that a stop has interrupted a system call that the tracer could not complete. */
   public void recordInterruption(String description) {
-    message = message.or(() -> Optional.of(describeAllStops(description)));
+    recordCause(allDelays, description);
+  }
+
+  /** Records that {@code signal} has ended the command, which the worker has not killed. */
+  public void recordFatalSignal(int signal) {
+    Total total =
+        currentStop
+            .map(stop -> allDelays.addDelay(stop.getLength(), /* isStop= */ true))
+            .orElse(allDelays);
+    boolean mayBeTimerSignal =
+        signal == Alarms.SIGALRM
+            || currentStop.flatMap(stop -> stop.findings).stream()
+                .anyMatch(findings -> findings.timers().stream().anyMatch(Timer::isRearmable));
+    if (mayBeTimerSignal && total.length.compareTo(SAMPLING_INTERVAL) >= 0) {
+      recordCause(total, "a timer may have sent the signal " + signal + " that ended it");
+    }
   }
 
   /**
-   * Notes the advanced timers that have ended without expiring, and returns whether any is left to
-   * watch. One that ends after the last call before its expiry counts as expired.
+   * Notes the advanced timers that have ended, and returns whether any is left to watch. One that
+   * ends after the last call before its expiry counts as expired.
    */
   public boolean watchTimers() {
     timers.removeCancelledTimers();
-    return message.isEmpty() && timers.hasAdvancedTimer();
+    if (currentStop.isEmpty()) {
+      checkTimerExpiry();
+    }
+    return !mayHang && timers.hasPendingTimer();
+  }
+
+  /**
+   * Returns the monotonic time from which the command is known to be disturbed, unless a timer is
+   * cancelled first.
+   *
+   * @param onlyIfMayHang ignore a disturbance after which the command can be expected to go on
+   */
+  public OptionalLong findDisturbanceNanos(boolean onlyIfMayHang) {
+    return (onlyIfMayHang ? mayHang : message.isPresent())
+        ? OptionalLong.of(System.nanoTime())
+        : timers.findEarliestExpiry(timer -> !onlyIfMayHang || timer.kind() == TimerKind.EXACT);
   }
 
   /** Concludes once the command has ended. A stop in which it was killed has changed nothing. */
@@ -168,25 +285,16 @@ public final class DisturbanceDetector {
         .or(
             () ->
                 firstClockReader
-                    .filter(_ -> stoppedTime.compareTo(SAMPLING_INTERVAL) >= 0)
-                    .map(reader -> "failed after it was " + describeAllStops(reader))
+                    .filter(_ -> allDelays.length.compareTo(SAMPLING_INTERVAL) >= 0)
+                    .map(reader -> "failed after it was " + allDelays.describeCause(reader))
                     .map(text -> new Disturbance(text, /* affectsSuccess= */ false)));
   }
 
   private void checkTimerExpiry() {
-    if (message.isEmpty()) {
-      message = timers.findExpiredTimer().map(this::describeAllStops);
-    }
+    timers.findExpiredTimer().ifPresent(description -> recordCause(allDelays, description));
   }
 
-  private String describeAllStops(String cause) {
-    return describeStops(stopCount, stoppedTime, cause);
-  }
-
-  private static String describeStops(int count, Duration length, String cause) {
-    String seconds = String.format(Locale.ROOT, "%.3f s", length.toMillis() / 1000.0);
-    return count <= 1
-        ? "stopped for %s, and %s".formatted(seconds, cause)
-        : "stopped %d times for %s in total, and %s".formatted(count, seconds, cause);
+  private void recordCause(Total delays, String cause) {
+    message = message.or(() -> Optional.of(delays.describeCause(cause)));
   }
 }

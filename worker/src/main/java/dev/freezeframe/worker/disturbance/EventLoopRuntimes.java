@@ -8,7 +8,8 @@ public final class EventLoopRuntimes {
 
   /** Reads the executable of {@code pid}, so it can block. */
   public static boolean repeatsEventWait(int pid) {
-    var process = new StoppedProcess(pid, new ProcessTable(), System.nanoTime());
+    var process =
+        new StoppedProcess(pid, new ProcessTable(), System.nanoTime(), /* stopConfirmed= */ true);
     return switch (process.getKind()) {
       case PYTHON, JVM, EVENT_LOOP, CMAKE -> true;
       case BUILD_TOOL, OTHER -> process.isGoProgram();

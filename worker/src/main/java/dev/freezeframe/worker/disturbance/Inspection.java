@@ -4,12 +4,14 @@ import dev.freezeframe.worker.disturbance.StopObservers.Observer;
 import dev.freezeframe.worker.linux.ProcessSummary;
 import dev.freezeframe.worker.linux.ProcessTable;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.stream.Collectors;
 
 /**
- * One examination of a command's stopped processes. An equal one would find the same.
+ * One examination of a command's delayed processes. An equal one would find the same.
  *
- * @param stopNanos when the stop began
+ * @param stopNanos when the delay began
  * @param signaled whether the stop has used SIGSTOP
  * @param confirmed whether it has reached every process
  * @param includesTimers whether kernel timers are examined, which costs more
@@ -26,7 +28,7 @@ public record Inspection(
   public Optional<Findings> inspectSummaries(List<ProcessSummary> summaries) {
     return includesTimers || summaries.stream().anyMatch(StopObservers::mayBeObserver)
         ? Optional.empty()
-        : Optional.of(new Findings(this, Optional.empty(), Optional.empty(), List.of()));
+        : Optional.of(new Findings(this, Optional.empty(), Optional.empty(), List.of(), Map.of()));
   }
 
   /** Reads the memory and the files of the processes, so it can block. Parents come first. */
@@ -34,7 +36,7 @@ public record Inspection(
     var table = new ProcessTable();
     List<StoppedProcess> processes =
         pids.stream()
-            .map(pid -> new StoppedProcess(pid, table, stopNanos))
+            .map(pid -> new StoppedProcess(pid, table, stopNanos, confirmed))
             .filter(StoppedProcess::isAlive)
             .toList();
     Optional<Observer> observer = new StopObservers(command, processes).findObserver(signaled);
@@ -42,7 +44,14 @@ public record Inspection(
         this,
         observer,
         includesClocks ? new ClockReaders(command, processes).findClockReader() : Optional.empty(),
-        includesTimers ? new KernelTimers(processes, stopNanos).listTimers() : List.of());
+        includesTimers ? new KernelTimers(processes, stopNanos).listTimers() : List.of(),
+        // A process without an executable is already exiting.
+        processes.stream()
+            .filter(
+                process -> includesTimers && confirmed && !process.getExecutablePath().isEmpty())
+            .collect(
+                Collectors.toMap(
+                    StoppedProcess::getPid, StoppedProcess::describeProcess, (first, _) -> first)));
   }
 
   /** Returns findings that count as a disturbance. */
@@ -50,6 +59,6 @@ public record Inspection(
     var observer =
         new Observer(
             "the worker could not inspect its processes: " + failure, /* mayHang= */ false);
-    return new Findings(this, Optional.of(observer), Optional.empty(), List.of());
+    return new Findings(this, Optional.of(observer), Optional.empty(), List.of(), Map.of());
   }
 }

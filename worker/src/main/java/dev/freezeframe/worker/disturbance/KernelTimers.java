@@ -15,9 +15,20 @@ import java.util.stream.Stream;
 
 /** Finds the timers and timed waits that keep running in the kernel during a stop. */
 final class KernelTimers {
-  private static final int SIGALRM = 14;
-  private static final List<String> CHILD_WAIT_NAMES =
-      Stream.of(BlockingCall.WAIT4, BlockingCall.WAITID, BlockingCall.VFORK)
+  private static final List<String> INPUT_WAIT_NAMES =
+      Stream.of(BlockingCall.READ, BlockingCall.READV, BlockingCall.PAUSE)
+          .map(BlockingCall::getName)
+          .toList();
+  private static final List<String> PARENT_WAIT_NAMES =
+      Stream.of(
+              BlockingCall.WAIT4,
+              BlockingCall.WAITID,
+              BlockingCall.VFORK,
+              BlockingCall.RT_SIGSUSPEND,
+              BlockingCall.POLL,
+              BlockingCall.PPOLL,
+              BlockingCall.SELECT,
+              BlockingCall.PSELECT6)
           .map(BlockingCall::getName)
           .toList();
   private static final Pattern TIMERFD_VALUE = Pattern.compile("it_value: \\((\\d+), (\\d+)\\)");
@@ -33,7 +44,11 @@ final class KernelTimers {
    *
    * @param ownerId the thread that waits, or the process for a timer that any thread can receive
    */
-  record Timer(int ownerId, String description, Timeout timeout, TimerKind kind) {}
+  record Timer(int ownerId, String description, Timeout timeout, TimerKind kind) {
+    boolean isRearmable() {
+      return kind == TimerKind.REARMABLE;
+    }
+  }
 
   enum TimerKind {
     /** It is certain to expire at its earliest time, unless its owner ends. */
@@ -80,8 +95,7 @@ final class KernelTimers {
   private void addRacingSleeps() {
     long activeThreadCount =
         processes.stream()
-            .flatMap(
-                process -> process.getWaits().stream().filter(wait -> !isBlocked(process, wait)))
+            .flatMap(process -> process.getWaits().stream().filter(wait -> !isIdle(process, wait)))
             .count();
     if (activeThreadCount > 1) {
       for (StoppedProcess process : processes) {
@@ -92,11 +106,15 @@ final class KernelTimers {
     }
   }
 
-  /** A thread that has stopped at the end of a call still shows it, although it waits no longer. */
-  private boolean isBlocked(StoppedProcess process, ThreadWait wait) {
+  /**
+   * A thread that has stopped at the end of a call still shows it, although it waits no longer. So
+   * only a wait for input or for a child is idle: the thread that it waits for shows any work.
+   */
+  private boolean isIdle(StoppedProcess process, ThreadWait wait) {
     return wait.kind() == Kind.BLOCKED
-        && (!CHILD_WAIT_NAMES.contains(wait.callName())
-            || processes.stream().anyMatch(child -> child.getParentPid() == process.getPid()));
+        && (INPUT_WAIT_NAMES.contains(wait.callName())
+            || (PARENT_WAIT_NAMES.contains(wait.callName())
+                && processes.stream().anyMatch(child -> child.getParentPid() == process.getPid())));
   }
 
   private void addTimedWaits(StoppedProcess process) {
@@ -141,7 +159,7 @@ final class KernelTimers {
 
   /** An interpreter imports every function, and shells and Go's runtime handle every signal. */
   private static boolean mayHaveAlarm(StoppedProcess process) {
-    boolean hasHandler = process.hasSignal("SigCgt", SIGALRM);
+    boolean hasHandler = process.hasSignal("SigCgt", Alarms.SIGALRM);
     return process.getKind() == ProgramKind.OTHER
         ? process
             .readExecutable()

@@ -45,7 +45,12 @@ final class ScriptText {
   private static final Pattern PYTHON_TIMEOUT =
       Pattern.compile(
           "(?<!receive\\()\\btimeout *=|settimeout|defaulttimeout|\\.wait\\( *[^) ]"
-              + "|\\.communicate\\([^)]*,|__import__|\\b(exec|eval)\\(");
+              + "|\\.communicate\\([^)]*,|__import__|\\b(exec|eval)\\("
+              + "|[\"']timeout[\"'] *[:\\]]|[(,]\\s*\\*\\*");
+
+  private static final Pattern TIMEOUT_COMMAND = Pattern.compile("(?<![\\w.-])timeout +[-\\d$\"']");
+  private static final Pattern KILL_COMMAND = Pattern.compile("\\bp?kill\\b");
+  private static final Pattern ALARM_CALL = Pattern.compile("\\b(u?alarm|setitimer)\\b[ (]");
 
   private static final Pattern TRAP_COMMAND = Pattern.compile("\\btrap\\s");
 
@@ -87,6 +92,21 @@ final class ScriptText {
 
   ClockUse findPythonClockUse() {
     return PYTHON_SEARCH.apply(source);
+  }
+
+  ShellCommands parseShellCommands() {
+    return ShellCommands.parseScript(source);
+  }
+
+  /** Returns whether the shell script uses {@code timeout}, or a sleep before a kill. */
+  boolean mayStartTimeout() {
+    return findMatch(TIMEOUT_COMMAND).isPresent()
+        || (source.contains("sleep") && findMatch(KILL_COMMAND).isPresent());
+  }
+
+  /** An alarm survives {@code exec}, after which no process shows that it has one. */
+  boolean mayPassOnAlarm() {
+    return source.contains("exec") && findMatch(ALARM_CALL).isPresent();
   }
 
   boolean mayTrapChildSignal() {
@@ -131,7 +151,7 @@ final class ScriptText {
 
   private Optional<ClockUse> findEvidence(Pattern pattern) {
     return findMatch(pattern)
-        .map(match -> new ClockUse.Evident("has a script that reads a clock: '" + match + "'"));
+        .map(match -> new ClockUse.Possible("has a script that reads a clock: '" + match + "'"));
   }
 
   private static ClockUse describeDoubt(String reason) {

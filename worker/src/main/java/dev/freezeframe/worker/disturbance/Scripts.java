@@ -7,6 +7,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 
 /** Finds the script that an interpreter executes, and judges the interpreter by it. */
 final class Scripts {
@@ -15,6 +16,8 @@ final class Scripts {
 
   private static final Pattern SOURCE_COMMAND =
       Pattern.compile("(?m)(?:^|[;&|({]|\\b(?:then|do|else) )[ \\t]*(?:\\.|source) +([^\\s;&|)]+)");
+  private static final Pattern OUTPUT_CAPTURE = Pattern.compile("[|>`]|[$<]\\(");
+  private static final Pattern DATE_COMMAND = Pattern.compile("(?m)((?:^|[;&]) *)date(?=[ ;&]|$)");
   private static final Pattern VARIABLE = Pattern.compile("\\$\\{?(\\w+)}?");
 
   /** The descriptors on which dash and bash keep their script open. */
@@ -30,29 +33,52 @@ final class Scripts {
 
   /** The shell that began the task's command may have replaced itself since. */
   ClockUse findCommandClockUse() {
-    return new ScriptText(command).findShellClockUse();
+    return new ScriptText(removeLoggedDates(command)).findShellClockUse();
   }
 
   ClockUse findShellClockUse(StoppedProcess shell) {
     if (findParent(shell).filter(parent -> isSubshell(shell, parent)).isPresent()) {
       return ClockUse.NONE;
     }
-    return listShellScripts(shell).stream()
+    List<Optional<ScriptText>> scripts = listShellScripts(shell);
+    return scripts.stream()
         .map(script -> script.map(ScriptText::findShellClockUse).orElse(UNREADABLE))
         .filter(use -> !use.equals(ClockUse.NONE))
         .findFirst()
-        .orElse(ClockUse.NONE);
+        .orElseGet(
+            () ->
+                new HelperPrograms(shell)
+                    .findClockUse(scripts.stream().flatMap(Optional::stream).toList()));
+  }
+
+  /** Without a pipe, a redirection or a substitution, the output of a command goes to the log. */
+  private static String removeLoggedDates(String command) {
+    return OUTPUT_CAPTURE.matcher(command).find()
+        ? command
+        : DATE_COMMAND.matcher(command).replaceAll("$1:");
   }
 
   /** Returns the shell's script and those that it sources. An unreadable one is empty. */
   List<Optional<ScriptText>> listShellScripts(StoppedProcess shell) {
     List<Optional<ScriptText>> scripts = new ArrayList<>();
-    scripts.add(readShellScript(shell).map(ScriptText::new));
+    scripts.add(
+        readShellScript(shell)
+            .map(script -> new ScriptText(script.replace(command, removeLoggedDates(command)))));
+    if (shell.getExecutablePath().endsWith("/bash")) {
+      shell
+          .readVariable("BASH_ENV")
+          .ifPresent(path -> scripts.add(shell.readScript(path).map(ScriptText::new)));
+      shell
+          .listEnvironment()
+          .filter(entry -> entry.startsWith("BASH_FUNC_"))
+          .map(entry -> entry.substring("BASH_FUNC_".length()).replaceFirst("%%=", ""))
+          .forEach(function -> scripts.add(Optional.of(new ScriptText(function))));
+    }
     Set<String> sourcedPaths = new HashSet<>();
     for (int index = 0; index < scripts.size(); index++) {
       scripts.get(index).stream()
           .flatMap(script -> script.listMatches(SOURCE_COMMAND))
-          .map(match -> expandWord(match.group(1), shell))
+          .map(match -> expandVariables(match.group(1).replaceAll("[\"']", ""), shell))
           .filter(sourcedPaths::add)
           .forEach(path -> scripts.add(shell.readScript(path).map(ScriptText::new)));
     }
@@ -67,12 +93,18 @@ final class Scripts {
 
   static ClockUse findAwkClockUse(StoppedProcess awk) {
     List<String> arguments = awk.readArguments();
-    int optionIndex = arguments.indexOf("-f");
-    return (optionIndex < 0 || optionIndex + 1 == arguments.size()
-            ? Optional.of(String.join("\n", arguments))
-            : awk.readScript(arguments.get(optionIndex + 1)))
-        .map(script -> new ScriptText(script).findShellClockUse())
-        .orElse(UNREADABLE);
+    return IntStream.range(1, arguments.size())
+        .mapToObj(
+            index ->
+                arguments.get(index - 1).equals("-f")
+                    ? awk.readScript(arguments.get(index))
+                    : Optional.of(arguments.get(index)))
+        .map(
+            script ->
+                script.map(text -> new ScriptText(text).findShellClockUse()).orElse(UNREADABLE))
+        .filter(use -> !use.equals(ClockUse.NONE))
+        .findFirst()
+        .orElse(ClockUse.NONE);
   }
 
   private static boolean isSubshell(StoppedProcess shell, StoppedProcess parent) {
@@ -85,7 +117,7 @@ final class Scripts {
     for (int index = 1; index < arguments.size(); index++) {
       String argument = arguments.get(index);
       if (argument.matches("-[a-zA-Z]*c[a-zA-Z]*")) {
-        return Optional.of(String.join("\n", arguments.subList(index, arguments.size())));
+        return Optional.of(String.join("\n: ", arguments.subList(index + 1, arguments.size())));
       } else if (argument.matches("[-+][a-zA-Z]*[oO]")) {
         index++;
       } else if (argument.matches("-[a-zA-Z]*s[a-zA-Z]*")) {
@@ -138,10 +170,10 @@ final class Scripts {
     return processes.stream().filter(process -> process.getPid() == child.getParentPid()).findAny();
   }
 
-  /** Removes quotes, and expands the variables of the shell's initial environment. */
-  private static String expandWord(String word, StoppedProcess shell) {
+  /** Expands the variables of the shell's initial environment. */
+  static String expandVariables(String word, StoppedProcess shell) {
     return VARIABLE
-        .matcher(word.replaceAll("[\"']", ""))
+        .matcher(word)
         .replaceAll(
             match ->
                 Matcher.quoteReplacement(shell.readVariable(match.group(1)).orElse(match.group())));

@@ -37,12 +37,14 @@ final class StoppedProcess {
   private final ProgramKind kind;
   private final ThreadStatus status;
   private final long stopNanos;
+  private final boolean stopConfirmed;
   private final Map<Integer, String> descriptorTargets = new HashMap<>();
   private final Map<Integer, SocketProperties> sockets = new HashMap<>();
   private @Nullable List<ThreadWait> waits;
   private @Nullable List<Integer> descriptorNumbers;
 
-  StoppedProcess(int pid, ProcessTable table, long stopNanos) {
+  StoppedProcess(int pid, ProcessTable table, long stopNanos, boolean stopConfirmed) {
+    this.stopConfirmed = stopConfirmed;
     this.pid = pid;
     this.table = table;
     directory = Path.of("/proc/" + pid);
@@ -54,6 +56,10 @@ final class StoppedProcess {
 
   int getPid() {
     return pid;
+  }
+
+  boolean isStopConfirmed() {
+    return stopConfirmed;
   }
 
   int getParentPid() {
@@ -109,9 +115,13 @@ final class StoppedProcess {
     return List.of(readText("cmdline").replaceFirst("\0\\z", "").split("\0", -1));
   }
 
+  Stream<String> listEnvironment() {
+    return Stream.of(readText("environ").split("\0", -1));
+  }
+
   /** Returns a variable of the environment with which the process was started. */
   Optional<String> readVariable(String name) {
-    return Stream.of(readText("environ").split("\0", -1))
+    return listEnvironment()
         .filter(entry -> entry.startsWith(name + "="))
         .findFirst()
         .map(entry -> entry.substring(name.length() + 1));
@@ -193,7 +203,10 @@ final class StoppedProcess {
     return directory.resolve(path.startsWith("/") ? "root" + path : "cwd/" + path);
   }
 
-  /** Returns the regular file that the process calls {@code path}, unless it is very large. */
+  /**
+   * Returns the regular file that the process calls {@code path}, unless it is very large or
+   * binary.
+   */
   Optional<String> readScript(String path) {
     try {
       Path file = resolvePath(path);
@@ -201,7 +214,8 @@ final class StoppedProcess {
         return Optional.empty();
       }
       try (InputStream input = Files.newInputStream(file)) {
-        return Optional.of(new String(input.readNBytes(MAX_SCRIPT_BYTES), ISO_8859_1));
+        return Optional.of(new String(input.readNBytes(MAX_SCRIPT_BYTES), ISO_8859_1))
+            .filter(text -> text.indexOf('\0') < 0);
       }
     } catch (IOException | InvalidPathException _) {
       return Optional.empty();

@@ -259,7 +259,8 @@ final class WaitDecoder {
   }
 
   private Timeout readRelativeSleep(long requestAddress, long remainderAddress) throws IOException {
-    return remainderAddress == 0
+    // Only an interrupted sleep has written its remainder.
+    return remainderAddress == 0 || !process.isStopConfirmed()
         ? boundTimeout(readDuration(requestAddress, 1))
         : Timeout.startingAt(stopNanos, readDuration(remainderAddress, 1));
   }

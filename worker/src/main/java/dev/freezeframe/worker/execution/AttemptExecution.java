@@ -117,6 +117,27 @@ final class AttemptExecution implements TaskExecution {
   }
 
   @Override
+  public boolean tryAwaitThaw(Runnable onThawed) {
+    sandbox.ifPresent(launched -> launched.awaitThaw(onThawed));
+    return sandbox.isPresent();
+  }
+
+  @Override
+  public void setKeepsDisturbed(boolean keeps) {
+    sandbox.ifPresent(launched -> launched.setKeepsDisturbed(keeps));
+  }
+
+  @Override
+  public void setCallHeld(boolean held) {
+    sandbox.ifPresent(launched -> launched.setCallHeld(held));
+  }
+
+  @Override
+  public boolean tryDiscardDisturbed() {
+    return sandbox.map(Sandbox::tryDiscardDisturbed).orElse(false);
+  }
+
+  @Override
   public void killProcesses() {
     sandbox.ifPresent(Sandbox::kill);
   }

@@ -38,6 +38,8 @@ final class LinuxSandbox implements Sandbox {
   /** How long an attached command waits for the end of a sandbox that is exiting. */
   private static final Duration EXIT_TIMEOUT = Duration.ofSeconds(30);
 
+  private static final int SIGNAL_EXIT_CODE_BASE = 128;
+
   /** Phases follow each other in this order, and {@code STARTED} can be skipped. */
   private enum Phase {
     /** The processes are being started. */
@@ -87,6 +89,7 @@ final class LinuxSandbox implements Sandbox {
   /** The untagged orphans that existed before the command started, and so are not its own. */
   private List<Integer> foreignOrphanPids = List.of();
 
+  private Optional<Runnable> thawListener = Optional.empty();
   private boolean startRequested;
   private boolean killRequested;
   private boolean stopConfirmedByFreezer;
@@ -138,6 +141,7 @@ final class LinuxSandbox implements Sandbox {
         .getLoop()
         .submitAction(
             () -> {
+              supervisor.detectStall();
               if (phase == Phase.STARTED) {
                 inspector.beginStop();
               }
@@ -155,6 +159,36 @@ final class LinuxSandbox implements Sandbox {
               cancelStop();
               executeIfPermitted();
             });
+  }
+
+  @Override
+  public void awaitThaw(Runnable listener) {
+    supervisor
+        .getLoop()
+        .submitAction(
+            () -> {
+              thawListener = Optional.of(listener);
+              reportThaw();
+            });
+  }
+
+  @Override
+  public void setKeepsDisturbed(boolean keeps) {
+    supervisor.getLoop().submitAction(() -> inspector.setKeepsDisturbed(keeps));
+  }
+
+  @Override
+  public void setCallHeld(boolean held) {
+    supervisor.getLoop().submitAction(() -> inspector.setCallHeld(held));
+  }
+
+  @Override
+  public boolean tryDiscardDisturbed() {
+    boolean due = inspector.isDiscardDue();
+    if (due) {
+      discardCommand();
+    }
+    return due;
   }
 
   @Override
@@ -259,6 +293,8 @@ final class LinuxSandbox implements Sandbox {
       }
       return;
     }
+    // A stall that has just ended has not delayed this sandbox any further.
+    supervisor.detectStall();
     needsThaw = false;
     stopConfirmedByFreezer = false;
     if (phase == Phase.READY) {
@@ -266,11 +302,47 @@ final class LinuxSandbox implements Sandbox {
       setup.startCommand();
       commandStarted.complete(true);
       supervisor.getLoop().scheduleAction(STOP_PREPARATION_DELAY.toNanos(), this::prepareStop);
-    } else if (inspector.endStop() && freezer.canThaw()) {
-      freezer.thaw();
     } else {
-      killProcesses(/* stopped= */ true);
+      if (inspector.endStop(freezer.findInterruption()) && freezer.canThaw()) {
+        freezer.thaw();
+      } else {
+        killProcesses(/* stopped= */ true);
+      }
     }
+    inspector.updateHold();
+    reportThaw();
+  }
+
+  private void reportThaw() {
+    if (!needsThaw && !killRequested) {
+      thawListener.ifPresent(Runnable::run);
+      thawListener = Optional.empty();
+    }
+  }
+
+  /** Kills the command as a disturbed one, unless it is already ending. Thread-safe. */
+  void discardCommand() {
+    supervisor
+        .getLoop()
+        .submitAction(
+            () -> {
+              if (phase == Phase.STARTED) {
+                inspector.confirmDiscard();
+                killProcesses();
+              }
+            });
+  }
+
+  /** Records that the worker has not run for {@code length}, until now. */
+  void recordStall(Duration length) {
+    if (isExecuting()) {
+      inspector.recordStall(
+          length, outputFiles.log().wasFullSince(System.nanoTime() - length.toNanos()));
+    }
+  }
+
+  boolean isExecuting() {
+    return phase == Phase.STARTED && !needsThaw;
   }
 
   /** No inspection covers an untagged orphan, and any sandbox that is older can own it. */
@@ -523,6 +595,7 @@ final class LinuxSandbox implements Sandbox {
   }
 
   private void handleMainExit(ChildProcess main) throws IOException {
+    supervisor.detectStall();
     Processes current = processes.orElseThrow();
     processes =
         Optional.of(
@@ -532,8 +605,13 @@ final class LinuxSandbox implements Sandbox {
       // Even if the shell has succeeded, the kill may have interrupted a background process.
       killRemainingProcesses(killedExit);
     } else if (status.isSignaled()) {
+      inspector.recordFatalSignal(status.getSignal());
       killRemainingProcesses(new SandboxExit.Signaled(status.getSignal()));
     } else {
+      // A shell reports a fatal signal of its last command in its own exit code.
+      if (status.getExitCode() > SIGNAL_EXIT_CODE_BASE) {
+        inspector.recordFatalSignal(status.getExitCode() - SIGNAL_EXIT_CODE_BASE);
+      }
       awaitBackgroundProcesses(new SandboxExit.Exited(status.getExitCode()));
     }
   }

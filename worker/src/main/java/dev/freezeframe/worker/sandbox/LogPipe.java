@@ -9,6 +9,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.function.Consumer;
 
 /**
@@ -18,6 +19,9 @@ import java.util.function.Consumer;
  * Thread-safe.
  */
 final class LogPipe {
+  /** A pipe of 16 pages can block its writer when half of each page is used. */
+  private static final int MIN_FULL_PIPE_BYTES = 32 << 10;
+
   private final EventLoop loop;
   private final Descriptor readEnd;
   private final Path logFile;
@@ -28,6 +32,9 @@ final class LogPipe {
 
   /** Set before the first read, so that no byte is in transit while this is false. */
   private volatile boolean hasOutput;
+
+  /** Set before the read that empties a full pipe. */
+  private volatile OptionalLong lastFullNanos = OptionalLong.empty();
 
   /** Takes ownership of {@code readEnd}. Writes to {@code logFile} block {@code loop}. */
   LogPipe(EventLoop loop, Descriptor readEnd, Path logFile) throws ErrnoException {
@@ -45,6 +52,9 @@ final class LogPipe {
   /** Blocks until the file holds everything that was written to the pipe before this call. */
   synchronized void flush() {
     int byteCount = readEnd.getReadableByteCount();
+    if (byteCount >= MIN_FULL_PIPE_BYTES) {
+      lastFullNanos = OptionalLong.of(System.nanoTime());
+    }
     if (byteCount > 0) {
       hasOutput = true;
       try {
@@ -53,6 +63,12 @@ final class LogPipe {
         failure = Optional.of(e);
       }
     }
+  }
+
+  /** Returns whether a writer can have been blocked since {@code startNanos}. Does not block. */
+  boolean wasFullSince(long startNanos) {
+    return readEnd.getReadableByteCount() >= MIN_FULL_PIPE_BYTES
+        || lastFullNanos.stream().anyMatch(fullNanos -> fullNanos - startNanos > 0);
   }
 
   /** Adds a line of the worker's own. */

@@ -26,10 +26,28 @@ public interface Sandbox {
 
   /**
    * Starts the command or continues every process, and cancels a pending stop. After the watchdog
-   * deadline, a stopped sandbox stays stopped until the watchdog is fed again. A sandbox that may
-   * hang because it has noticed the stop is killed instead.
+   * deadline, a stopped sandbox stays stopped until the watchdog is fed again. A disturbed command
+   * is killed instead, subject to {@link #setKeepsDisturbed}.
    */
   void thaw();
+
+  /**
+   * Calls {@code listener} once the earlier thaws have taken effect, unless the command is killed
+   * instead. It replaces an earlier listener, and must not block.
+   */
+  void awaitThaw(Runnable listener);
+
+  /**
+   * While {@code keeps} is true, which it initially is, a disturbed command is killed only if it
+   * may hang. Otherwise it is killed as soon as it is neither stopped nor held.
+   */
+  void setKeepsDisturbed(boolean keeps);
+
+  /** Begins or ends a period in which a call of the task API waits because of a pause. */
+  void setCallHeld(boolean held);
+
+  /** Kills the command and returns true if it is disturbed and not kept. */
+  boolean tryDiscardDisturbed();
 
   /** Kills every process, whether stopped or not. */
   void kill();

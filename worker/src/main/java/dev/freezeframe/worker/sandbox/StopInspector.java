@@ -11,15 +11,18 @@ import dev.freezeframe.worker.linux.ThreadPriority;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 
 /**
  * Runs the inspections of a sandbox's {@link DisturbanceDetector}: well after the confirmation of a
  * stop, so that they delay no freeze, and usually before the thaw, which otherwise waits for them.
- * Must be called on the event loop, which only an inspection that cannot block occupies.
+ * It also samples held calls and stalls, and has a disturbed command killed. Must be called on the
+ * event loop, which only an inspection that cannot block occupies.
  */
 final class StopInspector {
   /** From the confirmation. After the last of them, no stop needs another inspection. */
@@ -27,12 +30,13 @@ final class StopInspector {
       List.of(
           Duration.ofMillis(150),
           DisturbanceDetector.SAMPLING_INTERVAL,
-          DisturbanceDetector.TOLERANCE);
+          DisturbanceDetector.LONG_DELAY);
 
   /** A task's files can be on a server that does not answer. */
   private static final Duration INSPECTION_TIMEOUT = Duration.ofSeconds(10);
 
   private static final Duration TIMER_WATCH_INTERVAL = Duration.ofMillis(500);
+  private static final Duration FIRST_HOLD_SAMPLE_DELAY = Duration.ofMillis(150);
   private static final int THREAD_COUNT = 2;
 
   /** A blocked native read on a virtual thread would hold one of the worker's few carriers. */
@@ -58,6 +62,16 @@ final class StopInspector {
   private boolean inspecting;
   private boolean watchingTimers;
   private boolean finished;
+  private boolean callHeld;
+  private boolean keepsDisturbed = true;
+  private Optional<Hold> currentHold = Optional.empty();
+  private volatile OptionalLong discardNanos = OptionalLong.empty();
+
+  /** A period in which a call of the task API is held, and no process is stopped. */
+  private static final class Hold {
+    final long startNanos = System.nanoTime();
+    long sampledNanos = startNanos;
+  }
 
   StopInspector(LinuxSandbox sandbox, EventLoop loop, String command, boolean usesSignals) {
     this.sandbox = sandbox;
@@ -67,6 +81,7 @@ final class StopInspector {
   }
 
   void beginStop() {
+    currentHold = Optional.empty();
     detector.beginStop(usesSignals);
   }
 
@@ -80,12 +95,90 @@ final class StopInspector {
     detector.recordSignal();
   }
 
-  void discardFindings() {
-    detector.discardFindings();
+  void requireReinspection() {
+    detector.requireReinspection();
   }
 
   void recordInterruption(String description) {
     detector.recordInterruption(description);
+  }
+
+  void recordFatalSignal(int signal) {
+    detector.recordFatalSignal(signal);
+  }
+
+  void setCallHeld(boolean held) {
+    callHeld = held;
+    updateHold();
+    discardIfDue();
+  }
+
+  /** Must also be called after a thaw, which a held call can outlast. */
+  void updateHold() {
+    if (!callHeld || !sandbox.isExecuting()) {
+      currentHold = Optional.empty();
+    } else if (currentHold.isEmpty()) {
+      var hold = new Hold();
+      currentHold = Optional.of(hold);
+      loop.scheduleAction(FIRST_HOLD_SAMPLE_DELAY.toNanos(), () -> sampleHold(hold));
+    }
+  }
+
+  /** The processes keep changing, so a hold is inspected repeatedly. */
+  private void sampleHold(Hold hold) {
+    if (finished || !currentHold.equals(Optional.of(hold))) {
+      return;
+    }
+    long longDelayNanos = DisturbanceDetector.LONG_DELAY.toNanos();
+    long nowNanos = System.nanoTime();
+    boolean isLong = nowNanos - hold.startNanos > longDelayNanos;
+    // The first sample of a long hold also covers the time before it.
+    long startNanos =
+        hold.sampledNanos - hold.startNanos > longDelayNanos ? hold.sampledNanos : hold.startNanos;
+    hold.sampledNanos = nowNanos;
+    inspectInBackground(
+        detector.planRunningInspection(nowNanos),
+        Optional.empty(),
+        findings -> {
+          detector.recordRunningDelay(
+              findings, isLong ? Duration.ofNanos(nowNanos - startNanos) : Duration.ZERO, isLong);
+          applyEvidence();
+          loop.scheduleAction(
+              DisturbanceDetector.SAMPLING_INTERVAL.toNanos(), () -> sampleHold(hold));
+        });
+  }
+
+  /** Records that the worker has not run for {@code length}, until now. */
+  void recordStall(Duration length, boolean wasLogFull) {
+    detector.recordStall(length, wasLogFull);
+    applyEvidence();
+    inspectInBackground(
+        detector.planRunningInspection(System.nanoTime() - length.toNanos()),
+        Optional.empty(),
+        findings -> {
+          detector.recordRunningDelay(findings, length, /* isLong= */ true);
+          applyEvidence();
+        });
+  }
+
+  /** See {@link Sandbox#setKeepsDisturbed}. */
+  void setKeepsDisturbed(boolean keeps) {
+    keepsDisturbed = keeps;
+    applyEvidence();
+  }
+
+  /** Returns whether the command is disturbed and has to be killed. Thread-safe. */
+  boolean isDiscardDue() {
+    OptionalLong dueNanos = discardNanos;
+    return dueNanos.isPresent() && System.nanoTime() - dueNanos.getAsLong() >= 0;
+  }
+
+  /**
+   * Makes the verdict of {@link #isDiscardDue} final, even if its timer has been cancelled since.
+   */
+  void confirmDiscard() {
+    detector.watchTimers();
+    detector.recordInterruption("it had a timer that expired early");
   }
 
   void confirmStop() {
@@ -128,6 +221,18 @@ final class StopInspector {
     inspecting = true;
     Optional<List<Integer>> pids =
         summaries.map(list -> list.stream().map(ProcessSummary::pid).toList());
+    inspectInBackground(
+        inspection,
+        pids,
+        findings -> {
+          inspecting = false;
+          detector.recordFindings(findings);
+          loop.submitAction(sandbox::executeIfPermitted);
+        });
+  }
+
+  private void inspectInBackground(
+      Inspection inspection, Optional<List<Integer>> pids, Consumer<Findings> onInspected) {
     var _ =
         CompletableFuture.supplyAsync(
                 () ->
@@ -136,29 +241,39 @@ final class StopInspector {
                 EXECUTOR)
             .orTimeout(INSPECTION_TIMEOUT.toSeconds(), TimeUnit.SECONDS)
             .exceptionally(inspection::describeFailure)
-            .thenAccept(
-                findings ->
-                    loop.submitAction(
-                        () -> {
-                          inspecting = false;
-                          detector.recordFindings(findings);
-                          sandbox.executeIfPermitted();
-                        }));
+            .thenAccept(findings -> loop.submitAction(() -> onInspected.accept(findings)));
   }
 
   /** Returns false if the sandbox has to be killed instead of thawed. */
-  boolean endStop() {
-    boolean mayContinue = detector.endStop();
-    if (!watchingTimers) {
-      watchTimers();
-    }
-    return mayContinue;
+  boolean endStop(Optional<String> interruption) {
+    detector.endStop();
+    interruption.ifPresent(detector::recordInterruption);
+    updateVerdict();
+    return !isDiscardDue();
   }
 
-  private void watchTimers() {
-    watchingTimers = !finished && detector.watchTimers();
-    if (watchingTimers) {
-      loop.scheduleAction(TIMER_WATCH_INTERVAL.toNanos(), this::watchTimers);
+  private void applyEvidence() {
+    updateVerdict();
+    discardIfDue();
+  }
+
+  private void updateVerdict() {
+    if (!finished && detector.watchTimers() && !watchingTimers) {
+      watchingTimers = true;
+      loop.scheduleAction(
+          TIMER_WATCH_INTERVAL.toNanos(),
+          () -> {
+            watchingTimers = false;
+            applyEvidence();
+          });
+    }
+    discardNanos = detector.findDisturbanceNanos(/* onlyIfMayHang= */ keepsDisturbed);
+  }
+
+  /** A command that is stopped or held stays available to the debugger until the resume. */
+  private void discardIfDue() {
+    if (!finished && currentHold.isEmpty() && !sandbox.needsThaw() && isDiscardDue()) {
+      sandbox.discardCommand();
     }
   }
 

@@ -99,7 +99,7 @@ final class StopRequest {
       if (!confirmed) {
         reportedReason = null;
         nextDiagnosisNanos = System.nanoTime() + DIAGNOSIS_INTERVAL.toNanos();
-        sandbox.getInspector().discardFindings();
+        sandbox.getInspector().requireReinspection();
         listener.onContinued();
       }
     } catch (IOException | RuntimeException e) {

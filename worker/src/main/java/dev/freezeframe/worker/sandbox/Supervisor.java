@@ -1,5 +1,6 @@
 package dev.freezeframe.worker.sandbox;
 
+import dev.freezeframe.worker.disturbance.DisturbanceDetector;
 import dev.freezeframe.worker.freezer.Freezer;
 import dev.freezeframe.worker.freezer.SharedFreezer;
 import dev.freezeframe.worker.freezer.SignalFreezer;
@@ -22,6 +23,7 @@ import org.slf4j.LoggerFactory;
 final class Supervisor implements AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(Supervisor.class);
   private static final Duration ORPHAN_REAP_INTERVAL = Duration.ofMillis(200);
+  private static final Duration STALL_CHECK_INTERVAL = Duration.ofMillis(200);
   private static final Duration SHUTDOWN_TIMEOUT = Duration.ofSeconds(30);
 
   private final ProcessSpawner spawner;
@@ -36,6 +38,8 @@ final class Supervisor implements AutoCloseable {
   private final SharedFreezer untaggedOrphanFreezer;
   private final CompletableFuture<Boolean> shutdown = new CompletableFuture<>();
   private boolean reapScheduled;
+  private boolean stallCheckScheduled;
+  private long stallCheckNanos;
   private boolean closing;
 
   Supervisor(ProcessSpawner spawner, ProcessTags tags, boolean namespaces) throws IOException {
@@ -107,6 +111,7 @@ final class Supervisor implements AutoCloseable {
     sandboxes.add(sandbox);
     sandbox.watchSetup();
     scheduleOrphanReaping();
+    scheduleStallCheck();
     if (closing) {
       sandbox.kill();
     }
@@ -122,6 +127,33 @@ final class Supervisor implements AutoCloseable {
     } else {
       finishShutdownIfIdle();
     }
+  }
+
+  /**
+   * A task waits for a stalled worker in its log writes, its calls and its observed system calls.
+   */
+  void detectStall() {
+    long nowNanos = System.nanoTime();
+    Duration gap = Duration.ofNanos(nowNanos - stallCheckNanos);
+    stallCheckNanos = nowNanos;
+    if (gap.minus(STALL_CHECK_INTERVAL).compareTo(DisturbanceDetector.LONG_DELAY) > 0) {
+      sandboxes.forEach(sandbox -> sandbox.recordStall(gap));
+    }
+  }
+
+  private void scheduleStallCheck() {
+    if (stallCheckScheduled || sandboxes.isEmpty()) {
+      return;
+    }
+    stallCheckScheduled = true;
+    stallCheckNanos = System.nanoTime();
+    loop.scheduleAction(
+        STALL_CHECK_INTERVAL.toNanos(),
+        () -> {
+          stallCheckScheduled = false;
+          detectStall();
+          scheduleStallCheck();
+        });
   }
 
   /** The worker gets no event when it inherits an orphan, so it polls while that can happen. */

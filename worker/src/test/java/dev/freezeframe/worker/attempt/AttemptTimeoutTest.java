@@ -24,24 +24,63 @@ class AttemptTimeoutTest {
 
   private final ManualControlThread thread = new ManualControlThread();
 
+  private final FakePorts ports = new FakePorts();
+  private final FakeContext context = new FakeContext(new SlotQueue(1, thread));
+  private final List<TaskExecution.Listener> listeners = new ArrayList<>();
+  private final Attempt attempt =
+      new Attempt(
+          Assignment.newBuilder()
+              .setAttempt(Identifiers.createAttemptId("run", 0, 1))
+              .setTimeoutMs(TIMEOUT.toMillis())
+              .build(),
+          context,
+          thread,
+          (_, listener, _) -> {
+            listeners.add(listener);
+            return new AttemptPorts(ports, ports);
+          },
+          (_, _, _) -> {});
+
+  @Test
+  void timeoutAndGateWaitForAPostponedThaw() {
+    startCommand();
+    context.mode = RunDirective.Mode.PAUSED;
+    advanceTime(attempt, Duration.ZERO);
+    ports.postponesThaw = true;
+    context.mode = RunDirective.Mode.RUNNING;
+
+    for (int index = 0; index < 5; index++) {
+      advanceTime(attempt, TIMEOUT);
+    }
+    assertThat(ports.killed).as("killed before the thaw").isFalse();
+    assertThat(ports.gateOpen).as("gate open before the thaw").isFalse();
+
+    ports.onThawed.run();
+    advanceTime(attempt, Duration.ZERO);
+    assertThat(ports.gateOpen).as("gate open after the thaw").isTrue();
+    advanceTime(attempt, TIMEOUT);
+    assertThat(ports.killed).as("killed at the timeout").isTrue();
+  }
+
+  @Test
+  void timeoutExcludesAStallOfTheWorker() {
+    startCommand();
+
+    advanceTime(attempt, Duration.ofSeconds(7));
+    assertThat(ports.killed).as("killed at the end of the stall").isFalse();
+
+    advanceTime(attempt, TIMEOUT);
+    assertThat(ports.killed).as("killed at the timeout").isTrue();
+  }
+
+  private void startCommand() {
+    advanceTime(attempt, Duration.ZERO);
+    listeners.getFirst().onCommandStarted();
+    advanceTime(attempt, Duration.ZERO);
+  }
+
   @Test
   void timeoutExcludesSandboxSetup() {
-    var ports = new FakePorts();
-    List<TaskExecution.Listener> listeners = new ArrayList<>();
-    var attempt =
-        new Attempt(
-            Assignment.newBuilder()
-                .setAttempt(Identifiers.createAttemptId("run", 0, 1))
-                .setTimeoutMs(TIMEOUT.toMillis())
-                .build(),
-            new RunningContext(new SlotQueue(1, thread)),
-            thread,
-            (_, listener, _) -> {
-              listeners.add(listener);
-              return new AttemptPorts(ports, ports);
-            },
-            (_, _, _) -> {});
-
     advanceTime(attempt, TIMEOUT.multipliedBy(5));
     assertThat(ports.killed).as("killed during sandbox setup").isFalse();
 
@@ -58,11 +97,23 @@ class AttemptTimeoutTest {
     attempt.reconcile();
   }
 
-  /** A running run on a worker with a valid lease. */
-  private record RunningContext(SlotQueue slots) implements AttemptContext {
+  /** A run on a worker with a valid lease. */
+  private static final class FakeContext implements AttemptContext {
+    private final SlotQueue slots;
+    private RunDirective.Mode mode = RunDirective.Mode.RUNNING;
+
+    FakeContext(SlotQueue slots) {
+      this.slots = slots;
+    }
+
+    @Override
+    public Duration getTickInterval() {
+      return Duration.ofSeconds(1);
+    }
+
     @Override
     public RunDirective getDirective() {
-      return RunDirective.newBuilder().setEpoch(1).setMode(RunDirective.Mode.RUNNING).build();
+      return RunDirective.newBuilder().setEpoch(1).setMode(mode).build();
     }
 
     @Override
@@ -92,6 +143,15 @@ class AttemptTimeoutTest {
   /** Launches immediately, leaves the start event to the test and records a kill. */
   private static final class FakePorts implements TaskExecution, TaskEndpoint {
     private boolean killed;
+    private boolean gateOpen;
+    private boolean postponesThaw;
+    private Runnable onThawed = () -> {};
+
+    @Override
+    public boolean tryAwaitThaw(Runnable callback) {
+      onThawed = callback;
+      return postponesThaw;
+    }
 
     @Override
     public void prepareLaunch(Runnable onPrepared) {
@@ -124,13 +184,19 @@ class AttemptTimeoutTest {
     public void updateSource(ChannelSource source) {}
 
     @Override
-    public void openGate(Gate gate) {}
+    public void openGate(Gate gate) {
+      gateOpen = true;
+    }
 
     @Override
-    public void closeGate() {}
+    public void closeGate() {
+      gateOpen = false;
+    }
 
     @Override
-    public void awaitSafepoint(Runnable onSafepoint) {}
+    public void awaitSafepoint(Runnable onSafepoint) {
+      onSafepoint.run();
+    }
 
     @Override
     public void recordCut(Epoch epoch, Consumer<List<Integer>> onRecorded) {}

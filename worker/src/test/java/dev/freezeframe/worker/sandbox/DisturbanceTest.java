@@ -1,5 +1,6 @@
 package dev.freezeframe.worker.sandbox;
 
+import static dev.freezeframe.worker.disturbance.DisturbanceDetector.LONG_DELAY;
 import static dev.freezeframe.worker.disturbance.DisturbanceDetector.SAMPLING_INTERVAL;
 import static dev.freezeframe.worker.disturbance.DisturbanceDetector.TOLERANCE;
 import static dev.freezeframe.worker.sandbox.LauncherFixture.waitUntil;
@@ -16,6 +17,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
@@ -92,6 +94,129 @@ class DisturbanceTest {
   }
 
   @Test
+  void longStopDisturbsScriptsWhoseCodeIsElsewhere() throws Exception {
+    String sleeper = "echo 'import time; time.sleep(600)' >__main__.py; ";
+    addCase(
+        sleeper + "mkdir a; mv __main__.py a; python3 -m zipapp -c a; exec python3 a.pyz",
+        ".* python3 .* cannot find its script");
+    addCase(
+        sleeper + "python3 -m compileall -qb .; exec python3 __main__.pyc",
+        ".* python3 .* cannot find its script");
+    addCase(
+        "python3 -c 'import subprocess; subprocess.run([\"sleep\", \"600\"], **{})'",
+        ".* python3 .* contains ', \\*\\*'");
+    addCase("bash -c 'eval \"$(cat /dev/null)\"; sleep 600; :'", ".* its command 'eval .*");
+    addCase(
+        "printf 'd%s' ate >helper; while sh helper; do sleep 600; done",
+        ".* may take a deadline from its command 'sh helper'");
+    addCase("echo 'seq 1' >helper; while sh helper; do sleep 600; done", UNDISTURBED);
+    addCase("printf 'd%s' ate >helper; sh helper; sleep 600", UNDISTURBED);
+    TestTask loggedDate = fixture.launchTask("date; touch started; sleep 600; :");
+    waitUntil(() -> Files.exists(loggedDate.directory().resolve("started")));
+    loggedDate.stopSandbox();
+
+    waitUntilSleeping();
+    stopAndThaw(LONG_STOP);
+    loggedDate.sandbox().setKeepsDisturbed(false);
+    var thawed = new CompletableFuture<Boolean>();
+    loggedDate.sandbox().thaw();
+    loggedDate.sandbox().awaitThaw(() -> thawed.complete(true));
+
+    waitUntil(() -> thawed.isDone() || loggedDate.exit().isDone());
+    assertThat(thawed).isDone();
+    assertConclusions();
+  }
+
+  @Test
+  void stopsOfOverOneSecondAddUp() throws Exception {
+    addCase("static sleep", "stopped.* and static .* may read a clock");
+    addCase("plain sleep", UNDISTURBED);
+
+    waitUntilBlocked();
+    for (int index = 0; index < 2; index++) {
+      stopAndThaw(LONG_DELAY.plusMillis(50));
+    }
+
+    assertConclusions();
+  }
+
+  @Test
+  void sleepBesideABlockedPipelineIsATimeout() throws Exception {
+    addCase("yes | sleep 600 & sleep 8; echo >ended", ".* sleep .* while other work was stopped");
+
+    waitUntilBlocked();
+    stopAndThaw(LONG_STOP);
+    waitUntil(() -> Files.exists(cases.getFirst().task().directory().resolve("ended")));
+
+    assertConclusions();
+  }
+
+  /** The signal stands for the expiry of an alarm that an earlier program has set. */
+  @Test
+  void alarmOfAnyProgramDisturbsEvenAfterADebuggerHasAttached() throws Exception {
+    TestTask child = addCase("sleep 600", "");
+    TestTask main = fixture.launchTask("exec sleep 600");
+    waitUntilSleeping();
+    waitUntil(() -> findSleep(main).isPresent());
+    for (TestTask task : List.of(child, main)) {
+      task.stopSandbox();
+    }
+    Thread.sleep(LONG_STOP);
+
+    for (TestTask task : List.of(child, main)) {
+      LauncherFixture.sendSignal("ALRM", findSleep(task).orElseThrow());
+    }
+    if (kind.cgroup) {
+      waitUntil(() -> findSleep(child).isEmpty());
+      main.waitForExit();
+    }
+    child.sandbox().permitTracing(child.listPids().getFirst()).close();
+
+    for (TestTask task : List.of(child, main)) {
+      task.sandbox().thaw();
+      task.waitForExit();
+      assertThat(task.sandbox().findDisturbance().orElseThrow().message())
+          .containsPattern("had an alarm that expired|ended during the stop|the signal 14");
+    }
+  }
+
+  @Test
+  void disturbedCommandIsKilledUnlessItIsKept() throws Exception {
+    TestTask discarded = addCase("static sleep", ".* may read a clock");
+    TestTask kept = addCase("static sleep", ".* may read a clock");
+    TestTask hanging = addCase("mkfifo rows; timeout 8 sleep 600 & cat rows", ".* expired early");
+    discarded.sandbox().setKeepsDisturbed(false);
+
+    waitUntilBlocked();
+    stopAndThaw(LONG_STOP);
+
+    assertThat(discarded.waitForExit()).isEqualTo(new SandboxExit.Signaled(9));
+    assertThat(hanging.waitForExit()).isEqualTo(new SandboxExit.Signaled(9));
+    assertThat(kept.sandbox().tryDiscardDisturbed()).isFalse();
+    assertThat(kept.exit()).isNotDone();
+    kept.sandbox().setKeepsDisturbed(false);
+    kept.waitForExit();
+    assertConclusions();
+  }
+
+  @Test
+  void heldCallCountsLikeAStop() throws Exception {
+    TestTask clockReader = addCase("static sleep", "delayed for .* may read a clock");
+    TestTask timeout = addCase("timeout 8 sleep 600", "delayed for .* expired early");
+    addCase("plain sleep", UNDISTURBED);
+    waitUntilBlocked();
+
+    for (Case current : cases) {
+      current.task().sandbox().setKeepsDisturbed(false);
+      current.task().sandbox().setCallHeld(true);
+    }
+
+    waitUntil(clockReader.sandbox()::tryDiscardDisturbed);
+    waitUntil(timeout.sandbox()::tryDiscardDisturbed);
+    assertConclusions();
+  }
+
+  @Test
   void timerDisturbsOnlyIfItExpires() throws Exception {
     addCase("timeout 6 sleep 600; echo >ended", ".* timeout .* had a timer that expired early");
     addCase(WORK_LOOP + " & sleep 6; echo >ended", ".* sleep .* while other work was stopped");
@@ -101,7 +226,10 @@ class DisturbanceTest {
     stopAndThaw(LONG_STOP);
     Files.writeString(cases.getLast().task().directory().resolve("gate"), "");
     for (Case current : cases) {
-      waitUntil(() -> Files.exists(current.task().directory().resolve("ended")));
+      waitUntil(
+          () ->
+              current.task().exit().isDone()
+                  || Files.exists(current.task().directory().resolve("ended")));
     }
 
     assertConclusions();
@@ -210,6 +338,24 @@ class DisturbanceTest {
 
   private void addSignalCase(String command, String expectedPattern) throws IOException {
     addCase(command, kind.cgroup ? UNDISTURBED : expectedPattern);
+  }
+
+  private static Optional<Integer> findSleep(TestTask task) {
+    return task.sandbox().listProcesses().stream()
+        .filter(process -> process.commandLine().equals("sleep 600"))
+        .map(SandboxProcess::pid)
+        .findFirst();
+  }
+
+  private void waitUntilSleeping() {
+    for (Case current : cases) {
+      waitUntil(
+          () ->
+              current.task().sandbox().listProcesses().stream()
+                  .anyMatch(
+                      process -> process.commandLine().matches("sleep 600|python3 \\S+\\.py[cz]")));
+    }
+    waitUntilBlocked();
   }
 
   /** A list of processes is not atomic, so it takes two equal ones. */

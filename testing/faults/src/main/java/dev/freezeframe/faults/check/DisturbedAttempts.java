@@ -13,15 +13,18 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 
 /**
  * Compares the reruns that statuses attribute to stops with the tasks' own records. The task
- * program only reads clocks, so nothing but one stop that exceeds the documented tolerance
- * justifies one. Only a pause of the run, or an outage of the coordinators or the attempt's own
- * machine, justifies such a stop.
+ * program only reads clocks, so nothing but long delays that exceed the documented tolerance in
+ * total justifies one. Only a pause of the run, or an outage of the coordinators or the attempt's
+ * own machine, justifies a stop. An outage of a sender's machine can also hold a call.
  */
 final class DisturbedAttempts {
   private static final long TOLERANCE_MS = 2000;
@@ -29,7 +32,10 @@ final class DisturbedAttempts {
   /** A worker counts a stop from its request, which a signal follows. */
   private static final long SIGNAL_DELAY_MS = 100;
 
-  private static final Pattern REASON = Pattern.compile("stopped for (\\d+)\\.(\\d{3}) s, and .+");
+  private static final long LONG_DELAY_MS = 1000;
+
+  private static final Pattern REASON =
+      Pattern.compile("(stopped|delayed)(?: (\\d+) times)? for (\\d+)\\.(\\d{3}) s[a-z ]*, and .+");
 
   private final RunRecords run;
   private final Map<String, List<DisturbanceReport>> reportsByTask;
@@ -57,7 +63,7 @@ final class DisturbedAttempts {
     int reportedCount =
         listReports(task).stream().mapToInt(DisturbanceReport::count).max().orElse(0);
     return unsavedAttempts.reversed().stream()
-        .filter(attempt -> reportedCount > 0 && wasStoppedFor(attempt, TOLERANCE_MS))
+        .filter(attempt -> reportedCount > 0 && mayBeDisturbed(attempt))
         .limit(reportedCount)
         .toList();
   }
@@ -77,13 +83,65 @@ final class DisturbedAttempts {
 
   private boolean namesRealStop(DisturbanceReport report, List<Attempt> attempts) {
     Matcher reason = REASON.matcher(report.reason());
-    long lengthMs = reason.matches() ? Long.parseLong(reason.group(1) + reason.group(2)) : 0;
+    if (!reason.matches()) {
+      return false;
+    }
+    long lengthMs = Long.parseLong(reason.group(3) + reason.group(4));
+    int stopCount = reason.group(2) == null ? 1 : Integer.parseInt(reason.group(2));
     return lengthMs >= TOLERANCE_MS
-        && attempts.stream().anyMatch(attempt -> wasStoppedFor(attempt, lengthMs));
+        && attempts.stream()
+            .anyMatch(
+                attempt ->
+                    reason.group(1).equals("delayed")
+                        ? wasDelayedFor(attempt, lengthMs)
+                        : stopCount == 1
+                            ? wasStoppedFor(attempt, lengthMs)
+                            : wasStoppedInTotalFor(attempt, lengthMs, listStopCauses(attempt))
+                                && report.reason().endsWith("may read a clock"));
+  }
+
+  private boolean mayBeDisturbed(Attempt attempt) {
+    return wasStoppedFor(attempt, TOLERANCE_MS)
+        || wasStoppedInTotalFor(attempt, TOLERANCE_MS, listStopCauses(attempt))
+        || (listReports(attempt.task()).stream()
+                .anyMatch(report -> report.reason().startsWith("delayed") || report.count() > 1)
+            && wasDelayedFor(attempt, TOLERANCE_MS));
+  }
+
+  /** A stalled worker counts its stall even for a task that did not wait for it. */
+  private boolean wasDelayedFor(Attempt attempt, long lengthMs) {
+    List<Interval> causes = new ArrayList<>(listStopCauses(attempt));
+    cluster.outages().forEach(outage -> causes.add(outage.time()));
+    return wasStoppedInTotalFor(attempt, lengthMs, causes)
+        || run.findExecution(attempt).filter(this::overlapsOwnOutage).isPresent();
+  }
+
+  private boolean overlapsOwnOutage(Execution execution) {
+    return cluster.outages().stream()
+        .anyMatch(
+            outage ->
+                outage.machine().equals(execution.machine())
+                    && outage.time().overlaps(execution.getLifetime()));
+  }
+
+  private boolean wasStoppedInTotalFor(Attempt attempt, long lengthMs, List<Interval> causes) {
+    return listLongStops(attempt, lengthMs, causes).sum() >= lengthMs;
+  }
+
+  /** Returns the length of each long silence, as far as {@code causes} justify it. */
+  private LongStream listLongStops(Attempt attempt, long lengthMs, List<Interval> causes) {
+    return listSilences(attempt, lengthMs, causes).stream()
+        .filter(silence -> silence.measureCoverageMs(causes) > 0)
+        .mapToLong(
+            silence ->
+                Math.min(
+                    silence.measureLengthMs() + SIGNAL_DELAY_MS,
+                    silence.measureCoverageMs(causes) + stopToleranceMs))
+        .filter(stopMs -> stopMs >= LONG_DELAY_MS);
   }
 
   private boolean wasStoppedFor(Attempt attempt, long lengthMs) {
-    List<Interval> causes = run.findExecution(attempt).map(this::listStopCauses).orElse(List.of());
+    List<Interval> causes = listStopCauses(attempt);
     return listSilences(attempt, lengthMs, causes).stream()
         .filter(silence -> silence.measureLengthMs() >= lengthMs - SIGNAL_DELAY_MS)
         .anyMatch(
@@ -91,27 +149,32 @@ final class DisturbedAttempts {
                 silence.measureCoverageMs(causes) >= Math.max(1, lengthMs - stopToleranceMs));
   }
 
-  /** Returns when the run was paused, or the machine may have lacked its lease or a resume. */
-  private List<Interval> listStopCauses(Execution execution) {
+  /**
+   * Returns when the run was paused, or the machine may have lacked its lease or a resume. An
+   * attempt without a record can have been on any machine.
+   */
+  private List<Interval> listStopCauses(Attempt attempt) {
+    Optional<String> machine = run.findExecution(attempt).map(Execution::machine);
     return Stream.of(
             pauses.stream(),
             cluster.coordinatorOutages().stream().map(CoordinatorOutage::time),
             cluster.outages().stream()
-                .filter(outage -> outage.machine().equals(execution.machine()))
+                .filter(outage -> machine.map(outage.machine()::equals).orElse(true))
                 .map(Outage::time))
         .flatMap(intervals -> intervals)
         .toList();
   }
 
   /**
-   * Returns the gaps in the attempt's heartbeats, from the start of its process. The program's last
-   * action is a heartbeat, so a stop of {@code lengthMs} after it must adjoin it.
+   * Returns the gaps in the attempt's heartbeats, from the start of its process. If the program has
+   * recorded its end, a stop of {@code lengthMs} after that must adjoin it. Otherwise it was
+   * killed.
    */
   private List<Interval> listSilences(Attempt attempt, long lengthMs, List<Interval> causes) {
     List<Interval> heartbeats = listHeartbeats(attempt);
     List<Interval> silences = new ArrayList<>();
     if (heartbeats.isEmpty()) {
-      return silences;
+      return List.of(getUnrecordedLifetime(attempt));
     }
     for (int index = 1; index < heartbeats.size(); index++) {
       long gapStartMs = heartbeats.get(index - 1).endMs();
@@ -122,13 +185,28 @@ final class DisturbedAttempts {
     long firstMs = heartbeats.getFirst().startMs();
     silences.add(new Interval(Math.min(processStartMs, firstMs), firstMs));
     long lastMs = heartbeats.getLast().endMs();
-    if (causes.stream().anyMatch(new Interval(lastMs, lastMs + stopToleranceMs)::overlaps)) {
+    if (run.findExecution(attempt).orElseThrow().listActivities(Activity.Kind.END).isEmpty()) {
+      silences.add(new Interval(lastMs, Math.max(lastMs, run.findReplacementMs(attempt))));
+    } else if (causes.stream().anyMatch(new Interval(lastMs, lastMs + stopToleranceMs)::overlaps)) {
       silences.add(
           new Interval(
               lastMs,
               Math.min(run.findReplacementMs(attempt), lastMs + lengthMs + stopToleranceMs)));
     }
     return silences;
+  }
+
+  /** An attempt that is stopped before its first heartbeat is killed without a record. */
+  private Interval getUnrecordedLifetime(Attempt attempt) {
+    long endMs = run.findReplacementMs(attempt);
+    long startMs =
+        IntStream.range(1, attempt.number())
+            .mapToObj(number -> run.findExecution(new Attempt(attempt.task(), number)))
+            .flatMap(Optional::stream)
+            .mapToLong(Execution::processStartMs)
+            .max()
+            .orElse(run.getSubmission().time().startMs());
+    return new Interval(Math.min(startMs, endMs), endMs);
   }
 
   private List<Interval> listHeartbeats(Attempt attempt) {

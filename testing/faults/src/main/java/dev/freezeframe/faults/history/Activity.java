@@ -16,6 +16,8 @@ public record Activity(Kind kind, Stamp peer, long firstNumber, long lastNumber,
     /** Appears only in record files, and becomes {@link Execution#processStartMs}. */
     PROCESS_START,
     HEARTBEAT,
+    /** The program is about to exit by itself. */
+    END,
     SENT,
     RECEIVED,
     INPUT,

@@ -325,6 +325,6 @@ int main(void) {
   write_outputs(atol(get_variable("OUTPUT_BYTES")));
   REQUIRE(fprintf(stderr, "%s.%u.%u", self.task, self.attempt, self.nonce) > 0,
           "cannot write the log");
-  record_heartbeat();
+  record_once("END", (struct stamp){.task = "-"});
   return 0;
 }

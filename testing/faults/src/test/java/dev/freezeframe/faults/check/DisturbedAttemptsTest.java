@@ -24,6 +24,7 @@ class DisturbedAttemptsTest extends SampleHistoryFixture {
     history.rerunUnrelatedTask();
     beginPause(200);
     history.appendLine("other.1.41", "HEARTBEAT -.0.0 3 40 2500 4700");
+    history.appendLine("other.1.41", "END -.0.0 1 1 4700 4700");
   }
 
   @Test
@@ -43,6 +44,8 @@ class DisturbedAttemptsTest extends SampleHistoryFixture {
         "stopped for 1.900 s, and task (PID 7) may read a clock",
         "stopped for 2.500 s, and task (PID 7) may read a clock",
         "stopped 2 times for 2.200 s in total, and task (PID 7) may have set an alarm",
+        "stopped 2 times for 2.500 s in total, and task (PID 7) may read a clock",
+        "delayed for 2.500 s by a held call or a stalled worker, and task (PID 7) may read a clock",
         "failed after it was " + TRUE_REASON
       })
   void detectsReasonThatNamesNoRealLongStop(String reason) throws IOException {
@@ -95,7 +98,7 @@ class DisturbedAttemptsTest extends SampleHistoryFixture {
 
   @Test
   void detectsRerunOfAttemptThatHadEndedBeforeThePause() throws IOException {
-    history.records.put("other.1.41", "HEARTBEAT -.0.0 1 2 100 200\n");
+    history.records.put("other.1.41", "HEARTBEAT -.0.0 1 2 100 200\nEND -.0.0 1 1 200 200\n");
     beginPause(900);
     history.events.put("outage", new CoordinatorOutage(new Interval(2000, 4000)));
     putReport(1, TRUE_REASON);
@@ -134,10 +137,27 @@ class DisturbedAttemptsTest extends SampleHistoryFixture {
     expectViolation(PROGRESS, "no long stop explains");
   }
 
+  @Test
+  void acceptsAttemptThatWasKilledBeforeItsFirstHeartbeat() throws IOException {
+    history.records.remove("other.1.41");
+    putReport(1, TRUE_REASON);
+
+    expectNoViolation();
+  }
+
+  @Test
+  void detectsAttemptWithoutRecordOrPause() throws IOException {
+    history.records.remove("other.1.41");
+    history.events.remove("frozen");
+    putReport(1, TRUE_REASON);
+
+    expectViolation(PROGRESS, "no long stop explains");
+  }
+
   private void putLateFirstHeartbeat(long processStartMs, long heartbeatMs) {
     history.records.put(
         "other.1.41",
-        "HEARTBEAT -.0.0 1 40 %d 4700\nPROCESS_START -.0.0 1 1 %d %d\n"
+        "HEARTBEAT -.0.0 1 40 %d 4700\nPROCESS_START -.0.0 1 1 %d %d\nEND -.0.0 1 1 4700 4700\n"
             .formatted(heartbeatMs, processStartMs, processStartMs));
     putReport(1, TRUE_REASON);
   }

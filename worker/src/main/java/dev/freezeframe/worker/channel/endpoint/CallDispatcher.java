@@ -17,8 +17,13 @@ import org.jspecify.annotations.Nullable;
 
 /** Holds the calls of one attempt, and executes each as soon as the gate and its channels allow. */
 final class CallDispatcher {
-  /** Timers cannot be cancelled, so a long one would keep a finished attempt in memory. */
-  private static final long MAX_TIMER_NANOS = Duration.ofMinutes(1).toNanos();
+  /** Short, so that a stall of the worker during a receive makes a timer fire late. */
+  private static final long MAX_TIMER_NANOS = Duration.ofSeconds(1).toNanos();
+
+  private static final long MIN_STALL_NANOS = Duration.ofMillis(500).toNanos();
+
+  /** Keeps the notices to the receivers out of the freeze itself, and out of a brief pause. */
+  private static final Duration FREEZE_NOTICE_DELAY = Duration.ofMillis(200);
 
   private enum GateState {
     OPEN,
@@ -38,14 +43,14 @@ final class CallDispatcher {
     final TaskConnection connection;
     final Request request;
     final Epoch startEpoch;
-    final long startOpenNanos;
+    long startTimeoutNanos;
     Hold hold = Hold.UNREPORTED;
 
-    Call(TaskConnection connection, Request request, Epoch startEpoch, long startOpenNanos) {
+    Call(TaskConnection connection, Request request, Epoch startEpoch, long startTimeoutNanos) {
       this.connection = connection;
       this.request = request;
       this.startEpoch = startEpoch;
-      this.startOpenNanos = startOpenNanos;
+      this.startTimeoutNanos = startTimeoutNanos;
     }
   }
 
@@ -56,6 +61,10 @@ final class CallDispatcher {
   private final TaskEndpoint.Listener listener;
   private final Stopwatch openTime;
   private final Stopwatch receiveWaitTime;
+
+  /** Runs while the gate is open and no sender is frozen. */
+  private final Stopwatch timeoutTime;
+
   private final Set<TaskConnection> connections = new HashSet<>();
 
   /** The group ID of each cooperative connection that has one. */
@@ -67,6 +76,8 @@ final class CallDispatcher {
   private int receiveCount;
   private boolean stepBlockReported;
   private boolean isPolling;
+  private boolean callHeld;
+  private long gateOpeningCount;
   private OptionalLong timerDueNanos = OptionalLong.empty();
 
   CallDispatcher(
@@ -81,6 +92,7 @@ final class CallDispatcher {
     this.variables = variables;
     this.listener = listener;
     this.openTime = new Stopwatch(context::getNanoTime);
+    this.timeoutTime = new Stopwatch(openTime::getElapsedNanos);
     this.receiveWaitTime = new Stopwatch(openTime::getElapsedNanos);
   }
 
@@ -89,6 +101,9 @@ final class CallDispatcher {
     gate = newGate;
     gateState = GateState.OPEN;
     openTime.setRunning(true);
+    gateOpeningCount++;
+    outbox.setFrozen(false);
+    inbox.getFrozenSenders().setGateOpen(true);
     inbox.setEpoch(gate.epoch());
     dispatchCalls();
   }
@@ -97,6 +112,33 @@ final class CallDispatcher {
     if (gateState == GateState.OPEN) {
       gateState = GateState.CLOSED;
       openTime.setRunning(false);
+      inbox.getFrozenSenders().setGateOpen(false);
+      scheduleFreezeNotice();
+      reportHeldCalls();
+    }
+  }
+
+  private void scheduleFreezeNotice() {
+    long expectedOpeningCount = gateOpeningCount;
+    if (outbox.hasChannels()) {
+      context.scheduleLocked(
+          FREEZE_NOTICE_DELAY,
+          () -> {
+            if (gateOpeningCount == expectedOpeningCount) {
+              outbox.setFrozen(true);
+            }
+          });
+    }
+  }
+
+  private void reportHeldCalls() {
+    boolean held =
+        gateState == GateState.OPEN
+            ? receiveCount > 0 && !inbox.getFrozenSenders().isEmpty()
+            : calls.values().stream().anyMatch(call -> call.request.isGated());
+    if (held != callHeld) {
+      callHeld = held;
+      listener.onCallHeld(held);
     }
   }
 
@@ -111,13 +153,14 @@ final class CallDispatcher {
           new Reply.Refusal("CONNECT must be the first request of a connection, and only that"));
       return;
     }
-    Call call = new Call(connection, request, gate.epoch(), openTime.getElapsedNanos());
+    Call call = new Call(connection, request, gate.epoch(), timeoutTime.getElapsedNanos());
     calls.put(connection, call);
     if (request instanceof Request.Receive) {
       receiveCount++;
     }
     dispatchCall(call);
     receiveWaitTime.setRunning(receiveCount > 0);
+    reportHeldCalls();
   }
 
   void removeConnection(TaskConnection connection) {
@@ -134,6 +177,7 @@ final class CallDispatcher {
 
   /** Executes every call that can complete now, oldest first. */
   void dispatchCalls() {
+    timeoutTime.setRunning(inbox.getFrozenSenders().isEmpty());
     for (TaskConnection connection : List.copyOf(calls.keySet())) {
       // A listener that releases a safepoint at once has already dispatched the later calls.
       Call call = calls.get(connection);
@@ -141,6 +185,7 @@ final class CallDispatcher {
         dispatchCall(call);
       }
     }
+    reportHeldCalls();
   }
 
   /**
@@ -223,8 +268,12 @@ final class CallDispatcher {
       case Request.Connect connect -> executeConnect(call.connection, connect);
       case Request.Receive receive -> executeReceive(call, receive);
       case Request.Safepoint safepoint -> executeSafepoint(call, safepoint.label());
-      case Request.Send send -> outbox.isFull() ? null : outbox.sendMessages(send, gate.epoch());
-      case Request.CloseChannel close -> outbox.closeChannel(close.receiver(), gate.epoch());
+      case Request.Send send ->
+          outbox.isFull() || !listener.tryBeginSend()
+              ? null
+              : outbox.sendMessages(send, gate.epoch());
+      case Request.CloseChannel close ->
+          listener.tryBeginSend() ? outbox.closeChannel(close.receiver(), gate.epoch()) : null;
       case Request.SetState state -> variables.setValue(state.name(), state.json());
     };
   }
@@ -249,12 +298,14 @@ final class CallDispatcher {
       return Reply.Status.END_OF_STREAM;
     }
     if (receive.timeoutNanos().isPresent()) {
-      long waitedNanos = openTime.getElapsedNanos() - call.startOpenNanos;
+      long waitedNanos = timeoutTime.getElapsedNanos() - call.startTimeoutNanos;
       long remainingNanos = receive.timeoutNanos().getAsLong() - waitedNanos;
       if (remainingNanos <= 0) {
         return Reply.Status.TIMEOUT;
       }
-      armTimer(Math.min(remainingNanos, MAX_TIMER_NANOS));
+      if (inbox.getFrozenSenders().isEmpty()) {
+        armTimer(Math.min(remainingNanos, MAX_TIMER_NANOS));
+      }
     }
     if (gate.stepping() && !stepBlockReported) {
       stepBlockReported = true;
@@ -280,6 +331,14 @@ final class CallDispatcher {
     dispatchCalls();
   }
 
+  /** A stalled worker has not read the messages that arrived after {@code stallStartNanos}. */
+  private void excludeStall(long stallStartNanos) {
+    long nowNanos = timeoutTime.getElapsedNanos();
+    for (Call call : calls.values()) {
+      call.startTimeoutNanos += nowNanos - Math.max(stallStartNanos, call.startTimeoutNanos);
+    }
+  }
+
   /** Keeps one timer for the earliest timeout, so a busy receiver does not create one per call. */
   private void armTimer(long delayNanos) {
     long dueNanos = context.getNanoTime() + delayNanos;
@@ -287,11 +346,15 @@ final class CallDispatcher {
       return;
     }
     timerDueNanos = OptionalLong.of(dueNanos);
+    long armedTimeoutNanos = timeoutTime.getElapsedNanos();
     context.scheduleLocked(
         Duration.ofNanos(delayNanos),
         () -> {
           if (timerDueNanos.equals(OptionalLong.of(dueNanos))) {
             timerDueNanos = OptionalLong.empty();
+            if (context.getNanoTime() - dueNanos > MIN_STALL_NANOS) {
+              excludeStall(armedTimeoutNanos);
+            }
             dispatchCalls();
           }
         });

@@ -41,6 +41,7 @@ final class Inbox {
   private final Map<Integer, LogPuller> consumedPullers = new TreeMap<>();
 
   private final Set<Integer> endedSenders = new HashSet<>();
+  private final FrozenSenders frozenSenders;
   private Map<Integer, String> senderNames = Map.of();
   private @Nullable ReceiveWindow window;
   private Epoch epoch = Epoch.ZERO;
@@ -51,6 +52,11 @@ final class Inbox {
   Inbox(WorkerContext context, Runnable onDeliverable) {
     this.context = context;
     this.onDeliverable = onDeliverable;
+    this.frozenSenders = new FrozenSenders(context, onDeliverable);
+  }
+
+  FrozenSenders getFrozenSenders() {
+    return frozenSenders;
   }
 
   void openChannels(Map<Integer, String> names) {
@@ -95,7 +101,12 @@ final class Inbox {
 
   void handleData(ChannelData data, int recordCount) {
     LogPuller puller = pullers.get(data.getSender().getTask());
-    if (puller != null && puller.getSender().equals(data.getSender())) {
+    if (puller == null || !puller.getSender().equals(data.getSender())) {
+      return;
+    }
+    if (data.hasSenderFrozen()) {
+      frozenSenders.setFrozen(puller, data.getSenderFrozen() && !stopped);
+    } else {
       puller.handleData(data, recordCount);
     }
   }
@@ -197,5 +208,6 @@ final class Inbox {
     readyPullers.remove(puller);
     withheldPullers.remove(puller);
     endedSenders.remove(puller.getSender().getTask());
+    frozenSenders.setFrozen(puller, false);
   }
 }

@@ -119,6 +119,15 @@ final class LogPuller {
     pullIfIdle();
   }
 
+  /**
+   * Repeats a pull that is waiting at the sender, which also tells whether that is still frozen.
+   */
+  void repeatWaitingPull() {
+    if (state == State.AWAITING_ANSWER && source.hasLive()) {
+      restartPull();
+    }
+  }
+
   void pullIfIdle() {
     if (state != State.IDLE || isFetched() || !(source.hasLive() || source.hasSaved())) {
       return;

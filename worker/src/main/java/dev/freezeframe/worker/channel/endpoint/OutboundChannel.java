@@ -22,6 +22,7 @@ final class OutboundChannel {
   private Optional<Epoch> closeEpoch = Optional.empty();
   private @Nullable Subscription subscription;
   private boolean pullPending;
+  private boolean senderFrozen;
 
   OutboundChannel(WorkerContext context) {
     this.context = context;
@@ -58,6 +59,21 @@ final class OutboundChannel {
       subscription = new Subscription(origin, pull);
       pullPending = !pull.getCancelled();
       servePull();
+      if (senderFrozen) {
+        sendFreezeNotice();
+      }
+    }
+  }
+
+  void setSenderFrozen(boolean frozen) {
+    senderFrozen = frozen;
+    sendFreezeNotice();
+  }
+
+  private void sendFreezeNotice() {
+    Subscription current = subscription;
+    if (current != null && !current.pull().getCancelled() && !isClosed() && context.hasLease()) {
+      current.origin().sendData(PullAnswers.createFreezeNotice(current.pull(), senderFrozen));
     }
   }
 

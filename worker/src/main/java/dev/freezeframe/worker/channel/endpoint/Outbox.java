@@ -35,6 +35,7 @@ final class Outbox {
   private long unspilledBytes;
   private boolean spillInProgress;
   private boolean sealed;
+  private boolean frozen;
 
   Outbox(WorkerContext context, AttemptId attempt, Runnable onSpilled) {
     this.context = context;
@@ -44,6 +45,7 @@ final class Outbox {
 
   void addChannel(int receiver, String receiverName) {
     OutboundChannel channel = new OutboundChannel(context);
+    channel.setSenderFrozen(frozen);
     channels.put(receiver, channel);
     channelsByName.put(receiverName, channel);
   }
@@ -75,6 +77,18 @@ final class Outbox {
     }
     channel.close(epoch);
     return Reply.Status.OK;
+  }
+
+  /** Tells the receivers whether a pause keeps this attempt from sending. */
+  void setFrozen(boolean newFrozen) {
+    if (newFrozen != frozen) {
+      frozen = newFrozen;
+      channels.values().forEach(channel -> channel.setSenderFrozen(newFrozen));
+    }
+  }
+
+  boolean hasChannels() {
+    return !channels.isEmpty();
   }
 
   /** Returns whether the task is sending faster than the disk writes, and has to wait. */

@@ -46,6 +46,10 @@ final class PullAnswers {
     return createBuilder(pull).setUnavailable(true).build();
   }
 
+  static ChannelData createFreezeNotice(ChannelPull pull, boolean senderFrozen) {
+    return createBuilder(pull).setSenderFrozen(senderFrozen).build();
+  }
+
   private static int getMaxBytes(ChannelPull pull) {
     return Math.clamp(pull.getMaxBytes(), 0, LogFormat.MAX_RECORD_BYTES);
   }

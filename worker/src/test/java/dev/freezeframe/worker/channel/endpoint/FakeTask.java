@@ -35,6 +35,9 @@ final class FakeTask implements TaskConnection, TaskEndpoint.Listener {
   final Map<String, Runnable> reportedSafepoints = new LinkedHashMap<>();
   final List<Epoch> blockedStepEpochs = new ArrayList<>();
 
+  boolean callHeld;
+  boolean disturbed;
+
   private final FakeCluster cluster;
   private final AttemptId attempt;
   private final WorkerAddress worker;
@@ -94,6 +97,16 @@ final class FakeTask implements TaskConnection, TaskEndpoint.Listener {
   @Override
   public void onStepBlocked(Epoch epoch) {
     blockedStepEpochs.add(epoch);
+  }
+
+  @Override
+  public void onCallHeld(boolean held) {
+    callHeld = held;
+  }
+
+  @Override
+  public boolean tryBeginSend() {
+    return !disturbed;
   }
 
   /** Starts a call and returns its reply, unless it blocks. */

@@ -1,0 +1,85 @@
+package dev.freezeframe.worker.channel.endpoint;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.freezeframe.protocol.Epoch;
+import java.time.Duration;
+import java.util.List;
+import java.util.OptionalLong;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** The calls that a pause holds without stopping their process. */
+class HeldCallTest {
+  private static final Duration TIMEOUT = Duration.ofSeconds(4);
+  private static final Request RECEIVE = new Request.Receive(1, OptionalLong.of(TIMEOUT.toNanos()));
+
+  private final FakeCluster cluster = new FakeCluster();
+  private final FakeTask sender = new FakeTask(cluster, 0, 1, List.of(), List.of(1));
+  private final FakeTask receiver = new FakeTask(cluster, 1, 1, List.of(0), List.of());
+
+  @BeforeEach
+  void connectChannel() {
+    receiver.setLiveSource(sender);
+    cluster.runPendingEvents();
+  }
+
+  @Test
+  void receiveTimeoutExcludesTheTimeForWhichOnlyTheSenderIsFrozen() {
+    receiver.call(RECEIVE);
+    sender.freeze(new Epoch(2));
+
+    advanceTime(TIMEOUT.multipliedBy(2));
+    assertThat(receiver.replies).isEmpty();
+    assertThat(receiver.callHeld).isTrue();
+
+    sender.resume(new Epoch(3));
+    advanceTime(TIMEOUT.dividedBy(2));
+    assertThat(receiver.replies).isEmpty();
+    assertThat(receiver.callHeld).isFalse();
+
+    advanceTime(TIMEOUT);
+    assertThat(receiver.replies).containsExactly(Reply.Status.TIMEOUT);
+  }
+
+  @Test
+  void frozenSenderThatFailsSuspendsNoTimeout() {
+    receiver.call(RECEIVE);
+    sender.freeze(new Epoch(2));
+    advanceTime(TIMEOUT);
+
+    sender.destroy();
+    advanceTime(TIMEOUT.multipliedBy(2));
+
+    assertThat(receiver.replies).containsExactly(Reply.Status.TIMEOUT);
+  }
+
+  @Test
+  void closedGateReportsOnlyACallThatItHolds() {
+    sender.endpoint.closeGate();
+    sender.send(1, "row");
+    assertThat(sender.callHeld).isFalse();
+
+    sender.call(new Request.Safepoint("row"));
+    assertThat(sender.callHeld).isTrue();
+
+    sender.resume(new Epoch(3));
+    assertThat(sender.callHeld).isFalse();
+  }
+
+  @Test
+  void disturbedSenderReachesNoReceiver() {
+    sender.disturbed = true;
+
+    assertThat(sender.call(FakeTask.createSend(1, "timed out"))).isEmpty();
+
+    assertThat(receiver.receiveAvailable()).isEmpty();
+  }
+
+  private void advanceTime(Duration duration) {
+    for (long millis = 0; millis < duration.toMillis(); millis += 100) {
+      cluster.advanceTime(Duration.ofMillis(100));
+      cluster.runPendingEvents();
+    }
+  }
+}
