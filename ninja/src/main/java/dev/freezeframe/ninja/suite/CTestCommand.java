@@ -11,7 +11,7 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
 /**
- * How the build's own target {@code test} runs CTest, with its configuration and with {@code
+ * How the build's own target "test" runs CTest, with its configuration and with {@code
  * CMAKE_CTEST_ARGUMENTS}.
  *
  * @param text a shell command for the build directory

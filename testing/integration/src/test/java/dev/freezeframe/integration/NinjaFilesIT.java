@@ -5,6 +5,7 @@ import static org.awaitility.Awaitility.await;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import dev.freezeframe.fixture.CommandRunner;
+import dev.freezeframe.fixture.KnownIssue;
 import dev.freezeframe.fixture.TestCluster;
 import dev.freezeframe.fixture.TestRun;
 import dev.freezeframe.transport.config.NodeDirectory;
@@ -39,6 +40,42 @@ class NinjaFilesIT {
 
   @Test
   void undeclaredChangesWorkForAnOrdinaryUser() throws IOException {
+    try (TestCluster unprivileged = startUnprivilegedCluster()) {
+      checkUndeclaredChanges(new NinjaProject(unprivileged));
+      checkDirectoryRename(new NinjaProject(unprivileged));
+      checkUnreadableOutput(new NinjaProject(unprivileged));
+    }
+  }
+
+  @Test
+  @KnownIssue("unreadable-output-directory-fails-task")
+  void ordinaryUserCanLeaveAnUnreadableDirectory() throws IOException {
+    try (TestCluster unprivileged = startUnprivilegedCluster()) {
+      NinjaProject other = new NinjaProject(unprivileged);
+      other.writeManifest("build stamp: sh\n  c = mkdir -m 000 private && touch stamp\n");
+      other.runScript("chown -R nobody .");
+
+      other.runNinja().expectSuccess();
+
+      assertThat(Files.getPosixFilePermissions(other.resolveOutput("private"))).isEmpty();
+    }
+  }
+
+  @Test
+  @KnownIssue("unreadable-output-refuses-next-build")
+  void ordinaryUserCanBuildAgainAfterAnUnreadableOutput() throws IOException {
+    try (TestCluster unprivileged = startUnprivilegedCluster()) {
+      NinjaProject other = new NinjaProject(unprivileged);
+      checkUnreadableOutput(other);
+      other.writeManifest("build added: sh\n  c = touch added\n");
+
+      other.runNinja().expectSuccess();
+
+      assertThat(other.resolveOutput("added")).exists();
+    }
+  }
+
+  private static TestCluster startUnprivilegedCluster() {
     assumeTrue(System.getProperty("user.name").equals("root"), "all tests run as an ordinary user");
     assumeTrue(
         CommandRunner.forProgram("runuser")
@@ -46,12 +83,7 @@ class NinjaFilesIT {
                 .exitCode()
             == 0,
         "the user nobody cannot read the checkout");
-    try (TestCluster unprivileged =
-        new TestCluster("--coordinators", 1, "--workers", 2).runAsUser("nobody").start()) {
-      checkUndeclaredChanges(new NinjaProject(unprivileged));
-      checkDirectoryRename(new NinjaProject(unprivileged));
-      checkUnreadableOutput(new NinjaProject(unprivileged));
-    }
+    return new TestCluster("--coordinators", 1, "--workers", 2).runAsUser("nobody").start();
   }
 
   private static void checkUnreadableOutput(NinjaProject project) throws IOException {

@@ -130,20 +130,20 @@ class NinjaRecordsIT {
 
   @Test
   void skippedEdgeDoesNotAdoptAnOverwriteOfItsOutput() throws IOException {
-    String manifest =
-        """
+    String input = "release\n";
+    for (String overwrite : List.of("", "echo debug > config;", "")) {
+      input += "comment\n";
+      project.writeFile("input", input);
+      project.writeManifest(
+          """
         build header: sh ../input
           c = head -n 1 ../input > header
         build config: sh header
           c = cp header config
         build report: sh config
           c = %s touch report
-        """;
-    String input = "release\n";
-    for (String overwrite : List.of("", "echo debug > config;", "")) {
-      input += "comment\n";
-      project.writeFile("input", input);
-      project.writeManifest(manifest.formatted(overwrite));
+        """
+              .formatted(overwrite));
       project.buildTargets();
     }
 

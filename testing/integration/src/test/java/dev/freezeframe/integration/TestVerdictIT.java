@@ -129,6 +129,19 @@ class TestVerdictIT {
   }
 
   @Test
+  void testWithoutDependsDoesNotPassWithTheFileOfAnEarlierRun() throws IOException {
+    project.writeFile("input", "broken");
+    configureCmake("Ninja", "add_test(copy cp ../input copy)\nadd_test(verify grep good copy)");
+    project.writeFile("build/copy", "good");
+
+    CommandResult first = project.runNinja("--test");
+
+    assertThat(first.exitCode()).isNotZero();
+    assertThat(first.stdout() + first.stderr()).contains("ctest/copy", "DEPENDS");
+    assertThat(listFailedTests()).containsExactly("ctest/verify");
+  }
+
+  @Test
   void fixtureMayLeaveAProcessWithTheLogOfCtest() throws IOException {
     configureCmake("Ninja", "add_test(server sh -c \"sleep 600 </dev/null >/dev/null 2>&1 &\")");
 
