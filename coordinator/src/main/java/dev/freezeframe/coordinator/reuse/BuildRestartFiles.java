@@ -107,6 +107,11 @@ final class BuildRestartFiles implements RestartFiles {
   }
 
   @Override
+  public String resolveOutput(int producer, String path) {
+    return path;
+  }
+
+  @Override
   public boolean hasPrivateInputs() {
     return false;
   }

@@ -63,7 +63,8 @@ public sealed interface RestartFiles permits BuildRestartFiles, WorkflowRestartF
       OptionalInt producer = files.findProducer(input);
       added.mergeFrom(
           producer.isPresent()
-              ? createArtifactInput(producer.getAsInt(), input)
+              ? createArtifactInput(
+                  producer.getAsInt(), files.resolveOutput(producer.getAsInt(), input))
               : files.resolveSource(restart.getTask(), path, sources.getSaved()));
     }
     files.checkAddedInputs(restart.getTask(), added.build(), sources.getSaved());
@@ -113,6 +114,9 @@ public sealed interface RestartFiles permits BuildRestartFiles, WorkflowRestartF
   String unifyPath(String path);
 
   OptionalInt findProducer(String path);
+
+  /** Returns the path to add for {@code path}, which {@code producer} writes or may write. */
+  String resolveOutput(int producer, String path) throws IOException;
 
   /** Returns what makes the source {@code path} an input of {@code task}. */
   AddedInputs resolveSource(int task, String path, SavedBundle upload) throws IOException;

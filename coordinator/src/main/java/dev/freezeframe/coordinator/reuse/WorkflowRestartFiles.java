@@ -213,6 +213,30 @@ final class WorkflowRestartFiles implements RestartFiles {
     return OptionalInt.empty();
   }
 
+  /**
+   * An input cannot be removed again, so a path in an output directory must be known to exist. If
+   * the producer has no result yet, the task gets the whole directory.
+   */
+  @Override
+  public String resolveOutput(int producer, String path) throws IOException {
+    Optional<SavedEntry> output =
+        new ArtifactIndex(run)
+            .findArtifact(ArtifactInput.newBuilder().setProducer(producer).setPath(path).build());
+    if (output.isEmpty()) {
+      return WorkflowPaths.findEnclosing(
+              path, Set.copyOf(run.graph().getTask(producer).getOutputsList()))
+          .orElseThrow();
+    }
+    if (new TreeView(List.of(output.get().entry()), bundles.openBundle(output.get().saved()))
+        .findEntry(path)
+        .isEmpty()) {
+      throw ApiException.createInvalidRequest(
+          "output \"%s\" of task \"%s\" does not contain \"%s\""
+              .formatted(output.get().entry().getPath(), run.graph().getTaskName(producer), path));
+    }
+    return path;
+  }
+
   @Override
   public String unifyPath(String path) {
     try {

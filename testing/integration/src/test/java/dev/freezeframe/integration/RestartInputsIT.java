@@ -98,6 +98,20 @@ class RestartInputsIT {
   }
 
   @Test
+  void pathThatAnOutputDirectoryLacksIsRefused() {
+    workflow
+        .addTask("generate", "mkdir -p generated && printf 1 > generated/config.h")
+        .outputs("generated");
+    workflow.addTask("compile", "cp generated/config.h main.o").outputs("main.o");
+    TestRun run = submitAndFail();
+
+    restartTask(run, "compile", "--input", "generated/confgi.h").expectExitCode(2);
+
+    restartTask(run, "compile", "--input", "generated/config.h").expectSuccess();
+    run.waitUntilSucceeded();
+  }
+
+  @Test
   void sourceMustNameARegularFileByItsRealPath() throws IOException {
     Path file = workflow.writeSource("library/src/a.h", "a");
     Files.createSymbolicLink(workflow.getDirectory().resolve("library/include"), Path.of("src"));

@@ -146,7 +146,8 @@ final class PromiseChecker {
       for (AttemptId consumed : attempt.history.consumedAttempts) {
         Property.P6_SUPERSEDED_OUTPUTS.check(
             state.isCurrent(attempt.history.revalidatedProducers.getOrDefault(consumed, consumed))
-                || isLastAttemptOfEndedRun(consumed),
+                || (task.getPhase() == TaskState.Phase.SUCCEEDED
+                    && isStoppedSenderOf(attempt.id, consumed)),
             () ->
                 attempt
                     + " is current but consumed the superseded "
@@ -156,9 +157,15 @@ final class PromiseChecker {
   }
 
   /** Its finished receivers stay current for as long as the run stays finished. */
-  private boolean isLastAttemptOfEndedRun(AttemptId sender) {
+  private boolean isStoppedSenderOf(AttemptId receiver, AttemptId sender) {
     TaskState task = simulation.state.getTask(sender);
     return RunStates.isFinished(simulation.state.getRun(sender.getRun()).getHeader())
+        && simulation
+            .state
+            .getGraph(sender.getRun())
+            .getTask(sender.getTask())
+            .getReceiversList()
+            .contains(receiver.getTask())
         && TransitionChecker.isStoppedByEndOfRun(task)
         && task.getEarlierList().getLast().getNumber() == sender.getNumber();
   }

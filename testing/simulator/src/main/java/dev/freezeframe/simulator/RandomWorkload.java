@@ -74,7 +74,6 @@ final class RandomWorkload {
     RunCreated options =
         RunCreated.newBuilder()
             .setFailurePolicyValue(events.drawInt(0, FailurePolicy.FAILURE_POLICY_FREEZE_VALUE))
-            .setConfirmsOutputs(true)
             .setPaused(events.drawBoolean(0.1))
             .build();
     return new Workload(

@@ -105,11 +105,11 @@ final class SimulatedWorker implements SimulatedNode, WorkerPorts {
         .findFirst();
   }
 
-  /** Kills the tasks, as the kernel does when their worker ends. */
   void setLowDiskSpace(boolean isLow) {
     controller.setLowDiskSpace(isLow);
   }
 
+  /** Kills the tasks, as the kernel does when their worker ends. */
   void killTasks() {
     attempts.forEach(attempt -> attempt.task.kill());
   }

@@ -88,6 +88,12 @@ final class TransitionChecker {
       }
       if (hasGainedResult(before.getTasks(task), after.getTasks(task))) {
         AttemptState latest = TaskStates.getLatestAttempt(after.getTasks(task));
+        Property.NO_UNRELATED_RERUN.check(
+            before.getTasks(task).getEarlierCount() == 0
+                || before.getTasks(task).getEarlierList().getLast().getSupersessionCause()
+                    != AttemptState.SupersessionCause.FAILED_BEFORE_OTHER_WRITERS
+                || !record.hasAttemptFinished(),
+            () -> Identifiers.toBundleId(attempt) + " has erased the failure that it repeats");
         checkSuccess(
             record, attempt.toBuilder().setNumber(latest.getNumber()).build(), latest.getResult());
       }
@@ -271,8 +277,11 @@ final class TransitionChecker {
           task,
           state.getPhase() == TaskState.Phase.ASSIGNED
               && !simulation.state.isLive(state.getCurrent().getWorker()));
-      if (RunStates.isFinished(before.getHeader()) && isStoppedByEndOfRun(state)) {
-        // The record revives the run, in which this task sends its messages anew.
+      if (RunStates.isFinished(before.getHeader())
+          && after.getHeader().getEpoch() > before.getHeader().getEpoch()
+          && isStoppedByEndOfRun(state)) {
+        // The record revives the run, in which this task sends its messages anew. The run can fail
+        // again within the same record.
         before.getPlan().getTasks(task).getReceiversList().forEach(receivers::set);
       }
     }
