@@ -1,7 +1,7 @@
 # Disk shortages between two checks
 
 Open. A model tester showed a task that fills the disk with `posix_fallocate`, ignores a failed `write`, frees the space within microseconds and exits
-with 0. Its truncated output is saved. `FullDiskIT#knownIssueRetriesASuccessThatIgnoredAShortageBetweenTwoChecks` shows it.
+with 0. Its truncated output is saved. `FullDiskIT#retriesASuccessThatIgnoredAShortageBetweenTwoChecks` shows it.
 
 Only the writer learns of `ENOSPC`, and Linux keeps no low-water mark of a file system's free space. These options were rejected by reasoning; none was built.
 

@@ -29,6 +29,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BiConsumer;
+import java.util.function.Predicate;
 
 /** Brings blobs from their holders into the local store. Thread-safe. */
 public final class BlobFetcher {
@@ -96,6 +97,42 @@ public final class BlobFetcher {
       }
     }
     fetchBlobs(files, earlierConsumers, reservation);
+  }
+
+  /**
+   * Fetches the listings of the directories in {@code trees}, and returns their total size. It stops
+   * before a level that would exceed {@code maxBytes}, and then returns more than that.
+   */
+  public long fetchListings(List<RemoteTree> trees, long maxBytes, Reservation reservation)
+      throws IOException, InterruptedException {
+    Set<Digest> visitedDirectories = new HashSet<>();
+    Predicate<FileEntry> isNewDirectory =
+        entry -> entry.hasDirectory() && visitedDirectories.add(entry.getDirectory());
+    List<RemoteTree> level = new ArrayList<>(trees);
+    level.removeIf(tree -> !isNewDirectory.test(tree.entry()));
+    long totalBytes = 0;
+    while (!level.isEmpty()) {
+      Map<Digest, List<WorkerAddress>> listings = new LinkedHashMap<>();
+      for (RemoteTree directory : level) {
+        totalBytes += directory.entry().getDirectory().getSizeBytes();
+        FileTrees.findBlob(directory.entry())
+            .ifPresent(digest -> listings.put(digest, directory.holders()));
+      }
+      if (totalBytes > maxBytes) {
+        break;
+      }
+      fetchBlobs(listings, reservation);
+      List<RemoteTree> nextLevel = new ArrayList<>();
+      for (RemoteTree directory : level) {
+        for (FileEntry child : FileTrees.readEntries(directory.entry(), store)) {
+          if (isNewDirectory.test(child)) {
+            nextLevel.add(new RemoteTree(child, directory.holders()));
+          }
+        }
+      }
+      level = nextLevel;
+    }
+    return totalBytes;
   }
 
   /**

@@ -1,10 +1,13 @@
 package dev.freezeframe.integration;
 
+import static dev.freezeframe.fixture.Polling.waitForValue;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.freezeframe.fixture.KnownIssue;
 import dev.freezeframe.fixture.TestCluster;
 import dev.freezeframe.fixture.TestRun;
 import dev.freezeframe.fixture.TestWorkflow;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 
@@ -49,5 +52,22 @@ class DeclaredPathsIT {
     workflow.addTask("generate", "mkdir -p " + "a/".repeat(1900)).outputs("a");
 
     assertThat(workflow.submit().waitUntilFailed().toString()).contains("more than 512 levels");
+  }
+
+  @Test
+  @KnownIssue("background-job-killed-before-output")
+  void aTaskDoesNotSucceedBeforeItsSleepingJobHasWritten() {
+    TestWorkflow workflow = cluster.createWorkflow();
+    workflow
+        .addTask("generate", "echo first > rows; (sleep 9; echo last >> rows) >/dev/null 2>&1 &")
+        .outputs("rows");
+    TestRun run = workflow.submit();
+
+    String state =
+        waitForValue("the run has ended", run::getState, Set.of("succeeded", "failed")::contains);
+
+    if (state.equals("succeeded")) {
+      assertThat(run.readArtifact("rows")).isEqualTo("first\nlast\n");
+    }
   }
 }

@@ -2,8 +2,8 @@ package dev.freezeframe.integration;
 
 import static dev.freezeframe.fixture.Polling.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
+import dev.freezeframe.fixture.KnownIssue;
 import dev.freezeframe.fixture.TaskProbe;
 import dev.freezeframe.fixture.TestCluster;
 import dev.freezeframe.fixture.TestRun;
@@ -119,9 +119,9 @@ class FullDiskIT {
     assertThat(probe.listStartedAttempts("task")).containsExactly(1, 2);
   }
 
-  /** Is reported as skipped for as long as it fails. See journal/brief-disk-shortages.md. */
   @Test
-  void knownIssueRetriesASuccessThatIgnoredAShortageBetweenTwoChecks() {
+@KnownIssue("brief-full-disk-saves-truncated-output")
+void retriesASuccessThatIgnoredAShortageBetweenTwoChecks() {
     submitScript(
             """
             [ $FREEZEFRAME_ATTEMPT != 1 ] || python3 -c 'import contextlib, os
@@ -134,7 +134,7 @@ class FullDiskIT {
             """)
         .waitUntilSucceeded();
 
-    assumeTrue(probe.listStartedAttempts("task").size() > 1, "expected failure: no check saw it");
+    
     assertThat(probe.listStartedAttempts("task")).containsExactly(1, 2);
   }
 

@@ -85,16 +85,25 @@ final class InputSpace {
      * to record the writes. They replace the copies of an earlier call.
      */
     SpaceClaim acquireSpace(long sizeBytes) throws IOException, InterruptedException {
-      releaseSpace();
-      Optional<SpaceClaim> claim = tryClaimSpace(sizeBytes);
+      Optional<SpaceClaim> claim = acquireSpaceUnlessHeld(sizeBytes);
       while (claim.isEmpty()) {
         Thread.sleep(POLL_INTERVAL);
-        if (!isAttemptHeld.getAsBoolean()) {
-          remainingWait = remainingWait.minus(POLL_INTERVAL);
-        }
-        claim = tryClaimSpace(sizeBytes);
+        claim = acquireSpaceUnlessHeld(sizeBytes);
       }
       return claim.get();
+    }
+
+    /** Like {@link #acquireSpace}, but returns nothing instead of waiting while the attempt is held. */
+    Optional<SpaceClaim> acquireSpaceUnlessHeld(long sizeBytes)
+        throws IOException, InterruptedException {
+      releaseSpace();
+      Optional<SpaceClaim> claim = tryClaimSpace(sizeBytes);
+      while (claim.isEmpty() && !isAttemptHeld.getAsBoolean()) {
+        Thread.sleep(POLL_INTERVAL);
+        remainingWait = remainingWait.minus(POLL_INTERVAL);
+        claim = tryClaimSpace(sizeBytes);
+      }
+      return claim;
     }
 
     /** Returns the free space that the last call needed if it was refused, and otherwise 0. */

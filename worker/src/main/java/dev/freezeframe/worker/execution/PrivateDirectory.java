@@ -28,6 +28,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -47,6 +48,7 @@ final class PrivateDirectory {
   private final BlobStore store;
   private final BlobFetcher fetcher;
   private final InputSpace.Share inputSpace;
+private final InputMemory inputMemory;
 
   private final Path directory;
   private final PathAliases aliases;
@@ -54,10 +56,19 @@ final class PrivateDirectory {
   private List<FileEntry> inputEntries = List.of();
   private List<String> nestedOutputs = List.of();
 
+  /** The size of the inputs' listings, as far as it is known, for which memory is requested. */
+  private long listingBytes = InputMemory.FREE_LISTING_BYTES;
+
+  /** The space for which a held attempt waits, once it has released its memory. */
+  private OptionalLong awaitedBytes = OptionalLong.empty();
+
+  private boolean hasInputs;
+
   PrivateDirectory(Path scratchDirectory, WorkerStorage storage, InputSpace.Share inputSpace) {
     this.store = storage.getStore();
     this.fetcher = storage.getFetcher();
     this.inputSpace = inputSpace;
+this.inputMemory = storage.getInputMemory();
 
     this.directory = scratchDirectory.resolve(PATH);
     this.aliases = PathAliases.createLinksIn(scratchDirectory.resolve("aliases"));
@@ -67,9 +78,15 @@ final class PrivateDirectory {
   void prepareFiles(AttemptSpecification specification, List<String> outputs)
       throws IOException, InterruptedException {
     TreeWriter writer = new TreeWriter(directory, aliases);
-    if (specification.getInputsCount() > 0) {
-      try (Reservation reservation = store.createReservation()) {
-        reservation.readBlobs(() -> writeInputs(fetchInputs(specification, reservation), writer));
+    hasInputs = specification.getInputsCount() == 0;
+    while (!hasInputs) {
+      try (var _ = inputMemory.acquirePermit(listingBytes);
+          Reservation reservation = store.createReservation()) {
+        reservation.readBlobs(() -> tryPrepareInputs(specification, reservation, writer));
+      }
+      if (awaitedBytes.isPresent()) {
+        inputSpace.acquireSpace(awaitedBytes.getAsLong()).close();
+        awaitedBytes = OptionalLong.empty();
       }
     }
     nestedOutputs = specification.getNestedOutputsList();
@@ -142,7 +159,8 @@ final class PrivateDirectory {
     return new TreeScanner(sink, _ -> true, aliases).scanPaths(directory, outputs);
   }
 
-  private List<FileEntry> fetchInputs(AttemptSpecification specification, Reservation reservation)
+  /** Sets {@link #hasInputs}, or else what the next try needs. */
+private void tryPrepareInputs(AttemptSpecification specification, Reservation reservation, TreeWriter writer)
       throws IOException, InterruptedException {
     List<RemoteTree> inputs = new ArrayList<>();
     Map<Digest, List<WorkerAddress>> earlierConsumers = new HashMap<>();
@@ -159,10 +177,16 @@ final class PrivateDirectory {
       inputs.add(
           handle.hasInnerPath() ? findSubtree(tree, handle.getInnerPath(), reservation) : tree);
     }
+    long measuredBytes = fetcher.fetchListings(inputs, listingBytes, reservation);
+    if (measuredBytes > listingBytes) {
+      // Each level may be larger again, and doubling bounds the number of tries.
+      listingBytes = Math.max(measuredBytes, 2 * listingBytes);
+      return;
+    }
     fetcher.fetchTrees(inputs, earlierConsumers, reservation);
     inputEntries = inputs.stream().map(RemoteTree::entry).toList();
-    return inputEntries;
-  }
+    writeInputs(inputEntries, writer);
+}
 
   private void writeInputs(List<FileEntry> inputs, TreeWriter writer)
       throws IOException, InterruptedException {
@@ -170,7 +194,12 @@ final class PrivateDirectory {
     for (FileEntry input : inputs) {
       copiedBytes += estimateCopyBytes(input);
     }
-    try (SpaceClaim claim = inputSpace.acquireSpace(copiedBytes)) {
+    Optional<SpaceClaim> acquired = inputSpace.acquireSpaceUnlessHeld(copiedBytes);
+    if (acquired.isEmpty()) {
+      awaitedBytes = OptionalLong.of(copiedBytes);
+      return;
+    }
+    try (SpaceClaim claim = acquired.get()) {
       store.getSpace().evictBlobs(0);
       BlobSource blobs =
           (digest, output) -> {
@@ -183,8 +212,9 @@ final class PrivateDirectory {
           writer.clearPath(input.getPath());
         }
         writer.writeTree(input, blobs);
-      }
-    }
+}
+}
+hasInputs = true;
   }
 
   /** A directory counts with the size of its listing, which {@link TreeWriter} also reads. */

@@ -50,7 +50,8 @@ public final class WorkerStorage implements SavedLogFetcher, BackupHost, Closeab
   private final DiskMonitor diskMonitor;
   private final LayerCache layers;
   private final ScratchDirectories scratchDirectories;
-  private final LayerIndex layerIndex = new LayerIndex();
+  private final InputMemory inputMemory = new InputMemory(Runtime.getRuntime().maxMemory() / 3);
+private final LayerIndex layerIndex = new LayerIndex();
   private final DigestCache digests = new DigestCache();
 
   /** Opens the store below {@code dataDirectory}. */
@@ -198,7 +199,11 @@ public final class WorkerStorage implements SavedLogFetcher, BackupHost, Closeab
     return leader;
   }
 
-  LayerCache getLayers() {
+  InputMemory getInputMemory() {
+return inputMemory;
+}
+
+LayerCache getLayers() {
     return layers;
   }
 

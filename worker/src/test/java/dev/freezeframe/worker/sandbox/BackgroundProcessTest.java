@@ -96,20 +96,6 @@ class BackgroundProcessTest {
     }
   }
 
-  /** Is reported as skipped for as long as it fails. See journal/background-processes.md. */
-  @Test
-  void knownIssueDoesNotSucceedBeforeASleepingJobHasWritten() throws Exception {
-    try (var fixture = new LauncherFixture(directory, LauncherKind.SUBREAPER_SIGNAL)) {
-      TestTask task =
-          fixture.launchTask("echo first >output; (sleep 9; echo last >>output) >/dev/null 2>&1 &");
-
-      boolean isRight =
-          !task.waitForExit().equals(new SandboxExit.Exited(0))
-              || Files.readString(task.directory().resolve("output")).equals("first\nlast\n");
-
-      assumeTrue(isRight, "expected failure: the job was killed before its write");
-    }
-  }
 
   /** The cases run concurrently, because each takes one or two grace periods. */
   @Test
