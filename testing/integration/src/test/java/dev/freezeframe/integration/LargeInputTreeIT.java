@@ -15,7 +15,7 @@ import org.junit.jupiter.api.extension.RegisterExtension;
 /** The attempts of a worker share a bounded part of its heap for their input directories. */
 class LargeInputTreeIT {
   private static final int TASK_COUNT = 32;
-  private static final int FILE_COUNT = 20_000;
+  private static final int FILE_COUNT = 30_000;
 
   @RegisterExtension
   static final TestCluster cluster =
@@ -25,7 +25,7 @@ class LargeInputTreeIT {
   void manyTasksReadOneLargeDirectoryInASmallHeap() throws IOException {
     List<String> workers = cluster.listWorkers().stream().map(ClusterNode::id).toList();
     workers.forEach(cluster::terminateNode);
-    cluster.withEnvironment("FREEZEFRAME_JAVA_OPTIONS", "-Xmx96m").start();
+    cluster.withEnvironment("FREEZEFRAME_JAVA_OPTIONS", "-Xmx128m").start();
     TaskProbe probe = cluster.createProbe();
     TestWorkflow workflow = cluster.createWorkflow();
     workflow
