@@ -345,13 +345,14 @@ public final class PinnedBundles implements Closeable {
 
   private long getMemoryBytesPerPin(Digest pinned) {
     return REFERENCE_MEMORY_BYTES
-        + BLOB_MEMORY_BYTES / requireNonNull(pinnedBlobs.get(pinned)).pinCount;
+        + (long) BLOB_MEMORY_BYTES / requireNonNull(pinnedBlobs.get(pinned)).pinCount;
   }
 
   /** A worker that ran out of heap could not start again either, since it would replay the pins. */
   private void checkMemory(String bundleId, Set<Digest> blobs) throws IOException {
     long addedBytes =
-        BLOB_MEMORY_BYTES * blobs.stream().filter(blob -> !pinnedBlobs.containsKey(blob)).count()
+        (long) BLOB_MEMORY_BYTES
+                * blobs.stream().filter(blob -> !pinnedBlobs.containsKey(blob)).count()
             + (long) REFERENCE_MEMORY_BYTES * (blobs.size() - listBlobs(bundleId).size());
     long usedBytes =
         (long) BLOB_MEMORY_BYTES * pinnedBlobs.size() + REFERENCE_MEMORY_BYTES * referenceCount;

@@ -100,8 +100,8 @@ public final class BlobFetcher {
   }
 
   /**
-   * Fetches the listings of the directories in {@code trees}, and returns their total size. It stops
-   * before a level that would exceed {@code maxBytes}, and then returns more than that.
+   * Fetches the listings of the directories in {@code trees}, and returns their total size. It
+   * stops before a level that would exceed {@code maxBytes}, and then returns more than that.
    */
   public long fetchListings(List<RemoteTree> trees, long maxBytes, Reservation reservation)
       throws IOException, InterruptedException {

@@ -120,8 +120,8 @@ class FullDiskIT {
   }
 
   @Test
-@KnownIssue("brief-full-disk-saves-truncated-output")
-void retriesASuccessThatIgnoredAShortageBetweenTwoChecks() {
+  @KnownIssue("brief-full-disk-saves-truncated-output")
+  void retriesASuccessThatIgnoredAShortageBetweenTwoChecks() {
     submitScript(
             """
             [ $FREEZEFRAME_ATTEMPT != 1 ] || python3 -c 'import contextlib, os
@@ -134,7 +134,6 @@ void retriesASuccessThatIgnoredAShortageBetweenTwoChecks() {
             """)
         .waitUntilSucceeded();
 
-    
     assertThat(probe.listStartedAttempts("task")).containsExactly(1, 2);
   }
 

@@ -23,7 +23,8 @@ final class InputMemory {
   }
 
   InputMemory(long heapBytes) {
-    this.capacityKibibytes = Math.clamp((heapBytes / HEAP_BYTES_PER_LISTING_BYTE) >> 10, 1, 1 << 30);
+    this.capacityKibibytes =
+        Math.clamp((heapBytes / HEAP_BYTES_PER_LISTING_BYTE) >> 10, 1, 1 << 30);
     this.freeKibibytes = new Semaphore(capacityKibibytes, /* fair= */ true);
   }
 

@@ -93,7 +93,9 @@ final class InputSpace {
       return claim.get();
     }
 
-    /** Like {@link #acquireSpace}, but returns nothing instead of waiting while the attempt is held. */
+    /**
+     * Like {@link #acquireSpace}, but returns nothing instead of waiting while the attempt is held.
+     */
     Optional<SpaceClaim> acquireSpaceUnlessHeld(long sizeBytes)
         throws IOException, InterruptedException {
       releaseSpace();

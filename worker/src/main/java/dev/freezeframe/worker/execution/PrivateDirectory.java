@@ -48,7 +48,7 @@ final class PrivateDirectory {
   private final BlobStore store;
   private final BlobFetcher fetcher;
   private final InputSpace.Share inputSpace;
-private final InputMemory inputMemory;
+  private final InputMemory inputMemory;
 
   private final Path directory;
   private final PathAliases aliases;
@@ -68,7 +68,7 @@ private final InputMemory inputMemory;
     this.store = storage.getStore();
     this.fetcher = storage.getFetcher();
     this.inputSpace = inputSpace;
-this.inputMemory = storage.getInputMemory();
+    this.inputMemory = storage.getInputMemory();
 
     this.directory = scratchDirectory.resolve(PATH);
     this.aliases = PathAliases.createLinksIn(scratchDirectory.resolve("aliases"));
@@ -160,7 +160,8 @@ this.inputMemory = storage.getInputMemory();
   }
 
   /** Sets {@link #hasInputs}, or else what the next try needs. */
-private void tryPrepareInputs(AttemptSpecification specification, Reservation reservation, TreeWriter writer)
+  private void tryPrepareInputs(
+      AttemptSpecification specification, Reservation reservation, TreeWriter writer)
       throws IOException, InterruptedException {
     List<RemoteTree> inputs = new ArrayList<>();
     Map<Digest, List<WorkerAddress>> earlierConsumers = new HashMap<>();
@@ -186,7 +187,7 @@ private void tryPrepareInputs(AttemptSpecification specification, Reservation re
     fetcher.fetchTrees(inputs, earlierConsumers, reservation);
     inputEntries = inputs.stream().map(RemoteTree::entry).toList();
     writeInputs(inputEntries, writer);
-}
+  }
 
   private void writeInputs(List<FileEntry> inputs, TreeWriter writer)
       throws IOException, InterruptedException {
@@ -212,9 +213,9 @@ private void tryPrepareInputs(AttemptSpecification specification, Reservation re
           writer.clearPath(input.getPath());
         }
         writer.writeTree(input, blobs);
-}
-}
-hasInputs = true;
+      }
+    }
+    hasInputs = true;
   }
 
   /** A directory counts with the size of its listing, which {@link TreeWriter} also reads. */

@@ -51,7 +51,7 @@ public final class WorkerStorage implements SavedLogFetcher, BackupHost, Closeab
   private final LayerCache layers;
   private final ScratchDirectories scratchDirectories;
   private final InputMemory inputMemory = new InputMemory(Runtime.getRuntime().maxMemory() / 3);
-private final LayerIndex layerIndex = new LayerIndex();
+  private final LayerIndex layerIndex = new LayerIndex();
   private final DigestCache digests = new DigestCache();
 
   /** Opens the store below {@code dataDirectory}. */
@@ -200,10 +200,10 @@ private final LayerIndex layerIndex = new LayerIndex();
   }
 
   InputMemory getInputMemory() {
-return inputMemory;
-}
+    return inputMemory;
+  }
 
-LayerCache getLayers() {
+  LayerCache getLayers() {
     return layers;
   }
 

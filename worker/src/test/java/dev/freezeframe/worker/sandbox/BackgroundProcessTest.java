@@ -96,7 +96,6 @@ class BackgroundProcessTest {
     }
   }
 
-
   /** The cases run concurrently, because each takes one or two grace periods. */
   @Test
   void endsOrSaysWhatItWaitsFor() throws Exception {
