@@ -9,6 +9,7 @@ import static org.junit.jupiter.api.Assertions.assertAll;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import dev.freezeframe.worker.disturbance.Disturbance;
+import dev.freezeframe.worker.linux.SchedulingPolicy;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
@@ -62,6 +63,8 @@ class DisturbanceTest {
   @BeforeEach
   void createLauncher(@TempDir Path directory) throws IOException {
     fixture = new LauncherFixture(directory, kind);
+    // Under SCHED_IDLE, a busy machine can turn a short stop into a long one.
+    fixture.policy = SchedulingPolicy.NORMAL;
   }
 
   @Test
