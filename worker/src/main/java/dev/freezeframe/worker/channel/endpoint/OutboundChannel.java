@@ -72,7 +72,10 @@ final class OutboundChannel {
 
   private void sendFreezeNotice() {
     Subscription current = subscription;
-    if (current != null && !current.pull().getCancelled() && !isClosed() && context.hasLease()) {
+    if (current != null
+        && !current.pull().getCancelled()
+        && !(senderFrozen && isClosed())
+        && context.hasLease()) {
       current.origin().sendData(PullAnswers.createFreezeNotice(current.pull(), senderFrozen));
     }
   }
