@@ -97,6 +97,28 @@ class TruthfulFreezeIT {
   }
 
   @Test
+  void taskThatTheWatchdogHasKilledStaysLostWhenItsWorkerReturns() {
+    TestRun run = submitHeartbeatTasks();
+    String worker = run.getTask("a").path("worker").asText();
+    List<String> lostTasks = listTasksOnWorker(run, worker);
+
+    cluster.suspendNode(worker);
+    try {
+      run.pauseThroughApi(Duration.ZERO);
+      run.waitForTaskState("a", "lost");
+    } finally {
+      cluster.resumeNode(worker);
+    }
+    JsonNode status = run.waitUntilFrozen();
+
+    assertThat(status.at("/task_counts/lost").asInt()).isEqualTo(lostTasks.size());
+    assertThat(run.getTask("a").path("state").asText()).isEqualTo("lost");
+    probe.openGate("end");
+    run.resume();
+    run.waitUntilSucceeded();
+  }
+
+  @Test
   void cooperativeTaskIsMissingUntilItReachesASafepoint() {
     probe.addPythonTask(
         workflow,

@@ -173,6 +173,10 @@ public final class Attempt {
 
   public void addToReport(EpochReport.Builder report) {
     freeze.addToReport(report);
+    if (freeze.isAcknowledged()
+        && termination.filter(end -> end.getCause() == Termination.Cause.LOST).isPresent()) {
+      report.getAcknowledgementsBuilder(report.getAcknowledgementsCount() - 1).setLost(true);
+    }
   }
 
   /** Repeats everything that a new session has to learn. */
