@@ -14,9 +14,12 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.regex.Pattern;
 
 /** Checks everything that the coordinator's state machine and the workers assume about a plan. */
 public final class PlanVerifier {
+  private static final Pattern VARIABLE_NAME = Pattern.compile("[A-Za-z_][A-Za-z0-9_]*");
+
   private final WorkflowPlan plan;
 
   private PlanVerifier(WorkflowPlan plan) {
@@ -60,8 +63,10 @@ public final class PlanVerifier {
   /** Throws {@link IllegalArgumentException} if a task cannot have this environment variable. */
   public static void checkVariable(String name, String value) {
     String subject = "environment variable " + Diagnostics.quoteValue(name);
+    // Some shells, such as dash, silently drop every other name from the command's environment.
     checkCondition(
-        !name.isEmpty() && !name.contains("="), subject + " has an empty name or \"=\" in it");
+        VARIABLE_NAME.matcher(name).matches(),
+        subject + " must consist of letters, digits and \"_\", and not start with a digit");
     WorkflowLimits.checkText(subject, name + "=" + value, WorkflowLimits.MAX_VARIABLE_BYTES);
   }
 

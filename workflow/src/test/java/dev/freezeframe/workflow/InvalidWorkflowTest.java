@@ -51,6 +51,7 @@ class InvalidWorkflowTest {
           c: {run: x, resources: {memory: 2G}}   | expected a size such as
           c: {run: x, resources: {pool: link}}   | unknown pool "link"
           c: {run: x, env: {A=B: 1}}             | environment variable "A=B"
+          c: {run: x, env: {log.level: 1}}       | environment variable "log.level"
           c: {run: x]                            | invalid YAML
           """)
   void namesFileLineAndCause(String task, String cause) throws IOException {

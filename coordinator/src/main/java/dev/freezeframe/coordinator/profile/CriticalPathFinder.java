@@ -59,15 +59,20 @@ record CriticalPathFinder(TaskGraph graph, RunSpans spans) {
             });
   }
 
-  List<RunProfile.CriticalTask> describePath(List<Span> path) {
+  /** The time in which the run confirmed its outputs extends the last task's save phase. */
+  List<RunProfile.CriticalTask> describePath(List<Span> path, long confirmationMs) {
     return IntStream.range(0, path.size())
         .mapToObj(
-            index -> describeSpan(path.get(index), index == 0 ? 0 : path.get(index - 1).endMs()))
+            index ->
+                describeSpan(
+                    path.get(index),
+                    index == 0 ? 0 : path.get(index - 1).endMs(),
+                    index == path.size() - 1 ? confirmationMs : 0))
         .toList();
   }
 
   /** Leaves out the time before {@code previousEndMs}, in which a receiver overlaps its sender. */
-  private RunProfile.CriticalTask describeSpan(Span span, long previousEndMs) {
+  private RunProfile.CriticalTask describeSpan(Span span, long previousEndMs, long confirmationMs) {
     long readyMs = spans.computeReadyMs(span);
     long[] phasesMs = {
       span.getQueueMs(readyMs),
@@ -86,11 +91,11 @@ record CriticalPathFinder(TaskGraph graph, RunSpans spans) {
         span.attempt(),
         span.outcome(),
         span.worker().orElse(null),
-        span.endMs(),
+        span.endMs() + confirmationMs,
         Math.max(0, readyMs - previousEndMs),
         phasesMs[0],
         phasesMs[1],
         phasesMs[2],
-        phasesMs[3]);
+        phasesMs[3] + confirmationMs);
   }
 }

@@ -60,8 +60,15 @@ public final class RunProfiler {
             sumExecutions(span -> span.phases().getInputMs()),
             sumExecutions(Span::executionMs),
             sumExecutions(span -> span.phases().getSaveMs())),
-        pathFinder.describePath(criticalPath),
+        pathFinder.describePath(criticalPath, computeConfirmationMs()),
         includesTimeline ? buildTimeline() : null);
+  }
+
+  private long computeConfirmationMs() {
+    boolean hasSucceeded = RunState.valueOf(run.header().getState().name()) == RunState.SUCCEEDED;
+    return hasSucceeded && !criticalPath.isEmpty()
+        ? Math.max(0, durationMs - criticalPath.getLast().endMs())
+        : 0;
   }
 
   /** Returns when each task that has a reused result got it, by task ID. */

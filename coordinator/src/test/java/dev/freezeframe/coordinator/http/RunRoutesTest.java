@@ -25,6 +25,8 @@ import dev.freezeframe.api.task.TaskList;
 import dev.freezeframe.api.task.TaskQuery;
 import dev.freezeframe.api.task.WaitReason;
 import dev.freezeframe.client.FreezeframeClient;
+import dev.freezeframe.protocol.Digest;
+import dev.freezeframe.protocol.FileEntry;
 import dev.freezeframe.protocol.Release;
 import dev.freezeframe.protocol.Requirements;
 import dev.freezeframe.protocol.WorkflowPlan;
@@ -58,6 +60,19 @@ class RunRoutesTest {
         createPlan(createTask("a").addDependencies(1), createTask("b").addDependencies(0));
 
     assertRefused("cycle", () -> client.submitPlan(cycle, null, SubmitOptions.DEFAULT));
+    assertThat(client.listRuns().runs()).isEmpty();
+  }
+
+  @Test
+  void planWithSourcesNeedsAnUpload() {
+    FileEntry source =
+        FileEntry.newBuilder()
+            .setPath("main.c")
+            .setFile(Digest.newBuilder().setSizeBytes(5))
+            .build();
+    WorkflowPlan plan = createPlan(createTask("a").addSources(source));
+
+    assertRefused("their upload", () -> client.submitPlan(plan, null, SubmitOptions.DEFAULT));
     assertThat(client.listRuns().runs()).isEmpty();
   }
 

@@ -254,6 +254,9 @@ class WireFormatTest {
           """
       POST | /pause             | {"expected_epoc": 1}            | 400 | unknown field "expected_epoc"
       POST | /pause             | {"expected_epoch": 1.5}         | 400 | "expected_epoch" must be an integer
+      POST | /pause             | {"expected_epoch": ""}          | 400 | "expected_epoch" must be an integer
+      POST | /pause             | {"expected_epoch": " "}         | 400 | "expected_epoch" must be an integer
+      POST | /restart           | {"task": "a", "dry_run": ""}    | 400 | "dry_run" must be true or false
       POST | /pause             | {"timeout_ms": -1}              | 400 | "timeout_ms" must be from 0
       POST | /pause             | {"reason": "a", "reason": "b"}  | 400 | Duplicate field
       POST | /pause             | {                               | 400 | not valid JSON

@@ -55,7 +55,8 @@ final class SubmitRoute implements RouteGroup {
             exchange,
             plan ->
                 service.submitRun(
-                    WorkflowPlanner.planWorkflow(addEstimates(noCache ? disableCache(plan) : plan)),
+                    WorkflowPlanner.planWorkflow(
+                        addEstimates(checkSources(noCache ? disableCache(plan) : plan, options))),
                     options.toBuilder()
                         .setSubmission(
                             SubmissionIdentity.newBuilder()
@@ -87,6 +88,19 @@ final class SubmitRoute implements RouteGroup {
         });
     exchange.sendJson(
         StatusBuilder.buildSubmissionReply(RunReports.readReport(service, run), false));
+  }
+
+  private static WorkflowPlan checkSources(WorkflowPlan plan, RunCreated options) {
+    if (!options.hasSources()) {
+      for (TaskPlan task : plan.getTasksList()) {
+        if (task.getSourcesCount() > 0) {
+          throw ApiException.createInvalidRequest(
+              "task \"%s\" has sources, so the parameter \"sources\" must name their upload"
+                  .formatted(task.getName()));
+        }
+      }
+    }
+    return plan;
   }
 
   private static void checkRevisable(WorkflowPlan plan) {
