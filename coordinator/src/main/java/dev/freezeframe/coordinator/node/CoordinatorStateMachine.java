@@ -5,23 +5,18 @@ import static java.util.Objects.requireNonNull;
 import dev.freezeframe.coordinator.control.Coordinator;
 import dev.freezeframe.coordinator.raft.ReplicatedStateMachine;
 import dev.freezeframe.coordinator.state.StateSnapshot;
-import dev.freezeframe.protocol.ClusterSnapshot;
 import dev.freezeframe.protocol.ControlThread;
 import dev.freezeframe.protocol.RecordBatch;
-import dev.freezeframe.protocol.RunSnapshot;
 import dev.freezeframe.transport.config.CoordinatorEndpoint;
 import java.io.IOException;
 import java.io.InputStream;
-import java.io.OutputStream;
 import java.nio.ByteBuffer;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
-import java.util.function.Supplier;
 
 /**
  * Parses log entries and snapshots on Raft's apply thread and passes them to the control thread.
@@ -111,20 +106,13 @@ final class CoordinatorStateMachine implements ReplicatedStateMachine {
   public CompletableFuture<SnapshotContent> captureSnapshot() {
     var captured = new CompletableFuture<StateSnapshot>();
     thread.execute(() -> captured.complete(coordinator.takeSnapshot()));
-    return captured.thenApply(snapshot -> output -> writeSnapshot(snapshot, output));
+    return captured.thenApply(snapshot -> output -> SnapshotCodec.writeSnapshot(snapshot, output));
   }
 
   @Override
   public void restoreSnapshot(InputStream input) throws IOException {
-    ClusterSnapshot cluster = ClusterSnapshot.parseDelimitedFrom(input);
-    StateSnapshot.checkFormatVersion(cluster.getFormatVersion());
-    List<Supplier<RunSnapshot>> runs = new ArrayList<>();
-    RunSnapshot.Builder builder = RunSnapshot.newBuilder();
-    while (builder.clear().mergeDelimitedFrom(input)) {
-      RunSnapshot run = builder.build();
-      runs.add(() -> run);
-    }
-    thread.execute(() -> coordinator.restoreSnapshot(new StateSnapshot(cluster, runs)));
+    StateSnapshot snapshot = SnapshotCodec.readSnapshot(input);
+    thread.execute(() -> coordinator.restoreSnapshot(snapshot));
   }
 
   @Override
@@ -134,14 +122,5 @@ final class CoordinatorStateMachine implements ReplicatedStateMachine {
         () -> {
           throw new IllegalStateException(cause.getMessage(), cause);
         });
-  }
-
-  /** Writes one message per run, so that no message approaches protobuf's limit of 2 GiB. */
-  private static void writeSnapshot(StateSnapshot snapshot, OutputStream output)
-      throws IOException {
-    snapshot.cluster().writeDelimitedTo(output);
-    for (Supplier<RunSnapshot> run : snapshot.runs()) {
-      run.get().writeDelimitedTo(output);
-    }
   }
 }
