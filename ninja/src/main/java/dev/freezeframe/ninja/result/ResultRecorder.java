@@ -30,6 +30,7 @@ import java.nio.file.Path;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -37,6 +38,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
 
 /**
@@ -92,8 +94,51 @@ public final class ResultRecorder {
                 throw new UncheckedIOException(e);
               }
             });
+    addTreeCreators(records, results);
     addAncestryHashes(records);
     return records;
+  }
+
+  /**
+   * An edge does not observe its {@link SourceTreeOutputs}. If they are in a directory that another
+   * edge creates, it observes when that one has executed, which may have deleted them.
+   */
+  private void addTreeCreators(
+      Map<String, BuildHistory.NewRecord> records, List<StagedResult> results) throws IOException {
+    Map<String, String> creatorsByPath = new HashMap<>();
+    for (StagedResult staged : results) {
+      String name = staged.result().getTaskName();
+      Optional.ofNullable(records.get(name))
+          .map(BuildHistory.NewRecord::record)
+          .or(() -> history.findRecord(name))
+          .ifPresent(
+              record ->
+                  record
+                      .getSourceTreeOutputsList()
+                      .forEach(path -> creatorsByPath.put(path, name)));
+    }
+    for (StagedResult staged : results) {
+      String name = staged.result().getTaskName();
+      BuildHistory.NewRecord added = records.get(name);
+      if (added == null || staged.result().getSkipped()) {
+        continue;
+      }
+      Set<String> creators = new TreeSet<>();
+      for (String path : added.record().getSourceTreeOutputsList()) {
+        for (Path parent = Path.of(path).getParent(); parent != null; parent = parent.getParent()) {
+          Optional.ofNullable(creatorsByPath.get(parent.toString())).ifPresent(creators::add);
+        }
+      }
+      if (!creators.isEmpty()) {
+        List<Observation> observations = new ArrayList<>(added.observations());
+        for (String creator : creators) {
+          String stamp = observeDeclaredPath(creator).getLast().getPath();
+          observations.add(
+              Observations.observePath(files.getView(), stamp, Observation.Kind.TIMESTAMP));
+        }
+        records.put(name, new BuildHistory.NewRecord(added.record(), observations));
+      }
+    }
   }
 
   private void addAncestryHashes(Map<String, BuildHistory.NewRecord> records) throws IOException {
@@ -157,7 +202,10 @@ public final class ResultRecorder {
           .setRecipeHash(result.getEdge().getRecipeHash())
           .setElapsedMs(result.getElapsedMs())
           .clearGeneratedInputs()
-          .addAllGeneratedInputs(staged.generatedInputs());
+          .addAllGeneratedInputs(
+              staged.depfileInputs().stream()
+                  .filter(input -> graph.findProducer(input).isPresent())
+                  .toList());
     }
     Optional<String> reason = staged.findIrregularity();
     if (reason.isPresent() || staged.observations().isEmpty()) {
@@ -168,6 +216,7 @@ public final class ResultRecorder {
     SourceTreeOutputs sourceOutputs =
         new SourceTreeOutputs(
             edge,
+            staged.depfileInputs(),
             graph.getBuildDirectory(),
             files.getSubmittedView().roots(),
             outputs,

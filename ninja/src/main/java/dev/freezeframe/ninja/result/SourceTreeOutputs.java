@@ -14,11 +14,12 @@ import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * What one edge has created among the sources, such as an extracted archive. As with Ninja, the
  * user may edit those files without making the edge outdated, which would overwrite the edits.
- * Declared inputs and outputs always count.
+ * Declared inputs and outputs always count, and so do the inputs in its depfile.
  */
 final class SourceTreeOutputs {
   /** A build directory with one of these is also the source directory. */
@@ -36,6 +37,7 @@ final class SourceTreeOutputs {
    */
   SourceTreeOutputs(
       BuildEdge edge,
+      List<String> depfileInputs,
       Path buildDirectory,
       FileView files,
       List<FileEntry> outputs,
@@ -72,7 +74,12 @@ final class SourceTreeOutputs {
         }
       }
     }
-    this.inputs = paths.isEmpty() ? Set.of() : resolvePaths(edge.inputs(), buildDirectory);
+    this.inputs =
+        paths.isEmpty()
+            ? Set.of()
+            : resolvePaths(
+                Stream.concat(edge.inputs().stream(), depfileInputs.stream()).toList(),
+                buildDirectory);
   }
 
   /** Such an output was unpacked or copied over {@code found}, and not computed from it. */

@@ -16,13 +16,13 @@ import java.util.Optional;
 /**
  * The result of one task, whose files have been downloaded to a staging directory.
  *
- * @param generatedInputs the inputs in its depfile that have a producer
+ * @param depfileInputs the inputs in its depfile
  * @param observations empty unless the task has executed and all of its reads are known
  */
 public record StagedResult(
     EdgeResult result,
     Path stagingDirectory,
-    List<String> generatedInputs,
+    List<String> depfileInputs,
     Optional<List<Observation>> observations) {
   /** Parses the depfile and the observations of {@code result}, and stages its other files. */
   public static StagedResult stageResult(
@@ -30,17 +30,15 @@ public record StagedResult(
       throws IOException {
     Optional<BuildEdge> edge =
         graph.findProducer(result.getTaskName()).filter(_ -> !result.getSkipped());
-    List<String> generatedInputs = List.of();
+    List<String> depfileInputs = List.of();
     for (int index = 0; index < result.getOutputsCount(); index++) {
       FileEntry output = result.getOutputs(index);
       String name = getFileName(result, Integer.toString(index));
       if (edge.isPresent()
           && output.hasFile()
           && output.getPath().equals(result.getEdge().getDepfile())) {
-        generatedInputs =
-            Depfiles.parseInputs(files.readFile(name).toStringUtf8(), edge.get(), graph).stream()
-                .filter(input -> graph.findProducer(input).isPresent())
-                .toList();
+        depfileInputs =
+            Depfiles.parseInputs(files.readFile(name).toStringUtf8(), edge.get(), graph);
       }
       if (!isDiscardedDepfile(output, result.getEdge())) {
         files.stageFile(name);
@@ -53,7 +51,7 @@ public record StagedResult(
           (_, output) -> files.readFile(getFileName(result, "observations")).writeTo(output);
       observations = Optional.of(reader.loadObservations(result.getObservations(), table));
     }
-    return new StagedResult(result, files.getStagingDirectory(), generatedInputs, observations);
+    return new StagedResult(result, files.getStagingDirectory(), depfileInputs, observations);
   }
 
   static boolean isDiscardedDepfile(FileEntry output, EdgePlan edge) {

@@ -129,6 +129,47 @@ class NinjaRecordsIT {
   }
 
   @Test
+  void depfileInputCountsInADirectoryThatTheEdgeHasCreated() throws IOException {
+    project.writeFile("defaults/limit", "1");
+    project.writeManifest(
+        """
+        build app: sh
+          c = (test -d ../config || cp -r ../defaults ../config) && cp ../config/limit app $
+              && echo app: ../config/limit > app.d
+          depfile = app.d
+        """);
+    project.buildTargets();
+    project.writeFile("config/limit", "2");
+
+    project.buildTargets();
+
+    assertThat(project.resolveOutput("app")).hasContent("2");
+  }
+
+  @Test
+  void edgeAddsItsFileAgainToASourceDirectoryThatAnAncestorHasReplaced() throws IOException {
+    project.writeFile("version", "1");
+    project.writeManifest(
+        """
+        build extracted: sh ../version
+          c = rm -rf ../library && mkdir ../library && cp ../version ../library && touch extracted
+        build updated: sh extracted
+          c = touch updated
+        build patched: sh updated
+          c = echo site > ../library/site && touch patched
+        """);
+    project.buildTargets();
+    assertThat(project.buildTargets()).isEmpty();
+    project.writeFile("version", "2");
+
+    project.buildTargets();
+
+    assertThat(project.directory().resolve("library/site")).hasContent("site");
+    project.writeFile("library/site", "edited");
+    assertThat(project.buildTargets()).isEmpty();
+  }
+
+  @Test
   void skippedEdgeDoesNotAdoptAnOverwriteOfItsOutput() throws IOException {
     String input = "release\n";
     for (String overwrite : List.of("", "echo debug > config;", "")) {
