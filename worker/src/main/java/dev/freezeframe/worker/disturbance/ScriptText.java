@@ -54,9 +54,18 @@ final class ScriptText {
 
   private static final Pattern TRAP_COMMAND = Pattern.compile("\\btrap\\s");
 
-  /** The name can be far from its {@code trap}, after a long action or in a variable. */
+  /**
+   * The name can be in a variable. The number counts only among the conditions of a {@code trap},
+   * which follow its action.
+   */
   private static final Pattern CHILD_SIGNAL =
-      Pattern.compile("(?i:\\b(SIG)?CHLD\\b)|(\\btrap\\s[^\\n]{0,200}|['\"][\\w ]{0,80}) 17\\b");
+      Pattern.compile(
+          """
+          (?i:\\b(SIG)?CHLD\\b)
+          | \\btrap\\s+(--\\s+)?('[^']*+'|"([^"\\\\]++|\\\\(?s:.))*+"|[^\\s;'"]++)++
+            [\\w\\ \\t]{0,200}[\\ \\t]17\\b
+          """,
+          Pattern.COMMENTS);
 
   private static final Pattern PYTHON_IMPORT =
       Pattern.compile("\\bfrom +([\\w.]+) +import\\b|\\bimport +([\\w., ]+)");

@@ -36,12 +36,9 @@ final class StopObservers {
     if ((process.caughtSignals() >>> (SIGCONT - 1) & 1) == 1) {
       return true;
     }
-    if (!process.isParent()) {
-      return false;
-    }
     ProgramKind kind =
         ProgramKind.classifyExecutable(StoppedProcess.readLink(process.pid(), "exe"));
-    return kind == ProgramKind.OTHER || kind == ProgramKind.PYTHON || kind == ProgramKind.SHELL;
+    return kind == ProgramKind.SHELL ? process.isParent() : !kind.ignoresTime();
   }
 
   /** A stop through a cgroup is not {@code signaled}, unless a debugger has joined it. */
@@ -66,6 +63,12 @@ final class StopObservers {
     }
     if (process.hasSignal("SigCgt", SIGCONT) && !process.getKind().ignoresTime()) {
       return describeObserver(process, "handles SIGCONT", /* mayHang= */ false);
+    }
+    if (process.hasSignal("SigBlk", SIGCONT)
+        && !process.getKind().ignoresTime()
+        && acceptsBlockedSignals(process)) {
+      return describeObserver(
+          process, "waits for blocked signals, which include SIGCONT", /* mayHang= */ false);
     }
     return Optional.empty();
   }

@@ -6,10 +6,11 @@ import static java.lang.foreign.ValueLayout.JAVA_LONG;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.util.Optional;
+import java.util.OptionalInt;
 
 /**
  * The ptrace requests of one tracer thread, whose exit kills its tracees. A tracee can be killed at
- * any time, so a request that changes it reports no error, and {@link #tryReap} finds it.
+ * any time, so a request that changes it reports no error, and {@link #findExitSignal} finds it.
  */
 public final class Ptrace {
   /**
@@ -60,10 +61,12 @@ public final class Ptrace {
   /** {@code __WNOTHREAD | __WALL}: any thread that the calling thread traces. */
   private static final int OWN_TRACEES = 0x60000000;
 
+  private static final int EXIT_OPTIONS = WEXITED | WNOHANG | OWN_TRACEES;
   private static final int CLD_EXITED = 1;
   private static final int CLD_DUMPED = 3;
   private static final int SIGNAL_INFO_BYTES = 128;
   private static final int CODE_OFFSET = 8;
+  private static final int STATUS_OFFSET = 24;
 
   private final Arena arena = Arena.ofAuto();
   private final MemorySegment registers = arena.allocate(JAVA_LONG, Registers.COUNT);
@@ -116,18 +119,26 @@ public final class Ptrace {
   }
 
   /**
-   * Returns whether the tracee has exited, and if so passes it to its parent. A child of the worker
-   * is left to the thread that waits for its status.
+   * Returns the signal that has ended the tracee, or 0 if it has exited. One that has already been
+   * reaped counts as killed.
    */
-  public boolean tryReap(int pid, int threadId) {
-    int options = WEXITED | WNOHANG | OWN_TRACEES;
-    if (SystemCall.WAITID.tryInvoke(P_PID, threadId, signalInfo.address(), options | WNOWAIT) < 0) {
-      return true;
+  public OptionalInt findExitSignal(int threadId) {
+    if (SystemCall.WAITID.tryInvoke(P_PID, threadId, signalInfo.address(), EXIT_OPTIONS | WNOWAIT)
+        < 0) {
+      return OptionalInt.of(Signal.KILL.getNumber());
     }
     int code = signalInfo.get(JAVA_INT, CODE_OFFSET);
     if (code < CLD_EXITED || code > CLD_DUMPED) {
-      return false;
+      return OptionalInt.empty();
     }
+    return OptionalInt.of(code == CLD_EXITED ? 0 : signalInfo.get(JAVA_INT, STATUS_OFFSET));
+  }
+
+  /**
+   * Passes a tracee that has ended to its parent. A child of the worker is left to the thread that
+   * waits for its status.
+   */
+  public void reapThread(int pid, int threadId) {
     boolean workerChild =
         threadId == pid
             && new ProcessTable()
@@ -135,9 +146,8 @@ public final class Ptrace {
                 .filter(status -> status.parentPid() == ProcessHandle.current().pid())
                 .isPresent();
     if (!workerChild) {
-      SystemCall.WAITID.tryInvoke(P_PID, threadId, signalInfo.address(), options);
+      SystemCall.WAITID.tryInvoke(P_PID, threadId, signalInfo.address(), EXIT_OPTIONS);
     }
-    return true;
   }
 
   private static boolean sendRequest(int request, int threadId, long data) {

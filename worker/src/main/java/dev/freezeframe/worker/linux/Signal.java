@@ -6,6 +6,8 @@ package dev.freezeframe.worker.linux;
  */
 public enum Signal {
   KILL(9),
+  PIPE(13),
+  CHILD(17),
   CONTINUE(18),
   STOP(19);
 

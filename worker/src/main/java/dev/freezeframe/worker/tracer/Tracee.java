@@ -25,9 +25,11 @@ final class Tracee {
 
   private static final long EAGAIN = -11;
   private static final long EPIPE = -32;
-  private static final int SIGCHLD = 17;
   private static final int CLD_STOPPED = 5;
   private static final int CLD_CONTINUED = 6;
+
+  /** The code of a deferred SIGCHLD that was sent again when the thread was left to a debugger. */
+  private static final int SI_TKILL = -6;
 
   private sealed interface State {}
 
@@ -55,6 +57,11 @@ final class Tracee {
 
   /** Whether the remainder has shown that the call would have ended here in any case. */
   private boolean transferEnded;
+
+  private Optional<String> unfinishedCallName = Optional.empty();
+
+  /** Whether a SIGCHLD has been withheld. It can also stand for the exit of another child. */
+  private boolean childSignalDeferred;
 
   /** {@code thread} must have been seized. */
   Tracee(TaskThread thread, Context context) {
@@ -107,10 +114,21 @@ final class Tracee {
       handleTrap(trap.get());
       return true;
     }
-    if (ptrace.tryReap(thread.pid(), threadId)) {
-      state = new Released();
-    }
+    ptrace.findExitSignal(threadId).ifPresent(this::handleExit);
     return isReleased();
+  }
+
+  /**
+   * No other tracer could attach during the completion. One that tries, such as a leak checker or a
+   * script's debugger, usually does so just before the thread is ended. SIGPIPE is the call's own
+   * result, and SIGKILL is how the worker ends a task.
+   */
+  private void handleExit(int signal) {
+    if (signal != Signal.KILL.getNumber() && signal != Signal.PIPE.getNumber()) {
+      unfinishedCallName.ifPresent(this::reportInterruption);
+    }
+    ptrace.reapThread(thread.pid(), threadId);
+    state = new Released();
   }
 
   private void handleTrap(Trap trap) {
@@ -177,12 +195,16 @@ final class Tracee {
     Optional<CallOutcome.Shortened> call = resolveCall();
     Optional<Registers> original = readRegisters();
     int signal = trap.getDequeuedSignal();
+    unfinishedCallName = call.map(CallOutcome.Shortened::callName);
     if (call.isEmpty() || original.isEmpty()) {
       detach();
+    } else if (reportsStopOfChild(trap)) {
+      childSignalDeferred = true;
+      trapAgain(0);
     } else if (signal != 0 && thread.readStatus(context.table()).hasSignal("SigCgt", signal)) {
       // The handler ends the call, as it would have without the stop unless that has sent its
       // signal.
-      if (isCausedByStop(trap)) {
+      if (signal == Signal.CONTINUE.getNumber()) {
         reportInterruption(call.get().callName());
       }
       detach();
@@ -202,6 +224,9 @@ final class Tracee {
   /** Releases a held thread. */
   void detach() {
     if (state instanceof Held(Trap trap)) {
+      if (childSignalDeferred) {
+        Signal.CHILD.sendToThread(thread.pid(), threadId);
+      }
       state =
           ptrace.tryDetach(threadId, trap.getDequeuedSignal())
               ? new Released()
@@ -215,10 +240,9 @@ final class Tracee {
     ptrace.resumeThread(threadId, signal);
   }
 
-  private static boolean isCausedByStop(Trap trap) {
-    return trap.signal() == Signal.CONTINUE.getNumber()
-        || (trap.signal() == SIGCHLD
-            && (trap.code() == CLD_STOPPED || trap.code() == CLD_CONTINUED));
+  private static boolean reportsStopOfChild(Trap trap) {
+    return trap.getDequeuedSignal() == Signal.CHILD.getNumber()
+        && (trap.code() == CLD_STOPPED || trap.code() == CLD_CONTINUED || trap.code() == SI_TKILL);
   }
 
   private void reportInterruption(String callName) {

@@ -266,6 +266,10 @@ class DisturbanceTest {
     addSignalCase("sh -c 'trap : CONT; sleep 600; :'", ".* handles SIGCONT");
     addCase("plain epoll", ".* was in epoll_p?wait, which a stop interrupts");
     addCase("plain receive_timeout", ".* was in read, which a stop interrupts");
+    addSignalCase("plain sigwait", ".* waits for blocked signals, which include SIGCONT");
+    addSignalCase(
+        "sh -c 'trap \": 1\" 2 1''7; sleep 600 & wait; :'", ".* may have a trap for SIGCHLD");
+    addCase("trap ': 1' EXIT; : \"JDK 17\" -n 17; sleep 600; :", UNDISTURBED);
     addCase("plain low_water_mark", ".* was in read, which a stop interrupts");
     addSignalCase("sh -c 'trap : CHLD; sleep 600 & wait; :'", ".* may have a trap for SIGCHLD");
 

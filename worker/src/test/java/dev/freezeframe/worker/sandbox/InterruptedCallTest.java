@@ -167,6 +167,23 @@ class InterruptedCallTest {
     assertThat(task.waitForOutput()).endsWith("status 137\n");
   }
 
+  /** A sanitizer or a debugger that looks at a blocked thread usually precedes its end. */
+  @Test
+  void threadThatEndsBeforeItsCallIsCompletedDisturbs() throws Exception {
+    TestTask task = fixture.launchTask(program + " write; true");
+    waitForHeartbeatOrExit(task, 1);
+    task.stopSandbox();
+    task.sandbox().thaw();
+    openGate(task, 1);
+
+    sendSignal("TERM", task.listPids().get(1));
+    Files.createFile(task.directory().resolve("gate-2"));
+
+    task.waitForExit();
+    assertThat(task.sandbox().findDisturbance().orElseThrow().message())
+        .endsWith("was in write, which a stop interrupts");
+  }
+
   private TestTask launchCompletingWrite() throws Exception {
     TestTask task = launchBlockedTransfer("write");
     task.stopSandbox();

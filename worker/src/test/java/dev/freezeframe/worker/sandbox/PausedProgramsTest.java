@@ -65,6 +65,8 @@ class PausedProgramsTest {
             "perl -e 'syswrite(STDOUT, q(x) x 1e6)'",
             "bash -c 'printf %1000000s x'",
             "printf %1000000s x",
+            // The stop of its child sends this shell a SIGCHLD, for which it has a handler.
+            "(sleep 600 >/dev/null 2>&1 & echo \"$(seq 100000)\"; kill $!)",
             "unzip -p $INPUT/rows.zip",
             "dd if=$INPUT/rows bs=1M status=none",
             "cat $INPUT/rows",

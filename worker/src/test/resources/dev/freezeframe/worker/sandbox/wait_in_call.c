@@ -41,6 +41,11 @@ int main(int argument_count, char **arguments) {
   } else if (strcmp(mode, "low_water_mark") == 0) {
     setsockopt(sockets[0], SOL_SOCKET, SO_RCVLOWAT, &(int){2}, sizeof(int));
     return write(sockets[1], buffer, 1) < 0 || read(sockets[0], buffer, 2) < 0;
+  } else if (strcmp(mode, "sigwait") == 0) {
+    sigset_t signals;
+    sigfillset(&signals);
+    sigprocmask(SIG_BLOCK, &signals, NULL);
+    sigwait(&signals, &(int){0});
   } else if (strcmp(mode, "trace") == 0) {
     start_child(1);
     wait(NULL);
