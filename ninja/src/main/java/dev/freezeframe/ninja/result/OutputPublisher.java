@@ -309,7 +309,10 @@ public final class OutputPublisher {
   }
 
   private boolean admitChange(LocalChange change, ConflictCheck check) throws IOException {
-    boolean isReplaceable = check.isReplaceable(change, listReplaceableVersions(change));
+    // NinjaLog revises the published log, which therefore differs from every recorded version.
+    boolean isReplaceable =
+        (change.entry().hasFile() && change.getFile().endsWith(".ninja_log"))
+            || check.isReplaceable(change, listReplaceableVersions(change));
     if (!isReplaceable) {
       conflicts.add(change.entry().getPath());
     }

@@ -22,9 +22,13 @@ record CTestCommand(String text, String pattern) {
       Pattern.compile("cd .*? && ((\"[^\"]*/ctest\\d?\"|\\S*/ctest\\d?)( .*)?)");
   private static final Pattern CONFIGURATION = Pattern.compile(" -C (\\S+)$");
 
-  /** With these, the numbers in a listing would select other tests. */
-  private static final Pattern NUMBERING_OPTION =
-      Pattern.compile(" (-I|-U|--tests-information|--union|--rerun-failed|--\\w+-from-file)");
+  /**
+   * With these, the numbers in a listing would select other tests, or each task would replace the
+   * report of the others.
+   */
+  private static final Pattern UNSUPPORTED_OPTION =
+      Pattern.compile(
+          " (-I|-U|--tests-information|--union|--rerun-failed|--\\w+-from-file|--output-junit|--output-log|-O)");
 
   static CTestCommand findCommand(BuildGraph graph, String pattern) {
     Optional<BuildEdge> edge = graph.findProducer("test");
@@ -44,10 +48,12 @@ record CTestCommand(String text, String pattern) {
       throw new InvalidWorkflowException(
           "--test needs a manifest with one default configuration, such as -f build-Debug.ninja");
     }
-    Matcher option = NUMBERING_OPTION.matcher(text.orElse(""));
+    Matcher option = UNSUPPORTED_OPTION.matcher(text.orElse(""));
     if (option.find()) {
       throw new InvalidWorkflowException(
-          "--test does not support " + option.group(1) + " in CMAKE_CTEST_ARGUMENTS");
+          "--test does not support "
+              + option.group(1)
+              + " in CMAKE_CTEST_ARGUMENTS; the target \"test\" runs all tests in one task");
     }
     return new CTestCommand(text.orElse("ctest"), pattern);
   }

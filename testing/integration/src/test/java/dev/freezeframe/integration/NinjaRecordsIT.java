@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.freezeframe.api.run.OnFailure;
 import dev.freezeframe.api.run.SubmitOptions;
+import dev.freezeframe.fixture.KnownIssue;
 import dev.freezeframe.fixture.Polling;
 import dev.freezeframe.fixture.TestCluster;
 import dev.freezeframe.fixture.TestRun;
@@ -167,6 +168,67 @@ class NinjaRecordsIT {
     assertThat(project.directory().resolve("library/site")).hasContent("site");
     project.writeFile("library/site", "edited");
     assertThat(project.buildTargets()).isEmpty();
+  }
+
+  @Test
+  void logThatATaskWritesIsNoConflictForALaterAttempt() throws IOException {
+    project.writeManifest(
+        "build stamp: sh\n  c = printf '1\\t2\\t3\\tstamp\\t%s\\n' $$(date +%N)1 > .ninja_log && touch stamp\n");
+    TestRun run =
+        new TestRun(cluster, project.runNinja().expectSuccess().parseJson().path("run").asText());
+    run.restartThroughApi("stamp");
+
+    project.runNinja("--attach", run.id()).expectSuccess();
+
+    assertThat(project.resolveOutput(".ninja_log")).hasContent("1\t2\t3\tstamp\t0");
+  }
+
+  @Test
+  @KnownIssue("edit-destroyed-after-new-build-directory")
+  void editSurvivesAnEdgeThatHasExtractedOverExistingFilesWithNewTimes() throws IOException {
+    project.writeFile("library/source", "original");
+    project.runScript("tar -cf library.tar library");
+    project.writeManifest(
+        "build stamp: sh ../library.tar\n  c = tar -C .. -xmf ../library.tar && touch stamp\n");
+    project.buildTargets();
+    Path source = project.writeFile("library/source", "edited");
+
+    var _ = project.runNinja();
+
+    assertThat(source).hasContent("edited");
+  }
+
+  @Test
+  @KnownIssue("edit-of-patched-source-fails-every-build")
+  void editOfAPatchedSourceDoesNotRepeatThePatch() throws IOException {
+    project.writeManifest(
+        """
+        build extracted: sh
+          c = mkdir ../library && echo original > ../library/source && touch extracted
+        build patched: sh extracted
+          c = grep original ../library/source && sed -i s/original/patched/ ../library/source && touch patched
+        """);
+    project.buildTargets();
+    Path source = project.writeFile("library/source", "patched and edited");
+
+    project.buildTargets();
+
+    assertThat(source).hasContent("patched and edited");
+  }
+
+  @Test
+  @KnownIssue("install-from-two-build-directories-conflicts")
+  void installReplacesTheNewerFileOfAnotherBuildDirectory() throws IOException {
+    project.writeFile("app", "release");
+    Path installed = project.writeFile("dist/app", "first");
+    project.runScript("touch -d @1 dist/app && touch -d @100 app");
+    project.writeManifest("build install: sh ../app\n  c = cp -p ../app ../dist/app\n");
+    project.buildTargets();
+    Files.writeString(installed, "debug");
+
+    project.buildTargets();
+
+    assertThat(installed).hasContent("release");
   }
 
   @Test

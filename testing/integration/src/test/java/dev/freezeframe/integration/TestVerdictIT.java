@@ -142,6 +142,16 @@ class TestVerdictIT {
   }
 
   @Test
+  void reportThatEachTaskWouldReplaceIsRefused() throws IOException {
+    configureCmake(
+        "Ninja", "set(CMAKE_CTEST_ARGUMENTS --output-junit junit.xml)\nadd_test(a true)");
+
+    CommandResult refusal = project.runNinja("--test").expectExitCode(2);
+
+    assertThat(refusal.stdout() + refusal.stderr()).contains("does not support --output-junit");
+  }
+
+  @Test
   void fixtureMayLeaveAProcessWithTheLogOfCtest() throws IOException {
     configureCmake("Ninja", "add_test(server sh -c \"sleep 600 </dev/null >/dev/null 2>&1 &\")");
 
