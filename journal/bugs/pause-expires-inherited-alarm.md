@@ -4,7 +4,7 @@
 
 **Cause.** An alarm was suspected only in a program that imports `alarm` or handles SIGALRM.
 
-**Fix.** At the thaw, a pending SIGALRM or the death of any stopped process disturbs. So does the end of the command by SIGALRM after a stop. A shell whose script starts a script with `alarm` and `exec` counts as a clock reader.
+**Fix.** At the thaw, a pending SIGALRM or the death of any process in a frozen cgroup disturbs. Counting deaths under SIGSTOP too was wrong: it reran a task whose `sleep` a foreign SIGCONT had let finish. So does the end of the command by SIGALRM after a stop. A shell whose script starts a script with `alarm` and `exec` counts as a clock reader.
 
 **Test.** `DisturbanceTest#alarmOfAnyProgramDisturbsEvenAfterADebuggerHasAttached`.
 

@@ -13,13 +13,17 @@ final class Alarms {
 
   private Alarms() {}
 
-  /** A fatal signal stays pending under SIGSTOP, and kills a process in a frozen cgroup. */
-  static Optional<String> findExpiredAlarm(Map<Integer, String> stoppedProcesses) {
+  /**
+   * A fatal signal kills a process in a frozen cgroup. Under SIGSTOP it stays pending, so a process
+   * that has ended there was killed or continued by something other than a timer.
+   */
+  static Optional<String> findExpiredAlarm(
+      Map<Integer, String> stoppedProcesses, boolean usesCgroup) {
     var table = new ProcessTable();
     for (Map.Entry<Integer, String> entry : stoppedProcesses.entrySet()) {
       var process =
           new StoppedProcess(entry.getKey(), table, System.nanoTime(), /* stopConfirmed= */ true);
-      if (!process.isAlive()) {
+      if (usesCgroup && !process.isAlive()) {
         return Optional.of(entry.getValue() + " ended during the stop");
       }
       if (process.hasSignal("ShdPnd", SIGALRM)) {

@@ -41,6 +41,7 @@ public final class DisturbanceDetector {
   /** A stop that has not ended. */
   private static final class Stop {
     final long startNanos = System.nanoTime();
+    boolean usesCgroup;
     boolean signaled;
     boolean confirmed;
     boolean needsReinspection;
@@ -96,6 +97,7 @@ public final class DisturbanceDetector {
     if (currentStop.isEmpty()) {
       checkTimerExpiry();
       currentStop = Optional.of(new Stop());
+      currentStop.get().usesCgroup = !signaled;
     }
     currentStop.get().signaled |= signaled;
   }
@@ -164,7 +166,7 @@ public final class DisturbanceDetector {
         .observer()
         .or(
             () ->
-                Alarms.findExpiredAlarm(findings.stoppedProcesses())
+                Alarms.findExpiredAlarm(findings.stoppedProcesses(), stop.usesCgroup)
                     .map(alarm -> new Observer(alarm, /* mayHang= */ true)))
         .ifPresent(
             observer -> {
