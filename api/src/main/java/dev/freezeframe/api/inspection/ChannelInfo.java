@@ -2,7 +2,7 @@ package dev.freezeframe.api.inspection;
 
 import org.jspecify.annotations.Nullable;
 
-/** The counters of one channel. A counter is null if it depends on an unavailable part. */
+/** The counters of one channel. A counter is null if its attempt is unavailable or was stopped. */
 public record ChannelInfo(
     String sender,
     int senderAttempt,

@@ -6,7 +6,11 @@ import java.util.Optional;
 
 /** One channel in a cut. A counter is empty if its side's part is unavailable. */
 record ChannelState(
-    int sender, int receiver, Optional<Long> sentCount, Optional<Long> receivedCount) {
+    int sender,
+    int senderAttempt,
+    int receiver,
+    Optional<Long> sentCount,
+    Optional<Long> receivedCount) {
   /** Live counters are read at different instants, so their difference can be negative. */
   Optional<Long> getInFlightCount() {
     return sentCount.flatMap(sent -> receivedCount.map(received -> Math.max(0, sent - received)));
@@ -20,7 +24,7 @@ record ChannelState(
             count ->
                 new MessageRange(
                     cut.getTaskName(sender),
-                    cut.getAttempt(sender).getNumber(),
+                    senderAttempt,
                     cut.getTaskName(receiver),
                     1,
                     count,
@@ -32,7 +36,7 @@ record ChannelState(
   ChannelInfo toInfo(RunCut cut) {
     return new ChannelInfo(
         cut.getTaskName(sender),
-        cut.getAttempt(sender).getNumber(),
+        senderAttempt,
         cut.getTaskName(receiver),
         cut.getAttempt(receiver).getNumber(),
         sentCount.orElse(null),

@@ -1,5 +1,6 @@
 package dev.freezeframe.coordinator.inspection;
 
+import dev.freezeframe.coordinator.state.RunStates;
 import dev.freezeframe.coordinator.state.TaskGraph;
 import dev.freezeframe.protocol.ChannelEnds;
 import dev.freezeframe.protocol.EndpointState;
@@ -45,12 +46,34 @@ final class ChannelTable {
   ChannelState getChannel(ChannelEnds ends) {
     int sender = ends.getSender();
     int receiver = ends.getReceiver();
+    Optional<InboundState> stoppedSender = findStoppedSender(sender, receiver);
+    if (stoppedSender.isPresent()) {
+      InboundState inbound = stoppedSender.get();
+      return new ChannelState(
+          sender,
+          inbound.getSenderAttempt(),
+          receiver,
+          Optional.empty(),
+          Optional.of(inbound.getReceivedCount()));
+    }
     return new ChannelState(
         sender,
+        cut.getAttempt(sender).getNumber(),
         receiver,
         findCounters(sender).map(counters -> counters.sentByReceiver().getOrDefault(receiver, 0L)),
         findCounters(receiver)
             .map(counters -> counters.receivedBySender().getOrDefault(sender, 0L)));
+  }
+
+  /** Returns what {@code receiver} has received from an attempt that the run's end has stopped. */
+  private Optional<InboundState> findStoppedSender(int sender, int receiver) {
+    if (!RunStates.isFinished(cut.run().header()) || cut.getAttempt(sender).hasResult()) {
+      return Optional.empty();
+    }
+    return cut.findEndpoint(receiver).stream()
+        .flatMap(endpoint -> endpoint.getInboundList().stream())
+        .filter(inbound -> inbound.getSender() == sender && inbound.getReceivedCount() > 0)
+        .findFirst();
   }
 
   private Optional<Counters> findCounters(int task) {
