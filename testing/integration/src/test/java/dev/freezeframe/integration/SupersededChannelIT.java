@@ -52,8 +52,8 @@ class SupersededChannelIT {
 
     cluster.killNode(senderWorker);
 
-    assertThat(run.readResource("messages?sender=sender&receiver=receiver").path("messages"))
-        .hasSize(5);
+    JsonNode page = run.runCommand("messages", "sender", "receiver").parseJson();
+    assertThat(page.path("messages")).hasSize(5);
   }
 
   private TestRun submitChannel(String receiverEnd) {
