@@ -4,13 +4,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.freezeframe.fixture.KnownIssue;
 import dev.freezeframe.fixture.TaskProbe;
+import dev.freezeframe.fixture.TemporaryCgroup;
 import dev.freezeframe.fixture.TestCluster;
 import dev.freezeframe.fixture.TestRun;
 import dev.freezeframe.fixture.TestWorkflow;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 
-/** What a task sees while the worker completes a system call that a pause has shortened. */
+/** A task's own tracer competes with the one that examines and completes its system calls. */
 class CompletedCallIT {
   @RegisterExtension static final TestCluster cluster = new TestCluster("--workers", 2);
 
@@ -35,5 +36,31 @@ class CompletedCallIT {
 
     run.waitUntilSucceeded();
     assertThat(run.readArtifact("stack")).contains("#0");
+  }
+
+  @Test
+  @KnownIssue("cgroup-pause-reruns-traced-task")
+  void cgroupPauseDoesNotRerunATaskThatTracesItself() throws Exception {
+    try (TemporaryCgroup cgroup = TemporaryCgroup.createOrSkipTest();
+        TestCluster cgroupCluster =
+            new TestCluster("--workers", 2, "--cgroup-directory", cgroup.path()).start()) {
+      TaskProbe probe = cgroupCluster.createProbe();
+      TestWorkflow workflow = cgroupCluster.createWorkflow();
+      // The open of the FIFO restarts, but the worker cannot read the registers that prove it.
+      String script =
+          """
+          mkfifo pipe; strace -o /dev/null cat pipe &
+          sleep 1; echo >>$PROBE/blocked; wait_for_gate end; echo >pipe; wait
+          """;
+      workflow.addTask("traced", probe.createCommand(script));
+      TestRun run = workflow.submit();
+      probe.waitForLines("blocked", 1);
+
+      run.pauseThroughApi();
+      run.resumeThroughApi();
+      probe.openGate("end");
+
+      assertThat(run.waitUntilSucceeded().path("extra_retries")).isEmpty();
+    }
   }
 }

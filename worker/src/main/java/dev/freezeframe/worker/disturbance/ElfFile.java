@@ -15,13 +15,17 @@ import java.util.Optional;
  * The names in a 64-bit little-endian ELF file, as elf(5) describes it.
  *
  * @param importedSymbols the undefined dynamic symbols, of which a static executable has none
+ * @param libraryNames the libraries that the file needs
  */
-record ElfFile(List<String> sectionNames, List<String> importedSymbols) {
+record ElfFile(List<String> sectionNames, List<String> importedSymbols, List<String> libraryNames) {
   private static final int MAGIC = 0x464c457f;
   private static final short CLASS_64_LITTLE_ENDIAN = 0x0102;
   private static final int HEADER_BYTES = 64;
   private static final int SECTION_HEADER_BYTES = 64;
   private static final int SYMBOL_BYTES = 24;
+  private static final int DYNAMIC_ENTRY_BYTES = 16;
+  private static final int DT_NEEDED = 1;
+  private static final int SHT_DYNAMIC = 6;
   private static final int SHT_DYNSYM = 11;
   private static final int MAX_SECTION_BYTES = 16 << 20;
 
@@ -39,7 +43,8 @@ record ElfFile(List<String> sectionNames, List<String> importedSymbols) {
       return Optional.of(
           new ElfFile(
               sections.stream().map(section -> getString(names, section.nameOffset())).toList(),
-              readImports(file, sections)));
+              readImports(file, sections),
+              readLibraryNames(file, sections)));
     } catch (IOException | IndexOutOfBoundsException _) {
       return Optional.empty();
     }
@@ -82,6 +87,23 @@ record ElfFile(List<String> sectionNames, List<String> importedSymbols) {
       }
     }
     return imports;
+  }
+
+  private static List<String> readLibraryNames(FileChannel file, List<Section> sections)
+      throws IOException {
+    List<String> libraryNames = new ArrayList<>();
+    for (Section section : sections) {
+      if (section.type() == SHT_DYNAMIC) {
+        ByteBuffer entries = readSection(file, section);
+        ByteBuffer names = readSection(file, sections.get(section.link()));
+        for (int start = 0; start < entries.limit(); start += DYNAMIC_ENTRY_BYTES) {
+          if (entries.getLong(start) == DT_NEEDED) {
+            libraryNames.add(getString(names, entries.getInt(start + Long.BYTES)));
+          }
+        }
+      }
+    }
+    return libraryNames;
   }
 
   private static ByteBuffer readSection(FileChannel file, Section section) throws IOException {

@@ -87,7 +87,8 @@ final class HelperPrograms {
       return countReads(arguments.stream().dropWhile(WRAPPER_ARGUMENT.asMatchPredicate()).toList());
     }
     return switch (ProgramKind.classifyExecutable(name.contains("/") ? name : "/usr/bin/" + name)) {
-      case BUILD_TOOL, UTILITY, AWK, TIMEOUT -> 0;
+      case BUILD_TOOL, UTILITY, TIMEOUT -> 0;
+      case AWK -> countAwkReads(arguments);
       case CMAKE -> arguments.contains("-E") || arguments.contains("--build") ? 0 : 1;
       case SHELL -> readArgumentScript(arguments).map(this::countShellReads).orElse(1);
       case PYTHON -> readArgumentScript(arguments).map(HelperPrograms::countPythonReads).orElse(1);
@@ -99,8 +100,7 @@ final class HelperPrograms {
   private int countProgramReads(String path) {
     Optional<NativeFile> executable = NativeFile.readFile(shell.resolvePath(path));
     if (executable.isPresent()) {
-      NativeFile file = executable.get();
-      return file.hasImports() && !file.isGoProgram() && file.clockFunction().isEmpty() ? 0 : 1;
+      return NativeCode.isClockFree(executable.get()) ? 0 : 1;
     }
     return shell.readScript(path).map(this::countScriptReads).orElse(1);
   }
@@ -124,6 +124,24 @@ final class HelperPrograms {
             && listCommands(List.of(script)).stream()
                 .allMatch(command -> countReads(command.words()) == 0);
     return clockFree ? 0 : 1;
+  }
+
+  /** A program in the arguments is part of the shell's script, which has been searched. */
+  private int countAwkReads(List<String> arguments) {
+    for (int index = 0; index < arguments.size(); index++) {
+      String argument = arguments.get(index);
+      if (argument.startsWith("-f")) {
+        boolean separate = argument.equals("-f") && index + 1 < arguments.size();
+        String path = separate ? arguments.get(index + 1) : argument.substring("-f".length());
+        if (shell
+            .readScript(expandWord(path))
+            .filter(text -> new ScriptText(text).findShellClockUse().equals(ClockUse.NONE))
+            .isEmpty()) {
+          return 1;
+        }
+      }
+    }
+    return 0;
   }
 
   private static int countPythonReads(ScriptText script) {

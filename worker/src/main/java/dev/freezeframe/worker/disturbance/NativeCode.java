@@ -28,6 +28,15 @@ final class NativeCode {
         .orElse(ClockUse.NONE);
   }
 
+  /** Judges a program that is not running, so that only the names of its libraries are known. */
+  static boolean isClockFree(NativeFile executable) {
+    return executable.hasImports()
+        && !executable.isGoProgram()
+        && executable.clockFunction().isEmpty()
+        && executable.libraryNames().stream()
+            .allMatch(name -> RUNTIME_LIBRARY.matcher("/" + name).matches());
+  }
+
   private static Optional<String> findClockLibrary(StoppedProcess process) {
     return listLibraries(process).stream()
         .filter(path -> !RUNTIME_LIBRARY.matcher(path).matches())

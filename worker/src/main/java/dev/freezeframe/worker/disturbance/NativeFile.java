@@ -16,7 +16,11 @@ import java.util.regex.Pattern;
  * @param clockFunction an imported function through which it may read a clock
  */
 record NativeFile(
-    boolean isGoProgram, boolean hasImports, Optional<String> clockFunction, boolean importsAlarm) {
+    boolean isGoProgram,
+    boolean hasImports,
+    Optional<String> clockFunction,
+    boolean importsAlarm,
+    List<String> libraryNames) {
   /** Functions that read a clock, arm a timer, or can call any function that does. */
   private static final Pattern CLOCK_FUNCTION =
       Pattern.compile(
@@ -55,6 +59,7 @@ record NativeFile(
         file.isGoProgram(),
         !imports.isEmpty(),
         imports.stream().filter(CLOCK_FUNCTION.asMatchPredicate()).findFirst(),
-        imports.stream().anyMatch(ALARM_FUNCTION.asMatchPredicate()));
+        imports.stream().anyMatch(ALARM_FUNCTION.asMatchPredicate()),
+        file.libraryNames());
   }
 }

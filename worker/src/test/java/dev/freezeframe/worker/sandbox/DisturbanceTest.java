@@ -54,7 +54,9 @@ class DisturbanceTest {
     }
     String script =
         "cc wait_in_call.c -o plain && cc -DWITH_TIMERS wait_in_call.c -o timed"
-            + " && cc -static wait_in_call.c -o static";
+            + " && cc -static wait_in_call.c -o static"
+            + " && cc -shared -fPIC -DWITH_TIMERS wait_in_call.c -o libtimed.so"
+            + " && cc -L. -ltimed -Wl,-rpath,$PWD -o linked";
     var compiler = new ProcessBuilder("sh", "-c", script).directory(programDirectory.toFile());
     compiler.environment().put("PATH", "/usr/bin:/bin");
     assertThat(compiler.inheritIO().start().waitFor()).isZero();
@@ -112,6 +114,11 @@ class DisturbanceTest {
     addCase(
         "printf 'd%s' ate >helper; while sh helper; do sleep 600; done",
         ".* may take a deadline from its command 'sh helper'");
+    addCase("while sleep 600; do linked; done", ".* its command 'linked'");
+    addCase(
+        "printf 'BEGIN { print sys%s() }' time >now; while sleep 600; do awk -f now; done",
+        ".* its command 'awk -f now'");
+    addCase("while sleep 600; do plain; done", UNDISTURBED);
     addCase("echo 'seq 1' >helper; while sh helper; do sleep 600; done", UNDISTURBED);
     addCase("printf 'd%s' ate >helper; sh helper; sleep 600", UNDISTURBED);
     TestTask loggedDate = fixture.launchTask("date; touch started; sleep 600; :");
