@@ -5,6 +5,7 @@ import static dev.freezeframe.fixture.Polling.waitForValue;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import dev.freezeframe.fixture.KnownIssue;
 import dev.freezeframe.fixture.TaskProbe;
 import dev.freezeframe.fixture.TestCluster;
 import dev.freezeframe.fixture.TestRun;
@@ -132,8 +133,8 @@ class DisturbedAttemptIT {
     assertCompleteAfterReruns(run, 1);
   }
 
-  @Test
-  void disturbedSenderNeitherFailsItsReceiverNorWaitsForIt() {
+  /** Any stop makes the first attempt send a message on which its receiver fails. */
+  private TestRun submitSensitiveSender() {
     probe
         .addPythonTask(
             workflow,
@@ -150,7 +151,12 @@ class DisturbedAttemptIT {
     probe.addPythonTask(
         workflow, "receiver", "assert freezeframe.connect().receive().payload == b'passed'");
     probe.openGate("end-2");
-    TestRun run = workflow.submit();
+    return workflow.submit();
+  }
+
+  @Test
+  void disturbedSenderNeitherFailsItsReceiverNorWaitsForIt() {
+    TestRun run = submitSensitiveSender();
 
     pauseAndResume(run, 1);
 
@@ -201,6 +207,94 @@ class DisturbedAttemptIT {
 
     run.waitUntilSucceeded();
     assertThat(probe.listStartedAttempts("test")).containsExactly(1, 2);
+  }
+
+  @Test
+  @KnownIssue("subsecond-pauses-miss-deadline")
+  void subsecondPausesChangeNoResult() throws InterruptedException {
+    addDeadlineTask("time.monotonic()");
+    TestRun run = workflow.submit();
+    probe.waitForLines("ready", 1);
+
+    for (int index = 0; index < 7; index++) {
+      holdPause(run, Duration.ofMillis(500));
+    }
+
+    assertDeadlineIsMet(run);
+  }
+
+  @Test
+  @KnownIssue("pause-misses-deadline-from-python-helper")
+  void pauseChangesNoResultThroughAHelperOfAPythonScript() throws InterruptedException {
+    addDeadlineTask("int(os.popen('date +%s').read())");
+    TestRun run = workflow.submit();
+    probe.waitForLines("ready", 1);
+
+    holdPause(run, Duration.ofSeconds(4));
+
+    assertDeadlineIsMet(run);
+  }
+
+  @Test
+  @KnownIssue("pause-advances-alarm-of-compiled-wrapper")
+  void pauseChangesNoResultThroughAnAlarmThatExpiresAfterTheResume() throws InterruptedException {
+    workflow.writeSource(
+        "wrapper.c",
+        "#include <unistd.h>\nint main(int count, char **words) { alarm(8); execvp(words[1], words + 1); }");
+    workflow.writeSource(
+        "work", ". $PROBE/library.sh; echo >>$PROBE/ready; wait_for_gate end; echo complete");
+    String script =
+        "cc wrapper.c; if [ $FREEZEFRAME_ATTEMPT = 1 ]; then ./a.out sh work; else echo complete; fi | cat >result";
+    workflow
+        .addTask("test", probe.createCommand(script))
+        .inputs("wrapper.c", "work")
+        .outputs("result");
+    TestRun run = workflow.submit();
+    probe.waitForLines("ready", 1);
+
+    holdPause(run, Duration.ofSeconds(3));
+
+    run.waitUntilSucceeded();
+    assertThat(run.readArtifact("result")).isEqualTo("complete\n");
+  }
+
+  @Test
+  @KnownIssue("debugged-sender-fails-receiver")
+  void disturbedSenderWithASafepointBreakpointFailsNoReceiver() {
+    TestRun run = submitSensitiveSender();
+    run.runJson("break", "sender", "--at", "safepoint:unreached");
+
+    pauseAndResume(run, 1);
+
+    run.waitUntilSucceeded();
+  }
+
+  /** The first attempt has a deadline of 3 s on {@code clockExpression}. */
+  private void addDeadlineTask(String clockExpression) {
+    probe
+        .addPythonTask(
+            workflow,
+            "test",
+            """
+            deadline = CLOCK + 3
+            append_line("ready", "")
+            wait_for_gate("end")
+            open("result", "w").write("complete" if attempt > 1 or CLOCK < deadline else "truncated")
+            """
+                .replace("CLOCK", clockExpression))
+        .outputs("result");
+  }
+
+  private void assertDeadlineIsMet(TestRun run) {
+    probe.openGate("end");
+    run.waitUntilSucceeded();
+    assertThat(run.readArtifact("result")).isEqualTo("complete");
+  }
+
+  private static void holdPause(TestRun run, Duration length) throws InterruptedException {
+    run.pauseThroughApi();
+    Thread.sleep(length);
+    run.resumeThroughApi();
   }
 
   private TestWorkflow.TaskBuilder addSensitiveTask(String reaction) {
