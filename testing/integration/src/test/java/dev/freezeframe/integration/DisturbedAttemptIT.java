@@ -269,6 +269,54 @@ class DisturbedAttemptIT {
     run.waitUntilSucceeded();
   }
 
+  @Test
+  @KnownIssue("stall-expires-timeout-in-script-file")
+  void stallChangesNoResultThroughATimeoutInAScriptFile() {
+    workflow.writeSource(
+        "work",
+        """
+        . $PROBE/library.sh
+        wait_for_gate call
+        if [ $FREEZEFRAME_ATTEMPT != 1 ] || timeout 3 python3 -c 'import freezeframe; freezeframe.connect()'
+        then echo complete; else echo truncated; fi >result
+        echo >>$PROBE/ended
+        """);
+    workflow.addTask("test", probe.createCommand("sh work")).inputs("work").outputs("result");
+    TestRun run = workflow.submit();
+    probe.waitForStart("test");
+
+    List<String> workerIds = cluster.listWorkers().stream().map(node -> node.id()).toList();
+    workerIds.forEach(cluster::suspendNode);
+    try {
+      probe.openGate("call");
+      probe.waitForLines("ended", 1);
+    } finally {
+      workerIds.forEach(cluster::resumeNode);
+    }
+
+    run.waitUntilSucceeded();
+    assertThat(run.readArtifact("result")).isEqualTo("complete\n");
+  }
+
+  @Test
+  @KnownIssue("fourth-attempt-skips-safepoint-breakpoints")
+  void attemptThatDefersPausesHitsASafepointBreakpoint() {
+    String safepoint =
+        "; python3 -c \"import freezeframe; freezeframe.connect().safepoint('row')\"";
+    workflow.addTask("test", probe.createCommand(createSensitiveScript("exit") + safepoint));
+    TestRun run = workflow.submit();
+    for (int attempt = 1; attempt <= 3; attempt++) {
+      pauseAndResume(run, attempt);
+    }
+    probe.waitForLines("ready", 4);
+    run.runJson("break", "test", "--at", "safepoint:row");
+
+    probe.openGate("end");
+
+    run.waitUntilFrozen();
+    assertThat(formatRows(run.getStatus().path("breakpoint_hits"), "task")).containsExactly("test");
+  }
+
   /** The first attempt has a deadline of 3 s on {@code clockExpression}. */
   private void addDeadlineTask(String clockExpression) {
     probe
