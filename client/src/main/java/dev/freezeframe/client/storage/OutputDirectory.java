@@ -25,7 +25,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Moves staged outputs into an output directory, which it locks until it is closed. Everything old
  * leaves before anything new arrives, so outputs are never mixed. A failed publication is undone,
- * and the next instance finishes one whose process was killed. Not thread-safe.
+ * and the next one first finishes one whose process was killed. Not thread-safe.
  */
 final class OutputDirectory implements Closeable {
   /**
@@ -38,6 +38,9 @@ final class OutputDirectory implements Closeable {
   private final Path recordDirectory;
   private Path root;
   private @Nullable DownloadLock lock;
+
+  /** The staging directories of killed publications, which a failed download leaves as they are. */
+  private final List<StagingDirectory> killedPublications = new ArrayList<>();
 
   /** What the publications that this instance has finished for others have displaced. */
   private final List<Path> inheritedBackups = new ArrayList<>();
@@ -66,6 +69,17 @@ final class OutputDirectory implements Closeable {
    * @param isComplete whether these are all outputs of {@code run}, so that any other is stale
    */
   Publication publishOutputs(
+      String run, StagingDirectory staging, Set<String> paths, boolean isComplete)
+      throws IOException {
+    while (!killedPublications.isEmpty()) {
+      try (StagingDirectory abandoned = killedPublications.removeFirst()) {
+        finishPublication(abandoned);
+      }
+    }
+    return replaceOutputs(run, staging, paths, isComplete);
+  }
+
+  private Publication replaceOutputs(
       String run, StagingDirectory staging, Set<String> paths, boolean isComplete)
       throws IOException {
     Map<String, Output> oldOutputs = DownloadRecord.readOutputs(getRecordFile());
@@ -146,8 +160,10 @@ final class OutputDirectory implements Closeable {
     lock = new DownloadLock(root);
     try {
       for (StagingDirectory abandoned : StagingDirectory.listDirectories(root)) {
-        try (abandoned) {
-          finishPublication(abandoned);
+        if (abandoned.readPendingPublication().isPresent()) {
+          killedPublications.add(abandoned);
+        } else {
+          abandoned.close();
         }
       }
     } catch (IOException | RuntimeException e) {
@@ -161,17 +177,14 @@ final class OutputDirectory implements Closeable {
   }
 
   private void finishPublication(StagingDirectory abandoned) throws IOException {
-    PendingPublication pending = abandoned.readPendingPublication().orElse(null);
-    if (pending == null) {
-      return;
-    }
+    PendingPublication pending = abandoned.readPendingPublication().orElseThrow();
     Set<String> remainingPaths =
         pending.paths().stream()
             .filter(path -> hasEntry(abandoned.getPath(), path))
             .collect(Collectors.toSet());
     // Once an output has arrived, all stale ones have left.
     boolean withdrawsStaleOutputs = pending.isComplete() && remainingPaths.equals(pending.paths());
-    publishOutputs(pending.run(), abandoned, remainingPaths, withdrawsStaleOutputs)
+    replaceOutputs(pending.run(), abandoned, remainingPaths, withdrawsStaleOutputs)
         .backupDirectory()
         .ifPresent(inheritedBackups::add);
     BackupDirectory backup = new BackupDirectory(root, pending);

@@ -122,7 +122,14 @@ class OutputDirectoryTest {
           (index < 2 ? backup : root).resolve(name));
     }
 
+    var filesAfterKill = listFiles(root);
     new OutputDirectory(root, recordDirectory).close();
+    assertThat(listFiles(root)).as("after a failed download").isEqualTo(filesAfterKill);
+
+    try (OutputDirectory target = new OutputDirectory(root, recordDirectory);
+        StagingDirectory empty = target.createStagingDirectory()) {
+      var _ = target.publishOutputs("r-3", empty, Set.of(), false);
+    }
 
     assertThat(listFiles(root)).containsExactly("a=r-2", "b=r-2");
   }

@@ -62,6 +62,9 @@ public final class Scheduler implements StateListener, SessionListener {
   /** A worker that has lost an attempt to its own error is avoided for this long. */
   private static final Duration FAILED_WORKER_AVOIDANCE = Duration.ofMinutes(1);
 
+  private static final long MIN_FAILED_WORKER_BACKOFF_MS = 250;
+  private static final int MAX_BACKOFF_DOUBLINGS = 5;
+
   /** A run's queues that may still yield a placement in this pass. */
   private final class Candidate {
     final RunSchedule schedule;
@@ -224,6 +227,13 @@ public final class Scheduler implements StateListener, SessionListener {
       workers.changeRecentFailureCount(WorkerId.of(worker), 1);
       scheduleBeforePass(
           FAILED_WORKER_AVOIDANCE, () -> workers.changeRecentFailureCount(WorkerId.of(worker), -1));
+      // Without a delay, a brief fault would use up the task's retries.
+      long backoffMs =
+          MIN_FAILED_WORKER_BACKOFF_MS
+              << Math.min(run.getTask(task).getLostAttemptCount(), MAX_BACKOFF_DOUBLINGS);
+      workers.changeBackoffCount(WorkerId.of(worker), 1);
+      scheduleBeforePass(
+          Duration.ofMillis(backoffMs), () -> workers.changeBackoffCount(WorkerId.of(worker), -1));
     }
     if (run.getGraph().hasQueueableTasks()
         && finished.getResult().getTermination().getCause() == Termination.Cause.SUCCESS

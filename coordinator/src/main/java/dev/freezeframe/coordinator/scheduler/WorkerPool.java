@@ -73,6 +73,9 @@ final class WorkerPool {
     boolean isLowOnDiskSpace;
     int recentFailureCount;
 
+    /** While it is positive, the worker gets no task, even one that no other worker can run. */
+    int backoffCount;
+
     /** The requirements of the task for which capacity accumulates. See {@link WorkerClaims}. */
     Optional<Requirements> claim = Optional.empty();
 
@@ -177,6 +180,12 @@ final class WorkerPool {
     updateAvoidance(load);
   }
 
+  void changeBackoffCount(WorkerId worker, int change) {
+    Load load = getLoad(worker);
+    load.backoffCount += change;
+    reconsiderWorkers(load);
+  }
+
   private boolean updateAvoidance(Load load) {
     boolean changed =
         (load.isLowOnDiskSpace || load.recentFailureCount > 0)
@@ -195,7 +204,9 @@ final class WorkerPool {
   }
 
   private boolean isSuitable(Load load, Requirements requirements, Scope scope) {
-    return load.hasCapacityFor(requirements, scope) && !isAvoided(load, requirements);
+    return load.backoffCount == 0
+        && load.hasCapacityFor(requirements, scope)
+        && !isAvoided(load, requirements);
   }
 
   /** An impaired worker takes only tasks that no other worker could ever run. */

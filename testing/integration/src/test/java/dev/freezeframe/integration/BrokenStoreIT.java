@@ -1,9 +1,11 @@
 package dev.freezeframe.integration;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 
 import dev.freezeframe.files.LocalFiles;
 import dev.freezeframe.fixture.ClusterNode;
+import dev.freezeframe.fixture.CommandRunner;
 import dev.freezeframe.fixture.TaskProbe;
 import dev.freezeframe.fixture.TestCluster;
 import dev.freezeframe.fixture.TestRun;
@@ -11,6 +13,8 @@ import dev.freezeframe.fixture.TestWorkflow;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 
@@ -87,5 +91,32 @@ class BrokenStoreIT {
     cluster.killNode(workerId);
 
     assertThat(run.runJson("logs", "task").path("log").asText()).isEqualTo("evidence\n");
+  }
+
+  @Test
+  void aBriefFaultOfEveryWorkerDoesNotFailTheRun() {
+    TestWorkflow workflow = cluster.createWorkflow();
+    for (int index = 0; index < 3; index++) {
+      workflow.addTask("task" + index, "true");
+    }
+    // Loads the classes that an attempt needs.
+    workflow.submit().waitUntilSucceeded();
+    TestRun run = workflow.submit("--paused");
+    List<ClusterNode> workers = cluster.listWorkers();
+    workers.forEach(worker -> setDescriptorLimit(worker, 3));
+
+    run.resumeThroughApi();
+    await()
+        .atMost(Duration.ofMinutes(1))
+        .until(() -> run.getTask("task0").path("attempt").asInt() > 3);
+    workers.forEach(worker -> setDescriptorLimit(worker, 1024));
+
+    run.waitUntilSucceeded();
+  }
+
+  private static void setDescriptorLimit(ClusterNode worker, int softLimit) {
+    CommandRunner.forProgram("prlimit", "--pid", worker.pid())
+        .run("--nofile=" + softLimit + ":")
+        .expectSuccess();
   }
 }
