@@ -3,15 +3,19 @@ package dev.freezeframe.integration;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.freezeframe.fixture.KnownIssue;
+import dev.freezeframe.fixture.Polling;
 import dev.freezeframe.fixture.TaskProbe;
 import dev.freezeframe.fixture.TemporaryCgroup;
 import dev.freezeframe.fixture.TestCluster;
 import dev.freezeframe.fixture.TestRun;
 import dev.freezeframe.fixture.TestWorkflow;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 
-/** A task's own tracer competes with the one that examines and completes its system calls. */
+/** The limits of the examination and completion of the system calls that a pause interrupts. */
 class CompletedCallIT {
   @RegisterExtension static final TestCluster cluster = new TestCluster("--workers", 2);
 
@@ -62,5 +66,63 @@ class CompletedCallIT {
 
       assertThat(run.waitUntilSucceeded().path("extra_retries")).isEmpty();
     }
+  }
+
+  @Test
+  @KnownIssue("pause-reruns-untraceable-task")
+  void pauseDoesNotRerunATaskThatTheWorkerMayNotTrace() {
+    try (TestCluster restrictedCluster =
+        new TestCluster("--workers", 2)
+            .withWrapper("setpriv", "--bounding-set", "-sys_ptrace")
+            .start()) {
+      TaskProbe probe = restrictedCluster.createProbe();
+      TestWorkflow workflow = restrictedCluster.createWorkflow();
+      // PR_SET_DUMPABLE of 0 has the effect of Yama's strictest setting on this process.
+      probe.addPythonTask(
+          workflow,
+          "private",
+          """
+          import ctypes
+          ctypes.CDLL(None).prctl(4, 0)
+          append_line("waiting", "")
+          wait_for_gate("end")
+          """);
+      TestRun run = workflow.submit();
+      probe.waitForLines("waiting", 1);
+
+      run.pauseThroughApi();
+      run.resumeThroughApi();
+      probe.openGate("end");
+
+      assertThat(run.waitUntilSucceeded().path("extra_retries")).isEmpty();
+    }
+  }
+
+  @Test
+  @KnownIssue("pause-reruns-observed-utilities")
+  void pauseDoesNotRerunUtilitiesWhoseReadsAreObserved() throws IOException {
+    Path project = cluster.createDirectory("project");
+    Path markers = cluster.createDirectory("markers");
+    Files.writeString(
+        project.resolve("build.ninja"),
+        """
+        rule list
+          command = touch %1$s/started; until [ -e %1$s/end ]; do $
+            find /usr/include -type f -size +1 | sort; done | uniq | wc -l >$out
+        build count: list
+        """
+            .formatted(markers));
+    var run =
+        new TestRun(
+            cluster, cluster.runJson("ninja", "-C", project, "--detach").path("run").asText());
+    Polling.waitUntil("the edge has started", () -> Files.exists(markers.resolve("started")));
+
+    for (int cycle = 0; cycle < 20; cycle++) {
+      run.pauseThroughApi();
+      run.resume();
+    }
+    Files.createFile(markers.resolve("end"));
+
+    assertThat(run.waitUntilSucceeded().path("extra_retries")).isEmpty();
   }
 }

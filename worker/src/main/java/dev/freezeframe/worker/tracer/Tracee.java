@@ -5,6 +5,7 @@ import dev.freezeframe.worker.linux.Ptrace;
 import dev.freezeframe.worker.linux.Ptrace.Trap;
 import dev.freezeframe.worker.linux.Registers;
 import dev.freezeframe.worker.linux.Signal;
+import dev.freezeframe.worker.linux.ThreadStatus;
 import java.util.Optional;
 import java.util.function.BiConsumer;
 
@@ -181,10 +182,28 @@ final class Tracee {
               .ifPresent(registers -> ptrace.writeRegisters(threadId, registers));
       case CallOutcome.Interrupted(String callName) -> reportInterruption(callName);
       case CallOutcome.Shortened shortened -> {
-        return Optional.of(shortened);
+        if (!mayDivertChildSignal()) {
+          return Optional.of(shortened);
+        }
+        reportInterruption(shortened.callName());
       }
     }
     return Optional.empty();
+  }
+
+  /**
+   * The kernel queues an ignored SIGCHLD if the child's parent thread is traced. While that thread
+   * is trapped it wakes another, whose call nobody examines. The main thread inherits the children
+   * of threads that exit.
+   */
+  private boolean mayDivertChildSignal() {
+    ProcessTable table = context.table();
+    ThreadStatus status = thread.readStatus(table);
+    return status.getNumber("Threads") > 1
+        && !status.hasSignal("SigCgt", Signal.CHILD.getNumber())
+        && (threadId == thread.pid()
+            ? !table.listChildren(thread.pid()).isEmpty()
+            : !table.readText(thread.pid(), "task/" + threadId + "/children").isBlank());
   }
 
   /** Lets a held thread continue after the thaw with the number {@code thawCount}. */

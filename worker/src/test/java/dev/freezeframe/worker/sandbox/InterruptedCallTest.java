@@ -124,6 +124,21 @@ class InterruptedCallTest {
   }
 
   @Test
+  void writerWhoseChildCouldWakeAnotherThreadDisturbs() throws Exception {
+    TestTask task = launchBlockedTransfer("write_beside_thread");
+
+    task.stopSandbox();
+    task.sandbox().thaw();
+    for (int gate = 1; gate <= GATE_COUNT; gate++) {
+      Files.createFile(task.directory().resolve("gate-" + gate));
+    }
+
+    task.waitForExit();
+    assertThat(task.sandbox().findDisturbance().orElseThrow().message())
+        .endsWith("was in write, which a stop interrupts");
+  }
+
+  @Test
   void ignoredSignalDoesNotEndTheCompletion() throws Exception {
     TestTask task = launchCompletingWrite();
 

@@ -110,6 +110,11 @@ static int repeat_call(void) {
 
 static void ignore_signal(int signal) { (void)signal; }
 
+static void *wait_for_ever(void *unused) {
+  pause();
+  return unused;
+}
+
 int main(int argument_count, char **arguments) {
   mode = arguments[argument_count - 1];
   for (int index = 0; index < BYTE_COUNT; index++) expected[index] = 'A' + index % 53;
@@ -130,6 +135,7 @@ int main(int argument_count, char **arguments) {
   if (fork() == 0) run_peer(peer_sends);
   close(ends[peer_sends ? 1 : 0]);
   signal(SIGUSR1, ignore_signal);
+  if (is_mode("write_beside_thread")) pthread_create(&(pthread_t){0}, NULL, wait_for_ever, NULL);
   if (is_mode("write_thread")) {
     pthread_t thread;
     pthread_create(&thread, NULL, transfer_to_peer, NULL);
