@@ -221,8 +221,9 @@ public final class OutputPublisher {
   }
 
   /**
-   * An edge that has unpacked a file over an equal one does not count as its creator, so an edit of
-   * that file reruns the edge, which Ninja would not do.
+   * An edge that has read a file before unpacking over it does not count as its creator, so an edit
+   * of that file reruns the edge. Ninja would do that only if an output is missing, as for an
+   * install.
    */
   private boolean revertsUnexpectedly(FileEntry output, EdgeResult result, BuildHistory history)
       throws IOException {
@@ -234,6 +235,7 @@ public final class OutputPublisher {
             .anyMatch(version -> version.getFile().equals(output.getFile()))
         && history
             .findRecord(result.getTaskName())
+            .filter(record -> record.getMissingOutputsCount() == 0)
             .filter(
                 record ->
                     record.getSourceTreeOutputsList().stream()
@@ -330,9 +332,10 @@ public final class OutputPublisher {
       // Ninja also writes a declared output again, and the directories above any output.
       versions.add(LocalChange.createDeletion(path));
     }
-    if (original.getDeleted() && (isDeclared || isInBuildDirectory)) {
-      // An output of an earlier build that was not uploaded, such as a generated key. Elsewhere
-      // the task may have meant to append to it.
+    boolean ignoresContent = change.entry().hasFile() && change.entry().getCreated();
+    if (original.getDeleted() && (isDeclared || isInBuildDirectory || ignoresContent)) {
+      // An output of an earlier build that was not uploaded, such as a generated key. In any other
+      // case the task may have meant to append to it.
       versions.addAll(published.listEarlierVersions(path));
     }
     if (trustsFileDigests && (isDeclared || isInBuildDirectory || original.hasFile())) {

@@ -40,6 +40,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Stream;
 
 /**
  * Turns the results of a run into the records that the next build checks. Thread-safe.
@@ -67,6 +68,7 @@ public final class ResultRecorder {
   private final HistoryCheck check;
   private final Map<Observation, Boolean> changesByObservation = new ConcurrentHashMap<>();
   private final Map<String, List<Observation>> declaredObservations = new ConcurrentHashMap<>();
+  private final Map<String, List<String>> rewrittenPathsByEdge = new ConcurrentHashMap<>();
 
   public ResultRecorder(BuildGraph graph, BuildHistory history, FinalFiles files) {
     this.graph = graph;
@@ -88,23 +90,58 @@ public final class ResultRecorder {
               try {
                 (staged.result().getSkipped()
                         ? refreshRecord(edge, staged.result())
-                        : Optional.of(recordExecution(edge, staged)))
+                        : Optional.of(recordExecution(edge, staged, List.of())))
                     .ifPresent(record -> records.put(name, record));
               } catch (IOException e) {
                 throw new UncheckedIOException(e);
               }
             });
-    addTreeCreators(records, results);
+    SourceCreators creators =
+        new SourceCreators(
+            graph,
+            name ->
+                Optional.ofNullable(records.get(name))
+                    .map(BuildHistory.NewRecord::record)
+                    .or(() -> history.findRecord(name)));
+    addPatchedSources(records, results, creators);
+    addTreeCreators(records, results, creators);
     addAncestryHashes(records);
     return records;
   }
 
+  /** A file that an ancestor has created among the sources stays editable after a patch. */
+  private void addPatchedSources(
+      Map<String, BuildHistory.NewRecord> records,
+      List<StagedResult> results,
+      SourceCreators creators)
+      throws IOException {
+    for (StagedResult staged : results) {
+      String name = staged.result().getTaskName();
+      List<String> rewrittenPaths = rewrittenPathsByEdge.getOrDefault(name, List.of());
+      if (rewrittenPaths.isEmpty()) {
+        continue;
+      }
+      BuildEdge edge = graph.findProducer(name).orElseThrow();
+      List<String> patchedPaths =
+          rewrittenPaths.stream()
+              .filter(path -> !creators.listCreatingAncestors(edge, path).isEmpty())
+              .toList();
+      if (!patchedPaths.isEmpty()) {
+        records.put(name, recordExecution(edge, staged, patchedPaths));
+      }
+    }
+  }
+
   /**
-   * An edge does not observe its {@link SourceTreeOutputs}. If they are in a directory that another
-   * edge creates, it observes when that one has executed, which may have deleted them.
+   * An edge does not observe its {@link SourceTreeOutputs}. If an ancestor creates them too, or
+   * another edge their directory, it observes when that one has executed, which may have replaced
+   * them.
    */
   private void addTreeCreators(
-      Map<String, BuildHistory.NewRecord> records, List<StagedResult> results) throws IOException {
+      Map<String, BuildHistory.NewRecord> records,
+      List<StagedResult> results,
+      SourceCreators sourceCreators)
+      throws IOException {
     Map<String, String> creatorsByPath = new HashMap<>();
     for (StagedResult staged : results) {
       String name = staged.result().getTaskName();
@@ -125,6 +162,8 @@ public final class ResultRecorder {
       }
       Set<String> creators = new TreeSet<>();
       for (String path : added.record().getSourceTreeOutputsList()) {
+        creators.addAll(
+            sourceCreators.listCreatingAncestors(graph.findProducer(name).orElseThrow(), path));
         for (Path parent = Path.of(path).getParent(); parent != null; parent = parent.getParent()) {
           Optional.ofNullable(creatorsByPath.get(parent.toString())).ifPresent(creators::add);
         }
@@ -182,7 +221,7 @@ public final class ResultRecorder {
     return true;
   }
 
-  private BuildHistory.NewRecord recordExecution(BuildEdge edge, StagedResult staged)
+  private BuildHistory.NewRecord recordExecution(BuildEdge edge, StagedResult staged, List<String> patchedPaths)
       throws IOException {
     EdgeResult result = staged.result();
     List<FileEntry> outputs = files.listOutputs(staged);
@@ -221,7 +260,9 @@ public final class ResultRecorder {
             files.getSubmittedView().roots(),
             outputs,
             staged.observations().orElseThrow(),
-            record.getSourceTreeOutputsList());
+            Stream.concat(record.getSourceTreeOutputsList().stream(), patchedPaths.stream())
+                .toList());
+    rewrittenPathsByEdge.put(edge.getName(), sourceOutputs.listRewrittenPaths());
     record.clearSourceTreeOutputs().addAllSourceTreeOutputs(sourceOutputs.listPaths());
     selection.outputs().removeIf(sourceOutputs::isEditable);
     selection.reads().removeIf(sourceOutputs::isEditable);

@@ -28,12 +28,16 @@ final class SourceTreeOutputs {
   /** None is below another. */
   private final Set<String> paths = new TreeSet<>();
 
+  /** The files that the edge has read and then changed. */
+  private final Set<String> rewrittenPaths = new TreeSet<>();
+
   private final Set<String> directories = new HashSet<>();
   private final Set<String> inputs;
 
   /**
    * @param outputs with absolute paths, each after its ancestors
-   * @param earlierPaths the {@link #listPaths} of the edge's last execution
+   * @param earlierPaths the {@link #listPaths} of the edge's last execution, and the files that it
+   *     rewrites after an ancestor has created them
    */
   SourceTreeOutputs(
       BuildEdge edge,
@@ -62,16 +66,19 @@ final class SourceTreeOutputs {
       if (observedFiles == null) {
         observedFiles = listExistingPaths(observations);
       }
-      // A file that the edge has found and then changed, as a formatter does, is an input.
+      // A file that the edge has read and then changed, as a formatter does, is an input.
       if (output.hasDirectory()
           ? output.getCreated()
-          : !observedFiles.contains(path)
+          : output.getCreated()
+              || !observedFiles.contains(path)
               || isWithinAny(path, earlier)
               || files.findEntry(path).filter(found -> isOlderVersion(output, found)).isPresent()) {
         paths.add(path);
         if (output.hasDirectory()) {
           directories.add(path);
         }
+      } else if (!output.hasDirectory()) {
+        rewrittenPaths.add(path);
       }
     }
     this.inputs =
@@ -88,6 +95,10 @@ final class SourceTreeOutputs {
         && found.hasFile()
         && !output.getFile().equals(found.getFile())
         && output.getModifiedTimeNs() < found.getModifiedTimeNs();
+  }
+
+  List<String> listRewrittenPaths() {
+    return List.copyOf(rewrittenPaths);
   }
 
   List<String> listPaths() {

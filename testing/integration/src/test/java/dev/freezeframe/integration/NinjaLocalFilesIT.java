@@ -155,13 +155,13 @@ class NinjaLocalFilesIT {
   }
 
   @Test
-  void editSurvivesAnEdgeThatHasOnlyEverExtractedOverExistingFiles() throws IOException {
+  void editSurvivesAnEdgeThatReadsAFileBeforeExtractingOverIt() throws IOException {
     Path source = project.writeFile("library/a", "first\n");
     project.runScript("touch -d 2020-01-01 library/a; tar cf library.tar library");
     project.writeManifest(
         """
         build extracted: sh ../library.tar
-          c = touch extracted; cd ..; tar xf library.tar
+          c = touch extracted; cd ..; cat library/a; tar xf library.tar
         build product: sh extracted
           c = cat ../library/a > product
         """);

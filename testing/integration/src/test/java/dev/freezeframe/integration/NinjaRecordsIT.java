@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.freezeframe.api.run.OnFailure;
 import dev.freezeframe.api.run.SubmitOptions;
-import dev.freezeframe.fixture.KnownIssue;
 import dev.freezeframe.fixture.Polling;
 import dev.freezeframe.fixture.TestCluster;
 import dev.freezeframe.fixture.TestRun;
@@ -25,6 +24,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledIf;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** An incremental build reuses a result only if the answers that its task got still hold. */
@@ -183,23 +183,30 @@ class NinjaRecordsIT {
     assertThat(project.resolveOutput(".ninja_log")).hasContent("1\t2\t3\tstamp\t0");
   }
 
-  @Test
-  @KnownIssue("edit-destroyed-after-new-build-directory")
-  void editSurvivesAnEdgeThatHasExtractedOverExistingFilesWithNewTimes() throws IOException {
+  @ParameterizedTest
+  @ValueSource(strings = {"tar -xmf library.tar", "tar -xf library.tar", "cp -r upstream/. library"})
+  void editSurvivesAnEdgeThatHasExtractedOverExistingFiles(String extraction) throws IOException {
+    project.writeFile("upstream/source", "original");
     project.writeFile("library/source", "original");
     project.runScript("tar -cf library.tar library");
     project.writeManifest(
-        "build stamp: sh ../library.tar\n  c = tar -C .. -xmf ../library.tar && touch stamp\n");
+        """
+        build stamp: sh ../library.tar
+          c = touch stamp && cd .. && %s
+        build product: sh stamp
+          c = cp ../library/source product
+        """
+            .formatted(extraction));
     project.buildTargets();
     Path source = project.writeFile("library/source", "edited");
 
-    var _ = project.runNinja();
+    assertThat(project.buildTargets()).containsExactly("product");
 
     assertThat(source).hasContent("edited");
+    assertThat(project.resolveOutput("product")).hasContent("edited");
   }
 
   @Test
-  @KnownIssue("edit-of-patched-source-fails-every-build")
   void editOfAPatchedSourceDoesNotRepeatThePatch() throws IOException {
     project.writeManifest(
         """
@@ -216,8 +223,52 @@ class NinjaRecordsIT {
     assertThat(source).hasContent("patched and edited");
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void patchIsRepeatedAfterAnotherExtraction(boolean hasDirectory) throws IOException {
+    if (hasDirectory) {
+      project.writeFile("library/other", "");
+    }
+    project.writeManifest(
+        """
+        build extracted: sh ../version
+          c = mkdir -p ../library && cp ../version ../library/source && touch extracted
+        build patched: sh extracted
+          c = sed -i s/^/patched-/ ../library/source && touch patched
+        build product: sh patched
+          c = cp ../library/source product
+        """);
+    for (String version : List.of("1", "2", "3")) {
+      project.writeFile("version", version);
+      project.buildTargets();
+      assertThat(project.resolveOutput("product")).hasContent("patched-" + version);
+      assertThat(project.buildTargets()).isEmpty();
+      project.writeFile("library/source", "edited");
+      assertThat(project.buildTargets()).containsExactly("product");
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "cp ../source ../dist/app, 0, 2",
+    "cat ../source >> ../dist/app, 1, 1",
+    "test -e ../dist/app || cat ../source > ../dist/app, 1, 1"
+  })
+  void publishedFileThatIsNotUploadedIsReplacedOnlyByATaskThatIgnoresIt(
+      String command, int expectedExitCode, String expectedContent) throws IOException {
+    project.runScript("rm -rf .git");
+    project.writeFile("source", "1");
+    project.writeManifest(
+        "build stamp: sh ../source\n  c = touch stamp; mkdir -p ../dist; %s\n".formatted(command));
+    project.buildTargets();
+    project.writeFile("source", "2");
+
+    project.runNinja().expectExitCode(expectedExitCode);
+
+    assertThat(project.directory().resolve("dist/app")).hasContent(expectedContent);
+  }
+
   @Test
-  @KnownIssue("install-from-two-build-directories-conflicts")
   void installReplacesTheNewerFileOfAnotherBuildDirectory() throws IOException {
     project.writeFile("app", "release");
     Path installed = project.writeFile("dist/app", "first");

@@ -121,8 +121,24 @@ final class Workspace {
    */
   Optional<ResultSaver.OutputCollector> findOutputs(boolean succeeded) throws IOException {
     return roots.isPresent()
-        ? roots.get().findOutputs(succeeded)
+        ? roots.get().findOutputs(succeeded).map(this::markReplacedFiles)
         : privateDirectory.flatMap(directory -> directory.findOutputs(privateOutputs, succeeded));
+  }
+
+  /** The returned collector must run after {@link #collectObservations}. */
+  private ResultSaver.OutputCollector markReplacedFiles(ResultSaver.OutputCollector collector) {
+    Path buildDirectory = roots.orElseThrow().getBuildDirectory();
+    AccessRecorder accesses = recorder.orElseThrow();
+    return sink ->
+        collector.collectOutputs(sink).stream()
+            .map(
+                entry ->
+                    entry.hasFile()
+                            && accesses.hasReplacedFile(
+                                buildDirectory.resolve(entry.getPath()).normalize().toString())
+                        ? entry.toBuilder().setCreated(true).build()
+                        : entry)
+            .toList();
   }
 
   /**

@@ -14,6 +14,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Optional;
 import java.util.SequencedMap;
+import java.util.Set;
 import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReentrantLock;
 import org.jspecify.annotations.Nullable;
@@ -45,6 +46,7 @@ public final class AccessRecorder implements SystemCallHandler {
   private final PurityMonitor purity = new PurityMonitor();
   private Optional<String> incompletenessReason = Optional.of("it ran without the seccomp filter");
   private @Nullable CallArguments arguments;
+  private volatile Set<String> replacedPaths = Set.of();
 
   /** The kernel permits only one seccomp listener for a process. */
   private boolean hasRequestedListener;
@@ -95,7 +97,10 @@ public final class AccessRecorder implements SystemCallHandler {
         throw new UnobservableException(incompletenessReason.get());
       }
       var files = new InitialFiles(scope, hostDigests, accesses.size());
-      return Optional.of(new ObservationCollector(files, startTime).collectObservations(accesses));
+      var collector = new ObservationCollector(files, startTime);
+      List<Observation> observations = collector.collectObservations(accesses);
+      replacedPaths = collector.getReplacedPaths();
+      return Optional.of(observations);
     } catch (IOException e) {
       LOGGER.info("The reads of a task are unknown: {}", e.getMessage());
       return Optional.empty();
@@ -105,6 +110,14 @@ public final class AccessRecorder implements SystemCallHandler {
     } finally {
       recordingLock.unlock();
     }
+  }
+
+  /**
+   * Returns whether the task has discarded the content at the absolute {@code path} without reading
+   * it. It is false until {@link #collectObservations} has succeeded.
+   */
+  public boolean hasReplacedFile(String path) {
+    return replacedPaths.contains(path);
   }
 
   /**

@@ -149,6 +149,9 @@ final class CallDecoder {
     }
     if (isWriteOnly || creates) {
       addAccess(Operation.MODIFY, path, followsLink);
+      if (isExclusive || (flags & O_TRUNC) != 0) {
+        addAccess(Operation.START_EMPTY, path, followsLink);
+      }
     }
   }
 

@@ -26,6 +26,8 @@ record FileAccess(Operation operation, String path, boolean followsLink, String 
     MODIFY,
     /** Creates a file, or replaces all of its content. */
     OVERWRITE,
+    /** Follows the {@link #MODIFY} of an open that yields an empty file, or else fails. */
+    START_EMPTY,
     CREATE_DIRECTORY,
     CREATE_LINK,
     /** Gives {@code operand} the name {@code path}. */

@@ -16,6 +16,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SequencedMap;
+import java.util.Set;
 
 /** Turns the accesses of a task that has ended into observations of the files it started with. */
 final class ObservationCollector {
@@ -37,12 +38,19 @@ final class ObservationCollector {
 
   private final InitialFiles files;
   private final HostChanges hostChanges;
+  private final ReplacedFiles replacedFiles;
   private final Map<Observation.Kind, Map<String, Evidence>> questions =
       new EnumMap<>(Observation.Kind.class);
 
   ObservationCollector(InitialFiles files, Instant startTime) {
     this.files = files;
     this.hostChanges = new HostChanges(files.getHost(), startTime);
+    this.replacedFiles = new ReplacedFiles(files);
+  }
+
+  /** Returns the {@link ReplacedFiles} that {@link #collectObservations} has found. */
+  Set<String> getReplacedPaths() {
+    return replacedFiles.getPaths();
   }
 
   /** Returns the observations sorted by path, so that equal reads give equal bytes. */
@@ -104,7 +112,9 @@ final class ObservationCollector {
       throw new UnobservableException("a directory of " + access.path() + " has disappeared");
     }
     for (String path : resolution.getPaths()) {
+      replacedFiles.addAccess(access.operation(), path);
       switch (access.operation()) {
+        case START_EMPTY -> {}
         case INSPECT -> addRead(path, ENTRY, lookup, resolution, /* readsContent= */ false);
         case READ, EXECUTE -> addRead(path, ENTRY, lookup, resolution, foundFile);
         case LIST -> addRead(path, LISTING, lookup, resolution, /* readsContent= */ false);
