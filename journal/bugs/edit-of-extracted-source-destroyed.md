@@ -10,6 +10,6 @@
 - **Test:** `NinjaLocalFilesIT#editsOfExtractedSourcesSurviveAndReachTheirReaders`,
   `#editOfAnUndeclaredSourceThatAnEdgeRewritesRerunsTheEdge`
 - **Cost and limits:** As with `ninja`, editing or deleting such a file does not rerun its edge, even if that edge read the file after
-  creating it. An edge that has only extracted over existing files, without removing their directory, cannot be told from one that runs
-  `chmod` on its inputs, so an edit reruns it. The client then keeps the file, because the output is the older version that it has published
-  before, and fails once. The next build succeeds (`#editSurvivesAnEdgeThatHasOnlyEverExtractedOverExistingFiles`).
+  creating it. An edge that reads existing files before it extracts over them cannot be told from a
+  formatter, so an edit reruns it. The client then keeps the file, because the output is the older version that it has published
+  before, and fails once. The next build succeeds (`#editSurvivesAnEdgeThatReadsAFileBeforeExtractingOverIt`).

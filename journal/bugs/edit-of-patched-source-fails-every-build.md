@@ -1,11 +1,12 @@
-# An edit of a patched source repeats the patch (open)
+# An edit of a patched source repeated the patch
 
-**Found by** a model tester. After an edit of a file that one edge extracts and another patches, the patch fails in
+**Found by** a model tester. After an edit of a file that one edge extracts and another patches, the patch failed in
 every build. `ninja` builds the edit.
 
-**Cause.** The patch has read and rewritten the file, so the edit makes it outdated, while the extraction stays up to
+**Cause.** The patch had read and rewritten the file, so the edit made it outdated, while the extraction stayed up to
 date.
 
-**Fix.** None yet. It was found too late for an attempt.
+**Fix.** A file that an ancestor has created among the sources stays editable when an edge rewrites it
+(`SourceCreators`). That edge observes the time of the ancestor's output instead, so it runs after each extraction.
 
-**Test.** `NinjaRecordsIT.editOfAPatchedSourceDoesNotRepeatThePatch`, which is expected to fail.
+**Tests.** `NinjaRecordsIT.editOfAPatchedSourceDoesNotRepeatThePatch` and `patchIsRepeatedAfterAnotherExtraction`.

@@ -1,10 +1,11 @@
-# An install from a second build directory conflicts (open)
+# An install from a second build directory conflicted
 
-**Found by** a model tester. Two build directories install to one prefix in the project. An install fails and keeps the
+**Found by** a model tester. Two build directories install to one prefix in the project. An install failed and kept the
 file of the other.
 
-**Cause.** `OutputPublisher.revertsUnexpectedly` takes the newer file for an edit of an extracted source.
+**Cause.** `OutputPublisher.revertsUnexpectedly` took the newer file for an edit of an extracted source.
 
-**Fix.** None yet. It was found too late for an attempt.
+**Fix.** That check exists for edges that `ninja` would not run again. It no longer applies to an edge with a missing
+output, such as an install, which `ninja` runs every time.
 
-**Test.** `NinjaRecordsIT.installReplacesTheNewerFileOfAnotherBuildDirectory`, which is expected to fail.
+**Test.** `NinjaRecordsIT.installReplacesTheNewerFileOfAnotherBuildDirectory`.
