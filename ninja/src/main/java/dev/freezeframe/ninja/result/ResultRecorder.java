@@ -221,8 +221,8 @@ public final class ResultRecorder {
     return true;
   }
 
-  private BuildHistory.NewRecord recordExecution(BuildEdge edge, StagedResult staged, List<String> patchedPaths)
-      throws IOException {
+  private BuildHistory.NewRecord recordExecution(
+      BuildEdge edge, StagedResult staged, List<String> patchedPaths) throws IOException {
     EdgeResult result = staged.result();
     List<FileEntry> outputs = files.listOutputs(staged);
     ChangedView ownFiles = new ChangedView(NO_FILES);

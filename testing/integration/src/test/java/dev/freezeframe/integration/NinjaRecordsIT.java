@@ -184,7 +184,8 @@ class NinjaRecordsIT {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"tar -xmf library.tar", "tar -xf library.tar", "cp -r upstream/. library"})
+  @ValueSource(
+      strings = {"tar -xmf library.tar", "tar -xf library.tar", "cp -r upstream/. library"})
   void editSurvivesAnEdgeThatHasExtractedOverExistingFiles(String extraction) throws IOException {
     project.writeFile("upstream/source", "original");
     project.writeFile("library/source", "original");

@@ -85,7 +85,8 @@ final class LayerEntries {
   private int addName(FileEntry entry) {
     List<FileEntry> names =
         linkedFiles.computeIfAbsent(
-            entry.toBuilder().clearPath().clearPacked().build(), _ -> new ArrayList<>());
+            entry.toBuilder().clearPath().clearPacked().clearCreated().build(),
+            _ -> new ArrayList<>());
     names.add(entry);
     return names.size();
   }
