@@ -29,6 +29,7 @@ final class LogPipe {
   private Optional<Descriptor> file = Optional.empty();
   private Optional<ErrnoException> failure = Optional.empty();
   private boolean closed;
+  private volatile boolean completionStarted;
 
   /** Set before the first read, so that no byte is in transit while this is false. */
   private volatile boolean hasOutput;
@@ -71,12 +72,21 @@ final class LogPipe {
         || lastFullNanos.stream().anyMatch(fullNanos -> fullNanos - startNanos > 0);
   }
 
-  /** Adds a line of the worker's own. */
-  synchronized void appendNotice(String text) throws ErrnoException {
-    if (!closed) {
-      flush();
-      hasOutput = true;
+  /** Adds a line of the worker's own, also after all writers have closed the pipe. */
+  synchronized void appendNotice(String text) {
+    // In this order, a concurrent completeLog either waits for the notice or prevents it.
+    hasOutput = true;
+    if (completionStarted || failure.isPresent()) {
+      return;
+    }
+    flush();
+    try {
       appendBytes(("\n[freezeframe: " + text + "]\n").getBytes(UTF_8));
+    } catch (ErrnoException e) {
+      failure = Optional.of(e);
+    }
+    if (closed) {
+      closeFile();
     }
   }
 
@@ -95,6 +105,7 @@ final class LogPipe {
    * sandbox's processes must be gone. Does not block.
    */
   void completeLog(SandboxExit exit, Consumer<SandboxExit> listener) {
+    completionStarted = true;
     if (readEnd.getReadableByteCount() == 0 && !hasOutput) {
       requestClose();
       listener.accept(exit);
@@ -148,10 +159,15 @@ final class LogPipe {
     }
   }
 
+  private void closeFile() {
+    file.ifPresent(Descriptor::close);
+    file = Optional.empty();
+  }
+
   private synchronized void close() throws ErrnoException {
     if (!closed) {
       closed = true;
-      file.ifPresent(Descriptor::close);
+      closeFile();
       try (readEnd) {
         loop.cancelWatch(readEnd);
       }

@@ -126,7 +126,8 @@ class BackgroundProcessTest {
       TestTask serverInBuild = launchInOverlay(fixture, SERVER);
       TestTask mapper = fixture.launchTask(MAPPER);
       assertThat(mapper.waitForExit()).isInstanceOf(SandboxExit.OutputIncomplete.class);
-      assertThat(daemon.waitForExit()).isEqualTo(new SandboxExit.Exited(0));
+      assertThat(daemon.waitForOutput())
+          .isEqualTo("\n[freezeframe: ending the background processes \"sleep 600\"]\n");
       assertThat(appender.waitForExit()).isInstanceOf(SandboxExit.OutputIncomplete.class);
       shortJob.waitForOutput();
       assertThat(shortJob.directory().resolve("output")).hasContent("first\nlast");

@@ -179,7 +179,11 @@ class InterruptedCallTest {
 
     sendSignal("KILL", task.listPids().get(1));
 
-    assertThat(task.waitForOutput()).endsWith("status 137\n");
+    // The killed process leaves its child behind.
+    assertThat(task.waitForOutput())
+        .endsWith(
+            "status 137\n\n[freezeframe: ending the background processes \"%s write_thread\"]\n"
+                .formatted(program));
   }
 
   /** A sanitizer or a debugger that looks at a blocked thread usually precedes its end. */

@@ -204,7 +204,8 @@ class SandboxTest {
                 .anyMatch(process -> process.commandLine().equals("sleep 600")));
     List<Integer> pids = task.listPids();
     Files.createFile(task.directory().resolve("finish"));
-    assertThat(task.waitForOutput()).isEmpty();
+    assertThat(task.waitForOutput())
+        .isEqualTo("\n[freezeframe: ending the background processes \"sleep 600\"]\n");
     assertThat(pids).noneMatch(LauncherFixture::isAlive);
   }
 
