@@ -113,6 +113,20 @@ class BundleSaveTest extends TransferFixture {
     assertThat(holder.sentBytes).hasValueGreaterThan(BundleWriter.MIN_OFFERED_BYTES);
   }
 
+  @Test
+  void deletesThePartialCopyOfAnUploadThatEndsWithoutAPin() throws Exception {
+    try (BundleUpload upload = holder.client.startUpload(peer.address)) {
+      BlobFrames.writeHeader(2 * LARGE_BYTES, upload.getOutput());
+      Files.copy(writeFile("file", LARGE_BYTES), upload.getOutput());
+      upload.getOutput().flush();
+      waitUntil(() -> !peer.listTemporaryFiles().isEmpty());
+    }
+
+    waitUntil(() -> peer.listTemporaryFiles().isEmpty());
+    waitUntil(() -> peer.store.getSpace().getIncomingBytes() == 0);
+    assertThat(peer.store.getSpace().getTotalBytes()).isZero();
+  }
+
   @ParameterizedTest
   @CsvSource({"1, 0", "0, 1"})
   void refusesABlobThatDiffersFromItsDigest(int contentError, int sizeError) throws Exception {

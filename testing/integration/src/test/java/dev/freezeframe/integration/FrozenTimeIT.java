@@ -130,6 +130,7 @@ class FrozenTimeIT {
         "python-receiver",
         "python3 -uc 'import freezeframe, zipfile; task = freezeframe.connect(); print();"
             + " task.receive(timeout=600)' >>$PROBE/ready");
+    addQuietTask("static-receiver", "wait_for_message_static >>$PROBE/ready");
     addQuietTask(
         "java-receiver", JavaTasks.createCommand(WaitingTask.class, "message >>$PROBE/ready"));
     addQuietTask(
@@ -143,16 +144,17 @@ class FrozenTimeIT {
             task = freezeframe.connect()
             task.send("java-receiver", b"")
             wait_for_gate("end")
-            for language in ("python", "java"):
+            for language in ("python", "static", "java"):
                 task.send(language + "-receiver", b"")
             """)
-        .sendsTo("python-receiver", "java-receiver");
+        .sendsTo("python-receiver", "static-receiver", "java-receiver");
 
     TestRun run = runWithPause(Duration.ofSeconds(3));
 
     assertAllComplete(run);
     assertThat(formatRows(run.getStatus().path("extra_retries"), "task", "count"))
-        .containsExactlyInAnyOrder("python-receiver 1", "java-receiver 1", "java-safepoint 1");
+        .containsExactlyInAnyOrder(
+            "python-receiver 1", "static-receiver 1", "java-receiver 1", "java-safepoint 1");
   }
 
   @Test

@@ -29,6 +29,7 @@ final class TimeoutPrograms {
             cc wait_for_input.c -o wait_dynamic
             cc -static wait_for_input.c -o wait_static
             cc wait_for_message.c -o wait_for_message
+            cc -static wait_for_message.c -o wait_for_message_static
             GOCACHE=$0/go-cache CGO_ENABLED=0 go build -o wait_go wait_for_input.go
             """,
             directory)

@@ -3,6 +3,7 @@ package dev.freezeframe.integration;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.freezeframe.fixture.ClusterNode;
+import dev.freezeframe.fixture.Polling;
 import dev.freezeframe.fixture.TaskProbe;
 import dev.freezeframe.fixture.TestCluster;
 import dev.freezeframe.fixture.TestRun;
@@ -12,6 +13,8 @@ import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Large outputs reach a second machine in their final state, while their consumer may run. */
 class UnsavedOutputsIT {
@@ -39,12 +42,28 @@ class UnsavedOutputsIT {
     assertIntactCopies(run);
   }
 
-  @Test
-  void savesOnAnotherPeerIfOneIsKilled() throws IOException {
+  /**
+   * The producer's worker may choose either peer first. The other peer stays suspended until the
+   * upload to the killed one has failed, so every order requires a failover.
+   */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void savesOnAnotherPeerIfOneIsKilled(int killedPeerIndex) throws IOException {
     TestRun run = submitProducer();
-    cluster.killNode(listPeers(run).getFirst());
+    List<String> peers = executeConsumerWithSuspendedPeers(run);
+    String producerWorker = run.getTask("producer").path("worker").asText();
+    String killedPeer = peers.get(killedPeerIndex);
 
-    probe.openGate("finish");
+    cluster.killNode(killedPeer);
+    Polling.waitUntil(
+        "the upload to " + killedPeer + " fails",
+        () ->
+            cluster
+                .readNodeLog(producerWorker)
+                .lines()
+                .filter(line -> line.contains("cannot store a replica"))
+                .anyMatch(line -> line.contains("peer=\"" + killedPeer + "\"")));
+    cluster.resumeNode(peers.get(1 - killedPeerIndex));
 
     assertIntactCopies(run);
   }

@@ -81,12 +81,23 @@ class TaskLogsTest {
 
   @Test
   void readsALiveLogBeyondItsHead() throws IOException {
-    try (var file = new RandomAccessFile(logs.createLog(ATTEMPT).getFile().toFile(), "rw")) {
+    String finalLine = "error: undefined symbol\n";
+    TaskLog log = logs.createLog(ATTEMPT);
+    try (var file = new RandomAccessFile(log.getFile().toFile(), "rw")) {
+      file.writeBytes("head");
       file.seek(LogTail.MAX_HEAD_BYTES);
-      file.writeBytes("error");
+      file.writeBytes("\n" + finalLine);
     }
 
-    assertThat(readPage(-5).getData().toStringUtf8()).isEqualTo("error");
+    assertThat(readPage(-finalLine.length()).getData().toStringUtf8()).isEqualTo(finalLine);
+    assertThat(log.readExcerpt()).isEqualTo(finalLine);
+
+    logs.archiveLog(log, /* archivesEmptyLog= */ false);
+
+    assertThat(log.getFile()).doesNotExist();
+    assertThat(readPage(0).getData().toStringUtf8()).startsWith("head");
+    assertThat(readPage(LogTail.MAX_HEAD_BYTES).getData().toStringUtf8())
+        .isEqualTo("\n" + finalLine);
   }
 
   @Test

@@ -242,6 +242,7 @@ class DisturbanceTest {
                   || Files.exists(current.task().directory().resolve("ended")));
     }
 
+    assertThat(cases.getLast().task().directory().resolve("ended")).exists();
     assertConclusions();
   }
 
