@@ -1,9 +1,11 @@
 """Fails if a JUnit report below the current directory has a test that was skipped unexpectedly."""
 
+import re
 import sys
 from pathlib import Path
 from xml.etree import ElementTree
 
+KNOWN_ISSUE = re.compile(r"known issue [a-z0-9-]+ fails as expected")
 ALLOWED_REASONS = (
     # Another parameter of the same class, or UnprivilegedUserTest, executes the test.
     "a watcher does not see a cgroup stop",
@@ -28,8 +30,8 @@ def list_unexpected_skips(report: Path) -> list[str]:
     for case in ElementTree.parse(report).iter("testcase"):
         for skipped in case.iter("skipped"):
             reason = skipped.get("message") or (skipped.text or "").strip().partition("\n")[0]
-            if "known issue " in reason:
-                print(f"{case.get('classname')}.{case.get('name')}: {reason.splitlines()[0]}")
+            if known_issue := KNOWN_ISSUE.search(f"{reason} {skipped.text}"):
+                print(f"{case.get('classname')}.{case.get('name')}: {known_issue[0]}")
             elif not any(allowed in reason for allowed in ALLOWED_REASONS):
                 descriptions.append(f"{case.get('classname')}.{case.get('name')}: {reason}")
     return descriptions
