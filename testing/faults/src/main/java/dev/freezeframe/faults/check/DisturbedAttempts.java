@@ -14,6 +14,8 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.function.Predicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
@@ -33,6 +35,9 @@ final class DisturbedAttempts {
   private static final long SIGNAL_DELAY_MS = 100;
 
   private static final long LONG_DELAY_MS = 1000;
+
+  /** Any two long delays exceed {@code TOLERANCE_MS}, so no reason adds up more of them. */
+  private static final int MAX_LONG_DELAY_COUNT = 2;
 
   private static final Pattern REASON =
       Pattern.compile("(stopped|delayed)(?: (\\d+) times)? for (\\d+)\\.(\\d{3}) s[a-z ]*, and .+");
@@ -103,29 +108,69 @@ final class DisturbedAttempts {
   private boolean mayBeDisturbed(Attempt attempt) {
     return wasStoppedFor(attempt, TOLERANCE_MS)
         || wasStoppedInTotalFor(attempt, TOLERANCE_MS, listStopCauses(attempt))
-        || (listReports(attempt.task()).stream()
-                .anyMatch(report -> report.reason().startsWith("delayed") || report.count() > 1)
-            && wasDelayedFor(attempt, TOLERANCE_MS));
+        || (mayHaveDelayReason(attempt.task()) && wasDelayedFor(attempt, TOLERANCE_MS));
   }
 
-  /** A stalled worker counts its stall even for a task that did not wait for it. */
+  /** A status has only the latest reason, so the reason for a count without a report is unknown. */
+  private boolean mayHaveDelayReason(String task) {
+    List<DisturbanceReport> reports = listReports(task);
+    long reasonCount = reports.stream().mapToInt(DisturbanceReport::count).distinct().count();
+    return reports.stream()
+        .anyMatch(report -> report.reason().startsWith("delayed") || report.count() > reasonCount);
+  }
+
   private boolean wasDelayedFor(Attempt attempt, long lengthMs) {
-    List<Interval> causes = new ArrayList<>(listStopCauses(attempt));
-    cluster.outages().forEach(outage -> causes.add(outage.time()));
-    return wasStoppedInTotalFor(attempt, lengthMs, causes)
-        || run.findExecution(attempt).filter(this::overlapsOwnOutage).isPresent();
+    List<Interval> senderOutages = listOutages(createSenderMachineFilter(attempt.task()));
+    List<Interval> causes =
+        Stream.concat(listStopCauses(attempt).stream(), senderOutages.stream()).toList();
+    return wasStoppedInTotalFor(attempt, lengthMs, causes) || wasStalledFor(attempt, lengthMs);
   }
 
-  private boolean overlapsOwnOutage(Execution execution) {
-    return cluster.outages().stream()
-        .anyMatch(
-            outage ->
-                outage.machine().equals(execution.machine())
-                    && outage.time().overlaps(execution.getLifetime()));
+  /**
+   * A stalled worker counts its stall even for a task that did not wait for it, so outages of the
+   * attempt's machine need no silence. One stop or held call can supply the rest of {@code
+   * lengthMs}.
+   */
+  private boolean wasStalledFor(Attempt attempt, long lengthMs) {
+    Optional<Execution> execution = run.findExecution(attempt);
+    if (execution.isEmpty()) {
+      return false;
+    }
+    String machine = execution.get().machine();
+    long stallMs =
+        new Interval(execution.get().processStartMs(), run.findReplacementMs(attempt))
+            .measureCoverageMs(listOutages(machine::equals));
+    Predicate<String> isSenderMachine = createSenderMachineFilter(attempt.task());
+    List<Interval> otherCauses = listCauses(isSenderMachine.and(Predicate.not(machine::equals)));
+    long otherDelayMs = listLongStops(attempt, lengthMs, otherCauses).max().orElse(0);
+    return stallMs >= Math.max(1, lengthMs - otherDelayMs - stopToleranceMs);
+  }
+
+  /** A sender's attempt without a record can have been on any machine. */
+  private Predicate<String> createSenderMachineFilter(String task) {
+    List<Optional<String>> senderMachines =
+        run.getSubmission().tasks().stream()
+            .filter(sender -> sender.receivers().contains(task))
+            .flatMap(sender -> listAttempts(sender.name()))
+            .map(sender -> run.findExecution(sender).map(Execution::machine))
+            .toList();
+    return machine ->
+        senderMachines.contains(Optional.of(machine)) || senderMachines.contains(Optional.empty());
+  }
+
+  private Stream<Attempt> listAttempts(String task) {
+    return IntStream.rangeClosed(1, run.countReruns(task) + 1)
+        .mapToObj(number -> new Attempt(task, number));
   }
 
   private boolean wasStoppedInTotalFor(Attempt attempt, long lengthMs, List<Interval> causes) {
-    return listLongStops(attempt, lengthMs, causes).sum() >= lengthMs;
+    return listLongStops(attempt, lengthMs, causes)
+            .boxed()
+            .sorted(Comparator.reverseOrder())
+            .limit(MAX_LONG_DELAY_COUNT)
+            .mapToLong(Long::longValue)
+            .sum()
+        >= lengthMs;
   }
 
   /** Returns the length of each long silence, as far as {@code causes} justify it. */
@@ -155,13 +200,23 @@ final class DisturbedAttempts {
    */
   private List<Interval> listStopCauses(Attempt attempt) {
     Optional<String> machine = run.findExecution(attempt).map(Execution::machine);
+    return listCauses(name -> machine.map(name::equals).orElse(true));
+  }
+
+  /** Returns the pauses, and the outages of the coordinators and the matching machines. */
+  private List<Interval> listCauses(Predicate<String> machineFilter) {
     return Stream.of(
             pauses.stream(),
             cluster.coordinatorOutages().stream().map(CoordinatorOutage::time),
-            cluster.outages().stream()
-                .filter(outage -> machine.map(outage.machine()::equals).orElse(true))
-                .map(Outage::time))
+            listOutages(machineFilter).stream())
         .flatMap(intervals -> intervals)
+        .toList();
+  }
+
+  private List<Interval> listOutages(Predicate<String> machineFilter) {
+    return cluster.outages().stream()
+        .filter(outage -> machineFilter.test(outage.machine()))
+        .map(Outage::time)
         .toList();
   }
 
@@ -206,7 +261,18 @@ final class DisturbedAttempts {
             .mapToLong(Execution::processStartMs)
             .max()
             .orElse(run.getSubmission().time().startMs());
+    for (String producer : run.getTask(attempt.task()).producers()) {
+      startMs = Math.max(startMs, findFirstProcessStartMs(producer).orElse(startMs));
+    }
     return new Interval(Math.min(startMs, endMs), endMs);
+  }
+
+  /** Returns the earliest time at which a recorded process of {@code task} can have started. */
+  private OptionalLong findFirstProcessStartMs(String task) {
+    return listAttempts(task)
+        .flatMap(attempt -> run.findExecution(attempt).stream())
+        .mapToLong(execution -> execution.processStartMs() - run.getClockToleranceMs())
+        .min();
   }
 
   private List<Interval> listHeartbeats(Attempt attempt) {
