@@ -99,6 +99,78 @@ class CompletedCallIT {
   }
 
   @Test
+  @KnownIssue("later-sigwait-receives-resume-signal")
+  void signalWaitThatStartsAfterTheResumeReceivesNoContinueSignal() {
+    String source =
+        """
+        #include <signal.h>
+        #include <stdio.h>
+        #include <unistd.h>
+
+        int main(int argument_count, char **arguments) {
+          sigset_t signals;
+          sigfillset(&signals);
+          sigprocmask(SIG_BLOCK, &signals, NULL);
+          puts("blocked");
+          fflush(stdout);
+          while (access(arguments[1], F_OK) != 0) usleep(20000);
+          // sigwait returns the lowest pending signal, and SIGCONT is lower than SIGWINCH.
+          kill(getpid(), SIGWINCH);
+          int received_signal;
+          sigwait(&signals, &received_signal);
+          fputs(received_signal == SIGCONT ? "SIGCONT" : "SIGWINCH", stderr);
+        }
+        """;
+
+    TestRun run =
+        runProgramWithPause(source, "./program $PROBE/resumed.gate >>$PROBE/blocked 2>result");
+
+    assertThat(run.readArtifact("result")).isEqualTo("SIGWINCH");
+  }
+
+  @Test
+  @KnownIssue("ignored-signal-shortens-write")
+  void ignoredSignalDuringACompletionShortensNoWriteOfAnotherThread() {
+    String source =
+        """
+        #include <pthread.h>
+        #include <stdio.h>
+        #include <unistd.h>
+
+        static char buffer[1 << 20];
+
+        static void *write_after_gate(void *gate_path) {
+          while (access(gate_path, F_OK) != 0) usleep(20000);
+          return (void *) write(4, buffer, sizeof buffer);
+        }
+
+        int main(int argument_count, char **arguments) {
+          pthread_t thread;
+          pthread_create(&thread, NULL, write_after_gate, arguments[1]);
+          ssize_t main_byte_count = write(3, buffer, sizeof buffer);
+          void *thread_byte_count;
+          pthread_join(thread, &thread_byte_count);
+          printf("%zd %zd", main_byte_count, (ssize_t) thread_byte_count);
+        }
+        """;
+    // Both writes are blocked while SIGWINCH, which is ignored by default, is sent.
+    String script =
+        """
+        mkfifo first second
+        ./program $PROBE/resumed.gate >result 3>first 4>second & writer=$!
+        exec 3<first 4<second
+        head -c 1 <&3 >/dev/null; echo >>$PROBE/blocked; wait_for_gate resumed
+        head -c 1 <&4 >/dev/null
+        for index in $(seq 20000); do kill -WINCH $writer; done
+        cat <&3 >/dev/null & cat <&4 >/dev/null; wait
+        """;
+
+    TestRun run = runProgramWithPause(source, script);
+
+    assertThat(run.readArtifact("result")).isEqualTo("1048576 1048576");
+  }
+
+  @Test
   @KnownIssue("pause-reruns-observed-utilities")
   void pauseDoesNotRerunUtilitiesWhoseReadsAreObserved() throws IOException {
     Path project = cluster.createDirectory("project");
@@ -124,5 +196,29 @@ class CompletedCallIT {
     Files.createFile(markers.resolve("end"));
 
     assertThat(run.waitUntilSucceeded().path("extra_retries")).isEmpty();
+  }
+
+  /**
+   * Compiles the C {@code source} to {@code program}, and runs {@code script}, whose output is
+   * {@code result}. Pauses once {@code $PROBE/blocked} has a line, and opens the gate {@code
+   * resumed} after the resume.
+   */
+  private static TestRun runProgramWithPause(String source, String script) {
+    TaskProbe probe = cluster.createProbe();
+    TestWorkflow workflow = cluster.createWorkflow();
+    workflow.writeSource("program.c", source);
+    workflow
+        .addTask("program", probe.createCommand("cc -pthread program.c -o program; " + script))
+        .inputs("program.c")
+        .outputs("result");
+    TestRun run = workflow.submit();
+    probe.waitForLines("blocked", 1);
+
+    run.pauseThroughApi();
+    run.resumeThroughApi();
+    probe.openGate("resumed");
+
+    run.waitUntilSucceeded();
+    return run;
   }
 }

@@ -213,7 +213,7 @@ class NinjaGeneratorsIT {
     configureWithCmake(
         CMAKE_LISTS
             + """
-        add_custom_command(OUTPUT plugins/broken COMMAND false)
+        add_custom_command(OUTPUT plugins/broken COMMAND cp ${CMAKE_SOURCE_DIR}/plugin plugins/broken VERBATIM)
         add_custom_command(OUTPUT data COMMAND touch data)
         add_custom_target(generated ALL DEPENDS plugins/broken data)
         add_executable(excluded EXCLUDE_FROM_ALL main.c)
@@ -242,6 +242,11 @@ class NinjaGeneratorsIT {
         .map(task -> task.path("task").asText())
         .contains("excluded", "data")
         .noneMatch(name -> name.startsWith("ctest/"));
+
+    project.writeFile("my source/plugin", "");
+
+    assertThat(project.buildTargets("--ctest"))
+        .contains("plugins/broken", "ctest/executable", "ctest/argument", "ctest/nested");
   }
 
   @Test

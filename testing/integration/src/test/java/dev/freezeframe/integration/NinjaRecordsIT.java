@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.freezeframe.api.run.OnFailure;
 import dev.freezeframe.api.run.SubmitOptions;
+import dev.freezeframe.fixture.KnownIssue;
 import dev.freezeframe.fixture.Polling;
 import dev.freezeframe.fixture.TestCluster;
 import dev.freezeframe.fixture.TestRun;
@@ -208,6 +209,24 @@ class NinjaRecordsIT {
   }
 
   @Test
+  @KnownIssue("edit-overwritten-by-edge-that-reads-and-extracts")
+  void editSurvivesAnEdgeThatReadsAFileAndExtractsOverItWithANewTime() throws IOException {
+    project.writeFile("library/source", "original");
+    project.runScript("tar -cf library.tar library");
+    project.writeManifest(
+        """
+        build stamp: sh ../library.tar
+          c = touch stamp && cd .. && cat library/source && tar -xmf library.tar
+        """);
+    project.buildTargets();
+    Path source = project.writeFile("library/source", "edited");
+
+    var _ = project.runNinja();
+
+    assertThat(source).hasContent("edited");
+  }
+
+  @Test
   void editOfAPatchedSourceDoesNotRepeatThePatch() throws IOException {
     project.writeManifest(
         """
@@ -267,6 +286,33 @@ class NinjaRecordsIT {
     project.runNinja().expectExitCode(expectedExitCode);
 
     assertThat(project.directory().resolve("dist/app")).hasContent(expectedContent);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "cat ../dist/app; cp ../source ../dist/app, 2",
+    "cat ../source >> ../dist/app, 12",
+    "test -e ../dist/app; cat ../source > ../dist/app, 2"
+  })
+  @KnownIssue("conflicting-output-stays-stale")
+  void buildAfterAConflictDoesNotSucceedWithAStaleFile(String command, String expectedContent)
+      throws IOException {
+    project.runScript("rm -rf .git");
+    project.writeFile("source", "1");
+    project.writeManifest(
+        "build stamp: sh ../source\n  c = touch stamp; mkdir -p ../dist; %s\n".formatted(command));
+    project.buildTargets();
+    project.writeFile("source", "2");
+    var _ = project.runNinja();
+    Path output = project.directory().resolve("dist/app");
+
+    var result = project.runNinja();
+
+    if (result.exitCode() == 0) {
+      assertThat(output).as("output after exit code 0").hasContent(expectedContent);
+    } else {
+      assertThat(result.stderr()).contains(output.toString());
+    }
   }
 
   @Test
