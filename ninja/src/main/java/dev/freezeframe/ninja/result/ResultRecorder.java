@@ -30,7 +30,6 @@ import java.nio.file.Path;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -124,7 +123,10 @@ public final class ResultRecorder {
       BuildEdge edge = graph.findProducer(name).orElseThrow();
       List<String> patchedPaths =
           rewrittenPaths.stream()
-              .filter(path -> !creators.listCreatingAncestors(edge, path).isEmpty())
+              .filter(
+                  path ->
+                      creators.listCreatingAncestors(edge, path).stream()
+                          .anyMatch(this::isInBuildDirectory))
               .toList();
       if (!patchedPaths.isEmpty()) {
         records.put(name, recordExecution(edge, staged, patchedPaths));
@@ -132,28 +134,21 @@ public final class ResultRecorder {
     }
   }
 
+  /** An output elsewhere is usually extracted too, so its time does not show an execution. */
+  private boolean isInBuildDirectory(String output) {
+    Path directory = graph.getBuildDirectory();
+    return directory.resolve(output).normalize().startsWith(directory);
+  }
+
   /**
-   * An edge does not observe its {@link SourceTreeOutputs}. If an ancestor creates them too, or
-   * another edge their directory, it observes when that one has executed, which may have replaced
-   * them.
+   * An edge does not observe its {@link SourceTreeOutputs}. If an ancestor creates them or their
+   * directory, it observes when that one has executed, which may have replaced them.
    */
   private void addTreeCreators(
       Map<String, BuildHistory.NewRecord> records,
       List<StagedResult> results,
       SourceCreators sourceCreators)
       throws IOException {
-    Map<String, String> creatorsByPath = new HashMap<>();
-    for (StagedResult staged : results) {
-      String name = staged.result().getTaskName();
-      Optional.ofNullable(records.get(name))
-          .map(BuildHistory.NewRecord::record)
-          .or(() -> history.findRecord(name))
-          .ifPresent(
-              record ->
-                  record
-                      .getSourceTreeOutputsList()
-                      .forEach(path -> creatorsByPath.put(path, name)));
-    }
     for (StagedResult staged : results) {
       String name = staged.result().getTaskName();
       BuildHistory.NewRecord added = records.get(name);
@@ -164,9 +159,6 @@ public final class ResultRecorder {
       for (String path : added.record().getSourceTreeOutputsList()) {
         creators.addAll(
             sourceCreators.listCreatingAncestors(graph.findProducer(name).orElseThrow(), path));
-        for (Path parent = Path.of(path).getParent(); parent != null; parent = parent.getParent()) {
-          Optional.ofNullable(creatorsByPath.get(parent.toString())).ifPresent(creators::add);
-        }
       }
       if (!creators.isEmpty()) {
         List<Observation> observations = new ArrayList<>(added.observations());
@@ -174,6 +166,13 @@ public final class ResultRecorder {
           String stamp = observeDeclaredPath(creator).getLast().getPath();
           observations.add(
               Observations.observePath(files.getView(), stamp, Observation.Kind.TIMESTAMP));
+          // An extracted or copied output can keep its time. With restat, Ninja then stops too.
+          BuildEdge creatorEdge = graph.findProducer(creator).orElseThrow();
+          if (!creatorEdge.hasRestat()) {
+            for (String input : creatorEdge.inputs()) {
+              observations.addAll(observeDeclaredPath(input));
+            }
+          }
         }
         records.put(name, new BuildHistory.NewRecord(added.record(), observations));
       }

@@ -35,7 +35,11 @@ final class SourceCreators {
     }
   }
 
-  /** Returns the ancestors of {@code edge} that create {@code path} or a directory above it. */
+  /**
+   * Returns the ancestors of {@code edge} that create {@code path} or a directory above it.
+   * Order-only inputs do not count, because with Ninja their producers never make the edge
+   * outdated.
+   */
   Set<String> listCreatingAncestors(BuildEdge edge, String path) {
     Set<String> creators = new TreeSet<>();
     for (int end = path.length(); end > 0; end = path.lastIndexOf('/', end - 1)) {
@@ -53,12 +57,12 @@ final class SourceCreators {
 
   private Set<String> collectAncestors(BuildEdge edge) {
     Set<String> names = new HashSet<>();
-    Deque<String> pending = new ArrayDeque<>(edge.listPrerequisites());
+    Deque<String> pending = new ArrayDeque<>(edge.inputs());
     while (!pending.isEmpty()) {
       graph
           .findProducer(pending.remove())
           .filter(producer -> names.add(producer.getName()))
-          .ifPresent(producer -> pending.addAll(producer.listPrerequisites()));
+          .ifPresent(producer -> pending.addAll(producer.inputs()));
     }
     return names;
   }

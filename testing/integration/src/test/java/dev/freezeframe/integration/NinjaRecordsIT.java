@@ -243,6 +243,44 @@ class NinjaRecordsIT {
     assertThat(source).hasContent("patched and edited");
   }
 
+  @Test
+  void orderOnlyAncestorRepeatsNeitherACopyNorAPatch() throws IOException {
+    project.writeFile("version", "1");
+    project.writeManifest(
+        """
+        build created: sh ../version
+          c = (test -d ../library || (mkdir ../library && echo a > ../library/source)) && cp ../version created
+        build copied: sh || created
+          c = echo default > ../library/settings && touch copied
+        build patched: sh || created
+          c = sed -i s/^/patched-/ ../library/source && touch patched
+        """);
+    project.buildTargets();
+    Path settings = project.writeFile("library/settings", "edited");
+    project.writeFile("version", "2");
+
+    project.buildTargets();
+
+    assertThat(settings).hasContent("edited");
+    assertThat(project.directory().resolve("library/source")).hasContent("patched-a");
+  }
+
+  @Test
+  void patchIsRepeatedAfterAnExtractionWhoseOutputKeepsItsTime() throws IOException {
+    project.writeManifest(
+        """
+        build ../library/README: sh ../version
+          c = cp ../version ../library/source && touch -d 2020-01-01 ../library/README
+        build patched: sh ../library/README
+          c = sed -i s/^/patched-/ ../library/source && touch patched
+        """);
+    for (String version : List.of("1", "2")) {
+      project.writeFile("version", version);
+      project.buildTargets();
+      assertThat(project.directory().resolve("library/source")).hasContent("patched-" + version);
+    }
+  }
+
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void patchIsRepeatedAfterAnotherExtraction(boolean hasDirectory) throws IOException {
