@@ -4,6 +4,8 @@ Model testers and fixers noted these while reading the code, or saw them once. N
 
 ## Could lose data or give a wrong answer
 
+- A file that was not uploaded may be overwritten by `test -e F || (generate >T && mv T F)`. Any `.ninja_log` is replaced unchecked.
+- Clock detection knows awk's `-f`, but not `--file` or `-E`.
 - `download` syncs nothing. A power loss can leave empty outputs, or staged files that the next download publishes.
 - A blob store has no cluster ID, so joining another cluster with the old data directory should delete the first cluster's copies.
 - A holder that the leader reaches, but other workers do not, counts as a readable copy.
@@ -15,6 +17,7 @@ Model testers and fixers noted these while reading the code, or saw them once. N
 - `restart --input d` omits a new local file below the source `d/sub` without a notice.
 - Meson tests with one name on both sides of a serial test may run out of order. `-T Test` reports one test only.
 - The manifest's generator inherits the launcher's `LC_ALL`. `needs: null` drops a dependency on a task named `null`.
+- A cooperative task that is killed for a worker stall or an expired timer may be killed between a reply and its own count, which a cut then exceeds by one call.
 - Not tried with a pause: SIGCONT read from a `signalfd`, a descriptor replaced during a blocked write, SIGPIPE from the rest of a
   socket write, and 32-bit or AArch64 programs.
 
@@ -36,4 +39,4 @@ Model testers and fixers noted these while reading the code, or saw them once. N
 `DisturbedAttempts` accepts any long pause between the last heartbeat of a killed attempt and its successor as the cause of the kill.
 It used to require a pause next to that heartbeat. Under load, live tasks were silent for up to 1.4 s without a pause, and a disturbed
 attempt is now killed before it writes another heartbeat, so the old condition would raise false alarms. Recording when each attempt
-is killed would allow a condition as strict.
+is killed would allow a condition as strict. It also accepts an outage after an unsaved attempt's end as the cause of a reported delay.

@@ -220,6 +220,8 @@ public final class Attempt {
     FreezeControl.Goal goal = chooseGoal();
     if (goal instanceof FreezeControl.Execute execute) {
       updateDisturbancePolicy(execute.gate());
+    } else if (needsSafepoint()) {
+      setKeepsDisturbed(true);
     }
     freeze.reconcileDesiredState(goal, getProcesses());
     clock.setRunning(
@@ -236,12 +238,22 @@ public final class Attempt {
   private void updateDisturbancePolicy(TaskEndpoint.Gate gate) {
     boolean keeps =
         gate.stepping()
+            || needsSafepoint()
             || !gate.watchedLabels().isEmpty()
             || (hasSent
                 && context.getDirective().getBreakpointsList().stream()
                     .anyMatch(
                         breakpoint ->
                             breakpoint.getLocation().getKind() == Location.Kind.SAFEPOINT));
+    setKeepsDisturbed(keeps);
+  }
+
+  /** Killed between two calls, a cooperative task would disagree with its counters in a cut. */
+  private boolean needsSafepoint() {
+    return freeze.wasStoppedOutsideSafepoint() && ports.endpoint().isCooperative();
+  }
+
+  private void setKeepsDisturbed(boolean keeps) {
     if (stage == Stage.EXECUTING && keeps != keepsDisturbed) {
       keepsDisturbed = keeps;
       ports.execution().setKeepsDisturbed(keeps);

@@ -71,6 +71,7 @@ final class FreezeControl {
   private boolean stopRequested;
   private boolean gateOpen;
   private boolean thawPending;
+  private boolean stoppedOutsideSafepoint;
   private boolean atSafepoint;
   private boolean everStopped;
   private long freezeStartNanos;
@@ -165,6 +166,11 @@ final class FreezeControl {
     ports.endpoint().openGate(gate);
   }
 
+  /** Returns whether the latest stop, such as one for a lapsed lease, did not await a safepoint. */
+  boolean wasStoppedOutsideSafepoint() {
+    return stoppedOutsideSafepoint;
+  }
+
   boolean isThawPending() {
     return thawPending;
   }
@@ -173,6 +179,7 @@ final class FreezeControl {
     gateOpen = false;
     ports.endpoint().closeGate();
     if (!mayExecute && processes == Processes.PRESENT && !stopRequested) {
+      stoppedOutsideSafepoint = true;
       stopProcesses(() -> {});
     }
   }
@@ -210,6 +217,7 @@ final class FreezeControl {
 
   private void stopAtSafepoint(Epoch epoch) {
     atSafepoint = true;
+    stoppedOutsideSafepoint = false;
     safepointNanos = thread.getNanoTime();
     changeStage(Stage.STOPPING);
     Executor callbacks = createGoalExecutor();

@@ -66,6 +66,11 @@ public interface TaskEndpoint {
   /** Returns whether the last receive that returned had reached its timeout. */
   boolean isPolling();
 
+  /** Returns whether the task has a cooperative connection. */
+  default boolean isCooperative() {
+    return false;
+  }
+
   /** Events that no call asked for. */
   interface Listener {
     /**

@@ -17,6 +17,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Checks on virtual time which intervals count toward an attempt's timeout. */
 class AttemptTimeoutTest {
@@ -73,6 +75,23 @@ class AttemptTimeoutTest {
     assertThat(ports.killed).as("killed at the timeout").isTrue();
   }
 
+  @ParameterizedTest
+  @CsvSource({"true, RUNNING", "true, PAUSED", "false, RUNNING"})
+  void cooperativeTaskIsNotKilledWhereALapsedLeaseHasStoppedIt(
+      boolean isCooperative, RunDirective.Mode modeAfterOutage) {
+    ports.isCooperative = isCooperative;
+    startCommand();
+    assertThat(ports.keepsDisturbed).as("before the outage").isFalse();
+    context.hasLease = false;
+    advanceTime(attempt, Duration.ZERO);
+
+    context.hasLease = true;
+    context.mode = modeAfterOutage;
+    advanceTime(attempt, Duration.ZERO);
+
+    assertThat(ports.keepsDisturbed).isEqualTo(isCooperative);
+  }
+
   private void startCommand() {
     advanceTime(attempt, Duration.ZERO);
     listeners.getFirst().onCommandStarted();
@@ -100,6 +119,7 @@ class AttemptTimeoutTest {
   /** A run on a worker with a valid lease. */
   private static final class FakeContext implements AttemptContext {
     private final SlotQueue slots;
+    private boolean hasLease = true;
     private RunDirective.Mode mode = RunDirective.Mode.RUNNING;
 
     FakeContext(SlotQueue slots) {
@@ -118,7 +138,7 @@ class AttemptTimeoutTest {
 
     @Override
     public boolean hasLease() {
-      return true;
+      return hasLease;
     }
 
     @Override
@@ -145,6 +165,8 @@ class AttemptTimeoutTest {
     private boolean killed;
     private boolean gateOpen;
     private boolean postponesThaw;
+    private boolean isCooperative;
+    private boolean keepsDisturbed = true;
     private Runnable onThawed = () -> {};
 
     @Override
@@ -204,6 +226,16 @@ class AttemptTimeoutTest {
     @Override
     public Map<String, String> getVariables() {
       return Map.of();
+    }
+
+    @Override
+    public boolean isCooperative() {
+      return isCooperative;
+    }
+
+    @Override
+    public void setKeepsDisturbed(boolean keeps) {
+      keepsDisturbed = keeps;
     }
 
     @Override

@@ -242,6 +242,10 @@ final class CallDispatcher {
     return isPolling;
   }
 
+  boolean isCooperative() {
+    return !cooperativeConnections.isEmpty();
+  }
+
   private void dispatchCall(Call call) {
     boolean permitted =
         call.request.isGated() ? gateState == GateState.OPEN : gateState != GateState.SUSPENDED;

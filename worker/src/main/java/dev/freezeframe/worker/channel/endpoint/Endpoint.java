@@ -239,6 +239,13 @@ public final class Endpoint implements TaskEndpoint {
     }
   }
 
+  @Override
+  public boolean isCooperative() {
+    synchronized (context) {
+      return dispatcher.isCooperative();
+    }
+  }
+
   /** Returns whether the task is blocked in {@code receive}, or polls. */
   public boolean isAwaitingMessage() {
     synchronized (context) {
