@@ -281,6 +281,63 @@ class NinjaRecordsIT {
     }
   }
 
+  @Test
+  void copyIsRepeatedAfterTheExtractionCommandHasChanged() throws IOException {
+    for (String version : List.of("1", "2")) {
+      project.writeManifest(
+          """
+          build ../library/README: sh
+            c = echo %s > ../library/config && touch -d 2020-01-01 ../library/README
+          build copied: sh ../library/README
+            c = echo site > ../library/config && touch copied
+          """
+              .formatted(version));
+      project.buildTargets();
+      assertThat(project.directory().resolve("library/config")).hasContent("site");
+    }
+  }
+
+  @Test
+  @KnownIssue("edit-destroyed-behind-restat-edge")
+  void unchangedRestatOutputRepeatsNoCopyOverAnEdit() throws IOException {
+    project.writeFile("version", "1");
+    project.writeManifest(
+        """
+        build created: sh ../version
+          c = mkdir -p ../library && cp ../version ../library/version && touch created
+        build major: sh created
+          c = test -e major || touch major
+          restat = 1
+        build copied: sh major
+          c = echo default > ../library/settings && touch copied
+        """);
+    project.buildTargets();
+    Path settings = project.writeFile("library/settings", "edited");
+    project.writeFile("version", "2");
+
+    project.buildTargets();
+
+    assertThat(settings).hasContent("edited");
+  }
+
+  @Test
+  @KnownIssue("order-only-patch-repeated-after-edit")
+  void editRepeatsNoPatchThatHasAnOrderOnlyDependency() throws IOException {
+    project.writeManifest(
+        """
+        build extracted: sh
+          c = mkdir ../library && echo a > ../library/source && touch extracted
+        build patched: sh || extracted
+          c = sed -i s/^/patched-/ ../library/source && touch patched
+        """);
+    project.buildTargets();
+    Path source = project.writeFile("library/source", "patched-a edited");
+
+    project.buildTargets();
+
+    assertThat(source).hasContent("patched-a edited");
+  }
+
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void patchIsRepeatedAfterAnotherExtraction(boolean hasDirectory) throws IOException {
