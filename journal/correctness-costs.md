@@ -1,0 +1,16 @@
+# What the correctness fixes cost
+
+897d5b6f against e7f0f6b4, on one otherwise idle 32-core machine with a local cluster of 8 workers. Medians and ranges of three alternating runs of
+`benchmarks/run all-live --scale 0.004 --pauses 100 --cycles 10` (120 tasks) and `benchmarks/run nightly --scale 0.01 --size-scale 0.01`.
+
+| Figure | 897d5b6f | e7f0f6b4 |
+| --- | --- | --- |
+| Freeze, p50 in ms | 17.5 (15.7-17.6) | 36.9 (36.6-37.2) |
+| Freeze, p99 in ms | 31.7 (29.1-37.4) | 71.0 (64.7-74.4) |
+| Debug cycle, p50 in ms | 71.8 (64.5-73.7) | 97.8 (97.2-107.9) |
+| Nightly build in s | 63.5 (63.4-64.2) | 63.3 (63.2-63.7) |
+
+A repetition gave ratios of 2.07, 2.29, 1.25 and 1.00. About 20 ms of a freeze are in the recording phase, which now waits for the cut's
+backup. On a loaded machine, a task with 2,000 threads froze in 0.5-1.4 s instead of 0.2-0.4 s.
+
+Not measured: separate machines, large artifacts (now copied, hashed with SHA-256 and replicated after the command) and Ninja builds.
