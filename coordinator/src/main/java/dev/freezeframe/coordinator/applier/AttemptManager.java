@@ -190,6 +190,7 @@ public final class AttemptManager {
       DyndepEdges.removeAfterSuccess(run, task, cluster);
     }
     WriteConflicts.orderAfterOtherWriters(run, task, cluster);
+    ReadConflicts.orderReadersAfterWriters(run, task, cluster);
     Suspension.continueDependents(run, task);
   }
 

@@ -191,6 +191,7 @@ public final class Supersession {
     if (attempt.hasResult()) {
       Bundle.Builder bundle =
           attempt
+              .clearReadPathIds()
               .getResultBuilder()
               .clearEndpoint()
               .clearObservations()

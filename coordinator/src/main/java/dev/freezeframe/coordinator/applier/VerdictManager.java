@@ -91,7 +91,7 @@ public final class VerdictManager {
     Explanation explanation = verdict.getDecided();
     switch (explanation.getDecision()) {
       case EXECUTED -> startAttempt(run, task, explanation);
-      case RESTORED -> restoreResult(run, task, explanation);
+      case RESTORED -> restoreResult(run, task, verdict);
       case UP_TO_DATE -> {
         startAttempt(run, task, explanation);
         attempts.storeSuccess(
@@ -120,16 +120,15 @@ public final class VerdictManager {
         : RunStates.findDebuggerInterest(run.getHeader(), run.getGraph().getTaskName(task));
   }
 
-  private void restoreResult(Run run, int task, Explanation explanation) {
+  private void restoreResult(Run run, int task, Verdict verdict) {
     TaskState state = run.getTask(task);
     AttemptState stale = state.getRevalidation().getStale();
     boolean isRestored = !state.getRevalidation().getChecksReads();
-    run.setTask(
-        task,
-        state.toBuilder()
-            .clearRevalidation()
-            .setCurrent(
-                isRestored ? stale.toBuilder().setExplanation(explanation).build() : stale));
+    AttemptState.Builder kept =
+        isRestored
+            ? stale.toBuilder().setExplanation(verdict.getDecided())
+            : stale.toBuilder().addAllReadPathIds(verdict.getReadPathIdsList());
+    run.setTask(task, state.toBuilder().clearRevalidation().setCurrent(kept));
     attempts.storeSuccess(run, task, stale.getResult(), isRestored);
   }
 

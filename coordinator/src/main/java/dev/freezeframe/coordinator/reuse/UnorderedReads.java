@@ -12,7 +12,6 @@ import java.io.IOException;
 import java.util.BitSet;
 import java.util.Set;
 import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
@@ -22,19 +21,20 @@ import java.util.stream.Stream;
 final class UnorderedReads {
   private UnorderedReads() {}
 
-  /** Returns the inputs that {@code task} needs for its stale result's observations. */
-  static AddedInputs findMissingInputs(RunFiles files, int task) throws IOException {
-    RunView run = files.getRun();
+  /** Returns the paths that the stale result of {@code task} has observed. */
+  static Set<String> loadObservedPaths(RunFiles files, int task) throws IOException {
+    return files
+        .loadObservations(files.getRun().tasks().get(task).getRevalidation().getStale().getResult())
+        .stream()
+        .map(Observation::getPath)
+        .map(path -> NinjaPaths.unifyPath(files.getBuildDirectory(), path))
+        .collect(Collectors.toSet());
+  }
+
+  /** Returns the inputs that {@code task} needs for {@code observedPaths}. */
+  static AddedInputs findMissingInputs(RunView run, int task, Set<String> observedPaths) {
     TaskGraph graph = run.graph();
-    Set<String> observedPaths =
-        files
-            .loadObservations(run.tasks().get(task).getRevalidation().getStale().getResult())
-            .stream()
-            .map(Observation::getPath)
-            .map(path -> NinjaPaths.unifyPath(files.getBuildDirectory(), path))
-            .collect(Collectors.toSet());
-    BitSet ordered = graph.findAncestors(IntStream.of(task));
-    ordered.or(GraphChanges.findRequiredDownstreamTasks(graph, task));
+    BitSet ordered = GraphChanges.findOrderedTasks(graph, task);
     AddedInputs.Builder added = AddedInputs.newBuilder();
     for (int other = 0; other < graph.getTaskCount(); other++) {
       int producer = other;

@@ -1,5 +1,6 @@
 package dev.freezeframe.coordinator.reuse;
 
+import dev.freezeframe.coordinator.applier.ReadConflicts;
 import dev.freezeframe.coordinator.state.RunView;
 import dev.freezeframe.coordinator.state.TaskStates;
 import dev.freezeframe.protocol.AddedInputs;
@@ -12,6 +13,7 @@ import dev.freezeframe.protocol.Verdict;
 import dev.freezeframe.workflow.InvalidWorkflowException;
 import java.io.IOException;
 import java.util.List;
+import java.util.Set;
 
 /** Reaches the verdicts on the tasks of one run. It may be called concurrently. */
 public final class VerdictFinder {
@@ -45,10 +47,13 @@ public final class VerdictFinder {
         }
       }
       if (run.tasks().get(task).getRevalidation().getChecksReads()) {
-        AddedInputs missing = UnorderedReads.findMissingInputs(files, task);
+        Set<String> observedPaths = UnorderedReads.loadObservedPaths(files, task);
+        AddedInputs missing = UnorderedReads.findMissingInputs(run, task, observedPaths);
         if (missing.getDependenciesCount() > 0) {
           return verdict.setAddedInputs(missing).build();
         }
+        verdict.addAllReadPathIds(
+            observedPaths.stream().map(ReadConflicts::computePathId).sorted().toList());
       }
       if (edge.hasExpansion()) {
         verdict.addAllAddedTasks(TaskExpander.expandTask(files, task, files.createBuildView(task)));

@@ -41,6 +41,9 @@ final class DeadlockResolver {
 
   private static final Duration CHECK_DELAY = Duration.ofSeconds(1);
 
+  /** How long a drained worker counts as room, so that a short drain restarts no receiver. */
+  private static final Duration DRAIN_GRACE = Duration.ofSeconds(45);
+
   /** Starts a task, with its cycle of channels, if workers have the memory. */
   interface Placer {
     boolean placeBeyondPools(RunSchedule schedule, int task);
@@ -114,6 +117,8 @@ final class DeadlockResolver {
   private final Placer placer;
   private final DrainPlacer drainPlacer;
   private final CoalescedAction check;
+  private final ControlThread thread;
+  private final Map<WorkerId, Long> drainStartNanosByWorker = new HashMap<>();
   private boolean isRestartInFlight;
 
   /** {@code schedules} is a live view. */
@@ -131,6 +136,7 @@ final class DeadlockResolver {
     this.placementPass = placementPass;
     this.placer = placer;
     this.drainPlacer = drainPlacer;
+    this.thread = thread;
     this.check = new CoalescedAction(thread, CHECK_DELAY, this::checkRuns);
   }
 
@@ -138,6 +144,19 @@ final class DeadlockResolver {
     if (schedules.stream().anyMatch(schedule -> schedule.getRun().getGraph().hasChannels())) {
       check.request();
     }
+  }
+
+  void setDrained(WorkerId worker, boolean isDrained) {
+    if (!isDrained) {
+      drainStartNanosByWorker.remove(worker);
+    } else if (drainStartNanosByWorker.putIfAbsent(worker, thread.getNanoTime()) == null) {
+      thread.schedule(DRAIN_GRACE, this::requestCheck);
+    }
+  }
+
+  private boolean hasExceededDrainGrace(WorkerDescriptor worker) {
+    Long startNanos = drainStartNanosByWorker.get(WorkerId.of(worker.getIncarnation()));
+    return startNanos != null && thread.getNanoTime() - startNanos >= DRAIN_GRACE.toNanos();
   }
 
   private void checkRuns() {
@@ -217,8 +236,11 @@ final class DeadlockResolver {
    */
   private void resolveDeadlock(List<Demand> demands, List<Receiver> receivers) {
     List<WorkerDescriptor> acceptingWorkers = pool.getAcceptingWorkers();
-    // A task that fits on a drained or reconnecting worker waits for that one.
-    List<WorkerDescriptor> unfencedWorkers = pool.listUnfencedWorkers();
+    // A task that fits on a recently drained or reconnecting worker waits for that one.
+    List<WorkerDescriptor> unfencedWorkers =
+        pool.listUnfencedWorkers().stream()
+            .filter(worker -> !hasExceededDrainGrace(worker))
+            .toList();
     List<Demand> blocked = new ArrayList<>(demands);
     List<Receiver> holders = new ArrayList<>(receivers);
     holders.removeIf(

@@ -267,6 +267,7 @@ public final class Scheduler implements StateListener, SessionListener {
               : WorkerPool.Presence.RECONNECTING;
     }
     workers.updateWorker(registration, presence);
+    deadlocks.setDrained(worker, cluster.isDrained(worker));
     pass.request();
   }
 

@@ -8,6 +8,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.IntStream;
 
 /**
  * The ways in which a graph changes during its run. Only the order of writers and the edges from a
@@ -38,8 +39,15 @@ public final class GraphChanges {
   /**
    * Returns {@code task} and the tasks that wait for it in any order of the conflicting writers.
    */
-  public static BitSet findRequiredDownstreamTasks(TaskGraph graph, int task) {
+  private static BitSet findRequiredDownstreamTasks(TaskGraph graph, int task) {
     return removeEarlierWriters(graph, graph.findDownstreamTasks(task)).findDownstreamTasks(task);
+  }
+
+  /** Returns {@code task}, its ancestors, and the tasks that it cannot be ordered after. */
+  public static BitSet findOrderedTasks(TaskGraph graph, int task) {
+    BitSet ordered = graph.findAncestors(IntStream.of(task));
+    ordered.or(findRequiredDownstreamTasks(graph, task));
+    return ordered;
   }
 
   /** Returns the graph in which {@code task} also has those of the inputs that it lacks. */

@@ -59,6 +59,7 @@ public final class Run {
   private final BitSet tasksWithDiagnostics = new BitSet();
   private final BitSet revalidatingTasks = new BitSet();
   private final BitSet suspendedTasks = new BitSet();
+  private final BitSet tasksWithReadPaths = new BitSet();
   private final OutputWriters outputWriters = new OutputWriters();
 
   /** Also set for a restored run, whose snapshot does not say when its tasks last changed. */
@@ -205,6 +206,7 @@ public final class Run {
                 placementsByWorker
                     .computeIfAbsent(placement.worker(), _ -> new WorkerPlacements())
                     .putPlacement(task, placement));
+    tasksWithReadPaths.set(task, state.getCurrent().getReadPathIdsCount() > 0);
     tasksWithDiagnostics.set(
         task,
         state.getPhase() == TaskState.Phase.FAILED
@@ -345,6 +347,11 @@ public final class Run {
    */
   public IntStream getTasksWithDiagnostics() {
     return tasksWithDiagnostics.stream();
+  }
+
+  /** Returns the tasks whose visible result has {@code read_path_ids}. */
+  public IntStream getTasksWithReadPaths() {
+    return tasksWithReadPaths.stream();
   }
 
   /**

@@ -1,6 +1,5 @@
 package dev.freezeframe.integration;
 
-import dev.freezeframe.fixture.KnownIssue;
 import dev.freezeframe.fixture.TaskProbe;
 import dev.freezeframe.fixture.TestCluster;
 import dev.freezeframe.fixture.TestRun;
@@ -19,7 +18,6 @@ class DrainedMemoryIT {
       new TestCluster("--coordinators", 1, "--workers", 3, "--slots", 2, "--memory", "4GiB");
 
   @Test
-  @KnownIssue("drained-worker-counts-as-room")
   void runSucceedsWhileTheDrainedWorkerStaysConnected() {
     submitBlockedSender().waitUntilSucceeded();
   }

@@ -3,7 +3,6 @@ package dev.freezeframe.integration;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.freezeframe.fixture.CommandResult;
-import dev.freezeframe.fixture.KnownIssue;
 import dev.freezeframe.fixture.Polling;
 import dev.freezeframe.fixture.TaskProbe;
 import dev.freezeframe.fixture.TestCluster;
@@ -88,7 +87,6 @@ class NinjaRestartIT {
   }
 
   @Test
-  @KnownIssue("restarted-edge-reads-old-undeclared-output")
   void newCommandFollowsTheLaterProducerOfAnUndeclaredOutput() throws IOException {
     NinjaProject project = new NinjaProject(cluster);
     TaskProbe probe = cluster.createProbe();

@@ -17,6 +17,23 @@ import org.junit.jupiter.api.Test;
 final class DrainRaceTest {
   @Test
   void receiverIsNotRestartedForASenderThatFitsOnADrainedMachine() {
+    Scenario scenario = startSenderThatFitsOnlyOnADrainedMachine();
+    scenario.simulation.runFor(Duration.ofSeconds(30));
+    setDrained(scenario, List.copyOf(scenario.simulation.getWorkers()).get(2), false);
+
+    assertThat(scenario.finishRun()).containsOnly(1);
+  }
+
+  @Test
+  void receiverIsRestartedForItsSenderIfTheDrainLasts() {
+    Scenario scenario = startSenderThatFitsOnlyOnADrainedMachine();
+    scenario.simulation.runFor(Duration.ofSeconds(60));
+
+    assertThat(scenario.getTask(1).getPhase()).isEqualTo(TaskState.Phase.SUCCEEDED);
+    assertThat(scenario.getAttemptNumbers()).containsExactlyInAnyOrder(1, 1, 1, 2);
+  }
+
+  private static Scenario startSenderThatFitsOnlyOnADrainedMachine() {
     var scenario = new Scenario(new ClusterShape(3, 3, 8, false), Interceptor.NONE);
     List<SimulatedWorker> workers = List.copyOf(scenario.simulation.getWorkers());
     requireWorker(scenario.addTask(computeFor(5)), workers.get(0));
@@ -31,10 +48,7 @@ final class DrainRaceTest {
     scenario.startRun();
 
     setDrained(scenario, workers.get(2), true);
-    scenario.simulation.runFor(Duration.ofSeconds(30));
-    setDrained(scenario, workers.get(2), false);
-
-    assertThat(scenario.finishRun()).containsOnly(1);
+    return scenario;
   }
 
   @Test
