@@ -1,5 +1,6 @@
 package dev.freezeframe.faults;
 
+import java.util.Optional;
 import dev.freezeframe.faults.load.Driver;
 import dev.freezeframe.faults.local.HarnessDirectory;
 import dev.freezeframe.faults.local.LocalFaults;
@@ -48,6 +49,11 @@ final class LocalCommand implements Callable<Integer> {
   @Option(names = "--lease-ms", description = "The workers' lease.")
   long leaseMs = 10_000;
 
+  @Option(
+      names = "--cgroup-directory",
+      description = "A delegated cgroup v2 directory, for workers with the cgroup freezer.")
+  Optional<Path> cgroupDirectory = Optional.empty();
+
   @Option(names = "--rounds", description = "random: how often each kind of fault is applied.")
   int roundCount = 1;
 
@@ -59,7 +65,7 @@ final class LocalCommand implements Callable<Integer> {
             directory,
             new NamespaceCluster.Shape(
                 replicaCount, workerCount, diskMebibytes, Duration.ofMillis(leaseMs)));
-    cluster.startNodes();
+    cluster.startNodes(cgroupDirectory);
     boolean hasPassed;
     try (Driver driver =
         new Driver(

@@ -83,10 +83,8 @@ public final class FrozenRestartClient implements AutoCloseable {
       try {
         finishWithManifest(run, project.formatManifest());
       } catch (NinjaClient.IdempotencyConflictException _) {
-        Driver.printProgress(run + " is not checked: an outage ended its command after the edit");
-        Driver.waitUntil(run + " has finished", () -> resumeIfPaused(run).isFinished());
-        driver.deleteRun(run);
-        return;
+        Driver.printProgress(run + " is built again: an outage ended its command after the edit");
+        buildAfterInterruptedMerge(run);
       }
     } else {
       restartProducer(run);
@@ -180,7 +178,7 @@ public final class FrozenRestartClient implements AutoCloseable {
           run + " has its new manifest",
           () ->
               ninja.hasCommandSucceeded()
-                  || Collections.frequency(listCommands(run), "restart") > 1);
+                  || hasMergedManifest(run));
       endedPause = !readState(run).isPaused();
     }
     finishBuild(run);
@@ -189,6 +187,20 @@ public final class FrozenRestartClient implements AutoCloseable {
             .filter(summary -> summary.name().equals(directory.toString()))
             .count();
     driver.getLog().appendEvent(new ManifestMerge(run, listCommands(run), runCount, endedPause));
+  }
+
+  /** Runs the command again as a user would, without the key that belongs to the old files. */
+  private void buildAfterInterruptedMerge(String run) throws IOException {
+    Driver.waitUntil(run + " has finished", () -> resumeIfPaused(run).isFinished());
+    ninja.buildAgain();
+    if (!hasMergedManifest(run)) {
+      // As with ninja, the output of an edge that the old manifest has built stays.
+      Files.deleteIfExists(directory.resolve(REMOVED_TASK));
+    }
+  }
+
+  private boolean hasMergedManifest(String run) {
+    return Collections.frequency(listCommands(run), "restart") > 1;
   }
 
   private RunStatus restartTask(
@@ -221,7 +233,7 @@ public final class FrozenRestartClient implements AutoCloseable {
     Map<String, String> actual = new TreeMap<>();
     for (String path : paths) {
       if (Files.exists(directory.resolve(path))) {
-        actual.put(path, Files.readString(directory.resolve(path)).stripTrailing());
+        actual.put(path, Files.readString(directory.resolve(path)));
       }
     }
     driver.getLog().appendEvent(new FinalOutputs(run, actual, expected));

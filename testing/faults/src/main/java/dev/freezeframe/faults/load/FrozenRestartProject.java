@@ -61,7 +61,7 @@ final class FrozenRestartProject {
 
   Map<String, String> getExpectedOutputs() {
     Map<String, String> outputs = new TreeMap<>();
-    tasks.forEach(task -> outputs.put(task.name(), task.expectedOutput()));
+    tasks.forEach(task -> outputs.put(task.name(), task.expectedOutput() + "\n"));
     return outputs;
   }
 

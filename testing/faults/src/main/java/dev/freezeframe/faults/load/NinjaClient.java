@@ -105,6 +105,10 @@ public final class NinjaClient implements AutoCloseable {
     return true;
   }
 
+  void buildAgain() {
+    runNinja(launcher, buildDirectory, "--source-directory=" + project.path());
+  }
+
   private Optional<String> findRun() throws InterruptedException {
     if (build.isDone()) {
       throw new IllegalStateException(

@@ -28,6 +28,10 @@ public record HarnessDirectory(Path root) {
     return root.resolve("disks").resolve(machine);
   }
 
+  Path getCgroupMountPoint(String machine) {
+    return root.resolve("cgroups").resolve(machine);
+  }
+
   Path getLogFile(String machine) {
     return root.resolve(machine + ".log");
   }

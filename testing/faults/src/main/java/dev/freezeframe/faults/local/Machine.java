@@ -61,6 +61,10 @@ final class Machine {
             .toList();
   }
 
+  void addOption(String option) {
+    arguments = Stream.concat(arguments.stream(), Stream.of(option)).toList();
+  }
+
   void startNode() throws IOException {
     process =
         launcher

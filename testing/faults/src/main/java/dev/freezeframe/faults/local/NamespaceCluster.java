@@ -1,5 +1,7 @@
 package dev.freezeframe.faults.local;
 
+import java.nio.file.Files;
+import java.util.Optional;
 import static java.util.stream.Collectors.joining;
 import static java.util.stream.Collectors.toSet;
 
@@ -46,7 +48,7 @@ public final class NamespaceCluster {
     }
   }
 
-  public void startNodes() throws IOException {
+  public void startNodes(Optional<Path> cgroupDirectory) throws IOException {
     Path initDirectory = directory.getInitDirectory();
     String addresses = replicas.stream().map(Machine::getAddress).collect(joining(","));
     CommandRunner.forFreezeframe()
@@ -74,8 +76,20 @@ public final class NamespaceCluster {
           "--machine=" + worker.getName(),
           "--advertise=" + worker.getAddress(),
           "--slots=" + SLOTS_PER_WORKER);
+      if (cgroupDirectory.isPresent()) {
+        worker.addOption("--cgroup-directory=" + createCgroup(cgroupDirectory.get(), worker));
+      }
       worker.startNode();
     }
+  }
+
+  /** Returns a path outside {@code /sys}, which {@code ip netns exec} replaces. */
+  private Path createCgroup(Path parent, Machine worker) throws IOException {
+    Path mountPoint = Files.createDirectories(directory.getCgroupMountPoint(worker.getName()));
+    CommandRunner.forProgram("mount", "--bind")
+        .run(Files.createDirectories(parent.resolve(worker.getName())), mountPoint)
+        .expectSuccess();
+    return mountPoint;
   }
 
   /** Waits until the cluster lists every node as ready, and fails if one has exited. */
