@@ -57,6 +57,13 @@ class MainTest {
   }
 
   @Test
+  void jsonOptionWithAValuePrintsJson() throws IOException {
+    assertThat(runCommand("validate", "missing.yaml", "--json=true")).isEqualTo(2);
+    assertThat(Json.read(standardOutput.toByteArray(), JsonNode.class).path("message").asText())
+        .contains("missing.yaml");
+  }
+
+  @Test
   void submitReportsInvalidFileBeforeInvalidConfiguration() throws IOException {
     Path file = Files.writeString(directory.resolve("w.yaml"), "tasks: {a: {}}");
     assertThat(runCommand("submit", file.toString(), "--config", "missing.json")).isEqualTo(2);

@@ -18,9 +18,11 @@ final class TaskReader {
       "run, inputs, outputs, needs, sends_to, env, timeout, retries, cache, resources or estimated_duration";
 
   private final FieldReader reader;
+  private final Set<String> taskIds;
 
-  TaskReader(FieldReader reader) {
+  TaskReader(FieldReader reader, Set<String> taskIds) {
     this.reader = reader;
+    this.taskIds = taskIds;
   }
 
   TaskDefinition readTask(Field task) {
@@ -49,8 +51,8 @@ final class TaskReader {
     return new TaskDefinition(
         plan.build(),
         readList(fields.get("inputs")),
-        readList(fields.get("needs")),
-        readList(fields.get("sends_to")));
+        readTaskIds(fields.get("needs")),
+        readTaskIds(fields.get("sends_to")));
   }
 
   private void readOutputs(Field field, TaskPlan.Builder plan) {
@@ -106,6 +108,20 @@ final class TaskReader {
     return FieldReader.isNull(field.value())
         ? Optional.empty()
         : Optional.of(reader.readValue(field, parser));
+  }
+
+  private List<Node.Scalar> readTaskIds(@Nullable Field field) {
+    if (field != null
+        && field.value() instanceof Node.Scalar scalar
+        && scalar.isNull()
+        && !scalar.text().isEmpty()
+        && taskIds.contains(scalar.text())) {
+      throw reader.createError(
+          field.line(),
+          "%s is ambiguous, because a task has that ID; write [\"%1$s\"] for the task or [] for none"
+              .formatted(scalar.text()));
+    }
+    return readList(field);
   }
 
   private List<Node.Scalar> readList(@Nullable Field field) {

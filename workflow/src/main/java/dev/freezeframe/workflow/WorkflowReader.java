@@ -27,6 +27,7 @@ public final class WorkflowReader {
   private final FieldReader reader;
   private final Map<String, Field> topLevelFields;
   private final List<Field> taskFields;
+  private final Set<String> taskIds;
 
   private WorkflowReader(Path file) throws IOException {
     this.file = file;
@@ -43,7 +44,9 @@ public final class WorkflowReader {
     if (tasks == null) {
       throw reader.createError(root.line(), "missing required key \"tasks\"");
     }
-    taskFields = List.copyOf(reader.readMapping(tasks, "task").values());
+    Map<String, Field> tasksById = reader.readMapping(tasks, "task");
+    taskFields = List.copyOf(tasksById.values());
+    taskIds = tasksById.keySet();
     if (taskFields.isEmpty() || taskFields.size() > WorkflowLimits.MAX_TASKS) {
       throw reader.createError(
           tasks.line(),
@@ -71,12 +74,17 @@ public final class WorkflowReader {
   /** Returns an outline of each task, without resolving inputs or references to other tasks. */
   public static List<TaskOutline> readOutlines(Path file) throws IOException {
     WorkflowReader reader = new WorkflowReader(file);
+    TaskReader taskReader = reader.createTaskReader();
     return ParallelRanges.mapTasks(
-        reader.taskFields.size(), index -> reader.readOutline(reader.taskFields.get(index)));
+        reader.taskFields.size(), index -> readOutline(taskReader, reader.taskFields.get(index)));
   }
 
-  private TaskOutline readOutline(Field task) {
-    TaskPlan plan = new TaskReader(reader).readTask(task).plan();
+  private TaskReader createTaskReader() {
+    return new TaskReader(reader, taskIds);
+  }
+
+  private static TaskOutline readOutline(TaskReader taskReader, Field task) {
+    TaskPlan plan = taskReader.readTask(task).plan();
     int lastLine = Math.max(task.line(), task.value().lastLine());
     return new TaskOutline(
         task.key(), task.line(), lastLine, plan.getCommand(), plan.getEnvironmentMap());
@@ -111,7 +119,7 @@ public final class WorkflowReader {
 
   private Workflow readWorkflow() {
     WorkflowSettings settings = readSettings();
-    TaskReader taskReader = new TaskReader(reader);
+    TaskReader taskReader = createTaskReader();
     List<TaskDefinition> definitions =
         ParallelRanges.mapTasks(
             taskFields.size(), index -> taskReader.readTask(taskFields.get(index)));

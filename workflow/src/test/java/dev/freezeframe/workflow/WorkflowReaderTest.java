@@ -101,6 +101,16 @@ class WorkflowReaderTest {
   }
 
   @Test
+  void refusesNullAsAListOfTasksIfATaskHasThatId() throws IOException {
+    String workflow = "tasks: {%s: {run: x}, b: {run: x, needs: %s}}";
+    assertThatThrownBy(() -> readPlan(workflow.formatted("null", "null")))
+        .hasMessageContaining("null is ambiguous");
+    assertThat(readPlan(workflow.formatted("null", "[\"null\"]")).getTasks(1).getDependenciesList())
+        .containsExactly(0);
+    assertThat(readPlan(workflow.formatted("a", "null")).getTasks(1).getDependenciesList()).isEmpty();
+  }
+
+  @Test
   void mergesKeysWithOwnKeysFirst() throws IOException {
     WorkflowPlan merged =
         readPlan(

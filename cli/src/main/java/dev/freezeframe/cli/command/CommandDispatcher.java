@@ -39,7 +39,10 @@ public final class CommandDispatcher {
     boolean json =
         Arrays.stream(arguments)
             .takeWhile(argument -> !argument.equals("--"))
-            .anyMatch(CommonOptions.JSON::equals);
+            .anyMatch(
+                argument ->
+                    argument.equals(CommonOptions.JSON)
+                        || argument.equalsIgnoreCase(CommonOptions.JSON + "=true"));
     Output output = new Output(standardOutput, standardError, json);
     try {
       ParseResult parsed = commandLine.parseArgs(arguments);

@@ -1,5 +1,7 @@
 package dev.freezeframe.cli.node;
 
+import dev.freezeframe.cli.command.CommandException;
+import dev.freezeframe.files.LocalFiles;
 import dev.freezeframe.transport.NodeIdentity;
 import dev.freezeframe.transport.config.ClusterConfig;
 import dev.freezeframe.transport.config.NodeDirectory;
@@ -113,8 +115,16 @@ record LocalProvisioner(
     return entries;
   }
 
-  private NodeDirectory getFirstReplica() {
-    return directory.getNodeDirectory("coordinator-1");
+  /** Any of the initial replicas may have been replaced, and its directory deleted. */
+  private NodeDirectory getFirstReplica() throws IOException {
+    return LocalFiles.listChildren(directory.root()).stream()
+        .map(child -> String.valueOf(child.getFileName()))
+        .filter(name -> name.startsWith("coordinator-"))
+        .sorted()
+        .map(directory::getNodeDirectory)
+        .filter(replica -> Files.exists(replica.getConfigFile()))
+        .findFirst()
+        .orElseThrow(() -> CommandException.forInvalidInput(directory.root() + " holds no replica"));
   }
 
   private NodeDirectory getWorkerDirectory(int number) {

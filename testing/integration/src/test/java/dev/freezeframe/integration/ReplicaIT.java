@@ -1,5 +1,6 @@
 package dev.freezeframe.integration;
 
+import dev.freezeframe.fixture.CommandRunner;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.freezeframe.client.ClientConfig;
@@ -87,6 +88,32 @@ class ReplicaIT {
         .content()
         .contains("coordinator-4")
         .doesNotContain("coordinator-3");
+  }
+
+  @Test
+  void localStartRestartsAWorkerAfterTheFirstReplicaHasBeenReplaced() throws IOException {
+    cluster.killNode("coordinator-1");
+    Path directory = cluster.getDirectory();
+    String address = "127.0.0.1:" + readNodePort("coordinator-1");
+    CommandRunner cli = cluster.getCli();
+    cli.run(
+            "replica",
+            "prepare",
+            "--from=" + directory.resolve("coordinator-2"),
+            "--directory=" + directory.resolve("coordinator-4"),
+            "--id=coordinator-4",
+            "--address=" + address)
+        .expectSuccess();
+    startCoordinator("coordinator-4");
+    cli.run("replica", "replace", "coordinator-1", "--id=coordinator-4", "--address=" + address)
+        .expectSuccess();
+    LocalFiles.deleteRecursively(directory.resolve("coordinator-1"));
+    cluster.killNode("worker-2");
+
+    cli.run("local", "start", "--directory", directory).expectSuccess();
+
+    assertThat(directory.resolve("worker-3")).doesNotExist();
+    runWorkflow();
   }
 
   @Test
