@@ -107,7 +107,8 @@ class WorkflowReaderTest {
         .hasMessageContaining("null is ambiguous");
     assertThat(readPlan(workflow.formatted("null", "[\"null\"]")).getTasks(1).getDependenciesList())
         .containsExactly(0);
-    assertThat(readPlan(workflow.formatted("a", "null")).getTasks(1).getDependenciesList()).isEmpty();
+    assertThat(readPlan(workflow.formatted("a", "null")).getTasks(1).getDependenciesList())
+        .isEmpty();
   }
 
   @Test

@@ -124,7 +124,8 @@ record LocalProvisioner(
         .map(directory::getNodeDirectory)
         .filter(replica -> Files.exists(replica.getConfigFile()))
         .findFirst()
-        .orElseThrow(() -> CommandException.forInvalidInput(directory.root() + " holds no replica"));
+        .orElseThrow(
+            () -> CommandException.forInvalidInput(directory.root() + " holds no replica"));
   }
 
   private NodeDirectory getWorkerDirectory(int number) {

@@ -1,6 +1,5 @@
 package dev.freezeframe.faults;
 
-import java.util.Optional;
 import dev.freezeframe.faults.load.Driver;
 import dev.freezeframe.faults.local.HarnessDirectory;
 import dev.freezeframe.faults.local.LocalFaults;
@@ -9,6 +8,7 @@ import dev.freezeframe.faults.scenario.ScenarioOptions;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;

@@ -1,12 +1,12 @@
 package dev.freezeframe.integration;
 
-import dev.freezeframe.fixture.CommandRunner;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.freezeframe.client.ClientConfig;
 import dev.freezeframe.files.LocalFiles;
 import dev.freezeframe.fixture.ClusterNode;
 import dev.freezeframe.fixture.CommandResult;
+import dev.freezeframe.fixture.CommandRunner;
 import dev.freezeframe.fixture.KnownIssue;
 import dev.freezeframe.fixture.Polling;
 import dev.freezeframe.fixture.TestCluster;

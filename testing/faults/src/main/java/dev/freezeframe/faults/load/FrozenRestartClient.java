@@ -176,9 +176,7 @@ public final class FrozenRestartClient implements AutoCloseable {
     if (random.nextBoolean()) {
       Driver.waitUntil(
           run + " has its new manifest",
-          () ->
-              ninja.hasCommandSucceeded()
-                  || hasMergedManifest(run));
+          () -> ninja.hasCommandSucceeded() || hasMergedManifest(run));
       endedPause = !readState(run).isPaused();
     }
     finishBuild(run);

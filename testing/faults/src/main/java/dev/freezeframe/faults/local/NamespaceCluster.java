@@ -1,7 +1,5 @@
 package dev.freezeframe.faults.local;
 
-import java.nio.file.Files;
-import java.util.Optional;
 import static java.util.stream.Collectors.joining;
 import static java.util.stream.Collectors.toSet;
 
@@ -11,10 +9,12 @@ import dev.freezeframe.faults.load.OutageMonitor;
 import dev.freezeframe.faults.load.Workloads;
 import dev.freezeframe.fixture.CommandRunner;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Stream;
 
