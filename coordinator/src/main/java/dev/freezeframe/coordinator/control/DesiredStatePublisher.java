@@ -94,6 +94,7 @@ final class DesiredStatePublisher implements StateListener, SessionListener {
                 changes.addAttempt(task, placement);
                 if (needsSources) {
                   changes.addInboundChannels(task);
+                  changes.addRestartedReceivers(task);
                 }
               });
     }
@@ -120,6 +121,12 @@ final class DesiredStatePublisher implements StateListener, SessionListener {
       changeAssignedWorker(run, task, changes -> changes.addInboundChannels(task));
       for (int receiver : run.getGraph().getTask(task).getReceiversList()) {
         changeAssignedWorker(run, receiver, changes -> changes.addChannel(task, receiver));
+      }
+    }
+    if (previous.getCurrent().getNumber() != state.getCurrent().getNumber()
+        && !RunStates.isFinished(run.getHeader())) {
+      for (int sender : run.getGraph().getSenders(task)) {
+        changeAssignedWorker(run, sender, changes -> changes.addRestartedReceiver(sender, task));
       }
     }
   }

@@ -33,6 +33,7 @@ final class RunChanges {
   private final Run run;
   private final Set<AttemptId> attempts = new LinkedHashSet<>();
   private final Set<ChannelEnds> channels = new LinkedHashSet<>();
+  private final Set<ChannelEnds> restartedChannels = new LinkedHashSet<>();
 
   RunChanges(Run run) {
     this.run = run;
@@ -56,6 +57,18 @@ final class RunChanges {
     }
   }
 
+  void addRestartedReceiver(int sender, int receiver) {
+    restartedChannels.add(Identifiers.createChannelEnds(sender, receiver));
+  }
+
+  void addRestartedReceivers(int sender) {
+    for (int receiver : run.getGraph().getTask(sender).getReceiversList()) {
+      if (run.getTask(receiver).getCurrent().getNumber() > 1) {
+        addRestartedReceiver(sender, receiver);
+      }
+    }
+  }
+
   RunUpdate createUpdate(Incarnation worker, ClusterState cluster) {
     RunUpdate.Builder update =
         RunUpdate.newBuilder().setDirective(DirectiveTracker.createDirective(run.getHeader()));
@@ -67,13 +80,25 @@ final class RunChanges {
               () -> update.addRemoved(attempt));
     }
     for (ChannelEnds channel : channels) {
-      if (findPlacement(channel.getReceiver(), worker)
-          .filter(placement -> placement.disposition() == Assignment.Disposition.EXECUTE)
-          .isPresent()) {
+      if (isExecutedBy(channel.getReceiver(), worker)) {
         update.addSources(createSource(channel, cluster));
       }
     }
+    for (ChannelEnds channel : restartedChannels) {
+      if (isExecutedBy(channel.getSender(), worker)) {
+        update
+            .addRestartedReceiversBuilder()
+            .setSender(run.getCurrentAttempt(channel.getSender()))
+            .setReceiver(run.getCurrentAttempt(channel.getReceiver()));
+      }
+    }
     return update.build();
+  }
+
+  private boolean isExecutedBy(int task, Incarnation worker) {
+    return findPlacement(task, worker)
+        .filter(placement -> placement.disposition() == Assignment.Disposition.EXECUTE)
+        .isPresent();
   }
 
   /** A later incarnation is never told about its predecessor's attempts. */

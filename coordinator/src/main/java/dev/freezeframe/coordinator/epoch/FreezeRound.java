@@ -117,8 +117,18 @@ final class FreezeRound {
         .collect(Collectors.toUnmodifiableSet());
   }
 
+  /**
+   * Attempts that lack only their backup are stopped, and are listed only if no other is missing.
+   * Their backup often waits for the same unreachable workers.
+   */
   List<MissingTask> findMissingTasks() {
-    return incompleteWorkers.stream().flatMap(worker -> findMissingTasks(worker).stream()).toList();
+    List<MissingTask> missing =
+        incompleteWorkers.stream().flatMap(worker -> findMissingTasks(worker).stream()).toList();
+    List<MissingTask> unstopped =
+        missing.stream()
+            .filter(task -> task.reason() != MissingAttempt.Reason.BACKUP_PENDING)
+            .toList();
+    return unstopped.isEmpty() ? missing : unstopped;
   }
 
   private List<MissingTask> findMissingTasks(WorkerId worker) {
@@ -160,6 +170,10 @@ final class FreezeRound {
     return received.report().getMissingList().stream()
         .filter(missing -> missing.getTask() == task)
         .map(MissingAttempt::getReason)
+        .filter(
+            reason ->
+                reason != MissingAttempt.Reason.BACKUP_PENDING
+                    || cluster.isLive(placement.incarnation()))
         .findFirst()
         .orElse(MissingAttempt.Reason.WORKER_UNREACHABLE);
   }

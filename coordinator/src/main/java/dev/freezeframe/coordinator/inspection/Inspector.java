@@ -215,8 +215,9 @@ public final class Inspector implements MessageRangeFinder {
     }
     RunReport report = RunReports.readReport(service, runId);
     Map<Integer, MissingAttempt.Reason> reasons = new HashMap<>();
-    report
-        .missingTasks()
+    report.missingTasks().stream()
+        // Such an attempt has recorded its part, which its worker serves.
+        .filter(missing -> missing.reason() != MissingAttempt.Reason.BACKUP_PENDING)
         .forEach(missing -> reasons.put(missing.attempt().getTask(), missing.reason()));
     return new RunCut(report.run(), Map.of(), reasons, report.lostTasks());
   }

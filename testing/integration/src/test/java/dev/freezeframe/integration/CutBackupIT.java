@@ -1,5 +1,6 @@
 package dev.freezeframe.integration;
 
+import static dev.freezeframe.fixture.Polling.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.freezeframe.fixture.KnownIssue;
@@ -7,19 +8,22 @@ import dev.freezeframe.fixture.TaskProbe;
 import dev.freezeframe.fixture.TestCluster;
 import dev.freezeframe.fixture.TestRun;
 import dev.freezeframe.fixture.TestWorkflow;
+import java.time.Duration;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 
 /** The cut of a run that is reported frozen survives the loss of one worker. */
 class CutBackupIT {
+  /** The margin keeps a suspended peer from being fenced on a slow machine. */
   @RegisterExtension
-  static final TestCluster cluster = new TestCluster("--coordinators", 1, "--workers", 2);
-
-  private final TaskProbe probe = cluster.createProbe();
+  final TestCluster cluster =
+      new TestCluster(
+          "--coordinators", 1, "--workers", 2, "--set", "cluster.drift-margin-ms=600000");
 
   @Test
-  @KnownIssue("cut-is-lost-before-slow-backup")
   void frozenCutSurvivesItsWorkerAlthoughThePeerWasSlow() {
+    TaskProbe probe = cluster.createProbe();
     TestWorkflow workflow = cluster.createWorkflow();
     workflow.addTask("task", probe.createCommand("write_heartbeats_until end"));
     TestRun run = workflow.submit();
@@ -28,12 +32,69 @@ class CutBackupIT {
     String peer = owner.equals("worker-1") ? "worker-2" : "worker-1";
 
     cluster.suspendNode(peer);
-    run.runCommand("pause", "--timeout", "5s");
-    boolean wasFrozen = run.getState().equals("frozen");
-    cluster.killNode(owner);
-    cluster.resumeNode(peer);
+    run.pauseThroughApi(Duration.ofSeconds(5));
 
-    boolean isComplete = run.runCommand("snapshot").parseJson().path("complete").asBoolean();
-    assertThat(isComplete || !wasFrozen).as("the cut of a frozen run is complete").isTrue();
+    waitUntil(
+        "the task lacks only its backup",
+        () ->
+            run.getStatus()
+                .path("missing_tasks")
+                .findValuesAsText("reason")
+                .equals(List.of("backup_pending")));
+    assertThat(run.runJson("snapshot").path("complete").asBoolean()).isTrue();
+    cluster.resumeNode(peer);
+    run.waitUntilFrozen();
+    cluster.killNode(owner);
+    assertThat(run.runJson("snapshot").path("complete").asBoolean()).isTrue();
+  }
+
+  @Test
+  void runCanBeSteppedAlthoughNoPeerHasSpaceForItsQueue() {
+    TestRun run = submitQueueThatExceedsThePeersDisk();
+    run.pause();
+
+    run.runJson("step", "sender");
+
+    run.waitUntilFrozen();
+    assertThat(run.runJson("messages", "sender", "receiver", "--limit", 1).path("messages"))
+        .hasSize(1);
+  }
+
+  @Test
+  @KnownIssue("cut-has-one-copy-without-a-peer")
+  void frozenCutSurvivesItsWorkerAlthoughNoPeerHadSpace() {
+    TestRun run = submitQueueThatExceedsThePeersDisk();
+    run.pause();
+
+    cluster.killNode(run.getTask("sender").path("worker").asText());
+
+    assertThat(run.runCommand("messages", "sender", "receiver").parseJson().path("messages"))
+        .isNotEmpty();
+  }
+
+  /** Backups may take only half of a disk. */
+  private TestRun submitQueueThatExceedsThePeersDisk() {
+    cluster.listWorkers().forEach(worker -> SmallDisks.restartWorker(cluster, worker.id()));
+    TaskProbe probe = cluster.createProbe();
+    TestWorkflow workflow = cluster.createWorkflow();
+    probe
+        .addPythonTask(
+            workflow,
+            "sender",
+            """
+            import time
+            task = freezeframe.connect()
+            for _ in range(600):
+                task.send("receiver", bytes(100_000))
+            append_line("sent", "")
+            while True:
+                task.safepoint("loop")
+                time.sleep(0.01)
+            """)
+        .sendsTo("receiver");
+    workflow.addTask("receiver", "true").needs("sender");
+    TestRun run = workflow.submit();
+    probe.waitForLines("sent", 1);
+    return run;
   }
 }

@@ -3,7 +3,6 @@ package dev.freezeframe.integration;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import dev.freezeframe.fixture.KnownIssue;
 import dev.freezeframe.fixture.TaskProbe;
 import dev.freezeframe.fixture.TestCluster;
 import dev.freezeframe.fixture.TestRun;
@@ -38,7 +37,6 @@ class SupersededChannelIT {
   /** Runs last, because it kills a worker. */
   @Test
   @Order(2)
-  @KnownIssue("cut-backup-lacks-replayed-messages")
   void replayedMessagesSurviveTheirSendersWorker() {
     TestRun run = submitChannel("append_line('received', '')\ntask.receive()");
     probe.waitForLines("received", 1);

@@ -31,8 +31,8 @@ public final class CutMethods {
   public static final RpcMethod<Empty, RunEpochs> GET_RUN_EPOCHS =
       RpcMethod.of("cut.get_run_epochs", Empty.parser(), RunEpochs.parser(), NodeRole.WORKER);
 
-  /** A worker's backup is on one of this many of its first peers. */
-  public static final int BACKUP_PEER_COUNT = 3;
+  /** A worker's backup is on one of this many of its first peers. Three may be unreachable. */
+  public static final int BACKUP_PEER_COUNT = 4;
 
   private CutMethods() {}
 }

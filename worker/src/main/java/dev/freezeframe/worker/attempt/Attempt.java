@@ -144,6 +144,10 @@ public final class Attempt {
     ports.endpoint().updateSource(source);
   }
 
+  public void updateReceiver(AttemptId receiver) {
+    ports.endpoint().updateReceiver(receiver);
+  }
+
   public void destroy() {
     if (stage.canEnter(Stage.DESTROYING)) {
       enterStage(Stage.DESTROYING, "the assignment has ended");

@@ -228,6 +228,7 @@ final class FreezeControl {
   private void recordCut(Epoch epoch) {
     stoppedNanos = thread.getNanoTime();
     changeStage(Stage.RECORDING);
+    onProgress.run();
     Executor callbacks = createGoalExecutor();
     ports
         .endpoint()
@@ -306,7 +307,8 @@ final class FreezeControl {
       case DEFERRING -> addMissing(report, MissingAttempt.Reason.PAUSE_DEFERRED);
       case BLOCKED_BY_IO -> addMissing(report, MissingAttempt.Reason.UNINTERRUPTIBLE_IO);
       case CONTINUED_EXTERNALLY -> addMissing(report, MissingAttempt.Reason.CONTINUED_EXTERNALLY);
-      case IDLE, STOPPING, RECORDING -> addMissing(report, MissingAttempt.Reason.STOP_UNCONFIRMED);
+      case RECORDING -> addMissing(report, MissingAttempt.Reason.BACKUP_PENDING);
+      case IDLE, STOPPING -> addMissing(report, MissingAttempt.Reason.STOP_UNCONFIRMED);
     }
   }
 

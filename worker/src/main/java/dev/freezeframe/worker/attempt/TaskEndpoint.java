@@ -1,5 +1,6 @@
 package dev.freezeframe.worker.attempt;
 
+import dev.freezeframe.protocol.AttemptId;
 import dev.freezeframe.protocol.ChannelSource;
 import dev.freezeframe.protocol.Epoch;
 import java.util.List;
@@ -30,6 +31,9 @@ public interface TaskEndpoint {
    */
   void updateSource(ChannelSource source);
 
+  /** Learns the current attempt of a receiver. What earlier ones consumed is in flight again. */
+  default void updateReceiver(AttemptId receiver) {}
+
   /** Opens the gate, or changes the settings of an open one. */
   void openGate(Gate gate);
 
@@ -50,8 +54,8 @@ public interface TaskEndpoint {
    * gate opens. The gate is closed and no process is executing. It may be called before the attempt
    * is prepared and after it has terminated.
    *
-   * @param onRecorded receives the senders from which the task has consumed a message or the end of
-   *     the stream
+   * @param onRecorded runs once the part needs no further backup, and receives the senders from
+   *     which the task has consumed a message or the end of the stream
    */
   void recordCut(Epoch epoch, Consumer<List<Integer>> onRecorded);
 

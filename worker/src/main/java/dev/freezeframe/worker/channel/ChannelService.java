@@ -40,7 +40,7 @@ public final class ChannelService implements AttemptEndpoint.Factory, AutoClosea
       throws IOException {
     this.logs = new LogFiles(directory.resolve("logs"), fetcher);
     this.loop = new SocketLoop();
-    this.cuts = CutService.start(transport, logs, loop, directory.resolve("backups"), backupHost);
+    this.cuts = CutService.start(transport, logs, directory.resolve("backups"), backupHost);
     this.sockets = new SocketPool(loop, LocalFiles.recreateDirectory(directory.resolve("sockets")));
     this.peers = new PeerConnections(transport, loop, logs);
   }

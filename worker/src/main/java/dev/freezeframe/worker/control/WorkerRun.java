@@ -1,5 +1,6 @@
 package dev.freezeframe.worker.control;
 
+import dev.freezeframe.protocol.RestartedReceiver;
 import static java.util.Objects.requireNonNull;
 
 import dev.freezeframe.protocol.Assignment;
@@ -81,6 +82,9 @@ final class WorkerRun implements AttemptContext {
     update
         .getSourcesList()
         .forEach(source -> requireNonNull(attempts.get(source.getReceiver())).updateSource(source));
+    for (RestartedReceiver restarted : update.getRestartedReceiversList()) {
+      requireNonNull(attempts.get(restarted.getSender())).updateReceiver(restarted.getReceiver());
+    }
     reconcileAttempts();
   }
 

@@ -41,6 +41,7 @@ final class BackupFile {
   private final PartBackup entry;
   private final BlockChecksums checksums;
   private final Map<Integer, StoredRange> rangesByReceiver = new HashMap<>();
+  private volatile boolean isDamaged;
 
   private BackupFile(Path path, BackupIndex index) {
     this.path = path;
@@ -120,6 +121,22 @@ final class BackupFile {
 
   boolean exists() {
     return Files.exists(path);
+  }
+
+  /** Returns whether {@link #verifyFile} has failed. The other blocks may still be readable. */
+  boolean isDamaged() {
+    return isDamaged;
+  }
+
+  /** Reads the whole file and compares it with its checksums. */
+  void verifyFile() throws IOException {
+    try (InputStream content = checksums.openRange(path, 0, getSizeBytes())) {
+      content.transferTo(OutputStream.nullOutputStream());
+      openFile(path);
+    } catch (IOException e) {
+      isDamaged = true;
+      throw e;
+    }
   }
 
   boolean containsRange(LogRange range) {

@@ -1,5 +1,7 @@
 package dev.freezeframe.worker.cut;
 
+import dev.freezeframe.transport.rpc.RpcErrorCode;
+import java.util.Set;
 import dev.freezeframe.protocol.AttemptId;
 import dev.freezeframe.protocol.CutBackup;
 import dev.freezeframe.protocol.CutPart;
@@ -34,7 +36,15 @@ final class BackupRound {
   private static final Duration IDLE_TIMEOUT = Duration.ofSeconds(5);
   private static final int MESSAGES_PER_EPOCH_CHECK = 64;
 
-  private record Source(Endpoint endpoint, CutPart part) {}
+  /** The peer has no space, or its disk has failed the write. */
+  private static final Set<RpcErrorCode> REFUSAL_CODES =
+      Set.of(RpcErrorCode.RESOURCE_EXHAUSTED, RpcErrorCode.INTERNAL);
+
+  private record Source(Endpoint endpoint, CutPart part) {
+    boolean isCurrent() {
+      return endpoint.hasRecordedCut(new Epoch(part.getEpoch()));
+    }
+  }
 
   /** A peer's missing entries, or nothing if the call failed. */
   private record Answer(WorkerAddress peer, Optional<CutBackup> missing) {}
@@ -44,6 +54,7 @@ final class BackupRound {
   private final Map<AttemptId, Source> sources = new HashMap<>();
   private final CutBackup.Builder entries = CutBackup.newBuilder();
   private volatile String lastFailure = "no peer answered";
+  private volatile boolean hasUnreachablePeer;
 
   BackupRound(RpcClient rpc, LogFiles logs) {
     this.rpc = rpc;
@@ -70,18 +81,16 @@ final class BackupRound {
   }
 
   /**
-   * Returns the first peer that stores everything.
+   * Returns the first peer that stores everything. Ends early if a cut is no longer current.
    *
    * @param hedgeDelay how long a peer has to answer before the next is asked as well
-   * @param onAnswer runs when a peer has answered
    */
-  Optional<WorkerAddress> copyToAnyPeer(
-      List<WorkerAddress> peers, Duration hedgeDelay, Runnable onAnswer)
+  Optional<WorkerAddress> copyToAnyPeer(List<WorkerAddress> peers, Duration hedgeDelay)
       throws InterruptedException {
     CutBackup request = entries.build();
     Queue<WorkerAddress> unaskedPeers = new ArrayDeque<>(peers);
     BlockingQueue<Answer> answers = new LinkedBlockingQueue<>();
-    for (int pendingCount = 0; pendingCount > 0 || !unaskedPeers.isEmpty(); ) {
+    for (int pendingCount = 0; (pendingCount > 0 || !unaskedPeers.isEmpty()) && areCutsCurrent(); ) {
       WorkerAddress nextPeer = unaskedPeers.poll();
       if (nextPeer != null) {
         pendingCount++;
@@ -90,11 +99,9 @@ final class BackupRound {
       Answer answer = answers.poll(hedgeDelay.toNanos(), TimeUnit.NANOSECONDS);
       if (answer != null) {
         pendingCount--;
-        if (answer.missing().isPresent()) {
-          onAnswer.run();
-          if (tryUpload(answer.peer(), answer.missing().get().getEntriesList())) {
-            return Optional.of(answer.peer());
-          }
+        if (answer.missing().isPresent()
+            && tryUpload(answer.peer(), answer.missing().get().getEntriesList())) {
+          return Optional.of(answer.peer());
         }
       }
     }
@@ -105,13 +112,33 @@ final class BackupRound {
     return lastFailure;
   }
 
+  /**
+   * Returns, after a failed copy, whether waiting cannot help: every peer has answered and could not
+   * store it, or a log is unreadable.
+   */
+  boolean isCopyImpossible() {
+    return !hasUnreachablePeer && areCutsCurrent();
+  }
+
+  boolean areCutsCurrent() {
+    return sources.values().stream().allMatch(Source::isCurrent);
+  }
+
+  private void recordFailure(WorkerAddress peer, IOException failure) {
+    lastFailure = peer.getWorker() + ": " + failure.getMessage();
+    if (failure instanceof RpcException rpcFailure
+        && !REFUSAL_CODES.contains(rpcFailure.getCode())) {
+      hasUnreachablePeer = true;
+    }
+  }
+
   private Answer askPeer(WorkerAddress peer, CutBackup request) {
     try {
       CutBackup missing =
           rpc.call(NodeAddress.of(peer), CutMethods.FIND_MISSING_BACKUPS, request, IDLE_TIMEOUT);
       return new Answer(peer, Optional.of(missing));
     } catch (RpcException e) {
-      lastFailure = peer.getWorker() + ": " + e.getMessage();
+      recordFailure(peer, e);
       return new Answer(peer, Optional.empty());
     }
   }
@@ -123,7 +150,7 @@ final class BackupRound {
       uploadEntries(peer, missing.stream().filter(entry -> entry.getRangesCount() > 0).toList());
       return true;
     } catch (IOException e) {
-      lastFailure = peer.getWorker() + ": " + e.getMessage();
+      recordFailure(peer, e);
       return false;
     }
   }
@@ -159,7 +186,7 @@ final class BackupRound {
   private void writeRange(Source source, LogRange range, OutputStream output) throws IOException {
     try (LogReader reader = CutService.openLiveRange(logs, source.endpoint(), range)) {
       for (long count = range.getMessageCount(); count > 0; count -= MESSAGES_PER_EPOCH_CHECK) {
-        if (!source.endpoint().hasRecordedCut(new Epoch(source.part().getEpoch()))) {
+        if (!source.isCurrent()) {
           throw new IOException("the cut is no longer current");
         }
         reader.copyRecords(Math.min(count, MESSAGES_PER_EPOCH_CHECK), output);

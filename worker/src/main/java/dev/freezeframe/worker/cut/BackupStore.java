@@ -1,5 +1,7 @@
 package dev.freezeframe.worker.cut;
 
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.Queue;
 import dev.freezeframe.protocol.AttemptId;
 import dev.freezeframe.protocol.CutBackup;
 import dev.freezeframe.protocol.CutPart;
@@ -56,6 +58,10 @@ final class BackupStore {
 
   private final AtomicLong fileCount = new AtomicLong();
   private final Map<Key, BackupFile> files = new ConcurrentHashMap<>();
+
+  /** What the current pass of {@link #verifyFiles} has yet to read. */
+  private final Queue<Key> unverifiedKeys = new ConcurrentLinkedQueue<>();
+
   private long storedBytes;
   private long reservedBytes;
 
@@ -80,6 +86,7 @@ final class BackupStore {
         file = null;
       }
       if (file == null
+          || file.isDamaged()
           || file.getEntry().getEpoch() != entry.getEpoch()
           || !entry.getRangesList().stream().allMatch(file::containsRange)) {
         missing.addEntries(entry);
@@ -153,6 +160,29 @@ final class BackupStore {
       }
     } catch (IOException e) {
       LOGGER.debug("cannot ask the leader for the current epochs: {}", e.toString());
+    }
+  }
+
+  /**
+   * Continues a pass over all files, up to the one that reaches {@code maxBytes}. The owner of a
+   * damaged file is asked for it again.
+   */
+  void verifyFiles(long maxBytes) {
+    if (unverifiedKeys.isEmpty()) {
+      unverifiedKeys.addAll(files.keySet());
+    }
+    for (long readBytes = 0; readBytes < maxBytes && !unverifiedKeys.isEmpty(); ) {
+      BackupFile file = files.get(unverifiedKeys.remove());
+      if (file != null && !file.isDamaged()) {
+        readBytes += file.getSizeBytes();
+        try {
+          file.verifyFile();
+        } catch (IOException e) {
+          if (file.exists()) {
+            LOGGER.warn("a cut backup is damaged: {}", e.toString());
+          }
+        }
+      }
     }
   }
 

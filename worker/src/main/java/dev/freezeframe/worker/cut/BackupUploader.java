@@ -1,6 +1,6 @@
 package dev.freezeframe.worker.cut;
 
-import dev.freezeframe.protocol.ControlThread;
+import java.util.concurrent.atomic.AtomicBoolean;
 import dev.freezeframe.protocol.WorkerAddress;
 import dev.freezeframe.transport.BackgroundLoop;
 import dev.freezeframe.transport.rpc.CutMethods;
@@ -22,17 +22,14 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Copies each recorded cut to a peer at once, and checks that a peer has it for as long as it is
- * current. Each run has its own {@link BackupRound}s, one at a time.
+ * current. Each run has at most one {@link BackupRound} of either kind in progress, so that a slow
+ * check delays no freeze.
  */
 final class BackupUploader implements AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(BackupUploader.class);
 
-  /** How long an acknowledgement waits if no peer answers, and if one does. */
-  private static final Duration ANSWER_TIMEOUT = Duration.ofMillis(300);
-
-  private static final Duration COPY_TIMEOUT = Duration.ofMillis(700);
-
   private static final Duration HEDGE_DELAY = Duration.ofMillis(80);
+  private static final Duration RETRY_DELAY = Duration.ofMillis(250);
   private static final Duration CHECK_INTERVAL = Duration.ofSeconds(2);
 
   /** The backup of one recorded cut. */
@@ -40,20 +37,19 @@ final class BackupUploader implements AutoCloseable {
     /** Completes when the acknowledgement waits no longer. */
     final CompletableFuture<Boolean> isCopied = new CompletableFuture<>();
 
-    volatile boolean isAnswered;
-    volatile boolean isNew = true;
+    /** When the next round that includes this backup is due. */
+    volatile long dueNanos = System.nanoTime();
   }
 
   private static final class RunProgress {
-    volatile boolean hasRound;
-    volatile long nextCheckNanos = System.nanoTime();
+    final AtomicBoolean hasCopyRound = new AtomicBoolean();
+    final AtomicBoolean hasCheckRound = new AtomicBoolean();
     volatile Optional<WorkerAddress> holder = Optional.empty();
     volatile boolean hasFailed;
   }
 
   private final RpcClient rpc;
   private final LogFiles logs;
-  private final ControlThread timers;
   private final Map<LocalAttempt, Backup> backups = new ConcurrentHashMap<>();
   private final Semaphore wakeups = new Semaphore(0);
 
@@ -67,34 +63,25 @@ final class BackupUploader implements AutoCloseable {
   private final BackgroundLoop loop =
       new BackgroundLoop(Thread.ofPlatform().daemon().name("cut-backup"), this::startDueRounds);
 
-  private volatile List<WorkerAddress> peers = List.of();
+  /** Unknown until the leader has announced them. */
+  private volatile Optional<List<WorkerAddress>> peers = Optional.empty();
 
-  BackupUploader(RpcClient rpc, LogFiles logs, ControlThread timers) {
+  BackupUploader(RpcClient rpc, LogFiles logs) {
     this.rpc = rpc;
     this.logs = logs;
-    this.timers = timers;
     loop.start();
   }
 
   /**
    * Starts the backup of a newly recorded cut, without blocking. The result completes when a peer
-   * has it, when none accepts it, or after a timeout that keeps a freeze within about a second.
+   * has it, or when there is no peer or none can store it. No timeout completes it.
    */
   CompletableFuture<Boolean> startBackup(LocalAttempt attempt) {
     Backup backup = new Backup();
-    backups.put(attempt, backup);
-    if (peers.isEmpty()) {
+    if (peers.filter(List::isEmpty).isPresent()) {
       backup.isCopied.complete(false);
-      return backup.isCopied;
     }
-    timers.schedule(COPY_TIMEOUT, () -> backup.isCopied.complete(false));
-    timers.schedule(
-        ANSWER_TIMEOUT,
-        () -> {
-          if (!backup.isAnswered) {
-            backup.isCopied.complete(false);
-          }
-        });
+    backups.put(attempt, backup);
     wakeups.release();
     return backup.isCopied;
   }
@@ -107,7 +94,8 @@ final class BackupUploader implements AutoCloseable {
   }
 
   void setPeers(List<WorkerAddress> newPeers) {
-    peers = newPeers.stream().limit(CutMethods.BACKUP_PEER_COUNT).toList();
+    peers = Optional.of(newPeers.stream().limit(CutMethods.BACKUP_PEER_COUNT).toList());
+    wakeups.release();
   }
 
   @Override
@@ -116,8 +104,12 @@ final class BackupUploader implements AutoCloseable {
   }
 
   private void startDueRounds() throws InterruptedException {
-    var _ = wakeups.tryAcquire(CHECK_INTERVAL.toMillis() / 4, TimeUnit.MILLISECONDS);
+    var _ = wakeups.tryAcquire(RETRY_DELAY.toMillis(), TimeUnit.MILLISECONDS);
     wakeups.drainPermits();
+    if (peers.isEmpty()) {
+      return;
+    }
+    List<WorkerAddress> knownPeers = peers.get();
     Map<String, Map<LocalAttempt, Backup>> backupsByRun = new HashMap<>();
     backups.forEach(
         (attempt, backup) ->
@@ -128,51 +120,74 @@ final class BackupUploader implements AutoCloseable {
     backupsByRun.forEach(
         (run, batch) -> {
           RunProgress progress = runs.computeIfAbsent(run, _ -> new RunProgress());
-          if (progress.hasRound) {
-            return;
-          }
-          boolean hasNew = batch.values().stream().anyMatch(backup -> backup.isNew);
-          if (hasNew) {
-            batch.values().removeIf(backup -> !backup.isNew);
-          }
-          if (hasNew || System.nanoTime() - progress.nextCheckNanos >= 0) {
-            progress.hasRound = true;
-            Thread.startVirtualThread(
-                () -> runRound(run, progress, batch, hasNew ? HEDGE_DELAY : CHECK_INTERVAL));
-          }
+          Map<LocalAttempt, Backup> pending = new HashMap<>(batch);
+          pending.values().removeIf(backup -> backup.isCopied.isDone());
+          batch.keySet().removeAll(pending.keySet());
+          startRoundIfDue(
+              pending,
+              progress.hasCopyRound,
+              () -> runRound(run, progress, pending, knownPeers, HEDGE_DELAY));
+          startRoundIfDue(
+              batch,
+              progress.hasCheckRound,
+              () -> runRound(run, progress, batch, knownPeers, CHECK_INTERVAL));
         });
   }
 
+  private void startRoundIfDue(
+      Map<LocalAttempt, Backup> batch, AtomicBoolean hasRound, Runnable round) {
+    long nowNanos = System.nanoTime();
+    if (!hasRound.get()
+        && batch.values().stream().anyMatch(backup -> nowNanos - backup.dueNanos >= 0)) {
+      hasRound.set(true);
+      Thread.startVirtualThread(
+          () -> {
+            round.run();
+            hasRound.set(false);
+            wakeups.release();
+          });
+    }
+  }
+
   private void runRound(
-      String run, RunProgress progress, Map<LocalAttempt, Backup> batch, Duration hedgeDelay) {
-    try {
-      BackupRound round = new BackupRound(rpc, logs);
-      boolean hasCut = false;
-      for (Map.Entry<LocalAttempt, Backup> entry : batch.entrySet()) {
-        entry.getValue().isNew = false;
-        if (round.addAttempt(entry.getKey())) {
-          hasCut = true;
-        } else {
-          backups.remove(entry.getKey(), entry.getValue());
-        }
+      String run,
+      RunProgress progress,
+      Map<LocalAttempt, Backup> batch,
+      List<WorkerAddress> knownPeers,
+      Duration hedgeDelay) {
+    BackupRound round = new BackupRound(rpc, logs);
+    List<Backup> current = new ArrayList<>();
+    batch.forEach(
+        (attempt, backup) -> {
+          if (round.addAttempt(attempt)) {
+            current.add(backup);
+          } else {
+            backups.remove(attempt, backup);
+          }
+        });
+    Optional<WorkerAddress> holder = Optional.empty();
+    if (!current.isEmpty() && !knownPeers.isEmpty()) {
+      Optional<WorkerAddress> lastHolder = progress.holder;
+      List<WorkerAddress> candidates = new ArrayList<>(knownPeers);
+      candidates.sort(Comparator.comparing(peer -> !lastHolder.equals(Optional.of(peer))));
+      try {
+        holder = round.copyToAnyPeer(candidates, hedgeDelay);
+      } catch (InterruptedException _) {
+        // The worker is stopping.
+        return;
       }
-      List<WorkerAddress> candidates = new ArrayList<>(peers);
-      if (hasCut && !candidates.isEmpty()) {
-        candidates.sort(Comparator.comparing(peer -> !progress.holder.equals(Optional.of(peer))));
-        progress.holder =
-            round.copyToAnyPeer(
-                candidates,
-                hedgeDelay,
-                () -> batch.values().forEach(backup -> backup.isAnswered = true));
+      if (holder.isPresent() || round.areCutsCurrent()) {
+        progress.holder = holder;
         reportOutcome(run, progress, round);
       }
-      batch.values().forEach(backup -> backup.isCopied.complete(progress.holder.isPresent()));
-    } catch (InterruptedException _) {
-      // The worker is stopping.
-    } finally {
-      progress.nextCheckNanos = System.nanoTime() + CHECK_INTERVAL.toNanos();
-      progress.hasRound = false;
-      wakeups.release();
+    }
+    boolean isSettled = holder.isPresent() || round.isCopyImpossible();
+    for (Backup backup : current) {
+      Duration delay = isSettled || backup.isCopied.isDone() ? CHECK_INTERVAL : RETRY_DELAY;
+      backup.dueNanos = System.nanoTime() + delay.toNanos();
+      if (isSettled) {
+        backup.isCopied.complete(holder.isPresent());
+      }
     }
   }
 

@@ -1,7 +1,6 @@
 package dev.freezeframe.worker.cut;
 
 import dev.freezeframe.protocol.AttemptId;
-import dev.freezeframe.protocol.ControlThread;
 import dev.freezeframe.protocol.CutPart;
 import dev.freezeframe.protocol.CutParts;
 import dev.freezeframe.protocol.CutPartsRequest;
@@ -37,13 +36,14 @@ public final class CutService implements AutoCloseable {
   private static final int REPLY_BYTES = 4 << 20;
 
   private static final Duration CLEANUP_INTERVAL = Duration.ofSeconds(20);
+  private static final long VERIFIED_BYTES_PER_INTERVAL = 256 << 20;
 
   private final Map<AttemptId, LocalAttempt> attempts = new ConcurrentHashMap<>();
   private final LogFiles logs;
   private final BackupStore backups;
   private final BackupUploader uploader;
   private final BackgroundLoop cleanup =
-      new BackgroundLoop(Thread.ofVirtual().name("cut-cleanup"), this::deleteObsoleteBackups);
+      new BackgroundLoop(Thread.ofVirtual().name("cut-cleanup"), this::maintainBackups);
 
   private CutService(LogFiles logs, BackupStore backups, BackupUploader uploader) {
     this.logs = logs;
@@ -56,13 +56,12 @@ public final class CutService implements AutoCloseable {
   public static CutService start(
       Transport transport,
       LogFiles logs,
-      ControlThread timers,
       Path backupDirectory,
       BackupHost host)
       throws IOException {
     BackupStore backups = new BackupStore(backupDirectory, host);
     CutService service =
-        new CutService(logs, backups, new BackupUploader(transport.getRpcClient(), logs, timers));
+        new CutService(logs, backups, new BackupUploader(transport.getRpcClient(), logs));
     RpcServer server = transport.getRpcServer();
     server.registerMethod(CutMethods.GET_PARTS, (_, request) -> service.getParts(request));
     server.registerStream(
@@ -101,9 +100,10 @@ public final class CutService implements AutoCloseable {
     cleanup.close();
   }
 
-  private void deleteObsoleteBackups() throws InterruptedException {
+  private void maintainBackups() throws InterruptedException {
     Thread.sleep(CLEANUP_INTERVAL);
     backups.deleteObsoleteFiles();
+    backups.verifyFiles(VERIFIED_BYTES_PER_INTERVAL);
   }
 
   private CutParts getParts(CutPartsRequest request) {

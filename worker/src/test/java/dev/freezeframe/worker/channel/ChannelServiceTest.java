@@ -269,16 +269,61 @@ class ChannelServiceTest {
   }
 
   @Test
-  void cutIsReportedAlthoughNoPeerAnswers() throws IOException {
+  void cutIsReportedOnceASilentPeerIsReplaced() throws IOException {
     try (ServerSocket silentPeer = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
       var peer = workers.receiver.address().toBuilder().setPort(silentPeer.getLocalPort());
       workers.sender.service().applyTopology(Topology.newBuilder().addPeers(peer).build());
-      CompletableFuture<List<Integer>> recorded = new CompletableFuture<>();
 
-      workers.sender.endpoint().getTaskEndpoint().recordCut(new Epoch(2), recorded::complete);
+      CompletableFuture<List<Integer>> recorded = recordCut(workers.sender);
 
+      await().atMost(TIMEOUT).during(Duration.ofSeconds(2)).until(() -> !recorded.isDone());
+      workers
+          .sender
+          .service()
+          .applyTopology(Topology.newBuilder().addPeers(workers.receiver.address()).build());
       assertThat(recorded).succeedsWithin(TIMEOUT);
+      assertThat(getParts(workers.receiver, new Epoch(2))).hasSize(1);
     }
+  }
+
+  @Test
+  void cutIsReportedOnceTheWorkerKnowsThatItHasNoPeer() {
+    CompletableFuture<List<Integer>> recorded = recordCut(workers.receiver);
+    assertThat(recorded).isNotDone();
+
+    workers.receiver.service().applyTopology(Topology.getDefaultInstance());
+
+    assertThat(recorded).succeedsWithin(TIMEOUT);
+  }
+
+  /** The larger disk has room for the part, but not for the messages. */
+  @ParameterizedTest
+  @CsvSource({"0,0", "20,1"})
+  void cutIsReportedIfNoPeerHasSpace(long availableMebibytes, int expectedPartCount)
+      throws IOException {
+    sendNumberedMessages();
+    workers.receiver.backupHost().setAvailableBytes(availableMebibytes << 20);
+
+    assertThat(recordCut(workers.sender)).succeedsWithin(TIMEOUT);
+
+    assertThat(getParts(workers.receiver, new Epoch(2))).hasSize(expectedPartCount);
+  }
+
+  @Test
+  void backupContainsWhatASupersededReceiverHasConsumed() throws IOException {
+    sendNumberedMessages();
+    try (Task receiver = workers.receiver.connect()) {
+      for (int receivedCount = 0; receivedCount < QUEUE_LENGTH; ) {
+        receivedCount += receiver.receiveBatch(QUEUE_LENGTH).size();
+      }
+    }
+    Endpoint endpoint = (Endpoint) workers.sender.endpoint().getTaskEndpoint();
+    assertThat(endpoint.getUnconsumedRanges()).noneMatch(range -> range.getFirstSequence() == 1);
+
+    endpoint.updateReceiver(workers.receiver.attempt().toBuilder().setNumber(2).build());
+
+    assertThat(recordCut(workers.sender)).succeedsWithin(TIMEOUT);
+    assertThat(readQueueFrom(workers.receiver, 1)).isEqualTo(createPayloads(1, QUEUE_LENGTH));
   }
 
   @Test
@@ -406,6 +451,12 @@ class ChannelServiceTest {
     }
     assertThat(workers.sender.endpoint().getTaskEndpoint().getVariables())
         .containsEntry("account", "{\"balance\":10}");
+  }
+
+  private static CompletableFuture<List<Integer>> recordCut(WorkerPair.Node node) {
+    CompletableFuture<List<Integer>> recorded = new CompletableFuture<>();
+    node.endpoint().getTaskEndpoint().recordCut(new Epoch(2), recorded::complete);
+    return recorded;
   }
 
   private String readError(byte[] request) throws IOException {

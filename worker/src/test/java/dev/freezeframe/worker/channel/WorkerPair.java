@@ -32,6 +32,7 @@ final class WorkerPair implements AutoCloseable {
       Transport transport,
       WorkerAddress address,
       ChannelService service,
+      FakeBackupHost backupHost,
       AttemptId attempt,
       AttemptEndpoint endpoint,
       Path socketPath) {
@@ -117,6 +118,7 @@ final class WorkerPair implements AutoCloseable {
         transport,
         address,
         service,
+        backupHost,
         attempt,
         endpoint,
         taskDirectory.resolve(AttemptEndpoint.SOCKET_NAME));

@@ -1,5 +1,7 @@
 package dev.freezeframe.worker.cut;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -92,6 +94,28 @@ class BackupStoreTest {
 
     assertThat(store.findPart(part.getAttempt(), EPOCH).isPresent()).isFalse();
     assertThat(store.findMissingEntries(describePart(part)).getEntriesList()).hasSize(1);
+  }
+
+  /** A negative offset counts from the end, where the index is. */
+  @ParameterizedTest
+  @ValueSource(ints = {100_000, -20})
+  void corruptFileIsRequestedAgainAlthoughNobodyReadsIt(int fileOffset) throws IOException {
+    CutPart part = createPart(0);
+    storePart(part);
+    store.verifyFiles(Long.MAX_VALUE);
+    assertThat(store.findMissingEntries(describePart(part)).getEntriesList()).isEmpty();
+    try (Stream<Path> files = Files.list(directory);
+        var file = new RandomAccessFile(files.findAny().orElseThrow().toFile(), "rw")) {
+      file.seek(Math.floorMod(fileOffset, file.length()));
+      file.writeInt(0);
+    }
+
+    store.verifyFiles(Long.MAX_VALUE);
+
+    assertThat(store.findMissingEntries(describePart(part)).getEntriesList()).hasSize(1);
+    storePart(part);
+    assertThat(store.findMissingEntries(describePart(part)).getEntriesList()).isEmpty();
+    assertThat(isReadable(part)).isTrue();
   }
 
   private boolean isReadable(CutPart part) {

@@ -23,6 +23,10 @@ public final class FakeBackupHost implements BackupHost {
     return runEpochs;
   }
 
+  public void setAvailableBytes(long byteCount) {
+    availableBytes = byteCount;
+  }
+
   public void setEpoch(String run, long epoch) {
     runEpochs = RunEpochs.newBuilder().putEpochs(run, epoch).build();
   }

@@ -172,6 +172,13 @@ public final class Endpoint implements TaskEndpoint {
   }
 
   @Override
+  public void updateReceiver(AttemptId receiver) {
+    synchronized (context) {
+      outbox.updateReceiver(receiver);
+    }
+  }
+
+  @Override
   public void openGate(Gate gate) {
     synchronized (context) {
       cut = Optional.empty();

@@ -45,11 +45,14 @@ final class OutboundChannel {
   }
 
   /**
-   * Returns a lower bound of the messages that the receiver's current attempt has consumed. A
-   * receiver that has disconnected may be restarted, and then everything is in flight again.
+   * Returns a lower bound of the messages that the receiver's current attempt has consumed.
+   *
+   * @param minAttemptNumber the receiver's attempts before this one are superseded
    */
-  long getConsumedCount() {
-    return subscription != null && subscription.origin().isOpen()
+  long getConsumedCount(int minAttemptNumber) {
+    return subscription != null
+            && subscription.origin().isOpen()
+            && subscription.pull().getReceiver().getNumber() >= minAttemptNumber
         ? subscription.pull().getReceivedCount()
         : 0;
   }

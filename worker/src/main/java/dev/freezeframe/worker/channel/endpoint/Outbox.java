@@ -32,6 +32,10 @@ final class Outbox {
   private final Runnable onSpilled;
   private final Map<Integer, OutboundChannel> channels = new TreeMap<>();
   private final Map<String, OutboundChannel> channelsByName = new HashMap<>();
+
+  /** The current attempt numbers of restarted receivers, which can arrive before the channels. */
+  private final Map<Integer, Integer> receiverAttemptNumbers = new HashMap<>();
+
   private long unspilledBytes;
   private boolean spillInProgress;
   private boolean sealed;
@@ -48,6 +52,10 @@ final class Outbox {
     channel.setSenderFrozen(frozen);
     channels.put(receiver, channel);
     channelsByName.put(receiverName, channel);
+  }
+
+  void updateReceiver(AttemptId receiver) {
+    receiverAttemptNumbers.merge(receiver.getTask(), receiver.getNumber(), Math::max);
   }
 
   @Nullable OutboundChannel findChannel(int receiver) {
@@ -121,7 +129,7 @@ final class Outbox {
     List<LogRange> ranges = new ArrayList<>();
     channels.forEach(
         (receiver, channel) -> {
-          long consumedCount = channel.getConsumedCount();
+          long consumedCount = channel.getConsumedCount(receiverAttemptNumbers.getOrDefault(receiver, 1));
           if (consumedCount < channel.getLog().getMessageCount()) {
             ranges.add(
                 LogRange.newBuilder()
