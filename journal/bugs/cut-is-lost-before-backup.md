@@ -6,12 +6,9 @@ Found by a model tester. A worker that was killed right after `frozen` took its 
 
 **Fix.** The copy begins at once, and the acknowledgement waits for it. The next peer is asked after 80 ms without an answer.
 
-**Test.** `ChannelServiceTest#cutIsReportedOnlyAfterItsBackupStep` and `#cutIsReportedAlthoughNoPeerAnswers`.
+**Test.** `ChannelServiceTest#cutIsReportedOnlyAfterItsBackupStep`.
 
-**What remains.** The wait ends after 700 ms, or 300 ms if no peer answers, or when every peer has refused. Without that bound a
-long queue, a full disk or a silent peer would keep a healthy task from freezing within about a second. A worker that dies between
-such an acknowledgement and the end of the copy still loses its part, and the answer names it.
-`CutBackupIT` shows that as the known issue `cut-is-lost-before-slow-backup`.
+**What remained.** The wait ended after 700 ms: see `cut-is-lost-before-slow-backup.md`.
 
 **Cost.** Median time of 15 pause requests to four local workers with 60 sleeping tasks, one run each, at a load average of 150 on
 32 cores: 150 ms at 897d5b6f and 204 ms after the fix, whose build had no start-up cache. With 50,000 messages of 100 bytes in flight:

@@ -1,6 +1,5 @@
 package dev.freezeframe.worker.control;
 
-import dev.freezeframe.protocol.RestartedReceiver;
 import static java.util.Objects.requireNonNull;
 
 import dev.freezeframe.protocol.Assignment;
@@ -9,6 +8,7 @@ import dev.freezeframe.protocol.CoalescedAction;
 import dev.freezeframe.protocol.ControlThread;
 import dev.freezeframe.protocol.EpochReport;
 import dev.freezeframe.protocol.MissingAttempt;
+import dev.freezeframe.protocol.RestartedReceiver;
 import dev.freezeframe.protocol.RunDirective;
 import dev.freezeframe.protocol.RunUpdate;
 import dev.freezeframe.protocol.WorkerReport;

@@ -1,7 +1,5 @@
 package dev.freezeframe.worker.cut;
 
-import dev.freezeframe.transport.rpc.RpcErrorCode;
-import java.util.Set;
 import dev.freezeframe.protocol.AttemptId;
 import dev.freezeframe.protocol.CutBackup;
 import dev.freezeframe.protocol.CutPart;
@@ -12,6 +10,7 @@ import dev.freezeframe.protocol.WorkerAddress;
 import dev.freezeframe.transport.NodeAddress;
 import dev.freezeframe.transport.rpc.CutMethods;
 import dev.freezeframe.transport.rpc.RpcClient;
+import dev.freezeframe.transport.rpc.RpcErrorCode;
 import dev.freezeframe.transport.rpc.RpcException;
 import dev.freezeframe.transport.rpc.RpcStream;
 import dev.freezeframe.worker.channel.endpoint.Endpoint;
@@ -27,6 +26,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Queue;
+import java.util.Set;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
@@ -90,7 +90,8 @@ final class BackupRound {
     CutBackup request = entries.build();
     Queue<WorkerAddress> unaskedPeers = new ArrayDeque<>(peers);
     BlockingQueue<Answer> answers = new LinkedBlockingQueue<>();
-    for (int pendingCount = 0; (pendingCount > 0 || !unaskedPeers.isEmpty()) && areCutsCurrent(); ) {
+    for (int pendingCount = 0;
+        (pendingCount > 0 || !unaskedPeers.isEmpty()) && areCutsCurrent(); ) {
       WorkerAddress nextPeer = unaskedPeers.poll();
       if (nextPeer != null) {
         pendingCount++;
@@ -113,8 +114,8 @@ final class BackupRound {
   }
 
   /**
-   * Returns, after a failed copy, whether waiting cannot help: every peer has answered and could not
-   * store it, or a log is unreadable.
+   * Returns, after a failed copy, whether waiting cannot help: every peer has answered and could
+   * not store it, or a log is unreadable.
    */
   boolean isCopyImpossible() {
     return !hasUnreachablePeer && areCutsCurrent();

@@ -1,7 +1,5 @@
 package dev.freezeframe.worker.cut;
 
-import java.util.concurrent.ConcurrentLinkedQueue;
-import java.util.Queue;
 import dev.freezeframe.protocol.AttemptId;
 import dev.freezeframe.protocol.CutBackup;
 import dev.freezeframe.protocol.CutPart;
@@ -22,7 +20,9 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Queue;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Stream;
 import org.slf4j.Logger;

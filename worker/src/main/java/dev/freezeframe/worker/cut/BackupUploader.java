@@ -1,6 +1,5 @@
 package dev.freezeframe.worker.cut;
 
-import java.util.concurrent.atomic.AtomicBoolean;
 import dev.freezeframe.protocol.WorkerAddress;
 import dev.freezeframe.transport.BackgroundLoop;
 import dev.freezeframe.transport.rpc.CutMethods;
@@ -17,6 +16,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 

@@ -54,10 +54,7 @@ public final class CutService implements AutoCloseable {
 
   /** Registers the methods of {@link CutMethods} with {@code transport}. */
   public static CutService start(
-      Transport transport,
-      LogFiles logs,
-      Path backupDirectory,
-      BackupHost host)
+      Transport transport, LogFiles logs, Path backupDirectory, BackupHost host)
       throws IOException {
     BackupStore backups = new BackupStore(backupDirectory, host);
     CutService service =

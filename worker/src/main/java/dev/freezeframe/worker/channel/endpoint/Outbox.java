@@ -129,7 +129,8 @@ final class Outbox {
     List<LogRange> ranges = new ArrayList<>();
     channels.forEach(
         (receiver, channel) -> {
-          long consumedCount = channel.getConsumedCount(receiverAttemptNumbers.getOrDefault(receiver, 1));
+          long consumedCount =
+              channel.getConsumedCount(receiverAttemptNumbers.getOrDefault(receiver, 1));
           if (consumedCount < channel.getLog().getMessageCount()) {
             ranges.add(
                 LogRange.newBuilder()
