@@ -18,7 +18,8 @@ ALLOWED_REASONS = (
     "Yama forbids tracing",
     "root keeps its capabilities",
     "it needs a user namespace",
-    # These depend on the free disk space and the checkout's location, which CI cannot choose.
+    # These depend on the kernel, the disk space and the checkout's path, which CI cannot choose.
+    "the kernel keeps no exit status",
     "with little space",
     "less than twice its headroom free",
     "the user nobody cannot read",

@@ -210,9 +210,20 @@ class DisturbedAttemptIT {
   }
 
   @Test
-  @KnownIssue("subsecond-pauses-miss-deadline")
   void subsecondPausesChangeNoResult() throws InterruptedException {
     addDeadlineTask("time.monotonic()");
+    assertDeadlineIsMetAfterSubsecondPauses();
+  }
+
+  @Test
+  @KnownIssue("subsecond-pauses-miss-deadline")
+  void subsecondPausesChangeNoResultOfATaskWithAChannel() throws InterruptedException {
+    addDeadlineTask("time.monotonic()").sendsTo("receiver");
+    workflow.addTask("receiver", "true");
+    assertDeadlineIsMetAfterSubsecondPauses();
+  }
+
+  private void assertDeadlineIsMetAfterSubsecondPauses() throws InterruptedException {
     TestRun run = workflow.submit();
     probe.waitForLines("ready", 1);
 
@@ -224,7 +235,6 @@ class DisturbedAttemptIT {
   }
 
   @Test
-  @KnownIssue("pause-misses-deadline-from-python-helper")
   void pauseChangesNoResultThroughAHelperOfAPythonScript() throws InterruptedException {
     addDeadlineTask("int(os.popen('date +%s').read())");
     TestRun run = workflow.submit();
@@ -236,7 +246,6 @@ class DisturbedAttemptIT {
   }
 
   @Test
-  @KnownIssue("pause-advances-alarm-of-compiled-wrapper")
   void pauseChangesNoResultThroughAnAlarmThatExpiresAfterTheResume() throws InterruptedException {
     workflow.writeSource(
         "wrapper.c",
@@ -318,8 +327,8 @@ class DisturbedAttemptIT {
   }
 
   /** The first attempt has a deadline of 3 s on {@code clockExpression}. */
-  private void addDeadlineTask(String clockExpression) {
-    probe
+  private TestWorkflow.TaskBuilder addDeadlineTask(String clockExpression) {
+    return probe
         .addPythonTask(
             workflow,
             "test",

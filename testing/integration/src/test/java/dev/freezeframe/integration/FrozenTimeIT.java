@@ -157,8 +157,9 @@ class FrozenTimeIT {
             "python-receiver 1", "static-receiver 1", "java-receiver 1", "java-safepoint 1");
   }
 
+  /** A task with channels cannot defer a pause, so it might otherwise never finish. */
   @Test
-  void manyShortPausesRerunNoTaskThatOnlyReadsClocks() throws Exception {
+  void manyShortPausesRerunNoTaskWithChannelsThatOnlyReadsClocks() throws Exception {
     probe.addPythonTask(
         workflow,
         "python",
@@ -166,7 +167,8 @@ class FrozenTimeIT {
         while not is_gate_open("end"):
             append_line("python.heartbeats", time.monotonic())
             time.sleep(0.02)
-        """);
+        """).sendsTo("receiver");
+    workflow.addTask("receiver", probe.createCommand("wait_for_gate end"));
     TestRun run = workflow.submit();
 
     for (int index = 0; index < 20; index++) {

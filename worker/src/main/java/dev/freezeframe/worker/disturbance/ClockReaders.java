@@ -1,5 +1,6 @@
 package dev.freezeframe.worker.disturbance;
 
+import java.util.function.Predicate;
 import dev.freezeframe.worker.disturbance.ThreadWait.Kind;
 import java.util.List;
 import java.util.Optional;
@@ -14,10 +15,21 @@ final class ClockReaders {
     scripts = new Scripts(command, processes);
   }
 
-  /** Describes one such process. Children come first, because they do the work. */
+  /** Describes one such process. */
   Optional<String> findClockReader() {
+    return findClockReader(kind -> kind != ProgramKind.BUILD_TOOL);
+  }
+
+  /** Describes one such process that interprets a script. */
+  Optional<String> findScriptClockReader() {
+    return findClockReader(
+        List.of(ProgramKind.SHELL, ProgramKind.PYTHON, ProgramKind.AWK)::contains);
+  }
+
+  /** Children come first, because they do the work. */
+  private Optional<String> findClockReader(Predicate<ProgramKind> kindFilter) {
     return processes.reversed().stream()
-        .filter(process -> process.getKind() != ProgramKind.BUILD_TOOL)
+        .filter(process -> kindFilter.test(process.getKind()))
         .flatMap(
             process ->
                 findTimedWait(process)

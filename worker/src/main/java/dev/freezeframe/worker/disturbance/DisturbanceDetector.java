@@ -1,5 +1,6 @@
 package dev.freezeframe.worker.disturbance;
 
+import dev.freezeframe.worker.linux.ErrnoException;
 import dev.freezeframe.worker.disturbance.KernelTimers.Timer;
 import dev.freezeframe.worker.disturbance.KernelTimers.TimerKind;
 import dev.freezeframe.worker.disturbance.StopObservers.Observer;
@@ -20,8 +21,11 @@ import java.util.OptionalLong;
  *   <li>a stop can have changed the result of a system call ({@link #recordInterruption});
  *   <li>the long delays of processes that can read a clock exceed the tolerance in total ({@link
  *       ClockReaders});
+ *   <li>all delays of such a script do, if the {@link DelayPolicy} counts them;
  *   <li>a kernel timer has counted a delay and then expired ({@link AdvancedTimers}, {@link
- *       Alarms});
+ *       Alarms}, {@link AlarmExits});
+ *   <li>stalls exceed the tolerance in total, and a timeout can have expired in them ({@link
+ *       StallTimeouts});
  *   <li>it fails, and a process that can read a clock was found during a shorter delay.
  * </ul>
  */
@@ -65,6 +69,13 @@ public final class DisturbanceDetector {
       return this;
     }
 
+    Total addTotal(Total other) {
+      stopCount += other.stopCount;
+      hasOnlyStops &= other.hasOnlyStops;
+      length = length.plus(other.length);
+      return this;
+    }
+
     String describeCause(String cause) {
       String seconds = String.format(Locale.ROOT, "%.3f s", length.toMillis() / 1000.0);
       if (!hasOnlyStops) {
@@ -81,8 +92,13 @@ public final class DisturbanceDetector {
   private final AdvancedTimers timers = new AdvancedTimers();
   private final Total allDelays = new Total();
   private final Total clockReaderDelays = new Total();
+  private final Total scriptDelays = new Total();
+  private final AlarmExits alarmExits = new AlarmExits();
+  private DelayPolicy policy =
+      new DelayPolicy(/* isObserved= */ false, /* countsShortStops= */ false);
   private Optional<Stop> currentStop = Optional.empty();
-  private Duration unsampledTime = Duration.ZERO;
+  private Total unsampledStops = new Total();
+  private int pendingStallInspectionCount;
   private Duration stalledTime = Duration.ZERO;
   private Optional<String> firstClockReader = Optional.empty();
   private Optional<String> message = Optional.empty();
@@ -90,6 +106,11 @@ public final class DisturbanceDetector {
 
   public DisturbanceDetector(String command) {
     this.command = command;
+  }
+
+  /** Must precede the first delay. */
+  public void setPolicy(DelayPolicy policy) {
+    this.policy = policy;
   }
 
   /** Begins a stop, or continues the current one, which is {@code signaled} if it uses SIGSTOP. */
@@ -126,7 +147,7 @@ public final class DisturbanceDetector {
     Duration length = stop.getLength();
     Duration expectedLength = Collections.max(List.of(length, MIN_EXPECTED_STOP_LENGTH));
     boolean includesTimers =
-        !mayHang && unsampledTime.plus(expectedLength).compareTo(SAMPLING_INTERVAL) >= 0;
+        !mayHang && unsampledStops.length.plus(expectedLength).compareTo(SAMPLING_INTERVAL) >= 0;
     boolean includesClocks =
         includesTimers
             && message.isEmpty()
@@ -139,7 +160,9 @@ public final class DisturbanceDetector {
                 stop.signaled,
                 stop.confirmed,
                 includesTimers,
-                includesClocks));
+                includesClocks,
+                /* followsStall= */ false,
+                policy));
     return !stop.needsReinspection && stop.findings.map(Findings::inspection).equals(inspection)
         ? Optional.empty()
         : inspection;
@@ -174,22 +197,49 @@ public final class DisturbanceDetector {
               recordCause(new Total().addDelay(length, /* isStop= */ true), observer.description());
             });
     if (findings.inspection().includesTimers()) {
+      watchAlarmExits(findings);
       addSample(findings, length, length.compareTo(LONG_DELAY) > 0, /* isStop= */ true);
     } else {
-      unsampledTime = unsampledTime.plus(length);
+      unsampledStops.addDelay(length, /* isStop= */ true);
     }
     checkTimerExpiry();
   }
 
+  private void watchAlarmExits(Findings findings) {
+    // This also frees the PIDs of the processes that have ended.
+    checkAlarmExits();
+    try {
+      alarmExits.watchProcesses(findings.stoppedProcesses());
+    } catch (ErrnoException e) {
+      recordCause(allDelays, "the worker could not watch its processes: " + e.getMessage());
+    }
+  }
+
+  private void checkAlarmExits() {
+    alarmExits
+        .pollExits()
+        .ifPresent(
+            cause -> {
+              mayHang = true;
+              recordCause(allDelays, cause);
+            });
+  }
+
   /** Returns the inspection for a delay since {@code startNanos} that has stopped no process. */
   public Inspection planRunningInspection(long startNanos) {
+    return planRunningInspection(startNanos, /* followsStall= */ false);
+  }
+
+  private Inspection planRunningInspection(long startNanos, boolean followsStall) {
     return new Inspection(
         command,
         startNanos,
         /* signaled= */ false,
         /* confirmed= */ false,
         /* includesTimers= */ true,
-        /* includesClocks= */ message.isEmpty());
+        /* includesClocks= */ message.isEmpty(),
+        followsStall,
+        policy);
   }
 
   /**
@@ -199,38 +249,61 @@ public final class DisturbanceDetector {
    */
   public void recordRunningDelay(Findings findings, Duration length, boolean isLong) {
     allDelays.addDelay(length, /* isStop= */ false);
+    pendingStallInspectionCount -= findings.inspection().followsStall() ? 1 : 0;
     findings.observer().ifPresent(observer -> recordCause(allDelays, observer.description()));
     addSample(findings, length, isLong, /* isStop= */ false);
     checkTimerExpiry();
   }
 
   /**
-   * Records what no inspection after a stall of the worker can show, because a process whose
-   * timeout has expired is gone by then.
+   * Records a stall of the worker that has just ended, and returns the inspection whose findings
+   * belong in {@link #recordRunningDelay}.
    */
-  public void recordStall(Duration length, boolean wasLogFull) {
+  public Inspection recordStall(Duration length, boolean wasLogFull) {
     stalledTime = stalledTime.plus(length);
-    if (stalledTime.compareTo(TOLERANCE) <= 0) {
-      return;
+    boolean exceedsTolerance = stalledTime.compareTo(TOLERANCE) > 0;
+    if (exceedsTolerance && wasLogFull) {
+      recordStallCause("it may have waited to write its log");
+    } else if (exceedsTolerance && new ScriptText(command).mayStartTimeout()) {
+      recordStallCause("its command has a timeout that may have expired");
     }
-    Total stalls = new Total().addDelay(stalledTime, /* isStop= */ false);
-    if (wasLogFull) {
-      recordCause(stalls, "it may have waited to write its log");
-    } else if (new ScriptText(command).mayStartTimeout()) {
-      recordCause(stalls, "its command has a timeout that may have expired");
-    }
+    pendingStallInspectionCount += exceedsTolerance ? 1 : 0;
+    return planRunningInspection(System.nanoTime() - length.toNanos(), exceedsTolerance);
+  }
+
+  /** Returns what it means, given the stalls so far, if the command abandons a task API call. */
+  public Optional<Disturbance> judgeAbandonedCall() {
+    return Optional.of(describeStalls("it gave up waiting for a call of the task API"))
+        .filter(_ -> stalledTime.compareTo(TOLERANCE) > 0)
+        .map(text -> new Disturbance(text, /* affectsSuccess= */ true));
+  }
+
+  public void recordDisturbance(Disturbance disturbance) {
+    message = message.or(() -> Optional.of(disturbance.message()));
+  }
+
+  private void recordStallCause(String cause) {
+    message = message.or(() -> Optional.of(describeStalls(cause)));
+  }
+
+  private String describeStalls(String cause) {
+    return new Total().addDelay(stalledTime, /* isStop= */ false).describeCause(cause);
   }
 
   private void addSample(Findings findings, Duration length, boolean isLong, boolean isStop) {
     timers.addStoppedTime(
-        findings.timers(), findings.inspection().stopNanos(), length, unsampledTime);
-    unsampledTime = Duration.ZERO;
+        findings.timers(), findings.inspection().stopNanos(), length, unsampledStops.length);
     firstClockReader = firstClockReader.or(findings::clockReader);
     if (isLong
         && findings.clockReader().isPresent()
         && clockReaderDelays.addDelay(length, isStop).length.compareTo(TOLERANCE) > 0) {
       recordCause(clockReaderDelays, findings.clockReader().get());
     }
+    if (findings.scriptClockReader().isPresent()
+        && scriptDelays.addTotal(unsampledStops).addDelay(length, isStop).length.compareTo(TOLERANCE) > 0) {
+      recordCause(scriptDelays, findings.scriptClockReader().get());
+    }
+    unsampledStops = new Total();
   }
 
   /** Records that a stop has interrupted a system call that the tracer could not complete. */
@@ -259,10 +332,11 @@ public final class DisturbanceDetector {
    */
   public boolean watchTimers() {
     timers.removeCancelledTimers();
+    checkAlarmExits();
     if (currentStop.isEmpty()) {
       checkTimerExpiry();
     }
-    return !mayHang && timers.hasPendingTimer();
+    return !mayHang && (timers.hasPendingTimer() || alarmExits.hasWatchedProcess());
   }
 
   /**
@@ -279,6 +353,13 @@ public final class DisturbanceDetector {
 
   /** Concludes once the command has ended. A stop in which it was killed has changed nothing. */
   public Optional<Disturbance> findDisturbance() {
+    checkAlarmExits();
+    alarmExits.close();
+    if (pendingStallInspectionCount > 0
+        && policy.isObserved()
+        && !StallTimeouts.isTimeoutFree(command)) {
+      recordStallCause(StallTimeouts.OBSERVED_CAUSE);
+    }
     if (currentStop.isEmpty()) {
       checkTimerExpiry();
     }

@@ -18,8 +18,13 @@ public record Findings(
     Inspection inspection,
     Optional<Observer> observer,
     Optional<String> clockReader,
+    Optional<String> scriptClockReader,
     List<Timer> timers,
     Map<Integer, String> stoppedProcesses) {
+  Findings(Inspection inspection, Optional<Observer> observer) {
+    this(inspection, observer, Optional.empty(), Optional.empty(), List.of(), Map.of());
+  }
+
   /** Adds the evidence of an {@code earlier} inspection, whose processes may have gone since. */
   Findings merge(Findings earlier) {
     Map<Integer, String> allProcesses = new HashMap<>(earlier.stoppedProcesses);
@@ -29,6 +34,7 @@ public record Findings(
         Stream.concat(earlier.observer.stream(), observer.stream())
             .max(Comparator.comparing(Observer::mayHang)),
         earlier.clockReader.or(() -> clockReader),
+        earlier.scriptClockReader.or(() -> scriptClockReader),
         Stream.concat(earlier.timers.stream(), timers.stream()).toList(),
         allProcesses);
   }

@@ -14,7 +14,7 @@ import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
 /**
- * Judges a shell by the programs that its scripts start, which need not exist during the stop. It
+ * Judges an interpreter by the programs that its scripts start, which need not exist during the stop. It
  * takes two clock readings to measure a stop, so one call of one clock reader is harmless.
  */
 final class HelperPrograms {
@@ -37,13 +37,34 @@ final class HelperPrograms {
           shopt source trap type typeset ulimit umask unset wait"""
               .split("\\s+", -1));
 
+  /** They start commands that their arguments do not show. */
+  private static final Pattern BUILD_DRIVER = Pattern.compile("(.*/)?(g?make|ninja)");
+
   private final StoppedProcess shell;
+  private final boolean countsTimeouts;
   private final Set<String> functionNames = new HashSet<>();
   private final Map<String, String> variables = new HashMap<>();
   private int examinedScriptCount;
 
+  private boolean mayPassOnAlarm;
+
   HelperPrograms(StoppedProcess shell) {
+    this(shell, /* countsTimeouts= */ false);
+  }
+
+  /** With {@code countsTimeouts}, whatever can start a timeout counts as a clock reader. */
+  HelperPrograms(StoppedProcess shell, boolean countsTimeouts) {
     this.shell = shell;
+    this.countsTimeouts = countsTimeouts;
+  }
+
+  /** Any call in a Python script can be repeated, so one clock reader among its commands counts. */
+  ClockUse findPythonClockUse(ScriptText script) {
+    ClockUse ownUse = script.findPythonClockUse();
+    return ownUse.equals(ClockUse.NONE)
+            && !script.listPythonCommands().stream().allMatch(this::isClockFree)
+        ? new ClockUse.Possible("may take a deadline from a program that its script starts")
+        : ownUse;
   }
 
   /** Takes the shell's script and those that it sources. */
@@ -51,7 +72,7 @@ final class HelperPrograms {
     int readCount = 0;
     for (Command command : listCommands(scripts)) {
       readCount += countReads(command.words()) * (command.repeatable() ? MEASURING_READ_COUNT : 1);
-      if (readCount >= MEASURING_READ_COUNT) {
+      if (readCount >= MEASURING_READ_COUNT || mayPassOnAlarm) {
         return new ClockUse.Possible(
             "may take a deadline from its command '%.80s'"
                 .formatted(String.join(" ", command.words())));
@@ -83,23 +104,32 @@ final class HelperPrograms {
       return 0;
     } else if (name.equals("eval")) {
       return MEASURING_READ_COUNT;
+    } else if (countsTimeouts
+        && (BUILD_DRIVER.matcher(name).matches() || arguments.contains("--build"))) {
+      return 1;
     } else if (WRAPPERS.contains(name.replaceFirst("^(/usr)?/bin/", ""))) {
-      return countReads(arguments.stream().dropWhile(WRAPPER_ARGUMENT.asMatchPredicate()).toList());
+      return countsTimeouts && name.endsWith("timeout")
+          ? 1
+          : countReads(arguments.stream().dropWhile(WRAPPER_ARGUMENT.asMatchPredicate()).toList());
     }
     return switch (ProgramKind.classifyExecutable(name.contains("/") ? name : "/usr/bin/" + name)) {
       case BUILD_TOOL, UTILITY, TIMEOUT -> 0;
       case AWK -> countAwkReads(arguments);
       case CMAKE -> arguments.contains("-E") || arguments.contains("--build") ? 0 : 1;
       case SHELL -> readArgumentScript(arguments).map(this::countShellReads).orElse(1);
-      case PYTHON -> readArgumentScript(arguments).map(HelperPrograms::countPythonReads).orElse(1);
+      case PYTHON -> readArgumentScript(arguments).map(this::countPythonReads).orElse(1);
       case JVM, EVENT_LOOP -> 1;
-      case OTHER -> findProgram(name).map(this::countProgramReads).orElse(1);
+      case OTHER -> findProgram(name).map(path -> countProgramReads(path, arguments)).orElse(1);
     };
   }
 
-  private int countProgramReads(String path) {
+  private int countProgramReads(String path, List<String> arguments) {
     Optional<NativeFile> executable = NativeFile.readFile(shell.resolvePath(path));
     if (executable.isPresent()) {
+      mayPassOnAlarm |=
+          !arguments.isEmpty()
+              && (executable.get().mayPassOnAlarm()
+                  || readArgumentScript(arguments).filter(ScriptText::mayPassOnAlarm).isPresent());
       return NativeCode.isClockFree(executable.get()) ? 0 : 1;
     }
     return shell.readScript(path).map(this::countScriptReads).orElse(1);
@@ -107,9 +137,7 @@ final class HelperPrograms {
 
   private int countScriptReads(String source) {
     var script = new ScriptText(source);
-    if (script.mayPassOnAlarm()) {
-      return MEASURING_READ_COUNT;
-    }
+    mayPassOnAlarm |= script.mayPassOnAlarm();
     String firstLine = source.lines().findFirst().orElse("");
     if (!firstLine.startsWith("#!") || firstLine.matches(".*\\b(sh|dash|bash)\\b.*")) {
       return countShellReads(script);
@@ -118,34 +146,49 @@ final class HelperPrograms {
   }
 
   private int countShellReads(ScriptText script) {
+    return isClockFree(script) ? 0 : 1;
+  }
+
+  /** Judges a shell script that no process is executing, together with those that it sources. */
+  boolean isClockFree(ScriptText script) {
+    if (++examinedScriptCount > MAX_EXAMINED_SCRIPT_COUNT) {
+      return false;
+    }
+    mayPassOnAlarm |= script.mayPassOnAlarm();
     boolean clockFree =
-        ++examinedScriptCount <= MAX_EXAMINED_SCRIPT_COUNT
-            && script.findShellClockUse().equals(ClockUse.NONE)
-            && listCommands(List.of(script)).stream()
-                .allMatch(command -> countReads(command.words()) == 0);
-    return clockFree ? 0 : 1;
+        script.findShellClockUse().equals(ClockUse.NONE)
+            && !(countsTimeouts && script.mayStartTimeout());
+    // A command after the first clock reader can still pass on an alarm.
+    for (Command command : listCommands(List.of(script))) {
+      List<String> words = command.words();
+      clockFree &=
+          words.size() > 1 && List.of(".", "source").contains(words.getFirst())
+              ? shell
+                  .readScript(expandWord(words.get(1)))
+                  .filter(sourced -> isClockFree(new ScriptText(sourced)))
+                  .isPresent()
+              : countReads(words) == 0;
+    }
+    return clockFree;
   }
 
   /** A program in the arguments is part of the shell's script, which has been searched. */
   private int countAwkReads(List<String> arguments) {
-    for (int index = 0; index < arguments.size(); index++) {
-      String argument = arguments.get(index);
-      if (argument.startsWith("-f")) {
-        boolean separate = argument.equals("-f") && index + 1 < arguments.size();
-        String path = separate ? arguments.get(index + 1) : argument.substring("-f".length());
-        if (shell
-            .readScript(expandWord(path))
-            .filter(text -> new ScriptText(text).findShellClockUse().equals(ClockUse.NONE))
-            .isEmpty()) {
-          return 1;
-        }
-      }
-    }
-    return 0;
+    boolean clockFree =
+        AwkArguments.listProgramFiles(arguments).stream()
+            .allMatch(
+                path ->
+                    shell
+                        .readScript(expandWord(path))
+                        .filter(
+                            text -> new ScriptText(text).findShellClockUse().equals(ClockUse.NONE))
+                        .isPresent());
+    return clockFree ? 0 : 1;
   }
 
-  private static int countPythonReads(ScriptText script) {
-    return script.findPythonClockUse().equals(ClockUse.NONE) ? 0 : 1;
+  private int countPythonReads(ScriptText script) {
+    mayPassOnAlarm |= script.mayPassOnAlarm();
+    return findPythonClockUse(script).equals(ClockUse.NONE) ? 0 : 1;
   }
 
   /** Returns the script that {@code arguments} give to an interpreter. */

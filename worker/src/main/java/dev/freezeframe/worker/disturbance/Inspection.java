@@ -4,7 +4,6 @@ import dev.freezeframe.worker.disturbance.StopObservers.Observer;
 import dev.freezeframe.worker.linux.ProcessSummary;
 import dev.freezeframe.worker.linux.ProcessTable;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.stream.Collectors;
 
@@ -16,6 +15,7 @@ import java.util.stream.Collectors;
  * @param confirmed whether it has reached every process
  * @param includesTimers whether kernel timers are examined, which costs more
  * @param includesClocks whether programs and scripts are searched for clock reads, which costs most
+ * @param followsStall whether scripts are searched for a timeout that has expired during the delay
  */
 public record Inspection(
     String command,
@@ -23,12 +23,14 @@ public record Inspection(
     boolean signaled,
     boolean confirmed,
     boolean includesTimers,
-    boolean includesClocks) {
+    boolean includesClocks,
+    boolean followsStall,
+    DelayPolicy policy) {
   /** Returns the findings if {@code summaries} prove that there are none. Does not block. */
   public Optional<Findings> inspectSummaries(List<ProcessSummary> summaries) {
     return includesTimers || summaries.stream().anyMatch(StopObservers::mayBeObserver)
         ? Optional.empty()
-        : Optional.of(new Findings(this, Optional.empty(), Optional.empty(), List.of(), Map.of()));
+        : Optional.of(new Findings(this, Optional.empty()));
   }
 
   /** Reads the memory and the files of the processes, so it can block. Parents come first. */
@@ -40,10 +42,19 @@ public record Inspection(
             .filter(StoppedProcess::isAlive)
             .toList();
     Optional<Observer> observer = new StopObservers(command, processes).findObserver(signaled);
+    if (followsStall && observer.isEmpty()) {
+      observer =
+          StallTimeouts.findTimeout(command, processes, policy.isObserved())
+              .map(cause -> new Observer(cause, /* mayHang= */ false));
+    }
+    var readers = new ClockReaders(command, processes);
     return new Findings(
         this,
         observer,
-        includesClocks ? new ClockReaders(command, processes).findClockReader() : Optional.empty(),
+        includesClocks ? readers.findClockReader() : Optional.empty(),
+        includesTimers && policy.countsShortStops()
+            ? readers.findScriptClockReader()
+            : Optional.empty(),
         includesTimers ? new KernelTimers(processes, stopNanos).listTimers() : List.of(),
         // A process without an executable is already exiting.
         processes.stream()
@@ -59,6 +70,6 @@ public record Inspection(
     var observer =
         new Observer(
             "the worker could not inspect its processes: " + failure, /* mayHang= */ false);
-    return new Findings(this, Optional.of(observer), Optional.empty(), List.of(), Map.of());
+    return new Findings(this, Optional.of(observer));
   }
 }

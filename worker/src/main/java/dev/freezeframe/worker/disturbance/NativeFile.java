@@ -20,12 +20,16 @@ record NativeFile(
     boolean hasImports,
     Optional<String> clockFunction,
     boolean importsAlarm,
+    boolean importsExec,
     List<String> libraryNames) {
-  /** Functions that read a clock, arm a timer, or can call any function that does. */
+  private static final String EXEC_FUNCTIONS = "f?exec[lv]p?e?|execveat";
+
+  /** Functions that read a clock, arm a timer, or can call any function or program that does. */
   private static final Pattern CLOCK_FUNCTION =
       Pattern.compile(
           "time|times|ftime|gettimeofday|clock_gettime|timespec_get|sysinfo|adjtimex|u?alarm"
-              + "|setitimer|timer_create|timerfd_create|syscall|dlv?sym|_ZNSt.*chrono.*3nowEv");
+              + "|setitimer|timer_create|timerfd_create|syscall|dlv?sym|_ZNSt.*chrono.*3nowEv"
+              + "|popen|system|posix_spawnp?|" + EXEC_FUNCTIONS);
 
   private static final Pattern ALARM_FUNCTION = Pattern.compile("u?alarm|setitimer");
 
@@ -60,6 +64,12 @@ record NativeFile(
         !imports.isEmpty(),
         imports.stream().filter(CLOCK_FUNCTION.asMatchPredicate()).findFirst(),
         imports.stream().anyMatch(ALARM_FUNCTION.asMatchPredicate()),
+        imports.stream().anyMatch(name -> name.matches(EXEC_FUNCTIONS)),
         file.libraryNames());
+  }
+
+  /** An alarm survives {@code exec}. Go's runtime has no use for one. */
+  boolean mayPassOnAlarm() {
+    return hasImports ? importsAlarm && importsExec : !isGoProgram;
   }
 }

@@ -1,5 +1,6 @@
 package dev.freezeframe.worker.disturbance;
 
+import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.regex.MatchResult;
@@ -28,7 +29,8 @@ final class ScriptText {
               | (?<![\\w./-])((/usr)?/bin/)?(?<!to\\ |of\\ )(date|uptime)(?![\\w./=-])
               | \\b(SECONDS|EPOCHSECONDS|EPOCHREALTIME|TMOUT|TIMEFORMAT|etimes)\\b
               | %\\([^)\\n]*\\)T | \\bread\\ ([^;&|\\n]{0,80}\\ )?-[a-z]*t
-              | \\ -([acm]min|newer[aBcm]t)\\b
+              | \\ -([acm]min|newer[aBcm]t)\\b | \\btrap\\ [^\\n]{0,200}ALRM\\b
+              | \\bsrand\\(\\ *\\) | \\|&?\\ *getline\\b | (?<![\\w.])system\\( | @include\\b
               """,
           Pattern.COMMENTS);
 
@@ -105,6 +107,10 @@ final class ScriptText {
 
   ShellCommands parseShellCommands() {
     return ShellCommands.parseScript(source);
+  }
+
+  List<ScriptText> listPythonCommands() {
+    return PythonCommands.listCommands(source).stream().map(ScriptText::new).toList();
   }
 
   /** Returns whether the shell script uses {@code timeout}, or a sleep before a kill. */

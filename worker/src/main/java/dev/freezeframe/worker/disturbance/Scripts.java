@@ -7,7 +7,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** Finds the script that an interpreter executes, and judges the interpreter by it. */
 final class Scripts {
@@ -87,18 +87,15 @@ final class Scripts {
 
   ClockUse findPythonClockUse(StoppedProcess python) {
     return readPythonScript(python)
-        .map(script -> new ScriptText(script).findPythonClockUse())
+        .map(script -> new HelperPrograms(python).findPythonClockUse(new ScriptText(script)))
         .orElse(UNREADABLE);
   }
 
   static ClockUse findAwkClockUse(StoppedProcess awk) {
     List<String> arguments = awk.readArguments();
-    return IntStream.range(1, arguments.size())
-        .mapToObj(
-            index ->
-                arguments.get(index - 1).equals("-f")
-                    ? awk.readScript(arguments.get(index))
-                    : Optional.of(arguments.get(index)))
+    return Stream.concat(
+            arguments.stream().skip(1).map(Optional::of),
+            AwkArguments.listProgramFiles(arguments).stream().map(awk::readScript))
         .map(
             script ->
                 script.map(text -> new ScriptText(text).findShellClockUse()).orElse(UNREADABLE))

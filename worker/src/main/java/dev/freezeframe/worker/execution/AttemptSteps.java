@@ -1,5 +1,6 @@
 package dev.freezeframe.worker.execution;
 
+import dev.freezeframe.worker.disturbance.DelayPolicy;
 import dev.freezeframe.action.LocalTools;
 import dev.freezeframe.artifact.transfer.BlobUnavailableException;
 import dev.freezeframe.files.LocalFiles;
@@ -142,6 +143,9 @@ final class AttemptSteps implements FailedSandboxes.AttemptFiles {
                 specification, createEnvironment(), log.getFile(), pythonDirectory),
             findRecorder().map(SystemCallHandler.class::cast),
             exitListener);
+    boolean hasChannels = isSender || specification.getSenderNamesCount() > 0;
+    sandbox.setDelayPolicy(
+        new DelayPolicy(findRecorder().isPresent(), /* countsShortStops= */ !hasChannels));
     log.setFlusher(sandbox::flushLog);
     endpoint.markLaunched(sandbox::listProcesses);
     endpoint.setLogFailureListener(

@@ -1,5 +1,7 @@
 package dev.freezeframe.worker.sandbox;
 
+import dev.freezeframe.worker.disturbance.DelayPolicy;
+import java.util.function.BooleanSupplier;
 import dev.freezeframe.worker.disturbance.Disturbance;
 import dev.freezeframe.worker.disturbance.EventLoopRuntimes;
 import dev.freezeframe.worker.freezer.CgroupFreezer;
@@ -178,6 +180,37 @@ final class LinuxSandbox implements Sandbox {
   }
 
   @Override
+  public void setDelayPolicy(DelayPolicy delayPolicy) {
+    supervisor.getLoop().submitAction(() -> inspector.setPolicy(delayPolicy));
+  }
+
+  @Override
+  public void setDiscardBarrier(BooleanSupplier barrier) {
+    supervisor.getLoop().submitAction(() -> inspector.setDiscardBarrier(barrier));
+  }
+
+  @Override
+  public boolean awaitsStallVerdict() {
+    // The supervisor ends its stall only after it has begun the inspections.
+    return isExecuting() && (supervisor.isStalled() || inspector.isInspectingStall());
+  }
+
+  @Override
+  public void recordAbandonedCall() {
+    inspector.recordAbandonedCall();
+  }
+
+  @Override
+  public boolean isDisturbed() {
+    return inspector.isDisturbed();
+  }
+
+  @Override
+  public void discardCommand(String cause) {
+    supervisor.getLoop().submitAction(() -> inspector.requestDiscard(cause));
+  }
+
+  @Override
   public void setCallHeld(boolean held) {
     supervisor.getLoop().submitAction(() -> inspector.setCallHeld(held));
   }
@@ -203,7 +236,10 @@ final class LinuxSandbox implements Sandbox {
 
   @Override
   public Optional<Disturbance> findDisturbance() {
-    return disturbance;
+    return disturbance
+        .filter(Disturbance::affectsSuccess)
+        .or(inspector::findAbandonedCall)
+        .or(() -> disturbance);
   }
 
   @Override
@@ -326,8 +362,7 @@ final class LinuxSandbox implements Sandbox {
         .getLoop()
         .submitAction(
             () -> {
-              if (phase == Phase.STARTED) {
-                inspector.confirmDiscard();
+              if (phase == Phase.STARTED && inspector.tryBeginDiscard()) {
                 killProcesses();
               }
             });

@@ -1,5 +1,7 @@
 package dev.freezeframe.worker.sandbox;
 
+import dev.freezeframe.worker.disturbance.DelayPolicy;
+import java.util.function.BooleanSupplier;
 import dev.freezeframe.worker.disturbance.Disturbance;
 import java.io.Closeable;
 import java.io.IOException;
@@ -42,6 +44,30 @@ public interface Sandbox {
    * may hang. Otherwise it is killed as soon as it is neither stopped nor held.
    */
   void setKeepsDisturbed(boolean keeps);
+
+  /** Must precede the first {@link #thaw}. */
+  void setDelayPolicy(DelayPolicy policy);
+
+  /**
+   * A disturbed command is killed once {@code barrier} returns true, or after a timeout. It is
+   * first called when the discard is final, and must not block.
+   */
+  void setDiscardBarrier(BooleanSupplier barrier);
+
+  /**
+   * Returns whether the worker has stalled, and has yet to inspect the processes. One whose call is
+   * answered before that could exit unseen.
+   */
+  boolean awaitsStallVerdict();
+
+  /** Records that a process has closed its connection during a call. Also valid after the exit. */
+  void recordAbandonedCall();
+
+  /** Returns whether the command is known to be disturbed, even if it is kept. */
+  boolean isDisturbed();
+
+  /** Kills the command as a disturbed one for {@code cause}, even if it is kept. */
+  void discardCommand(String cause);
 
   /** Begins or ends a period in which a call of the task API waits because of a pause. */
   void setCallHeld(boolean held);

@@ -1,5 +1,8 @@
 package dev.freezeframe.worker.sandbox;
 
+import dev.freezeframe.worker.disturbance.DelayPolicy;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.BooleanSupplier;
 import dev.freezeframe.worker.disturbance.Disturbance;
 import dev.freezeframe.worker.disturbance.DisturbanceDetector;
 import dev.freezeframe.worker.disturbance.Findings;
@@ -37,6 +40,11 @@ final class StopInspector {
 
   private static final Duration TIMER_WATCH_INTERVAL = Duration.ofMillis(500);
   private static final Duration FIRST_HOLD_SAMPLE_DELAY = Duration.ofMillis(150);
+  private static final Duration SAFEPOINT_POLL_INTERVAL = Duration.ofMillis(50);
+
+  /** Far longer than a starved task needs from a reply to its own record of it. */
+  private static final Duration SAFEPOINT_TIMEOUT = Duration.ofSeconds(20);
+
   private static final int THREAD_COUNT = 2;
 
   /** A blocked native read on a virtual thread would hold one of the worker's few carriers. */
@@ -66,6 +74,16 @@ final class StopInspector {
   private boolean keepsDisturbed = true;
   private Optional<Hold> currentHold = Optional.empty();
   private volatile OptionalLong discardNanos = OptionalLong.empty();
+  private volatile OptionalLong disturbanceNanos = OptionalLong.empty();
+  private BooleanSupplier discardBarrier = () -> true;
+
+  /** Present once the discard is final: when it stops waiting for {@link #discardBarrier}. */
+  private OptionalLong discardDeadlineNanos = OptionalLong.empty();
+
+  private boolean awaitingSafepoint;
+  private final AtomicInteger stallInspectionCount = new AtomicInteger();
+  private volatile Optional<Disturbance> abandonedCallVerdict = Optional.empty();
+  private volatile boolean callAbandoned;
 
   /** A period in which a call of the task API is held, and no process is stopped. */
   private static final class Hold {
@@ -78,6 +96,15 @@ final class StopInspector {
     this.loop = loop;
     this.detector = new DisturbanceDetector(command);
     this.usesSignals = usesSignals;
+  }
+
+  void setPolicy(DelayPolicy policy) {
+    detector.setPolicy(policy);
+  }
+
+  /** See {@link Sandbox#setDiscardBarrier}. */
+  void setDiscardBarrier(BooleanSupplier barrier) {
+    discardBarrier = barrier;
   }
 
   void beginStop() {
@@ -150,15 +177,34 @@ final class StopInspector {
 
   /** Records that the worker has not run for {@code length}, until now. */
   void recordStall(Duration length, boolean wasLogFull) {
-    detector.recordStall(length, wasLogFull);
+    stallInspectionCount.incrementAndGet();
+    Inspection inspection = detector.recordStall(length, wasLogFull);
+    abandonedCallVerdict = detector.judgeAbandonedCall();
     applyEvidence();
     inspectInBackground(
-        detector.planRunningInspection(System.nanoTime() - length.toNanos()),
+        inspection,
         Optional.empty(),
         findings -> {
           detector.recordRunningDelay(findings, length, /* isLong= */ true);
           applyEvidence();
+          stallInspectionCount.decrementAndGet();
         });
+  }
+
+  /** Thread-safe. */
+  boolean isInspectingStall() {
+    return stallInspectionCount.get() > 0;
+  }
+
+  /** Thread-safe, and also valid after {@link #findDisturbance}. */
+  void recordAbandonedCall() {
+    callAbandoned = true;
+    loop.submitAction(this::applyEvidence);
+  }
+
+  /** Thread-safe. */
+  Optional<Disturbance> findAbandonedCall() {
+    return callAbandoned ? abandonedCallVerdict : Optional.empty();
   }
 
   /** See {@link Sandbox#setKeepsDisturbed}. */
@@ -169,16 +215,57 @@ final class StopInspector {
 
   /** Returns whether the command is disturbed and has to be killed. Thread-safe. */
   boolean isDiscardDue() {
-    OptionalLong dueNanos = discardNanos;
+    return isDue(discardNanos);
+  }
+
+  /** Returns whether the command is known to be disturbed, even if it is kept. Thread-safe. */
+  boolean isDisturbed() {
+    return isDue(disturbanceNanos) || isDiscardDue();
+  }
+
+  private static boolean isDue(OptionalLong dueNanos) {
     return dueNanos.isPresent() && System.nanoTime() - dueNanos.getAsLong() >= 0;
   }
 
   /**
    * Makes the verdict of {@link #isDiscardDue} final, even if its timer has been cancelled since.
    */
-  void confirmDiscard() {
+  private void confirmDiscard() {
     detector.watchTimers();
     detector.recordInterruption("it had a timer that expired early");
+    if (discardDeadlineNanos.isEmpty()) {
+      discardDeadlineNanos = OptionalLong.of(System.nanoTime() + SAFEPOINT_TIMEOUT.toNanos());
+      discardNanos = OptionalLong.of(System.nanoTime());
+    }
+  }
+
+  /** See {@link Sandbox#discardCommand}. */
+  void requestDiscard(String cause) {
+    if (!finished) {
+      detector.watchTimers();
+      detector.recordDisturbance(new Disturbance(cause, /* affectsSuccess= */ true));
+      confirmDiscard();
+      discardIfDue();
+    }
+  }
+
+  /** Returns whether the command may be killed now. Otherwise the discard is tried again later. */
+  boolean tryBeginDiscard() {
+    confirmDiscard();
+    if (discardBarrier.getAsBoolean()
+        || System.nanoTime() - discardDeadlineNanos.getAsLong() >= 0) {
+      return true;
+    }
+    if (!awaitingSafepoint) {
+      awaitingSafepoint = true;
+      loop.scheduleAction(
+          SAFEPOINT_POLL_INTERVAL.toNanos(),
+          () -> {
+            awaitingSafepoint = false;
+            discardIfDue();
+          });
+    }
+    return false;
   }
 
   void confirmStop() {
@@ -248,8 +335,12 @@ final class StopInspector {
   boolean endStop(Optional<String> interruption) {
     detector.endStop();
     interruption.ifPresent(detector::recordInterruption);
+    // Stopped time does not bring the command closer to a safepoint.
+    if (discardDeadlineNanos.isPresent()) {
+      discardDeadlineNanos = OptionalLong.of(System.nanoTime() + SAFEPOINT_TIMEOUT.toNanos());
+    }
     updateVerdict();
-    return !isDiscardDue();
+    return !(isDiscardDue() && tryBeginDiscard());
   }
 
   private void applyEvidence() {
@@ -258,6 +349,10 @@ final class StopInspector {
   }
 
   private void updateVerdict() {
+    if (discardDeadlineNanos.isPresent()) {
+      return;
+    }
+    findAbandonedCall().ifPresent(detector::recordDisturbance);
     if (!finished && detector.watchTimers() && !watchingTimers) {
       watchingTimers = true;
       loop.scheduleAction(
@@ -268,6 +363,7 @@ final class StopInspector {
           });
     }
     discardNanos = detector.findDisturbanceNanos(/* onlyIfMayHang= */ keepsDisturbed);
+    disturbanceNanos = detector.findDisturbanceNanos(/* onlyIfMayHang= */ false);
   }
 
   /** A command that is stopped or held stays available to the debugger until the resume. */

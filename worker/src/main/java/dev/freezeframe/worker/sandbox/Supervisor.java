@@ -39,7 +39,7 @@ final class Supervisor implements AutoCloseable {
   private final CompletableFuture<Boolean> shutdown = new CompletableFuture<>();
   private boolean reapScheduled;
   private boolean stallCheckScheduled;
-  private long stallCheckNanos;
+  private volatile long stallCheckNanos;
   private boolean closing;
 
   Supervisor(ProcessSpawner spawner, ProcessTags tags, boolean namespaces) throws IOException {
@@ -135,10 +135,19 @@ final class Supervisor implements AutoCloseable {
   void detectStall() {
     long nowNanos = System.nanoTime();
     Duration gap = Duration.ofNanos(nowNanos - stallCheckNanos);
-    stallCheckNanos = nowNanos;
-    if (gap.minus(STALL_CHECK_INTERVAL).compareTo(DisturbanceDetector.LONG_DELAY) > 0) {
+    if (isStall(gap)) {
       sandboxes.forEach(sandbox -> sandbox.recordStall(gap));
     }
+    stallCheckNanos = nowNanos;
+  }
+
+  /** Returns whether there is a stall that {@link #detectStall} has yet to record. Thread-safe. */
+  boolean isStalled() {
+    return isStall(Duration.ofNanos(System.nanoTime() - stallCheckNanos));
+  }
+
+  private static boolean isStall(Duration gap) {
+    return gap.minus(STALL_CHECK_INTERVAL).compareTo(DisturbanceDetector.LONG_DELAY) > 0;
   }
 
   private void scheduleStallCheck() {

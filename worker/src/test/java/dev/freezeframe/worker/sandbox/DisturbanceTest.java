@@ -1,5 +1,8 @@
 package dev.freezeframe.worker.sandbox;
 
+import dev.freezeframe.worker.disturbance.DelayPolicy;
+import dev.freezeframe.worker.linux.KernelVersion;
+import java.util.concurrent.atomic.AtomicBoolean;
 import static dev.freezeframe.worker.disturbance.DisturbanceDetector.LONG_DELAY;
 import static dev.freezeframe.worker.disturbance.DisturbanceDetector.SAMPLING_INTERVAL;
 import static dev.freezeframe.worker.disturbance.DisturbanceDetector.TOLERANCE;
@@ -49,14 +52,17 @@ class DisturbanceTest {
 
   @BeforeAll
   static void compilePrograms() throws Exception {
-    try (InputStream source = DisturbanceTest.class.getResourceAsStream("wait_in_call.c")) {
-      Files.copy(source, programDirectory.resolve("wait_in_call.c"));
+    for (String fileName : List.of("wait_in_call.c", "start_program.c")) {
+      try (InputStream source = DisturbanceTest.class.getResourceAsStream(fileName)) {
+        Files.copy(source, programDirectory.resolve(fileName));
+      }
     }
     String script =
         "cc wait_in_call.c -o plain && cc -DWITH_TIMERS wait_in_call.c -o timed"
             + " && cc -static wait_in_call.c -o static"
             + " && cc -shared -fPIC -DWITH_TIMERS wait_in_call.c -o libtimed.so"
-            + " && cc -L. -ltimed -Wl,-rpath,$PWD -o linked";
+            + " && cc -L. -ltimed -Wl,-rpath,$PWD -o linked"
+            + " && cc start_program.c -o launcher && cc -DWITH_ALARM start_program.c -o wrapper";
     var compiler = new ProcessBuilder("sh", "-c", script).directory(programDirectory.toFile());
     compiler.environment().put("PATH", "/usr/bin:/bin");
     assertThat(compiler.inheritIO().start().waitFor()).isZero();
@@ -134,6 +140,86 @@ class DisturbanceTest {
 
     waitUntil(() -> thawed.isDone() || loggedDate.exit().isDone());
     assertThat(thawed).isDone();
+    assertConclusions();
+  }
+
+  @Test
+  void longStopDisturbsProgramsThatCanTakeTheTimeFromAnother() throws Exception {
+    String python = "printf 'd%s' ate >helper; python3 -c 'import os, subprocess; ";
+    String sleep = "; subprocess.run([\"sleep\", \"600\"])'";
+    String helperReason = ".* python3 .* from a program that its script starts";
+    addCase(python + "os.popen(\"sh helper\").read()" + sleep, helperReason);
+    addCase(python + "subprocess.check_output([\"sh\", \"helper\"])" + sleep, helperReason);
+    addCase(python + "subprocess.run([\"sh\"] + [\"helper\"])" + sleep, helperReason);
+    addCase(python + "from subprocess import run" + sleep, helperReason);
+    addCase(python + "os.system(\"seq 1\"); subprocess.run([\"ls\", os.sep])" + sleep, UNDISTURBED);
+    addCase("launcher sleep 600", ".* launcher .* imports execvp");
+    addCase("wrapper sleep 600; :", ".* its command 'wrapper sleep 600'");
+    addCase("echo 'exec wrapper sleep 600' >a; sh a; :", ".* its command 'sh a'");
+    addCase(
+        "printf 'd%s' ate >a; echo '. ./a' >b; while sleep 600; do sh b; done",
+        ".* its command 'sh b'");
+    String awkFile = "printf 'END { print sys%s() }' time >now; ";
+    for (String option : List.of("--file now", "--file=now", "-E now", "-W exec now")) {
+      addCase(awkFile + "while sleep 600; do awk " + option + "; done", ".* its command 'awk .*");
+    }
+    addCase(awkFile + "sleep 600 | awk -fnow", ".* awk .* reads a clock.*");
+
+    waitUntilSleeping();
+    stopAndThaw(LONG_STOP);
+
+    assertConclusions();
+  }
+
+  /** No script names the wrapper, and the signal stands for the expiry of its alarm. */
+  @Test
+  void alarmThatEndsAnyProcessAfterTheThawDisturbs() throws Exception {
+    assumeTrue(KernelVersion.isAtLeast("6.15"), "the kernel keeps no exit status in a pidfd");
+    TestTask task =
+        addCase(
+            "printf 'all:\\n\\t-wrapper sleep 600\\n' >Makefile; make",
+            ".* sleep .* had an alarm that expired early");
+    waitUntilSleeping();
+    stopAndThaw(LONG_STOP);
+
+    LauncherFixture.sendSignal("ALRM", findSleep(task).orElseThrow());
+
+    assertThat(task.waitForExit()).isEqualTo(new SandboxExit.Signaled(9));
+    assertConclusions();
+  }
+
+  @Test
+  void shortStopsAddUpForScriptsIfThePolicyCountsThem() throws Exception {
+    String reason = "stopped .* reads a clock.*";
+    addCase("python3 -c 'import time\nwhile time.time(): time.sleep(600)'", reason);
+    addCase("bash -c 'while sleep 600; do echo $SECONDS; done'", reason);
+    addCase("while sleep 600; do :; done", UNDISTURBED);
+    addCase("mkfifo source; cc -c -x c source", UNDISTURBED);
+    var policy = new DelayPolicy(/* isObserved= */ false, /* countsShortStops= */ true);
+    cases.forEach(current -> current.task().sandbox().setDelayPolicy(policy));
+
+    waitUntilBlocked();
+    for (int index = 0; index < 14; index++) {
+      stopAndThaw(Duration.ofMillis(200));
+    }
+
+    assertConclusions();
+  }
+
+  @Test
+  void disturbedCommandIsKilledOnlyOnceItsBarrierPermitsIt() throws Exception {
+    TestTask task = addCase("static sleep", ".* may read a clock");
+    var isAtSafepoint = new AtomicBoolean();
+    task.sandbox().setDiscardBarrier(isAtSafepoint::get);
+    task.sandbox().setKeepsDisturbed(false);
+    waitUntilBlocked();
+
+    stopAndThaw(LONG_STOP);
+
+    assertThat(task.exit()).isNotDone();
+    task.sandbox().setKeepsDisturbed(true);
+    isAtSafepoint.set(true);
+    assertThat(task.waitForExit()).isEqualTo(new SandboxExit.Signaled(9));
     assertConclusions();
   }
 
