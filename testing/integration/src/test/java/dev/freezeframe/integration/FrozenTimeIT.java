@@ -160,14 +160,16 @@ class FrozenTimeIT {
   /** A task with channels cannot defer a pause, so it might otherwise never finish. */
   @Test
   void manyShortPausesRerunNoTaskWithChannelsThatOnlyReadsClocks() throws Exception {
-    probe.addPythonTask(
-        workflow,
-        "python",
-        """
+    probe
+        .addPythonTask(
+            workflow,
+            "python",
+            """
         while not is_gate_open("end"):
             append_line("python.heartbeats", time.monotonic())
             time.sleep(0.02)
-        """).sendsTo("receiver");
+        """)
+        .sendsTo("receiver");
     workflow.addTask("receiver", probe.createCommand("wait_for_gate end"));
     TestRun run = workflow.submit();
 

@@ -1,9 +1,9 @@
 package dev.freezeframe.worker.disturbance;
 
-import java.util.function.Predicate;
 import dev.freezeframe.worker.disturbance.ThreadWait.Kind;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Predicate;
 
 /** Finds the processes that can tell that much time has passed during a stop. */
 final class ClockReaders {

@@ -1,9 +1,9 @@
 package dev.freezeframe.worker.disturbance;
 
-import dev.freezeframe.worker.linux.ErrnoException;
 import dev.freezeframe.worker.disturbance.KernelTimers.Timer;
 import dev.freezeframe.worker.disturbance.KernelTimers.TimerKind;
 import dev.freezeframe.worker.disturbance.StopObservers.Observer;
+import dev.freezeframe.worker.linux.ErrnoException;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
@@ -300,7 +300,12 @@ public final class DisturbanceDetector {
       recordCause(clockReaderDelays, findings.clockReader().get());
     }
     if (findings.scriptClockReader().isPresent()
-        && scriptDelays.addTotal(unsampledStops).addDelay(length, isStop).length.compareTo(TOLERANCE) > 0) {
+        && scriptDelays
+                .addTotal(unsampledStops)
+                .addDelay(length, isStop)
+                .length
+                .compareTo(TOLERANCE)
+            > 0) {
       recordCause(scriptDelays, findings.scriptClockReader().get());
     }
     unsampledStops = new Total();

@@ -14,8 +14,8 @@ import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
 /**
- * Judges an interpreter by the programs that its scripts start, which need not exist during the stop. It
- * takes two clock readings to measure a stop, so one call of one clock reader is harmless.
+ * Judges an interpreter by the programs that its scripts start, which need not exist during the
+ * stop. It takes two clock readings to measure a stop, so one call of one clock reader is harmless.
  */
 final class HelperPrograms {
   private static final int MEASURING_READ_COUNT = 2;

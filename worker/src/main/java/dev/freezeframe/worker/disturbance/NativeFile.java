@@ -29,7 +29,8 @@ record NativeFile(
       Pattern.compile(
           "time|times|ftime|gettimeofday|clock_gettime|timespec_get|sysinfo|adjtimex|u?alarm"
               + "|setitimer|timer_create|timerfd_create|syscall|dlv?sym|_ZNSt.*chrono.*3nowEv"
-              + "|popen|system|posix_spawnp?|" + EXEC_FUNCTIONS);
+              + "|popen|system|posix_spawnp?|"
+              + EXEC_FUNCTIONS);
 
   private static final Pattern ALARM_FUNCTION = Pattern.compile("u?alarm|setitimer");
 

@@ -1,6 +1,5 @@
 package dev.freezeframe.worker.execution;
 
-import dev.freezeframe.worker.disturbance.DelayPolicy;
 import dev.freezeframe.action.LocalTools;
 import dev.freezeframe.artifact.transfer.BlobUnavailableException;
 import dev.freezeframe.files.LocalFiles;
@@ -15,6 +14,7 @@ import dev.freezeframe.transport.rpc.RpcException;
 import dev.freezeframe.worker.attempt.TaskExecution;
 import dev.freezeframe.worker.cache.ResultPurity;
 import dev.freezeframe.worker.channel.AttemptEndpoint;
+import dev.freezeframe.worker.disturbance.DelayPolicy;
 import dev.freezeframe.worker.observation.AccessRecorder;
 import dev.freezeframe.worker.sandbox.ExposedDirectory;
 import dev.freezeframe.worker.sandbox.Sandbox;

@@ -1,7 +1,6 @@
 package dev.freezeframe.worker.sandbox;
 
 import dev.freezeframe.worker.disturbance.DelayPolicy;
-import java.util.function.BooleanSupplier;
 import dev.freezeframe.worker.disturbance.Disturbance;
 import dev.freezeframe.worker.disturbance.EventLoopRuntimes;
 import dev.freezeframe.worker.freezer.CgroupFreezer;
@@ -26,6 +25,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;

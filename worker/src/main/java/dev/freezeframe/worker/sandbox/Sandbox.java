@@ -1,12 +1,12 @@
 package dev.freezeframe.worker.sandbox;
 
 import dev.freezeframe.worker.disturbance.DelayPolicy;
-import java.util.function.BooleanSupplier;
 import dev.freezeframe.worker.disturbance.Disturbance;
 import java.io.Closeable;
 import java.io.IOException;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.BooleanSupplier;
 
 /**
  * The processes of one attempt. Requests do not block, take effect in call order, and do nothing

@@ -1,8 +1,6 @@
 package dev.freezeframe.worker.sandbox;
 
 import dev.freezeframe.worker.disturbance.DelayPolicy;
-import java.util.concurrent.atomic.AtomicInteger;
-import java.util.function.BooleanSupplier;
 import dev.freezeframe.worker.disturbance.Disturbance;
 import dev.freezeframe.worker.disturbance.DisturbanceDetector;
 import dev.freezeframe.worker.disturbance.Findings;
@@ -19,6 +17,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 
 /**

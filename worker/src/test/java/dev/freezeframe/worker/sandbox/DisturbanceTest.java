@@ -1,8 +1,5 @@
 package dev.freezeframe.worker.sandbox;
 
-import dev.freezeframe.worker.disturbance.DelayPolicy;
-import dev.freezeframe.worker.linux.KernelVersion;
-import java.util.concurrent.atomic.AtomicBoolean;
 import static dev.freezeframe.worker.disturbance.DisturbanceDetector.LONG_DELAY;
 import static dev.freezeframe.worker.disturbance.DisturbanceDetector.SAMPLING_INTERVAL;
 import static dev.freezeframe.worker.disturbance.DisturbanceDetector.TOLERANCE;
@@ -11,7 +8,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assertions.assertAll;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
+import dev.freezeframe.worker.disturbance.DelayPolicy;
 import dev.freezeframe.worker.disturbance.Disturbance;
+import dev.freezeframe.worker.linux.KernelVersion;
 import dev.freezeframe.worker.linux.SchedulingPolicy;
 import java.io.IOException;
 import java.io.InputStream;
@@ -22,6 +21,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
