@@ -96,7 +96,9 @@ final class Suspension {
 
   static void applyExpired(Run run, AttemptId attempt, ClusterState cluster) {
     run.checkCurrent(attempt, TaskState.Phase.ASSIGNED);
-    if (!RunStates.isRunning(run.getHeader())) {
+    if (cluster.isRecordBeforeVersion3()
+        ? !RunStates.isRunning(run.getHeader())
+        : !RunStates.mayStartTasks(run.getHeader())) {
       throw run.createStateRefusal("supersede a suspended attempt");
     }
     supersedeAttempts(

@@ -99,7 +99,7 @@ final class Leader {
             leases,
             topology,
             new RevalidationTracker(cluster, proposals, thread, ports::reachVerdicts),
-            new SuspensionExpiry(proposals, thread),
+            new SuspensionExpiry(cluster, proposals, thread),
             new ManifestWaitExpiry(proposals, thread),
             new PauseExpiry(proposals, thread))
         .forEach(cluster::addListener);

@@ -1,5 +1,6 @@
 package dev.freezeframe.coordinator.control;
 
+import dev.freezeframe.coordinator.state.ClusterState;
 import dev.freezeframe.coordinator.state.Proposals;
 import dev.freezeframe.coordinator.state.Run;
 import dev.freezeframe.coordinator.state.RunStates;
@@ -10,6 +11,7 @@ import dev.freezeframe.protocol.LogRecord;
 import dev.freezeframe.protocol.Requirements;
 import dev.freezeframe.protocol.RunHeader;
 import dev.freezeframe.protocol.TaskState;
+import dev.freezeframe.protocol.WorkerId;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.HashSet;
@@ -18,11 +20,12 @@ import java.util.stream.IntStream;
 
 /**
  * Supersedes suspended attempts whose memory, pool slots or job slots may be what keeps their
- * ancestors from starting.
+ * ancestors from starting. The same goes for those that keep a drain from ending.
  */
 final class SuspensionExpiry implements StateListener {
   private static final Duration CHECK_INTERVAL = Duration.ofSeconds(1);
 
+  private final ClusterState cluster;
   private final Proposals proposals;
   private final ControlThread thread;
   private final Set<Run> watchedRuns = new HashSet<>();
@@ -30,14 +33,15 @@ final class SuspensionExpiry implements StateListener {
   /** The runs that were starved at their last check, and have not assigned a task since. */
   private final Set<Run> starvedRuns = new HashSet<>();
 
-  SuspensionExpiry(Proposals proposals, ControlThread thread) {
+  SuspensionExpiry(ClusterState cluster, Proposals proposals, ControlThread thread) {
+    this.cluster = cluster;
     this.proposals = proposals;
     this.thread = thread;
   }
 
   @Override
   public void onRunAdded(Run run) {
-    if (!run.hasSuspendedTasks() || !RunStates.isRunning(run.getHeader())) {
+    if (!run.hasSuspendedTasks() || !RunStates.mayStartTasks(run.getHeader())) {
       starvedRuns.remove(run);
     } else if (watchedRuns.add(run)) {
       thread.schedule(CHECK_INTERVAL, () -> checkRun(run));
@@ -58,8 +62,7 @@ final class SuspensionExpiry implements StateListener {
 
   private void checkRun(Run run) {
     watchedRuns.remove(run);
-    int[] holders =
-        run.listSuspendedTasks().filter(task -> holdsResources(run.getGraph(), task)).toArray();
+    int[] holders = run.listSuspendedTasks().filter(task -> isObstacle(run, task)).toArray();
     if (holders.length == 0 || !isStarved(run, holders)) {
       starvedRuns.remove(run);
     } else if (!starvedRuns.add(run)) {
@@ -73,6 +76,14 @@ final class SuspensionExpiry implements StateListener {
     onRunAdded(run);
   }
 
+  private boolean isObstacle(Run run, int task) {
+    // A step waits for nothing but memory.
+    return run.getHeader().hasSteppingTask()
+        ? run.getGraph().getRequirements(task).getMemoryBytes() > 0
+        : holdsResources(run.getGraph(), task)
+            || cluster.isDrained(WorkerId.of(run.getTask(task).getCurrent().getWorker()));
+  }
+
   private static boolean holdsResources(TaskGraph graph, int task) {
     Requirements requirements = graph.getRequirements(task);
     return requirements.getMemoryBytes() > 0
@@ -82,6 +93,9 @@ final class SuspensionExpiry implements StateListener {
 
   /** An assigned ancestor with channels may itself be waiting for a task that cannot start. */
   private static boolean isStarved(Run run, int[] holders) {
+    if (!RunStates.isRunning(run.getHeader())) {
+      return run.getHeader().hasSteppingTask() && run.isReady(run.getHeader().getSteppingTask());
+    }
     TaskGraph graph = run.getGraph();
     return IntStream.range(0, graph.getTaskCount()).anyMatch(run::isReady)
         && graph.findAncestors(Arrays.stream(holders)).stream()

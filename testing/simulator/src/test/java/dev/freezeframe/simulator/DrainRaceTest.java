@@ -71,6 +71,24 @@ final class DrainRaceTest {
         .doesNotContain(peer.getId());
   }
 
+  @Test
+  void suspendedAttemptLeavesADrainedMachineThatAloneCanRunItsProducer() {
+    var scenario = new Scenario();
+    SimulatedWorker worker = List.copyOf(scenario.simulation.getWorkers()).getFirst();
+    requireWorker(scenario.addTask(), worker);
+    requireWorker(scenario.addTask(computeFor(60)).addDependencies(0), worker);
+    scenario.startRun();
+    scenario.freezeRun();
+    scenario.executeCommand(Commands.createRestart(0));
+    assertThat(scenario.getTask(1).getCurrent().getSuspended()).isTrue();
+    setDrained(scenario, worker, true);
+
+    scenario.executeCommand(Commands.createResume());
+    scenario.simulation.runFor(Duration.ofSeconds(5));
+
+    assertThat(scenario.getTask(1).getPhase()).isEqualTo(TaskState.Phase.PENDING);
+  }
+
   private static void requireWorker(TaskPlan.Builder task, SimulatedWorker worker) {
     task.getRequirementsBuilder().putLabels(SimulatedWorker.ID_LABEL, worker.getId());
   }

@@ -206,6 +206,23 @@ final class MemoryDeadlockTest {
     assertThat(scenario.getAttemptNumbers()).containsExactlyInAnyOrder(1, 1, 1, 2);
   }
 
+  @Test
+  void suspendedConsumersGiveTheirMemoryToTheSteppedProducer() {
+    addTask(3);
+    addTask(3, computeFor(60)).addDependencies(0);
+    addTask(3, computeFor(60)).addDependencies(0);
+    scenario.startRun();
+    scenario.freezeRun();
+    scenario.executeCommand(Commands.createRestart(0));
+    assertThat(scenario.getTask(2).getCurrent().getSuspended()).isTrue();
+
+    scenario.sendCommand(Commands.createStep(0));
+    scenario.simulation.runFor(Duration.ofSeconds(10));
+
+    assertThat(scenario.getTask(0).getPhase()).isEqualTo(TaskState.Phase.SUCCEEDED);
+    assertThat(scenario.getHeader().getState()).isEqualTo(RunHeader.State.FROZEN);
+  }
+
   private void finishFirstTaskAndDrain(List<SimulatedWorker> workers) {
     scenario.freezeRun();
     scenario.executeCommand(Commands.createStep(0));
