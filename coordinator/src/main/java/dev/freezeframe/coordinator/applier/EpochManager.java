@@ -1,11 +1,13 @@
 package dev.freezeframe.coordinator.applier;
 
+import dev.freezeframe.coordinator.scheduler.MemoryPacking;
 import dev.freezeframe.coordinator.state.ClusterState;
 import dev.freezeframe.coordinator.state.RefusalException;
 import dev.freezeframe.coordinator.state.Run;
 import dev.freezeframe.coordinator.state.RunStates;
 import dev.freezeframe.coordinator.state.TaskGraph;
 import dev.freezeframe.coordinator.state.TaskStates;
+import dev.freezeframe.protocol.Assignment;
 import dev.freezeframe.protocol.AttemptState;
 import dev.freezeframe.protocol.BreakpointHit;
 import dev.freezeframe.protocol.Epoch;
@@ -17,6 +19,9 @@ import dev.freezeframe.protocol.Requirements;
 import dev.freezeframe.protocol.RestartCommand;
 import dev.freezeframe.protocol.RunHeader;
 import dev.freezeframe.protocol.TaskState;
+import dev.freezeframe.protocol.WorkerDescriptor;
+import dev.freezeframe.protocol.WorkerId;
+import dev.freezeframe.protocol.WorkerState;
 import dev.freezeframe.protocol.WorkflowSettings;
 import java.util.BitSet;
 import java.util.List;
@@ -175,6 +180,7 @@ public final class EpochManager {
     }
     if (!live && !cluster.isRecordBeforeVersion3()) {
       checkPoolSlots(run, task);
+      checkMemory(run, task);
     }
     releaseHits(run, hit -> hit.getAttempt().getTask() == task);
     run.beginEpoch(
@@ -211,6 +217,36 @@ public final class EpochManager {
                   graph.getTaskName(task),
                   isPoolFull ? "pool \"" + requirements.getPool() + "\"" : "-j"));
     }
+  }
+
+  /** Frozen and suspended attempts also keep their memory. */
+  private void checkMemory(Run run, int task) {
+    Requirements requirements = run.getGraph().getRequirements(task);
+    if (requirements.getMemoryBytes() == 0) {
+      return;
+    }
+    List<WorkerDescriptor> candidates =
+        cluster.getWorkers().values().stream()
+            .filter(worker -> !worker.getFenced())
+            .map(WorkerState::getRegistration)
+            .filter(worker -> MemoryPacking.meetsRequirements(worker, requirements))
+            .toList();
+    if (!candidates.isEmpty()
+        && candidates.stream()
+            .allMatch(worker -> computeSpareBytes(run, worker) < requirements.getMemoryBytes())) {
+      throw new RefusalException(
+          RefusalException.Code.INVALID_STATE,
+          "cannot step task \"%s\": frozen or stale tasks hold the memory that it needs on every worker"
+              .formatted(run.getGraph().getTaskName(task)));
+    }
+  }
+
+  private static long computeSpareBytes(Run run, WorkerDescriptor worker) {
+    return worker.getMemoryBytes()
+        - run.getPlacements(WorkerId.of(worker.getIncarnation())).entrySet().stream()
+            .filter(entry -> entry.getValue().disposition() == Assignment.Disposition.EXECUTE)
+            .mapToLong(entry -> run.getGraph().getRequirements(entry.getKey()).getMemoryBytes())
+            .sum();
   }
 
   /** Releases committed hits only. One that is still on its way starts a new pause. */

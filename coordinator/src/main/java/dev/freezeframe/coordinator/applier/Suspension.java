@@ -96,9 +96,7 @@ final class Suspension {
 
   static void applyExpired(Run run, AttemptId attempt, ClusterState cluster) {
     run.checkCurrent(attempt, TaskState.Phase.ASSIGNED);
-    if (cluster.isRecordBeforeVersion3()
-        ? !RunStates.isRunning(run.getHeader())
-        : !RunStates.mayStartTasks(run.getHeader())) {
+    if (!RunStates.isRunning(run.getHeader())) {
       throw run.createStateRefusal("supersede a suspended attempt");
     }
     supersedeAttempts(

@@ -41,7 +41,7 @@ final class SuspensionExpiry implements StateListener {
 
   @Override
   public void onRunAdded(Run run) {
-    if (!run.hasSuspendedTasks() || !RunStates.mayStartTasks(run.getHeader())) {
+    if (!run.hasSuspendedTasks() || !RunStates.isRunning(run.getHeader())) {
       starvedRuns.remove(run);
     } else if (watchedRuns.add(run)) {
       thread.schedule(CHECK_INTERVAL, () -> checkRun(run));
@@ -77,11 +77,8 @@ final class SuspensionExpiry implements StateListener {
   }
 
   private boolean isObstacle(Run run, int task) {
-    // A step waits for nothing but memory.
-    return run.getHeader().hasSteppingTask()
-        ? run.getGraph().getRequirements(task).getMemoryBytes() > 0
-        : holdsResources(run.getGraph(), task)
-            || cluster.isDrained(WorkerId.of(run.getTask(task).getCurrent().getWorker()));
+    return holdsResources(run.getGraph(), task)
+        || cluster.isDrained(WorkerId.of(run.getTask(task).getCurrent().getWorker()));
   }
 
   private static boolean holdsResources(TaskGraph graph, int task) {
@@ -93,9 +90,6 @@ final class SuspensionExpiry implements StateListener {
 
   /** An assigned ancestor with channels may itself be waiting for a task that cannot start. */
   private static boolean isStarved(Run run, int[] holders) {
-    if (!RunStates.isRunning(run.getHeader())) {
-      return run.getHeader().hasSteppingTask() && run.isReady(run.getHeader().getSteppingTask());
-    }
     TaskGraph graph = run.getGraph();
     return IntStream.range(0, graph.getTaskCount()).anyMatch(run::isReady)
         && graph.findAncestors(Arrays.stream(holders)).stream()

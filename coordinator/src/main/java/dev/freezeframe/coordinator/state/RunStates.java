@@ -22,10 +22,6 @@ public final class RunStates {
     return header.getState() == RunHeader.State.RUNNING;
   }
 
-  public static boolean mayStartTasks(RunHeader header) {
-    return isRunning(header) || header.hasSteppingTask();
-  }
-
   public static boolean isFinished(RunHeader header) {
     return switch (header.getState()) {
       case SUCCEEDED, FAILED, CANCELLED -> true;

@@ -207,7 +207,7 @@ final class MemoryDeadlockTest {
   }
 
   @Test
-  void suspendedConsumersGiveTheirMemoryToTheSteppedProducer() {
+  void stepIsRefusedIfSuspendedConsumersHoldTheMemory() {
     addTask(3);
     addTask(3, computeFor(60)).addDependencies(0);
     addTask(3, computeFor(60)).addDependencies(0);
@@ -219,7 +219,7 @@ final class MemoryDeadlockTest {
     scenario.sendCommand(Commands.createStep(0));
     scenario.simulation.runFor(Duration.ofSeconds(10));
 
-    assertThat(scenario.getTask(0).getPhase()).isEqualTo(TaskState.Phase.SUCCEEDED);
+    assertThat(scenario.getTask(0).getPhase()).isEqualTo(TaskState.Phase.PENDING);
     assertThat(scenario.getHeader().getState()).isEqualTo(RunHeader.State.FROZEN);
   }
 
