@@ -134,6 +134,23 @@ class TaskTest(unittest.TestCase):
         self.assertEqual(self.receive_payloads(1), [b"1"])
         self.assertEqual(self.receive_payloads(1), [b"2"])
 
+    def test_abandoned_message_outlives_its_task_object(self) -> None:
+        def raise_after_reply(frame: FrameType, event: str, _argument: object) -> None:
+            if event == "call" and frame.f_code.co_name == "_decode_messages":
+                raise KeyboardInterrupt
+
+        self.sender.send_batch("receiver", [b"1", b"2"])
+        self.addCleanup(sys.setprofile, None)
+        with self.assertRaises(KeyboardInterrupt), connect_to("RECEIVER_SOCKET") as task:
+            # The exception also removes the function.
+            sys.setprofile(raise_after_reply)
+            task.receive()
+
+        with self.assertRaisesRegex(freezeframe.TaskError, "the task is closed"):
+            task.receive()
+        self.assertEqual(self.receive_payloads(1), [b"1"])
+        self.assertEqual(self.receive_payloads(1), [b"2"])
+
     def test_frequent_signals_lose_no_message(self) -> None:
         expected_payloads = [b"%d" % index * 2000 for index in range(2000)]
         for payload in expected_payloads:

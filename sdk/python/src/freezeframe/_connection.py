@@ -99,7 +99,7 @@ class ConnectionPool:
     def __init__(self, socket_path: str, *, cooperative: bool) -> None:
         self._socket_path = socket_path
         self._cooperative = cooperative
-        self._closed = False
+        self.is_closed = False
         self._connections: weakref.WeakSet[socket.socket] = weakref.WeakSet()
         self._idle_connections: list[socket.socket] = []
         # It carries no call, so the group outlives the connections of cancelled calls.
@@ -113,7 +113,7 @@ class ConnectionPool:
 
     def execute_call(self, call: Call) -> tuple[int, bytes]:
         """Return the type and body of the reply. An exception cancels the call."""
-        if self._closed:
+        if self.is_closed:
             raise TaskError("the task is closed")
         if self._cooperative and self._group_connection is None:
             self._group_connection = self._open_connection()
@@ -128,12 +128,12 @@ class ConnectionPool:
             connection.close()
             raise
         self._idle_connections.append(connection)
-        if self._closed:
+        if self.is_closed:
             self.close()
         return _check_reply(*reply)
 
     def close(self) -> None:
-        self._closed = True
+        self.is_closed = True
         connections, self._idle_connections = self._idle_connections, []
         for connection in connections:
             connection.close()

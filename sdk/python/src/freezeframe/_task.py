@@ -55,6 +55,39 @@ class _Receive(Call):
         self.recovered_messages: list[Message] = []
 
 
+class _Recovery:
+    """What abandoned calls had taken from the worker. The `Task` objects of a process share it."""
+
+    def __init__(self) -> None:
+        self.reset_state()
+
+    def reset_state(self) -> None:
+        self.abandoned_calls: list[_Receive] = []
+        # By sender and sequence.
+        self._messages: dict[tuple[str, int], Message] = {}
+        self._lock = threading.RLock()
+
+    def take_messages(self, call: _Receive) -> bool:
+        """Move recovered messages to `call`, and return whether there were any."""
+        if self.abandoned_calls or self._messages:
+            with self._lock:
+                self.recover_messages()
+                keys = sorted(self._messages)[: call.max_count]
+                call.recovered_messages = [self._messages[key] for key in keys]
+                for key in keys:
+                    del self._messages[key]
+        return bool(call.recovered_messages)
+
+    def recover_messages(self) -> None:
+        """Keep the messages of abandoned calls. Each step can be repeated after an exception."""
+        with self._lock:
+            while self.abandoned_calls:
+                call = self.abandoned_calls[0]
+                for message in call.recovered_messages or _decode_messages(call.cancel()):
+                    self._messages[message.sender, message.sequence] = message
+                del self.abandoned_calls[0]
+
+
 class Task:
     """The channels, variables and safepoints of the task that runs this process. Thread-safe.
 
@@ -67,10 +100,7 @@ class Task:
         self._safepoint_pool = (
             ConnectionPool(socket_path, cooperative=True) if cooperative else self._pool
         )
-        self._abandoned_calls: list[_Receive] = []
-        # What abandoned calls had taken from the worker, by sender and sequence.
-        self._recovered_messages: dict[tuple[str, int], Message] = {}
-        self._recovery_lock = threading.RLock()
+        self._recovery = _recoveries.setdefault(socket_path, _Recovery())
         _tasks.add(self)
 
     def send(self, receiver: str, payload: bytes) -> None:
@@ -94,8 +124,8 @@ class Task:
             messages = self._execute_receive(call)
             return messages[0] if messages else None
         except BaseException:
-            self._abandoned_calls.append(call)
-            self._recover_messages()
+            self._recovery.abandoned_calls.append(call)
+            self._recovery.recover_messages()
             raise
 
     def receive_batch(self, max_count: int, timeout: float | None = None) -> list[Message]:
@@ -104,8 +134,8 @@ class Task:
         try:
             return self._execute_receive(call)
         except BaseException:
-            self._abandoned_calls.append(call)
-            self._recover_messages()
+            self._recovery.abandoned_calls.append(call)
+            self._recovery.recover_messages()
             raise
 
     def close_channel(self, receiver: str) -> None:
@@ -128,8 +158,6 @@ class Task:
         """Disconnect. The channels stay open until they are closed or the task succeeds."""
         self._pool.close()
         self._safepoint_pool.close()
-        self._abandoned_calls.clear()
-        self._recovered_messages.clear()
 
     def __enter__(self) -> Task:
         return self
@@ -138,36 +166,17 @@ class Task:
         self.close()
 
     def _execute_receive(self, call: _Receive) -> list[Message]:
-        if self._abandoned_calls or self._recovered_messages:
-            with self._recovery_lock:
-                self._recover_messages()
-                keys = sorted(self._recovered_messages)[: call.max_count]
-                call.recovered_messages = [self._recovered_messages[key] for key in keys]
-                for key in keys:
-                    del self._recovered_messages[key]
-            if keys:
-                return call.recovered_messages
+        if not self._pool.is_closed and self._recovery.take_messages(call):
+            return call.recovered_messages
         reply = self._safepoint_pool.execute_call(call)
         if reply[0] == _connection.TIMEOUT:
             raise TimeoutError(f"no message arrived within {call.timeout} seconds")
         return _decode_messages(reply)
 
-    def _recover_messages(self) -> None:
-        """Keep the messages of abandoned calls. Each step can be repeated after an exception."""
-        with self._recovery_lock:
-            while self._abandoned_calls:
-                call = self._abandoned_calls[0]
-                for message in call.recovered_messages or _decode_messages(call.cancel()):
-                    self._recovered_messages[message.sender, message.sequence] = message
-                del self._abandoned_calls[0]
-
     def _reset_after_fork(self) -> None:
-        """Leave the parent's connections, calls and messages to the parent."""
+        """Leave the parent's connections to the parent."""
         self._pool.reset_connections()
         self._safepoint_pool.reset_connections()
-        self._abandoned_calls = []
-        self._recovered_messages = {}
-        self._recovery_lock = threading.RLock()
 
 
 def connect(safepoints: Literal["preemptive", "cooperative"] = "preemptive") -> Task:
@@ -221,7 +230,11 @@ def _decode_messages(reply: tuple[int, bytes] | None) -> list[Message]:
 def _reset_inherited_tasks() -> None:
     for task in _tasks:
         task._reset_after_fork()
+    for recovery in _recoveries.values():
+        recovery.reset_state()
 
 
 _tasks: weakref.WeakSet[Task] = weakref.WeakSet()
+# By socket path.
+_recoveries: dict[str, _Recovery] = {}
 os.register_at_fork(after_in_child=_reset_inherited_tasks)

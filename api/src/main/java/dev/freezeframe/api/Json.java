@@ -6,6 +6,7 @@ import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.core.StreamReadConstraints;
 import com.fasterxml.jackson.databind.DeserializationContext;
 import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.JsonDeserializer;
@@ -27,12 +28,16 @@ import org.jspecify.annotations.Nullable;
 
 /** Converts the API's records to and from JSON: snake case names, lowercase enums, ISO times. */
 public final class Json {
+  /** Above the limits of a task's variables. The parser measures a name in bytes. */
+  private static final StreamReadConstraints READ_CONSTRAINTS =
+      StreamReadConstraints.builder().maxNumberLength(20_000).maxNameLength(200_000).build();
 
   private static final ObjectMapper MAPPER =
       // Keys such as similar paths collide in the table of names.
       JsonMapper.builder(
               JsonFactory.builder()
                   .disable(JsonFactory.Feature.FAIL_ON_SYMBOL_HASH_OVERFLOW)
+                  .streamReadConstraints(READ_CONSTRAINTS)
                   .build())
           .propertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE)
           .enable(EnumFeature.WRITE_ENUMS_TO_LOWERCASE)

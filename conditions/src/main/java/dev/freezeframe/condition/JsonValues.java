@@ -4,6 +4,7 @@ import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonParseException;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonToken;
+import com.fasterxml.jackson.core.StreamReadConstraints;
 import com.google.protobuf.NullValue;
 import java.io.IOException;
 import java.util.AbstractMap;
@@ -16,9 +17,13 @@ import org.jspecify.annotations.Nullable;
 
 /** Parses variables into compact CEL values. Jackson is loaded only by conditions that need it. */
 final class JsonValues {
-  /** Canonicalization refuses an object with many similar keys. */
+  /** Canonicalization refuses an object with many similar keys. The worker limits numbers. */
   private static final JsonFactory JSON =
-      JsonFactory.builder().disable(JsonFactory.Feature.CANONICALIZE_FIELD_NAMES).build();
+      JsonFactory.builder()
+          .disable(JsonFactory.Feature.CANONICALIZE_FIELD_NAMES)
+          .streamReadConstraints(
+              StreamReadConstraints.builder().maxNumberLength(Integer.MAX_VALUE).build())
+          .build();
 
   /** Above this, the probing of {@link Map#copyOf} is slow for similar keys. */
   private static final int MAX_COMPACT_MAP_SIZE = 32;

@@ -47,7 +47,7 @@ final class ConnectionPool {
 
   void close() {
     closed = true;
-    openConnections.forEach(WorkerConnection::close);
+    openConnections.forEach(WorkerConnection::closeAfterCall);
   }
 
   private WorkerConnection openConnection() {

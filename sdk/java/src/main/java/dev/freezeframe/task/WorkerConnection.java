@@ -35,6 +35,10 @@ final class WorkerConnection {
 
   private long lastCallNanos = System.nanoTime();
 
+  // Guarded by this.
+  private boolean hasCall;
+  private boolean isCloseRequested;
+
   WorkerConnection(Path socketPath, ByteBuffer connectRequest) {
     try {
       socket = SocketChannel.open(UnixDomainSocketAddress.of(socketPath));
@@ -51,6 +55,37 @@ final class WorkerConnection {
 
   /** Sends a request and returns the reply, positioned at its type. */
   ByteBuffer call(ByteBuffer request) {
+    setHasCall(true);
+    try {
+      return executeCall(request);
+    } finally {
+      setHasCall(false);
+    }
+  }
+
+  /** Cancels a call in progress, which still gets its reply if the worker has executed it. */
+  synchronized void closeAfterCall() {
+    isCloseRequested = true;
+    if (!hasCall) {
+      close();
+      return;
+    }
+    try {
+      // The worker completes a reply that is due, and then closes the connection.
+      socket.shutdownOutput();
+    } catch (IOException e) {
+      close();
+    }
+  }
+
+  private synchronized void setHasCall(boolean newHasCall) {
+    hasCall = newHasCall;
+    if (isCloseRequested) {
+      close();
+    }
+  }
+
+  private ByteBuffer executeCall(ByteBuffer request) {
     ByteBuffer reply;
     try {
       boolean isReceive = Frames.isReceive(request);

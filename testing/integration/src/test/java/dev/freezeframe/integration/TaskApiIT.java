@@ -3,9 +3,11 @@ package dev.freezeframe.integration;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import dev.freezeframe.api.Json;
 import dev.freezeframe.fixture.TestCluster;
 import dev.freezeframe.fixture.TestRun;
 import dev.freezeframe.fixture.TestWorkflow;
+import java.io.IOException;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -38,6 +40,29 @@ class TaskApiIT {
         run.getTask("sender").path("worker").asText(),
         receiver.path("worker").asText(),
         receiver.at("/variables/messages_per_second"));
+  }
+
+  @Test
+  void inspectShowsALongNumberAndALongKey() throws IOException {
+    TestWorkflow workflow = cluster.createWorkflow();
+    workflow.addPythonTask(
+        "task",
+        """
+        import freezeframe
+        task = freezeframe.connect()
+        task.set_state("number", 10 ** 4000)
+        task.set_state("table", {chr(0x20AC) * 50_000: 1})
+        """);
+    TestRun run = workflow.submit();
+    run.waitUntilSucceeded();
+
+    JsonNode variables =
+        Json.getMapper()
+            .readTree(run.runCommand("inspect", "task").expectSuccess().stdout())
+            .path("variables");
+
+    assertThat(variables.path("number").asText()).isEqualTo("1" + "0".repeat(4000));
+    assertThat(variables.path("table").path("€".repeat(50_000)).asInt()).isOne();
   }
 
   @Test

@@ -31,6 +31,7 @@ import java.io.BufferedInputStream;
 import java.io.DataInputStream;
 import java.io.IOException;
 import java.io.RandomAccessFile;
+import java.math.BigInteger;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.UnixDomainSocketAddress;
@@ -162,6 +163,56 @@ class ChannelServiceTest {
       }
       thread.join();
       assertThat(payloads).hasSameSizeAs(expectedPayloads).isEqualTo(expectedPayloads);
+    }
+  }
+
+  @Test
+  void closeDuringReceiveLosesNoMessage() throws Exception {
+    int messageCount = 300;
+    try (Task sender = workers.sender.connect()) {
+      for (int index = 0; index < messageCount; index++) {
+        sender.send("receiver", new byte[100_000]);
+      }
+      sender.closeChannel("receiver");
+    }
+    List<Long> sequences = new ArrayList<>();
+    for (boolean hasEnded = false; !hasEnded; ) {
+      Task receiver = workers.receiver.connect();
+      CountDownLatch hasReturned = new CountDownLatch(1);
+      var receiveAll = new FutureTask<>(() -> receiveUntilClosed(receiver, sequences, hasReturned));
+      Thread.ofPlatform().daemon().start(receiveAll);
+      hasReturned.await();
+      receiver.close();
+      hasEnded = receiveAll.get();
+    }
+
+    assertThat(sequences).hasSize(messageCount).isSorted().doesNotHaveDuplicates();
+  }
+
+  /** Returns whether the stream has ended. */
+  private static boolean receiveUntilClosed(
+      Task receiver, List<Long> sequences, CountDownLatch hasReturned) {
+    try {
+      while (true) {
+        Optional<Message> message = receiver.receive();
+        hasReturned.countDown();
+        if (message.isEmpty()) {
+          return true;
+        }
+        sequences.add(message.get().sequence());
+      }
+    } catch (TaskException _) {
+      return false;
+    }
+  }
+
+  @Test
+  void refusesAVariableBeyondTheJsonLimitsAndNamesThem() {
+    try (Task task = workers.sender.connect()) {
+      assertThatThrownBy(() -> task.setState("value", BigInteger.TEN.pow(10_000)))
+          .hasMessageContaining("numbers of 10000 digits");
+      assertThatThrownBy(() -> task.setState("value", Map.of("k".repeat(50_001), 1)))
+          .hasMessageContaining("keys of 50000 characters");
     }
   }
 

@@ -10,6 +10,8 @@ public final class TaskLimits {
   public static final int MAX_STATE_BYTES = 16 << 20;
   public static final int MAX_VARIABLE_COUNT = 500_000;
   public static final int MAX_JSON_DEPTH = 100;
+  public static final int MAX_JSON_NUMBER_DIGITS = 10_000;
+  public static final int MAX_JSON_KEY_LENGTH = 50_000;
   public static final int MAX_CONNECTION_COUNT = 1024;
 
   private TaskLimits() {}

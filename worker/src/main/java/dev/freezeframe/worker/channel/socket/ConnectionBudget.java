@@ -24,7 +24,10 @@ final class ConnectionBudget {
   private Optional<Object> preferredTask = Optional.empty();
 
   ConnectionBudget(int descriptorLimit) {
-    sharedLimit = descriptorLimit / 2 - TaskLimits.MAX_CONNECTION_COUNT;
+    // Under a low limit the preferred task's reserve would leave no pool, so that one task with a
+    // ninth connection would block that of every other, for as long as it is frozen or waits.
+    sharedLimit =
+        Math.max(descriptorLimit / 2 - TaskLimits.MAX_CONNECTION_COUNT, descriptorLimit / 4);
   }
 
   boolean tryAcquireConnection(Object task) {

@@ -4,6 +4,7 @@ import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.core.StreamReadConstraints;
+import com.fasterxml.jackson.core.exc.StreamConstraintsException;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import dev.freezeframe.worker.channel.endpoint.Request;
@@ -36,7 +37,11 @@ final class RequestDecoder {
       JsonFactory.builder()
           .disable(JsonFactory.Feature.CANONICALIZE_FIELD_NAMES)
           .streamReadConstraints(
-              StreamReadConstraints.builder().maxNestingDepth(TaskLimits.MAX_JSON_DEPTH).build())
+              StreamReadConstraints.builder()
+                  .maxNestingDepth(TaskLimits.MAX_JSON_DEPTH)
+                  .maxNumberLength(TaskLimits.MAX_JSON_NUMBER_DIGITS)
+                  .maxNameLength(TaskLimits.MAX_JSON_KEY_LENGTH)
+                  .build())
           .build();
 
   private final ByteBuffer frame;
@@ -128,8 +133,7 @@ final class RequestDecoder {
     String json = readString("variable value", TaskLimits.MAX_PAYLOAD_BYTES);
     Optional<String> problem = findJsonProblem(json);
     if (problem.isPresent()) {
-      throw new ProtocolException(
-          "the value of variable \"%s\" is invalid JSON: %s".formatted(name, problem.get()));
+      throw new ProtocolException("the value of variable \"%s\" %s".formatted(name, problem.get()));
     }
     return new Request.SetState(name, json);
   }
@@ -137,9 +141,18 @@ final class RequestDecoder {
   private static Optional<String> findJsonProblem(String json) {
     try (JsonParser parser = JSON.createParser(json)) {
       boolean singleValue = parser.nextToken() != null && parser.skipChildren().nextToken() == null;
-      return singleValue ? Optional.empty() : Optional.of("expected exactly one value");
+      return singleValue
+          ? Optional.empty()
+          : Optional.of("is invalid JSON: expected exactly one value");
+    } catch (StreamConstraintsException _) {
+      return Optional.of(
+          "exceeds a limit of JSON values: %d levels of nesting, numbers of %d digits, or keys of %d characters"
+              .formatted(
+                  TaskLimits.MAX_JSON_DEPTH,
+                  TaskLimits.MAX_JSON_NUMBER_DIGITS,
+                  TaskLimits.MAX_JSON_KEY_LENGTH));
     } catch (JsonProcessingException e) {
-      return Optional.of(e.getOriginalMessage());
+      return Optional.of("is invalid JSON: " + e.getOriginalMessage());
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

@@ -13,6 +13,16 @@ class ConnectionBudgetTest {
   private final int[] counts = new int[TASK_COUNT];
 
   @Test
+  void taskThatKeepsAFewConnectionsBlocksNoOtherUnderALowLimit() {
+    ConnectionBudget smallBudget = new ConnectionBudget(1024);
+
+    for (int index = 0; index < 100; index++) {
+      assertThat(smallBudget.tryAcquireConnection("frozen task")).isTrue();
+      assertThat(smallBudget.tryAcquireConnection("other task")).isTrue();
+    }
+  }
+
+  @Test
   void tasksThatAllNeedTheirLimitGetItInTurnAndLeaveDescriptorsFree() {
     boolean[] hasFinished = new boolean[TASK_COUNT];
     for (int round = 0; round < TASK_COUNT * TaskLimits.MAX_CONNECTION_COUNT; round++) {
