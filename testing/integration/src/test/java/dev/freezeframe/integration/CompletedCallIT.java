@@ -14,22 +14,24 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The limits of the examination and completion of the system calls that a pause interrupts. */
 class CompletedCallIT {
   @RegisterExtension static final TestCluster cluster = new TestCluster("--workers", 2);
 
-  @Test
-  @KnownIssue("resumed-writer-stays-traced")
-  void taskCanAttachADebuggerToItsBlockedWriter() {
+  @ParameterizedTest
+  @ValueSource(strings = {"dd if=/dev/zero bs=1M count=1", "perl -e 'syswrite(STDOUT, q(x) x 1e6)'"})
+  void taskCanAttachADebuggerToItsBlockedWriter(String writer) {
     TaskProbe probe = cluster.createProbe();
     TestWorkflow workflow = cluster.createWorkflow();
     String script =
         """
-        mkfifo pipe; dd if=/dev/zero bs=1M count=1 >pipe & writer=$!
+        mkfifo pipe; %s >pipe & writer=$!
         exec <pipe; head -c 1 >/dev/null; echo >>$PROBE/blocked; wait_for_gate end
         gdb -nx -batch -p $writer -ex bt >stack 2>&1 </dev/null; cat >/dev/null; wait
-        """;
+        """.formatted(writer);
     workflow.addTask("debug", probe.createCommand(script)).outputs("stack");
     TestRun run = workflow.submit();
     probe.waitForLines("blocked", 1);
@@ -43,7 +45,6 @@ class CompletedCallIT {
   }
 
   @Test
-  @KnownIssue("cgroup-pause-reruns-traced-task")
   void cgroupPauseDoesNotRerunATaskThatTracesItself() throws Exception {
     try (TemporaryCgroup cgroup = TemporaryCgroup.createOrSkipTest();
         TestCluster cgroupCluster =
@@ -54,6 +55,7 @@ class CompletedCallIT {
       String script =
           """
           mkfifo pipe; strace -o /dev/null cat pipe &
+          strace -o /dev/null perl -e 'open(my $file, q(<), q(pipe)) or die' &
           sleep 1; echo >>$PROBE/blocked; wait_for_gate end; echo >pipe; wait
           """;
       workflow.addTask("traced", probe.createCommand(script));
@@ -99,7 +101,6 @@ class CompletedCallIT {
   }
 
   @Test
-  @KnownIssue("later-sigwait-receives-resume-signal")
   void signalWaitThatStartsAfterTheResumeReceivesNoContinueSignal() {
     String source =
         """
@@ -129,7 +130,6 @@ class CompletedCallIT {
   }
 
   @Test
-  @KnownIssue("ignored-signal-shortens-write")
   void ignoredSignalDuringACompletionShortensNoWriteOfAnotherThread() {
     String source =
         """
@@ -171,7 +171,6 @@ class CompletedCallIT {
   }
 
   @Test
-  @KnownIssue("pause-reruns-observed-utilities")
   void pauseDoesNotRerunUtilitiesWhoseReadsAreObserved() throws IOException {
     Path project = cluster.createDirectory("project");
     Path markers = cluster.createDirectory("markers");
@@ -180,7 +179,7 @@ class CompletedCallIT {
         """
         rule list
           command = touch %1$s/started; until [ -e %1$s/end ]; do $
-            find /usr/include -type f -size +1 | sort; done | uniq | wc -l >$out
+            find /usr/include -type f -size +1 | sort | xz | xz -d; done | uniq | wc -l >$out
         build count: list
         """
             .formatted(markers));

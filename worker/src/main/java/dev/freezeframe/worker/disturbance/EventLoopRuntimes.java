@@ -3,11 +3,11 @@ package dev.freezeframe.worker.disturbance;
 import dev.freezeframe.worker.linux.ProcessTable;
 
 /** The runtimes whose event loop repeats an {@code epoll_wait} with the rest of its timeout. */
-public final class EventLoopRuntimes {
+final class EventLoopRuntimes {
   private EventLoopRuntimes() {}
 
   /** Reads the executable of {@code pid}, so it can block. */
-  public static boolean repeatsEventWait(int pid) {
+  static boolean repeatsEventWait(int pid) {
     var process =
         new StoppedProcess(pid, new ProcessTable(), System.nanoTime(), /* stopConfirmed= */ true);
     return switch (process.getKind()) {

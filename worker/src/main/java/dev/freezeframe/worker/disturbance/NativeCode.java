@@ -49,7 +49,7 @@ final class NativeCode {
         .map(path -> "may read a clock in " + path);
   }
 
-  private static List<String> listLibraries(StoppedProcess process) {
+  static List<String> listLibraries(StoppedProcess process) {
     return process
         .readText("maps")
         .lines()

@@ -9,8 +9,11 @@ import java.util.Optional;
 
 /** Finds the processes that notice the signals of a stop of any length. */
 final class StopObservers {
+  private static final int SIGINT = 2;
+  private static final int SIGQUIT = 3;
   private static final int SIGCHLD = 17;
   private static final int SIGCONT = 18;
+  private static final int SIGCANCEL = 32;
 
   /**
    * One process that notices the stop.
@@ -70,6 +73,17 @@ final class StopObservers {
       return describeObserver(
           process, "waits for blocked signals, which include SIGCONT", /* mayHang= */ false);
     }
+    if (mayAcceptSignalLater(process, SIGCONT)) {
+      return describeObserver(
+          process, "blocks SIGCONT, and may wait for it later", /* mayHang= */ false);
+    }
+    if (mayWatchChildren(process)
+        && process.hasSignal("ShdPnd", SIGCHLD)
+        && mayAcceptSignalLater(process, SIGCHLD)
+        && !isInSystemFunction(process)) {
+      return describeObserver(
+          process, "blocks SIGCHLD, and may wait for it later", /* mayHang= */ true);
+    }
     return Optional.empty();
   }
 
@@ -128,6 +142,34 @@ final class StopObservers {
   private static boolean acceptsBlockedSignals(StoppedProcess process) {
     return !process.listDescriptors("anon_inode:[signalfd]").isEmpty()
         || isInCall(process, BlockingCall.RT_SIGTIMEDWAIT);
+  }
+
+  /**
+   * A blocked signal stays pending after the thaw. The C library blocks every signal for a moment,
+   * as while it creates a thread or a process, and only it can block its own SIGCANCEL. Python
+   * blocks them around {@code vfork}.
+   */
+  private boolean mayAcceptSignalLater(StoppedProcess process, int signal) {
+    return process.hasSignal("SigBlk", signal)
+        && !process.hasSignal("SigBlk", SIGCANCEL)
+        && !process.getKind().ignoresTime()
+        && process.getKind() != ProgramKind.SHELL
+        && !(process.getKind() == ProgramKind.PYTHON && takesPartInVfork(process));
+  }
+
+  private boolean takesPartInVfork(StoppedProcess process) {
+    return processes.stream()
+        .filter(
+            other ->
+                other.getPid() == process.getPid() || other.getPid() == process.getParentPid())
+        .anyMatch(other -> isInCall(other, BlockingCall.VFORK));
+  }
+
+  /** {@code system} blocks SIGCHLD and ignores SIGINT and SIGQUIT until its child has exited. */
+  private static boolean isInSystemFunction(StoppedProcess process) {
+    return process.hasSignal("SigIgn", SIGINT)
+        && process.hasSignal("SigIgn", SIGQUIT)
+        && isInCall(process, BlockingCall.WAIT4);
   }
 
   private static Optional<Observer> describeObserver(

@@ -4,6 +4,7 @@ import dev.freezeframe.worker.linux.EventLoop;
 import dev.freezeframe.worker.linux.ProcessSummary;
 import dev.freezeframe.worker.linux.ProcessTable;
 import dev.freezeframe.worker.linux.ThreadStatus;
+import dev.freezeframe.worker.tracer.ProgramTraits;
 import dev.freezeframe.worker.tracer.TaskTracer;
 import java.io.Closeable;
 import java.io.IOException;
@@ -40,10 +41,10 @@ public final class TracingFreezer implements Freezer {
 
   /** The parameters after {@code freezer} are those of {@link TaskTracer}. */
   public TracingFreezer(
-      Freezer freezer, Supplier<List<Integer>> pidSource, IntPredicate repeatsEventWait) {
+      Freezer freezer, Supplier<List<Integer>> pidSource, ProgramTraits traits) {
     this.freezer = freezer;
     this.pidSource = pidSource;
-    tracer = new TaskTracer(pidSource, freezer::usesSignals, repeatsEventWait);
+    tracer = new TaskTracer(pidSource, freezer::usesSignals, traits);
   }
 
   @Override

@@ -34,7 +34,13 @@ final class SignalInterruptions {
       Pattern.compile(".*/(sh|dash|bash|busybox|zsh|ninja)");
 
   /**
-   * Those, SIGALRM, SIGVTALRM, SIGPROF, SIGIO and the real-time signals of POSIX timers, which come
+   * Programs whose handlers for {@link #KERNEL_SIGNALS} get {@code SA_RESTART}, because they only
+   * delete temporary files and end the process, or request a progress report.
+   */
+  private static final Pattern RESTARTABLE_UTILITY = Pattern.compile("(/usr)?/bin/(csplit|sort|xz)");
+
+  /**
+   * The {@link #RESTARTED_SIGNALS}, SIGALRM, SIGVTALRM, SIGPROF, SIGIO and the real-time signals of POSIX timers, which come
    * from the kernel.
    */
   private static final List<Integer> KERNEL_SIGNALS =
@@ -80,15 +86,18 @@ final class SignalInterruptions {
       return;
     }
     int signal = (int) listener.getArgument(0);
-    if (!RESTARTED_SIGNALS.contains(signal)
-        || arguments
-            .readProcessLink("exe")
-            .filter(RESTARTABLE_PROGRAM.asMatchPredicate())
-            .isEmpty()) {
+    if (!KERNEL_SIGNALS.contains(signal)
+        || arguments.readProcessLink("exe").filter(path -> isRestartable(path, signal)).isEmpty()) {
       interruptingSignals.add(signal);
     } else if (listener.isCallPending()) {
       memory.writeLong(listener.getThreadId(), address + FLAGS_OFFSET, flags | SA_RESTART);
     }
+  }
+
+  private static boolean isRestartable(String executablePath, int signal) {
+    return RESTARTABLE_UTILITY.matcher(executablePath).matches()
+        || (RESTARTED_SIGNALS.contains(signal)
+            && RESTARTABLE_PROGRAM.matcher(executablePath).matches());
   }
 
   void recordSentSignal(int signal) {

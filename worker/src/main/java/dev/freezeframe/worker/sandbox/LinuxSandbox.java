@@ -2,7 +2,7 @@ package dev.freezeframe.worker.sandbox;
 
 import dev.freezeframe.worker.disturbance.DelayPolicy;
 import dev.freezeframe.worker.disturbance.Disturbance;
-import dev.freezeframe.worker.disturbance.EventLoopRuntimes;
+import dev.freezeframe.worker.disturbance.KnownProgramTraits;
 import dev.freezeframe.worker.freezer.CgroupFreezer;
 import dev.freezeframe.worker.freezer.CombinedFreezer;
 import dev.freezeframe.worker.freezer.KernelWaits;
@@ -128,7 +128,7 @@ final class LinuxSandbox implements Sandbox {
                     cgroupFreezer.get(), rootSource, buffer, inspector::recordSignal)
                 : supervisor.coverUntaggedOrphans(new SignalFreezer(rootSource, buffer)),
             () -> listPids(new ProcessTable()),
-            EventLoopRuntimes::repeatsEventWait);
+            new KnownProgramTraits());
     tracingHold = new TracingHold(this, freezer, supervisor.getLoop());
   }
 

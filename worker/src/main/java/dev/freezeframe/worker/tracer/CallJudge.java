@@ -13,7 +13,7 @@ import java.util.EnumSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
-import java.util.function.IntPredicate;
+import java.util.regex.Pattern;
 
 /**
  * Decides what a stop has done to a thread's system call. A call is unaffected only if the kernel's
@@ -48,13 +48,28 @@ final class CallJudge {
           BlockingCall.PAUSE,
           BlockingCall.RT_SIGSUSPEND);
 
+  private static final Set<TransferCall> PLAIN_TRANSFERS =
+      EnumSet.of(TransferCall.READ, TransferCall.WRITE, TransferCall.PREAD64, TransferCall.PWRITE64);
+
+  /** A write of up to this many bytes to a pipe is atomic. */
+  private static final int PIPE_BUF = 4096;
+
+  private static final Pattern FUSE_MOUNT = Pattern.compile(" - fuse(blk)?[. ]");
+
+  /** A line of the {@code syscall} file. */
+  private record Call(int number, List<Long> arguments) {}
+
+  private interface CallPredicate {
+    boolean testCall(TaskThread thread, Call call) throws IOException;
+  }
+
   private final ProcessTable table;
-  private final IntPredicate repeatsEventWait;
+  private final ProgramTraits traits;
   private final ProcessMemory memory = new ProcessMemory();
 
-  CallJudge(ProcessTable table, IntPredicate repeatsEventWait) {
+  CallJudge(ProcessTable table, ProgramTraits traits) {
     this.table = table;
-    this.repeatsEventWait = repeatsEventWait;
+    this.traits = traits;
   }
 
   static boolean isRestartCode(long result) {
@@ -87,10 +102,14 @@ final class CallJudge {
       return UNAFFECTED;
     }
     Optional<TransferCall> call = TransferCall.findCall(number);
+    if (call.isEmpty()) {
+      return interrupted;
+    }
     try {
-      return call.isEmpty()
-          ? interrupted
-          : new Transfer(thread, call.get(), registers, memory).findOutcome();
+      CallOutcome outcome = new Transfer(thread, call.get(), registers, memory).findOutcome();
+      return outcome instanceof CallOutcome.Shortened && repeatsTransfer(thread, call.get())
+          ? UNAFFECTED
+          : outcome;
     } catch (IOException _) {
       return interrupted;
     }
@@ -117,11 +136,24 @@ final class CallJudge {
     return (call == BlockingCall.EPOLL_WAIT
             || call == BlockingCall.EPOLL_PWAIT
             || call == BlockingCall.EPOLL_PWAIT2)
-        && repeatsEventWait.test(thread.pid());
+        && traits.repeatsEventWait(thread.pid());
   }
 
   /** Judges a thread by its {@code syscall} file, which shows a call but not its result. */
   CallOutcome judgeWithoutRegisters(TaskThread thread) {
+    return judgeCallFile(thread, this::isRestartedCall);
+  }
+
+  /** Judges a thread whose registers the worker cannot read, by its program and its call. */
+  CallOutcome judgeUntracedThread(TaskThread thread) {
+    if (traits.repeatsShortRead(thread.pid()) && traits.repeatsShortWrite(thread.pid())) {
+      return UNAFFECTED;
+    }
+    return judgeCallFile(
+        thread, (_, call) -> isRestartedCall(thread, call) || isHarmlessCall(thread, call));
+  }
+
+  private CallOutcome judgeCallFile(TaskThread thread, CallPredicate isUnaffected) {
     var unknown = new CallOutcome.Interrupted("a system call that the worker cannot examine");
     try {
       List<String> fields =
@@ -137,16 +169,53 @@ final class CallJudge {
       if (number < 0) {
         return followsSupervisorCall(thread, Long.decode(fields.getLast())) ? unknown : UNAFFECTED;
       }
-      Optional<BlockingCall> call = BlockingCall.findCall(number);
-      boolean unaffected =
-          call.filter(RESTARTED_CALLS::contains).isPresent()
-              || (call.equals(Optional.of(BlockingCall.READ))
-                  && FileKind.classifyDescriptor(thread, Long.decode(fields.get(1)))
-                      == FileKind.PIPE);
-      return unaffected ? UNAFFECTED : new CallOutcome.Interrupted(describeCall(number));
+      List<Long> values =
+          fields.stream()
+              .skip(1)
+              .map(field -> Long.parseUnsignedLong(field.substring("0x".length()), 16))
+              .toList();
+      // A 32-bit program has other call numbers. The last value is the program counter, and the one
+      // before it the stack pointer.
+      if (values.get(values.size() - 2) >>> Integer.SIZE == 0) {
+        return unknown;
+      }
+      return isUnaffected.testCall(thread, new Call(number, values))
+          ? UNAFFECTED
+          : new CallOutcome.Interrupted(describeCall(number));
     } catch (IOException | UncheckedIOException | NumberFormatException _) {
       return unknown;
     }
+  }
+
+  private boolean isRestartedCall(TaskThread thread, Call call) throws IOException {
+    Optional<BlockingCall> wait = BlockingCall.findCall(call.number());
+    return wait.filter(RESTARTED_CALLS::contains).isPresent()
+        || (wait.equals(Optional.of(BlockingCall.READ))
+            && FileKind.classifyDescriptor(thread, call.arguments().getFirst()) == FileKind.PIPE);
+  }
+
+  /** A FUSE server can answer any interrupted request with {@code EINTR}. */
+  private boolean isHarmlessCall(TaskThread thread, Call call) throws IOException {
+    if (!Ptrace.supportsRegisters()
+        || FUSE_MOUNT.matcher(table.readText(thread.pid(), "mountinfo")).find()) {
+      return false;
+    }
+    Optional<TransferCall> transfer =
+        TransferCall.findCall(call.number()).filter(PLAIN_TRANSFERS::contains);
+    if (transfer.isEmpty()) {
+      return LocalCall.hasNumber(call.number());
+    }
+    FileKind kind = FileKind.classifyDescriptor(thread, call.arguments().getFirst());
+    return kind == FileKind.STORAGE
+        || (kind == FileKind.PIPE
+            && (repeatsTransfer(thread, transfer.get())
+                || Long.compareUnsigned(call.arguments().get(2), PIPE_BUF) <= 0));
+  }
+
+  private boolean repeatsTransfer(TaskThread thread, TransferCall call) {
+    return call.isRead()
+        ? traits.repeatsShortRead(thread.pid())
+        : traits.repeatsShortWrite(thread.pid());
   }
 
   /**

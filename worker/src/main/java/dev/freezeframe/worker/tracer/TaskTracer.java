@@ -33,6 +33,7 @@ public final class TaskTracer implements AutoCloseable {
   private static final long STOPPING = -1;
 
   private final Supplier<TraceeSet> traceeSetFactory;
+  private final OpenCompletions completions;
   private final BlockingQueue<Runnable> requests = new LinkedBlockingQueue<>();
   private final AtomicInteger pendingRequestCount = new AtomicInteger();
   private final CompletableFuture<String> interruption = new CompletableFuture<>();
@@ -53,13 +54,12 @@ public final class TaskTracer implements AutoCloseable {
   /**
    * @param pidSource lists the sandbox's processes, on any thread
    * @param usesSignals whether the freezer stops the process with a given PID with SIGSTOP
-   * @param repeatsEventWait whether the process with a given PID is known to repeat an {@code
-   *     epoll_wait} that fails with {@code EINTR}
    */
   public TaskTracer(
-      Supplier<List<Integer>> pidSource, IntPredicate usesSignals, IntPredicate repeatsEventWait) {
+      Supplier<List<Integer>> pidSource, IntPredicate usesSignals, ProgramTraits traits) {
+    completions = new OpenCompletions(pidSource, traits, this::recordInterruption);
     traceeSetFactory =
-        () -> new TraceeSet(pidSource, usesSignals, repeatsEventWait, this::recordInterruption);
+        () -> new TraceeSet(pidSource, usesSignals, traits, completions, this::recordInterruption);
   }
 
   /** Suspends the completion of calls. Must precede the freezer's first signal. */
@@ -146,6 +146,7 @@ public final class TaskTracer implements AutoCloseable {
   @Override
   public synchronized void close() {
     closed = true;
+    completions.reportRemainingCompletions();
     wakeThread();
   }
 

@@ -22,6 +22,7 @@ final class Tracee {
       Ptrace ptrace,
       ProcessTable table,
       CallJudge judge,
+      OpenCompletions completions,
       BiConsumer<TaskThread, String> interruptionListener) {}
 
   private static final long EAGAIN = -11;
@@ -128,6 +129,7 @@ final class Tracee {
     if (signal != Signal.KILL.getNumber() && signal != Signal.PIPE.getNumber()) {
       unfinishedCallName.ifPresent(this::reportInterruption);
     }
+    context.completions().closeCompletion(thread, context.table());
     ptrace.reapThread(thread.pid(), threadId);
     state = new Released();
   }
@@ -164,7 +166,7 @@ final class Tracee {
   /** Judges the call of a held thread, and changes nothing. */
   CallOutcome findOutcome() {
     if (!Ptrace.supportsRegisters()) {
-      return context.judge().judgeWithoutRegisters(thread);
+      return context.judge().judgeUntracedThread(thread);
     }
     return readRegisters()
         .filter(_ -> !transferEnded)
@@ -182,7 +184,8 @@ final class Tracee {
               .ifPresent(registers -> ptrace.writeRegisters(threadId, registers));
       case CallOutcome.Interrupted(String callName) -> reportInterruption(callName);
       case CallOutcome.Shortened shortened -> {
-        if (!mayDivertChildSignal()) {
+        if (!mayDivertSignal()) {
+          context.completions().openCompletion(thread, shortened.callName(), context.table());
           return Optional.of(shortened);
         }
         reportInterruption(shortened.callName());
@@ -192,18 +195,17 @@ final class Tracee {
   }
 
   /**
-   * The kernel queues an ignored SIGCHLD if the child's parent thread is traced. While that thread
-   * is trapped it wakes another, whose call nobody examines. The main thread inherits the children
-   * of threads that exit.
+   * The kernel queues an ignored signal if its target thread is traced. While that thread is
+   * trapped it wakes another, whose call nobody examines. The main thread is the target of every
+   * signal to the process, and the parent thread of a child that of its SIGCHLD.
    */
-  private boolean mayDivertChildSignal() {
+  private boolean mayDivertSignal() {
     ProcessTable table = context.table();
     ThreadStatus status = thread.readStatus(table);
     return status.getNumber("Threads") > 1
-        && !status.hasSignal("SigCgt", Signal.CHILD.getNumber())
         && (threadId == thread.pid()
-            ? !table.listChildren(thread.pid()).isEmpty()
-            : !table.readText(thread.pid(), "task/" + threadId + "/children").isBlank());
+            || (!status.hasSignal("SigCgt", Signal.CHILD.getNumber())
+                && !table.readText(thread.pid(), "task/" + threadId + "/children").isBlank()));
   }
 
   /** Lets a held thread continue after the thaw with the number {@code thawCount}. */
@@ -243,6 +245,7 @@ final class Tracee {
   /** Releases a held thread. */
   void detach() {
     if (state instanceof Held(Trap trap)) {
+      context.completions().closeCompletion(thread, context.table());
       if (childSignalDeferred) {
         Signal.CHILD.sendToThread(thread.pid(), threadId);
       }

@@ -51,14 +51,15 @@ final class TraceeSet {
   TraceeSet(
       Supplier<List<Integer>> pidSource,
       IntPredicate usesSignals,
-      IntPredicate repeatsEventWait,
+      ProgramTraits traits,
+      OpenCompletions completions,
       Consumer<String> interruptionListener) {
     this.pidSource = pidSource;
     this.usesSignals = usesSignals;
     this.interruptionListener = interruptionListener;
     context =
         new Tracee.Context(
-            ptrace, table, new CallJudge(table, repeatsEventWait), this::reportInterruption);
+            ptrace, table, new CallJudge(table, traits), completions, this::reportInterruption);
   }
 
   boolean isEmpty() {
@@ -163,7 +164,7 @@ final class TraceeSet {
             !confirmed
                 || !context.judge().judgeWithoutRegisters(thread).equals(CallOutcome.UNAFFECTED);
     for (TaskThread thread : seizeThreads(needsRegisters)) {
-      if (context.judge().judgeWithoutRegisters(thread)
+      if (context.judge().judgeUntracedThread(thread)
           instanceof CallOutcome.Interrupted(String callName)) {
         reportInterruption(thread, callName);
       }

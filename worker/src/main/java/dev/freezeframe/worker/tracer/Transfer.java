@@ -24,6 +24,7 @@ final class Transfer {
 
   private static final int MSG_PEEK = 0x2;
   private static final int MSG_WAITALL = 0x100;
+  private static final int MSG_NOSIGNAL = 0x4000;
   private static final int SPLICE_F_NONBLOCK = 2;
   private static final int VECTOR_ENTRY_BYTES = 16;
 
@@ -99,12 +100,13 @@ final class Transfer {
       case WRITE, WRITEV ->
           switch (classifyArgument(0)) {
             case STORAGE -> UNAFFECTED;
-            case PIPE, SOCKET, TERMINAL, GENERATOR ->
+            case SOCKET -> continueSend(remainder, /* flags= */ 0);
+            case PIPE, TERMINAL, GENERATOR ->
                 continueWith(TransferCall.WRITE, getArgument(0), address, byteCount);
             case EVENT_QUEUE, UNKNOWN -> reportInterruption();
           };
-      case SENDTO -> continueOnSocket(TransferCall.SENDTO, remainder, getArgument(3));
-      case SENDMSG -> continueOnSocket(TransferCall.SENDTO, remainder, getArgument(2));
+      case SENDTO -> continueSend(remainder, getArgument(3));
+      case SENDMSG -> continueSend(remainder, getArgument(2));
       case PREAD64, PWRITE64, PREADV, PWRITEV, PREADV2, PWRITEV2 ->
           classifyArgument(0) == FileKind.STORAGE ? UNAFFECTED : reportInterruption();
       case GETRANDOM -> continueWith(call, address, byteCount);
@@ -155,6 +157,11 @@ final class Transfer {
       case STORAGE, PIPE, SOCKET -> UNAFFECTED;
       case TERMINAL, GENERATOR, EVENT_QUEUE, UNKNOWN -> reportInterruption();
     };
+  }
+
+  /** A socket raises SIGPIPE only in a call that has sent nothing, which the whole call has. */
+  private CallOutcome continueSend(Range remainder, long flags) {
+    return continueOnSocket(TransferCall.SENDTO, remainder, flags | MSG_NOSIGNAL);
   }
 
   /** Only a stream transfers a part, and its addresses and control messages went with that part. */

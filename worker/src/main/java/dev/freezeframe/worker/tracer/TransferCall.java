@@ -39,6 +39,14 @@ enum TransferCall {
     return number;
   }
 
+  /** A copy between descriptors counts as a write. */
+  boolean isRead() {
+    return switch (this) {
+      case GETRANDOM, PREAD64, PREADV, PREADV2, READ, READV, RECVFROM, RECVMSG -> true;
+      case COPY_FILE_RANGE, PWRITE64, PWRITEV, PWRITEV2, SENDFILE, SENDMSG, SENDTO, SPLICE, WRITE, WRITEV -> false;
+    };
+  }
+
   String getName() {
     return name().toLowerCase(Locale.ROOT);
   }

@@ -138,6 +138,63 @@ class InterruptedCallTest {
         .endsWith("was in write, which a stop interrupts");
   }
 
+  /** Anybody's ignored signal to the process could wake the other thread. */
+  @Test
+  void mainThreadWriterBesideAnotherThreadDisturbs() throws Exception {
+    TestTask task = launchWriter(program + " write_beside_childless_thread", "exec cat >/dev/null");
+
+    stopAndContinueReader(task);
+
+    task.waitForExit();
+    assertThat(task.sandbox().findDisturbance().orElseThrow().message())
+        .endsWith("was in write, which a stop interrupts");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "/bin/true; exec cat >/dev/null",
+        "exec python3 -c 'import ctypes, sys; sys.stdin.buffer.read()'",
+        // The writer is still blocked when the command ends.
+        "exec 3<&0; sleep 600 <&3 >/dev/null 2>&1 & kill -KILL $$"
+      })
+  void completionBesideAPossibleTracerDisturbs(String readerCommand) throws Exception {
+    TestTask task = launchWriter("perl -e 'syswrite(STDOUT, q(x) x 1e6)'", readerCommand);
+
+    stopAndContinueReader(task);
+
+    task.waitForExit();
+    assertThat(task.sandbox().findDisturbance().orElseThrow().message())
+        .endsWith("so that no debugger of the task could attach");
+  }
+
+  @Test
+  void writerThatRepeatsAShortWriteIsNotTracedAfterTheThaw() throws Exception {
+    TestTask task =
+        launchWriter(
+            "dd if=/dev/zero bs=1M count=1 status=none",
+            "until grep -q 'TracerPid:.0' /proc/$(cat pid)/status; do sleep 0.01; done; wc -c");
+
+    stopAndContinueReader(task);
+
+    assertThat(task.waitForOutput()).isEqualTo(((1 << 20) - 1) + "\n");
+    assertThat(task.sandbox().findDisturbance()).isEmpty();
+  }
+
+  @Test
+  void remainderOfASocketWriteRaisesNoSigpipe() throws Exception {
+    TestTask task = launchBlockedTransfer("send_to_closing_peer");
+
+    task.stopSandbox();
+    task.sandbox().thaw();
+    int pid = task.listPids().getFirst();
+    // The remainder must not have sent anything when the peer closes.
+    waitUntil(() -> ThreadStatus.readStatus(new ProcessTable(), pid, pid).hasState('S'));
+    Files.createFile(task.directory().resolve("gate-1"));
+
+    assertThat(task.waitForExit()).isEqualTo(new SandboxExit.Exited(0));
+  }
+
   @Test
   void ignoredSignalDoesNotEndTheCompletion() throws Exception {
     TestTask task = launchCompletingWrite();
@@ -201,6 +258,29 @@ class InterruptedCallTest {
     task.waitForExit();
     assertThat(task.sandbox().findDisturbance().orElseThrow().message())
         .endsWith("was in write, which a stop interrupts");
+  }
+
+  /**
+   * Leaves {@code writer}, whose PID is in the file {@code pid}, in a partial write. The reader takes
+   * one byte, and runs {@code readerCommand} once the file {@code end} exists.
+   */
+  private TestTask launchWriter(String writer, String readerCommand) throws IOException {
+    TestTask task =
+        fixture.launchTask(
+            """
+            mkfifo fifo; %s >fifo & echo $! >pid
+            exec <fifo; head -c 1 >/dev/null
+            until [ -e end ]; do echo >>heartbeat; done; %s
+            """
+                .formatted(writer, readerCommand));
+    waitForHeartbeatOrExit(task, 1);
+    return task;
+  }
+
+  private static void stopAndContinueReader(TestTask task) throws Exception {
+    task.stopSandbox();
+    Files.createFile(task.directory().resolve("end"));
+    task.sandbox().thaw();
   }
 
   private TestTask launchCompletingWrite() throws Exception {

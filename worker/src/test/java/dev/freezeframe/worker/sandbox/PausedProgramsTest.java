@@ -34,6 +34,11 @@ class PausedProgramsTest {
   private static final String READER =
       " | { dd bs=1 count=5000 status=none; " + WAIT + "; cat; } | cksum";
 
+  /** Starts no process meanwhile, so that none can have tried to attach to its writer. */
+  private static final String SINGLE_PROCESS_READER =
+      " | { dd bs=1 count=5000 status=none; until [ -e end ]; do echo >>heartbeat; done; exec cat; }"
+          + " | cksum";
+
   @TempDir static Path inputDirectory;
 
   @Parameter LauncherKind kind;
@@ -58,11 +63,14 @@ class PausedProgramsTest {
   }
 
   static List<String> listCommands() {
-    Stream<String> writers =
+    Stream<String> completedWriters =
         Stream.of(
             "python3 -u -c 'print(\"x\" * 1000000)'",
             "python3 -c 'import os; os.write(1, b\"x\" * 1000000)'",
             "perl -e 'syswrite(STDOUT, q(x) x 1e6)'",
+            "cmake -E cat $INPUT/rows");
+    Stream<String> writers =
+        Stream.of(
             "bash -c 'printf %1000000s x'",
             "printf %1000000s x",
             // The stop of its child sends this shell a SIGCHLD, for which it has a handler.
@@ -76,7 +84,7 @@ class PausedProgramsTest {
             "sort $INPUT/rows",
             "sed p $INPUT/rows",
             "awk 1 $INPUT/rows",
-            "cmake -E cat $INPUT/rows",
+            "xz -T2 -c $INPUT/random",
             "ar p $INPUT/rows.a",
             "cc -S $INPUT/variables.c -o -",
             "make -s -f $INPUT/Makefile");
@@ -102,7 +110,7 @@ class PausedProgramsTest {
                 + "; echo; } | node -e 'const timer = setTimeout(() => console.log(0), 6e5);"
                 + " process.stdin.on(\"data\", () => { clearTimeout(timer); console.log(1); });"
                 + " fs.writeFileSync(\"ready\", \"\")'");
-    return Stream.concat(writers.map(writer -> writer + READER), others).toList();
+    return Stream.of(completedWriters.map(writer -> writer + SINGLE_PROCESS_READER), writers.map(writer -> writer + READER), others).flatMap(commands -> commands).toList();
   }
 
   @ParameterizedTest

@@ -50,6 +50,7 @@ static void run_peer(int is_sender) {
   close(ends[is_sender ? 0 : 1]);
   for (long step = 0, offset = 0, count; step < STEP_COUNT; step++) {
     while (step > 0 && !is_gate_open(step)) usleep(1000);
+    if (step > 0 && is_mode("send_to_closing_peer")) exit(0);
     for (; offset < (step + 1) * STEP_BYTES; offset += count) {
       long rest = (step + 1) * STEP_BYTES - offset;
       count = is_sender ? write(ends[1], expected + offset, rest)
@@ -71,6 +72,10 @@ static void *transfer_to_peer(void *unused) {
     count = writev(ends[1], vector, 4);
   } else if (is_mode("send")) {
     count = send(ends[1], expected, BYTE_COUNT, 0);
+  } else if (is_mode("send_to_closing_peer")) {
+    /* The call returns the count that it has sent, and raises no SIGPIPE. */
+    if (write(ends[1], expected, BYTE_COUNT) <= 0) exit(1);
+    return unused;
   } else if (is_mode("sendmsg")) {
     count = sendmsg(ends[1], &(struct msghdr){.msg_iov = vector, .msg_iovlen = 4}, 0);
   } else if (is_mode("sendfile_socket")) {
@@ -132,6 +137,11 @@ int main(int argument_count, char **arguments) {
     socketpair(AF_UNIX, SOCK_STREAM, 0, ends);
   }
   int peer_sends = strncmp(mode, "recv", 4) == 0;
+  if (is_mode("write_beside_childless_thread")) {
+    pthread_create(&(pthread_t){0}, NULL, wait_for_ever, NULL);
+    check_count(write(1, expected, BYTE_COUNT), BYTE_COUNT);
+    return 0;
+  }
   if (fork() == 0) run_peer(peer_sends);
   close(ends[peer_sends ? 1 : 0]);
   signal(SIGUSR1, ignore_signal);

@@ -1,0 +1,64 @@
+package dev.freezeframe.worker.disturbance;
+
+import dev.freezeframe.worker.linux.ProcessTable;
+import dev.freezeframe.worker.tracer.ProgramTraits;
+import java.nio.file.Path;
+
+/** Judges a program by its {@link ProgramKind}, and otherwise by its imports. */
+public final class KnownProgramTraits implements ProgramTraits {
+  @Override
+  public boolean repeatsEventWait(int pid) {
+    return EventLoopRuntimes.repeatsEventWait(pid);
+  }
+
+  /** {@code unzip} reports a short write as a full disk. */
+  @Override
+  public boolean repeatsShortWrite(int pid) {
+    String path = StoppedProcess.readLink(pid, "exe");
+    return isStandardTool(path) && !path.endsWith("/unzip");
+  }
+
+  /** {@code dd} counts a short read as a block. */
+  @Override
+  public boolean repeatsShortRead(int pid) {
+    String path = StoppedProcess.readLink(pid, "exe");
+    return isStandardTool(path) && !path.endsWith("/dd");
+  }
+
+  @Override
+  public boolean mayCallPtrace(int pid) {
+    var process =
+        new StoppedProcess(pid, new ProcessTable(), System.nanoTime(), /* stopConfirmed= */ false);
+    if (isStandardTool(process.getExecutablePath())) {
+      return false;
+    }
+    return mayImportPtrace(Path.of("/proc/" + pid, "exe"))
+        || NativeCode.listLibraries(process).stream()
+            .anyMatch(
+                path -> path.contains("/_ctypes.") || importsPtrace(process.resolvePath(path)));
+  }
+
+  private static boolean isStandardTool(String executablePath) {
+    return switch (ProgramKind.classifyExecutable(executablePath)) {
+      case BUILD_TOOL, UTILITY, SHELL, AWK, TIMEOUT -> true;
+      case PYTHON, CMAKE, JVM, EVENT_LOOP, OTHER -> false;
+    };
+  }
+
+  /** The functions of a static executable are unknown, and Go makes its own system calls. */
+  private static boolean mayImportPtrace(Path executable) {
+    return ElfFile.readFile(executable)
+        .map(
+            file ->
+                file.importedSymbols().isEmpty()
+                    || file.isGoProgram()
+                    || file.importedSymbols().contains("ptrace"))
+        .orElse(true);
+  }
+
+  private static boolean importsPtrace(Path library) {
+    return ElfFile.readFile(library)
+        .map(file -> file.importedSymbols().contains("ptrace"))
+        .orElse(true);
+  }
+}

@@ -1,0 +1,16 @@
+package dev.freezeframe.worker.tracer;
+
+/** What is known about the program of the process {@code pid}. Every method can block. */
+public interface ProgramTraits {
+  /** Returns whether it repeats an {@code epoll_wait} that fails with {@code EINTR}. */
+  boolean repeatsEventWait(int pid);
+
+  /** Returns whether it writes the remaining bytes after a short count. */
+  boolean repeatsShortWrite(int pid);
+
+  /** Returns whether it reads the remaining bytes after a short count. */
+  boolean repeatsShortRead(int pid);
+
+  /** Returns whether it can call {@code ptrace} without starting another program. */
+  boolean mayCallPtrace(int pid);
+}
