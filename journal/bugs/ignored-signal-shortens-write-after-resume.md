@@ -6,5 +6,4 @@
 - **Cause:** The kernel queues an ignored SIGCHLD for a traced thread, and wakes another thread while the traced one is trapped.
 - **Fix:** In a process with several threads and no SIGCHLD handler, a shortened call of a thread that has children disturbs.
 - **Test:** `InterruptedCallTest#writerWhoseChildCouldWakeAnotherThreadDisturbs`
-- **Cost and limits:** Such a task runs again. An ignored signal that `kill` sends to the process during a trap of its main thread can still
-  be diverted. Disturbing every completion in a main thread would rerun `sort` and `xz` in pipelines.
+- **Cost and limits:** Such a task runs again. For a signal that `kill` sends, see `ignored-signal-shortens-write.md`.

@@ -6,4 +6,4 @@
   for a wait.
 - **Fix:** A process that blocks SIGCONT and is in such a wait, or has a signalfd, is disturbed by a signal stop.
 - **Test:** `DisturbanceTest#stopOfAnyLengthDisturbsItsObservers`
-- **Cost and limits:** A program that blocks SIGCONT and first waits for it after the resume is not detected.
+- **Cost and limits:** For a wait that starts after the resume, see `later-sigwait-receives-resume-signal.md`.

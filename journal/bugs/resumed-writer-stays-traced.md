@@ -1,11 +1,15 @@
-# A tracer of the task cannot attach to a resumed writer (partly open)
+# A tracer of the task could not attach to a resumed writer
 
 - **Found by:** a model tester, in the new tracer and its rules.
 - **How it showed:** After a resume, LeakSanitizer reported a false leak, and gdb in a script saved no stack.
 - **Cause:** The worker traces a thread until it has completed its blocked write, and a thread has only one tracer.
-- **Fix:** The worker cannot see a refused attachment. It now counts a thread that ends before its call is complete as a disturbance, which
-  covers a leak check at exit and a debugger that is followed by a kill other than SIGKILL.
-- **Test:** `InterruptedCallTest#threadThatEndsBeforeItsCallIsCompletedDisturbs`; `CompletedCallIT` for what is open
-- **Cost and limits:** Still open: a script that attaches to the writer, and then lets it finish or sends SIGKILL. Counting every completion
-  as a disturbance would rerun compilers in pipelines. Completing the call without a tracer needs code inside the process, which has not
-  been tried.
+- **Fix:** Compilers, utilities and shells repeat a short write themselves, so their calls are no longer completed. For other programs the
+  completion disturbs unless no tracer can have existed during it: no process has ended, and none can call `ptrace`.
+- **Test:** `CompletedCallIT#taskCanAttachADebuggerToItsBlockedWriter`, `InterruptedCallTest#completionBesideAPossibleTracerDisturbs` and
+  `#writerThatRepeatsAShortWriteIsNotTracedAfterTheThaw`
+- **Cost and limits:** Python, Perl or a C program that is blocked in a partial write runs again if another process of its task ends before
+  that write does. `PausedProgramsTest` therefore gives these writers a reader that starts no programs. The calls of `dd` and `unzip` are
+  completed without the check, because a pause must not rerun them.
+- **Rejected:** A first fix counted only a thread that ended before its call did. A seccomp filter on `ptrace` would be exact, but would
+  take every task's only listener. Code injected into the process would need no tracer, but would change its stack for debuggers and
+  unwinders. Neither was built.
