@@ -186,11 +186,10 @@ class InterruptedCallTest {
     TestTask task = launchBlockedTransfer("send_to_closing_peer");
 
     task.stopSandbox();
+    int peerPid = task.listPids().get(1);
+    sendSignal("KILL", peerPid);
+    waitUntil(() -> !LauncherFixture.isAlive(peerPid));
     task.sandbox().thaw();
-    int pid = task.listPids().getFirst();
-    // The remainder must not have sent anything when the peer closes.
-    waitUntil(() -> ThreadStatus.readStatus(new ProcessTable(), pid, pid).hasState('S'));
-    Files.createFile(task.directory().resolve("gate-1"));
 
     assertThat(task.waitForExit()).isEqualTo(new SandboxExit.Exited(0));
   }

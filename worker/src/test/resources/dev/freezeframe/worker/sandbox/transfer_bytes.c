@@ -50,7 +50,6 @@ static void run_peer(int is_sender) {
   close(ends[is_sender ? 0 : 1]);
   for (long step = 0, offset = 0, count; step < STEP_COUNT; step++) {
     while (step > 0 && !is_gate_open(step)) usleep(1000);
-    if (step > 0 && is_mode("send_to_closing_peer")) exit(0);
     for (; offset < (step + 1) * STEP_BYTES; offset += count) {
       long rest = (step + 1) * STEP_BYTES - offset;
       count = is_sender ? write(ends[1], expected + offset, rest)
@@ -74,8 +73,7 @@ static void *transfer_to_peer(void *unused) {
     count = send(ends[1], expected, BYTE_COUNT, 0);
   } else if (is_mode("send_to_closing_peer")) {
     /* The call returns the count that it has sent, and raises no SIGPIPE. */
-    if (write(ends[1], expected, BYTE_COUNT) <= 0) exit(1);
-    return unused;
+    exit(write(ends[1], expected, BYTE_COUNT) <= 0);
   } else if (is_mode("sendmsg")) {
     count = sendmsg(ends[1], &(struct msghdr){.msg_iov = vector, .msg_iovlen = 4}, 0);
   } else if (is_mode("sendfile_socket")) {
