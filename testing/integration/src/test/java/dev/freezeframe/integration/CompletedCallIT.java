@@ -22,7 +22,8 @@ class CompletedCallIT {
   @RegisterExtension static final TestCluster cluster = new TestCluster("--workers", 2);
 
   @ParameterizedTest
-  @ValueSource(strings = {"dd if=/dev/zero bs=1M count=1", "perl -e 'syswrite(STDOUT, q(x) x 1e6)'"})
+  @ValueSource(
+      strings = {"dd if=/dev/zero bs=1M count=1", "perl -e 'syswrite(STDOUT, q(x) x 1e6)'"})
   void taskCanAttachADebuggerToItsBlockedWriter(String writer) {
     TaskProbe probe = cluster.createProbe();
     TestWorkflow workflow = cluster.createWorkflow();
@@ -31,7 +32,8 @@ class CompletedCallIT {
         mkfifo pipe; %s >pipe & writer=$!
         exec <pipe; head -c 1 >/dev/null; echo >>$PROBE/blocked; wait_for_gate end
         gdb -nx -batch -p $writer -ex bt >stack 2>&1 </dev/null; cat >/dev/null; wait
-        """.formatted(writer);
+        """
+            .formatted(writer);
     workflow.addTask("debug", probe.createCommand(script)).outputs("stack");
     TestRun run = workflow.submit();
     probe.waitForLines("blocked", 1);

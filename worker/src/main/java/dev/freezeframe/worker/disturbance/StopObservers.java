@@ -160,8 +160,7 @@ final class StopObservers {
   private boolean takesPartInVfork(StoppedProcess process) {
     return processes.stream()
         .filter(
-            other ->
-                other.getPid() == process.getPid() || other.getPid() == process.getParentPid())
+            other -> other.getPid() == process.getPid() || other.getPid() == process.getParentPid())
         .anyMatch(other -> isInCall(other, BlockingCall.VFORK));
   }
 

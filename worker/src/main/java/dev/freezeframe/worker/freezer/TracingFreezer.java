@@ -40,8 +40,7 @@ public final class TracingFreezer implements Freezer {
   private boolean foreignTracerFound;
 
   /** The parameters after {@code freezer} are those of {@link TaskTracer}. */
-  public TracingFreezer(
-      Freezer freezer, Supplier<List<Integer>> pidSource, ProgramTraits traits) {
+  public TracingFreezer(Freezer freezer, Supplier<List<Integer>> pidSource, ProgramTraits traits) {
     this.freezer = freezer;
     this.pidSource = pidSource;
     tracer = new TaskTracer(pidSource, freezer::usesSignals, traits);

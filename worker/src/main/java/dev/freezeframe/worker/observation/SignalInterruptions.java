@@ -37,11 +37,12 @@ final class SignalInterruptions {
    * Programs whose handlers for {@link #KERNEL_SIGNALS} get {@code SA_RESTART}, because they only
    * delete temporary files and end the process, or request a progress report.
    */
-  private static final Pattern RESTARTABLE_UTILITY = Pattern.compile("(/usr)?/bin/(csplit|sort|xz)");
+  private static final Pattern RESTARTABLE_UTILITY =
+      Pattern.compile("(/usr)?/bin/(csplit|sort|xz)");
 
   /**
-   * The {@link #RESTARTED_SIGNALS}, SIGALRM, SIGVTALRM, SIGPROF, SIGIO and the real-time signals of POSIX timers, which come
-   * from the kernel.
+   * The {@link #RESTARTED_SIGNALS}, SIGALRM, SIGVTALRM, SIGPROF, SIGIO and the real-time signals of
+   * POSIX timers, which come from the kernel.
    */
   private static final List<Integer> KERNEL_SIGNALS =
       Stream.of(

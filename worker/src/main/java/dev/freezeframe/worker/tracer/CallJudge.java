@@ -49,7 +49,8 @@ final class CallJudge {
           BlockingCall.RT_SIGSUSPEND);
 
   private static final Set<TransferCall> PLAIN_TRANSFERS =
-      EnumSet.of(TransferCall.READ, TransferCall.WRITE, TransferCall.PREAD64, TransferCall.PWRITE64);
+      EnumSet.of(
+          TransferCall.READ, TransferCall.WRITE, TransferCall.PREAD64, TransferCall.PWRITE64);
 
   /** A write of up to this many bytes to a pipe is atomic. */
   private static final int PIPE_BUF = 4096;

@@ -41,7 +41,8 @@ record ProcessSnapshot(Map<Integer, Entry> entries) {
                 status.getField("Name"),
                 Long.parseLong(fields[CHILD_FAULT_FIELD_INDEX]),
                 exited,
-                (mayCallPtrace && !exited) || status.hasSignal("SigIgn", Signal.CHILD.getNumber())));
+                (mayCallPtrace && !exited)
+                    || status.hasSignal("SigIgn", Signal.CHILD.getNumber())));
       }
     }
     return new ProcessSnapshot(entries);

@@ -43,7 +43,17 @@ enum TransferCall {
   boolean isRead() {
     return switch (this) {
       case GETRANDOM, PREAD64, PREADV, PREADV2, READ, READV, RECVFROM, RECVMSG -> true;
-      case COPY_FILE_RANGE, PWRITE64, PWRITEV, PWRITEV2, SENDFILE, SENDMSG, SENDTO, SPLICE, WRITE, WRITEV -> false;
+      case COPY_FILE_RANGE,
+          PWRITE64,
+          PWRITEV,
+          PWRITEV2,
+          SENDFILE,
+          SENDMSG,
+          SENDTO,
+          SPLICE,
+          WRITE,
+          WRITEV ->
+          false;
     };
   }
 

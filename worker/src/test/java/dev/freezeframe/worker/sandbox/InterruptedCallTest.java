@@ -260,8 +260,8 @@ class InterruptedCallTest {
   }
 
   /**
-   * Leaves {@code writer}, whose PID is in the file {@code pid}, in a partial write. The reader takes
-   * one byte, and runs {@code readerCommand} once the file {@code end} exists.
+   * Leaves {@code writer}, whose PID is in the file {@code pid}, in a partial write. The reader
+   * takes one byte, and runs {@code readerCommand} once the file {@code end} exists.
    */
   private TestTask launchWriter(String writer, String readerCommand) throws IOException {
     TestTask task =

@@ -110,7 +110,12 @@ class PausedProgramsTest {
                 + "; echo; } | node -e 'const timer = setTimeout(() => console.log(0), 6e5);"
                 + " process.stdin.on(\"data\", () => { clearTimeout(timer); console.log(1); });"
                 + " fs.writeFileSync(\"ready\", \"\")'");
-    return Stream.of(completedWriters.map(writer -> writer + SINGLE_PROCESS_READER), writers.map(writer -> writer + READER), others).flatMap(commands -> commands).toList();
+    return Stream.of(
+            completedWriters.map(writer -> writer + SINGLE_PROCESS_READER),
+            writers.map(writer -> writer + READER),
+            others)
+        .flatMap(commands -> commands)
+        .toList();
   }
 
   @ParameterizedTest
