@@ -1,5 +1,6 @@
 package dev.freezeframe.faults;
 
+import dev.freezeframe.faults.local.ProcessMonitor;
 import dev.freezeframe.faults.load.Driver;
 import dev.freezeframe.faults.local.HarnessDirectory;
 import dev.freezeframe.faults.local.LocalFaults;
@@ -75,7 +76,7 @@ final class LocalCommand implements Callable<Integer> {
       cluster.waitUntilReady(driver);
       System.out.println(
           "initial worker memory in MiB: " + cluster.readPeakWorkerMemoryMebibytes());
-      try {
+      try (ProcessMonitor _ = new ProcessMonitor(driver.getLog())) {
         scenario.runScenario(driver, new LocalFaults(cluster, driver, scenario.seed, roundCount));
         cluster.waitUntilReady(driver);
         System.out.println("peak worker memory in MiB: " + cluster.readPeakWorkerMemoryMebibytes());

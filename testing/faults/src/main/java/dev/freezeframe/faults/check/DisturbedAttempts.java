@@ -1,5 +1,7 @@
 package dev.freezeframe.faults.check;
 
+import static java.util.stream.Collectors.toMap;
+import dev.freezeframe.faults.history.Event.ProcessLifetime;
 import static java.util.stream.Collectors.groupingBy;
 
 import dev.freezeframe.faults.history.Activity;
@@ -48,6 +50,7 @@ final class DisturbedAttempts {
   private final ClusterEvents cluster;
   private final long stopToleranceMs;
   private final List<Interval> pauses;
+  private final Map<Attempt, Interval> lifetimesByAttempt;
 
   /** {@code stopToleranceMs} bounds the part of a stop that no pause or outage covers. */
   DisturbedAttempts(RunRecords run, ClusterEvents cluster, long stopToleranceMs) {
@@ -58,6 +61,16 @@ final class DisturbedAttempts {
         run.listEvents(DisturbanceReport.class).stream()
             .collect(groupingBy(DisturbanceReport::task));
     pauses = reportsByTask.isEmpty() ? List.of() : run.computePausedIntervals();
+    lifetimesByAttempt =
+        run.listEvents(ProcessLifetime.class).stream()
+            .collect(
+                toMap(
+                    ProcessLifetime::attempt,
+                    ProcessLifetime::time,
+                    (first, second) ->
+                        new Interval(
+                            Math.min(first.startMs(), second.startMs()),
+                            Math.max(first.endMs(), second.endMs()))));
   }
 
   /**
@@ -138,7 +151,9 @@ final class DisturbedAttempts {
     }
     String machine = execution.get().machine();
     long stallMs =
-        new Interval(execution.get().processStartMs(), run.findReplacementMs(attempt))
+        clampToLifetime(
+                attempt,
+                new Interval(execution.get().processStartMs(), run.findReplacementMs(attempt)))
             .measureCoverageMs(listOutages(machine::equals));
     Predicate<String> isSenderMachine = createSenderMachineFilter(attempt.task());
     List<Interval> otherCauses = listCauses(isSenderMachine.and(Predicate.not(machine::equals)));
@@ -220,12 +235,26 @@ final class DisturbedAttempts {
         .toList();
   }
 
+  /** Returns the gaps in the attempt's heartbeats, as far as its command existed in them. */
+  private List<Interval> listSilences(Attempt attempt, long lengthMs, List<Interval> causes) {
+    return listHeartbeatGaps(attempt, lengthMs, causes).stream()
+        .map(gap -> clampToLifetime(attempt, gap))
+        .toList();
+  }
+
+  /** Only the local harness records lifetimes, and it can miss a process that is short-lived. */
+  private Interval clampToLifetime(Attempt attempt, Interval time) {
+    Interval lifetime = lifetimesByAttempt.getOrDefault(attempt, time);
+    long startMs = Math.max(time.startMs(), lifetime.startMs());
+    return new Interval(startMs, Math.max(startMs, Math.min(time.endMs(), lifetime.endMs())));
+  }
+
   /**
    * Returns the gaps in the attempt's heartbeats, from the start of its process. If the program has
    * recorded its end, a stop of {@code lengthMs} after that must adjoin it. Otherwise it was
    * killed.
    */
-  private List<Interval> listSilences(Attempt attempt, long lengthMs, List<Interval> causes) {
+  private List<Interval> listHeartbeatGaps(Attempt attempt, long lengthMs, List<Interval> causes) {
     List<Interval> heartbeats = listHeartbeats(attempt);
     List<Interval> silences = new ArrayList<>();
     if (heartbeats.isEmpty()) {

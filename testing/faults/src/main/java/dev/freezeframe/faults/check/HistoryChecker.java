@@ -54,6 +54,10 @@ public final class HistoryChecker {
             eventsByRun.computeIfAbsent(runEvent.run(), _ -> new ArrayList<>()).add(runEvent);
       }
     }
+    // The runs that other checks cover have no submission here.
+    eventsByRun
+        .values()
+        .removeIf(events -> events.stream().allMatch(Event.ProcessLifetime.class::isInstance));
     Suspensions suspensions = new Suspensions(suspendedMachines, report);
     eventsByRun.forEach(
         (id, events) ->

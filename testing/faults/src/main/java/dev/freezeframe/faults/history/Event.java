@@ -18,6 +18,14 @@ public sealed interface Event {
     String run();
   }
 
+  /**
+   * One process of an attempt, as procfs has shown it.
+   *
+   * @param time from a lower bound of the process's creation and of the command's start, to an
+   *     upper bound of when the process was reaped
+   */
+  record ProcessLifetime(String run, Attempt attempt, Interval time) implements OfRun {}
+
   /** An event of a run with deterministic tasks, which write no records of their own. */
   sealed interface OfReuse extends Event {}
 

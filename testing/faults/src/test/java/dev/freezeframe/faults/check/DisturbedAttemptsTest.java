@@ -1,5 +1,7 @@
 package dev.freezeframe.faults.check;
 
+import dev.freezeframe.faults.history.Attempt;
+import dev.freezeframe.faults.history.Event.ProcessLifetime;
 import static dev.freezeframe.faults.check.Promise.PROGRESS;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -246,6 +248,45 @@ class DisturbedAttemptsTest extends SampleHistoryFixture {
   }
 
   @Test
+  void detectsStopAfterTheAttemptWasKilled() throws IOException {
+    history.records.put("other.1.41", "HEARTBEAT -.0.0 1 2 100 200\n");
+    putReport(1, TRUE_REASON);
+    putLifetime(50, 400);
+    expectViolation(PROGRESS, "no long stop explains");
+  }
+
+  @Test
+  void acceptsStopAtWhoseEndTheAttemptWasKilled() throws IOException {
+    history.records.put("other.1.41", "HEARTBEAT -.0.0 1 2 100 200\n");
+    putReport(1, TRUE_REASON);
+    putLifetime(50, 2500);
+    expectNoViolation();
+  }
+
+  @Test
+  void detectsStallAfterTheAttemptHadEnded() throws IOException {
+    putStall(new Interval(2600, 4700));
+    putHeartbeats(2200, 2500);
+    putLifetime(2150, 2550);
+    expectViolation(PROGRESS, "no long stop explains");
+  }
+
+  @Test
+  void detectsStopOfACommandThatHadNotStarted() throws IOException {
+    putLateFirstHeartbeat(200, 4000);
+    putLifetime(2400, 4750);
+    expectViolation(PROGRESS, "no long stop explains");
+  }
+
+  @Test
+  void detectsStopWithoutRecordOfACommandThatHadNotStarted() throws IOException {
+    history.records.remove("other.1.41");
+    putReport(1, TRUE_REASON);
+    putLifetime(2400, 2500);
+    expectViolation(PROGRESS, "no long stop explains");
+  }
+
+  @Test
   void acceptsTwoStopsThatEachOutlastTheirCause() throws IOException {
     putThreeShortOutages("stopped 2 times for 2.200 s in total");
 
@@ -268,6 +309,13 @@ class DisturbedAttemptsTest extends SampleHistoryFixture {
           "outage " + startMs, new CoordinatorOutage(new Interval(startMs, startMs + 700)));
     }
     putReport(1, delay + ", and task (PID 7) may read a clock");
+  }
+
+  private void putLifetime(long startMs, long endMs) {
+    history.events.put(
+        "lifetime",
+        new ProcessLifetime(
+            SampleHistory.RUN, new Attempt("other", 1), new Interval(startMs, endMs)));
   }
 
   private void putStall(Interval outage) {
