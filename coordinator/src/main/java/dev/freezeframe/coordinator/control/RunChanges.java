@@ -1,5 +1,7 @@
 package dev.freezeframe.coordinator.control;
 
+import java.util.Collections;
+import java.util.List;
 import dev.freezeframe.coordinator.epoch.DirectiveTracker;
 import dev.freezeframe.coordinator.state.ClusterState;
 import dev.freezeframe.coordinator.state.Placement;
@@ -110,11 +112,12 @@ final class RunChanges {
   private Assignment createAssignment(AttemptId attempt, Placement placement) {
     AttemptState state = run.getTask(attempt.getTask()).getCurrent();
     TaskPlan plan = run.getGraph().getTask(attempt.getTask());
-    long disturbedCount =
+    List<Termination> disturbedEnds =
         run.getTask(attempt.getTask()).getEarlierList().reversed().stream()
-            .map(earlier -> earlier.getResult().getTermination().getCause())
-            .takeWhile(Termination.Cause.DISTURBED::equals)
-            .count();
+            .map(earlier -> earlier.getResult().getTermination())
+            .takeWhile(termination -> termination.getCause() == Termination.Cause.DISTURBED)
+            .toList();
+    int disturbedCount = disturbedEnds.size();
     Assignment.Builder assignment =
         Assignment.newBuilder()
             .setAttempt(attempt)
@@ -132,6 +135,14 @@ final class RunChanges {
             .setQueueable(
                 run.getGraph().hasQueueableTasks()
                     && !run.getGraph().hasHighFanIn(attempt.getTask()));
+    if (assignment.getDefersPauses()) {
+      List<Integer> hitIds =
+          disturbedEnds.stream().flatMap(end -> end.getHitBreakpointIdsList().stream()).toList();
+      hitIds.stream()
+          .distinct()
+          .filter(id -> Collections.frequency(hitIds, id) >= MAX_CONSECUTIVE_DISTURBED_ATTEMPTS)
+          .forEach(assignment::addSkippedBreakpointIds);
+    }
     if (plan.hasTimeoutMs()) {
       assignment.setTimeoutMs(plan.getTimeoutMs());
     }

@@ -1,8 +1,9 @@
 package dev.freezeframe.integration;
 
+import static org.assertj.core.api.Assertions.assertThat;
+import java.util.List;
 import static org.awaitility.Awaitility.await;
 
-import dev.freezeframe.fixture.KnownIssue;
 import dev.freezeframe.fixture.TaskProbe;
 import dev.freezeframe.fixture.TestCluster;
 import dev.freezeframe.fixture.TestRun;
@@ -11,7 +12,7 @@ import java.time.Duration;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 
-/** A cooperative task that a lapsed lease has disturbed does not hang its run. */
+/** A cooperative task that an outage has disturbed is killed at its next safepoint. */
 class CooperativeOutageIT {
   private static final Duration OUTAGE = Duration.ofSeconds(24);
 
@@ -19,7 +20,6 @@ class CooperativeOutageIT {
   static final TestCluster cluster = new TestCluster("--coordinators", 1, "--workers", 2);
 
   @Test
-  @KnownIssue("cooperative-task-hangs-after-outage")
   void clientThatHasMissedItsDeadlineIsRerun() throws InterruptedException {
     TaskProbe probe = cluster.createProbe();
     TestWorkflow workflow = cluster.createWorkflow();
@@ -53,5 +53,39 @@ class CooperativeOutageIT {
     cluster.resumeNode("coordinator-1");
 
     await().atMost(Duration.ofSeconds(30)).until(() -> run.getState().equals("succeeded"));
+  }
+
+  @Test
+  void taskThatAStallHasDisturbedIsKilledOnlyAtItsNextSafepoint() throws InterruptedException {
+    TaskProbe probe = cluster.createProbe();
+    TestWorkflow workflow = cluster.createWorkflow();
+    probe.addPythonTask(
+        workflow,
+        "test",
+        """
+        time.monotonic()
+        task = freezeframe.connect(safepoints="cooperative")
+        append_line("positions", f"{attempt} replied")
+        wait_for_gate("stall")
+        task.set_state("stalled", True)
+        append_line("positions", f"{attempt} counted")
+        task.safepoint("row")
+        append_line("positions", f"{attempt} ended")
+        """);
+    TestRun run = workflow.submit();
+    probe.waitForLines("positions", 1);
+
+    List<String> workerIds = cluster.listWorkers().stream().map(node -> node.id()).toList();
+    workerIds.forEach(cluster::suspendNode);
+    try {
+      Thread.sleep(Duration.ofSeconds(3));
+      probe.openGate("stall");
+    } finally {
+      workerIds.forEach(cluster::resumeNode);
+    }
+
+    run.waitUntilSucceeded();
+    assertThat(probe.readLines("positions"))
+        .containsExactly("1 replied", "1 counted", "2 replied", "2 counted", "2 ended");
   }
 }

@@ -268,7 +268,6 @@ class DisturbedAttemptIT {
   }
 
   @Test
-  @KnownIssue("debugged-sender-fails-receiver")
   void disturbedSenderWithASafepointBreakpointFailsNoReceiver() {
     TestRun run = submitSensitiveSender();
     run.runJson("break", "sender", "--at", "safepoint:unreached");
@@ -279,7 +278,6 @@ class DisturbedAttemptIT {
   }
 
   @Test
-  @KnownIssue("stall-expires-timeout-in-script-file")
   void stallChangesNoResultThroughATimeoutInAScriptFile() {
     workflow.writeSource(
         "work",
@@ -308,7 +306,6 @@ class DisturbedAttemptIT {
   }
 
   @Test
-  @KnownIssue("fourth-attempt-skips-safepoint-breakpoints")
   void attemptThatDefersPausesHitsASafepointBreakpoint() {
     String safepoint =
         "; python3 -c \"import freezeframe; freezeframe.connect().safepoint('row')\"";
@@ -324,6 +321,92 @@ class DisturbedAttemptIT {
 
     run.waitUntilFrozen();
     assertThat(formatRows(run.getStatus().path("breakpoint_hits"), "task")).containsExactly("test");
+  }
+
+  @Test
+  void attemptThatDefersAPauseHitsABreakpointThatIsSetDuringIt() {
+    String safepoint =
+        "; python3 -c \"import freezeframe; freezeframe.connect().safepoint('row')\"";
+    workflow.addTask("test", probe.createCommand(createSensitiveScript("exit") + safepoint));
+    TestRun run = workflow.submit();
+    for (int attempt = 1; attempt <= 3; attempt++) {
+      pauseAndResume(run, attempt);
+    }
+    probe.waitForLines("ready", 4);
+    run.pauseThroughApi(Duration.ZERO);
+    run.runJson("break", "test", "--at", "safepoint:row");
+
+    probe.openGate("end");
+
+    run.waitUntilFrozen();
+    assertThat(formatRows(run.getStatus().path("breakpoint_hits"), "task")).containsExactly("test");
+  }
+
+  @Test
+  void breakpointThatHasDisturbedThreeAttemptsCannotLivelock() {
+    probe.addPythonTask(
+        workflow,
+        "test",
+        """
+        import signal
+        signal.signal(signal.SIGCONT, lambda *_: None)
+        wait_for_gate("start")
+        append_line("ready", "")
+        freezeframe.connect().safepoint("row")
+        """);
+    TestRun run = workflow.submit();
+    run.runJson("break", "test", "--at", "safepoint:row");
+    probe.openGate("start");
+
+    for (int attempt = 1; attempt <= 3; attempt++) {
+      probe.waitForLines("ready", attempt);
+      run.waitUntilFrozen();
+      run.resume();
+    }
+
+    run.waitUntilSucceeded();
+    assertThat(probe.listStartedAttempts("test")).containsExactly(1, 2, 3, 4);
+  }
+
+  @Test
+  void disturbedSenderFailsNoTaskBehindItsReceiver() {
+    probe
+        .addPythonTask(
+            workflow,
+            "sender",
+            """
+            import signal
+            task = freezeframe.connect()
+            signal.signal(signal.SIGCONT, lambda *_: task.send("relay", b"timed out"))
+            append_line("ready", "")
+            wait_for_gate(f"end-{attempt}")
+            task.send("relay", b"passed")
+            """)
+        .sendsTo("relay");
+    probe
+        .addPythonTask(
+            workflow,
+            "relay",
+            """
+            task = freezeframe.connect()
+            for message in iter(task.receive, None):
+                task.send("receiver", message.payload)
+            """)
+        .sendsTo("receiver");
+    probe
+        .addPythonTask(
+            workflow,
+            "receiver",
+            "open('verdict', 'wb').write(freezeframe.connect().receive().payload)")
+        .outputs("verdict");
+    workflow.addTask("check", "grep passed verdict").needs("receiver").inputs("verdict");
+    probe.openGate("end-2");
+    TestRun run = workflow.submit();
+    run.runJson("break", "sender", "--at", "safepoint:unreached");
+
+    pauseAndResume(run, 1);
+
+    run.waitUntilSucceeded();
   }
 
   /** The first attempt has a deadline of 3 s on {@code clockExpression}. */

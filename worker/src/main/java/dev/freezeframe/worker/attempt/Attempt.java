@@ -219,13 +219,13 @@ public final class Attempt {
     held = !mayAdvance();
     if (!held) {
       advanceStage();
+    } else if (isDeferringPause()) {
+      answerSafepointCalls();
     }
     phases.setPhase(held ? PhaseClock.Phase.UNMEASURED : getPhase());
     FreezeControl.Goal goal = chooseGoal();
     if (goal instanceof FreezeControl.Execute execute) {
       updateDisturbancePolicy(execute.gate());
-    } else if (needsSafepoint()) {
-      setKeepsDisturbed(true);
     }
     freeze.reconcileDesiredState(goal, getProcesses());
     clock.setRunning(
@@ -242,7 +242,6 @@ public final class Attempt {
   private void updateDisturbancePolicy(TaskEndpoint.Gate gate) {
     boolean keeps =
         gate.stepping()
-            || needsSafepoint()
             || !gate.watchedLabels().isEmpty()
             || (hasSent
                 && context.getDirective().getBreakpointsList().stream()
@@ -250,11 +249,6 @@ public final class Attempt {
                         breakpoint ->
                             breakpoint.getLocation().getKind() == Location.Kind.SAFEPOINT));
     setKeepsDisturbed(keeps);
-  }
-
-  /** Killed between two calls, a cooperative task would disagree with its counters in a cut. */
-  private boolean needsSafepoint() {
-    return freeze.wasStoppedOutsideSafepoint() && ports.endpoint().isCooperative();
   }
 
   private void setKeepsDisturbed(boolean keeps) {
@@ -308,8 +302,8 @@ public final class Attempt {
   private FreezeControl.Goal chooseGoal() {
     RunDirective directive = context.getDirective();
     if (directive.getMode() == RunDirective.Mode.PAUSED) {
-      return defersPause()
-          ? new FreezeControl.Defer()
+      return isDeferringPause()
+          ? new FreezeControl.Defer(breakpoints.getWatchedLabels())
           : new FreezeControl.Freeze(getEpoch(), context.hasLease() && !assignment.getSuspended());
     }
     if (mayAdvance()) {
@@ -320,8 +314,9 @@ public final class Attempt {
   }
 
   /** The end of a step and a lapsed lease stop any attempt, and later pauses then do too. */
-  private boolean defersPause() {
-    return assignment.getDefersPauses()
+  private boolean isDeferringPause() {
+    return context.getDirective().getMode() == RunDirective.Mode.PAUSED
+        && assignment.getDefersPauses()
         && !assignment.getSuspended()
         && (stage == Stage.LAUNCHING || stage == Stage.EXECUTING)
         && context.hasLease()
@@ -384,7 +379,7 @@ public final class Attempt {
   }
 
   private void answerSafepointCalls() {
-    while (!safepointCalls.isEmpty() && mayAdvance()) {
+    while (!safepointCalls.isEmpty() && (mayAdvance() || isDeferringPause())) {
       SafepointCall call = safepointCalls.getFirst();
       if (!breakpoints.evaluateBreakpoints(
           location ->
@@ -453,6 +448,22 @@ public final class Attempt {
                   .setSaveRound(saveRound)
                   .setResult(result.toBuilder().setPhaseTimes(times)));
     }
+  }
+
+  /** Neither a success nor a failure counts if the messages of a disturbed sender led to it. */
+  private Termination applyDisturbances(Termination reported) {
+    if (reported.getCause() == Termination.Cause.DISTURBED) {
+      return reported.toBuilder()
+          .addAllHitBreakpointIds(breakpoints.getHitSafepointBreakpointIds())
+          .build();
+    }
+    return reported.getCause() != Termination.Cause.LOST
+            && ports.endpoint().hasConsumedDisturbedSender()
+        ? Termination.newBuilder()
+            .setCause(Termination.Cause.LOST)
+            .setMessage("it had received messages from an attempt that a stop has disturbed")
+            .build()
+        : reported;
   }
 
   private void setTermination(Termination next) {
@@ -555,14 +566,20 @@ public final class Attempt {
     }
 
     @Override
+    public boolean beginDiscard() {
+      return ports.endpoint().beginDiscard();
+    }
+
+    @Override
     public void onCommandStarted() {
       postEvent(() -> commandStarted = true);
     }
 
     @Override
-    public void onTerminated(Termination reported) {
+    public void onTerminated(Termination processEnd) {
       postEvent(
           () -> {
+            Termination reported = applyDisturbances(processEnd);
             boolean timedOut =
                 stage == Stage.TIMING_OUT
                     && reported.getCause() != Termination.Cause.SUCCESS
@@ -621,6 +638,26 @@ public final class Attempt {
     @Override
     public void onCallHeld(boolean callHeld) {
       ports.execution().setCallHeld(callHeld);
+    }
+
+    @Override
+    public void onCallAbandoned() {
+      ports.execution().recordAbandonedCall();
+    }
+
+    @Override
+    public boolean mustPostponeCalls() {
+      return ports.execution().awaitsStallVerdict();
+    }
+
+    @Override
+    public boolean isDisturbed() {
+      return ports.execution().isDisturbed();
+    }
+
+    @Override
+    public void onDisturbedReceiverReplaced() {
+      ports.execution().discardCommand("a receiver of its disturbed messages has started again");
     }
 
     @Override

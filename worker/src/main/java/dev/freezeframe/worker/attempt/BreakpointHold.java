@@ -1,5 +1,6 @@
 package dev.freezeframe.worker.attempt;
 
+import java.util.TreeSet;
 import dev.freezeframe.protocol.Assignment;
 import dev.freezeframe.protocol.AttemptId;
 import dev.freezeframe.protocol.Breakpoint;
@@ -26,6 +27,8 @@ final class BreakpointHold {
   private final AttemptId attempt;
   private final String taskName;
   private final Set<Location.Kind> ignoredKinds = EnumSet.noneOf(Location.Kind.class);
+  private final Set<Integer> skippedIds;
+  private final Set<Integer> hitSafepointBreakpointIds = new TreeSet<>();
   private final AttemptContext context;
   private final ConditionEvaluator conditions;
   private final Supplier<ConditionEvaluator.Context> conditionValues;
@@ -49,9 +52,7 @@ final class BreakpointHold {
     if (assignment.getFollowsDisturbed()) {
       ignoredKinds.add(Location.Kind.BEFORE);
     }
-    if (assignment.getDefersPauses()) {
-      ignoredKinds.add(Location.Kind.SAFEPOINT);
-    }
+    skippedIds = Set.copyOf(assignment.getSkippedBreakpointIdsList());
     this.context = context;
     this.conditions = conditions;
     this.conditionValues = conditionValues;
@@ -60,6 +61,10 @@ final class BreakpointHold {
 
   boolean isHeld() {
     return hit.isPresent();
+  }
+
+  Set<Integer> getHitSafepointBreakpointIds() {
+    return hitSafepointBreakpointIds;
   }
 
   void setTermination(Termination termination) {
@@ -103,6 +108,7 @@ final class BreakpointHold {
         breakpoint ->
             !location.test(breakpoint.getLocation())
                 || ignoredKinds.contains(breakpoint.getLocation().getKind())
+                || skippedIds.contains(breakpoint.getId())
                 || !TaskGlob.matches(breakpoint.getGlob(), taskName));
     return found;
   }
@@ -121,6 +127,9 @@ final class BreakpointHold {
     BreakpointHit.Builder builder =
         BreakpointHit.newBuilder().setAttempt(attempt).setOrdinal(++hitCount).setLocation(location);
     matching.forEach(breakpoint -> builder.addBreakpointIds(breakpoint.getId()));
+    if (location.getKind() == Location.Kind.SAFEPOINT) {
+      hitSafepointBreakpointIds.addAll(builder.getBreakpointIdsList());
+    }
     builder.putAllConditionErrors(conditionErrors);
     termination.ifPresent(builder::setTermination);
     hit = Optional.of(builder.build());

@@ -1,5 +1,7 @@
 package dev.freezeframe.worker.attempt;
 
+import java.util.Optional;
+import java.util.Set;
 import dev.freezeframe.protocol.Acknowledgement;
 import dev.freezeframe.protocol.AttemptId;
 import dev.freezeframe.protocol.AttemptTiming;
@@ -35,7 +37,7 @@ final class FreezeControl {
   record Freeze(Epoch epoch, boolean mayExecute) implements Goal {}
 
   /** Keep executing in spite of a pause, and be reported as missing. */
-  record Defer() implements Goal {}
+  record Defer(Set<String> watchedLabels) implements Goal {}
 
   enum Processes {
     NOT_STARTED,
@@ -69,9 +71,8 @@ final class FreezeControl {
   private long generation;
 
   private boolean stopRequested;
-  private boolean gateOpen;
+  private Optional<TaskEndpoint.Gate> openGate = Optional.empty();
   private boolean thawPending;
-  private boolean stoppedOutsideSafepoint;
   private boolean atSafepoint;
   private boolean everStopped;
   private long freezeStartNanos;
@@ -119,8 +120,12 @@ final class FreezeControl {
         resumeExecution(execute.gate());
       }
       case Hold hold -> closeGate(hold.mayExecute());
-      case Defer _ -> {
+      case Defer defer -> {
         changeStage(Stage.DEFERRING);
+        openGate.ifPresent(
+            gate ->
+                openGate(
+                    new TaskEndpoint.Gate(gate.epoch(), defer.watchedLabels(), gate.stepping())));
         thawPending = false;
         thawProcesses();
       }
@@ -142,7 +147,7 @@ final class FreezeControl {
    */
   private void resumeExecution(TaskEndpoint.Gate gate) {
     boolean waitsForThaw =
-        !gateOpen && processes == Processes.PRESENT && (stopRequested || thawPending);
+        openGate.isEmpty() && processes == Processes.PRESENT && (stopRequested || thawPending);
     if (!waitsForThaw) {
       openGate(gate);
     }
@@ -162,13 +167,8 @@ final class FreezeControl {
 
   private void openGate(TaskEndpoint.Gate gate) {
     thawPending = false;
-    gateOpen = true;
+    openGate = Optional.of(gate);
     ports.endpoint().openGate(gate);
-  }
-
-  /** Returns whether the latest stop, such as one for a lapsed lease, did not await a safepoint. */
-  boolean wasStoppedOutsideSafepoint() {
-    return stoppedOutsideSafepoint;
   }
 
   boolean isThawPending() {
@@ -176,10 +176,9 @@ final class FreezeControl {
   }
 
   private void closeGate(boolean mayExecute) {
-    gateOpen = false;
+    openGate = Optional.empty();
     ports.endpoint().closeGate();
     if (!mayExecute && processes == Processes.PRESENT && !stopRequested) {
-      stoppedOutsideSafepoint = true;
       stopProcesses(() -> {});
     }
   }
@@ -217,7 +216,6 @@ final class FreezeControl {
 
   private void stopAtSafepoint(Epoch epoch) {
     atSafepoint = true;
-    stoppedOutsideSafepoint = false;
     safepointNanos = thread.getNanoTime();
     changeStage(Stage.STOPPING);
     Executor callbacks = createGoalExecutor();

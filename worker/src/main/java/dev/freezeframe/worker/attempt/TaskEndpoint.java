@@ -70,8 +70,17 @@ public interface TaskEndpoint {
   /** Returns whether the last receive that returned had reached its timeout. */
   boolean isPolling();
 
-  /** Returns whether the task has a cooperative connection. */
-  default boolean isCooperative() {
+  /**
+   * Prepares the kill of a disturbed attempt: from now on no connect, receive or safepoint call is
+   * answered, and no message reaches a receiver. Returns whether the task is at a safepoint, where
+   * its own counts equal those of a cut. Any thread may call it, repeatedly.
+   */
+  default boolean beginDiscard() {
+    return true;
+  }
+
+  /** Returns whether the task has consumed from an attempt that has sent while it was disturbed. */
+  default boolean hasConsumedDisturbedSender() {
     return false;
   }
 
@@ -88,9 +97,23 @@ public interface TaskEndpoint {
     /** Reports a change in whether a call waits for the closed gate, or for a frozen sender. */
     default void onCallHeld(boolean held) {}
 
-    /**
-     * Returns false if the attempt is being killed, so that a send or a close must have no effect.
-     */
+    /** Reports that a process has closed its connection before the reply to a call. */
+    default void onCallAbandoned() {}
+
+    /** Returns whether calls have to wait for the verdict on a stall of the worker. */
+    default boolean mustPostponeCalls() {
+      return false;
+    }
+
+    /** Returns whether the attempt is disturbed, even if it goes on for the debugger. */
+    default boolean isDisturbed() {
+      return false;
+    }
+
+    /** Reports a new attempt of a receiver, after this attempt has sent while it was disturbed. */
+    default void onDisturbedReceiverReplaced() {}
+
+    /** Returns false if the attempt is being killed, so that no receiver may see the call. */
     default boolean tryBeginSend() {
       return true;
     }

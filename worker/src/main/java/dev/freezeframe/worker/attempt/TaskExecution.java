@@ -50,6 +50,22 @@ public interface TaskExecution {
     return false;
   }
 
+  /** Kills the command as a disturbed one, even if it is kept. Any thread may call it. */
+  default void discardCommand(String cause) {}
+
+  /** Returns whether the command is disturbed, even if it is kept. Any thread may call it. */
+  default boolean isDisturbed() {
+    return false;
+  }
+
+  /** Returns whether a stall of the worker has yet to be judged. Any thread may call it. */
+  default boolean awaitsStallVerdict() {
+    return false;
+  }
+
+  /** Reports that a process has given up a call of the task API. Any thread may call it. */
+  default void recordAbandonedCall() {}
+
   /** Kills every process, stopped or not, and keeps the files. */
   void killProcesses();
 
@@ -79,6 +95,11 @@ public interface TaskExecution {
      * thread may call it.
      */
     boolean isHeld();
+
+    /** See {@link TaskEndpoint#beginDiscard}. */
+    default boolean beginDiscard() {
+      return true;
+    }
 
     /**
      * Reports that the sandbox setup has ended and the command has started. The timeout counts from

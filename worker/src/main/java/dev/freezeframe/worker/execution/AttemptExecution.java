@@ -70,6 +70,7 @@ final class AttemptExecution implements TaskExecution {
           }
           try {
             Sandbox launched = steps.launchCommand(this::onExit);
+            launched.setDiscardBarrier(listener::beginDiscard);
             sandbox = Optional.of(launched);
             onLaunched.run();
             launched.addStartListener(listener::onCommandStarted);
@@ -135,6 +136,26 @@ final class AttemptExecution implements TaskExecution {
   @Override
   public boolean tryDiscardDisturbed() {
     return sandbox.map(Sandbox::tryDiscardDisturbed).orElse(false);
+  }
+
+  @Override
+  public void discardCommand(String cause) {
+    sandbox.ifPresent(launched -> launched.discardCommand(cause));
+  }
+
+  @Override
+  public boolean isDisturbed() {
+    return sandbox.filter(Sandbox::isDisturbed).isPresent();
+  }
+
+  @Override
+  public boolean awaitsStallVerdict() {
+    return sandbox.filter(Sandbox::awaitsStallVerdict).isPresent();
+  }
+
+  @Override
+  public void recordAbandonedCall() {
+    sandbox.ifPresent(Sandbox::recordAbandonedCall);
   }
 
   @Override

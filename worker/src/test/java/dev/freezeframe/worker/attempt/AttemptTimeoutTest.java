@@ -75,23 +75,6 @@ class AttemptTimeoutTest {
     assertThat(ports.killed).as("killed at the timeout").isTrue();
   }
 
-  @ParameterizedTest
-  @CsvSource({"true, RUNNING", "true, PAUSED", "false, RUNNING"})
-  void cooperativeTaskIsNotKilledWhereALapsedLeaseHasStoppedIt(
-      boolean isCooperative, RunDirective.Mode modeAfterOutage) {
-    ports.isCooperative = isCooperative;
-    startCommand();
-    assertThat(ports.keepsDisturbed).as("before the outage").isFalse();
-    context.hasLease = false;
-    advanceTime(attempt, Duration.ZERO);
-
-    context.hasLease = true;
-    context.mode = modeAfterOutage;
-    advanceTime(attempt, Duration.ZERO);
-
-    assertThat(ports.keepsDisturbed).isEqualTo(isCooperative);
-  }
-
   private void startCommand() {
     advanceTime(attempt, Duration.ZERO);
     listeners.getFirst().onCommandStarted();
@@ -165,8 +148,6 @@ class AttemptTimeoutTest {
     private boolean killed;
     private boolean gateOpen;
     private boolean postponesThaw;
-    private boolean isCooperative;
-    private boolean keepsDisturbed = true;
     private Runnable onThawed = () -> {};
 
     @Override
@@ -226,16 +207,6 @@ class AttemptTimeoutTest {
     @Override
     public Map<String, String> getVariables() {
       return Map.of();
-    }
-
-    @Override
-    public boolean isCooperative() {
-      return isCooperative;
-    }
-
-    @Override
-    public void setKeepsDisturbed(boolean keeps) {
-      keepsDisturbed = keeps;
     }
 
     @Override

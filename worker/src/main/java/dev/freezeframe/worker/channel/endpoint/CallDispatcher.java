@@ -25,6 +25,8 @@ final class CallDispatcher {
   /** Keeps the notices to the receivers out of the freeze itself, and out of a brief pause. */
   private static final Duration FREEZE_NOTICE_DELAY = Duration.ofMillis(200);
 
+  private static final Duration POSTPONEMENT_INTERVAL = Duration.ofMillis(10);
+
   private enum GateState {
     OPEN,
     /** Sends and variables take effect, so that a cooperative task can reach a safepoint. */
@@ -77,6 +79,8 @@ final class CallDispatcher {
   private boolean stepBlockReported;
   private boolean isPolling;
   private boolean callHeld;
+  private boolean discarding;
+  private boolean postponing;
   private long gateOpeningCount;
   private OptionalLong timerDueNanos = OptionalLong.empty();
 
@@ -242,14 +246,46 @@ final class CallDispatcher {
     return isPolling;
   }
 
-  boolean isCooperative() {
-    return !cooperativeConnections.isEmpty();
+  /** See {@link TaskEndpoint#beginDiscard}. */
+  void beginDiscard() {
+    discarding = true;
+    outbox.withholdMessages();
+  }
+
+  /** A cooperative task that is to be killed can still send, so that it reaches a safepoint. */
+  private boolean tryAdmitSend() {
+    if (!discarding && !listener.tryBeginSend()) {
+      beginDiscard();
+    }
+    if (discarding) {
+      return !cooperativeConnections.isEmpty();
+    }
+    if (listener.isDisturbed() || inbox.hasConsumedDisturbedSender()) {
+      outbox.markDisturbed();
+    }
+    return true;
+  }
+
+  private boolean tryPostponeCalls() {
+    if (!listener.mustPostponeCalls()) {
+      return false;
+    }
+    if (!postponing) {
+      postponing = true;
+      context.scheduleLocked(
+          POSTPONEMENT_INTERVAL,
+          () -> {
+            postponing = false;
+            dispatchCalls();
+          });
+    }
+    return true;
   }
 
   private void dispatchCall(Call call) {
     boolean permitted =
-        call.request.isGated() ? gateState == GateState.OPEN : gateState != GateState.SUSPENDED;
-    Reply reply = permitted ? executeCall(call) : null;
+        call.request.isGated() ? gateState == GateState.OPEN && !discarding : gateState != GateState.SUSPENDED;
+    Reply reply = permitted && !tryPostponeCalls() ? executeCall(call) : null;
     if (reply != null) {
       if (call.request instanceof Request.Receive) {
         isPolling = reply == Reply.Status.TIMEOUT;
@@ -273,11 +309,11 @@ final class CallDispatcher {
       case Request.Receive receive -> executeReceive(call, receive);
       case Request.Safepoint safepoint -> executeSafepoint(call, safepoint.label());
       case Request.Send send ->
-          outbox.isFull() || !listener.tryBeginSend()
+          outbox.isFull() || !tryAdmitSend()
               ? null
               : outbox.sendMessages(send, gate.epoch());
       case Request.CloseChannel close ->
-          listener.tryBeginSend() ? outbox.closeChannel(close.receiver(), gate.epoch()) : null;
+          tryAdmitSend() ? outbox.closeChannel(close.receiver(), gate.epoch()) : null;
       case Request.SetState state -> variables.setValue(state.name(), state.json());
     };
   }

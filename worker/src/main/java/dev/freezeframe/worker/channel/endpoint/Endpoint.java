@@ -77,6 +77,7 @@ public final class Endpoint implements TaskEndpoint {
   private final Outbox outbox;
   private final Variables variables = new Variables();
   private final CallDispatcher dispatcher;
+  private final Listener listener;
   private final List<Runnable> safepointCallbacks = new ArrayList<>();
   private Supplier<CompletableFuture<?>> cutListener =
       () -> CompletableFuture.completedFuture(true);
@@ -87,7 +88,8 @@ public final class Endpoint implements TaskEndpoint {
     this.context = context;
     this.attempt = attempt;
     this.inbox = new Inbox(context, this::dispatchCalls);
-    this.outbox = new Outbox(context, attempt, this::dispatchCalls);
+    this.outbox = new Outbox(context, attempt, this::dispatchCalls, listener::onDisturbedReceiverReplaced);
+    this.listener = listener;
     this.dispatcher = new CallDispatcher(context, inbox, outbox, variables, listener);
   }
 
@@ -247,10 +249,23 @@ public final class Endpoint implements TaskEndpoint {
   }
 
   @Override
-  public boolean isCooperative() {
+  public boolean beginDiscard() {
     synchronized (context) {
-      return dispatcher.isCooperative();
+      dispatcher.beginDiscard();
+      return dispatcher.isAtSafepoint();
     }
+  }
+
+  @Override
+  public boolean hasConsumedDisturbedSender() {
+    synchronized (context) {
+      return inbox.hasConsumedDisturbedSender();
+    }
+  }
+
+  /** Reports a connection that was closed, or never accepted, before the reply to its call. */
+  public void reportAbandonedCall() {
+    listener.onCallAbandoned();
   }
 
   /** Returns whether the task is blocked in {@code receive}, or polls. */

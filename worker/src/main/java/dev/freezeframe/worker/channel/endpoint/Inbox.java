@@ -40,6 +40,9 @@ final class Inbox {
   /** Channels from which a message has been delivered, by sender. */
   private final Map<Integer, LogPuller> consumedPullers = new TreeMap<>();
 
+  /** Channels whose sender has sent while it was disturbed. */
+  private final Set<LogPuller> disturbedPullers = new HashSet<>();
+
   private final Set<Integer> endedSenders = new HashSet<>();
   private final FrozenSenders frozenSenders;
   private Map<Integer, String> senderNames = Map.of();
@@ -88,6 +91,7 @@ final class Inbox {
         // This attempt is superseded together with the sender, and must not mix two attempts.
         return;
       }
+      disturbedPullers.remove(puller);
       puller = null;
     }
     if (puller == null) {
@@ -107,6 +111,9 @@ final class Inbox {
     if (data.hasSenderFrozen()) {
       frozenSenders.setFrozen(puller, data.getSenderFrozen() && !stopped);
     } else {
+      if (data.getSenderDisturbed()) {
+        disturbedPullers.add(puller);
+      }
       puller.handleData(data, recordCount);
     }
   }
@@ -148,6 +155,15 @@ final class Inbox {
             && withheldPullers.isEmpty();
     endConsumed |= ended;
     return ended;
+  }
+
+  boolean hasConsumedDisturbedSender() {
+    for (LogPuller puller : disturbedPullers) {
+      if (endConsumed || puller.getBuffer().getReceivedCount() > 0) {
+        return true;
+      }
+    }
+    return false;
   }
 
   List<Integer> getConsumedSenders() {

@@ -1,5 +1,6 @@
 package dev.freezeframe.worker.channel.endpoint;
 
+import dev.freezeframe.protocol.ChannelData;
 import com.google.protobuf.ByteString;
 import dev.freezeframe.protocol.ChannelPull;
 import dev.freezeframe.protocol.Epoch;
@@ -19,12 +20,17 @@ final class OutboundChannel {
 
   private final WorkerContext context;
   private final ChannelLog log;
+  private final Runnable onDisturbedReceiverReplaced;
   private Optional<Epoch> closeEpoch = Optional.empty();
   private @Nullable Subscription subscription;
   private boolean pullPending;
   private boolean senderFrozen;
 
-  OutboundChannel(WorkerContext context) {
+  private boolean senderDisturbed;
+  private boolean withheld;
+
+  OutboundChannel(WorkerContext context, Runnable onDisturbedReceiverReplaced) {
+    this.onDisturbedReceiverReplaced = onDisturbedReceiverReplaced;
     this.context = context;
     this.log = new ChannelLog(context.pagePool);
   }
@@ -59,6 +65,13 @@ final class OutboundChannel {
 
   void handlePull(PullOrigin origin, ChannelPull pull) {
     if (subscription == null || PULL_ORDER.compare(pull, subscription.pull()) > 0) {
+      // The new attempt would end as the old one has, and be replaced again.
+      if (senderDisturbed
+          && subscription != null
+          && pull.getReceiver().getNumber() > subscription.pull().getReceiver().getNumber()) {
+        withheld = true;
+        onDisturbedReceiverReplaced.run();
+      }
       subscription = new Subscription(origin, pull);
       pullPending = !pull.getCancelled();
       servePull();
@@ -66,6 +79,14 @@ final class OutboundChannel {
         sendFreezeNotice();
       }
     }
+  }
+
+  void markDisturbed() {
+    senderDisturbed = true;
+  }
+
+  void withholdMessages() {
+    withheld = true;
   }
 
   void setSenderFrozen(boolean frozen) {
@@ -92,7 +113,7 @@ final class OutboundChannel {
   /** Answers the pending pull, unless it is at the end of an open log. */
   void servePull() {
     Subscription current = subscription;
-    if (current == null || !pullPending) {
+    if (current == null || !pullPending || withheld) {
       return;
     }
     ChannelPull pull = current.pull();
@@ -129,14 +150,15 @@ final class OutboundChannel {
   }
 
   private void sendAnswer(Subscription answered, Optional<ByteString> read) {
-    if (answered.equals(subscription)) {
+    if (answered.equals(subscription) && !withheld) {
       ChannelPull pull = answered.pull();
+      ChannelData answer =
+          context.hasLease()
+              ? PullAnswers.createAnswer(pull, read, log.getSizeBytes(), closeEpoch)
+              : PullAnswers.createUnavailable(pull);
       answered
           .origin()
-          .sendData(
-              context.hasLease()
-                  ? PullAnswers.createAnswer(pull, read, log.getSizeBytes(), closeEpoch)
-                  : PullAnswers.createUnavailable(pull));
+          .sendData(senderDisturbed ? answer.toBuilder().setSenderDisturbed(true).build() : answer);
     }
   }
 }

@@ -30,6 +30,7 @@ final class Outbox {
   private final WorkerContext context;
   private final AttemptId attempt;
   private final Runnable onSpilled;
+  private final Runnable onDisturbedReceiverReplaced;
   private final Map<Integer, OutboundChannel> channels = new TreeMap<>();
   private final Map<String, OutboundChannel> channelsByName = new HashMap<>();
 
@@ -41,14 +42,17 @@ final class Outbox {
   private boolean sealed;
   private boolean frozen;
 
-  Outbox(WorkerContext context, AttemptId attempt, Runnable onSpilled) {
+  private boolean disturbed;
+
+  Outbox(WorkerContext context, AttemptId attempt, Runnable onSpilled, Runnable onDisturbedReceiverReplaced) {
+    this.onDisturbedReceiverReplaced = onDisturbedReceiverReplaced;
     this.context = context;
     this.attempt = attempt;
     this.onSpilled = onSpilled;
   }
 
   void addChannel(int receiver, String receiverName) {
-    OutboundChannel channel = new OutboundChannel(context);
+    OutboundChannel channel = new OutboundChannel(context, onDisturbedReceiverReplaced);
     channel.setSenderFrozen(frozen);
     channels.put(receiver, channel);
     channelsByName.put(receiverName, channel);
@@ -93,6 +97,19 @@ final class Outbox {
       frozen = newFrozen;
       channels.values().forEach(channel -> channel.setSenderFrozen(newFrozen));
     }
+  }
+
+  /** Tells the receivers, with each later answer, that they are going to run again. */
+  void markDisturbed() {
+    if (!disturbed) {
+      disturbed = true;
+      channels.values().forEach(OutboundChannel::markDisturbed);
+    }
+  }
+
+  /** Answers no further pull. */
+  void withholdMessages() {
+    channels.values().forEach(OutboundChannel::withholdMessages);
   }
 
   boolean hasChannels() {

@@ -59,10 +59,21 @@ final class SocketConnection implements TaskConnection {
 
   void close() {
     if (socket.isOpen()) {
+      if (callInProgress || hasUnreadInput()) {
+        endpoint.reportAbandonedCall();
+      }
       SocketLoop.closeSocket(socket);
       releaseBudget();
       onClosed.accept(this);
       endpoint.handleDisconnect(this);
+    }
+  }
+
+  private boolean hasUnreadInput() {
+    try {
+      return !inputEnded && socket.read(ByteBuffer.allocate(1)) > 0;
+    } catch (IOException _) {
+      return false;
     }
   }
 

@@ -63,6 +63,7 @@ public final class TaskSocket implements AutoCloseable {
   public void stopServing() {
     if (isServing && key.isValid()) {
       key.interestOps(0).attach(null);
+      closePendingConnection();
     }
     isServing = false;
     List.copyOf(connections).forEach(SocketConnection::close);
@@ -84,6 +85,17 @@ public final class TaskSocket implements AutoCloseable {
             stopServing();
             SocketLoop.closeSocket(server);
           });
+    }
+  }
+
+  /** A process can connect and give up while the worker is stalled. */
+  private void closePendingConnection() {
+    try (SocketChannel pending = server.accept()) {
+      if (pending != null) {
+        endpoint.reportAbandonedCall();
+      }
+    } catch (IOException _) {
+      endpoint.reportAbandonedCall();
     }
   }
 

@@ -37,6 +37,9 @@ final class FakeTask implements TaskConnection, TaskEndpoint.Listener {
 
   boolean callHeld;
   boolean disturbed;
+  boolean keptDisturbed;
+  boolean awaitsStallVerdict;
+  boolean receiverReplaced;
 
   private final FakeCluster cluster;
   private final AttemptId attempt;
@@ -102,6 +105,21 @@ final class FakeTask implements TaskConnection, TaskEndpoint.Listener {
   @Override
   public void onCallHeld(boolean held) {
     callHeld = held;
+  }
+
+  @Override
+  public boolean isDisturbed() {
+    return disturbed || keptDisturbed;
+  }
+
+  @Override
+  public boolean mustPostponeCalls() {
+    return awaitsStallVerdict;
+  }
+
+  @Override
+  public void onDisturbedReceiverReplaced() {
+    receiverReplaced = true;
   }
 
   @Override
