@@ -59,6 +59,8 @@ stalls of the worker count as delays, and a disturbed attempt is killed at the r
 - **A disturbed attempt goes on while safepoint breakpoints are set.** Killing it, and having its successor skip the released hits, was
   rejected: its receivers start again too and repeat their own hits, each of which disturbs the sender again.
 
+Short stops were later made to [add up for the scripts of tasks without channels](bugs/subsecond-pauses-miss-deadline.md).
+
 ## Hiding the signals
 
 Stopping parents first and continuing children first hides a stop from `waitpid(WUNTRACED)`, and so from job-control shells. It cannot

@@ -1,7 +1,5 @@
 package dev.freezeframe.coordinator.control;
 
-import java.util.Collections;
-import java.util.List;
 import dev.freezeframe.coordinator.epoch.DirectiveTracker;
 import dev.freezeframe.coordinator.state.ClusterState;
 import dev.freezeframe.coordinator.state.Placement;
@@ -21,7 +19,9 @@ import dev.freezeframe.protocol.TaskPlan;
 import dev.freezeframe.protocol.TaskState;
 import dev.freezeframe.protocol.Termination;
 import dev.freezeframe.protocol.WorkerId;
+import java.util.Collections;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 

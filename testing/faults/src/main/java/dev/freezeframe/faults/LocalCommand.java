@@ -1,10 +1,10 @@
 package dev.freezeframe.faults;
 
-import dev.freezeframe.faults.local.ProcessMonitor;
 import dev.freezeframe.faults.load.Driver;
 import dev.freezeframe.faults.local.HarnessDirectory;
 import dev.freezeframe.faults.local.LocalFaults;
 import dev.freezeframe.faults.local.NamespaceCluster;
+import dev.freezeframe.faults.local.ProcessMonitor;
 import dev.freezeframe.faults.scenario.ScenarioOptions;
 import java.io.IOException;
 import java.nio.file.Path;

@@ -1,7 +1,6 @@
 package dev.freezeframe.integration;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import java.util.List;
 import static org.awaitility.Awaitility.await;
 
 import dev.freezeframe.fixture.TaskProbe;
@@ -9,6 +8,7 @@ import dev.freezeframe.fixture.TestCluster;
 import dev.freezeframe.fixture.TestRun;
 import dev.freezeframe.fixture.TestWorkflow;
 import java.time.Duration;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 

@@ -1,7 +1,5 @@
 package dev.freezeframe.worker.attempt;
 
-import java.util.Optional;
-import java.util.Set;
 import dev.freezeframe.protocol.Acknowledgement;
 import dev.freezeframe.protocol.AttemptId;
 import dev.freezeframe.protocol.AttemptTiming;
@@ -10,6 +8,8 @@ import dev.freezeframe.protocol.Epoch;
 import dev.freezeframe.protocol.EpochReport;
 import dev.freezeframe.protocol.MissingAttempt;
 import java.util.List;
+import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;

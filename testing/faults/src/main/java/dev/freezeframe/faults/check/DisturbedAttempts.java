@@ -1,14 +1,14 @@
 package dev.freezeframe.faults.check;
 
-import static java.util.stream.Collectors.toMap;
-import dev.freezeframe.faults.history.Event.ProcessLifetime;
 import static java.util.stream.Collectors.groupingBy;
+import static java.util.stream.Collectors.toMap;
 
 import dev.freezeframe.faults.history.Activity;
 import dev.freezeframe.faults.history.Attempt;
 import dev.freezeframe.faults.history.Event.CoordinatorOutage;
 import dev.freezeframe.faults.history.Event.DisturbanceReport;
 import dev.freezeframe.faults.history.Event.Outage;
+import dev.freezeframe.faults.history.Event.ProcessLifetime;
 import dev.freezeframe.faults.history.Execution;
 import dev.freezeframe.faults.history.Interval;
 import java.util.ArrayList;

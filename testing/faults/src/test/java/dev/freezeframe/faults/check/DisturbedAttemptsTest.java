@@ -1,16 +1,16 @@
 package dev.freezeframe.faults.check;
 
-import dev.freezeframe.faults.history.Attempt;
-import dev.freezeframe.faults.history.Event.ProcessLifetime;
 import static dev.freezeframe.faults.check.Promise.PROGRESS;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.freezeframe.faults.history.Attempt;
 import dev.freezeframe.faults.history.Event.CommandKind;
 import dev.freezeframe.faults.history.Event.CoordinatorOutage;
 import dev.freezeframe.faults.history.Event.DisturbanceReport;
 import dev.freezeframe.faults.history.Event.Outage;
 import dev.freezeframe.faults.history.Event.Outcome;
+import dev.freezeframe.faults.history.Event.ProcessLifetime;
 import dev.freezeframe.faults.history.Event.Submission;
 import dev.freezeframe.faults.history.Interval;
 import dev.freezeframe.faults.history.TaskSpec;

@@ -284,7 +284,9 @@ final class CallDispatcher {
 
   private void dispatchCall(Call call) {
     boolean permitted =
-        call.request.isGated() ? gateState == GateState.OPEN && !discarding : gateState != GateState.SUSPENDED;
+        call.request.isGated()
+            ? gateState == GateState.OPEN && !discarding
+            : gateState != GateState.SUSPENDED;
     Reply reply = permitted && !tryPostponeCalls() ? executeCall(call) : null;
     if (reply != null) {
       if (call.request instanceof Request.Receive) {
@@ -309,9 +311,7 @@ final class CallDispatcher {
       case Request.Receive receive -> executeReceive(call, receive);
       case Request.Safepoint safepoint -> executeSafepoint(call, safepoint.label());
       case Request.Send send ->
-          outbox.isFull() || !tryAdmitSend()
-              ? null
-              : outbox.sendMessages(send, gate.epoch());
+          outbox.isFull() || !tryAdmitSend() ? null : outbox.sendMessages(send, gate.epoch());
       case Request.CloseChannel close ->
           tryAdmitSend() ? outbox.closeChannel(close.receiver(), gate.epoch()) : null;
       case Request.SetState state -> variables.setValue(state.name(), state.json());

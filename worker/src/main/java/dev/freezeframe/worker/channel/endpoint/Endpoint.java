@@ -88,7 +88,8 @@ public final class Endpoint implements TaskEndpoint {
     this.context = context;
     this.attempt = attempt;
     this.inbox = new Inbox(context, this::dispatchCalls);
-    this.outbox = new Outbox(context, attempt, this::dispatchCalls, listener::onDisturbedReceiverReplaced);
+    this.outbox =
+        new Outbox(context, attempt, this::dispatchCalls, listener::onDisturbedReceiverReplaced);
     this.listener = listener;
     this.dispatcher = new CallDispatcher(context, inbox, outbox, variables, listener);
   }

@@ -1,7 +1,7 @@
 package dev.freezeframe.worker.channel.endpoint;
 
-import dev.freezeframe.protocol.ChannelData;
 import com.google.protobuf.ByteString;
+import dev.freezeframe.protocol.ChannelData;
 import dev.freezeframe.protocol.ChannelPull;
 import dev.freezeframe.protocol.Epoch;
 import dev.freezeframe.worker.channel.endpoint.PeerNetwork.PullOrigin;

@@ -44,7 +44,11 @@ final class Outbox {
 
   private boolean disturbed;
 
-  Outbox(WorkerContext context, AttemptId attempt, Runnable onSpilled, Runnable onDisturbedReceiverReplaced) {
+  Outbox(
+      WorkerContext context,
+      AttemptId attempt,
+      Runnable onSpilled,
+      Runnable onDisturbedReceiverReplaced) {
     this.onDisturbedReceiverReplaced = onDisturbedReceiverReplaced;
     this.context = context;
     this.attempt = attempt;

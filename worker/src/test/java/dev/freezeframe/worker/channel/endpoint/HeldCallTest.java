@@ -83,7 +83,8 @@ class HeldCallTest {
     sender.disturbed = true;
 
     sender.send(1, "timed out");
-    assertThat(sender.call(new Request.CloseChannel(FakeTask.getName(1)))).contains(Reply.Status.OK);
+    assertThat(sender.call(new Request.CloseChannel(FakeTask.getName(1))))
+        .contains(Reply.Status.OK);
 
     assertThat(receiver.receiveNow()).isEqualTo(Reply.Status.TIMEOUT);
     assertThat(sender.endpoint.beginDiscard()).as("at a safepoint between calls").isFalse();

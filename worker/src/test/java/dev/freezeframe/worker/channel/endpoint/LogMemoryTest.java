@@ -60,7 +60,8 @@ class LogMemoryTest {
     WorkerContext context = cluster.createContext();
     List<Outbox> outboxes = new ArrayList<>();
     for (int task = 1; task <= senderCount; task++) {
-      outboxes.add(new Outbox(context, Identifiers.createAttemptId("r-1", task, 1), () -> {}, () -> {}));
+      outboxes.add(
+          new Outbox(context, Identifiers.createAttemptId("r-1", task, 1), () -> {}, () -> {}));
       outboxes.getLast().addChannel(0, "receiver");
     }
     ByteString payload = ByteString.copyFrom(new byte[recordBytes - LogFormat.RECORD_HEADER_BYTES]);
