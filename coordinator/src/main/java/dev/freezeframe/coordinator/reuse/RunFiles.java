@@ -5,6 +5,7 @@ import dev.freezeframe.action.FileView;
 import dev.freezeframe.action.ObservationReader;
 import dev.freezeframe.action.ObservationTables;
 import dev.freezeframe.action.Observations;
+import dev.freezeframe.action.SourceReplacements;
 import dev.freezeframe.action.TreeView;
 import dev.freezeframe.coordinator.state.RunView;
 import dev.freezeframe.protocol.AttemptResult;
@@ -18,11 +19,14 @@ import dev.freezeframe.protocol.SavedBundle;
 import dev.freezeframe.protocol.TaskState;
 import java.io.IOException;
 import java.io.OutputStream;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableSet;
 import java.util.Optional;
+import java.util.TreeSet;
 import java.util.function.IntPredicate;
 import java.util.stream.Stream;
 
@@ -113,6 +117,28 @@ public final class RunFiles {
   /** Returns the first observation of a succeeded {@code result} that {@code view} contradicts. */
   Optional<Difference> findDifference(AttemptResult result, FileView view) throws IOException {
     return Observations.findDifference(loadObservations(result), view);
+  }
+
+  /** Returns a path that the previous result of {@code task} wrote and an ancestor has replaced. */
+  Optional<String> findReplacedSource(int task) throws IOException {
+    NavigableSet<String> paths =
+        new TreeSet<>(run.graph().getTask(task).getPreviousResult().getSourceTreeOutputsList());
+    if (paths.isEmpty()) {
+      return Optional.empty();
+    }
+    Path buildDirectory = Path.of(workspace.getBuildDirectory());
+    for (int ancestor : ancestors.findAncestors(task).stream().toArray()) {
+      for (SavedEntry change : listChanges(run, ancestor).toList()) {
+        String path = buildDirectory.resolve(change.path()).normalize().toString();
+        List<String> replaced =
+            SourceReplacements.listReplacedPaths(
+                paths, change.entry().toBuilder().setPath(path).build(), submitted);
+        if (!replaced.isEmpty()) {
+          return Optional.of(replaced.getFirst());
+        }
+      }
+    }
+    return Optional.empty();
   }
 
   List<Observation> loadObservations(AttemptResult result) throws IOException {

@@ -1,6 +1,7 @@
 package dev.freezeframe.coordinator.reuse;
 
 import dev.freezeframe.coordinator.applier.ReadConflicts;
+import dev.freezeframe.action.SourceReplacements;
 import dev.freezeframe.coordinator.state.RunView;
 import dev.freezeframe.coordinator.state.TaskStates;
 import dev.freezeframe.protocol.AddedInputs;
@@ -14,6 +15,7 @@ import dev.freezeframe.workflow.InvalidWorkflowException;
 import java.io.IOException;
 import java.util.List;
 import java.util.Set;
+import java.util.Optional;
 
 /** Reaches the verdicts on the tasks of one run. It may be called concurrently. */
 public final class VerdictFinder {
@@ -83,6 +85,13 @@ public final class VerdictFinder {
   private Explanation.Builder compareResult(
       int task, AttemptResult result, Explanation.Decision decisionIfValid) {
     try {
+      Optional<String> replaced =
+          result.getSkipped() ? files.findReplacedSource(task) : Optional.empty();
+      if (replaced.isPresent()) {
+        return Explanation.newBuilder()
+            .setReason(SourceReplacements.describeReplacement(replaced.get()))
+            .setPath(replaced.get());
+      }
       return files
           .findDifference(result, files.createView(task))
           .map(

@@ -15,6 +15,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** The dyndep files that the build directory holds at one time, up to date or not. Immutable. */
 public final class DyndepFiles {
@@ -23,10 +24,43 @@ public final class DyndepFiles {
   private final Map<String, String> edgesByImplicitOutput = new HashMap<>();
 
   public DyndepFiles(BuildGraph graph) {
+    this(graph, Map.of());
+  }
+
+  /** {@code newFiles} have the content of those dyndep files that are about to be replaced. */
+  public DyndepFiles(BuildGraph graph, Map<String, Path> newFiles) {
     this.graph = graph;
     for (String file : graph.listDyndepFiles()) {
-      readFile(file).forEach((output, dyndeps) -> addStatement(file, output, dyndeps));
+      readFile(file, newFiles.getOrDefault(file, graph.getBuildDirectory().resolve(file)))
+          .forEach((output, dyndeps) -> addStatement(file, output, dyndeps));
     }
+  }
+
+  /** Returns {@code edge} with the inputs and outputs that its dyndep file declares. */
+  public BuildEdge completeEdge(BuildEdge edge) {
+    if (!hasStatement(edge)) {
+      return edge;
+    }
+    DyndepParser.Dyndeps statement = getStatement(edge);
+    return new BuildEdge(
+        edge.index(),
+        edge.statement(),
+        Stream.concat(edge.outputs().stream(), statement.implicitOutputs().stream()).toList(),
+        Stream.concat(edge.inputs().stream(), statement.implicitInputs().stream()).toList(),
+        edge.orderOnlyInputs(),
+        edge.validations(),
+        edge.dyndep());
+  }
+
+  public boolean isImplicitOutput(String path) {
+    return edgesByImplicitOutput.containsKey(path);
+  }
+
+  boolean hasImplicitOutputAmong(BuildEdge edge, List<String> absolutePaths) {
+    return hasStatement(edge)
+        && absolutePaths.stream()
+            .map(graph::unifyPath)
+            .anyMatch(getStatement(edge).implicitOutputs()::contains);
   }
 
   /** Returns the names of the edges that produce the implicit inputs of {@code edge}. */
@@ -94,10 +128,10 @@ public final class DyndepFiles {
             });
   }
 
-  private Map<String, DyndepParser.Dyndeps> readFile(String path) {
+  private Map<String, DyndepParser.Dyndeps> readFile(String path, Path content) {
     Path buildDirectory = graph.getBuildDirectory();
     try {
-      String text = new String(Files.readAllBytes(buildDirectory.resolve(path)), UTF_8);
+      String text = new String(Files.readAllBytes(content), UTF_8);
       return DyndepParser.parseDyndeps(buildDirectory.toString(), path, text);
     } catch (IOException | InvalidWorkflowException _) {
       // The build writes the file. If it is malformed then, the tasks that need it fail.

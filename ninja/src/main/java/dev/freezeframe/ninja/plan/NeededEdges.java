@@ -55,9 +55,6 @@ public final class NeededEdges {
   /** Paths whose consumers execute in every build, as they do with Ninja. */
   private final Set<String> alwaysDirtyPaths = new HashSet<>();
 
-  /** Outputs that Ninja would remake because an edge that writes among the sources has changed. */
-  private final Set<String> reextractedPaths = new HashSet<>();
-
   public NeededEdges(
       BuildGraph graph,
       BuildHistory history,
@@ -78,7 +75,6 @@ public final class NeededEdges {
       edges.clear();
       verdictsByEdge.clear();
       alwaysDirtyPaths.clear();
-      reextractedPaths.clear();
       EdgeSorter sorter = new EdgeSorter(graph, this::discoverInputs, this::addEdge);
       for (List<String> pending = targets; !pending.isEmpty(); pending = listPossibleProducers()) {
         sorter.addTargets(pending);
@@ -219,23 +215,6 @@ public final class NeededEdges {
       checkSourcesExist(edge, dyndepFiles.listOrdinaryInputs(edge));
     }
     alwaysDirtyPaths.addAll(listAlwaysDirtyOutputs(edge));
-    if ((followsReextraction(edge) || isChangedSourceWriter(edge)) && !edge.hasRestat()) {
-      reextractedPaths.addAll(edge.outputs());
-    }
-  }
-
-  private boolean followsReextraction(BuildEdge edge) {
-    return !reextractedPaths.isEmpty()
-        && edge.inputs().stream().anyMatch(reextractedPaths::contains);
-  }
-
-  private boolean isChangedSourceWriter(BuildEdge edge) {
-    return hasCommand(edge)
-        && history
-            .findRecord(edge.getName())
-            .filter(record -> record.getSourceTreeOutputsCount() > 0)
-            .filter(record -> !record.getRecipeHash().equals(recipes.getHash(edge)))
-            .isPresent();
   }
 
   private Verdict judgeResult(BuildEdge edge, boolean hasValidAncestors) {
@@ -252,9 +231,8 @@ public final class NeededEdges {
     if (!record.get().getRecipeHash().equals(recipes.getHash(edge))) {
       return new Verdict.Dirty("its command, declared files, environment or labels have changed");
     }
-    // It does not observe those files, and the ancestor's output may keep its time.
-    if (record.get().getSourceTreeOutputsCount() > 0 && followsReextraction(edge)) {
-      return new Verdict.Dirty("a changed ancestor may replace its files among the sources");
+    if (dyndepFiles.hasImplicitOutputAmong(edge, record.get().getSourceTreeOutputsList())) {
+      return new Verdict.Dirty("its record lacks an output that its dyndep file declares");
     }
     if (hasCurrentDyndep(edge) && !dyndepFiles.hasStatement(edge)) {
       return new Verdict.Dirty("its dyndep file is missing, is malformed or does not mention it");

@@ -126,6 +126,12 @@ public final class PlanBuilder {
           task.getPreviousResultBuilder().setObservations(observations);
       case NeededEdges.Verdict.Dirty(String reason) -> task.setExecutionReason(reason);
     }
+    if (task.hasPreviousResult() && !prerequisites.dependencies().isEmpty()) {
+      history
+          .findRecord(edge.getName())
+          .map(EdgeRecord::getSourceTreeOutputsList)
+          .ifPresent(task.getPreviousResultBuilder()::addAllSourceTreeOutputs);
+    }
     String pool = task.getRequirements().getPool();
     if (!pool.isEmpty()) {
       plan.getSettingsBuilder().putPoolDepths(pool, graph.getPoolDepth(pool));

@@ -23,15 +23,27 @@ public final class RecipeHashes {
     return hashesByEdge.computeIfAbsent(edge.index(), _ -> computeHash(edge));
   }
 
+  /** Identifies the part of the recipe whose change makes {@code ninja} run {@code edge}. */
+  public static long computeCommandHash(BuildEdge edge) {
+    return Digests.computeDigest(ByteString.copyFromUtf8(formatCommand(edge)))
+        .getSha256()
+        .asReadOnlyByteBuffer()
+        .getLong();
+  }
+
   /** As in Ninja, the command of a generator may change. */
-  private ByteString computeHash(BuildEdge edge) {
+  private static String formatCommand(BuildEdge edge) {
     NinjaEdge statement = edge.statement();
-    boolean isGenerator = !statement.expandVariable("generator").isEmpty();
+    return statement.expandVariable("generator").isEmpty()
+        ? statement.getCommand() + "\0\0" + statement.expandVariable("rspfile_content")
+        : "\0\0";
+  }
+
+  private ByteString computeHash(BuildEdge edge) {
     String text =
         String.join(
             "\0\0",
-            isGenerator ? "" : statement.getCommand(),
-            isGenerator ? "" : statement.expandVariable("rspfile_content"),
+            formatCommand(edge),
             optionText,
             String.join("\0", edge.inputs()),
             String.join("\0", edge.outputs()));

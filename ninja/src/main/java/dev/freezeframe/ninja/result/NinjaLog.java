@@ -9,8 +9,11 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.time.Duration;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -21,8 +24,12 @@ import java.util.stream.Stream;
  */
 public record NinjaLog(BuildGraph graph) {
   private static final int FIELD_COUNT = 5;
+  private static final int START_FIELD = 0;
+  private static final int END_FIELD = 1;
   private static final int OUTPUT_FIELD = 3;
   private static final int HASH_FIELD = 4;
+  private static final String INVALID_HASH = "0";
+  private static final String TIME_PATTERN = "\\d{1,10}";
 
   /** Returns whether a task, such as a nested {@code ninja}, has written the log itself. */
   public boolean isOutputOf(List<StagedResult> results) {
@@ -30,6 +37,28 @@ public record NinjaLog(BuildGraph graph) {
     return results.stream()
         .flatMap(staged -> staged.result().getOutputsList().stream())
         .anyMatch(output -> output.getPath().equals(path));
+  }
+
+  /** Returns how long the commands took, by the outputs that {@code ninja} was last to build. */
+  Map<String, Duration> readDurations() throws IOException {
+    Map<String, Duration> durations = new HashMap<>();
+    if (Files.isRegularFile(graph.getLogFile())) {
+      for (String line :
+          new String(Files.readAllBytes(graph.getLogFile()), UTF_8).split("\n", -1)) {
+        String[] fields = line.split("\t", -1);
+        if (fields.length == FIELD_COUNT
+            && fields[START_FIELD].matches(TIME_PATTERN)
+            && fields[END_FIELD].matches(TIME_PATTERN)
+            && !fields[OUTPUT_FIELD].isEmpty()
+            && !fields[HASH_FIELD].equals(INVALID_HASH)) {
+          durations.put(
+              graph.unifyPath(fields[OUTPUT_FIELD]),
+              Duration.ofMillis(
+                  Long.parseLong(fields[END_FIELD]) - Long.parseLong(fields[START_FIELD])));
+        }
+      }
+    }
+    return durations;
   }
 
   /** Makes {@code ninja} build again what {@code results} replace, which no longer is its own. */
@@ -72,7 +101,7 @@ public record NinjaLog(BuildGraph graph) {
     }
     String output = new String(fields[OUTPUT_FIELD].getBytes(ISO_8859_1), UTF_8);
     if (paths.contains(graph.unifyPath(output))) {
-      fields[HASH_FIELD] = "0";
+      fields[HASH_FIELD] = INVALID_HASH;
     }
     return String.join("\t", fields);
   }

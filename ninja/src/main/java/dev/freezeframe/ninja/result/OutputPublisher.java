@@ -4,9 +4,7 @@ import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
 
 import dev.freezeframe.files.FileMetadata;
 import dev.freezeframe.files.FileStatus;
-import dev.freezeframe.files.FileTrees;
 import dev.freezeframe.files.InvalidTreeException;
-import dev.freezeframe.ninja.state.BuildHistory;
 import dev.freezeframe.ninja.state.FileDigests;
 import dev.freezeframe.protocol.BuildWorkspace;
 import dev.freezeframe.protocol.Digest;
@@ -20,6 +18,7 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Comparator;
 import java.util.Deque;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -49,6 +48,7 @@ public final class OutputPublisher {
   private final Set<String> execDependentPaths = new TreeSet<>();
   private final Set<String> unorderedPaths = new TreeSet<>();
   private final Set<String> changedOverrides = new TreeSet<>();
+  private final Map<String, SourceGuard.Objection> objections = new HashMap<>();
   private boolean trustsFileDigests;
 
   /**
@@ -83,11 +83,21 @@ public final class OutputPublisher {
 
   /** Writes nothing. Call it once, with each of {@code results} after its dependencies. */
   public void selectChanges(
-      List<StagedResult> results, List<FileEntry> sourceOverrides, BuildHistory history)
+      List<StagedResult> results, List<FileEntry> sourceOverrides, SourceGuard guard)
       throws IOException {
     Set<String> overriddenPaths =
         sourceOverrides.stream().map(this::resolvePath).collect(Collectors.toSet());
-    LocalChanges changes = collectChanges(results, overriddenPaths, history);
+    LocalChanges changes = collectChanges(results, overriddenPaths);
+    for (LocalChange change : changes.listChanges()) {
+      String path = change.entry().getPath();
+      FileEntry earlier =
+          published.listEarlierVersions(path).stream()
+              .findFirst()
+              .orElse(LocalChange.createDeletion(path));
+      guard
+          .findObjection(submitted.getVersion(path), change.entry(), earlier)
+          .ifPresent(objection -> objections.put(path, objection));
+    }
     // Only attempts that have been superseded since an earlier publication have changed these.
     for (String path : published.listRunPaths()) {
       if (changes.findChange(path).isEmpty() && !overriddenPaths.contains(path)) {
@@ -154,15 +164,58 @@ public final class OutputPublisher {
 
   /** Throws if an output was left out to preserve a local file. */
   public void checkConflicts() throws IOException {
-    if (hasConflicts()) {
-      throw new IOException(
-          "the build changed files that were also changed on this machine meanwhile, or were not uploaded, and the local versions were kept: "
-              + formatPaths(conflicts));
+    Set<String> changedPaths = new TreeSet<>(conflicts);
+    changedPaths.removeAll(objections.keySet());
+    Set<String> repatchedPaths = listConflicts(SourceGuard.Objection.REPEATED_PATCH);
+    Set<String> editedPaths = listConflicts(SourceGuard.Objection.DISCARDED_EDIT);
+    Set<String> revertedPaths = listRevertedPaths();
+    List<String> messages = new ArrayList<>();
+    addMessage(
+        messages,
+        changedPaths,
+        "the build changed files that were also changed on this machine meanwhile, or were not uploaded, and the local versions were kept: %s. Their edges run again in the next build");
+    addMessage(
+        messages,
+        editedPaths,
+        "edges that ninja would not have run have new versions of edited sources, and the edits were kept: %s. Move these files away to get the new versions");
+    addMessage(
+        messages,
+        revertedPaths,
+        "edges that ninja would not have run have undone edits of sources, and the edits were kept: %s. Build again to use them");
+    addMessage(
+        messages,
+        repatchedPaths,
+        "edges that ninja would not have run have patched sources a second time, and the local versions were kept: %s. The next build first runs the edges that create them. If those keep existing files, delete these");
+    if (!messages.isEmpty()) {
+      throw new IOException(String.join("; ", messages));
     }
   }
 
-  private LocalChanges collectChanges(
-      List<StagedResult> results, Set<String> overriddenPaths, BuildHistory history)
+  /** Returns the edited files that are kept, and of which the run has no new version. */
+  public Set<String> listRevertedPaths() {
+    return listConflicts(SourceGuard.Objection.REVERTED_EDIT);
+  }
+
+  /** Returns the paths whose new versions have been left out. */
+  Set<String> listStalePaths() {
+    Set<String> paths = new TreeSet<>(conflicts);
+    paths.removeAll(listRevertedPaths());
+    return paths;
+  }
+
+  Set<String> listConflicts(SourceGuard.Objection objection) {
+    return conflicts.stream()
+        .filter(path -> objections.get(path) == objection)
+        .collect(Collectors.toCollection(TreeSet::new));
+  }
+
+  private static void addMessage(List<String> messages, Set<String> paths, String template) {
+    if (!paths.isEmpty()) {
+      messages.add(template.formatted(formatPaths(paths)));
+    }
+  }
+
+  private LocalChanges collectChanges(List<StagedResult> results, Set<String> overriddenPaths)
       throws IOException {
     LocalChanges changes = new LocalChanges();
     // The tasks in whose sandboxes exec has run, and their descendants.
@@ -194,8 +247,6 @@ public final class OutputPublisher {
         }
         if (overriddenPaths.contains(path)) {
           changedOverrides.add(path);
-        } else if (revertsUnexpectedly(output, result, history)) {
-          conflicts.add(path);
         } else if (dependsOnExec && mayChangeSource(output)) {
           execDependentPaths.add(path);
         } else if (result.getFailed()
@@ -218,29 +269,6 @@ public final class OutputPublisher {
       }
     }
     return changes;
-  }
-
-  /**
-   * An edge that has read a file before unpacking over it does not count as its creator, so an edit
-   * of that file reruns the edge. Ninja would do that only if an output is missing, as for an
-   * install.
-   */
-  private boolean revertsUnexpectedly(FileEntry output, EdgeResult result, BuildHistory history)
-      throws IOException {
-    String path = resolvePath(output);
-    return !Path.of(path).startsWith(buildDirectory)
-        && !isDeclared(path)
-        && SourceTreeOutputs.isOlderVersion(output, submitted.getVersion(path))
-        && published.listEarlierVersions(path).stream()
-            .anyMatch(version -> version.getFile().equals(output.getFile()))
-        && history
-            .findRecord(result.getTaskName())
-            .filter(record -> record.getMissingOutputsCount() == 0)
-            .filter(
-                record ->
-                    record.getSourceTreeOutputsList().stream()
-                        .noneMatch(created -> FileTrees.isWithin(path, created)))
-            .isPresent();
   }
 
   private boolean isDeclared(String path) {
@@ -324,7 +352,10 @@ public final class OutputPublisher {
   private List<FileEntry> listReplaceableVersions(LocalChange change) throws IOException {
     String path = change.entry().getPath();
     FileEntry original = submitted.getVersion(path);
-    List<FileEntry> versions = new ArrayList<>(List.of(original, change.entry()));
+    List<FileEntry> versions = new ArrayList<>(List.of(change.entry()));
+    if (!objections.containsKey(path)) {
+      versions.add(original);
+    }
     versions.addAll(published.listRunVersions(path));
     boolean isInBuildDirectory = change.getFile().startsWith(buildDirectory);
     boolean isDeclared = isDeclared(path);
@@ -338,7 +369,9 @@ public final class OutputPublisher {
       // case the task may have meant to append to it.
       versions.addAll(published.listEarlierVersions(path));
     }
-    if (trustsFileDigests && (isDeclared || isInBuildDirectory || original.hasFile())) {
+    if (trustsFileDigests
+        && !objections.containsKey(path)
+        && (isDeclared || isInBuildDirectory || original.hasFile())) {
       for (Digest digest : digests.findDigest(change.getFile()).stream().toList()) {
         FileEntry.Builder file = FileEntry.newBuilder().setFile(digest);
         versions.addAll(List.of(file.build(), file.setExecutable(true).build()));

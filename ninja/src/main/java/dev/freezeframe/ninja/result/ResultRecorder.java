@@ -9,11 +9,14 @@ import dev.freezeframe.action.FileView;
 import dev.freezeframe.action.LocalFileView;
 import dev.freezeframe.action.Observations;
 import dev.freezeframe.action.PathResolver;
+import dev.freezeframe.action.SourceReplacements;
 import dev.freezeframe.action.TreeView;
 import dev.freezeframe.files.Digests;
 import dev.freezeframe.files.ScannedBlobs;
 import dev.freezeframe.ninja.manifest.BuildEdge;
 import dev.freezeframe.ninja.manifest.BuildGraph;
+import dev.freezeframe.ninja.plan.DyndepFiles;
+import dev.freezeframe.ninja.plan.RecipeHashes;
 import dev.freezeframe.ninja.scan.BuildView;
 import dev.freezeframe.ninja.state.AncestryHashes;
 import dev.freezeframe.ninja.state.BuildHistory;
@@ -30,15 +33,19 @@ import java.nio.file.Path;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableSet;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
@@ -63,13 +70,26 @@ public final class ResultRecorder {
 
   private final BuildGraph graph;
   private final BuildHistory history;
+  private final DyndepFiles dyndepFiles;
   private final FinalFiles files;
+  private final Set<String> revertedPaths;
   private final HistoryCheck check;
   private final Map<Observation, Boolean> changesByObservation = new ConcurrentHashMap<>();
   private final Map<String, List<Observation>> declaredObservations = new ConcurrentHashMap<>();
   private final Map<String, List<String>> rewrittenPathsByEdge = new ConcurrentHashMap<>();
 
-  public ResultRecorder(BuildGraph graph, BuildHistory history, FinalFiles files) {
+  /**
+   * @param revertedPaths the edited files that stay in place of the version that their writers have
+   *     written once more
+   */
+  public ResultRecorder(
+      BuildGraph graph,
+      DyndepFiles dyndepFiles,
+      BuildHistory history,
+      FinalFiles files,
+      Set<String> revertedPaths) {
+    this.dyndepFiles = dyndepFiles;
+    this.revertedPaths = revertedPaths;
     this.graph = graph;
     this.history = history;
     this.files = files;
@@ -95,88 +115,98 @@ public final class ResultRecorder {
                 throw new UncheckedIOException(e);
               }
             });
-    SourceCreators creators =
-        new SourceCreators(
-            graph,
-            name ->
-                Optional.ofNullable(records.get(name))
-                    .map(BuildHistory.NewRecord::record)
-                    .or(() -> history.findRecord(name)));
-    addPatchedSources(records, results, creators);
-    addTreeCreators(records, results, creators);
+    addPatchedSources(records, results);
+    invalidateReplacedSources(records, results);
     addAncestryHashes(records);
     return records;
   }
 
+  private Optional<EdgeRecord> findRecord(
+      Map<String, BuildHistory.NewRecord> records, String name) {
+    return Optional.ofNullable(records.get(name))
+        .map(BuildHistory.NewRecord::record)
+        .or(() -> history.findRecord(name));
+  }
+
   /** A file that an ancestor has created among the sources stays editable after a patch. */
   private void addPatchedSources(
-      Map<String, BuildHistory.NewRecord> records,
-      List<StagedResult> results,
-      SourceCreators creators)
-      throws IOException {
+      Map<String, BuildHistory.NewRecord> records, List<StagedResult> results) throws IOException {
+    SourceCreators creators = new SourceCreators(graph, name -> findRecord(records, name));
     for (StagedResult staged : results) {
       String name = staged.result().getTaskName();
       List<String> rewrittenPaths = rewrittenPathsByEdge.getOrDefault(name, List.of());
       if (rewrittenPaths.isEmpty()) {
         continue;
       }
-      BuildEdge edge = graph.findProducer(name).orElseThrow();
+      // A creator that has found its files in place no longer lists them.
+      Set<String> earlierPaths =
+          new HashSet<>(history.findRecord(name).orElse(EdgeRecord.getDefaultInstance()).getPatchedSourcesList());
       List<String> patchedPaths =
           rewrittenPaths.stream()
-              .filter(
-                  path ->
-                      creators.listCreatingAncestors(edge, path).stream()
-                          .anyMatch(this::isInBuildDirectory))
+              .filter(path -> earlierPaths.contains(path) || !creators.listCreatingAncestors(name, path).isEmpty())
               .toList();
       if (!patchedPaths.isEmpty()) {
-        records.put(name, recordExecution(edge, staged, patchedPaths));
+        records.put(
+            name, recordExecution(graph.findProducer(name).orElseThrow(), staged, patchedPaths));
       }
     }
-  }
-
-  /** An output elsewhere is usually extracted too, so its time does not show an execution. */
-  private boolean isInBuildDirectory(String output) {
-    Path directory = graph.getBuildDirectory();
-    return directory.resolve(output).normalize().startsWith(directory);
   }
 
   /**
-   * An edge does not observe its {@link SourceTreeOutputs}. If an ancestor creates them or their
-   * directory, it observes when that one has executed, which may have replaced them.
+   * An edge does not observe its {@link SourceTreeOutputs}. If an ancestor has replaced one, and
+   * the edge has not succeeded in this run, it must execute in a later one.
    */
-  private void addTreeCreators(
-      Map<String, BuildHistory.NewRecord> records,
-      List<StagedResult> results,
-      SourceCreators sourceCreators)
-      throws IOException {
+  private void invalidateReplacedSources(
+      Map<String, BuildHistory.NewRecord> records, List<StagedResult> results) throws IOException {
+    Set<String> succeeded =
+        results.stream()
+            .map(StagedResult::result)
+            .filter(result -> !result.getSkipped() && !result.getFailed())
+            .map(EdgeResult::getTaskName)
+            .collect(Collectors.toSet());
+    SourceCreators creators =
+        new SourceCreators(
+            graph, name -> succeeded.contains(name) ? Optional.empty() : findRecord(records, name));
+    NavigableSet<String> paths = new TreeSet<>(creators.getPaths());
+    if (paths.isEmpty()) {
+      return;
+    }
+    Map<String, Set<String>> replacedPathsByEdge = new HashMap<>();
     for (StagedResult staged : results) {
-      String name = staged.result().getTaskName();
-      BuildHistory.NewRecord added = records.get(name);
-      if (added == null || staged.result().getSkipped()) {
-        continue;
-      }
-      Set<String> creators = new TreeSet<>();
-      for (String path : added.record().getSourceTreeOutputsList()) {
-        creators.addAll(
-            sourceCreators.listCreatingAncestors(graph.findProducer(name).orElseThrow(), path));
-      }
-      if (!creators.isEmpty()) {
-        List<Observation> observations = new ArrayList<>(added.observations());
-        for (String creator : creators) {
-          String stamp = observeDeclaredPath(creator).getLast().getPath();
-          observations.add(
-              Observations.observePath(files.getView(), stamp, Observation.Kind.TIMESTAMP));
-          // An extracted or copied output can keep its time. With restat, Ninja then stops too.
-          BuildEdge creatorEdge = graph.findProducer(creator).orElseThrow();
-          if (!creatorEdge.hasRestat()) {
-            for (String input : creatorEdge.inputs()) {
-              observations.addAll(observeDeclaredPath(input));
-            }
-          }
+      for (FileEntry output : files.listOutputs(staged)) {
+        for (String path :
+            SourceReplacements.listReplacedPaths(paths, output, files.getSubmittedView().roots())) {
+          creators.listCreators(path).stream()
+              .filter(name -> creators.isAncestor(staged.result().getTaskName(), name))
+              .forEach(
+                  name ->
+                      replacedPathsByEdge.computeIfAbsent(name, _ -> new TreeSet<>()).add(path));
         }
-        records.put(name, new BuildHistory.NewRecord(added.record(), observations));
       }
     }
+    replacedPathsByEdge.forEach(
+        (name, replaced) -> {
+          EdgeRecord record = findRecord(records, name).orElseThrow();
+          // A record keeps the observations of its last stored execution.
+          EdgeRecord.Builder changed =
+              (record.hasObservations() ? record : history.findRecord(name).orElse(record))
+                  .toBuilder();
+          // These files no longer have its patch, so it may apply that again.
+          Set<String> unpatched = new HashSet<>(record.getPatchedSourcesList());
+          unpatched.retainAll(replaced);
+          changed
+              .setExecutionReason(
+                  SourceReplacements.describeReplacement(replaced.iterator().next()))
+              .clearPatchedSources()
+              .addAllPatchedSources(omitPaths(record.getPatchedSourcesList(), unpatched))
+              .clearSourceTreeOutputs()
+              .addAllSourceTreeOutputs(omitPaths(record.getSourceTreeOutputsList(), unpatched));
+          records.put(name, new BuildHistory.NewRecord(changed.build(), List.of()));
+        });
+  }
+
+  private static List<String> omitPaths(List<String> paths, Set<String> omitted) {
+    return paths.stream().filter(path -> !omitted.contains(path)).toList();
   }
 
   private void addAncestryHashes(Map<String, BuildHistory.NewRecord> records) throws IOException {
@@ -188,13 +218,7 @@ public final class ResultRecorder {
     if (names.isEmpty() || !isGraphOfRun()) {
       return;
     }
-    AncestryHashes hashes =
-        new AncestryHashes(
-            graph,
-            name ->
-                Optional.ofNullable(records.get(name))
-                    .map(BuildHistory.NewRecord::record)
-                    .or(() -> history.findRecord(name)));
+    AncestryHashes hashes = new AncestryHashes(graph, name -> findRecord(records, name));
     for (String name : names) {
       BuildHistory.NewRecord added = requireNonNull(records.get(name));
       ByteString hash = hashes.getHash(graph.findProducer(name).orElseThrow());
@@ -238,6 +262,7 @@ public final class ResultRecorder {
     if (!result.getFailed()) {
       record
           .setRecipeHash(result.getEdge().getRecipeHash())
+          .setCommandHash(RecipeHashes.computeCommandHash(edge))
           .setElapsedMs(result.getElapsedMs())
           .clearGeneratedInputs()
           .addAllGeneratedInputs(
@@ -253,21 +278,48 @@ public final class ResultRecorder {
     selectReads(staged.observations().orElseThrow(), outputs, ownFiles, selection);
     SourceTreeOutputs sourceOutputs =
         new SourceTreeOutputs(
-            edge,
+            dyndepFiles.completeEdge(edge),
             staged.depfileInputs(),
             graph.getBuildDirectory(),
             files.getSubmittedView().roots(),
             outputs,
             staged.observations().orElseThrow(),
-            Stream.concat(record.getSourceTreeOutputsList().stream(), patchedPaths.stream())
+            Stream.concat(
+                    omitPaths(
+                        record.getSourceTreeOutputsList(),
+                        Set.copyOf(record.getPatchedSourcesList()))
+                        .stream(),
+                    patchedPaths.stream())
                 .toList());
     rewrittenPathsByEdge.put(edge.getName(), sourceOutputs.listRewrittenPaths());
     record.clearSourceTreeOutputs().addAllSourceTreeOutputs(sourceOutputs.listPaths());
+    record.clearPatchedSources().addAllPatchedSources(patchedPaths);
+    observeRevertedPaths(outputs, selection);
     selection.outputs().removeIf(sourceOutputs::isEditable);
     selection.reads().removeIf(sourceOutputs::isEditable);
     selection.substitutes().keySet().removeIf(sourceOutputs::isEditable);
     selectDeclaredPaths(edge, ownFiles, selection);
     return finishRecord(edge, record, selection);
+  }
+
+  /**
+   * An execution for the edited version has nothing to write, so none is needed until it changes.
+   */
+  private void observeRevertedPaths(List<FileEntry> outputs, Selection selection)
+      throws IOException {
+    for (FileEntry output : outputs) {
+      if (revertedPaths.contains(output.getPath())) {
+        Predicate<Observation> isReverted = found -> found.getPath().equals(output.getPath());
+        selection.outputs().removeIf(isReverted);
+        selection.reads().removeIf(isReverted);
+        selection.substitutes().keySet().removeIf(isReverted);
+        selection
+            .outputs()
+            .add(
+                Observations.observePath(
+                    files.getSubmittedView(), output.getPath(), Observation.Kind.ENTRY));
+      }
+    }
   }
 
   private void selectReads(

@@ -35,19 +35,21 @@ final class SourceCreators {
     }
   }
 
-  /**
-   * Returns the ancestors of {@code edge} that create {@code path} or a directory above it.
-   * Order-only inputs do not count, because with Ninja their producers never make the edge
-   * outdated.
-   */
-  Set<String> listCreatingAncestors(BuildEdge edge, String path) {
+  Set<String> getPaths() {
+    return creatorsByPath.keySet();
+  }
+
+  /** Returns the edges that have exactly {@code path}. */
+  List<String> listCreators(String path) {
+    return creatorsByPath.getOrDefault(path, List.of());
+  }
+
+  /** Returns the ancestors of {@code edge} that create {@code path} or a directory above it. */
+  Set<String> listCreatingAncestors(String edge, String path) {
     Set<String> creators = new TreeSet<>();
     for (int end = path.length(); end > 0; end = path.lastIndexOf('/', end - 1)) {
-      for (String creator : creatorsByPath.getOrDefault(path.substring(0, end), List.of())) {
-        if (!creator.equals(edge.getName())
-            && ancestorsByEdge
-                .computeIfAbsent(edge.getName(), _ -> collectAncestors(edge))
-                .contains(creator)) {
+      for (String creator : listCreators(path.substring(0, end))) {
+        if (isAncestor(creator, edge)) {
           creators.add(creator);
         }
       }
@@ -55,14 +57,19 @@ final class SourceCreators {
     return creators;
   }
 
-  private Set<String> collectAncestors(BuildEdge edge) {
+  boolean isAncestor(String ancestor, String edge) {
+    return !ancestor.equals(edge)
+        && ancestorsByEdge.computeIfAbsent(edge, this::collectAncestors).contains(ancestor);
+  }
+
+  private Set<String> collectAncestors(String edge) {
     Set<String> names = new HashSet<>();
-    Deque<String> pending = new ArrayDeque<>(edge.inputs());
+    Deque<String> pending = new ArrayDeque<>(List.of(edge));
     while (!pending.isEmpty()) {
       graph
           .findProducer(pending.remove())
           .filter(producer -> names.add(producer.getName()))
-          .ifPresent(producer -> pending.addAll(producer.inputs()));
+          .ifPresent(producer -> pending.addAll(producer.listPrerequisites()));
     }
     return names;
   }

@@ -48,10 +48,7 @@ final class SourceTreeOutputs {
       List<Observation> observations,
       Collection<String> earlierPaths)
       throws IOException {
-    boolean isInSourceBuild = false;
-    for (String marker : SOURCE_MARKERS) {
-      isInSourceBuild |= files.findEntry(buildDirectory.resolve(marker).toString()).isPresent();
-    }
+    boolean isInSourceBuild = isInSourceBuild(buildDirectory, files);
     Set<String> declaredOutputs = resolvePaths(edge.outputs(), buildDirectory);
     Set<String> earlier = new HashSet<>(earlierPaths);
     Set<String> observedFiles = null;
@@ -87,6 +84,15 @@ final class SourceTreeOutputs {
             : resolvePaths(
                 Stream.concat(edge.inputs().stream(), depfileInputs.stream()).toList(),
                 buildDirectory);
+  }
+
+  static boolean isInSourceBuild(Path buildDirectory, FileView files) throws IOException {
+    for (String marker : SOURCE_MARKERS) {
+      if (files.findEntry(buildDirectory.resolve(marker).toString()).isPresent()) {
+        return true;
+      }
+    }
+    return false;
   }
 
   /** Such an output was unpacked or copied over {@code found}, and not computed from it. */

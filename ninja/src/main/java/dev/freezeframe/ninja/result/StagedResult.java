@@ -10,8 +10,11 @@ import dev.freezeframe.protocol.FileEntry;
 import dev.freezeframe.protocol.Observation;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 
 /**
  * The result of one task, whose files have been downloaded to a staging directory.
@@ -69,6 +72,18 @@ public record StagedResult(
     return result.getOverridden()
         ? Optional.of("a restart changed its last execution")
         : Optional.empty();
+  }
+
+  /** Returns the staged regular files of those of {@code paths} that the task has written. */
+  public Map<String, Path> findOutputFiles(Set<String> paths) {
+    Map<String, Path> files = new HashMap<>();
+    for (int index = 0; index < result.getOutputsCount(); index++) {
+      FileEntry output = result.getOutputs(index);
+      if (output.hasFile() && paths.contains(output.getPath())) {
+        files.put(output.getPath(), getOutputFile(index));
+      }
+    }
+    return files;
   }
 
   Path getOutputFile(int outputIndex) {

@@ -15,11 +15,13 @@ import dev.freezeframe.ninja.BuildOptions;
 import dev.freezeframe.ninja.manifest.BuildEdge;
 import dev.freezeframe.ninja.manifest.BuildGraph;
 import dev.freezeframe.ninja.plan.DyndepFiles;
+import dev.freezeframe.ninja.result.ConflictRecords;
 import dev.freezeframe.ninja.result.FinalFiles;
 import dev.freezeframe.ninja.result.HostDigestPrefetcher;
 import dev.freezeframe.ninja.result.NinjaLog;
 import dev.freezeframe.ninja.result.OutputPublisher;
 import dev.freezeframe.ninja.result.ResultRecorder;
+import dev.freezeframe.ninja.result.SourceGuard;
 import dev.freezeframe.ninja.result.StagedResult;
 import dev.freezeframe.ninja.result.SubmittedFiles;
 import dev.freezeframe.ninja.scan.BuildView;
@@ -38,8 +40,10 @@ import dev.freezeframe.workflow.InvalidWorkflowException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
@@ -416,8 +420,20 @@ public final class NinjaBuild {
     if (submission.getPublicationTimeNs() != 0) {
       publisher.assumeEarlierPublication();
     }
-    publisher.selectChanges(downloader.listResults(), downloader.getSourceOverrides(), history);
+    List<StagedResult> results = downloader.listResults();
+    publisher.selectChanges(
+        results,
+        downloader.getSourceOverrides(),
+        new SourceGuard(graph, readFinalDyndepFiles(results), history, view, results));
     return publisher;
+  }
+
+  /** Call it before {@code results} are published, which moves their files. */
+  private DyndepFiles readFinalDyndepFiles(List<StagedResult> results) {
+    Set<String> paths = Set.copyOf(graph.listDyndepFiles());
+    Map<String, Path> stagedFiles = new HashMap<>();
+    results.forEach(staged -> stagedFiles.putAll(staged.findOutputFiles(paths)));
+    return new DyndepFiles(graph, stagedFiles);
   }
 
   private void publishResults(
@@ -428,13 +444,15 @@ public final class NinjaBuild {
       throws IOException {
     List<StagedResult> results = downloader.listResults();
     List<FileEntry> sourceOverrides = downloader.getSourceOverrides();
+    DyndepFiles dyndepFiles = readFinalDyndepFiles(results);
+    Set<String> revertedPaths = publisher.listRevertedPaths();
     // The recording reads no file of the source and build directories.
     try (BackgroundTask<ByteString> historyState =
         new BackgroundTask<>(
             "result-recorder",
             () -> {
               awaitHostDigests.run();
-              recordResults(results, sourceOverrides, submittedFiles);
+              recordResults(results, sourceOverrides, submittedFiles, dyndepFiles, revertedPaths);
               return history.serializeState();
             })) {
       publishFiles(publisher, results, sourceOverrides);
@@ -442,6 +460,10 @@ public final class NinjaBuild {
       // The next call serializes only the digests that the recording has added.
       var _ = digests.serializeState();
       ByteString serializedHistory = historyState.awaitValue();
+      if (publisher.hasConflicts()) {
+        ConflictRecords.invalidateWriters(graph, history, results, publisher);
+        serializedHistory = history.serializeState();
+      }
       submission =
           submission.toBuilder().clearPending().setPublicationTimeNs(publicationTimeNanos).build();
       try (BackgroundTask<Optional<BuildSummary>> summary =
@@ -479,7 +501,11 @@ public final class NinjaBuild {
   }
 
   private void recordResults(
-      List<StagedResult> results, List<FileEntry> sourceOverrides, TreeView submittedFiles)
+      List<StagedResult> results,
+      List<FileEntry> sourceOverrides,
+      TreeView submittedFiles,
+      DyndepFiles dyndepFiles,
+      Set<String> revertedPaths)
       throws IOException {
     // The state of version 1 lacks the listings, and its runs have no observations.
     if (submission.getDirectoryBlobsCount() == 0) {
@@ -491,7 +517,7 @@ public final class NinjaBuild {
             new BuildView(submittedFiles, new LocalFileView(digests)),
             sourceOverrides,
             results);
-    ResultRecorder recorder = new ResultRecorder(graph, history, files);
+    ResultRecorder recorder = new ResultRecorder(graph, dyndepFiles, history, files, revertedPaths);
     history.updateRecords(recorder.createRecords(results), graph);
   }
 

@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.freezeframe.api.run.OnFailure;
 import dev.freezeframe.api.run.SubmitOptions;
-import dev.freezeframe.fixture.KnownIssue;
 import dev.freezeframe.fixture.Polling;
 import dev.freezeframe.fixture.TestCluster;
 import dev.freezeframe.fixture.TestRun;
@@ -209,7 +208,6 @@ class NinjaRecordsIT {
   }
 
   @Test
-  @KnownIssue("edit-overwritten-by-edge-that-reads-and-extracts")
   void editSurvivesAnEdgeThatReadsAFileAndExtractsOverItWithANewTime() throws IOException {
     project.writeFile("library/source", "original");
     project.runScript("tar -cf library.tar library");
@@ -298,7 +296,6 @@ class NinjaRecordsIT {
   }
 
   @Test
-  @KnownIssue("edit-destroyed-behind-restat-edge")
   void unchangedRestatOutputRepeatsNoCopyOverAnEdit() throws IOException {
     project.writeFile("version", "1");
     project.writeManifest(
@@ -321,7 +318,6 @@ class NinjaRecordsIT {
   }
 
   @Test
-  @KnownIssue("order-only-patch-repeated-after-edit")
   void editRepeatsNoPatchThatHasAnOrderOnlyDependency() throws IOException {
     project.writeManifest(
         """
@@ -389,7 +385,6 @@ class NinjaRecordsIT {
     "cat ../source >> ../dist/app, 12",
     "test -e ../dist/app; cat ../source > ../dist/app, 2"
   })
-  @KnownIssue("conflicting-output-stays-stale")
   void buildAfterAConflictDoesNotSucceedWithAStaleFile(String command, String expectedContent)
       throws IOException {
     project.runScript("rm -rf .git");

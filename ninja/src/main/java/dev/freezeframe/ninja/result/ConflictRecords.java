@@ -1,0 +1,53 @@
+package dev.freezeframe.ninja.result;
+
+import dev.freezeframe.ninja.manifest.BuildGraph;
+import dev.freezeframe.ninja.state.BuildHistory;
+import dev.freezeframe.protocol.FileEntry;
+import java.io.IOException;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/** An edge is not up to date while the new version of one of its files has been left out. */
+public final class ConflictRecords {
+  private ConflictRecords() {}
+
+  /** Call it when {@code results} have been recorded and published. */
+  public static void invalidateWriters(
+      BuildGraph graph, BuildHistory history, List<StagedResult> results, OutputPublisher publisher)
+      throws IOException {
+    Set<String> stalePaths = publisher.listStalePaths();
+    Set<String> repatchedPaths = publisher.listConflicts(SourceGuard.Objection.REPEATED_PATCH);
+    SourceCreators creators = new SourceCreators(graph, history::findRecord);
+    Map<String, String> pathsByEdge = new HashMap<>();
+    for (StagedResult staged : results) {
+      String name = staged.result().getTaskName();
+      for (FileEntry output : staged.result().getOutputsList()) {
+        String path = graph.getBuildDirectory().resolve(output.getPath()).normalize().toString();
+        if (stalePaths.contains(path)) {
+          pathsByEdge.putIfAbsent(name, path);
+        }
+        if (repatchedPaths.contains(path)) {
+          // They write the version to which the patch applies.
+          creators
+              .listCreatingAncestors(name, path)
+              .forEach(creator -> pathsByEdge.putIfAbsent(creator, path));
+        }
+      }
+    }
+    Map<String, BuildHistory.NewRecord> records = new HashMap<>();
+    pathsByEdge.forEach(
+        (name, path) ->
+            history
+                .findRecord(name)
+                .map(
+                    record ->
+                        record.toBuilder()
+                            .setExecutionReason("the last build could not write " + path)
+                            .build())
+                .ifPresent(
+                    record -> records.put(name, new BuildHistory.NewRecord(record, List.of()))));
+    history.updateRecords(records, graph);
+  }
+}

@@ -1,0 +1,113 @@
+package dev.freezeframe.ninja.result;
+
+import dev.freezeframe.action.FileView;
+import dev.freezeframe.action.Observations;
+import dev.freezeframe.action.PathResolver;
+import dev.freezeframe.ninja.manifest.BuildEdge;
+import dev.freezeframe.ninja.manifest.BuildGraph;
+import dev.freezeframe.ninja.plan.DyndepFiles;
+import dev.freezeframe.ninja.plan.RecipeHashes;
+import dev.freezeframe.ninja.state.BuildHistory;
+import dev.freezeframe.protocol.EdgeRecord;
+import dev.freezeframe.protocol.FileEntry;
+import dev.freezeframe.protocol.Observation;
+import java.io.IOException;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+
+/**
+ * Finds the edges of a run that {@code ninja} would have run too, because an output is missing, or
+ * the command or a declared input has changed. It omits an edge if that is not certain.
+ *
+ * @param history as it was before the run
+ */
+record DeclaredChanges(
+    BuildGraph graph, DyndepFiles dyndepFiles, BuildHistory history, FileView submitted) {
+  /** Returns task names. Each of {@code results} must follow its dependencies. */
+  Set<String> findChangedEdges(List<StagedResult> results) throws IOException {
+    Set<String> names = new HashSet<>();
+    Set<String> remadePaths = new HashSet<>();
+    for (StagedResult staged : results) {
+      String name = staged.result().getTaskName();
+      if (!graph.isGenerated(name)) {
+        // A test runs whenever it is requested.
+        names.add(name);
+      } else if (!staged.result().getSkipped()) {
+        BuildEdge edge = dyndepFiles.completeEdge(graph.findProducer(name).orElseThrow());
+        if (hasChanged(edge, staged, remadePaths)) {
+          names.add(name);
+          remadePaths.addAll(edge.hasRestat() ? listTouchedPaths(staged) : edge.outputs());
+        }
+      }
+    }
+    return names;
+  }
+
+  /** Returns what the declared {@code path} leads to in the submitted files. */
+  Optional<FileEntry> findSubmitted(String path) throws IOException {
+    String realPath = tracePath(path).getLast();
+    return submitted.covers(realPath) ? submitted.findEntry(realPath) : Optional.empty();
+  }
+
+  private boolean hasChanged(BuildEdge edge, StagedResult staged, Set<String> remadePaths)
+      throws IOException {
+    long outputTimeNanos = Long.MAX_VALUE;
+    for (String output : edge.outputs()) {
+      Optional<FileEntry> entry = findSubmitted(output);
+      if (entry.isEmpty()) {
+        return true;
+      }
+      outputTimeNanos = Math.min(outputTimeNanos, entry.get().getModifiedTimeNs());
+    }
+    EdgeRecord record = history.findRecord(edge.getName()).orElse(EdgeRecord.getDefaultInstance());
+    if (hasOtherCommand(edge, staged, record)) {
+      return true;
+    }
+    List<Observation> observations =
+        record.hasObservations() ? history.listObservations(record) : List.of();
+    Set<Observation> recorded = new HashSet<>(observations);
+    Set<String> visited = new HashSet<>();
+    Deque<String> pending = new ArrayDeque<>(edge.inputs());
+    pending.addAll(staged.depfileInputs());
+    while (!pending.isEmpty()) {
+      String input = pending.remove();
+      if (!visited.add(input)) {
+        continue;
+      }
+      Optional<BuildEdge> alias = graph.findProducer(input).filter(BuildEdge::isPhony);
+      alias.ifPresent(phony -> pending.addAll(phony.inputs()));
+      Optional<FileEntry> entry = findSubmitted(input);
+      // A newer input with the recorded content may be left from a build that skipped the edge.
+      if (remadePaths.contains(input)
+          || (entry.isEmpty()
+              ? alias.filter(phony -> phony.listPrerequisites().isEmpty()).isPresent()
+              : entry.get().getModifiedTimeNs() > outputTimeNanos
+                  && !recorded.contains(
+                      Observations.observePath(
+                          submitted, entry.get().getPath(), Observation.Kind.ENTRY)))) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private static boolean hasOtherCommand(BuildEdge edge, StagedResult staged, EdgeRecord record) {
+    return !record.getRecipeHash().isEmpty()
+        && !record.getRecipeHash().equals(staged.result().getEdge().getRecipeHash())
+        && record.getCommandHash() != RecipeHashes.computeCommandHash(edge);
+  }
+
+  private List<String> listTouchedPaths(StagedResult staged) {
+    return staged.result().getOutputsList().stream()
+        .map(output -> graph.unifyPath(output.getPath()))
+        .toList();
+  }
+
+  private List<String> tracePath(String path) throws IOException {
+    return PathResolver.tracePath(submitted, graph.getBuildDirectory().resolve(path));
+  }
+}

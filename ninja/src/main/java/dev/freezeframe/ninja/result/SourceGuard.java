@@ -1,0 +1,204 @@
+package dev.freezeframe.ninja.result;
+
+import static dev.freezeframe.action.SourceReplacements.hasSameContent;
+
+import dev.freezeframe.action.FileView;
+import dev.freezeframe.action.SourceReplacements;
+import dev.freezeframe.ninja.manifest.BuildEdge;
+import dev.freezeframe.ninja.manifest.BuildGraph;
+import dev.freezeframe.ninja.plan.DyndepFiles;
+import dev.freezeframe.ninja.state.BuildHistory;
+import dev.freezeframe.protocol.EdgeRecord;
+import dev.freezeframe.protocol.FileEntry;
+import dev.freezeframe.protocol.Observation;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Protects the undeclared files among the sources from edges that {@code ninja} would not have run,
+ * such as one whose tool has changed. Those may neither discard an edit nor repeat a patch. Not
+ * thread-safe.
+ */
+public final class SourceGuard {
+  /** Why the submitted version of a file must stay. */
+  enum Objection {
+    /** The file is edited, and the run has only written the version that the user has edited. */
+    REVERTED_EDIT,
+    /** The file is edited, and the run has a new version without the edit. */
+    DISCARDED_EDIT,
+    /** An edge has changed its own earlier patch of a file, which no ancestor had replaced. */
+    REPEATED_PATCH
+  }
+
+  /** Linux advances the clock of modification times at least this often. */
+  private static final Duration FILE_CLOCK_TICK = Duration.ofMillis(10);
+
+  /** {@code output} has an absolute path. */
+  private record Write(StagedResult staged, FileEntry output) {
+    String getWriter() {
+      return staged.result().getTaskName();
+    }
+  }
+
+  /** The paths of one edge's record, and those that its execution has observed. */
+  private record WriterPaths(Set<String> created, Set<String> patched, Set<String> observed) {}
+
+  private final BuildGraph graph;
+  private final BuildHistory history;
+  private final FileView submitted;
+  private final List<StagedResult> results;
+  private final DeclaredChanges declaredChanges;
+  private final Map<String, List<Write>> writesByPath = new HashMap<>();
+  private final Map<String, WriterPaths> pathsByWriter = new HashMap<>();
+  private @Nullable Set<String> changedEdges;
+  private @Nullable Map<String, Duration> ninjaDurations;
+
+  /** Each of {@code results} must follow its dependencies, and not be in {@code history} yet. */
+  public SourceGuard(
+      BuildGraph graph,
+      DyndepFiles dyndepFiles,
+      BuildHistory history,
+      FileView submitted,
+      List<StagedResult> results)
+      throws IOException {
+    this.graph = graph;
+    this.history = history;
+    this.submitted = submitted;
+    this.results = results;
+    this.declaredChanges = new DeclaredChanges(graph, dyndepFiles, history, submitted);
+    Path buildDirectory = graph.getBuildDirectory();
+    boolean isInSourceBuild = SourceTreeOutputs.isInSourceBuild(buildDirectory, submitted);
+    for (StagedResult staged : results) {
+      for (FileEntry output : staged.result().getOutputsList()) {
+        Path file = buildDirectory.resolve(output.getPath()).normalize();
+        String path = graph.unifyPath(output.getPath());
+        if ((isInSourceBuild || !file.startsWith(buildDirectory))
+            && !graph.isGenerated(path)
+            && !dyndepFiles.isImplicitOutput(path)) {
+          writesByPath
+              .computeIfAbsent(file.toString(), _ -> new ArrayList<>())
+              .add(new Write(staged, output.toBuilder().setPath(file.toString()).build()));
+        }
+      }
+    }
+  }
+
+  /**
+   * @param original the submitted version of the path
+   * @param change the version that the run has left
+   * @param published the version that the last of the earlier runs has written, or a deletion
+   */
+  Optional<Objection> findObjection(FileEntry original, FileEntry change, FileEntry published)
+      throws IOException {
+    List<Write> writes = writesByPath.getOrDefault(change.getPath(), List.of());
+    if (writes.isEmpty()
+        || original.getDeleted()
+        || original.hasDirectory()
+        || hasSameContent(original, change)) {
+      return Optional.empty();
+    }
+    List<Write> replacements = new ArrayList<>();
+    for (Write write : writes) {
+      if (discardsContent(write, original)) {
+        replacements.add(write);
+      }
+    }
+    if (!hasSameContent(original, published)) {
+      // A formatter has used the edit, unless its result is the same as without the edit.
+      boolean isReverted = hasSameContent(change, published);
+      List<Write> discarding =
+          replacements.isEmpty() && isReverted ? writes.subList(0, 1) : replacements;
+      if (!discarding.isEmpty()
+          && !wouldNinjaRunAny(discarding)
+          && !mayBeOutputOfOtherBuild(original, writes)) {
+        return Optional.of(isReverted ? Objection.REVERTED_EDIT : Objection.DISCARDED_EDIT);
+      }
+    }
+    if (replacements.isEmpty()) {
+      for (Write write : writes) {
+        if (getPaths(write).patched().contains(change.getPath())
+            && !wouldNinjaRunAny(List.of(write))) {
+          return Optional.of(Objection.REPEATED_PATCH);
+        }
+      }
+    }
+    return Optional.empty();
+  }
+
+  /** An edge whose reads are unknown may have discarded it. */
+  private boolean discardsContent(Write write, FileEntry original) throws IOException {
+    FileEntry output = write.output();
+    WriterPaths paths = getPaths(write);
+    String path = output.getPath();
+    return SourceReplacements.isReplacement(output, submitted)
+        && (!output.hasFile()
+            || output.getCreated()
+            || !paths.observed().contains(path)
+            || SourceTreeOutputs.isOlderVersion(output, original)
+            || (ResultRecorder.isWithinAny(path, paths.created())
+                && !paths.patched().contains(path)));
+  }
+
+  private WriterPaths getPaths(Write write) {
+    return pathsByWriter.computeIfAbsent(
+        write.getWriter(),
+        name -> {
+          EdgeRecord record = history.findRecord(name).orElse(EdgeRecord.getDefaultInstance());
+          return new WriterPaths(
+              new HashSet<>(record.getSourceTreeOutputsList()),
+              new HashSet<>(record.getPatchedSourcesList()),
+              write.staged().observations().orElse(List.of()).stream()
+                  .map(Observation::getPath)
+                  .collect(Collectors.toSet()));
+        });
+  }
+
+  private boolean wouldNinjaRunAny(List<Write> writes) throws IOException {
+    if (changedEdges == null) {
+      changedEdges = declaredChanges.findChangedEdges(results);
+    }
+    return writes.stream().map(Write::getWriter).anyMatch(changedEdges::contains);
+  }
+
+  /**
+   * If {@code ninja} has run a writer last, or its record is lost, no record has the version that
+   * it left. A file is then an edit only if it has changed after that execution.
+   */
+  private boolean mayBeOutputOfOtherBuild(FileEntry original, List<Write> writes)
+      throws IOException {
+    if (ninjaDurations == null) {
+      ninjaDurations = new NinjaLog(graph).readDurations();
+    }
+    for (Write write : writes) {
+      String name = write.getWriter();
+      Optional<BuildEdge> edge = graph.findProducer(name);
+      if (edge.isEmpty()
+          || (!ninjaDurations.containsKey(name) && history.findRecord(name).isPresent())) {
+        continue;
+      }
+      Duration duration =
+          ninjaDurations.getOrDefault(
+              name, Duration.ofMillis(write.staged().result().getElapsedMs()));
+      for (String output : edge.get().outputs()) {
+        if (declaredChanges
+            .findSubmitted(output)
+            .map(found -> original.getModifiedTimeNs() - found.getModifiedTimeNs())
+            .filter(delayNanos -> delayNanos <= duration.plus(FILE_CLOCK_TICK).toNanos())
+            .isPresent()) {
+          return true;
+        }
+      }
+    }
+    return false;
+  }
+}

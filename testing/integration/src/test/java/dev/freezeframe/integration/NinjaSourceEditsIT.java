@@ -1,0 +1,167 @@
+package dev.freezeframe.integration;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.freezeframe.fixture.TestCluster;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledIf;
+import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** An edge that {@code ninja} would not run neither discards an edit nor repeats a patch. */
+@EnabledIf("dev.freezeframe.integration.NinjaProject#areNamespacesPermitted")
+class NinjaSourceEditsIT {
+  private static final String PATCHED_SOURCE =
+      """
+      build extracted: sh ../version
+        c = mkdir -p ../library && cp ../version ../library/source && touch extracted
+      build patched: sh || extracted
+        c = sed -i s/^/$$(cat ../prefix)-/ ../library/source && touch patched
+      """;
+
+  @RegisterExtension
+  static final TestCluster cluster = new TestCluster("--coordinators", 1, "--workers", 2);
+
+  private final NinjaProject project = new NinjaProject(cluster);
+
+  @BeforeEach
+  void markProjectDirectory() throws IOException {
+    Files.createDirectory(project.directory().resolve(".git"));
+  }
+
+  @Test
+  void editIsKeptAndNamedUntilItIsMovedAway() throws IOException {
+    project.writeFile("undeclared", "1");
+    project.writeManifest("build stamp: sh\n  c = cp ../undeclared ../generated && touch stamp\n");
+    project.buildTargets();
+    Path generated = project.writeFile("generated", "edited");
+    project.writeFile("undeclared", "2");
+
+    expectConflict(generated);
+    expectConflict(generated);
+
+    assertThat(generated).hasContent("edited");
+    Files.delete(generated);
+    project.buildTargets();
+    assertThat(generated).hasContent("2");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"--rebuild", "--env=MODE=other"})
+  void optionThatRepeatsAnExtractionKeepsEditsAndAddedFiles(String option) throws IOException {
+    project.writeManifest(
+        """
+        build extracted: sh
+          c = rm -rf ../library && mkdir ../library && echo a > ../library/a && touch extracted
+        build product: sh extracted
+          c = cat ../library/* > product
+        """);
+    project.buildTargets();
+    Path edited = project.writeFile("library/a", "edited\n");
+    Path added = project.writeFile("library/b", "added\n");
+
+    assertThat(project.runNinja(option).expectExitCode(1).stderr())
+        .contains(edited.toString(), added.toString());
+
+    project.buildTargets(option.equals("--rebuild") ? "product" : option);
+    assertThat(project.resolveOutput("product")).hasContent("edited\nadded");
+  }
+
+  @Test
+  void firstBuildAfterNinjaKeepsAnEditAndReplacesOtherFiles() throws IOException {
+    NinjaProject.assumeInstalled("ninja");
+    project.writeManifest(
+        "build stamp: sh\n  c = date +%N | tee ../edited ../unedited && touch stamp\n");
+    project.runScript("ninja -C build && echo edit > edited && touch -d '1 hour' edited");
+    Path edited = project.directory().resolve("edited");
+
+    assertThat(project.runNinja().expectExitCode(1).stderr()).contains("[" + edited + "]");
+
+    assertThat(edited).hasContent("edit");
+  }
+
+  @Test
+  void changedDeclaredInputOfAnAncestorReplacesTheCopyOfAnotherBuildDirectory() throws IOException {
+    project.writeFile("source", "1");
+    project.writeManifest(
+        """
+        build object: sh ../source
+          c = cp ../source object
+        build app: sh object
+          c = cp object app && cp app ../installed
+        """);
+    project.buildTargets();
+    project.writeFile("source", "2");
+    Path installed = project.writeFile("installed", "debug");
+
+    project.buildTargets();
+
+    assertThat(installed).hasContent("2");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void orderOnlyPatchFollowsANewExtraction(boolean buildsExtractionAlone) throws IOException {
+    Path source = buildPatchedSource();
+    project.writeFile("version", "2");
+    if (buildsExtractionAlone) {
+      project.buildTargets("extracted");
+    }
+
+    project.buildTargets();
+
+    assertThat(source).hasContent("patched-2");
+    assertThat(project.buildTargets()).isEmpty();
+  }
+
+  @Test
+  void changedUndeclaredInputDoesNotApplyAPatchTwice() throws IOException {
+    Path source = buildPatchedSource();
+    project.writeFile("prefix", "other");
+
+    expectConflict(source);
+
+    assertThat(source).hasContent("patched-1");
+    project.buildTargets();
+    assertThat(source).hasContent("other-1");
+  }
+
+  @Test
+  void dyndepOutputAmongTheSourcesIsNotEditable() throws IOException {
+    project.writeFile("template", "ninja_dyndep_version = 1\nbuild object | ../module: dyndep\n");
+    project.writeManifest(
+        """
+        build object.dd: sh ../template
+          c = cp ../template object.dd
+        build object: sh || object.dd
+          c = echo compiled > ../module && touch object
+          dyndep = object.dd
+        """);
+    project.buildTargets();
+    Path module = project.writeFile("module", "of another build directory");
+
+    project.buildTargets();
+
+    assertThat(module).hasContent("compiled");
+    Files.delete(module);
+    project.buildTargets();
+    assertThat(module).hasContent("compiled");
+  }
+
+  private Path buildPatchedSource() throws IOException {
+    project.writeFile("version", "1");
+    project.writeFile("prefix", "patched");
+    project.writeManifest(PATCHED_SOURCE);
+    project.buildTargets();
+    return project.directory().resolve("library/source");
+  }
+
+  private void expectConflict(Path file) {
+    assertThat(project.runNinja().expectExitCode(1).stderr()).contains(file.toString());
+  }
+}
