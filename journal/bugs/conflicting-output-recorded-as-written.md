@@ -9,6 +9,6 @@ uploaded, since the task may have meant to append to it.
 **Fix.** It does so if the worker has marked the output as `created` (`ReplacedFiles`) and the local file is unedited.
 
 **Limits.** A task that reads the file, appends to it, or tests for it and then opens it with `O_TRUNC` still conflicts.
-That build fails and names the file, but the next one does not run the edge again.
+Each build then [fails and names the file](conflicting-output-stays-stale.md).
 
 **Test.** `NinjaRecordsIT.publishedFileThatIsNotUploadedIsReplacedOnlyByATaskThatIgnoresIt`.

@@ -1,7 +1,14 @@
-# An edit is overwritten behind a `restat` edge (open)
+# An edit was overwritten behind a `restat` edge
 
 - **Found by** a model tester.
-- **How it shows:** An edge copies a template into a directory of an ancestor. That ancestor reruns, and the copy is repeated over an edit although a `restat` edge between them is unchanged.
-- **Cause:** `SourceCreators` walks through `restat` edges, which CMake's ExternalProject needs.
-- **Fix left to try:** Four rules in a row that infer a replacement from stamps have each had a counterexample. Repeat the edge exactly if an ancestor's execution has written or deleted its paths.
-- **Test:** `NinjaRecordsIT#unchangedRestatOutputRepeatsNoCopyOverAnEdit`, expected to fail.
+- **How it showed:** An edge copied a template into a directory of an ancestor. That ancestor reran, and the copy was repeated over an edit although a `restat` edge between them was unchanged.
+- **Cause:** The edge observed the time of the ancestor's stamp in place of its own files among the sources.
+- **Failed attempts:** Four rules in a row inferred a replacement from stamps, and each had a counterexample: the stamp's time alone
+  ([1](edit-destroyed-after-directory-creator-reruns.md)), without order-only ancestors ([2](order-only-patch-repeated-after-edit.md)), with the ancestor's inputs
+  ([3](patch-skipped-after-archive-version-change.md)), and with its command (this bug). Stopping at `restat` edges breaks CMake's ExternalProject. All four are deleted.
+- **Fix:** The edge executes exactly if an ancestor's result replaces one of its paths (`SourceReplacements`). The plan carries those paths, so the leader decides within
+  a run. If the edge has not succeeded in that run, the client marks its record. Independently, `SourceGuard` lets only an edge that `ninja` would have run too discard an edit.
+- **Tests:** `NinjaRecordsIT#unchangedRestatOutputRepeatsNoCopyOverAnEdit`, `NinjaSourceEditsIT`.
+- **Cost:** The plan lists those paths, for a created directory only that directory. A build that used to overwrite an edit now fails and names the file, also if the "edit" is
+  the output of another build directory and the edge runs only because of a tool or `--env`.
+- **Limit:** A declared output is still written again after an edit.

@@ -1,7 +1,9 @@
-# An edit repeats a patch with an order-only dependency (open)
+# An edit repeated a patch with an order-only dependency
 
 - **Found by** a model tester.
-- **How it shows:** The patch is applied twice, and the build succeeds.
-- **Cause:** A patched file is editable only behind explicit or implicit inputs.
-- **Fix left to try:** Four rules in a row that infer a replacement from stamps have each had a counterexample. Repeat the edge exactly if an ancestor's execution has written or deleted its paths.
-- **Test:** `NinjaRecordsIT#editRepeatsNoPatchThatHasAnOrderOnlyDependency`, expected to fail.
+- **How it showed:** The patch was applied twice, and the build succeeded.
+- **Cause:** A patched file was editable only behind explicit or implicit inputs, since the stamp of an order-only ancestor says nothing about a new extraction.
+- **Fix:** With the rule of [edit-destroyed-behind-restat-edge](edit-destroyed-behind-restat-edge.md), any ancestor counts as the creator. A patch can also be repeated because
+  of an undeclared input or a tool. `SourceGuard` then keeps the file, and the next build extracts it again first.
+- **Tests:** `NinjaRecordsIT#editRepeatsNoPatchThatHasAnOrderOnlyDependency`, `NinjaSourceEditsIT#orderOnlyPatchFollowsANewExtraction` and `#changedUndeclaredInputDoesNotApplyAPatchTwice`.
+- **Limit:** As with `ninja`, a patch whose own command or declared input has changed is applied to the patched file.
