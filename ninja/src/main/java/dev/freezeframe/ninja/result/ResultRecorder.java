@@ -140,10 +140,17 @@ public final class ResultRecorder {
       }
       // A creator that has found its files in place no longer lists them.
       Set<String> earlierPaths =
-          new HashSet<>(history.findRecord(name).orElse(EdgeRecord.getDefaultInstance()).getPatchedSourcesList());
+          new HashSet<>(
+              history
+                  .findRecord(name)
+                  .orElse(EdgeRecord.getDefaultInstance())
+                  .getPatchedSourcesList());
       List<String> patchedPaths =
           rewrittenPaths.stream()
-              .filter(path -> earlierPaths.contains(path) || !creators.listCreatingAncestors(name, path).isEmpty())
+              .filter(
+                  path ->
+                      earlierPaths.contains(path)
+                          || !creators.listCreatingAncestors(name, path).isEmpty())
               .toList();
       if (!patchedPaths.isEmpty()) {
         records.put(
