@@ -1,7 +1,7 @@
 package dev.freezeframe.coordinator.reuse;
 
-import dev.freezeframe.coordinator.applier.ReadConflicts;
 import dev.freezeframe.action.SourceReplacements;
+import dev.freezeframe.coordinator.applier.ReadConflicts;
 import dev.freezeframe.coordinator.state.RunView;
 import dev.freezeframe.coordinator.state.TaskStates;
 import dev.freezeframe.protocol.AddedInputs;
@@ -14,8 +14,8 @@ import dev.freezeframe.protocol.Verdict;
 import dev.freezeframe.workflow.InvalidWorkflowException;
 import java.io.IOException;
 import java.util.List;
-import java.util.Set;
 import java.util.Optional;
+import java.util.Set;
 
 /** Reaches the verdicts on the tasks of one run. It may be called concurrently. */
 public final class VerdictFinder {
