@@ -14,12 +14,14 @@ import java.util.stream.Collectors;
 final class BackupDirectory {
   static final String PREFIX = ".freezeframe-replaced-";
 
+  private final LongPaths files;
   private final Path root;
   private final Path backup;
   private final Map<String, String> obsoleteSignatures;
   private final Set<String> obsoletePrefixes;
 
-  BackupDirectory(Path outputDirectory, PendingPublication publication) {
+  BackupDirectory(Path outputDirectory, PendingPublication publication, LongPaths files) {
+    this.files = files;
     this.root = outputDirectory;
     this.backup = outputDirectory.resolve(publication.backupName());
     this.obsoleteSignatures = publication.obsoleteSignatures();
@@ -41,12 +43,13 @@ final class BackupDirectory {
   }
 
   /** {@code hasNewParent} says whether the parent is a real directory among the new files too. */
-  private void deleteObsoleteFiles(Path path, boolean hasNewParent) throws IOException {
-    String relativePath = backup.relativize(path).toString();
-    Path newVersion = root.resolve(backup.relativize(path));
+  private void deleteObsoleteFiles(Path entry, boolean hasNewParent) throws IOException {
+    String relativePath = backup.relativize(entry).toString();
+    Path path = files.shortenPath(entry);
+    Path newVersion = files.shortenPath(root.resolve(backup.relativize(entry)));
     if (Files.isDirectory(path, NOFOLLOW_LINKS)) {
       boolean hasNewVersion = hasNewParent && Files.isDirectory(newVersion, NOFOLLOW_LINKS);
-      for (Path child : LocalFiles.listChildren(path)) {
+      for (Path child : files.listChildren(entry)) {
         deleteObsoleteFiles(child, hasNewVersion);
       }
       if ((hasNewVersion || obsoletePrefixes.contains(relativePath))

@@ -2,6 +2,7 @@ package dev.freezeframe.client.storage;
 
 import dev.freezeframe.api.ErrorCode;
 import dev.freezeframe.api.MediaTypes;
+import dev.freezeframe.api.run.ArtifactList;
 import dev.freezeframe.api.run.RunStatus;
 import dev.freezeframe.api.storage.DownloadRequest;
 import dev.freezeframe.client.ApiCall;
@@ -19,6 +20,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
 
 /** Downloads the saved outputs of a run's current attempts. */
 public final class DownloadClient {
@@ -102,6 +104,9 @@ public final class DownloadClient {
       throws IOException {
     boolean defersLargeFiles = clientVerifies && connection.getFollowers().hasFollowers();
     for (int retryCount = 0; ; retryCount++) {
+      // Read first, so that no output is recorded with a later version than it has.
+      Optional<OutputVersions> listedVersions =
+          paths.isEmpty() ? Optional.empty() : Optional.of(listVersions(run));
       ApiCall call =
           ApiCall.post("/v1/runs/{run}/download", run)
               .withQuery("client_verifies", clientVerifies)
@@ -111,10 +116,11 @@ public final class DownloadClient {
       try (InputStream input = connection.openStream(call);
           StagingDirectory staging = target.createStagingDirectory()) {
         DownloadReader reader = new DownloadReader(input);
-        DownloadFrame lastFrame = reader.readEntries(new TreeWriter(staging.getPath())::writeEntry);
+        Supplier<TreeWriter> writers = () -> new TreeWriter(staging.getPath(), target.getAliases());
+        DownloadFrame lastFrame = reader.readEntries(writers.get()::writeEntry);
         if (lastFrame.hasDeferred()
             && !reader.tryWriteDeferredFiles(
-                lastFrame.getDeferred(), connection.getFollowers()::tryCall, staging.getPath())) {
+                lastFrame.getDeferred(), connection.getFollowers()::tryCall, writers)) {
           defersLargeFiles = false;
           continue;
         }
@@ -123,13 +129,23 @@ public final class DownloadClient {
         }
         return Optional.of(
             reader.createResult(
-                target.publishOutputs(run, staging, reader.listOutputPaths(), paths.isEmpty())));
+                target.publishOutputs(
+                    run,
+                    staging,
+                    reader.listOutputPaths(),
+                    paths.isEmpty(),
+                    listedVersions.orElseGet(reader::getVersions))));
       } catch (ClientException e) {
         if (retryCount >= MAX_RETRIES || !e.getError().hasCode(ErrorCode.NO_LEADER)) {
           throw e;
         }
       }
     }
+  }
+
+  private OutputVersions listVersions(String run) {
+    return OutputVersions.fromArtifacts(
+        connection.send(ApiCall.get("/v1/runs/{run}/artifacts", run), ArtifactList.class));
   }
 
   private static Path locateRecordDirectory() {

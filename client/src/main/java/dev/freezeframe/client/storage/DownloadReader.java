@@ -30,6 +30,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 
 /** Writes the files of one stream of {@link DownloadFrame}s. */
@@ -71,7 +72,8 @@ final class DownloadReader {
    * Gets the files that the leader has deferred from followers, and returns whether all arrived.
    */
   boolean tryWriteDeferredFiles(
-      BulkDownloadRequest deferred, FollowerCaller followers, Path directory) throws IOException {
+      BulkDownloadRequest deferred, FollowerCaller followers, Supplier<TreeWriter> writers)
+      throws IOException {
     // With overlapping paths the leader may have sent one of them, which a failed part truncates.
     deferred.getFilesList().forEach(file -> entriesByPath.remove(file.getPath()));
     try {
@@ -81,7 +83,7 @@ final class DownloadReader {
                   tryWritePart(
                       deferred.toBuilder().clearFiles().addAllFiles(files).build(),
                       followers,
-                      directory))
+                      writers))
           .forEach(part -> part.ifPresent(this::addPart));
     } catch (InterruptedException _) {
       Thread.currentThread().interrupt();
@@ -92,12 +94,12 @@ final class DownloadReader {
   }
 
   private static Optional<DownloadReader> tryWritePart(
-      BulkDownloadRequest request, FollowerCaller followers, Path directory) {
+      BulkDownloadRequest request, FollowerCaller followers, Supplier<TreeWriter> writers) {
     return followers.tryCall(
         ApiCall.post("/v1/bulk/download").withBody(MediaTypes.PROTOBUF, request.toByteArray()),
         reply -> {
           DownloadReader reader = new DownloadReader(reply);
-          reader.readEntries(new TreeWriter(directory)::writeEntry);
+          reader.readEntries(writers.get()::writeEntry);
           return reader;
         });
   }
@@ -126,12 +128,18 @@ final class DownloadReader {
         .collect(Collectors.toSet());
   }
 
+  /** Is valid only for a download of all outputs, whose outermost entries are whole outputs. */
+  OutputVersions getVersions() {
+    return OutputVersions.fromEntries(listOutputPaths().stream().map(entriesByPath::get).toList());
+  }
+
   DownloadResult createResult(OutputDirectory.Publication publication) {
     return new DownloadResult(
         fileCount,
         sizeBytes,
         publication.backupDirectory().map(Path::toString).orElse(null),
-        publication.otherRuns());
+        publication.otherRuns(),
+        publication.supersededPaths());
   }
 
   private void receiveFile(Digest expected, OutputStream output) throws IOException {

@@ -6,6 +6,7 @@ import com.google.protobuf.ByteString;
 import dev.freezeframe.api.Json;
 import dev.freezeframe.files.AtomicFiles;
 import dev.freezeframe.files.Digests;
+import dev.freezeframe.files.LocalFiles;
 import dev.freezeframe.files.ScannedBlobs;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -14,7 +15,7 @@ import java.nio.file.attribute.BasicFileAttributes;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.UUID;
-import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What downloads have written to one output directory, which tells their files from the user's. It
@@ -28,8 +29,9 @@ record DownloadRecord(int formatVersion, Map<String, Output> outputs) {
 
   /**
    * @param signatures of the output and of every entry in it, by relative path
+   * @param version from {@link OutputVersions}, if it was known
    */
-  record Output(String run, Map<String, String> signatures) {}
+  record Output(String run, Map<String, String> signatures, @Nullable String version) {}
 
   /** Returns the file of the record for the real path {@code outputDirectory}. */
   static Path locateRecord(Path recordDirectory, Path outputDirectory) {
@@ -50,19 +52,21 @@ record DownloadRecord(int formatVersion, Map<String, Output> outputs) {
     try {
       Files.createDirectories(file.resolveSibling(""));
       byte[] content = Json.toBytes(new DownloadRecord(FORMAT_VERSION, outputs));
-      AtomicFiles.replaceFile(file, temporaryFile -> Files.write(temporaryFile, content));
+      AtomicFiles.replaceFile(
+          file, temporaryFile -> LocalFiles.syncFile(Files.write(temporaryFile, content)));
+      FileSyncs.syncDirectory(file.resolveSibling(""));
     } catch (IOException _) {
       // A read-only home directory must not fail a download.
     }
   }
 
   /** Returns the signatures of {@code path} and of every entry in it. */
-  static Map<String, String> readSignatures(Path directory, String path) throws IOException {
+  static Map<String, String> readSignatures(Path directory, String path, LongPaths files)
+      throws IOException {
     Map<String, String> signatures = new HashMap<>();
-    try (Stream<Path> entries = Files.walk(directory.resolve(path))) {
-      for (Path entry : entries.toList()) {
-        signatures.put(directory.relativize(entry).toString(), readSignature(entry));
-      }
+    for (Path entry : files.listTree(directory.resolve(path))) {
+      signatures.put(
+          directory.relativize(entry).toString(), readSignature(files.shortenPath(entry)));
     }
     return signatures;
   }

@@ -8,6 +8,11 @@ import org.jspecify.annotations.Nullable;
  *
  * @param backupDirectory holds the user's files that were in the way, and stale outputs
  * @param otherRuns the runs whose outputs remain in the directory after a partial download
+ * @param supersededPaths the remaining outputs of the same run that are not known to be current
  */
 public record DownloadResult(
-    int fileCount, long sizeBytes, @Nullable String backupDirectory, List<String> otherRuns) {}
+    int fileCount,
+    long sizeBytes,
+    @Nullable String backupDirectory,
+    List<String> otherRuns,
+    List<String> supersededPaths) {}

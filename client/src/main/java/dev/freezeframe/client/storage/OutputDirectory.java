@@ -4,12 +4,14 @@ import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
 
 import dev.freezeframe.client.storage.DownloadRecord.Output;
 import dev.freezeframe.files.LocalFiles;
+import dev.freezeframe.files.PathAliases;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -17,7 +19,6 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
-import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -25,15 +26,19 @@ import org.jspecify.annotations.Nullable;
 /**
  * Moves staged outputs into an output directory, which it locks until it is closed. Everything old
  * leaves before anything new arrives, so outputs are never mixed. A failed publication is undone,
- * and the next one first finishes one whose process was killed. Not thread-safe.
+ * and the next one first finishes one whose process was killed or whose machine lost power. Each
+ * stage is durable before the next begins. Not thread-safe.
  */
 final class OutputDirectory implements Closeable {
   /**
    * @param backupDirectory holds the displaced files that the download has not made obsolete
    * @param otherRuns the runs whose outputs remain beside those of a partial download
+   * @param supersededPaths the remaining outputs of its own run that are not known to be current
    */
-  record Publication(Optional<Path> backupDirectory, List<String> otherRuns) {}
+  record Publication(
+      Optional<Path> backupDirectory, List<String> otherRuns, List<String> supersededPaths) {}
 
+  private final LongPaths files = new LongPaths();
   private final Path directory;
   private final Path recordDirectory;
   private Path root;
@@ -55,6 +60,11 @@ final class OutputDirectory implements Closeable {
     }
   }
 
+  /** Returns what the writers of staged files need for long paths, until this is closed. */
+  PathAliases getAliases() {
+    return files;
+  }
+
   StagingDirectory createStagingDirectory() throws IOException {
     if (lock == null) {
       lockDirectory();
@@ -69,18 +79,26 @@ final class OutputDirectory implements Closeable {
    * @param isComplete whether these are all outputs of {@code run}, so that any other is stale
    */
   Publication publishOutputs(
-      String run, StagingDirectory staging, Set<String> paths, boolean isComplete)
+      String run,
+      StagingDirectory staging,
+      Set<String> paths,
+      boolean isComplete,
+      OutputVersions versions)
       throws IOException {
     while (!killedPublications.isEmpty()) {
       try (StagingDirectory abandoned = killedPublications.removeFirst()) {
         finishPublication(abandoned);
       }
     }
-    return replaceOutputs(run, staging, paths, isComplete);
+    return replaceOutputs(run, staging, paths, isComplete, versions);
   }
 
   private Publication replaceOutputs(
-      String run, StagingDirectory staging, Set<String> paths, boolean isComplete)
+      String run,
+      StagingDirectory staging,
+      Set<String> paths,
+      boolean isComplete,
+      OutputVersions versions)
       throws IOException {
     Map<String, Output> oldOutputs = DownloadRecord.readOutputs(getRecordFile());
     Map<String, Output> outputs = new TreeMap<>();
@@ -97,8 +115,25 @@ final class OutputDirectory implements Closeable {
         }
       }
     }
+    List<String> supersededPaths =
+        outputs.entrySet().stream()
+            .filter(kept -> kept.getValue().run().equals(run))
+            .filter(
+                kept ->
+                    versions
+                        .findVersion(kept.getKey())
+                        .filter(version -> version.equals(kept.getValue().version()))
+                        .isEmpty())
+            .map(Map.Entry::getKey)
+            .toList();
+    FileSyncs.syncEntries(files.listTree(staging.getPath()), files);
     for (String path : paths) {
-      outputs.put(path, new Output(run, DownloadRecord.readSignatures(staging.getPath(), path)));
+      outputs.put(
+          path,
+          new Output(
+              run,
+              DownloadRecord.readSignatures(staging.getPath(), path, files),
+              versions.findVersion(path).orElse(null)));
     }
     PendingPublication pending =
         new PendingPublication(
@@ -108,8 +143,8 @@ final class OutputDirectory implements Closeable {
             isComplete,
             String.valueOf(Files.createTempDirectory(root, BackupDirectory.PREFIX).getFileName()),
             obsoleteSignatures);
-    BackupDirectory backup = new BackupDirectory(root, pending);
-    Renames renames = new Renames();
+    BackupDirectory backup = new BackupDirectory(root, pending, files);
+    Renames renames = new Renames(files);
     CompletableFuture<Void> renamesEnded = new CompletableFuture<>();
     // SIGINT and SIGTERM end the process only between publications.
     Thread shutdownHook = new Thread(renamesEnded::join);
@@ -119,10 +154,12 @@ final class OutputDirectory implements Closeable {
       for (String path : listDisplacedPaths(paths, stalePaths)) {
         renames.moveEntry(root.resolve(path), backup.getPath().resolve(path));
       }
+      renames.syncSteps();
       DownloadRecord.writeOutputs(getRecordFile(), outputs);
       for (String path : paths) {
         renames.moveEntry(staging.getPath().resolve(path), root.resolve(path));
       }
+      renames.syncSteps();
     } catch (IOException e) {
       throw undoPublication(renames, oldOutputs, backup.getPath(), e);
     } finally {
@@ -143,20 +180,32 @@ final class OutputDirectory implements Closeable {
             .map(Output::run)
             .distinct()
             .filter(id -> !id.equals(run))
-            .toList());
+            .toList(),
+        supersededPaths);
   }
 
   @Override
   public void close() throws IOException {
     DownloadLock heldLock = lock;
     lock = null;
-    if (heldLock != null) {
-      heldLock.close();
+    try (files) {
+      if (heldLock != null) {
+        heldLock.close();
+      }
     }
   }
 
   private void lockDirectory() throws IOException {
+    Path existingAncestor = directory.toAbsolutePath();
+    while (!Files.exists(existingAncestor) && existingAncestor.getParent() != null) {
+      existingAncestor = existingAncestor.getParent();
+    }
     root = Files.createDirectories(directory).toRealPath();
+    for (Path parent = root.getParent();
+        parent != null && parent.startsWith(existingAncestor.toRealPath());
+        parent = parent.getParent()) {
+      FileSyncs.syncDirectory(parent);
+    }
     lock = new DownloadLock(root);
     try {
       for (StagingDirectory abandoned : StagingDirectory.listDirectories(root)) {
@@ -178,16 +227,19 @@ final class OutputDirectory implements Closeable {
 
   private void finishPublication(StagingDirectory abandoned) throws IOException {
     PendingPublication pending = abandoned.readPendingPublication().orElseThrow();
-    Set<String> remainingPaths =
-        pending.paths().stream()
-            .filter(path -> hasEntry(abandoned.getPath(), path))
-            .collect(Collectors.toSet());
+    Set<String> remainingPaths = new HashSet<>();
+    for (String path : pending.paths()) {
+      if (hasEntry(abandoned.getPath(), path)) {
+        remainingPaths.add(path);
+      }
+    }
     // Once an output has arrived, all stale ones have left.
     boolean withdrawsStaleOutputs = pending.isComplete() && remainingPaths.equals(pending.paths());
-    replaceOutputs(pending.run(), abandoned, remainingPaths, withdrawsStaleOutputs)
+    replaceOutputs(
+            pending.run(), abandoned, remainingPaths, withdrawsStaleOutputs, OutputVersions.UNKNOWN)
         .backupDirectory()
         .ifPresent(inheritedBackups::add);
-    BackupDirectory backup = new BackupDirectory(root, pending);
+    BackupDirectory backup = new BackupDirectory(root, pending, files);
     backup.deleteObsoleteFiles();
     if (Files.exists(backup.getPath())) {
       inheritedBackups.add(backup.getPath());
@@ -205,6 +257,11 @@ final class OutputDirectory implements Closeable {
       cause.addSuppressed(e);
       outcome = "what was moved out of their way is in " + backup;
     }
+    try {
+      renames.syncSteps();
+    } catch (IOException e) {
+      cause.addSuppressed(e);
+    }
     return new IOException(
         "cannot replace the outputs in %s (%s); %s".formatted(root, cause, outcome), cause);
   }
@@ -218,26 +275,27 @@ final class OutputDirectory implements Closeable {
   }
 
   /** Returns existing paths, none of which is below another. */
-  private List<String> listDisplacedPaths(Set<String> paths, List<String> stalePaths) {
+  private List<String> listDisplacedPaths(Set<String> paths, List<String> stalePaths)
+      throws IOException {
     Set<String> displaced = new TreeSet<>(stalePaths);
     for (String path : paths) {
       // Also a file or symbolic link at the path of a parent, since nothing is written through one.
-      displaced.add(
-          listPrefixes(path)
-              .filter(prefix -> !Files.isDirectory(root.resolve(prefix), NOFOLLOW_LINKS))
-              .findFirst()
-              .orElse(path));
+      displaced.add(findLastReachablePrefix(root, path));
     }
-    return displaced.stream()
-        .filter(path -> listPrefixes(path).filter(displaced::contains).count() == 1)
-        .filter(path -> hasEntry(root, path))
-        .toList();
+    List<String> existingPaths = new ArrayList<>();
+    for (String path : displaced) {
+      if (listPrefixes(path).filter(displaced::contains).count() == 1 && hasEntry(root, path)) {
+        existingPaths.add(path);
+      }
+    }
+    return existingPaths;
   }
 
   private boolean hasUnchangedEntry(Output output) throws IOException {
     for (Map.Entry<String, String> entry : output.signatures().entrySet()) {
       if (hasEntry(root, entry.getKey())
-          && DownloadRecord.hasSameStatus(root.resolve(entry.getKey()), entry.getValue())) {
+          && DownloadRecord.hasSameStatus(
+              files.shortenPath(root.resolve(entry.getKey())), entry.getValue())) {
         return true;
       }
     }
@@ -246,7 +304,7 @@ final class OutputDirectory implements Closeable {
 
   private void deleteEmptyParents(String path) throws IOException {
     for (String prefix : listPrefixes(path).toList().reversed()) {
-      Path directory = root.resolve(prefix);
+      Path directory = files.shortenPath(root.resolve(prefix));
       if (!prefix.equals(path)
           && hasEntry(root, prefix)
           && Files.isDirectory(directory, NOFOLLOW_LINKS)
@@ -257,13 +315,19 @@ final class OutputDirectory implements Closeable {
   }
 
   /** Returns false for a path behind a symbolic link. */
-  private static boolean hasEntry(Path directory, String path) {
-    return listPrefixes(path)
-        .allMatch(
-            prefix ->
-                prefix.equals(path)
-                    ? Files.exists(directory.resolve(prefix), NOFOLLOW_LINKS)
-                    : Files.isDirectory(directory.resolve(prefix), NOFOLLOW_LINKS));
+  private boolean hasEntry(Path directory, String path) throws IOException {
+    return findLastReachablePrefix(directory, path).equals(path)
+        && Files.exists(files.shortenPath(directory.resolve(path)), NOFOLLOW_LINKS);
+  }
+
+  /** Returns the first prefix of {@code path} that is no real directory, or else {@code path}. */
+  private String findLastReachablePrefix(Path directory, String path) throws IOException {
+    for (String prefix : listPrefixes(path).toList()) {
+      if (!files.isDirectory(directory.resolve(prefix))) {
+        return prefix;
+      }
+    }
+    return path;
   }
 
   /** Returns {@code a}, {@code a/b} and {@code a/b/c} for {@code a/b/c}. */

@@ -1,6 +1,5 @@
 package dev.freezeframe.client.storage;
 
-import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
 import static java.util.Objects.requireNonNull;
 
 import java.io.IOException;
@@ -9,6 +8,8 @@ import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.HashSet;
+import java.util.Set;
 
 /** A sequence of renames that can be undone. Not thread-safe. */
 final class Renames {
@@ -18,19 +19,43 @@ final class Renames {
 
   private final Deque<Step> steps = new ArrayDeque<>();
 
+  /** The directories whose entries have changed since the last sync. */
+  private final Set<Path> changedDirectories = new HashSet<>();
+
+  private final LongPaths files;
+
+  Renames(LongPaths files) {
+    this.files = files;
+  }
+
   /** Also creates the parents of {@code target}, which must not exist. */
   void moveEntry(Path source, Path target) throws IOException {
     createDirectory(requireNonNull(target.getParent()));
-    Files.move(source, target, StandardCopyOption.ATOMIC_MOVE);
-    steps.push(() -> Files.move(target, source, StandardCopyOption.ATOMIC_MOVE));
+    renameEntry(source, target);
+    steps.push(() -> renameEntry(target, source));
   }
 
   void createDirectory(Path directory) throws IOException {
-    if (!Files.isDirectory(directory, NOFOLLOW_LINKS)) {
-      createDirectory(requireNonNull(directory.getParent()));
-      Files.createDirectory(directory);
-      steps.push(() -> Files.delete(directory));
+    if (!files.isDirectory(directory)) {
+      Path parent = requireNonNull(directory.getParent());
+      createDirectory(parent);
+      Files.createDirectory(files.shortenPath(directory));
+      changedDirectories.add(parent);
+      steps.push(() -> Files.delete(files.shortenPath(directory)));
     }
+  }
+
+  /** Makes the steps so far durable, so that a power loss cannot keep only later ones. */
+  void syncSteps() throws IOException {
+    FileSyncs.syncEntries(changedDirectories, files);
+    changedDirectories.clear();
+  }
+
+  private void renameEntry(Path source, Path target) throws IOException {
+    Files.move(
+        files.shortenPath(source), files.shortenPath(target), StandardCopyOption.ATOMIC_MOVE);
+    changedDirectories.add(requireNonNull(source.getParent()));
+    changedDirectories.add(requireNonNull(target.getParent()));
   }
 
   void undoAll() throws IOException {

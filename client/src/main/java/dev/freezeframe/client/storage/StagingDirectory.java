@@ -51,9 +51,13 @@ final class StagingDirectory implements Closeable {
     return directory.resolve("outputs");
   }
 
+  /** The staged outputs must be durable already, since the next download may publish them. */
   void writePendingPublication(PendingPublication publication) throws IOException {
     AtomicFiles.replaceFile(
-        getPublicationFile(), file -> Files.write(file, Json.toBytes(publication)));
+        getPublicationFile(),
+        file -> LocalFiles.syncFile(Files.write(file, Json.toBytes(publication))));
+    FileSyncs.syncDirectory(directory);
+    FileSyncs.syncDirectory(directory.resolveSibling(""));
   }
 
   /** Returns nothing if the download ended before it changed the output directory. */
@@ -71,7 +75,9 @@ final class StagingDirectory implements Closeable {
   @Override
   public void close() throws IOException {
     // First, so that a partly deleted output is never published.
-    Files.deleteIfExists(getPublicationFile());
+    if (Files.deleteIfExists(getPublicationFile())) {
+      FileSyncs.syncDirectory(directory);
+    }
     LocalFiles.deleteRecursively(directory);
   }
 

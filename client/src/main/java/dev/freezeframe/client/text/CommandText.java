@@ -90,6 +90,11 @@ public final class CommandText {
     if (!result.otherRuns().isEmpty()) {
       lines.add("The directory also holds outputs of " + String.join(", ", result.otherRuns()));
     }
+    if (!result.supersededPaths().isEmpty()) {
+      lines.add(
+          "The directory also holds outputs that this run may have superseded: "
+              + String.join(", ", result.supersededPaths()));
+    }
     return lines;
   }
 

@@ -37,7 +37,9 @@ class DownloadReaderTest {
     BulkDownloadRequest deferred =
         reader.readEntries(new TreeWriter(directory)::writeEntry).getDeferred();
 
-    assertThat(reader.tryWriteDeferredFiles(deferred, (_, _) -> Optional.empty(), directory))
+    assertThat(
+            reader.tryWriteDeferredFiles(
+                deferred, (_, _) -> Optional.empty(), () -> new TreeWriter(directory)))
         .isFalse();
   }
 }

@@ -106,8 +106,9 @@ class OutputDirectoryTest {
   @ValueSource(ints = {0, 1, 2, 3, 4})
   void nextDownloadFinishesAKilledPublication(int renameCount) throws IOException {
     publishAll("r-1", Set.of("a", "b"), "a", "b");
-    Map<String, String> signatures = new HashMap<>(DownloadRecord.readSignatures(root, "a"));
-    signatures.putAll(DownloadRecord.readSignatures(root, "b"));
+    Map<String, String> signatures =
+        new HashMap<>(DownloadRecord.readSignatures(root, "a", new LongPaths()));
+    signatures.putAll(DownloadRecord.readSignatures(root, "b", new LongPaths()));
     StagingDirectory staging = StagingDirectory.createDirectory(root);
     Path backup = Files.createDirectory(root.resolve(BackupDirectory.PREFIX + 1));
     writeFile(staging.getPath(), "a", "r-2");
@@ -128,7 +129,7 @@ class OutputDirectoryTest {
 
     try (OutputDirectory target = new OutputDirectory(root, recordDirectory);
         StagingDirectory empty = target.createStagingDirectory()) {
-      var _ = target.publishOutputs("r-3", empty, Set.of(), false);
+      var _ = target.publishOutputs("r-3", empty, Set.of(), false, OutputVersions.UNKNOWN);
     }
 
     assertThat(listFiles(root)).containsExactly("a=r-2", "b=r-2");
@@ -147,7 +148,7 @@ class OutputDirectoryTest {
     }
     Map<String, DownloadRecord.Output> outputs =
         new HashMap<>(DownloadRecord.readOutputs(recordFile));
-    outputs.put("test", new DownloadRecord.Output("r-1", signatures));
+    outputs.put("test", new DownloadRecord.Output("r-1", signatures, null));
     DownloadRecord.writeOutputs(recordFile, outputs);
 
     publishAll("r-2", Set.of("manual"), "manual");
@@ -211,7 +212,7 @@ class OutputDirectoryTest {
       while (thread.isAlive() && thread.getState() != Thread.State.WAITING) {
         Thread.sleep(1);
       }
-      first.publishOutputs("r-1", staging, Set.of("a"), true);
+      first.publishOutputs("r-1", staging, Set.of("a"), true, OutputVersions.UNKNOWN);
     }
     second.get();
 
@@ -230,7 +231,7 @@ class OutputDirectoryTest {
       for (String file : files) {
         writeFile(staging.getPath(), file, run);
       }
-      return target.publishOutputs(run, staging, outputs, isComplete);
+      return target.publishOutputs(run, staging, outputs, isComplete, OutputVersions.UNKNOWN);
     }
   }
 

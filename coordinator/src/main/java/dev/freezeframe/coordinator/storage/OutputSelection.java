@@ -1,6 +1,7 @@
 package dev.freezeframe.coordinator.storage;
 
 import dev.freezeframe.api.ErrorCode;
+import dev.freezeframe.api.storage.DownloadRequest;
 import dev.freezeframe.coordinator.blocking.ApiException;
 import dev.freezeframe.coordinator.state.RunView;
 import dev.freezeframe.protocol.AttemptId;
@@ -20,9 +21,6 @@ import java.util.stream.Collectors;
  */
 record OutputSelection(
     AttemptId attempt, List<Incarnation> holders, FileEntry output, String path) {
-  /** Keeps a Ninja build's {@code /src/x} apart from {@code src/x} in its build directory. */
-  private static final String ABSOLUTE_PATH_DIRECTORY = ".absolute";
-
   /**
    * Selects the outputs of current attempts at or around {@code paths}, or all if there are none.
    */
@@ -82,7 +80,8 @@ record OutputSelection(
   }
 
   private static String normalizePath(String path, boolean hasSharedWorkspace) {
-    String prefix = hasSharedWorkspace && path.startsWith("/") ? ABSOLUTE_PATH_DIRECTORY : "";
+    String prefix =
+        hasSharedWorkspace && path.startsWith("/") ? DownloadRequest.ABSOLUTE_PATH_DIRECTORY : "";
     return Arrays.stream((prefix + path).split("/"))
         .filter(name -> !name.isEmpty() && !name.equals("."))
         .collect(Collectors.joining("/"));

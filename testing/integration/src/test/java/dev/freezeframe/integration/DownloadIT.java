@@ -8,6 +8,7 @@ import dev.freezeframe.api.run.RunStatus;
 import dev.freezeframe.api.storage.DownloadRequest;
 import dev.freezeframe.client.ApiCall;
 import dev.freezeframe.client.storage.DownloadClient;
+import dev.freezeframe.fixture.CommandResult;
 import dev.freezeframe.fixture.TaskProbe;
 import dev.freezeframe.fixture.TestCluster;
 import dev.freezeframe.fixture.TestRun;
@@ -16,10 +17,14 @@ import dev.freezeframe.protocol.BulkDownloadRequest;
 import dev.freezeframe.protocol.DownloadFrame;
 import java.io.IOException;
 import java.io.InputStream;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.function.Function;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.api.io.TempDir;
 
 /** A download delivers all current outputs, or none. */
 class DownloadIT {
@@ -48,6 +53,72 @@ class DownloadIT {
     assertThat(readLastFrame(confirmation).getFailure().getMessage())
         .contains("\"link\" was superseded");
     probe.openGate("end");
+  }
+
+  @Test
+  void downloadedOutputsSurviveAPowerLoss(@TempDir Path scratch) throws IOException {
+    workflow
+        .addTask("task", "mkdir tree; echo 1 > tree/file; echo 2 > file")
+        .outputs("tree", "file");
+    TestRun run = workflow.submit();
+    run.waitUntilSucceeded();
+    try (var disk = new FaultyDisk(scratch.resolve("backing"), scratch.resolve("disk"))) {
+      Path directory = disk.getMountPoint().resolve("new/output");
+      run.runCommand("download", "--output-directory", directory).expectSuccess();
+
+      disk.simulatePowerLoss();
+
+      assertThat(directory.resolve("tree/file")).hasContent("1");
+      assertThat(directory.resolve("file")).hasContent("2");
+    }
+  }
+
+  @Test
+  void failedWritebackLeavesTheOldOutputs(@TempDir Path scratch) throws IOException {
+    workflow.addTask("task", "yes | head -c 4000000 > file").outputs("file");
+    TestRun run = workflow.submit();
+    run.waitUntilSucceeded();
+    try (var disk = new FaultyDisk(scratch.resolve("backing"), scratch.resolve("disk"))) {
+      Path file = Files.writeString(disk.getMountPoint().resolve("file"), "old");
+      disk.failWriteback();
+
+      CommandResult download =
+          run.runCommand("download", "--output-directory", disk.getMountPoint());
+
+      assertThat(download.exitCode()).isNotZero();
+      assertThat(download.stderr()).contains("cannot sync");
+      assertThat(file).hasContent("old");
+    }
+  }
+
+  @Test
+  void downloadOfSelectedPathsNamesSupersededOutputsOfItsRun() {
+    workflow
+        .addTask(
+            "task",
+            "mkdir tree; for file in a b tree/c; do echo $FREEZEFRAME_ATTEMPT > $file; done")
+        .outputs("a", "b", "tree");
+    workflow
+        .addTask("other", "mkdir kept; touch kept/a kept/b file; ln -s file link")
+        .outputs("kept", "file", "link");
+    TestRun run = workflow.submit();
+    run.waitUntilSucceeded();
+    Path directory = cluster.createDirectory("output");
+    Function<List<String>, String> listSupersededPaths =
+        paths ->
+            run.runCommand(
+                    "download",
+                    Stream.concat(paths.stream(), Stream.of("--output-directory", directory))
+                        .toArray())
+                .expectSuccess()
+                .parseJson().path("superseded_paths").toString();
+    assertThat(listSupersededPaths.apply(List.of())).isEqualTo("[]");
+    assertThat(listSupersededPaths.apply(List.of("a", "kept/a"))).isEqualTo("[]");
+    run.restartThroughApi("task");
+    run.waitUntilSucceeded();
+
+    assertThat(listSupersededPaths.apply(List.of("a"))).isEqualTo("[\"b\",\"tree\"]");
+    assertThat(listSupersededPaths.apply(List.of("b", "tree"))).isEqualTo("[]");
   }
 
   @Test

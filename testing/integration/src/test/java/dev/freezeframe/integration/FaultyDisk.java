@@ -60,6 +60,20 @@ final class FaultyDisk implements AutoCloseable {
         """);
   }
 
+  /** Commits the journal, as its timer would, and then loses every page that is not written. */
+  void simulatePowerLoss() {
+    expectSuccess(
+        """
+        touch "$1/commit"; sync "$1/commit"
+        copy=$(mktemp); trap 'rm "$copy"' EXIT
+        cp --sparse=always "$0/image" "$copy"
+        umount --lazy "$1" "$0"
+        mount -t tmpfs tmpfs "$0"
+        cp "$copy" "$0/image"
+        mount -o loop "$0/image" "$1"
+        """);
+  }
+
   /** Takes every free block, including those that a deletion has just freed. */
   void fillFreeSpace() {
     expectSuccess(

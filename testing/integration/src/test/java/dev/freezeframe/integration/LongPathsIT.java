@@ -4,11 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.freezeframe.fixture.CommandResult;
 import dev.freezeframe.fixture.CommandRunner;
-import dev.freezeframe.fixture.KnownIssue;
 import dev.freezeframe.fixture.TestCluster;
 import dev.freezeframe.fixture.TestRun;
 import dev.freezeframe.fixture.TestWorkflow;
 import java.nio.file.Path;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 
@@ -37,18 +37,39 @@ class LongPathsIT {
   }
 
   @Test
-  @KnownIssue("long-path-cannot-be-downloaded")
   void artifactWithALongPathCanBeDownloaded() {
-    String path = ("d".repeat(200) + "/").repeat(20) + "f".repeat(70);
-    TestWorkflow workflow = cluster.createWorkflow();
-    workflow.addTask("file", "echo 1 > " + path).outputs(path);
-    TestRun run = workflow.submit();
-    run.waitUntilSucceeded();
+    String parent = ("d".repeat(200) + "/").repeat(20);
+    String name = "f".repeat(70);
     Path directory = cluster.createDirectory("download");
+    CommandRunner shell = CommandRunner.forProgram("sh", "-ec");
+    try {
+      for (String outputRoot : List.of("a/", "a/", "c/")) {
+        String path = outputRoot + parent + name;
+        TestWorkflow workflow = cluster.createWorkflow();
+        workflow.addTask("file", "echo $FREEZEFRAME_RUN > " + path).outputs(path);
+        workflow
+            .addTask(
+                "tree",
+                "mkdir -p b/%1$s; echo $FREEZEFRAME_RUN > b/%1$s%2$s".formatted(parent, name))
+            .outputs("b");
+        TestRun run = workflow.submit();
+        run.waitUntilSucceeded();
 
-    CommandResult download = run.runCommand("download", "--output-directory", directory);
+        CommandResult download =
+            run.runCommand("download", "--output-directory", directory).expectSuccess();
 
-    CommandRunner.forProgram("rm").run("-rf", directory).expectSuccess();
-    assertThat(download.exitCode()).as(download.stderr()).isZero();
+        assertThat(download.parseJson().hasNonNull("backup_directory")).isEqualTo(outputRoot.equals("c/"));
+        assertThat(
+                shell
+                    .run("cd $0; cat $1 $2", directory, path, "b/" + parent + name)
+                    .expectSuccess()
+                    .stdout()
+                    .lines())
+            .containsExactly(run.id(), run.id());
+      }
+      assertThat(directory.resolve("a")).doesNotExist();
+    } finally {
+      CommandRunner.forProgram("rm").run("-rf", directory).expectSuccess();
+    }
   }
 }
