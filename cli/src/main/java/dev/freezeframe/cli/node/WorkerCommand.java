@@ -9,6 +9,7 @@ import dev.freezeframe.transport.join.JoinClient;
 import dev.freezeframe.transport.join.JoinToken;
 import dev.freezeframe.transport.netty.NettyTransport;
 import dev.freezeframe.transport.rpc.Transport;
+import dev.freezeframe.worker.node.DataOwner;
 import dev.freezeframe.worker.node.WorkerNode;
 import java.io.IOException;
 import java.net.InetSocketAddress;
@@ -140,7 +141,8 @@ public final class WorkerCommand extends NodeCommand {
             .withEntries(Map.of(NodeProperties.HOST, hostName, NodeProperties.PORT, DEFAULT_PORT))
             .withEntries(WorkerOptions.getDefaultEntries(directory.root(), /* workerCount= */ 1))
             .withEntries(entries);
-    parseInput(properties::toWorkerConfig);
+    // The directory may still have the keys with which its own cluster reaches the data.
+    DataOwner.checkJoin(directory, parseInput(properties::toWorkerConfig).cluster().clusterId());
     membership.credentials().save(directory);
     return properties;
   }

@@ -5,9 +5,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
 import dev.freezeframe.files.LocalFiles;
+import dev.freezeframe.fixture.CommandResult;
 import dev.freezeframe.fixture.CommandRunner;
 import dev.freezeframe.fixture.Polling;
 import dev.freezeframe.fixture.TestCluster;
+import dev.freezeframe.fixture.TestRun;
+import dev.freezeframe.fixture.TestWorkflow;
 import dev.freezeframe.transport.config.CoordinatorEndpoint;
 import dev.freezeframe.transport.config.NodeDirectory;
 import dev.freezeframe.transport.config.NodeProperties;
@@ -20,6 +23,8 @@ import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Another installation takes over a worker's ID once that worker is fenced, and no earlier. */
 class WorkerIdentityIT {
@@ -94,6 +99,60 @@ class WorkerIdentityIT {
       replica.destroy();
       replica.waitFor();
     }
+  }
+
+  /** The other cluster has none of the runs, so its collection would delete every copy. */
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void workerJoinsNoOtherClusterWithItsOldData(boolean recordsClusterId) throws IOException {
+    TestWorkflow workflow = cluster.createWorkflow();
+    workflow.addTask("task", "echo 1 > file").outputs("file");
+    TestRun run = workflow.submit();
+    run.waitUntilSucceeded();
+    cluster.terminateNode("worker-1");
+    cluster.terminateNode("worker-2");
+    var directory = new NodeDirectory(cluster.getDirectory().resolve("worker-1"));
+    Path config = Files.move(directory.getConfigFile(), directory.root().resolve("old-config"));
+    if (!recordsClusterId) {
+      Files.deleteIfExists(directory.getDataDirectory().resolve("cluster-id"));
+    }
+
+    try (TestCluster other = new TestCluster("--coordinators", 1, "--workers", 1).start()) {
+      CoordinatorEndpoint replica =
+          NodeProperties.load(new NodeDirectory(other.getDirectory().resolve("coordinator-1")))
+              .toCoordinatorConfig()
+              .getEndpoint();
+      CommandResult join =
+          cluster
+              .getCli()
+              .run(
+                  "worker",
+                  "--directory",
+                  directory.root(),
+                  "--id",
+                  "moved",
+                  "--port",
+                  NodeProperties.load(new NodeDirectory(cluster.getDirectory().resolve("worker-2")))
+                      .toWorkerConfig()
+                      .address()
+                      .getPort(),
+                  "--advertise",
+                  replica.host(),
+                  "--bind",
+                  replica.host(),
+                  "--join",
+                  replica.host() + ":" + replica.nodePort(),
+                  "--token-file",
+                  other.getDirectory().resolve("join-token"));
+
+      assertThat(join.exitCode()).isNotZero();
+      assertThat(join.stderr()).contains("holds the data of");
+    }
+
+    Files.move(config, directory.getConfigFile());
+    LocalFiles.deleteRecursively(cluster.getDirectory().resolve("worker-2/data"));
+    cluster.start();
+    assertThat(run.readArtifact("file")).isEqualTo("1\n");
   }
 
   /** A process that nobody has reaped has no command. */

@@ -55,6 +55,7 @@ public final class WorkerNode implements AutoCloseable {
       NodeDirectory directory, WorkerConfig config, Incarnation incarnation, Transport transport)
       throws IOException {
     Path dataDirectory = Files.createDirectories(directory.getDataDirectory());
+    DataOwner.claimDirectory(directory, config.cluster().clusterId());
     watchdogGrace = config.cluster().timeouts().watchdogGrace();
     controlThread = new HaltingControlThread(transport.getControlExecutor());
     coordinators =
