@@ -55,11 +55,45 @@ class DeclaredPathsIT {
   }
 
   @Test
-  @KnownIssue("background-job-killed-before-output")
   void aTaskDoesNotSucceedBeforeItsSleepingJobHasWritten() {
+    expectCompleteOutputOrFailure("(sleep 9; echo last >> rows)");
+  }
+
+  @Test
+  @KnownIssue("idle-server-killed-before-output")
+  void aTaskDoesNotSucceedBeforeItsIdleServerHasWritten() {
+    expectCompleteOutputOrFailure(
+        """
+        python3 -c 'import socket, time
+        server = socket.create_server(("127.0.0.1", 0))
+        time.sleep(15)
+        open("rows", "a").write("last\\n")'\
+        """);
+  }
+
+  @Test
+  void aSenderDoesNotSucceedBeforeItsSleepingJobHasSent() {
     TestWorkflow workflow = cluster.createWorkflow();
     workflow
-        .addTask("generate", "echo first > rows; (sleep 9; echo last >> rows) >/dev/null 2>&1 &")
+        .addTask(
+            "sender",
+            """
+            (sleep 1; python3 -c 'import freezeframe
+            freezeframe.connect().send("receiver", b"last")') >/dev/null 2>&1 &
+            """)
+        .sendsTo("receiver");
+    workflow.addTask("receiver", "true").needs("sender");
+    TestRun run = workflow.submit();
+
+    run.waitUntilSucceeded();
+
+    assertThat(run.readResource("channels").at("/channels/0/sent").asLong()).isEqualTo(1);
+  }
+
+  private static void expectCompleteOutputOrFailure(String job) {
+    TestWorkflow workflow = cluster.createWorkflow();
+    workflow
+        .addTask("generate", "echo first > rows; " + job + " >/dev/null 2>&1 &")
         .outputs("rows");
     TestRun run = workflow.submit();
 

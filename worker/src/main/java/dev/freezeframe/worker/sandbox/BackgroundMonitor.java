@@ -31,6 +31,11 @@ final class BackgroundMonitor {
   /** The CPU time that idle servers may use for their timers in one grace period. */
   private static final Duration MAX_IDLE_CPU_TIME = GRACE_PERIOD.dividedBy(50);
 
+  /**
+   * How long a job that has redirected both streams may take to end or to become an idle server.
+   */
+  private static final Duration JOB_TIMEOUT = Duration.ofSeconds(30);
+
   private static final Duration MIN_POLL_DELAY = Duration.ofMillis(1);
   private static final Duration MAX_POLL_DELAY = Duration.ofMillis(100);
 
@@ -88,8 +93,8 @@ final class BackgroundMonitor {
       cleanExit = waitForLogWriters();
     }
     Duration deadline = executionTime.plus(succeeded ? GRACE_PERIOD : Duration.ZERO);
-    if (succeeded && cleanExit.equals(shellExit) && files.hasPrivateOutputs()) {
-      cleanExit = waitForRemainingJobs(deadline);
+    if (succeeded && cleanExit.equals(shellExit) && files.hasPrivateResults()) {
+      cleanExit = waitForRemainingJobs();
     }
     while (true) {
       boolean closed = waitUntil(() -> files.findSavedFileWriter(listPids()).isEmpty(), deadline);
@@ -107,24 +112,53 @@ final class BackgroundMonitor {
     }
   }
 
-  /** A job can open an output again later, so its descriptors do not show that it has finished. */
-  private SandboxExit waitForRemainingJobs(Duration deadline)
-      throws IOException, InterruptedException {
+  /**
+   * A job can open an output later, so its descriptors do not show that it has finished. Only idle
+   * servers may be killed without failing the task.
+   */
+  private SandboxExit waitForRemainingJobs() throws IOException, InterruptedException {
     if (sandbox.listRootPids().isEmpty()) {
       return shellExit;
     }
+    Duration deadline = executionTime.plus(JOB_TIMEOUT);
     Set<FileStatus> initialStatuses = files.readOutputStatuses();
-    if (waitUntil(() -> sandbox.listRootPids().isEmpty(), deadline)) {
-      return shellExit;
+    ProcessUsage previousUsage = ProcessUsage.readUsage(listPids());
+    while (!waitUntil(() -> sandbox.listRootPids().isEmpty(), executionTime.plus(GRACE_PERIOD))) {
+      String processes = describeProcesses(listPids());
+      ProcessUsage usage = ProcessUsage.readUsage(listPids());
+      List<Integer> rootPids = sandbox.listRootPids();
+      // A job that exits during the inspection can leave a child that is not among the roots.
+      boolean areIdleServers =
+          usage.isIdleSince(previousUsage, MAX_IDLE_CPU_TIME)
+              && BackgroundJobs.listUnfinishedJobs(rootPids).isEmpty()
+              && rootPids.equals(sandbox.listRootPids());
+      Optional<SandboxExit> openOutput = findIncompleteOutput();
+      boolean hasChangedOutput = !files.readOutputStatuses().equals(initialStatuses);
+      if (sandbox.listRootPids().isEmpty()) {
+        break;
+      }
+      if (openOutput.isPresent()) {
+        return openOutput.get();
+      }
+      if (hasChangedOutput) {
+        return new SandboxExit.OutputIncomplete(
+            "an output changed after the command had exited, and the background processes "
+                + processes
+                + " still run; the command must wait for them or end them");
+      }
+      if (areIdleServers) {
+        files.log().appendNotice("ending the background processes " + processes);
+        break;
+      }
+      if (executionTime.compareTo(deadline) >= 0) {
+        return new SandboxExit.OutputIncomplete(
+            ("the results may be incomplete, because the background processes %s still run %d s"
+                    + " after the command has exited; wait for them, or end them, as with"
+                    + " \"job & trap 'kill $!' EXIT\"")
+                .formatted(processes, JOB_TIMEOUT.toSeconds()));
+      }
+      previousUsage = usage;
     }
-    String processes = describeProcesses(listPids());
-    if (!files.readOutputStatuses().equals(initialStatuses)) {
-      return new SandboxExit.OutputIncomplete(
-          "an output changed after the command had exited, and the background processes "
-              + processes
-              + " still run; the command must wait for them or end them");
-    }
-    files.log().appendNotice("ending the background processes " + processes);
     return shellExit;
   }
 

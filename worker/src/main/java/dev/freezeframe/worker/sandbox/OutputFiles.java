@@ -37,9 +37,10 @@ record OutputFiles(SandboxSpecification specification, Path workingDirectory, Lo
     return !listSavedDirectories().isEmpty();
   }
 
-  /** Returns whether the task has declared outputs in its private directory. */
-  boolean hasPrivateOutputs() {
-    return !savesUndeclaredFiles() && !specification.outputs().isEmpty();
+  /** Returns whether the task has declared outputs in its private directory, or sends messages. */
+  boolean hasPrivateResults() {
+    return !savesUndeclaredFiles()
+        && (!specification.outputs().isEmpty() || specification.sendsMessages());
   }
 
   /** Returns a value that differs after any change to the outputs in the private directory. */

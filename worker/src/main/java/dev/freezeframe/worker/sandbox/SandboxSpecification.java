@@ -22,6 +22,7 @@ import java.util.function.Predicate;
  *     succeeds, relative to the directory in which the command starts
  * @param isScratchFile selects, by the path that the task sees, the files in {@code overlays} that
  *     are not saved
+ * @param sendsMessages whether its processes can add to the result without changing a file
  */
 public record SandboxSpecification(
     String command,
@@ -33,7 +34,8 @@ public record SandboxSpecification(
     Optional<Path> taskWorkingDirectory,
     SchedulingPolicy policy,
     List<String> outputs,
-    Predicate<Path> isScratchFile) {
+    Predicate<Path> isScratchFile,
+    boolean sendsMessages) {
   public SandboxSpecification {
     environment = Map.copyOf(environment);
     exposedDirectories = List.copyOf(exposedDirectories);
@@ -41,7 +43,7 @@ public record SandboxSpecification(
     outputs = List.copyOf(outputs);
   }
 
-  /** Describes a sandbox without scratch files. */
+  /** Describes a sandbox without scratch files and messages. */
   public SandboxSpecification(
       String command,
       Map<String, String> environment,
@@ -62,7 +64,8 @@ public record SandboxSpecification(
         taskWorkingDirectory,
         policy,
         outputs,
-        _ -> false);
+        _ -> false,
+        /* sendsMessages= */ false);
   }
 
   SandboxSpecification withCommand(String newCommand) {
@@ -76,6 +79,7 @@ public record SandboxSpecification(
         taskWorkingDirectory,
         policy,
         outputs,
-        isScratchFile);
+        isScratchFile,
+        sendsMessages);
   }
 }

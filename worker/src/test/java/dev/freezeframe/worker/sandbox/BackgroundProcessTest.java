@@ -9,6 +9,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -149,6 +150,38 @@ class BackgroundProcessTest {
       stopped.sandbox().thaw();
       finishTask(stopped);
       assertThat(stopped.directory().resolve("output")).hasContent("complete");
+    }
+  }
+
+  /** The cases run concurrently, because a job that never ends takes the whole timeout. */
+  @Test
+  void killsOnlyIdleServersWithoutFailing() throws Exception {
+    String server =
+        "python3 -c 'import socket; server = socket.create_server((\"127.0.0.1\", 0));"
+            + " server.accept()'";
+    try (var fixture = new LauncherFixture(directory, LauncherKind.NAMESPACES_SIGNAL)) {
+      List<TestTask> servers = new ArrayList<>();
+      for (String job : List.of("%s", "(%s; true)", "(%s | tee server.log)", "%s 2>&- | cat")) {
+        servers.add(fixture.launchTask(job.formatted(server) + " >/dev/null 2>&1 &"));
+      }
+      List<TestTask> unfinishedJobs = new ArrayList<>();
+      for (String job :
+          List.of(
+              "(sleep 600; echo >output)",
+              "(" + server + " & sleep 600; echo >output)",
+              "python3 -c 'import time; time.sleep(600)'")) {
+        unfinishedJobs.add(fixture.launchTask(job + " >/dev/null 2>&1 &"));
+      }
+
+      for (TestTask task : servers) {
+        assertThat(task.waitForOutput()).contains("ending the background processes");
+      }
+      for (TestTask task : unfinishedJobs) {
+        assertThat(task.exit().get(5, TimeUnit.MINUTES))
+            .isInstanceOf(SandboxExit.OutputIncomplete.class)
+            .asString()
+            .contains("600", "still run 30 s after");
+      }
     }
   }
 
