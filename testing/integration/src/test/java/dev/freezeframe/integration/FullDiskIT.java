@@ -3,15 +3,19 @@ package dev.freezeframe.integration;
 import static dev.freezeframe.fixture.Polling.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.freezeframe.fixture.CommandRunner;
 import dev.freezeframe.fixture.KnownIssue;
 import dev.freezeframe.fixture.TaskProbe;
 import dev.freezeframe.fixture.TestCluster;
 import dev.freezeframe.fixture.TestRun;
 import dev.freezeframe.fixture.TestWorkflow;
 import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -119,22 +123,115 @@ class FullDiskIT {
     assertThat(probe.listStartedAttempts("task")).containsExactly(1, 2);
   }
 
+  /** On ext4, unlike on a tmpfs, the whole shortage lasts far less than the time between checks. */
   @Test
-  @KnownIssue("brief-full-disk-saves-truncated-output")
-  void retriesASuccessThatIgnoredAShortageBetweenTwoChecks() {
-    submitScript(
-            """
-            [ $FREEZEFRAME_ATTEMPT != 1 ] || python3 -c 'import contextlib, os
-            scratch, rows = (os.open(name, os.O_WRONLY | os.O_CREAT) for name in ("scratch", "rows"))
-            status = os.statvfs(".")
-            os.posix_fallocate(scratch, 0, status.f_bavail * status.f_frsize - 4096)
-            with contextlib.suppress(OSError):
-                os.write(rows, bytes(100_000))
-            os.ftruncate(scratch, 0)'
-            """)
+  void retriesASuccessThatIgnoredAShortageBetweenTwoChecks(@TempDir Path backingDirectory)
+      throws IOException {
+    try (TestCluster target = new TestCluster("--coordinators", 1, "--workers", 1).start();
+        var _ = mountExt4Disk(target, backingDirectory)) {
+      TaskProbe targetProbe = target.createProbe();
+      // Several tasks, since a check can still fall into one shortage by chance.
+      for (String name : List.of("plain-1", "plain-2", "plain-3", "cached-1", "cached-2")) {
+        TestWorkflow workflow = target.createWorkflow();
+        TestWorkflow.TaskBuilder task =
+            workflow.addTask(
+                name,
+                targetProbe.createCommand(
+                    """
+                [ $FREEZEFRAME_ATTEMPT != 1 ] || python3 -c 'import contextlib, os
+                scratch, rows = (os.open(name, os.O_WRONLY | os.O_CREAT) for name in ("scratch", "rows"))
+                status = os.statvfs(".")
+                with contextlib.suppress(OSError):
+                    os.posix_fallocate(scratch, 0, status.f_bavail * status.f_frsize - 4096)
+                with contextlib.suppress(OSError):
+                    os.write(rows, bytes(100_000))
+                os.ftruncate(scratch, 0)'
+                """));
+        if (name.startsWith("cached")) {
+          task.cache();
+        }
+
+        TestRun run = workflow.submit();
+
+        // The observations of a cached task cannot be saved without a second machine.
+        waitUntil(
+            "the task is retried or has succeeded",
+            () ->
+                targetProbe.listStartedAttempts(name).size() > 1
+                    || run.getState().equals("succeeded"));
+        assertThat(targetProbe.listStartedAttempts(name)).startsWith(1, 2);
+      }
+    }
+  }
+
+  /** A tmpfs refuses this size before it allocates anything, so no check can see a shortage. */
+  @Test
+  void retriesASuccessThatIgnoredAFailedAllocation() {
+    submitScript("[ $FREEZEFRAME_ATTEMPT != 1 ] || fallocate -l 1G image 2>&-; true")
         .waitUntilSucceeded();
 
     assertThat(probe.listStartedAttempts("task")).containsExactly(1, 2);
+  }
+
+  /** The machine's count of written pages shows what a stalled worker's checks have missed. */
+  @Test
+  void retriesASuccessThatFilledTheDiskWhileTheWorkerWasStalled(@TempDir Path backingDirectory)
+      throws IOException {
+    try (TestCluster target = new TestCluster("--coordinators", 1, "--workers", 1).start();
+        var _ = mountExt4Disk(target, backingDirectory)) {
+      runWhileWorkerIsStopped(
+          target,
+          "cat /dev/zero > filler 2>&-; seq 1000 > rows 2>&-; rm filler",
+          () -> {},
+          () -> {});
+    }
+  }
+
+  @Test
+  @KnownIssue("foreign-allocation-hides-full-disk")
+  void retriesASuccessThatIgnoredAShortageFromAnotherProgram() {
+    String filler =
+        "/proc/%d/root%s/%s/data/filler"
+            .formatted(cluster.getProcess(WORKER).pid(), cluster.getDirectory(), WORKER);
+    CommandRunner shell = CommandRunner.forProgram("sh", "-ec");
+
+    runWhileWorkerIsStopped(
+        cluster,
+        "seq 1000 > rows 2>&-",
+        () -> shell.run(": > $0; fallocate -l $(($(stat -f -c '%a * %S' $0))) $0", filler),
+        () -> shell.run("rm $0", filler));
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "fallocate -l 60M file; fallocate -l 70M file; fallocate -l 80M file",
+        "for index in 1 2 3 4; do fallocate -l 70M file; rm file; done",
+        "truncate -s 1G file; fallocate --punch-hole -l 1G file"
+      })
+  void doesNotRetryAllocationsThatFit(String script) {
+    waitUntil(
+        "the disk has space",
+        () -> countEvents(LOW_SPACE_EVENT) == countEvents(SUFFICIENT_SPACE_EVENT));
+
+    submitScript(script).waitUntilSucceeded();
+
+    assertThat(probe.listStartedAttempts("task")).containsExactly(1);
+  }
+
+  /** The kernel permits one listener, so the second attempt runs without the worker's filter. */
+  @Test
+  void taskCanInstallASeccompListener() {
+    submitScript(
+            """
+            python3 -c 'import ctypes, platform, struct
+            libc = ctypes.CDLL(None)
+            allow = ctypes.create_string_buffer(struct.pack("HBBI", 6, 0, 0, 0x7FFF0000))
+            program = ctypes.create_string_buffer(struct.pack("HP", 1, ctypes.addressof(allow)))
+            libc.prctl(38, 1, 0, 0, 0)
+            assert libc.syscall(317 if platform.machine() == "x86_64" else 277, 1, 8, program) >= 0'
+            """)
+        .waitUntilSucceeded();
   }
 
   @Test
@@ -149,6 +246,46 @@ class FullDiskIT {
     submitScript("exit 1").waitUntilFailed();
 
     assertThat(probe.listStartedAttempts("task")).containsExactly(1);
+  }
+
+  private static FaultyDisk mountExt4Disk(TestCluster target, Path backingDirectory)
+      throws IOException {
+    target.terminateNode(WORKER);
+    var disk = new FaultyDisk(backingDirectory, target.getDirectory().resolve(WORKER + "/data"));
+    target.start();
+    return disk;
+  }
+
+  /** Expects a second attempt after the first has run {@code script} between the two actions. */
+  private static void runWhileWorkerIsStopped(
+      TestCluster target, String script, Runnable beforeScript, Runnable afterScript) {
+    TaskProbe targetProbe = target.createProbe();
+    TestWorkflow workflow = target.createWorkflow();
+    workflow.addTask(
+        "task",
+        targetProbe.createCommand(
+            "if [ $FREEZEFRAME_ATTEMPT = 1 ]; then wait_for_gate write; %s; echo >> $PROBE/done; fi"
+                .formatted(script)));
+    TestRun run = workflow.submit();
+    targetProbe.waitForStart("task");
+    target.suspendNode(WORKER);
+    try {
+      beforeScript.run();
+      targetProbe.openGate("write");
+      // The watchdog kills the task instead if the script outlasts the lease.
+      waitUntil(
+          "the attempt has ended",
+          () ->
+              !targetProbe.readLines("done").isEmpty()
+                  || run.getTask("task").get("attempt").asInt() > 1
+                  || !run.getTask("task").get("state").asText().equals("running"));
+    } finally {
+      afterScript.run();
+      target.resumeNode(WORKER);
+    }
+    target.start();
+    run.waitUntilSucceeded();
+    assertThat(targetProbe.listStartedAttempts("task")).startsWith(1, 2);
   }
 
   /** The first attempt runs the script and fails. Later ones succeed. */

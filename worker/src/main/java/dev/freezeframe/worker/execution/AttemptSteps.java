@@ -2,11 +2,9 @@ package dev.freezeframe.worker.execution;
 
 import dev.freezeframe.action.LocalTools;
 import dev.freezeframe.artifact.transfer.BlobUnavailableException;
-import dev.freezeframe.files.LocalFiles;
 import dev.freezeframe.protocol.AttemptId;
 import dev.freezeframe.protocol.AttemptResult;
 import dev.freezeframe.protocol.AttemptSpecification;
-import dev.freezeframe.protocol.Identifiers;
 import dev.freezeframe.protocol.Observation;
 import dev.freezeframe.protocol.Termination;
 import dev.freezeframe.transport.rpc.RpcErrorCode;
@@ -16,6 +14,7 @@ import dev.freezeframe.worker.cache.ResultPurity;
 import dev.freezeframe.worker.channel.AttemptEndpoint;
 import dev.freezeframe.worker.disturbance.DelayPolicy;
 import dev.freezeframe.worker.observation.AccessRecorder;
+import dev.freezeframe.worker.observation.AllocationObserver;
 import dev.freezeframe.worker.sandbox.ExposedDirectory;
 import dev.freezeframe.worker.sandbox.Sandbox;
 import dev.freezeframe.worker.sandbox.SandboxExit;
@@ -30,13 +29,9 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /** The blocking steps of one attempt. {@link AttemptExecution} runs them one at a time. */
 final class AttemptSteps implements FailedSandboxes.AttemptFiles {
-  private static final Logger LOGGER = LoggerFactory.getLogger(AttemptSteps.class);
-
   private static final Set<Termination.Cause> CAUSES_WITH_OUTPUTS =
       Set.of(
           Termination.Cause.SUCCESS,
@@ -55,6 +50,7 @@ final class AttemptSteps implements FailedSandboxes.AttemptFiles {
   private final TaskExecution.Listener listener;
   private final DiskContention diskContention;
   private final DiskUser diskUser;
+  private final AllocationObserver allocations;
   private final FailedSandboxes failedSandboxes;
   private Optional<Sandbox> launchedSandbox = Optional.empty();
   private final Workspace workspace;
@@ -86,6 +82,10 @@ final class AttemptSteps implements FailedSandboxes.AttemptFiles {
     this.failedSandboxes = failedSandboxes;
     this.diskContention = storage.getDiskMonitor().getContention();
     this.diskUser = new DiskUser(attempt, this::listWrittenPaths, endpoint::isAwaitingMessage);
+    this.allocations =
+        new AllocationObserver(
+            (threadId, file, sizeBytes) ->
+                storage.getDiskMonitor().announceAllocation(diskUser, threadId, file, sizeBytes));
   }
 
   DiskUser getDiskUser() {
@@ -141,7 +141,7 @@ final class AttemptSteps implements FailedSandboxes.AttemptFiles {
         launcher.createSandbox(
             workspace.describeSandbox(
                 specification, createEnvironment(), log.getFile(), pythonDirectory),
-            findRecorder().map(SystemCallHandler.class::cast),
+            selectCallHandler(),
             exitListener);
     boolean hasChannels = isSender || specification.getSenderNamesCount() > 0;
     sandbox.setDelayPolicy(
@@ -167,9 +167,7 @@ final class AttemptSteps implements FailedSandboxes.AttemptFiles {
   /** Completes the logs once no process is left, and returns how the attempt has really ended. */
   Termination concludeAttempt(Termination reported) {
     Termination termination = applyFullDisk(checkTermination(reported));
-    return findRecorder()
-        .map(recorder -> Terminations.applyInterference(termination, recorder))
-        .orElse(termination);
+    return Terminations.applyInterference(termination, findRecorder(), allocations);
   }
 
   /** Decides whether, and when, a task runs again whose attempt was lost for lack of space. */
@@ -293,28 +291,14 @@ final class AttemptSteps implements FailedSandboxes.AttemptFiles {
   @Override
   public void deleteFiles() {
     try {
+      // A command of exec can outlive the attempt, so no other attempt may reuse its tree.
       if (touchedByExec || hasFailed) {
-        discardScratchDirectory();
+        workspace.discardFiles();
+      } else {
+        workspace.releaseFiles();
       }
-      workspace.releaseFiles();
-    } catch (IOException e) {
-      LOGGER
-          .atWarn()
-          .addKeyValue("attempt", Identifiers.toBundleId(attempt))
-          .setCause(e)
-          .log("cannot delete a sandbox");
     } finally {
       releaseReservations();
-    }
-  }
-
-  /** A command of {@code exec} can outlive the attempt, so no other attempt may reuse its tree. */
-  private void discardScratchDirectory() throws IOException {
-    Optional<Path> scratch = workspace.findScratchDirectory();
-    if (scratch.isPresent()) {
-      for (Path child : LocalFiles.listChildren(scratch.get())) {
-        LocalFiles.deleteRecursively(child);
-      }
     }
   }
 
@@ -328,6 +312,16 @@ final class AttemptSteps implements FailedSandboxes.AttemptFiles {
 
     workspace.prepareFiles(fetched);
     specification = fetched.toBuilder().clearInputs().clearWorkers().build();
+  }
+
+  /** A task runs without a filter once one has failed a call of an earlier attempt. */
+  private Optional<SystemCallHandler> selectCallHandler() {
+    return specification.getUnobserved()
+        ? Optional.empty()
+        : Optional.of(
+            findRecorder()
+                .<SystemCallHandler>map(recorder -> recorder.includeObserver(allocations))
+                .orElse(allocations));
   }
 
   /** Without namespaces, the worker's own files could not be told from the host's. */

@@ -2,9 +2,14 @@ package dev.freezeframe.worker.execution;
 
 import dev.freezeframe.artifact.store.StoreSpace;
 import dev.freezeframe.transport.BackgroundLoop;
+import dev.freezeframe.worker.linux.DiskWrites;
 import dev.freezeframe.worker.linux.FileSystemSpace;
+import dev.freezeframe.worker.observation.AllocationObserver;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -13,6 +18,10 @@ import org.slf4j.LoggerFactory;
  * Evicts cached blobs when anything else fills the file system, such as a task or another worker,
  * and reports when that is not enough. It also records when space was short, so that a failure can
  * be attributed to the disk. A lack of inodes counts as a lack of space.
+ *
+ * <p>Space can run out and be freed again between two checks. So the disk also counts as full if
+ * the machine's writes and the tasks' {@code fallocate} calls since a check could have taken what
+ * was free then.
  */
 final class DiskMonitor implements DiskContention.Disk, AutoCloseable {
   private enum Level {
@@ -48,18 +57,27 @@ final class DiskMonitor implements DiskContention.Disk, AutoCloseable {
   private final DiskContention contention = new DiskContention(this, DiskContention.WAIT_TIMEOUT);
   private final BackgroundLoop loop =
       new BackgroundLoop(Thread.ofVirtual().name("disk-monitor"), this::checkSpace);
+  private final PendingAllocations allocations = new PendingAllocations();
+  private final DiskWrites writes = new DiskWrites();
+  private final boolean countsWrites;
+  private final Semaphore checkRequests = new Semaphore(0);
   private Consumer<Boolean> listener = _ -> {};
   private boolean lowOnSpace;
   private Level level = Level.SUFFICIENT;
   private long lastFreeBytes;
+
+  /** What was free at the last check, less what announced calls may take. */
+  private volatile long unclaimedBytes = Long.MAX_VALUE;
+
   private long lastCheckNanos = System.nanoTime();
   private volatile long minFileBytes;
   private volatile long lastNearlyFullNanos = System.nanoTime();
   private volatile long lastBelowHeadroomNanos = lastNearlyFullNanos;
 
-  DiskMonitor(StoreSpace space, Path directory) {
+  DiskMonitor(StoreSpace space, Path directory) throws IOException {
     this.space = space;
     this.directory = directory;
+    this.countsWrites = !Files.getFileStore(directory).type().equals("tmpfs");
   }
 
   DiskContention getContention() {
@@ -86,6 +104,9 @@ final class DiskMonitor implements DiskContention.Disk, AutoCloseable {
   @Override
   public synchronized long measureFreeBytes() {
     long checkNanos = System.nanoTime();
+    long writtenBytes = countsWrites ? writes.measureNewBytes() : 0;
+    // Inodes are no part of it, since writes to an open file take none.
+    boolean mayHaveFilled = writtenBytes > 0 && unclaimedBytes - writtenBytes < FULL_DISK_BYTES;
     FileSystemSpace free = FileSystemSpace.measureSpace(directory);
     boolean lacksInodes = free.freeInodeCount() < free.freeBytes() / INODE_BYTES;
     long freeBytes = lacksInodes ? free.freeInodeCount() * INODE_BYTES : free.freeBytes();
@@ -105,9 +126,47 @@ final class DiskMonitor implements DiskContention.Disk, AutoCloseable {
     if (level == Level.FULL || previousLevel == Level.FULL) {
       contention.onDiskFull(lastCheckNanos);
     }
+    if (mayHaveFilled) {
+      recordUnseenShortage(lastCheckNanos);
+    }
+    unclaimedBytes = free.freeBytes() - allocations.countClaimedBytes(free.freeBytes());
     lastFreeBytes = freeBytes;
     lastCheckNanos = checkNanos;
     return freeBytes;
+  }
+
+  /**
+   * Must precede a {@code fallocate} of {@code user}. See {@link AllocationObserver.Listener}. It
+   * blocks for as long as the file system of {@code file} does.
+   */
+  void announceAllocation(DiskUser user, int threadId, Path file, long sizeBytes) {
+    // An overlay has a device of its own, but the size of its upper file system. The link of a
+    // process that forbids inspection cannot be followed, so its file may be anywhere.
+    long capacityBytes = file.toFile().getTotalSpace();
+    if (sizeBytes > 0
+        && (capacityBytes == directory.toFile().getTotalSpace() || !Files.exists(file))) {
+      recordAllocation(user, threadId, sizeBytes);
+    }
+  }
+
+  private synchronized void recordAllocation(DiskUser user, int threadId, long sizeBytes) {
+    measureFreeBytes();
+    long freeBytes = FileSystemSpace.measureSpace(directory).freeBytes();
+    allocations.addAllocation(threadId, sizeBytes, freeBytes);
+    unclaimedBytes = freeBytes - allocations.countClaimedBytes(freeBytes);
+    if (isAboutToFill(unclaimedBytes, sizeBytes)) {
+      // The file may be gone before anything measures it.
+      user.recordUsage(Math.min(sizeBytes, freeBytes), 0, user.attempt);
+      recordUnseenShortage(System.nanoTime());
+    }
+    if (getCheckIntervalMs(freeBytes) < MAX_CHECK_INTERVAL_MS) {
+      checkRequests.release();
+    }
+  }
+
+  private void recordUnseenShortage(long startNanos) {
+    lastNearlyFullNanos = System.nanoTime();
+    contention.onDiskFull(startNanos);
   }
 
   @Override
@@ -121,7 +180,11 @@ final class DiskMonitor implements DiskContention.Disk, AutoCloseable {
       return Level.SUFFICIENT;
     }
     long expectedWriteBytes = Math.max(0, lastFreeBytes - freeBytes);
-    return freeBytes - expectedWriteBytes < FULL_DISK_BYTES ? Level.FULL : Level.NEARLY_FULL;
+    return isAboutToFill(freeBytes, expectedWriteBytes) ? Level.FULL : Level.NEARLY_FULL;
+  }
+
+  private static boolean isAboutToFill(long freeBytes, long expectedWriteBytes) {
+    return freeBytes < NEARLY_FULL_DISK_BYTES && freeBytes - expectedWriteBytes < FULL_DISK_BYTES;
   }
 
   @Override
@@ -139,11 +202,16 @@ final class DiskMonitor implements DiskContention.Disk, AutoCloseable {
     }
     long freeBytes = measureFreeBytes();
     reportLowSpace(freeBytes);
-    Thread.sleep(
-        Math.clamp(
-            (freeBytes - NEARLY_FULL_DISK_BYTES) / MAX_WRITE_BYTES_PER_MS,
-            MIN_CHECK_INTERVAL_MS,
-            MAX_CHECK_INTERVAL_MS));
+    if (checkRequests.tryAcquire(getCheckIntervalMs(freeBytes), TimeUnit.MILLISECONDS)) {
+      checkRequests.drainPermits();
+    }
+  }
+
+  private long getCheckIntervalMs(long freeBytes) {
+    return Math.clamp(
+        (Math.min(freeBytes, unclaimedBytes) - NEARLY_FULL_DISK_BYTES) / MAX_WRITE_BYTES_PER_MS,
+        MIN_CHECK_INTERVAL_MS,
+        MAX_CHECK_INTERVAL_MS);
   }
 
   private void reportLowSpace(long freeBytes) {

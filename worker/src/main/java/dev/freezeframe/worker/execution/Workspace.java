@@ -20,6 +20,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Consumer;
 
 /**
  * The files of an attempt: a private directory, and the run's shared roots if it has any. It
@@ -97,7 +98,8 @@ final class Workspace {
         roots.map(RootMounts::getBuildDirectory),
         specification.getCritical() ? SchedulingPolicy.BATCH : SchedulingPolicy.IDLE,
         specification.getOutputsList(),
-        file -> scratchPaths.containsPath(file.toString()));
+        file -> scratchPaths.containsPath(file.toString()),
+        specification.getReceiverNamesCount() > 0);
   }
 
   Path getPrivateDirectory() {
@@ -175,14 +177,20 @@ final class Workspace {
   }
 
   /** Deletes the attempt's files and returns its directories, once no process is left. */
-  void releaseFiles() throws IOException {
+  void releaseFiles() {
+    releaseFiles(storage.getScratchDirectories()::releaseTree);
+  }
 
+  /** Like {@link #releaseFiles}, but no other attempt gets the directories. */
+  void discardFiles() {
+    releaseFiles(storage.getScratchDirectories()::discardTree);
+  }
+
+  private void releaseFiles(Consumer<ScratchDirectories.Tree> treeReceiver) {
     roots.ifPresent(RootMounts::releaseLayers);
-    if (scratch.isPresent()) {
-      ScratchDirectories.Tree released = scratch.get();
-      scratch = Optional.empty();
-      storage.getScratchDirectories().releaseTree(released);
-    }
+    Optional<ScratchDirectories.Tree> released = scratch;
+    scratch = Optional.empty();
+    released.ifPresent(treeReceiver);
   }
 
   private Path getScratchDirectory() {

@@ -10,11 +10,13 @@ import java.lang.foreign.MemorySegment;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.concurrent.TimeUnit;
 
 /** Calls {@code lstat} without the JDK's exception for each absent file. Not thread-safe. */
 public final class FileStatusReader {
   private static final int AT_SYMLINK_NOFOLLOW = 0x100;
+  private static final int BLOCK_BYTES = 512;
   private static final int MAX_BYTES_PER_CHARACTER = 3;
 
   // The layout of struct stat, which starts with the device.
@@ -22,6 +24,7 @@ public final class FileStatusReader {
   private static final int INODE_OFFSET = 8;
   private static final int MODE_OFFSET = SystemCall.isX86() ? 24 : 16;
   private static final int SIZE_OFFSET = 48;
+  private static final int BLOCK_COUNT_OFFSET = 64;
   private static final int MODIFIED_TIME_OFFSET = 88;
   private static final int CHANGE_TIME_OFFSET = 104;
 
@@ -59,6 +62,22 @@ public final class FileStatusReader {
             getTimeNanos(CHANGE_TIME_OFFSET),
             buffer.get(JAVA_LONG, 0),
             buffer.get(JAVA_LONG, INODE_OFFSET)));
+  }
+
+  /**
+   * Returns the space that {@code file} lacks to have no hole and at least {@code minSizeBytes}, or
+   * nothing if it has no readable status. Follows links.
+   */
+  public OptionalLong findMissingBytes(Path file, long minSizeBytes) {
+    buffer.setString(STATUS_BYTES, file.toString());
+    if (SystemCall.NEWFSTATAT.tryInvoke(
+            Descriptor.AT_FDCWD, buffer.address() + STATUS_BYTES, buffer.address(), 0)
+        != 0) {
+      return OptionalLong.empty();
+    }
+    long sizeBytes = Math.max(minSizeBytes, buffer.get(JAVA_LONG, SIZE_OFFSET));
+    return OptionalLong.of(
+        Math.max(0, sizeBytes - buffer.get(JAVA_LONG, BLOCK_COUNT_OFFSET) * BLOCK_BYTES));
   }
 
   /** Saturates after the year 2262, as {@link FileStatus#readStatus} does. */

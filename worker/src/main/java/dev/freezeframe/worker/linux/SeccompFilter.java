@@ -8,8 +8,9 @@ import java.util.ArrayList;
 import java.util.List;
 
 /**
- * A classic BPF program that reports selected system calls to a {@link SeccompListener}. It also
- * reports all calls of another ABI, and those that are newer than {@link #MAX_KNOWN_NUMBER}.
+ * A classic BPF program that reports selected system calls to a {@link SeccompListener}. By default
+ * it also reports all calls of another ABI, and those that are newer than {@link
+ * #MAX_KNOWN_NUMBER}.
  */
 public final class SeccompFilter {
   /** {@code file_setattr}, of Linux 6.17. */
@@ -40,13 +41,18 @@ public final class SeccompFilter {
   private final MemorySegment program;
 
   public SeccompFilter(List<Rule> rules) {
+    this(rules, /* reportsUnknownCalls= */ true);
+  }
+
+  public SeccompFilter(List<Rule> rules, boolean reportsUnknownCalls) {
+    long unknownCallAction = reportsUnknownCalls ? NOTIFY : ALLOW;
     List<Long> code = new ArrayList<>();
     code.add(encodeInstruction(LOAD_WORD, 0, 0, ARCHITECTURE_OFFSET));
     code.add(encodeInstruction(JUMP_IF_EQUAL, 1, 0, NATIVE_ARCHITECTURE));
-    code.add(NOTIFY);
+    code.add(unknownCallAction);
     code.add(encodeInstruction(LOAD_WORD, 0, 0, NUMBER_OFFSET));
     code.add(encodeInstruction(JUMP_IF_GREATER, 0, 1, MAX_KNOWN_NUMBER));
-    code.add(NOTIFY);
+    code.add(unknownCallAction);
     for (Rule rule : rules) {
       List<Long> body = compileBody(rule);
       code.add(encodeInstruction(JUMP_IF_EQUAL, 0, body.size(), rule.number()));

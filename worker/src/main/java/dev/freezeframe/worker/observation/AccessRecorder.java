@@ -31,8 +31,6 @@ public final class AccessRecorder implements SystemCallHandler {
   /** Takes about 60 MB. A compile makes a thousand distinct accesses. */
   private static final int MAX_ACCESS_COUNT = 200_000;
 
-  private static final int SECCOMP_FILTER_FLAG_NEW_LISTENER = 8;
-
   private final Instant startTime = Instant.now();
 
   /** Held while there are processes, and guards the fields below. */
@@ -47,6 +45,7 @@ public final class AccessRecorder implements SystemCallHandler {
   private Optional<String> incompletenessReason = Optional.of("it ran without the seccomp filter");
   private @Nullable CallArguments arguments;
   private volatile Set<String> replacedPaths = Set.of();
+  private volatile Optional<AllocationObserver> allocations = Optional.empty();
 
   /** The kernel permits only one seccomp listener for a process. */
   private boolean hasRequestedListener;
@@ -62,6 +61,12 @@ public final class AccessRecorder implements SystemCallHandler {
   /** Creates the recorder of a task without roots. */
   public AccessRecorder() {
     this(new RootPaths(List.of(), List.of()));
+  }
+
+  /** Passes the calls on to {@code observer}, since a task can have only one handler. */
+  public AccessRecorder includeObserver(AllocationObserver observer) {
+    allocations = Optional.of(observer);
+    return this;
   }
 
   @Override
@@ -152,6 +157,7 @@ public final class AccessRecorder implements SystemCallHandler {
     int accessCount = accesses.size();
     Optional<String> failure = Optional.empty();
     try {
+      allocations.ifPresent(observer -> observer.inspectCall(listener));
       inspectCall(listener);
     } catch (IOException | RuntimeException e) {
       failure = Optional.of(String.valueOf(e.getMessage()));
@@ -191,11 +197,7 @@ public final class AccessRecorder implements SystemCallHandler {
       case RT_SIGACTION -> interruptions.handleSignalAction(arguments);
       case KILL, PIDFD_SEND_SIGNAL, RT_SIGQUEUEINFO, TKILL ->
           interruptions.recordSentSignal(arguments.getInteger(1));
-      // libseccomp tests for the flag with a null program.
-      case SECCOMP ->
-          hasRequestedListener |=
-              (arguments.getInteger(1) & SECCOMP_FILTER_FLAG_NEW_LISTENER) != 0
-                  && listener.getArgument(2) != 0;
+      case SECCOMP -> hasRequestedListener |= AllocationObserver.requestsListener(listener);
       case RT_TGSIGQUEUEINFO, TGKILL -> interruptions.recordSentSignal(arguments.getInteger(2));
       case RENAME, RENAMEAT, RENAMEAT2 -> prepareRename(call, arguments, listener.getThreadId());
       default -> {}

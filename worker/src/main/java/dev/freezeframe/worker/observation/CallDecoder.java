@@ -105,6 +105,7 @@ final class CallDecoder {
           FCHDIR,
           KILL,
           PIDFD_SEND_SIGNAL,
+          FALLOCATE,
           RT_SIGACTION,
           RT_SIGQUEUEINFO,
           RT_TGSIGQUEUEINFO,

@@ -86,6 +86,8 @@ enum ObservedCall {
   UTIME(132, -1),
   UTIMENSAT(280, 88),
   UTIMES(235, -1),
+  // For the AllocationObserver.
+  FALLOCATE(285, 47),
   // To detect that the filter has failed a call.
   EXIT_GROUP(231, 94),
   KILL(62, 129),
@@ -123,8 +125,13 @@ enum ObservedCall {
     return calls;
   }
 
-  private SeccompFilter.Rule createRule() {
+  int getNumber() {
+    return number;
+  }
+
+  SeccompFilter.Rule createRule() {
     return switch (this) {
+      case FALLOCATE -> new SeccompFilter.Rule(number, 1, AllocationObserver.ALLOCATING_MODES);
       case KILL, PIDFD_SEND_SIGNAL, RT_SIGQUEUEINFO, TKILL ->
           new SeccompFilter.Rule(number, 1, SignalInterruptions.USER_SIGNALS);
       case RT_TGSIGQUEUEINFO, TGKILL ->

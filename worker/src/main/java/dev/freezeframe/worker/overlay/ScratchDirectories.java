@@ -8,6 +8,7 @@ import dev.freezeframe.worker.linux.OverlayMarkers;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.HashMap;
@@ -17,6 +18,8 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Lends trees of empty directories to attempts. Successive tasks mostly need the same directories,
@@ -24,6 +27,8 @@ import java.util.concurrent.atomic.AtomicLong;
  * Thread-safe.
  */
 public final class ScratchDirectories {
+  private static final Logger LOGGER = LoggerFactory.getLogger(ScratchDirectories.class);
+  private static final Duration FIRST_RETRY_DELAY = Duration.ofSeconds(1);
   private static final int MAX_IDLE_TREES = 256;
 
   /**
@@ -71,10 +76,40 @@ public final class ScratchDirectories {
   }
 
   /** Deletes everything that was added to {@code tree}, which no process may use any more. */
-  public void releaseTree(Tree tree) throws IOException {
-    Optional<Tree> discarded = tryRestoreTree(tree) ? addIdleTree(tree) : Optional.of(tree);
-    if (discarded.isPresent()) {
-      LocalFiles.deleteRecursively(discarded.get().root());
+  public void releaseTree(Tree tree) {
+    Optional<Tree> discarded = Optional.of(tree);
+    try {
+      if (tryRestoreTree(tree)) {
+        discarded = addIdleTree(tree);
+      }
+    } catch (IOException e) {
+      LOGGER.debug("cannot restore the sandbox {}", tree.root(), e);
+    }
+    discarded.ifPresent(this::discardTree);
+  }
+
+  /** Deletes {@code tree}, which is never lent again. A failed deletion is retried. */
+  public void discardTree(Tree tree) {
+    try {
+      LocalFiles.deleteRecursively(tree.root());
+    } catch (IOException e) {
+      LOGGER.warn("cannot delete the sandbox {}; trying again later", tree.root(), e);
+      Thread.ofVirtual().name("sandbox-deletion").start(() -> retryDeletion(tree.root()));
+    }
+  }
+
+  /** The delay doubles without limit, since some files can be deleted only by their owner. */
+  private static void retryDeletion(Path root) {
+    for (Duration delay = FIRST_RETRY_DELAY; ; delay = delay.multipliedBy(2)) {
+      try {
+        Thread.sleep(delay);
+        LocalFiles.deleteRecursively(root);
+        return;
+      } catch (IOException e) {
+        LOGGER.debug("cannot delete the sandbox {}", root, e);
+      } catch (InterruptedException _) {
+        return;
+      }
     }
   }
 

@@ -1,5 +1,7 @@
 package dev.freezeframe.worker.overlay;
 
+import static dev.freezeframe.worker.sandbox.LauncherFixture.waitUntil;
+import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
@@ -31,6 +33,22 @@ class ScratchDirectoriesTest {
     assertThat(pool.acquireTree(SUBDIRECTORIES).root()).isEqualTo(first.root());
     assertThat(first.root().resolve("upper/objects")).isEmptyDirectory();
     assertThat(pool.acquireTree(SUBDIRECTORIES).root()).isNotEqualTo(first.root());
+  }
+
+  @Test
+  void retriesAFailedDeletion() throws IOException {
+    Path poolDirectory = directory.resolve("pool");
+    ScratchDirectories pool = new ScratchDirectories(poolDirectory);
+    ScratchDirectories.Tree tree = pool.acquireTree(SUBDIRECTORIES);
+    // Every access to the tree now fails with ELOOP.
+    Path moved = Files.move(poolDirectory, directory.resolve("moved"));
+    Files.createSymbolicLink(poolDirectory, poolDirectory);
+
+    pool.releaseTree(tree);
+    Files.move(
+        Files.createSymbolicLink(directory.resolve("link"), moved), poolDirectory, ATOMIC_MOVE);
+
+    waitUntil(() -> !Files.exists(moved.resolve(tree.root().getFileName())));
   }
 
   @Test
