@@ -111,7 +111,9 @@ class DownloadIT {
                     Stream.concat(paths.stream(), Stream.of("--output-directory", directory))
                         .toArray())
                 .expectSuccess()
-                .parseJson().path("superseded_paths").toString();
+                .parseJson()
+                .path("superseded_paths")
+                .toString();
     assertThat(listSupersededPaths.apply(List.of())).isEqualTo("[]");
     assertThat(listSupersededPaths.apply(List.of("a", "kept/a"))).isEqualTo("[]");
     run.restartThroughApi("task");

@@ -58,7 +58,8 @@ class LongPathsIT {
         CommandResult download =
             run.runCommand("download", "--output-directory", directory).expectSuccess();
 
-        assertThat(download.parseJson().hasNonNull("backup_directory")).isEqualTo(outputRoot.equals("c/"));
+        assertThat(download.parseJson().hasNonNull("backup_directory"))
+            .isEqualTo(outputRoot.equals("c/"));
         assertThat(
                 shell
                     .run("cd $0; cat $1 $2", directory, path, "b/" + parent + name)
