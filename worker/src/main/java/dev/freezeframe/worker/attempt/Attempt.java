@@ -404,7 +404,10 @@ public final class Attempt {
 
   private Optional<Duration> findRemainingTime() {
     return assignment.hasTimeoutMs()
-        ? Optional.of(Duration.ofMillis(assignment.getTimeoutMs()).minus(clock.getElapsed()))
+        ? Optional.of(
+            Duration.ofMillis(assignment.getTimeoutMs())
+                .plusNanos(ports.endpoint().getFrozenSenderNanos())
+                .minus(clock.getElapsed()))
         : Optional.empty();
   }
 

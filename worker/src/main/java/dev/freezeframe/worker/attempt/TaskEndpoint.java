@@ -67,6 +67,11 @@ public interface TaskEndpoint {
    */
   long getReceiveWaitNanos();
 
+  /** Returns the total time for which a pause has held a sender while this gate was open. */
+  default long getFrozenSenderNanos() {
+    return 0;
+  }
+
   /** Returns whether the last receive that returned had reached its timeout. */
   boolean isPolling();
 

@@ -73,6 +73,18 @@ class AttemptTimeoutTest {
     assertThat(ports.killed).as("killed at the timeout").isTrue();
   }
 
+  @Test
+  void timeoutExcludesTheTimeForWhichASenderWasFrozen() {
+    startCommand();
+    ports.frozenSenderTime = TIMEOUT;
+
+    advanceTime(attempt, TIMEOUT);
+    assertThat(ports.killed).as("killed while the sender was frozen").isFalse();
+
+    advanceTime(attempt, TIMEOUT);
+    assertThat(ports.killed).as("killed at the timeout").isTrue();
+  }
+
   private void startCommand() {
     advanceTime(attempt, Duration.ZERO);
     listeners.getFirst().onCommandStarted();
@@ -147,6 +159,12 @@ class AttemptTimeoutTest {
     private boolean gateOpen;
     private boolean postponesThaw;
     private Runnable onThawed = () -> {};
+    private Duration frozenSenderTime = Duration.ZERO;
+
+    @Override
+    public long getFrozenSenderNanos() {
+      return frozenSenderTime.toNanos();
+    }
 
     @Override
     public boolean tryAwaitThaw(Runnable callback) {

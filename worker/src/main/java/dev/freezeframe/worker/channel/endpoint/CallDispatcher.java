@@ -22,9 +22,6 @@ final class CallDispatcher {
 
   private static final long MIN_STALL_NANOS = Duration.ofMillis(500).toNanos();
 
-  /** Keeps the notices to the receivers out of the freeze itself, and out of a brief pause. */
-  private static final Duration FREEZE_NOTICE_DELAY = Duration.ofMillis(200);
-
   private static final Duration POSTPONEMENT_INTERVAL = Duration.ofMillis(10);
 
   private enum GateState {
@@ -67,6 +64,11 @@ final class CallDispatcher {
   /** Runs while the gate is open and no sender is frozen. */
   private final Stopwatch timeoutTime;
 
+  /** Runs while the gate is open and a sender is frozen, except in a step, which freezes all. */
+  private final Stopwatch frozenSenderTime;
+
+  private final FreezeNotices freezeNotices;
+
   private final Set<TaskConnection> connections = new HashSet<>();
 
   /** The group ID of each cooperative connection that has one. */
@@ -81,7 +83,6 @@ final class CallDispatcher {
   private boolean callHeld;
   private boolean discarding;
   private boolean postponing;
-  private long gateOpeningCount;
   private OptionalLong timerDueNanos = OptionalLong.empty();
 
   CallDispatcher(
@@ -97,6 +98,8 @@ final class CallDispatcher {
     this.listener = listener;
     this.openTime = new Stopwatch(context::getNanoTime);
     this.timeoutTime = new Stopwatch(openTime::getElapsedNanos);
+    this.frozenSenderTime = new Stopwatch(openTime::getElapsedNanos);
+    this.freezeNotices = new FreezeNotices(context, inbox.getFrozenSenders(), outbox);
     this.receiveWaitTime = new Stopwatch(openTime::getElapsedNanos);
   }
 
@@ -105,8 +108,7 @@ final class CallDispatcher {
     gate = newGate;
     gateState = GateState.OPEN;
     openTime.setRunning(true);
-    gateOpeningCount++;
-    outbox.setFrozen(false);
+    freezeNotices.onGateOpened();
     inbox.getFrozenSenders().setGateOpen(true);
     inbox.setEpoch(gate.epoch());
     dispatchCalls();
@@ -117,21 +119,8 @@ final class CallDispatcher {
       gateState = GateState.CLOSED;
       openTime.setRunning(false);
       inbox.getFrozenSenders().setGateOpen(false);
-      scheduleFreezeNotice();
+      freezeNotices.onGateClosed();
       reportHeldCalls();
-    }
-  }
-
-  private void scheduleFreezeNotice() {
-    long expectedOpeningCount = gateOpeningCount;
-    if (outbox.hasChannels()) {
-      context.scheduleLocked(
-          FREEZE_NOTICE_DELAY,
-          () -> {
-            if (gateOpeningCount == expectedOpeningCount) {
-              outbox.setFrozen(true);
-            }
-          });
     }
   }
 
@@ -182,6 +171,8 @@ final class CallDispatcher {
   /** Executes every call that can complete now, oldest first. */
   void dispatchCalls() {
     timeoutTime.setRunning(inbox.getFrozenSenders().isEmpty());
+    frozenSenderTime.setRunning(!inbox.getFrozenSenders().isEmpty() && !gate.stepping());
+    freezeNotices.updateRelayedNotice();
     for (TaskConnection connection : List.copyOf(calls.keySet())) {
       // A listener that releases a safepoint at once has already dispatched the later calls.
       Call call = calls.get(connection);
@@ -236,6 +227,10 @@ final class CallDispatcher {
 
   long getReceiveWaitNanos() {
     return receiveWaitTime.getElapsedNanos();
+  }
+
+  long getFrozenSenderNanos() {
+    return frozenSenderTime.getElapsedNanos();
   }
 
   boolean isReceiving() {

@@ -243,6 +243,13 @@ public final class Endpoint implements TaskEndpoint {
   }
 
   @Override
+  public long getFrozenSenderNanos() {
+    synchronized (context) {
+      return dispatcher.getFrozenSenderNanos();
+    }
+  }
+
+  @Override
   public boolean isPolling() {
     synchronized (context) {
       return dispatcher.isPolling();

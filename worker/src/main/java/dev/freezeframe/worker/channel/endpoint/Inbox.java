@@ -108,8 +108,10 @@ final class Inbox {
     if (puller == null || !puller.getSender().equals(data.getSender())) {
       return;
     }
-    if (data.hasSenderFrozen()) {
-      frozenSenders.setFrozen(puller, data.getSenderFrozen() && !stopped);
+    if (data.getSenderFrozen() && !stopped) {
+      frozenSenders.markFrozen(puller, data.getFrozenDistance());
+    } else if (data.hasSenderFrozen()) {
+      frozenSenders.clearFrozen(puller);
     } else {
       if (data.getSenderDisturbed()) {
         disturbedPullers.add(puller);
@@ -224,6 +226,6 @@ final class Inbox {
     readyPullers.remove(puller);
     withheldPullers.remove(puller);
     endedSenders.remove(puller.getSender().getTask());
-    frozenSenders.setFrozen(puller, false);
+    frozenSenders.clearFrozen(puller);
   }
 }

@@ -7,6 +7,7 @@ import dev.freezeframe.protocol.Epoch;
 import dev.freezeframe.worker.channel.endpoint.PeerNetwork.PullOrigin;
 import java.util.Comparator;
 import java.util.Optional;
+import java.util.OptionalInt;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -24,7 +25,7 @@ final class OutboundChannel {
   private Optional<Epoch> closeEpoch = Optional.empty();
   private @Nullable Subscription subscription;
   private boolean pullPending;
-  private boolean senderFrozen;
+  private OptionalInt frozenDistance = OptionalInt.empty();
 
   private boolean senderDisturbed;
   private boolean withheld;
@@ -75,7 +76,7 @@ final class OutboundChannel {
       subscription = new Subscription(origin, pull);
       pullPending = !pull.getCancelled();
       servePull();
-      if (senderFrozen) {
+      if (frozenDistance.isPresent()) {
         sendFreezeNotice();
       }
     }
@@ -89,8 +90,8 @@ final class OutboundChannel {
     withheld = true;
   }
 
-  void setSenderFrozen(boolean frozen) {
-    senderFrozen = frozen;
+  void setFrozenDistance(OptionalInt distance) {
+    frozenDistance = distance;
     sendFreezeNotice();
   }
 
@@ -98,9 +99,9 @@ final class OutboundChannel {
     Subscription current = subscription;
     if (current != null
         && !current.pull().getCancelled()
-        && !(senderFrozen && isClosed())
+        && !(frozenDistance.isPresent() && isClosed())
         && context.hasLease()) {
-      current.origin().sendData(PullAnswers.createFreezeNotice(current.pull(), senderFrozen));
+      current.origin().sendData(PullAnswers.createFreezeNotice(current.pull(), frozenDistance));
     }
   }
 

@@ -14,6 +14,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalInt;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
@@ -40,7 +41,7 @@ final class Outbox {
   private long unspilledBytes;
   private boolean spillInProgress;
   private boolean sealed;
-  private boolean frozen;
+  private OptionalInt frozenDistance = OptionalInt.empty();
 
   private boolean disturbed;
 
@@ -57,7 +58,7 @@ final class Outbox {
 
   void addChannel(int receiver, String receiverName) {
     OutboundChannel channel = new OutboundChannel(context, onDisturbedReceiverReplaced);
-    channel.setSenderFrozen(frozen);
+    channel.setFrozenDistance(frozenDistance);
     channels.put(receiver, channel);
     channelsByName.put(receiverName, channel);
   }
@@ -95,11 +96,11 @@ final class Outbox {
     return Reply.Status.OK;
   }
 
-  /** Tells the receivers whether a pause keeps this attempt from sending. */
-  void setFrozen(boolean newFrozen) {
-    if (newFrozen != frozen) {
-      frozen = newFrozen;
-      channels.values().forEach(channel -> channel.setSenderFrozen(newFrozen));
+  /** Tells the receivers how far the nearest frozen task is. See {@link FreezeNotices}. */
+  void setFrozenDistance(OptionalInt distance) {
+    if (!distance.equals(frozenDistance)) {
+      frozenDistance = distance;
+      channels.values().forEach(channel -> channel.setFrozenDistance(distance));
     }
   }
 

@@ -6,6 +6,7 @@ import dev.freezeframe.protocol.ChannelPull;
 import dev.freezeframe.protocol.Epoch;
 import java.nio.ByteBuffer;
 import java.util.Optional;
+import java.util.OptionalInt;
 
 /** Builds the answer to a pull from the bytes of a log, wherever those are stored. */
 final class PullAnswers {
@@ -46,8 +47,11 @@ final class PullAnswers {
     return createBuilder(pull).setUnavailable(true).build();
   }
 
-  static ChannelData createFreezeNotice(ChannelPull pull, boolean senderFrozen) {
-    return createBuilder(pull).setSenderFrozen(senderFrozen).build();
+  static ChannelData createFreezeNotice(ChannelPull pull, OptionalInt frozenDistance) {
+    return createBuilder(pull)
+        .setSenderFrozen(frozenDistance.isPresent())
+        .setFrozenDistance(frozenDistance.orElse(0))
+        .build();
   }
 
   private static int getMaxBytes(ChannelPull pull) {

@@ -8,6 +8,8 @@ import java.util.List;
 import java.util.OptionalLong;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The calls that a pause holds without stopping their process. */
 class HeldCallTest {
@@ -40,6 +42,37 @@ class HeldCallTest {
 
     advanceTime(TIMEOUT);
     assertThat(receiver.replies).containsExactly(Reply.Status.TIMEOUT);
+  }
+
+  /** The relay and the collector form a cycle, whose notices must end with the source's. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void frozenTimePassesThroughARelay(boolean isResumeLate) {
+    FakeTask source = new FakeTask(cluster, 2, 1, List.of(), List.of(3));
+    FakeTask relay = new FakeTask(cluster, 3, 1, List.of(2, 4), List.of(4));
+    FakeTask collector = new FakeTask(cluster, 4, 1, List.of(3), List.of(3));
+    relay.setLiveSource(source);
+    relay.setLiveSource(collector);
+    collector.setLiveSource(relay);
+    cluster.runPendingEvents();
+    collector.call(RECEIVE);
+    source.freeze(new Epoch(2));
+    if (isResumeLate) {
+      List.of(relay, collector).forEach(task -> task.freeze(new Epoch(2)));
+      advanceTime(TIMEOUT);
+      List.of(relay, collector).forEach(task -> task.resume(new Epoch(3)));
+    }
+
+    advanceTime(TIMEOUT.multipliedBy(2));
+    assertThat(collector.replies).isEmpty();
+    assertThat(collector.callHeld).isTrue();
+    assertThat(Duration.ofNanos(collector.endpoint.getFrozenSenderNanos()))
+        .isBetween(TIMEOUT.multipliedBy(2).minusMillis(500), TIMEOUT.multipliedBy(2));
+
+    source.resume(new Epoch(3));
+    advanceTime(TIMEOUT.plusMillis(100));
+    assertThat(collector.replies).containsExactly(Reply.Status.TIMEOUT);
+    assertThat(collector.callHeld).isFalse();
   }
 
   @Test

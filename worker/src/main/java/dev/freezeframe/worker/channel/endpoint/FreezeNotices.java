@@ -1,0 +1,82 @@
+package dev.freezeframe.worker.channel.endpoint;
+
+import java.time.Duration;
+import java.util.OptionalInt;
+
+/**
+ * Tells an attempt's receivers whether a pause holds it, or holds a task that it receives from,
+ * directly or through others. A notice has the distance in channels to that task.
+ *
+ * <p>A relayed notice is withdrawn as soon as no sender is nearer to a frozen task than it claims,
+ * so the tasks on a cycle do not keep each other's notices alive.
+ */
+final class FreezeNotices {
+  /** Keeps the notices to the receivers out of the freeze itself, and out of a brief pause. */
+  private static final Duration NOTICE_DELAY = Duration.ofMillis(200);
+
+  /** How long a withdrawal has to pass through a cycle before a notice is relayed again. */
+  private static final Duration HOLD_DOWN_DURATION = Duration.ofMillis(200);
+
+  /** Ends a notice that circulates in a cycle whose withdrawals take longer. */
+  private static final int MAX_DISTANCE = 1024;
+
+  private final WorkerContext context;
+  private final FrozenSenders frozenSenders;
+  private final Outbox outbox;
+  private OptionalInt announcedDistance = OptionalInt.empty();
+  private long gateOpeningCount;
+  private boolean gateOpen;
+  private boolean isHeldDown;
+
+  FreezeNotices(WorkerContext context, FrozenSenders frozenSenders, Outbox outbox) {
+    this.context = context;
+    this.frozenSenders = frozenSenders;
+    this.outbox = outbox;
+  }
+
+  void onGateOpened() {
+    gateOpen = true;
+    gateOpeningCount++;
+    updateRelayedNotice();
+  }
+
+  void onGateClosed() {
+    gateOpen = false;
+    long expectedOpeningCount = gateOpeningCount;
+    if (outbox.hasChannels()) {
+      context.scheduleLocked(
+          NOTICE_DELAY,
+          () -> {
+            if (gateOpeningCount == expectedOpeningCount) {
+              announceDistance(OptionalInt.of(0));
+            }
+          });
+    }
+  }
+
+  void updateRelayedNotice() {
+    if (!gateOpen) {
+      return;
+    }
+    int senderDistance = frozenSenders.findNearestDistance().orElse(MAX_DISTANCE);
+    if (announcedDistance.isEmpty()) {
+      if (senderDistance < MAX_DISTANCE && !isHeldDown) {
+        announceDistance(OptionalInt.of(senderDistance + 1));
+      }
+    } else if (senderDistance >= announcedDistance.getAsInt()) {
+      announceDistance(OptionalInt.empty());
+      isHeldDown = true;
+      context.scheduleLocked(
+          HOLD_DOWN_DURATION,
+          () -> {
+            isHeldDown = false;
+            updateRelayedNotice();
+          });
+    }
+  }
+
+  private void announceDistance(OptionalInt distance) {
+    announcedDistance = distance;
+    outbox.setFrozenDistance(distance);
+  }
+}
