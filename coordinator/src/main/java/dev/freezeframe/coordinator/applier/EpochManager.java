@@ -1,7 +1,7 @@
 package dev.freezeframe.coordinator.applier;
 
-import dev.freezeframe.coordinator.scheduler.MemoryPacking;
 import dev.freezeframe.coordinator.state.ClusterState;
+import dev.freezeframe.coordinator.state.Placement;
 import dev.freezeframe.coordinator.state.RefusalException;
 import dev.freezeframe.coordinator.state.Run;
 import dev.freezeframe.coordinator.state.RunStates;
@@ -229,7 +229,7 @@ public final class EpochManager {
         cluster.getWorkers().values().stream()
             .filter(worker -> !worker.getFenced())
             .map(WorkerState::getRegistration)
-            .filter(worker -> MemoryPacking.meetsRequirements(worker, requirements))
+            .filter(worker -> Placement.meetsRequirements(worker, requirements))
             .toList();
     if (!candidates.isEmpty()
         && candidates.stream()

@@ -1,19 +1,19 @@
 package dev.freezeframe.coordinator.applier;
 
-import com.google.protobuf.ByteString;
 import dev.freezeframe.coordinator.state.ClusterState;
 import dev.freezeframe.coordinator.state.GraphChanges;
 import dev.freezeframe.coordinator.state.Run;
-import dev.freezeframe.files.Digests;
 import dev.freezeframe.protocol.AddedInputs;
 import dev.freezeframe.protocol.ArtifactInput;
 import dev.freezeframe.protocol.AttemptState;
 import dev.freezeframe.protocol.FileEntry;
 import dev.freezeframe.protocol.TaskState;
+import java.nio.charset.StandardCharsets;
 import java.util.BitSet;
 import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
+import java.util.UUID;
 import java.util.stream.IntStream;
 
 /**
@@ -24,7 +24,7 @@ public final class ReadConflicts {
   private ReadConflicts() {}
 
   public static long computePathId(String path) {
-    return Digests.computeId(ByteString.copyFromUtf8(path));
+    return UUID.nameUUIDFromBytes(path.getBytes(StandardCharsets.UTF_8)).getLeastSignificantBits();
   }
 
   /** Compares {@code task}, which has just succeeded, with the others as a reader and a writer. */

@@ -1,7 +1,7 @@
 package dev.freezeframe.coordinator.reuse;
 
 import dev.freezeframe.artifact.store.ParallelTasks;
-import dev.freezeframe.coordinator.scheduler.MemoryPacking;
+import dev.freezeframe.coordinator.state.Placement;
 import dev.freezeframe.coordinator.state.RunView;
 import dev.freezeframe.protocol.HostComparison;
 import dev.freezeframe.protocol.HostComparisonRequest;
@@ -100,7 +100,7 @@ public record HostComparer(Map<WorkerId, WorkerState> workers, CachePorts ports)
 
   private static boolean canRun(
       WorkerDescriptor worker, Requirements requirements, Toolchain toolchain) {
-    return MemoryPacking.meetsRequirements(worker, requirements)
+    return Placement.meetsRequirements(worker, requirements)
         && !toolchain.getExcludedWorkersList().contains(worker.getIncarnation())
         && !(requirements.getOverlays() && worker.getLacksOverlays());
   }

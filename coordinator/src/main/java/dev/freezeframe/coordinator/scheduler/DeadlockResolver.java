@@ -2,6 +2,7 @@ package dev.freezeframe.coordinator.scheduler;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.freezeframe.coordinator.state.Placement;
 import dev.freezeframe.coordinator.state.Proposals;
 import dev.freezeframe.coordinator.state.Run;
 import dev.freezeframe.coordinator.state.RunStates;
@@ -24,6 +25,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -282,8 +284,10 @@ final class DeadlockResolver {
       demand.queue().isDeadlocked = permanentHoldings.findOverflow(demand, workers).isPresent();
     }
     for (Demand demand : blocked) {
+      List<WorkerDescriptor> workers = selectWorkers(demand, acceptingWorkers);
       if (demand.queue().isDeadlocked
-          && restartOtherCycle(demand, selectWorkers(demand, acceptingWorkers), permanent)) {
+          && (restartOtherCycle(demand, workers, permanent)
+              || relocateCycleMember(demand, workers, permanent))) {
         return;
       }
     }
@@ -308,33 +312,74 @@ final class DeadlockResolver {
   }
 
   /**
-   * Restarts an early member of another cycle, if the demand fits without such members. It has a
-   * ready peer, so it starts again only once both fit.
+   * Restarts a member of another cycle, if the demand fits without such members. One with a ready
+   * peer starts again only once both fit. Otherwise the older cycle wins, so that two cycles cannot
+   * take turns.
    */
   private boolean restartOtherCycle(
       Demand demand, List<WorkerDescriptor> workers, List<Receiver> permanent) {
-    WaitGraph waitGraph = demand.schedule().waitGraph;
-    int component = waitGraph.getComponent(demand.queue().getFirstTask());
-    Map<Boolean, List<Receiver>> byYielding =
-        permanent.stream()
-            .collect(
-                Collectors.partitioningBy(
-                    receiver ->
-                        !(receiver.schedule().equals(demand.schedule())
-                                && waitGraph.getComponent(receiver.task()) == component)
-                            && receiver.schedule().getStartGroup(receiver.task()).size() > 1));
-    var remaining = new Holdings(requireNonNull(byYielding.get(false)).stream());
+    return restartYieldingReceiver(
+            demand,
+            workers,
+            permanent,
+            receiver ->
+                compareCycles(receiver, demand) > 0
+                    || (compareCycles(receiver, demand) < 0
+                        && receiver.schedule().getStartGroup(receiver.task()).size() > 1))
+        .isPresent();
+  }
+
+  /**
+   * Restarts a member of the demand's own cycle, if the cycle fits once its members have other
+   * workers. The new placement may be no better, so each member is restarted at most once.
+   */
+  private boolean relocateCycleMember(
+      Demand demand, List<WorkerDescriptor> workers, List<Receiver> permanent) {
+    BitSet relocatedTasks = demand.schedule().relocatedTasks;
+    Predicate<Receiver> isMovable =
+        receiver -> compareCycles(receiver, demand) == 0 && !relocatedTasks.get(receiver.task());
+    Map<Requirements, Long> taskCounts = new HashMap<>(demand.taskCounts());
+    MemoryPacking.countRequirements(
+            permanent.stream().filter(isMovable).map(Receiver::getRequirements))
+        .forEach((requirements, count) -> taskCounts.merge(requirements, count, Long::sum));
+    var remaining = new Holdings(permanent.stream().filter(isMovable.negate()));
+    if (MemoryPacking.findOverflow(taskCounts, workers, remaining.bytesByWorker).isPresent()) {
+      return false;
+    }
+    Optional<Receiver> victim = restartYieldingReceiver(demand, workers, permanent, isMovable);
+    victim.ifPresent(receiver -> relocatedTasks.set(receiver.task()));
+    return victim.isPresent();
+  }
+
+  /** Orders the cycles of all runs, oldest run first. */
+  private static int compareCycles(Receiver receiver, Demand demand) {
+    RunSchedule schedule = demand.schedule();
+    return receiver.schedule().equals(schedule)
+        ? Integer.compare(
+            schedule.waitGraph.getComponent(receiver.task()),
+            schedule.waitGraph.getComponent(demand.queue().getFirstTask()))
+        : Long.compare(
+            receiver.schedule().getRun().getHeader().getNumber(),
+            schedule.getRun().getHeader().getNumber());
+  }
+
+  private Optional<Receiver> restartYieldingReceiver(
+      Demand demand,
+      List<WorkerDescriptor> workers,
+      List<Receiver> permanent,
+      Predicate<Receiver> mayYield) {
+    var remaining = new Holdings(permanent.stream().filter(mayYield.negate()));
     Optional<Receiver> victim =
         remaining.findOverflow(demand, workers).isPresent()
             ? Optional.empty()
             : chooseMemoryVictim(
                 demand,
                 workers,
-                requireNonNull(byYielding.get(true)),
+                permanent.stream().filter(mayYield).toList(),
                 new Holdings(permanent.stream()),
                 remaining);
     victim.ifPresent(receiver -> restartReceiver(receiver, demand, "memory"));
-    return victim.isPresent();
+    return victim;
   }
 
   /** A receiver is restartable if it can start again after the tasks that it waits for. */
@@ -412,7 +457,7 @@ final class DeadlockResolver {
     Map<WorkerId, Long> spareBytes = new HashMap<>();
     for (WorkerDescriptor worker : workers) {
       WorkerId id = WorkerId.of(worker.getIncarnation());
-      if (MemoryPacking.meetsRequirements(worker, overflow)
+      if (Placement.meetsRequirements(worker, overflow)
           && permanentHoldings.bytesByWorker.getOrDefault(id, 0L) + overflow.getMemoryBytes()
               <= worker.getMemoryBytes()) {
         spareBytes.put(

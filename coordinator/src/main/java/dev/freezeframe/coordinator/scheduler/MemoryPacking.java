@@ -2,6 +2,7 @@ package dev.freezeframe.coordinator.scheduler;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.freezeframe.coordinator.state.Placement;
 import dev.freezeframe.protocol.Requirements;
 import dev.freezeframe.protocol.WorkerDescriptor;
 import dev.freezeframe.protocol.WorkerId;
@@ -20,17 +21,6 @@ import java.util.stream.Stream;
 /** Estimates whether tasks that must start together fit in the memory of some workers. */
 public final class MemoryPacking {
   private MemoryPacking() {}
-
-  /** Returns whether the worker could run the task if it had no other. */
-  public static boolean meetsRequirements(WorkerDescriptor worker, Requirements requirements) {
-    return worker.getSlots() > 0
-        && requirements.getMemoryBytes() <= worker.getMemoryBytes()
-        && (requirements.getLabelsCount() == 0
-            || worker
-                .getLabelsMap()
-                .entrySet()
-                .containsAll(requirements.getLabelsMap().entrySet()));
-  }
 
   /**
    * Packs the tasks by first-fit decreasing, and returns the requirements of the first that is left
@@ -74,7 +64,7 @@ public final class MemoryPacking {
       boolean hasMatch = false;
       for (int index = 0; index < workers.size() && remainingCount > 0; index++) {
         WorkerDescriptor worker = workers.get(index);
-        if (meetsRequirements(worker, requirements)) {
+        if (Placement.meetsRequirements(worker, requirements)) {
           WorkerId id = WorkerId.of(worker.getIncarnation());
           long freeBytes =
               worker.getMemoryBytes()

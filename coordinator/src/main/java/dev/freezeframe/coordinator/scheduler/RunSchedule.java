@@ -41,6 +41,9 @@ final class RunSchedule {
   final ReceiverDeferral deferral;
   final ShortTasks shortTasks;
 
+  /** The receivers that have been restarted to make room for a member of their own cycle. */
+  final BitSet relocatedTasks = new BitSet();
+
   private final Run run;
   private final WorkerPool workers;
   private final Timers timers;

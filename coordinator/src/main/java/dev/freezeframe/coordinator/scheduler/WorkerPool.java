@@ -1,5 +1,6 @@
 package dev.freezeframe.coordinator.scheduler;
 
+import dev.freezeframe.coordinator.state.Placement;
 import dev.freezeframe.coordinator.state.TaskGraph;
 import dev.freezeframe.protocol.Incarnation;
 import dev.freezeframe.protocol.MachineId;
@@ -89,7 +90,7 @@ final class WorkerPool {
 
     /** If no worker has overlays, a task that needs them is assigned, and fails with that cause. */
     boolean meetsRequirements(Requirements requirements) {
-      return MemoryPacking.meetsRequirements(registration, requirements)
+      return Placement.meetsRequirements(registration, requirements)
           && !toolchains.isExcluded(registration.getIncarnation(), requirements)
           && (!requirements.getOverlays()
               || !registration.getLacksOverlays()

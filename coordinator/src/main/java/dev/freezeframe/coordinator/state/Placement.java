@@ -3,8 +3,10 @@ package dev.freezeframe.coordinator.state;
 import dev.freezeframe.protocol.Assignment;
 import dev.freezeframe.protocol.AttemptState;
 import dev.freezeframe.protocol.Incarnation;
+import dev.freezeframe.protocol.Requirements;
 import dev.freezeframe.protocol.TaskState;
 import dev.freezeframe.protocol.UnreapedAttempt;
+import dev.freezeframe.protocol.WorkerDescriptor;
 import dev.freezeframe.protocol.WorkerId;
 import java.util.Optional;
 
@@ -27,6 +29,17 @@ public record Placement(
           new Placement(current.getWorker(), current.getNumber(), Assignment.Disposition.RETAIN));
     }
     return Optional.empty();
+  }
+
+  /** Returns whether the worker could run the task if it had no other. */
+  public static boolean meetsRequirements(WorkerDescriptor worker, Requirements requirements) {
+    return worker.getSlots() > 0
+        && requirements.getMemoryBytes() <= worker.getMemoryBytes()
+        && (requirements.getLabelsCount() == 0
+            || worker
+                .getLabelsMap()
+                .entrySet()
+                .containsAll(requirements.getLabelsMap().entrySet()));
   }
 
   public WorkerId worker() {

@@ -100,7 +100,7 @@ final class RunProgress {
     Set<Integer> receivers = new LinkedHashSet<>(graph.getTask(sender).getReceiversList());
     for (OutboundState channel :
         tasks.get(sender).getCurrent().getResult().getEndpoint().getOutboundList()) {
-      if (channel.getClosed()) {
+      if (channel.getClosed() && TaskStates.isReadable(channel)) {
         receivers.remove(channel.getReceiver());
       }
     }

@@ -2,6 +2,7 @@ package dev.freezeframe.coordinator.state;
 
 import dev.freezeframe.protocol.AttemptResult;
 import dev.freezeframe.protocol.AttemptState;
+import dev.freezeframe.protocol.OutboundState;
 import dev.freezeframe.protocol.Revalidation;
 import dev.freezeframe.protocol.TaskPlan;
 import dev.freezeframe.protocol.TaskState;
@@ -69,5 +70,10 @@ public final class TaskStates {
    */
   public static boolean isSuspended(TaskState state) {
     return state.getCurrent().getSuspended();
+  }
+
+  /** A lost sender has counters, but no log from which its messages and its close could be read. */
+  public static boolean isReadable(OutboundState channel) {
+    return channel.hasLog() || channel.getSentCount() == 0;
   }
 }

@@ -8,8 +8,10 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.freezeframe.coordinator.http.documents.TaskExplanations;
 import dev.freezeframe.coordinator.state.RefusalException;
 import dev.freezeframe.coordinator.state.Run;
+import dev.freezeframe.protocol.AttemptResult;
 import dev.freezeframe.protocol.EndpointState;
 import dev.freezeframe.protocol.EpochCommand;
+import dev.freezeframe.protocol.FailurePolicy;
 import dev.freezeframe.protocol.HoldersChanged;
 import dev.freezeframe.protocol.Incarnation;
 import dev.freezeframe.protocol.LogRecord;
@@ -46,6 +48,26 @@ final class EndOfRunTest {
       assertThat(run.getTask(task).getCurrent().getResult().getSaved().getBundle().getEntriesList())
           .hasSize(1);
     }
+  }
+
+  @Test
+  void receiverOfAClosedChannelWithoutALogDoesNotKeepTheRunAlive() {
+    Run run =
+        log.createRun(
+            RunCreated.newBuilder().setFailurePolicy(FailurePolicy.FAILURE_POLICY_CONTINUE),
+            createTask("sender").addReceivers(1),
+            createTask("receiver"));
+    AttemptResult.Builder failure = createFailure(Termination.Cause.EXIT_CODE);
+    failure
+        .getEndpointBuilder()
+        .addOutboundBuilder()
+        .setReceiver(1)
+        .setSentCount(1)
+        .setClosed(true);
+
+    log.executeTask(0, failure);
+
+    assertThat(run.getHeader().getState()).isEqualTo(RunHeader.State.FAILED);
   }
 
   @Test

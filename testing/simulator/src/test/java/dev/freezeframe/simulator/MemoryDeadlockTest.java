@@ -223,6 +223,35 @@ final class MemoryDeadlockTest {
     assertThat(scenario.getHeader().getState()).isEqualTo(RunHeader.State.FROZEN);
   }
 
+  @Test
+  void twoCyclesThroughFilesThatEachFitFinishOneAfterTheOther() {
+    for (int server : List.of(0, 3)) {
+      addTask(3, CONNECT, closeChannelTo(server + 1), DRAIN).addReceivers(server + 1);
+      addTask(0, CONNECT, DRAIN, computeFor(2));
+      addTask(3, CONNECT).addDependencies(server + 1).addReceivers(server);
+    }
+
+    scenario.startRun();
+
+    assertThat(scenario.finishRun()).containsExactlyInAnyOrder(1, 1, 1, 1, 2, 2);
+  }
+
+  @Test
+  void memberOfACycleThroughAFileLeavesTheOnlyWorkerOfAnother() {
+    addTask(3, CONNECT, DRAIN).setPriority(2);
+    addTask(0, computeFor(2));
+    TaskPlan.Builder server =
+        addTask(3, CONNECT, closeChannelTo(0), DRAIN).addDependencies(1).addReceivers(0);
+    addTask(0, CONNECT).addDependencies(0).addReceivers(2);
+    String workerId = List.copyOf(scenario.simulation.getWorkers()).getFirst().getId();
+    server.getRequirementsBuilder().putLabels(SimulatedWorker.ID_LABEL, workerId);
+
+    scenario.startRun();
+
+    assertThat(scenario.getWorkerOf(0).getId()).isEqualTo(workerId);
+    assertThat(scenario.finishRun()).containsExactly(2, 1, 1, 1);
+  }
+
   private void finishFirstTaskAndDrain(List<SimulatedWorker> workers) {
     scenario.freezeRun();
     scenario.executeCommand(Commands.createStep(0));
