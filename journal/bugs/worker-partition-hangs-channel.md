@@ -1,14 +1,20 @@
-# A partition between two workers blocks their channel
+# A partition between two workers blocked their channel
 
-Found by a model tester. **Open.** A sender and its receiver ran on two of four workers, and packets were dropped only between those
+Found by a model tester. A sender and its receiver ran on two of four workers, and packets were dropped only between those
 two. The leader and the idle workers reached both. After 120 s both tasks still waited in `receive`, and the status named no cause.
 
-**Cause.** Only the leader's connection decides whether a worker is live, so neither worker is fenced. `PeerConnections` reconnects
-without limit and reports nothing, and a pull of `LogPuller` has no timeout. The pulls are repeated when a connection opens, so the
-run waits for as long as the partition lasts.
+**Cause.** Only the leader's connection decides whether a worker is live, so neither worker was fenced. `PeerConnections` reconnected
+without limit and reported nothing.
 
-**Test.** `WorkerPartitionIT`, marked as the known issue `worker-partition-hangs-channel`. Its two workers cannot resolve each
-other's host names, which needs no network namespace.
+**Fix.** Workers report the connections that stay down. The leader believes a report that lasts for the fencing timeout while both
+workers keep their sessions. It then avoids one end of the link like a worker with a failing disk, and restarts the task there without
+using `retries`, but only if another worker can run it, and at most three times. The status names both workers.
+
+**Test.** `WorkerPartitionIT#runSucceedsAlthoughTheReceiverCannotConnectToItsSender`. Its workers cannot resolve each other's host
+names, which needs no network namespace.
+
+**Cost.** The avoided worker stays idle, for up to 10 minutes after the link was last needed, although most tasks could run there.
+Keeping only the two ends of a channel apart would need a filter for each task in every placement path of the scheduler.
 
 **Rejected fix.** End the receiver's attempt as `LOST` once its connection to the sender's worker has been down for a minute. This
 was judged from the code and not built. Neither existing kind of lost attempt fits:
@@ -18,12 +24,3 @@ was judged from the code and not built. Neither existing kind of lost attempt fi
   succeeds when the partition ends.
 - Without `worker_failed`, the retries are unbounded, but nothing keeps the next attempt off the same worker. Each timeout would
   discard the work of the receiver and of the tasks that have consumed its messages, possibly for no gain.
-
-**Design of a fix.** The leader has to decide, because only it knows whether a move can help.
-
-1. A worker reports the peers to which a needed channel connection has been down for a timeout well above the fencing time, and
-   withdraws the report when the connection opens. The leader keeps the pairs in memory.
-2. Placement keeps the two ends of a channel off a reported pair.
-3. If a receiver waits in `receive` across such a pair in a running run, and a placement without one exists, the leader restarts the
-   receiver without using `retries`, as `DeadlockResolver` does. If no worker reaches the sender, it restarts the sender.
-4. Otherwise the run waits, and the status names the two workers.

@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Consumer;
 
 /**
  * Tells a dead worker from a busy one. A transfer may legitimately stall for a long time behind a
@@ -48,8 +49,14 @@ final class PeerMonitor {
 
   private final Map<WorkerAddress, CompletableFuture<Void>> refreshes = new ConcurrentHashMap<>();
 
+  private volatile Consumer<WorkerAddress> unreachableListener = _ -> {};
+
   PeerMonitor(RpcClient rpc) {
     this.rpc = rpc;
+  }
+
+  void setUnreachableListener(Consumer<WorkerAddress> listener) {
+    unreachableListener = listener;
   }
 
   <Q extends MessageLite> PeerStream openStream(
@@ -92,6 +99,7 @@ final class PeerMonitor {
         lastContacts.put(
             peer.getWorker(),
             new Contact(System.nanoTime(), failureCount + 1, StorageStatus.getDefaultInstance()));
+        unreachableListener.accept(peer);
       }
       throw e;
     }

@@ -45,6 +45,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -106,6 +107,11 @@ public final class StorageClient {
         workers.stream().filter(monitor::isUnknown).toList(),
         MAX_CONCURRENT_HANDSHAKES,
         monitor::tryPingPeer);
+  }
+
+  /** Sets an action for each worker that fails a ping. It must not block. */
+  public void setUnreachableListener(Consumer<WorkerAddress> listener) {
+    monitor.setUnreachableListener(listener);
   }
 
   /** Returns the IDs of the workers that have recently failed a ping. */

@@ -58,7 +58,7 @@ final class Leader {
     waiters = new RunWaiters(cluster, thread);
     unconfirmedRuns = new UnconfirmedRuns(thread);
     submissions = new Submissions(cluster, proposals, settings.maxUnfinishedPlanBytes());
-    scheduler = new Scheduler(cluster, proposals, sessions, thread);
+    scheduler = new Scheduler(cluster, proposals, sessions, thread, settings.fenceTimeout());
     var publisher =
         new DesiredStatePublisher(cluster, sessions, thread, settings.pacedFramesPerInterval());
     leases =

@@ -103,9 +103,8 @@ public final class CoordinatorNode implements AutoCloseable {
     services.push(
         LeadershipDrainer.start(
             new MachineId(config.getEndpoint().host()), service, api.replicas()));
-    services.push(
-        IsolationMonitor.start(
-            coordinator, transport, config.cluster().timeouts().leaseDuration()));
+    IsolationMonitor.start(coordinator, transport, config.cluster().timeouts().leaseDuration())
+        .forEach(services::push);
 
     Inspector inspector = new Inspector(service, transport.getRpcClient());
     transport

@@ -8,10 +8,7 @@ import dev.freezeframe.coordinator.state.Run;
 import dev.freezeframe.coordinator.state.RunStates;
 import dev.freezeframe.protocol.CoalescedAction;
 import dev.freezeframe.protocol.ControlThread;
-import dev.freezeframe.protocol.EpochCommand;
-import dev.freezeframe.protocol.LogRecord;
 import dev.freezeframe.protocol.Requirements;
-import dev.freezeframe.protocol.RestartCommand;
 import dev.freezeframe.protocol.WorkerDescriptor;
 import dev.freezeframe.protocol.WorkerId;
 import java.time.Duration;
@@ -478,24 +475,16 @@ final class DeadlockResolver {
   private void restartReceiver(Receiver receiver, Demand demand, String resource) {
     Run run = receiver.schedule().getRun();
     Run blockedRun = demand.schedule().getRun();
-    EpochCommand.Builder command =
-        EpochCommand.newBuilder()
-            .setExpectedEpoch(run.getHeader().getEpoch())
-            .setUser(Scheduler.USER)
-            .setReason(
-                "it waited for a message while it held %s that task %s of run %s needs"
-                    .formatted(
-                        resource,
-                        blockedRun.getGraph().getTaskName(demand.queue().getFirstTask()),
-                        blockedRun.getId()))
-            .setRestart(
-                RestartCommand.newBuilder()
-                    .setTask(receiver.task())
-                    .setExpectedLiveAttempt(run.getCurrentAttempt(receiver.task()).getNumber()));
+    String reason =
+        "it waited for a message while it held %s that task %s of run %s needs"
+            .formatted(
+                resource,
+                blockedRun.getGraph().getTaskName(demand.queue().getFirstTask()),
+                blockedRun.getId());
     receiver.schedule().deferral.extendToAllTasks();
     isRestartInFlight = true;
     proposals.propose(
-        LogRecord.newBuilder().setRun(run.getId()).setEpochCommand(command),
+        Scheduler.createRestart(run, receiver.task(), reason),
         () -> {
           isRestartInFlight = false;
           checkRuns();

@@ -41,6 +41,9 @@ final class RunSchedule {
   final ReceiverDeferral deferral;
   final ShortTasks shortTasks;
 
+  /** How often {@link PartitionResolver} has restarted each task. */
+  final Map<Integer, Integer> partitionRestartCounts = new HashMap<>();
+
   /** The receivers that have been restarted to make room for a member of their own cycle. */
   final BitSet relocatedTasks = new BitSet();
 
@@ -239,6 +242,10 @@ final class RunSchedule {
         mayExecute && saving ? 1 : 0);
   }
 
+  ActivityReport.Activity getActivity(int task) {
+    return activities.get(task);
+  }
+
   void setActivity(int task, ActivityReport.Activity activity) {
     activities.set(task, activity);
     yieldingTasks.clear(task);
@@ -394,7 +401,7 @@ final class RunSchedule {
                 new DeadlockResolver.Receiver(this, entry.getKey(), entry.getValue().worker()));
   }
 
-  SchedulingView createView() {
+  SchedulingView createView(Map<WorkerId, List<WorkerId>> unreachablePeers) {
     Map<Requirements, SchedulingView.BlockingReason> blockingReasons = new HashMap<>();
     queues.forEach(
         (requirements, queue) ->
@@ -406,7 +413,8 @@ final class RunSchedule {
     return new SchedulingView(
         activities.takeSnapshot(),
         Collections.unmodifiableMap(blockingReasons),
-        deferral.getDeferredTasks());
+        deferral.getDeferredTasks(),
+        unreachablePeers);
   }
 
   private SchedulingView.BlockingReason findBlockingReason(Requirements requirements) {

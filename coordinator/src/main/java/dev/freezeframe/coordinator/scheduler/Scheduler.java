@@ -13,12 +13,14 @@ import dev.freezeframe.protocol.AttemptAssigned;
 import dev.freezeframe.protocol.AttemptFinished;
 import dev.freezeframe.protocol.CoalescedAction;
 import dev.freezeframe.protocol.ControlThread;
+import dev.freezeframe.protocol.EpochCommand;
 import dev.freezeframe.protocol.Incarnation;
 import dev.freezeframe.protocol.LeaseRequest;
 import dev.freezeframe.protocol.LocalOutputs;
 import dev.freezeframe.protocol.LogRecord;
 import dev.freezeframe.protocol.PauseDetails;
 import dev.freezeframe.protocol.Requirements;
+import dev.freezeframe.protocol.RestartCommand;
 import dev.freezeframe.protocol.RunHeader;
 import dev.freezeframe.protocol.TaskState;
 import dev.freezeframe.protocol.Termination;
@@ -104,6 +106,7 @@ public final class Scheduler implements StateListener, SessionListener {
   private final ControlThread thread;
   private final CoalescedAction pass;
   private final DeadlockResolver deadlocks;
+  private final PartitionResolver partitions;
   private final WorkerClaims claims;
   private final WorkerPool workers = new WorkerPool();
   private final Map<Run, RunSchedule> schedules = new LinkedHashMap<>();
@@ -115,7 +118,11 @@ public final class Scheduler implements StateListener, SessionListener {
   private int uncommittedCount;
 
   public Scheduler(
-      ClusterState cluster, Proposals proposals, Sessions sessions, ControlThread thread) {
+      ClusterState cluster,
+      Proposals proposals,
+      Sessions sessions,
+      ControlThread thread,
+      Duration fenceTimeout) {
     this.cluster = cluster;
     this.proposals = proposals;
     this.sessions = sessions;
@@ -130,6 +137,8 @@ public final class Scheduler implements StateListener, SessionListener {
             pass,
             this::placeBeyondPools,
             this::placeBesideReceiver);
+    this.partitions =
+        new PartitionResolver(schedules.values(), workers, proposals, thread, pass, fenceTimeout);
     this.claims = new WorkerClaims(schedules.values(), workers, thread, pass);
     // A worker that has yet to reconnect must not count as absent.
     cluster.getWorkers().keySet().forEach(this::onWorkerChanged);
@@ -278,6 +287,7 @@ public final class Scheduler implements StateListener, SessionListener {
 
   @Override
   public void onSessionEnded(WorkerSession session) {
+    partitions.removeWorker(session.getWorker());
     onWorkerChanged(session.getWorker());
   }
 
@@ -286,6 +296,35 @@ public final class Scheduler implements StateListener, SessionListener {
     if (workers.setLowDiskSpace(session.getWorker(), request.getLowDiskSpace())) {
       pass.request();
     }
+    partitions.recordReport(
+        session.getWorker(),
+        request.getUnreachable().getWorkersList().stream()
+            .filter(this::isConnectedAt)
+            .map(WorkerId::of)
+            .filter(peer -> !peer.equals(session.getWorker()))
+            .toList(),
+        request.getUnreachable().getIsolated());
+  }
+
+  private boolean isConnectedAt(WorkerAddress address) {
+    WorkerId worker = WorkerId.of(address);
+    return sessions.findEstablished(worker).isPresent()
+        && cluster.getRegistration(worker).getAddress().equals(address);
+  }
+
+  /** Returns the scheduler's own restart of the task's live attempt, which uses no retry. */
+  static LogRecord.Builder createRestart(Run run, int task, String reason) {
+    return LogRecord.newBuilder()
+        .setRun(run.getId())
+        .setEpochCommand(
+            EpochCommand.newBuilder()
+                .setExpectedEpoch(run.getHeader().getEpoch())
+                .setUser(USER)
+                .setReason(reason)
+                .setRestart(
+                    RestartCommand.newBuilder()
+                        .setTask(task)
+                        .setExpectedLiveAttempt(run.getCurrentAttempt(task).getNumber())));
   }
 
   /** See {@link dev.freezeframe.coordinator.control.CoordinatorService#planWorker}. */
@@ -297,7 +336,9 @@ public final class Scheduler implements StateListener, SessionListener {
 
   public SchedulingView createView(Run run) {
     RunSchedule schedule = schedules.get(run);
-    return schedule != null ? schedule.createView() : SchedulingView.EMPTY;
+    return schedule != null
+        ? schedule.createView(partitions.getUnreachablePeers())
+        : SchedulingView.EMPTY;
   }
 
   private void runPass() {

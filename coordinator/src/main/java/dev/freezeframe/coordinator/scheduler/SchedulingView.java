@@ -2,6 +2,7 @@ package dev.freezeframe.coordinator.scheduler;
 
 import dev.freezeframe.protocol.ActivityReport;
 import dev.freezeframe.protocol.Requirements;
+import dev.freezeframe.protocol.WorkerId;
 import java.util.List;
 import java.util.Map;
 import java.util.function.IntPredicate;
@@ -12,12 +13,15 @@ import java.util.function.IntPredicate;
  * @param activities by task index; meaningful for assigned tasks
  * @param blockingReasons why ready tasks with those requirements are not being placed
  * @param isDeferred whether a task is held back until the tasks that it receives from have started
+ * @param unreachablePeers the live workers to which a worker cannot connect
  */
 public record SchedulingView(
     List<ActivityReport.Activity> activities,
     Map<Requirements, BlockingReason> blockingReasons,
-    IntPredicate isDeferred) {
-  public static final SchedulingView EMPTY = new SchedulingView(List.of(), Map.of(), _ -> false);
+    IntPredicate isDeferred,
+    Map<WorkerId, List<WorkerId>> unreachablePeers) {
+  public static final SchedulingView EMPTY =
+      new SchedulingView(List.of(), Map.of(), _ -> false, Map.of());
 
   /** Why a ready task has no worker. */
   public enum BlockingReason {

@@ -21,6 +21,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** The free capacity of every worker. Candidates are tried in rotation, which spreads the load. */
 final class WorkerPool {
@@ -135,7 +136,7 @@ final class WorkerPool {
   private final SequencedSet<Load> batching = new LinkedHashSet<>();
   private final SequencedSet<Load> increasedLoads = new LinkedHashSet<>();
 
-  /** Workers that are low on disk space, or have just lost an attempt to their own error. */
+  /** Workers that are low on disk space, partitioned, or have just lost an attempt to an error. */
   private final SequencedSet<Load> impaired = new LinkedHashSet<>();
 
   /** Workers that accept work, but have no committed attempt to start when a slot becomes free. */
@@ -144,6 +145,7 @@ final class WorkerPool {
   /** Workers with slots that can mount overlays, including those that accept no work for now. */
   private final Set<Load> withOverlays = new HashSet<>();
 
+  private Set<WorkerId> partitionedWorkers = Set.of();
   private boolean hasNewWorkers;
   private long totalExcessMilliCpus;
 
@@ -175,6 +177,28 @@ final class WorkerPool {
     return updateAvoidance(load);
   }
 
+  /** Returns whether that is a change. See {@link PartitionResolver}. */
+  boolean setPartitionedWorkers(Set<WorkerId> workers) {
+    Set<WorkerId> previous = partitionedWorkers;
+    partitionedWorkers = workers;
+    Stream.concat(previous.stream(), workers.stream())
+        .forEach(worker -> updateAvoidance(getLoad(worker)));
+    return !previous.equals(workers);
+  }
+
+  boolean isPartitioned(WorkerId worker) {
+    return partitionedWorkers.contains(worker);
+  }
+
+  boolean hasUnimpairedAlternative(WorkerId worker, Requirements requirements) {
+    return accepting.stream()
+        .anyMatch(
+            other ->
+                !other.worker.equals(worker)
+                    && !impaired.contains(other)
+                    && other.meetsRequirements(requirements));
+  }
+
   void changeRecentFailureCount(WorkerId worker, int change) {
     Load load = getLoad(worker);
     load.recentFailureCount += change;
@@ -189,7 +213,7 @@ final class WorkerPool {
 
   private boolean updateAvoidance(Load load) {
     boolean changed =
-        (load.isLowOnDiskSpace || load.recentFailureCount > 0)
+        (load.isLowOnDiskSpace || load.recentFailureCount > 0 || isPartitioned(load.worker))
             ? impaired.add(load)
             : impaired.remove(load);
     if (changed) {

@@ -5,6 +5,8 @@ import dev.freezeframe.protocol.AttemptId;
 import dev.freezeframe.protocol.EndpointState;
 import dev.freezeframe.protocol.OutboundState;
 import dev.freezeframe.protocol.Topology;
+import dev.freezeframe.protocol.UnreachablePeers;
+import dev.freezeframe.protocol.WorkerAddress;
 import dev.freezeframe.transport.rpc.Transport;
 import dev.freezeframe.worker.attempt.TaskEndpoint;
 import dev.freezeframe.worker.channel.endpoint.Endpoint;
@@ -25,6 +27,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 
 /** The channels, task sockets and cuts of one worker. */
@@ -74,9 +77,20 @@ public final class ChannelService implements AttemptEndpoint.Factory, AutoClosea
     peers.getHub().extendLease(expiryNanos);
   }
 
-  /** Replaces the peers that receive cut backups. */
+  /** Replaces the peers that receive cut backups, and by which isolation is judged. */
   public void applyTopology(Topology topology) {
     cuts.setPeers(topology.getPeersList());
+    loop.execute(() -> peers.getPartitionDetector().setPeers(topology.getPeersList()));
+  }
+
+  /** Tells {@code listener}, on another thread, when the set of unreachable workers changes. */
+  public void monitorPartitions(Consumer<UnreachablePeers> listener) {
+    loop.execute(() -> peers.getPartitionDetector().setListener(listener));
+  }
+
+  /** Connects to {@code worker}, only to learn whether it is reachable. Does not block. */
+  public void probeWorker(WorkerAddress worker) {
+    peers.probeWorker(worker);
   }
 
   @Override

@@ -32,12 +32,16 @@ final class PeerConnections implements PeerNetwork, AutoCloseable {
   /** Keeps an unused connection, since a collector's next sender is often on the same worker. */
   private static final Duration IDLE_TIMEOUT = Duration.ofSeconds(30);
 
+  /** Keeps an unused connection that is down, so that the leader learns when a partition ends. */
+  private static final Duration IDLE_OUTAGE_TIMEOUT = Duration.ofMinutes(10);
+
   private static final Duration RECONNECT_HANDSHAKE_DELAY = Duration.ofMillis(500);
 
   private final Transport transport;
   private final SocketLoop loop;
   private final ChannelHub hub;
   private final HandshakeLimiter handshakes;
+  private final PartitionDetector partitions;
   private final Map<WorkerAddress, OutgoingConnection> connections = new HashMap<>();
   private final AnswerBudget answerBudget = new AnswerBudget();
   private final PullOrigin localOrigin = new LocalOrigin();
@@ -47,12 +51,27 @@ final class PeerConnections implements PeerNetwork, AutoCloseable {
     this.transport = transport;
     this.loop = loop;
     this.handshakes = new HandshakeLimiter(loop);
+    this.partitions = new PartitionDetector(loop, this::probeWorker);
     this.hub = new ChannelHub(loop, this, storage);
     transport.registerService(SERVICE, IncomingConnection::new);
   }
 
   ChannelHub getHub() {
     return hub;
+  }
+
+  PartitionDetector getPartitionDetector() {
+    return partitions;
+  }
+
+  /** Keeps a connection to {@code worker} for a while, although no channel may need it. */
+  synchronized void probeWorker(WorkerAddress worker) {
+    if (!worker.getWorker().equals(transport.getIdentity().nodeId())) {
+      OutgoingConnection outgoing = connections.get(worker);
+      if (outgoing == null || !outgoing.isUsed) {
+        connections.computeIfAbsent(worker, OutgoingConnection::new).markIdle();
+      }
+    }
   }
 
   @Override
@@ -69,8 +88,7 @@ final class PeerConnections implements PeerNetwork, AutoCloseable {
   public synchronized void releaseWorker(WorkerAddress worker) {
     OutgoingConnection outgoing = connections.get(worker);
     if (outgoing != null) {
-      long pullCount = outgoing.pullCount;
-      loop.schedule(IDLE_TIMEOUT, () -> closeIfUnused(outgoing, pullCount));
+      outgoing.markIdle();
     }
   }
 
@@ -81,12 +99,19 @@ final class PeerConnections implements PeerNetwork, AutoCloseable {
 
   private synchronized Optional<FrameConnection> acquireConnection(WorkerAddress worker) {
     OutgoingConnection outgoing = connections.computeIfAbsent(worker, OutgoingConnection::new);
-    outgoing.pullCount++;
+    outgoing.isUsed = true;
     return outgoing.connection;
   }
 
-  private synchronized void closeIfUnused(OutgoingConnection outgoing, long expectedPullCount) {
-    if (outgoing.pullCount == expectedPullCount && connections.remove(outgoing.worker, outgoing)) {
+  private synchronized void closeIfUnused(OutgoingConnection outgoing) {
+    outgoing.isIdleCheckScheduled = false;
+    if (outgoing.isUsed) {
+      return;
+    }
+    Duration timeout = outgoing.isOpen ? IDLE_TIMEOUT : IDLE_OUTAGE_TIMEOUT;
+    if (loop.getNanoTime() - outgoing.idleStartNanos < timeout.toNanos()) {
+      outgoing.scheduleIdleCheck();
+    } else if (connections.remove(outgoing.worker, outgoing)) {
       outgoing.close();
     }
   }
@@ -94,13 +119,40 @@ final class PeerConnections implements PeerNetwork, AutoCloseable {
   private final class OutgoingConnection implements FrameHandler, HandshakeLimiter.Handshake {
     final WorkerAddress worker;
     Optional<FrameConnection> connection = Optional.empty();
-    long pullCount;
+    boolean isUsed;
+    boolean isOpen;
+    boolean isIdleCheckScheduled;
+    long idleStartNanos;
     private boolean closed;
     private boolean everOpened;
 
     OutgoingConnection(WorkerAddress worker) {
       this.worker = worker;
       handshakes.addHandshake(this);
+      setOpen(false);
+    }
+
+    void markIdle() {
+      isUsed = false;
+      idleStartNanos = loop.getNanoTime();
+      scheduleIdleCheck();
+    }
+
+    void scheduleIdleCheck() {
+      if (!isIdleCheckScheduled) {
+        isIdleCheckScheduled = true;
+        loop.schedule(IDLE_TIMEOUT, () -> closeIfUnused(this));
+      }
+    }
+
+    private void setOpen(boolean open) {
+      synchronized (PeerConnections.this) {
+        if (!closed) {
+          isOpen = open;
+          loop.execute(
+              open ? () -> partitions.endOutage(worker) : () -> partitions.beginOutage(worker));
+        }
+      }
     }
 
     @Override
@@ -115,6 +167,7 @@ final class PeerConnections implements PeerNetwork, AutoCloseable {
 
     void close() {
       closed = true;
+      loop.execute(() -> partitions.endOutage(worker));
       handshakes.removeHandshake(this);
       connection.ifPresent(FrameConnection::close);
     }
@@ -128,7 +181,13 @@ final class PeerConnections implements PeerNetwork, AutoCloseable {
     public void onOpen(FrameConnection opened) {
       everOpened = true;
       handshakes.removeHandshake(this);
+      setOpen(true);
       loop.execute(() -> hub.handleConnected(worker));
+    }
+
+    @Override
+    public void onClosed(FrameConnection origin, IOException cause) {
+      setOpen(false);
     }
 
     @Override

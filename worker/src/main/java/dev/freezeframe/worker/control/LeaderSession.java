@@ -8,6 +8,7 @@ import dev.freezeframe.protocol.ControlThread;
 import dev.freezeframe.protocol.DesiredState;
 import dev.freezeframe.protocol.LeaseRequest;
 import dev.freezeframe.protocol.SessionRequest;
+import dev.freezeframe.protocol.UnreachablePeers;
 import dev.freezeframe.protocol.WorkerDescriptor;
 import dev.freezeframe.protocol.WorkerFrame;
 import dev.freezeframe.protocol.WorkerHello;
@@ -55,6 +56,7 @@ final class LeaderSession {
   private String leader = "";
   private String connectedRelay = "";
   private boolean lowDiskSpace;
+  private UnreachablePeers unreachablePeers = UnreachablePeers.getDefaultInstance();
   private long term;
   private long id;
   private long sentSequence;
@@ -182,6 +184,11 @@ final class LeaderSession {
     getNextReport().setLeaseRequest(createLeaseRequest());
   }
 
+  /** The next heartbeat reports them. */
+  void setUnreachablePeers(UnreachablePeers peers) {
+    unreachablePeers = peers;
+  }
+
   void sendHeartbeat() {
     switch (state) {
       case NONE -> {}
@@ -225,6 +232,7 @@ final class LeaderSession {
         .setSentNanos(thread.getNanoTime())
         .setConnectedRelay(connectedRelay)
         .setLowDiskSpace(lowDiskSpace)
+        .setUnreachable(unreachablePeers)
         .build();
   }
 

@@ -10,6 +10,7 @@ import dev.freezeframe.protocol.Incarnation;
 import dev.freezeframe.protocol.RelayTarget;
 import dev.freezeframe.protocol.RelayedDirective;
 import dev.freezeframe.protocol.RunUpdate;
+import dev.freezeframe.protocol.UnreachablePeers;
 import dev.freezeframe.protocol.WorkerDescriptor;
 import dev.freezeframe.protocol.WorkerId;
 import dev.freezeframe.worker.attempt.Attempt;
@@ -109,6 +110,10 @@ public final class WorkerController {
 
   public void setLowDiskSpace(boolean isLow) {
     session.setLowDiskSpace(isLow);
+  }
+
+  public void setUnreachablePeers(UnreachablePeers peers) {
+    session.setUnreachablePeers(peers);
   }
 
   public void onRelayConnected(String relayWorker) {

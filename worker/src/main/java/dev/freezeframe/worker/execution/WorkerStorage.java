@@ -104,6 +104,11 @@ public final class WorkerStorage implements SavedLogFetcher, BackupHost, Closeab
     diskMonitor.start(listener);
   }
 
+  /** Tells {@code listener}, on any thread, of each worker that fails to answer a transfer. */
+  public void setUnreachableListener(Consumer<WorkerAddress> listener) {
+    client.setUnreachableListener(listener);
+  }
+
   /** Does not block. */
   public void setLeader(NodeAddress coordinator) {
     leader.setLeader(coordinator);

@@ -144,6 +144,9 @@ public final class WorkerNode implements AutoCloseable {
     controller.start();
     storage.monitorDiskSpace(
         isLow -> controlThread.execute(() -> controller.setLowDiskSpace(isLow)));
+    storage.setUnreachableListener(channels::probeWorker);
+    channels.monitorPartitions(
+        peers -> controlThread.execute(() -> controller.setUnreachablePeers(peers)));
   }
 
   private WorkerDescriptor createDescriptor(

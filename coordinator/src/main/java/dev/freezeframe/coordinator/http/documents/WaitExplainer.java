@@ -94,8 +94,7 @@ final class WaitExplainer {
     }
     return createWait(
         WaitReason.DEPENDENCY,
-        run.graph().getTaskName(unfinished.getFirst())
-            + (unfinished.size() > 1 ? " and " + (unfinished.size() - 1) + " more" : ""));
+        formatFirst(run.graph().getTaskName(unfinished.getFirst()), unfinished.size()));
   }
 
   private Optional<Wait> explainPlacement(int task) {
@@ -160,6 +159,29 @@ final class WaitExplainer {
           WaitReason.BREAKPOINT,
           "a breakpoint at " + BreakpointDocuments.formatLocation(hit.getLocation()));
     }
+    List<WorkerId> unreachablePeers =
+        scheduling.unreachablePeers().getOrDefault(WorkerId.of(incarnation), List.of());
+    return explainActivity(task, incarnation)
+        .map(
+            wait ->
+                unreachablePeers.isEmpty() || wait.reason() == WaitReason.CAPACITY
+                    ? wait
+                    : new Wait(
+                        wait.reason(),
+                        "%s; %s cannot connect to %s"
+                            .formatted(
+                                wait.detail(),
+                                incarnation.getWorker(),
+                                formatFirst(
+                                    unreachablePeers.getFirst().value(),
+                                    unreachablePeers.size()))));
+  }
+
+  private static String formatFirst(String firstName, int totalCount) {
+    return firstName + (totalCount > 1 ? " and " + (totalCount - 1) + " more" : "");
+  }
+
+  private Optional<Wait> explainActivity(int task, Incarnation incarnation) {
     return switch (scheduling.activities().get(task)) {
       case FETCHING_INPUTS -> createWait(WaitReason.INPUTS, describeMissingInputs(task));
       case WAITING_FOR_SLOT ->
