@@ -149,7 +149,7 @@ class TruthfulFreezeIT {
     run.pauseThroughApi();
     var expectedCounts = probe.countHeartbeats(TASK_IDS);
 
-    continueProcessesOnWorker(run, "a");
+    continueProcessesOnWorker(cluster, run, "a");
 
     probe.expectNoHeartbeats(TASK_IDS);
     assertThat(probe.countHeartbeats(TASK_IDS)).isEqualTo(expectedCounts);
@@ -158,28 +158,7 @@ class TruthfulFreezeIT {
     finishWithoutReruns(run);
   }
 
-  /** The worker does not trace a task in which {@code exec} is open. */
   @Test
-  void taskThatSomethingElseContinuesIsStoppedAgainOrReportedMissing(@TempDir Path directory)
-      throws Exception {
-    TestRun run = submitHeartbeatTasks();
-    run.pauseThroughApi();
-    Path marker = directory.resolve("open");
-    CompletableFuture<CommandResult> session = openSession(run, marker);
-
-    continueProcessesOnWorker(run, "a");
-
-    waitUntil(
-        "the run is no longer reported frozen",
-        () -> cluster.getClient().getStatus(run.id()).state() == RunState.PARTIALLY_FROZEN);
-    Files.delete(marker);
-    session.join().expectExitCode(0);
-    run.resume();
-    finishWithoutReruns(run);
-  }
-
-  @Test
-  @KnownIssue("sigcont-continues-task-with-open-exec")
   void foreignContinueSignalLetsNoTaskExecuteWhileExecIsOpen(@TempDir Path directory)
       throws Exception {
     TestRun run = submitHeartbeatTasks();
@@ -188,7 +167,7 @@ class TruthfulFreezeIT {
     CompletableFuture<CommandResult> session = openSession(run, marker);
     var expectedCounts = probe.countHeartbeats(TASK_IDS);
 
-    continueProcessesOnWorker(run, "a");
+    continueProcessesOnWorker(cluster, run, "a");
     Files.delete(marker);
     session.join().expectExitCode(0);
 
@@ -199,7 +178,7 @@ class TruthfulFreezeIT {
   }
 
   /** Runs a command in the task {@code a}, which creates {@code marker} and awaits its deletion. */
-  private static CompletableFuture<CommandResult> openSession(TestRun run, Path marker) {
+  static CompletableFuture<CommandResult> openSession(TestRun run, Path marker) {
     String script = ": >\"$0\"; while [ -e \"$0\" ]; do sleep 0.1; done";
     var session =
         CompletableFuture.supplyAsync(
@@ -210,9 +189,9 @@ class TruthfulFreezeIT {
     return session;
   }
 
-  private static void continueProcessesOnWorker(TestRun run, String taskId) {
+  static void continueProcessesOnWorker(TestCluster taskCluster, TestRun run, String taskId) {
     String worker = run.getTask(taskId).path("worker").asText();
-    Object[] pids = cluster.getProcess(worker).descendants().map(ProcessHandle::pid).toArray();
+    Object[] pids = taskCluster.getProcess(worker).descendants().map(ProcessHandle::pid).toArray();
     CommandRunner.forProgram("/bin/sh", "-c", "kill -CONT \"$@\"", "kill").run(pids);
   }
 

@@ -22,6 +22,7 @@ public final class SpawnActions {
   private static final int DIRECTORY_MODE = 0755;
   private static final int SIGCHLD = 17;
   private static final int LINUX_CAPABILITY_VERSION_3 = 0x20080522;
+  private static final int CAP_SYS_ADMIN = 21;
   private static final int CAP_SYS_PTRACE = 19;
   private static final int PR_SET_PDEATHSIG = 1;
   private static final int PR_CAP_AMBIENT = 47;
@@ -112,15 +113,16 @@ public final class SpawnActions {
     addCall("join the namespaces", SystemCall.SETNS, pidDescriptorNumber, flags);
   }
 
-  /** Lets programs keep {@code CAP_SYS_PTRACE}, which the process must have, and no other. */
+  /** Lets programs keep {@code CAP_SYS_PTRACE}, which the process must have, and no other. {@code CAP_SYS_ADMIN} lasts until the exec, for {@link #tryInstallFilter}. */
   public void keepTracingCapability() {
     int mask = 1 << CAP_SYS_PTRACE;
+    int setupMask = mask | (1 << CAP_SYS_ADMIN);
     addCall(
         "set capabilities",
         SystemCall.CAPSET,
         chain.getArena().allocateFrom(JAVA_INT, LINUX_CAPABILITY_VERSION_3, 0).address(),
         // The low and then the high words of the effective, permitted and inheritable sets.
-        chain.getArena().allocateFrom(JAVA_INT, mask, mask, mask, 0, 0, 0).address());
+        chain.getArena().allocateFrom(JAVA_INT, setupMask, setupMask, mask, 0, 0, 0).address());
     addCall(
         "keep CAP_SYS_PTRACE",
         SystemCall.PRCTL,

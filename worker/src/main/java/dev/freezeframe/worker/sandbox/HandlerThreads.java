@@ -9,6 +9,7 @@ import dev.freezeframe.worker.linux.SeccompFilter;
 import dev.freezeframe.worker.linux.SeccompListener;
 import java.io.IOException;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 import org.slf4j.Logger;
@@ -26,8 +27,12 @@ record HandlerThreads(DescriptorKeeper listeners) {
   private static final Executor THREADS =
       Executors.newCachedThreadPool(Thread.ofPlatform().name("sandbox-calls").daemon().factory());
 
-  /** The filter that a handler needs, and the socket over which it expects the listener. */
-  record Connection(SeccompFilter filter, Descriptor socket) implements AutoCloseable {
+  /**
+   * The filter that a handler needs, and the socket over which it expects the listener.
+   *
+   * @param listenerReceived completes once that has arrived, or every copy of {@code socket} is closed
+   */
+  record Connection(SeccompFilter filter, Descriptor socket, CompletableFuture<Boolean> listenerReceived) implements AutoCloseable {
     @Override
     public void close() {
       socket.close();
@@ -36,17 +41,18 @@ record HandlerThreads(DescriptorKeeper listeners) {
 
   Connection startHandler(SystemCallHandler handler) throws IOException {
     Descriptor.Pipe sockets = DescriptorSockets.createPair();
+    var listenerReceived = new CompletableFuture<Boolean>();
     try {
-      THREADS.execute(() -> runHandler(handler, sockets.readEnd()));
+      THREADS.execute(() -> runHandler(handler, sockets.readEnd(), listenerReceived));
     } catch (OutOfMemoryError e) {
       // The JVM reports a limit on processes in this way.
       sockets.close();
       throw new IOException("cannot create a thread: " + e.getMessage(), e);
     }
-    return new Connection(handler.getFilter(), sockets.writeEnd());
+    return new Connection(handler.getFilter(), sockets.writeEnd(), listenerReceived);
   }
 
-  private void runHandler(SystemCallHandler handler, Descriptor socket) {
+  private void runHandler(SystemCallHandler handler, Descriptor socket, CompletableFuture<Boolean> listenerReceived) {
     // A handler preempts tasks, but no thread of a freeze. At the tasks' idle priority it could
     // starve inside Java code, and every safepoint of the JVM would wait for it.
     SchedulingPolicy.BATCH.tryApply(0);
@@ -58,6 +64,8 @@ record HandlerThreads(DescriptorKeeper listeners) {
       }
     } catch (ErrnoException e) {
       LOGGER.warn("Cannot take over the seccomp listener of a sandbox", e);
+    } finally {
+      listenerReceived.complete(listener.isPresent());
     }
     listener.ifPresent(descriptor -> handleCalls(handler, descriptor));
   }

@@ -27,6 +27,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.IntPredicate;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -262,7 +263,7 @@ final class LinuxSandbox implements Sandbox {
   }
 
   @Override
-  public AttachedCommand attachCommand(String command, StandardStreams streams) throws IOException {
+  public AttachedCommand attachCommand(String command, StandardStreams streams, Optional<SystemCallHandler> handler) throws IOException {
     // A command without the task's namespaces mounts its overlays, which only one sandbox may have.
     if (phase == Phase.SETTING_UP) {
       throw new IOException("the task's command has not started: its sandbox is being set up");
@@ -277,7 +278,7 @@ final class LinuxSandbox implements Sandbox {
           "the task's processes have been killed, but still exist after %d s"
               .formatted(EXIT_TIMEOUT.toSeconds()));
     }
-    return attacher.startCommand(current.flatMap(Processes::init), command, streams);
+    return attacher.startCommand(current.flatMap(Processes::init), command, streams, handler.filter(_ -> current.isPresent()));
   }
 
   @Override
@@ -291,8 +292,8 @@ final class LinuxSandbox implements Sandbox {
   }
 
   @Override
-  public Closeable permitDebuggers() throws IOException {
-    return freezer.releaseProcesses(_ -> true);
+  public Closeable permitDebuggers(IntPredicate pidFilter) throws IOException {
+    return freezer.releaseProcesses(pidFilter);
   }
 
   void watchSetup() throws IOException {

@@ -6,6 +6,7 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.IntPredicate;
 import java.util.function.BooleanSupplier;
 
 /**
@@ -90,8 +91,14 @@ public interface Sandbox {
   /**
    * Starts a shell command with the task's mounts, working directory and environment. Stops do not
    * affect it. After the sandbox has exited, its mounts are set up again. This blocks.
+   *
+   * @param handler sees system calls of the command, unless the sandbox has exited
    */
-  AttachedCommand attachCommand(String command, StandardStreams streams) throws IOException;
+  AttachedCommand attachCommand(String command, StandardStreams streams, Optional<SystemCallHandler> handler) throws IOException;
+
+  default AttachedCommand attachCommand(String command, StandardStreams streams) throws IOException {
+    return attachCommand(command, streams, Optional.empty());
+  }
 
   /** While {@code permitted} is false, attached commands are killed, new ones before they start. */
   void setAttachmentPermitted(boolean permitted);
@@ -105,8 +112,8 @@ public interface Sandbox {
   Closeable permitTracing(int pid) throws IOException;
 
   /**
-   * Until the result is closed, the worker does not trace stopped processes, so that an attached
+   * Until the result is closed, the worker does not trace the stopped processes that match {@code pidFilter}, so that an attached
    * command can. No stop is confirmed while such a tracer can undo it. This blocks.
    */
-  Closeable permitDebuggers() throws IOException;
+  Closeable permitDebuggers(IntPredicate pidFilter) throws IOException;
 }

@@ -126,12 +126,12 @@ final class SetupSpawner implements AutoCloseable {
 
   /** Sets up a further command in the namespaces of {@code init}. */
   SandboxSetup joinSandbox(
-      ChildProcess init, SandboxSpecification specification, StandardStreams streams, long tag)
+      ChildProcess init, SandboxSpecification specification, StandardStreams streams, long tag, Optional<HandlerThreads.Connection> handler)
       throws IOException {
     var entry =
         new NamespaceEntry(
             init.getDescriptor(), nullDevice, this::joinNamespaces, Optional.empty());
-    return startSetup(entry, specification, streams, tag, Optional.empty(), Optional.empty());
+    return startSetup(entry, specification, streams, tag, Optional.empty(), handler);
   }
 
   private void createNamespaces(SpawnActions actions) throws IOException {

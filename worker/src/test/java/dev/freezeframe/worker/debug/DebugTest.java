@@ -14,6 +14,7 @@ import dev.freezeframe.protocol.ProcessStacks;
 import dev.freezeframe.protocol.TerminalSettings;
 import dev.freezeframe.worker.disturbance.Disturbance;
 import dev.freezeframe.worker.linux.ProcessTable;
+import dev.freezeframe.worker.linux.ThreadStatus;
 import dev.freezeframe.worker.sandbox.LauncherFixture;
 import dev.freezeframe.worker.sandbox.LauncherKind;
 import dev.freezeframe.worker.sandbox.RecordingListener;
@@ -199,6 +200,43 @@ class DebugTest {
     task.waitForHeartbeat();
   }
 
+  @Test
+  void workerHoldsAProcessAgainOnceItsDebuggerHasDetached() throws Exception {
+    assumeDebuggerCanAttach();
+    assumeTrue(kind == LauncherKind.NAMESPACES_SIGNAL, "only there both hold and filter exist");
+    TestTask task =
+        fixture.launchTask(
+            """
+            exec python3 -c 'import os, threading
+            open("pid", "w").write(str(os.getpid()))
+            for _ in range(8): threading.Thread(target=threading.Event().wait).start()
+            while True: open("heartbeat", "ab", 0).write(b".")'
+            """);
+    task.waitForHeartbeat();
+    task.stopSandbox();
+    long expectedCount = task.getHeartbeatCount();
+    int pid = task.sandbox().listProcesses().getFirst().pid();
+    String script =
+        """
+        for index in 1 2; do gdb -nx -batch -p $(cat pid) -ex 'thread apply all bt 1' 2>&1 | grep -c '^Thread'; done
+        : >detached; until [ -e end ]; do sleep 0.01; done
+        """;
+
+    CompletableFuture<SessionResult> session = startSession(task, "sh", "-c", script);
+    waitUntil(() -> Files.exists(task.directory().resolve("detached")) || session.isDone());
+    waitUntil(
+        () ->
+            ProcessTable.listThreadIds(pid).stream()
+                .allMatch(id -> ThreadStatus.readStatus(new ProcessTable(), pid, id).hasState('t')));
+    assertThat(new ProcessBuilder("sh", "-c", "kill -CONT " + pid).start().waitFor()).isZero();
+    Files.createFile(task.directory().resolve("end"));
+
+    assertThat(session.join()).isEqualTo(new SessionResult(0, "9\n9\n", ""));
+    assertThat(task.getHeartbeatCount()).isEqualTo(expectedCount);
+    task.sandbox().thaw();
+    task.waitForHeartbeat();
+  }
+
   /** Like gdb, the tracer uses PTRACE_ATTACH and discards the SIGSTOP that this causes. */
   private static CompletableFuture<SessionResult> attachTracer(TestTask task) {
     String script =
@@ -210,17 +248,22 @@ class DebugTest {
         while not os.path.exists("detach"): time.sleep(0.005)
         os.waitpid(pid, os.WNOHANG)
         """;
+    CompletableFuture<SessionResult> session = startSession(task, "python3", "-c", script);
+    waitUntil(() -> Files.exists(task.directory().resolve("attached")) || session.isDone());
+    return session;
+  }
+
+  private static CompletableFuture<SessionResult> startSession(TestTask task, String... arguments) {
     var session = new CompletableFuture<SessionResult>();
     Thread.ofPlatform()
         .start(
             () -> {
               try {
-                session.complete(runSession(task, createRequest("python3", "-c", script)));
+                session.complete(runSession(task, createRequest(arguments)));
               } catch (Exception e) {
                 session.completeExceptionally(e);
               }
             });
-    waitUntil(() -> Files.exists(task.directory().resolve("attached")) || session.isDone());
     return session;
   }
 

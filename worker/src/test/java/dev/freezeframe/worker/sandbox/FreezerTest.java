@@ -215,18 +215,26 @@ class FreezerTest {
   @Test
   void reportsAndStopsProcessThatWasContinuedExternally() throws Exception {
     assumeTrue(!kind.cgroup, "SIGCONT does not affect a frozen cgroup");
-    // It starts no child, because SIGCONT would not make a shell run that waits in vfork.
-    TestTask task = fixture.launchTask("while :; do echo >>heartbeat; done");
+    TestTask task = fixture.launchTask(HEARTBEAT_LOOP);
     task.waitForHeartbeat();
     var listener = new RecordingListener();
     task.stopSandbox(listener);
     // Only the signal stop holds a process that is left to a debugger.
-    try (var _ = task.sandbox().permitDebuggers()) {
-      LauncherFixture.sendSignal("CONT", task.listPids().getFirst());
+    try (var _ = task.sandbox().permitDebuggers(_ -> true)) {
+      // A shell that waits in vfork cannot run before its child does, so the child gets the signal.
+      LauncherFixture.sendSignal("CONT", findLastStoppedPid(task));
       assertThat(listener.takeEvent()).isEqualTo("continued");
       assertThat(listener.takeEvent()).isEqualTo("stopped");
       task.assertNoHeartbeat();
     }
+  }
+
+  private static int findLastStoppedPid(TestTask task) {
+    return task.sandbox().listProcesses().stream()
+        .filter(process -> process.state() == 'T')
+        .toList()
+        .getLast()
+        .pid();
   }
 
   @Test
@@ -240,7 +248,7 @@ class FreezerTest {
 
     LauncherFixture.sendSignal("CONT", task.listPids().getFirst());
     task.assertNoHeartbeat();
-    try (var _ = task.sandbox().permitDebuggers()) {
+    try (var _ = task.sandbox().permitDebuggers(_ -> true)) {
       task.assertNoHeartbeat();
     }
 

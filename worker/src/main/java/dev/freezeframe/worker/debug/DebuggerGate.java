@@ -1,0 +1,156 @@
+package dev.freezeframe.worker.debug;
+
+import dev.freezeframe.worker.linux.ProcessTable;
+import dev.freezeframe.worker.linux.SeccompFilter;
+import dev.freezeframe.worker.linux.SeccompListener;
+import dev.freezeframe.worker.linux.ThreadStatus;
+import dev.freezeframe.worker.sandbox.Sandbox;
+import dev.freezeframe.worker.sandbox.SandboxProcess;
+import dev.freezeframe.worker.sandbox.SystemCallHandler;
+import java.io.Closeable;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.locks.LockSupport;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Leaves a process of the task to the command of {@code exec} only from a debugger's request to
+ * attach until that debugger has detached. The worker's tracer holds all others, so that no SIGCONT
+ * continues them.
+ */
+final class DebuggerGate implements SystemCallHandler, Closeable {
+  private static final Logger LOGGER = LoggerFactory.getLogger(DebuggerGate.class);
+
+  private static final int PTRACE_NUMBER = SeccompFilter.selectNumber(101, 117);
+  private static final int PTRACE_ATTACH = 16;
+  private static final int PTRACE_SEIZE = 0x4206;
+  private static final SeccompFilter FILTER =
+      new SeccompFilter(
+          List.of(new SeccompFilter.Rule(PTRACE_NUMBER, 0, List.of(PTRACE_ATTACH, PTRACE_SEIZE))),
+          /* reportsUnknownCalls= */ false);
+
+  private static final Duration POLL_INTERVAL = Duration.ofMillis(10);
+
+  /** The thread {@code debuggerThreadId} has made the last request. */
+  private record Permission(Closeable release, int debuggerThreadId) {}
+
+  private final Sandbox sandbox;
+  private final ProcessTable table = new ProcessTable();
+  private final Map<Integer, Permission> permissionByPid = new HashMap<>();
+  private Optional<Closeable> permissionForAll = Optional.empty();
+  private boolean closed;
+
+  DebuggerGate(Sandbox sandbox) {
+    this.sandbox = sandbox;
+  }
+
+  @Override
+  public SeccompFilter getFilter() {
+    return FILTER;
+  }
+
+  @Override
+  public void handleCalls(SeccompListener listener) {
+    while (listener.receiveCall()) {
+      try {
+        permitAttachment((int) listener.getArgument(1), listener.getThreadId());
+      } catch (IOException | UncheckedIOException e) {
+        LOGGER.warn("Cannot leave a process of a task to a debugger", e);
+      } finally {
+        listener.continueCall();
+      }
+    }
+  }
+
+  /** Without the filter a debugger can attach at any time, to any process. */
+  @Override
+  public synchronized void handleRefusal() throws IOException {
+    permissionForAll = Optional.of(sandbox.permitDebuggers(_ -> true));
+  }
+
+  @Override
+  public synchronized void close() throws IOException {
+    closed = true;
+    for (int pid : List.copyOf(permissionByPid.keySet())) {
+      revokePermission(pid);
+    }
+    if (permissionForAll.isPresent()) {
+      permissionForAll.get().close();
+    }
+  }
+
+  /** {@code targetId} is a thread ID in the debugger's PID namespace. */
+  private synchronized void permitAttachment(int targetId, int debuggerThreadId)
+      throws IOException {
+    if (closed) {
+      return;
+    }
+    for (SandboxProcess process : sandbox.listProcesses()) {
+      int pid = process.pid();
+      if (!hasThread(pid, targetId)) {
+        continue;
+      }
+      Permission previous = permissionByPid.get(pid);
+      Closeable release =
+          previous == null
+              ? sandbox.permitDebuggers(candidate -> candidate == pid)
+              : previous.release();
+      permissionByPid.put(pid, new Permission(release, debuggerThreadId));
+      if (previous == null) {
+        Thread.ofPlatform().name("exec-debugger").daemon().start(() -> watchDebugger(pid));
+      }
+    }
+  }
+
+  private boolean hasThread(int pid, int targetId) {
+    return listThreads(pid).stream()
+        .map(status -> List.of(status.getField("NSpid").split("\t", -1)))
+        .anyMatch(ids -> ids.contains(Integer.toString(targetId)));
+  }
+
+  private void watchDebugger(int pid) {
+    try {
+      do {
+        LockSupport.parkNanos(POLL_INTERVAL.toNanos());
+      } while (!tryRevokePermission(pid));
+    } catch (IOException | UncheckedIOException e) {
+      LOGGER.warn("Cannot take a process of a task back from a debugger", e);
+    }
+  }
+
+  /** The debugger's state is read first, because its attachment follows its request. */
+  private synchronized boolean tryRevokePermission(int pid) throws IOException {
+    Permission permission = permissionByPid.get(pid);
+    if (permission != null
+        && (mayBeAttaching(permission.debuggerThreadId())
+            || listThreads(pid).stream().anyMatch(status -> status.getNumber("TracerPid") != 0))) {
+      return false;
+    }
+    revokePermission(pid);
+    return true;
+  }
+
+  private boolean mayBeAttaching(int threadId) {
+    String call = table.readText(threadId, "syscall");
+    return call.startsWith("running") || call.startsWith(PTRACE_NUMBER + " ");
+  }
+
+  private void revokePermission(int pid) throws IOException {
+    Permission permission = permissionByPid.remove(pid);
+    if (permission != null) {
+      permission.release().close();
+    }
+  }
+
+  private List<ThreadStatus> listThreads(int pid) {
+    return ProcessTable.listThreadIds(pid).stream()
+        .map(threadId -> ThreadStatus.readStatus(table, pid, threadId))
+        .toList();
+  }
+}
