@@ -219,22 +219,49 @@ class FreezerTest {
     task.waitForHeartbeat();
     var listener = new RecordingListener();
     task.stopSandbox(listener);
+    // The shell creates its children with vfork, in which SIGCONT would not make it run.
+    while (isInVfork(task)) {
+      task.sandbox().thaw();
+      task.waitForHeartbeat();
+      task.stopSandbox(listener);
+    }
     // Only the signal stop holds a process that is left to a debugger.
     try (var _ = task.sandbox().permitDebuggers(_ -> true)) {
-      // A shell that waits in vfork cannot run before its child does, so the child gets the signal.
-      LauncherFixture.sendSignal("CONT", findLastStoppedPid(task));
+      LauncherFixture.sendSignal("CONT", task.listPids().getFirst());
       assertThat(listener.takeEvent()).isEqualTo("continued");
       assertThat(listener.takeEvent()).isEqualTo("stopped");
       task.assertNoHeartbeat();
     }
   }
 
-  private static int findLastStoppedPid(TestTask task) {
-    return task.sandbox().listProcesses().stream()
-        .filter(process -> process.state() == 'T')
-        .toList()
-        .getLast()
-        .pid();
+  @Test
+  void continueSignalLetsNoParentExecuteThatWaitsInVfork() throws Exception {
+    assumeTrue(!kind.cgroup, "SIGCONT does not affect a frozen cgroup");
+    // The child blocks in the open of the FIFO, before its exec.
+    TestTask task =
+        fixture.launchTask(
+            """
+            mkfifo fifo; exec python3 -c 'import os
+            action = (os.POSIX_SPAWN_OPEN, 3, "fifo", os.O_RDONLY, 0)
+            open("heartbeat", "w").close()
+            os.posix_spawn("/bin/true", ["true"], {}, file_actions=[action])'
+            """);
+    waitUntil(() -> Files.exists(task.directory().resolve("heartbeat")) && task.listPids().size() == 2);
+    var listener = new RecordingListener();
+    task.stopSandbox(listener);
+
+    try (var _ = task.sandbox().permitDebuggers(_ -> true)) {
+      LauncherFixture.sendSignal("CONT", task.listPids().getFirst());
+      // This includes a verification of the stop.
+      Thread.sleep(1500);
+
+      assertThat(isInVfork(task)).isTrue();
+      assertThat(listener.events).isEmpty();
+    }
+  }
+
+  private static boolean isInVfork(TestTask task) {
+    return task.sandbox().listProcesses().getFirst().state() == 'D';
   }
 
   @Test
