@@ -18,13 +18,14 @@ final class CommandAttacher {
   private static final Duration LISTENER_TIMEOUT = Duration.ofSeconds(10);
 
   private final SetupSpawner setupSpawner;
-  private final HandlerThreads handlerThreads;
+  private final Optional<HandlerThreads> handlerThreads;
   private final ProcessTags tags;
   private final SandboxSpecification specification;
   private final List<AttachedCommand> commands = new ArrayList<>();
   private boolean permitted = true;
 
-  CommandAttacher(SetupSpawner setupSpawner, HandlerThreads handlerThreads, ProcessTags tags, SandboxSpecification specification) {
+  /** {@code handlerThreads} is required for a command with a {@link SystemCallHandler}. */
+  CommandAttacher(SetupSpawner setupSpawner, Optional<HandlerThreads> handlerThreads, ProcessTags tags, SandboxSpecification specification) {
     this.setupSpawner = setupSpawner;
     this.handlerThreads = handlerThreads;
     this.tags = tags;
@@ -55,7 +56,7 @@ final class CommandAttacher {
     long tag = tags.allocateTag();
     CompletableFuture<Boolean> listenerReceived;
     SandboxSetup setup;
-    try (var connection = handler.isPresent() ? handlerThreads.startHandler(handler.get()) : null) {
+    try (var connection = handler.isPresent() ? handlerThreads.orElseThrow().startHandler(handler.get()) : null) {
       setup =
           init.isPresent()
               ? setupSpawner.joinSandbox(init.get(), attached, streams, tag, Optional.ofNullable(connection))

@@ -86,11 +86,11 @@ final class SandboxProbe {
       throws IOException {
     try (var output = Descriptor.createMemoryFile("probe-output", "");
         var command =
-            new CommandAttacher(spawner, tags, specification)
+            new CommandAttacher(spawner, Optional.empty(), tags, specification)
                 .startCommand(
                     Optional.empty(),
                     specification.command(),
-                    new StandardStreams(output, output, output))) {
+                    new StandardStreams(output, output, output), Optional.empty())) {
       WaitStatus status = command.waitForExit(PROBE_TIMEOUT);
       if (!status.isSuccess()) {
         throw new IOException(
