@@ -14,8 +14,9 @@ Each row is one run of the module's 527 tests on eight shared cores, without Err
 six minutes of CPU time.
 
 Two of the three failures were delays: `BackgroundProcessTest.waitsForWritersAndStopsThem` reached the notice about background processes,
-and a short stop in `DisturbanceTest.shortStopsAddUpOnlyForKernelTimers` lasted 2.8 s. The third is unexplained:
-`FreezerTest.reportsAndStopsProcessThatWasContinuedExternally`, as `nobody`, got no report of the SIGCONT within 60 s.
+and a short stop in `DisturbanceTest.shortStopsAddUpOnlyForKernelTimers` lasted 2.8 s. The third was in the test:
+`FreezerTest.reportsAndStopsProcessThatWasContinuedExternally`, as `nobody`, got no report of the SIGCONT within 60 s. That is what happens if
+the shell was stopped inside `vfork`, as `FreezerTest.continueSignalLetsNoParentExecuteThatWaitsInVfork` shows: nothing executes, so there is nothing to report.
 
 ## Three builds at once
 

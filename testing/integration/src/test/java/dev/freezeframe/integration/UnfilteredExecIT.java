@@ -25,7 +25,7 @@ import org.junit.jupiter.api.extension.RegisterExtension;
 class UnfilteredExecIT {
   @RegisterExtension
   static final TestCluster cluster =
-      new TestCluster("--workers", 2).withWrapper("setpriv", "--bounding-set", "-sys_admin");
+      new TestCluster("--workers", 2, "--sandbox", "none").withWrapper("setpriv", "--bounding-set", "-sys_admin");
 
   private final TaskProbe probe = cluster.createProbe();
   private final Path marker = cluster.createDirectory("markers").resolve("open");
