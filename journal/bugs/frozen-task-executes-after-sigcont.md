@@ -6,7 +6,7 @@
 - **Fix:** The signal freezer confirms a stop only once the tracer holds every thread in a ptrace stop, which SIGCONT does not end.
 - **Test:** `FreezerTest#foreignContinueSignalLetsNothingExecute`
 - **Cost and limits:** A freeze needs one more wake-up of each thread and one more poll. A thread has only one tracer, so the hold is lifted
-  while an `exec` is open in the task and for the process that `backtrace` reads; there the old assumption remains. A debugger on the
+  for a debugger, where the old assumption remains (`sigcont-continues-task-with-open-exec.md`). A debugger on the
   worker's host can no longer attach to a frozen task except through `exec`. Choosing the cgroup freezer automatically was rejected, because
   an ordinary user rarely has a writable cgroup.
 - **Measured:** Medians of 60 pauses of 16 tasks on two workers, as root, old and new side by side three times, on a machine with a load

@@ -13,7 +13,6 @@ import dev.freezeframe.api.task.TaskQuery;
 import dev.freezeframe.api.task.TaskStatus;
 import dev.freezeframe.fixture.CommandResult;
 import dev.freezeframe.fixture.CommandRunner;
-import dev.freezeframe.fixture.KnownIssue;
 import dev.freezeframe.fixture.TaskProbe;
 import dev.freezeframe.fixture.TestCluster;
 import dev.freezeframe.fixture.TestRun;

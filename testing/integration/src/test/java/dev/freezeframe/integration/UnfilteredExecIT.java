@@ -21,11 +21,14 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 
-/** A worker that may install no seccomp filter does not hold a task in which {@code exec} is open. */
+/**
+ * A worker that may install no seccomp filter does not hold a task in which {@code exec} is open.
+ */
 class UnfilteredExecIT {
   @RegisterExtension
   static final TestCluster cluster =
-      new TestCluster("--workers", 2, "--sandbox", "none").withWrapper("setpriv", "--bounding-set", "-sys_admin");
+      new TestCluster("--workers", 2, "--sandbox", "none")
+          .withWrapper("setpriv", "--bounding-set", "-sys_admin");
 
   private final TaskProbe probe = cluster.createProbe();
   private final Path marker = cluster.createDirectory("markers").resolve("open");

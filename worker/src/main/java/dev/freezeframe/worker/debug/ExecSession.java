@@ -72,7 +72,8 @@ final class ExecSession implements AutoCloseable {
             outputPipe.writeEnd(),
             outputPipes.getOrDefault(ExecFrame.Type.ERROR, outputPipe).writeEnd());
     try (var gate = new DebuggerGate(sandbox);
-        AttachedCommand command = sandbox.attachCommand(buildShellCommand(), streams, Optional.of(gate))) {
+        AttachedCommand command =
+            sandbox.attachCommand(buildShellCommand(), streams, Optional.of(gate))) {
       List.of(streams.input(), streams.output(), streams.error()).forEach(Descriptor::close);
       KEEPALIVE.writeTo(clientOutput);
       startTransfer(command, this::copyInput);

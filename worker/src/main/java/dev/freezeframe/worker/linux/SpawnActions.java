@@ -113,7 +113,10 @@ public final class SpawnActions {
     addCall("join the namespaces", SystemCall.SETNS, pidDescriptorNumber, flags);
   }
 
-  /** Lets programs keep {@code CAP_SYS_PTRACE}, which the process must have, and no other. {@code CAP_SYS_ADMIN} lasts until the exec, for {@link #tryInstallFilter}. */
+  /**
+   * Lets programs keep {@code CAP_SYS_PTRACE}, which the process must have, and no other. {@code
+   * CAP_SYS_ADMIN} lasts until the exec, for {@link #tryInstallFilter}.
+   */
   public void keepTracingCapability() {
     int mask = 1 << CAP_SYS_PTRACE;
     int setupMask = mask | (1 << CAP_SYS_ADMIN);

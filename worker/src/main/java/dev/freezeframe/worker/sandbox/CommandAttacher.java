@@ -25,7 +25,11 @@ final class CommandAttacher {
   private boolean permitted = true;
 
   /** {@code handlerThreads} is required for a command with a {@link SystemCallHandler}. */
-  CommandAttacher(SetupSpawner setupSpawner, Optional<HandlerThreads> handlerThreads, ProcessTags tags, SandboxSpecification specification) {
+  CommandAttacher(
+      SetupSpawner setupSpawner,
+      Optional<HandlerThreads> handlerThreads,
+      ProcessTags tags,
+      SandboxSpecification specification) {
     this.setupSpawner = setupSpawner;
     this.handlerThreads = handlerThreads;
     this.tags = tags;
@@ -50,18 +54,28 @@ final class CommandAttacher {
   }
 
   /** Starts {@code command} in the namespaces of {@code init}, or else in a new sandbox. */
-  AttachedCommand startCommand(Optional<ChildProcess> init, String command, StandardStreams streams, Optional<SystemCallHandler> handler)
+  AttachedCommand startCommand(
+      Optional<ChildProcess> init,
+      String command,
+      StandardStreams streams,
+      Optional<SystemCallHandler> handler)
       throws IOException {
     SandboxSpecification attached = specification.withCommand(command);
     long tag = tags.allocateTag();
     CompletableFuture<Boolean> listenerReceived;
     SandboxSetup setup;
-    try (var connection = handler.isPresent() ? handlerThreads.orElseThrow().startHandler(handler.get()) : null) {
+    try (var connection =
+        handler.isPresent() ? handlerThreads.orElseThrow().startHandler(handler.get()) : null) {
       setup =
           init.isPresent()
-              ? setupSpawner.joinSandbox(init.get(), attached, streams, tag, Optional.ofNullable(connection))
-              : setupSpawner.createSandbox(attached, streams, tag, Optional.empty(), Optional.ofNullable(connection));
-      listenerReceived = connection == null ? CompletableFuture.completedFuture(false) : connection.listenerReceived();
+              ? setupSpawner.joinSandbox(
+                  init.get(), attached, streams, tag, Optional.ofNullable(connection))
+              : setupSpawner.createSandbox(
+                  attached, streams, tag, Optional.empty(), Optional.ofNullable(connection));
+      listenerReceived =
+          connection == null
+              ? CompletableFuture.completedFuture(false)
+              : connection.listenerReceived();
     } catch (IOException e) {
       tags.releaseTag(tag);
       throw e;
@@ -85,9 +99,16 @@ final class CommandAttacher {
   }
 
   /** Closes {@code command} if it fails. */
-  private static void reportRefusal(Optional<SystemCallHandler> handler, CompletableFuture<Boolean> listenerReceived, AttachedCommand command) throws IOException {
+  private static void reportRefusal(
+      Optional<SystemCallHandler> handler,
+      CompletableFuture<Boolean> listenerReceived,
+      AttachedCommand command)
+      throws IOException {
     try {
-      if (handler.isPresent() && !listenerReceived.completeOnTimeout(false, LISTENER_TIMEOUT.toSeconds(), TimeUnit.SECONDS).join()) {
+      if (handler.isPresent()
+          && !listenerReceived
+              .completeOnTimeout(false, LISTENER_TIMEOUT.toSeconds(), TimeUnit.SECONDS)
+              .join()) {
         handler.get().handleRefusal();
       }
     } catch (IOException e) {

@@ -30,9 +30,12 @@ record HandlerThreads(DescriptorKeeper listeners) {
   /**
    * The filter that a handler needs, and the socket over which it expects the listener.
    *
-   * @param listenerReceived completes once that has arrived, or every copy of {@code socket} is closed
+   * @param listenerReceived completes once that has arrived, or every copy of {@code socket} is
+   *     closed
    */
-  record Connection(SeccompFilter filter, Descriptor socket, CompletableFuture<Boolean> listenerReceived) implements AutoCloseable {
+  record Connection(
+      SeccompFilter filter, Descriptor socket, CompletableFuture<Boolean> listenerReceived)
+      implements AutoCloseable {
     @Override
     public void close() {
       socket.close();
@@ -52,7 +55,8 @@ record HandlerThreads(DescriptorKeeper listeners) {
     return new Connection(handler.getFilter(), sockets.writeEnd(), listenerReceived);
   }
 
-  private void runHandler(SystemCallHandler handler, Descriptor socket, CompletableFuture<Boolean> listenerReceived) {
+  private void runHandler(
+      SystemCallHandler handler, Descriptor socket, CompletableFuture<Boolean> listenerReceived) {
     // A handler preempts tasks, but no thread of a freeze. At the tasks' idle priority it could
     // starve inside Java code, and every safepoint of the JVM would wait for it.
     SchedulingPolicy.BATCH.tryApply(0);

@@ -263,7 +263,9 @@ final class LinuxSandbox implements Sandbox {
   }
 
   @Override
-  public AttachedCommand attachCommand(String command, StandardStreams streams, Optional<SystemCallHandler> handler) throws IOException {
+  public AttachedCommand attachCommand(
+      String command, StandardStreams streams, Optional<SystemCallHandler> handler)
+      throws IOException {
     // A command without the task's namespaces mounts its overlays, which only one sandbox may have.
     if (phase == Phase.SETTING_UP) {
       throw new IOException("the task's command has not started: its sandbox is being set up");
@@ -278,7 +280,11 @@ final class LinuxSandbox implements Sandbox {
           "the task's processes have been killed, but still exist after %d s"
               .formatted(EXIT_TIMEOUT.toSeconds()));
     }
-    return attacher.startCommand(current.flatMap(Processes::init), command, streams, handler.filter(_ -> current.isPresent()));
+    return attacher.startCommand(
+        current.flatMap(Processes::init),
+        command,
+        streams,
+        handler.filter(_ -> current.isPresent()));
   }
 
   @Override

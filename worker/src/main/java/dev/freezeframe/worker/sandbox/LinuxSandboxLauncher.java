@@ -153,7 +153,8 @@ public final class LinuxSandboxLauncher implements SandboxLauncher {
               tag,
               cgroup.map(CgroupFreezer::getProcessListFile),
               Optional.ofNullable(connection));
-      var attacher = new CommandAttacher(setupSpawner, Optional.of(handlerThreads), tags, specification);
+      var attacher =
+          new CommandAttacher(setupSpawner, Optional.of(handlerThreads), tags, specification);
 
       var sandbox =
           new LinuxSandbox(

@@ -6,8 +6,8 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.util.List;
 import java.util.Optional;
-import java.util.function.IntPredicate;
 import java.util.function.BooleanSupplier;
+import java.util.function.IntPredicate;
 
 /**
  * The processes of one attempt. Requests do not block, take effect in call order, and do nothing
@@ -94,9 +94,12 @@ public interface Sandbox {
    *
    * @param handler sees system calls of the command, unless the sandbox has exited
    */
-  AttachedCommand attachCommand(String command, StandardStreams streams, Optional<SystemCallHandler> handler) throws IOException;
+  AttachedCommand attachCommand(
+      String command, StandardStreams streams, Optional<SystemCallHandler> handler)
+      throws IOException;
 
-  default AttachedCommand attachCommand(String command, StandardStreams streams) throws IOException {
+  default AttachedCommand attachCommand(String command, StandardStreams streams)
+      throws IOException {
     return attachCommand(command, streams, Optional.empty());
   }
 
@@ -112,8 +115,9 @@ public interface Sandbox {
   Closeable permitTracing(int pid) throws IOException;
 
   /**
-   * Until the result is closed, the worker does not trace the stopped processes that match {@code pidFilter}, so that an attached
-   * command can. No stop is confirmed while such a tracer can undo it. This blocks.
+   * Until the result is closed, the worker does not trace the stopped processes that match {@code
+   * pidFilter}, so that an attached command can. No stop is confirmed while such a tracer can undo
+   * it. This blocks.
    */
   Closeable permitDebuggers(IntPredicate pidFilter) throws IOException;
 }

@@ -90,7 +90,8 @@ final class SandboxProbe {
                 .startCommand(
                     Optional.empty(),
                     specification.command(),
-                    new StandardStreams(output, output, output), Optional.empty())) {
+                    new StandardStreams(output, output, output),
+                    Optional.empty())) {
       WaitStatus status = command.waitForExit(PROBE_TIMEOUT);
       if (!status.isSuccess()) {
         throw new IOException(

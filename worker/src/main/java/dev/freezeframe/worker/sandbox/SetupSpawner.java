@@ -126,7 +126,11 @@ final class SetupSpawner implements AutoCloseable {
 
   /** Sets up a further command in the namespaces of {@code init}. */
   SandboxSetup joinSandbox(
-      ChildProcess init, SandboxSpecification specification, StandardStreams streams, long tag, Optional<HandlerThreads.Connection> handler)
+      ChildProcess init,
+      SandboxSpecification specification,
+      StandardStreams streams,
+      long tag,
+      Optional<HandlerThreads.Connection> handler)
       throws IOException {
     var entry =
         new NamespaceEntry(

@@ -227,7 +227,8 @@ class DebugTest {
     waitUntil(
         () ->
             ProcessTable.listThreadIds(pid).stream()
-                .allMatch(id -> ThreadStatus.readStatus(new ProcessTable(), pid, id).hasState('t')));
+                .allMatch(
+                    id -> ThreadStatus.readStatus(new ProcessTable(), pid, id).hasState('t')));
     assertThat(new ProcessBuilder("sh", "-c", "kill -CONT " + pid).start().waitFor()).isZero();
     Files.createFile(task.directory().resolve("end"));
 

@@ -246,7 +246,8 @@ class FreezerTest {
             open("heartbeat", "w").close()
             os.posix_spawn("/bin/true", ["true"], {}, file_actions=[action])'
             """);
-    waitUntil(() -> Files.exists(task.directory().resolve("heartbeat")) && task.listPids().size() == 2);
+    waitUntil(
+        () -> Files.exists(task.directory().resolve("heartbeat")) && task.listPids().size() == 2);
     var listener = new RecordingListener();
     task.stopSandbox(listener);
 
